@@ -1,0 +1,226 @@
+#pragma once
+
+// The binary encoding of every message and disk record.
+//
+//   integer, enum, bool, time   LEB128 of the value (two's complement if signed)
+//   std::string, Bytes          length, then the bytes
+//   vector, set, map            element count, then the elements
+//   optional                    0, or 1 and the value
+//   variant                     index of the alternative, then its value
+//   pair, aggregate struct      the fields in declaration order
+//
+// The field order of an encoded struct is therefore part of a versioned format. If a struct has
+// `bool is_valid() const`, decoding fails when it returns false.
+
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <cstring>
+#include <optional>
+#include <type_traits>
+#include <variant>
+
+#include "common/result.h"
+#include "reckon/bytes.h"
+
+namespace reckon {
+namespace codec_internal {
+
+template <typename T, template <typename...> typename Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename T>
+concept Integer = std::is_integral_v<T> || std::is_enum_v<T>;
+template <typename T>
+concept ByteString = std::is_same_v<T, std::string> || std::is_same_v<T, Bytes>;
+template <typename T>
+concept Container =
+    requires(T container) { container.insert(container.end(), *container.begin()); };
+
+struct SizeCounter {
+  size_t size = 0;
+  void append(const char* /*data*/, size_t length) { size += length; }
+};
+
+struct BufferWriter {
+  char* position;
+  void append(const char* data, size_t length) { position = std::copy_n(data, length, position); }
+};
+
+template <typename Output, typename T>
+void write_value(Output& output, const T& value) {
+  if constexpr (Integer<T>) {
+    auto remainder = static_cast<uint64_t>(value);
+    do {
+      const auto byte = static_cast<char>((remainder & 0x7f) | (remainder > 0x7f ? 0x80 : 0));
+      output.append(&byte, 1);
+      remainder >>= 7;
+    } while (remainder != 0);
+  } else if constexpr (ByteString<T>) {
+    write_value(output, value.size());
+    output.append(value.data(), value.size());
+  } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+    write_value(output, value.count());
+  } else if constexpr (kIsInstance<T, std::chrono::time_point>) {
+    write_value(output, value.time_since_epoch());
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    write_value(output, value.has_value());
+    if (value) write_value(output, *value);
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    write_value(output, value.index());
+    std::visit([&](const auto& alternative) { write_value(output, alternative); }, value);
+  } else if constexpr (kIsInstance<T, std::pair>) {
+    write_value(output, value.first);
+    write_value(output, value.second);
+  } else if constexpr (Container<T>) {
+    write_value(output, value.size());
+    for (const auto& element : value) write_value(output, element);
+  } else {
+    static_assert(std::is_aggregate_v<T>, "the codec does not support this type");
+    boost::pfr::for_each_field(value, [&](const auto& field) { write_value(output, field); });
+  }
+}
+
+// Reads values from untrusted input. Memory use is proportional to the size of the input.
+class Reader {
+ public:
+  // If `owner` is not null, it holds `input` and decoded Bytes share its memory.
+  Reader(std::string_view input, const Bytes* owner) : input_(input), owner_(owner) {}
+
+  template <typename T>
+  Result<T> read_all() {
+    T value{};
+    if (read_value(value) && get_remaining_size() == 0) return value;
+    return make_error(ErrorCode::ProtocolError, "invalid encoding at byte {} of {}", offset_,
+                      input_.size());
+  }
+
+ private:
+  size_t get_remaining_size() const { return input_.size() - offset_; }
+
+  bool read_varint(uint64_t& value) {
+    value = 0;
+    for (unsigned shift = 0; shift < 64 && get_remaining_size() > 0; shift += 7) {
+      const auto byte = static_cast<uint8_t>(input_[offset_++]);
+      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return shift < 63 || byte <= 1;
+    }
+    return false;
+  }
+
+  bool read_length(uint64_t& length) {
+    return read_varint(length) && length <= get_remaining_size();
+  }
+
+  template <typename Representation, typename T>
+  bool read_converted(T& value) {
+    Representation representation{};
+    if (!read_value(representation)) return false;
+    value = T(representation);
+    return true;
+  }
+
+  template <typename Element, typename T>
+  bool read_elements(T& container) {
+    uint64_t count = 0;
+    if (!read_length(count)) return false;
+    for (; count > 0; --count) {
+      Element element{};
+      if (!read_value(element)) return false;
+      container.insert(container.end(), std::move(element));
+    }
+    return true;
+  }
+
+  template <typename T, size_t... Indexes>
+  bool read_variant(T& value, std::index_sequence<Indexes...> /*indexes*/) {
+    uint64_t index = 0;
+    return read_varint(index) &&
+           ((index == Indexes && read_value(value.template emplace<Indexes>())) || ...);
+  }
+
+  template <typename T>
+  bool read_value(T& value) {
+    if constexpr (Integer<T>) {
+      uint64_t integer = 0;
+      if (!read_varint(integer)) return false;
+      value = static_cast<T>(integer);
+      return static_cast<uint64_t>(value) == integer;
+    } else if constexpr (ByteString<T>) {
+      uint64_t length = 0;
+      if (!read_length(length)) return false;
+      if constexpr (std::is_same_v<T, std::string>) {
+        value = input_.substr(offset_, length);
+      } else if (owner_ != nullptr && length > 0) {
+        value = owner_->slice(offset_, length);
+      } else {
+        value = Bytes::copy_from(input_.substr(offset_, length));
+      }
+      offset_ += length;
+      return true;
+    } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+      return read_converted<typename T::rep>(value);
+    } else if constexpr (kIsInstance<T, std::chrono::time_point>) {
+      return read_converted<typename T::duration>(value);
+    } else if constexpr (kIsInstance<T, std::optional>) {
+      bool has_value = false;
+      value.reset();
+      return read_value(has_value) && (!has_value || read_value(value.emplace()));
+    } else if constexpr (kIsInstance<T, std::variant>) {
+      return read_variant(value, std::make_index_sequence<std::variant_size_v<T>>());
+    } else if constexpr (kIsInstance<T, std::pair>) {
+      return read_value(value.first) && read_value(value.second);
+    } else if constexpr (requires { typename T::mapped_type; }) {
+      return read_elements<std::pair<typename T::key_type, typename T::mapped_type>>(value);
+    } else if constexpr (Container<T>) {
+      return read_elements<typename T::value_type>(value);
+    } else {
+      bool is_valid = true;
+      boost::pfr::for_each_field(
+          value, [&](auto& field) { is_valid = is_valid && this->read_value(field); });
+      if constexpr (requires { value.is_valid(); }) is_valid = is_valid && value.is_valid();
+      return is_valid;
+    }
+  }
+
+  std::string_view input_;
+  const Bytes* owner_;
+  size_t offset_ = 0;
+};
+
+}  // namespace codec_internal
+
+template <typename T>
+size_t get_encoded_size(const T& value) {
+  codec_internal::SizeCounter counter;
+  codec_internal::write_value(counter, value);
+  return counter.size;
+}
+
+// Writes get_encoded_size(value) bytes to `destination`.
+template <typename T>
+void encode_to(const T& value, char* destination) {
+  codec_internal::BufferWriter writer{destination};
+  codec_internal::write_value(writer, value);
+}
+
+template <typename T>
+Bytes encode(const T& value) {
+  return Bytes::create(get_encoded_size(value), [&](char* data) { encode_to(value, data); });
+}
+
+// Decodes all of `input`, or returns ErrorCode::ProtocolError. Fields of type Bytes share the
+// memory of `input`.
+template <typename T>
+Result<T> decode(const Bytes& input) {
+  return codec_internal::Reader(input.view(), &input).read_all<T>();
+}
+
+// As above, but fields of type Bytes are copies.
+template <typename T>
+Result<T> decode(std::string_view input) {
+  return codec_internal::Reader(input, nullptr).read_all<T>();
+}
+
+}  // namespace reckon

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include "reckon/error.h"
+
+namespace reckon {
+
+// Returns an error that converts to any Result<T>.
+template <typename... Arguments>
+tl::unexpected<Error> make_error(ErrorCode code, fmt::format_string<Arguments...> format,
+                                 Arguments&&... arguments) {
+  return tl::unexpected<Error>({code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+// Returns the error of the failed `result`, in a form that converts to any other Result<U>.
+template <typename T>
+tl::unexpected<Error> forward_error(const Result<T>& result) {
+  return tl::unexpected<Error>(result.error());
+}
+
+template <typename T>
+bool has_error_code(const Result<T>& result, ErrorCode code) {
+  return !result && result.error().code == code;
+}
+
+}  // namespace reckon
+
+// Returns from the enclosing function if `expression`, a Result, holds an error.
+#define RECKON_RETURN_IF_ERROR(expression)                       \
+  do {                                                           \
+    if (auto&& checked_result = (expression); !checked_result) { \
+      return ::reckon::forward_error(checked_result);            \
+    }                                                            \
+  } while (false)

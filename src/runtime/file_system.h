@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "reckon/bytes.h"
+#include "reckon/error.h"
+#include "runtime/callback.h"
+
+namespace reckon {
+
+// An open file. A power loss may discard or tear, in 512-byte sectors, any write that no completed
+// sync followed. Blocking methods are for start-up and Scheduler::run_in_background(); they are
+// thread-safe. Asynchronous methods keep the file open until they complete, in any order.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Blocking. A read returns fewer than `size` bytes only at the end of the file.
+  virtual Result<uint64_t> get_size() = 0;
+  virtual Result<Bytes> read(uint64_t offset, size_t size) = 0;
+  virtual Result<void> write(uint64_t offset, std::string_view data) = 0;
+  // Truncates the file, or extends it with allocated space that reads as zeros.
+  virtual Result<void> resize(uint64_t size) = 0;
+  virtual Result<void> sync() = 0;
+
+  // If the data is cached, `on_done` may run before the call returns.
+  virtual void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) = 0;
+  // Calls `on_done`, never before the call returns, once `data` is durable.
+  virtual void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) = 0;
+};
+
+struct DiskSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+enum class OpenMode : uint8_t { Existing, CreateIfAbsent };
+
+// The data directory of one process, which holds an exclusive lock on it. All methods block and are
+// thread-safe. Errors are NotFound, NoSpace or IoError.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) = 0;
+  // Returns the names of the regular files, sorted.
+  virtual Result<std::vector<std::string>> list_files() = 0;
+  // Atomically replaces `new_name`.
+  virtual Result<void> rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  virtual Result<void> remove_file(const std::string& name) = 0;
+  // Makes earlier creations, renames and removals durable.
+  virtual Result<void> sync_directory() = 0;
+  virtual Result<DiskSpace> get_space() = 0;
+};
+
+// Durably replaces the contents of file `name`. A crash leaves the old or the new contents. Blocks.
+Result<void> replace_file(FileSystem& file_system, const std::string& name,
+                          std::string_view contents);
+
+// Returns the contents of file `name`. Blocks.
+Result<Bytes> read_file(FileSystem& file_system, const std::string& name);
+
+}  // namespace reckon

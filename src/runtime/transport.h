@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+
+#include "common/ids.h"
+#include "common/units.h"
+#include "reckon/bytes.h"
+#include "reckon/error.h"
+#include "runtime/access_key.h"
+
+namespace reckon {
+
+// "HOST:PORT", where HOST is a name, an IPv4 address or a bracketed IPv6 address.
+using Address = std::string;
+// Never reused by one transport.
+using ConnectionId = TaggedInteger<struct ConnectionIdTag, uint64_t>;
+using MessageType = TaggedInteger<struct MessageTypeTag, uint16_t>;
+
+inline constexpr size_t kMaxFrameBodySize = 16 * kMiB;
+
+enum class FrameKind : uint8_t { Request = 0, Reply = 1, ErrorReply = 2, Notice = 3 };
+
+struct Frame {
+  FrameKind kind = FrameKind::Notice;
+  MessageType type;
+  // Matches a reply to its request.
+  uint64_t call_id = 0;
+  Bytes body;
+};
+
+// Each channel to an address is a separate connection, so that large transfers do not delay small
+// requests. Both ends serve Control connections first and never evict them.
+enum class Channel : uint8_t { Control = 0, Data = 1, Bulk = 2 };
+
+// Returns the key with PSK identity `name`, or null to refuse the connection.
+using KeyLookup = std::function<std::shared_ptr<const AccessKey>(std::string_view name)>;
+
+// Receives a transport's events, never from inside a call to the transport.
+class TransportHandler {
+ public:
+  virtual ~TransportHandler() = default;
+
+  // `peer_key` authenticated an inbound connection; it is null on an outbound one.
+  virtual void handle_frame(ConnectionId connection,
+                            const std::shared_ptr<const AccessKey>& peer_key, Frame frame) = 0;
+
+  // Called once for each connection, whichever end closed it. `reason.code` is ConnectFailed or
+  // AccessDenied only if no frame can have reached the peer, and ConnectionLost otherwise.
+  virtual void handle_disconnect(ConnectionId connection, const Error& reason) = 0;
+};
+
+// Authenticated connections that deliver frames in order. A transport is created with the key that
+// its outbound connections present. Not thread-safe.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Events are discarded while `handler` is null.
+  virtual void set_handler(TransportHandler* handler) = 0;
+
+  virtual Result<void> listen(const Address& address, KeyLookup key_lookup) = 0;
+
+  // Returns the open or opening connection to `address` on `channel`, starting one if none exists.
+  virtual ConnectionId connect(const Address& address, Channel channel) = 0;
+
+  // Queues `frame` until the end of the loop iteration. Has no effect on a closed connection.
+  virtual void send(ConnectionId connection, Frame frame) = 0;
+
+  virtual void close(ConnectionId connection) = 0;
+
+  // Closes each inbound connection whose key the KeyLookup no longer returns with equal contents.
+  virtual void close_revoked_connections() = 0;
+};
+
+}  // namespace reckon
