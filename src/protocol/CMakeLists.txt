@@ -1,1 +1,1 @@
-reckon_add_module(protocol reckon_runtime)
+reckon_add_module(protocol reckon_map reckon_runtime)

@@ -1,0 +1,4 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+
+reckon_add_module(map reckon_common absl::inlined_vector PkgConfig::xxhash)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "map/cluster_map.h"
+
+namespace reckon {
+
+// Primary first. Shorter than the pool's replica count if too few hosts are up.
+using ReplicaSet = absl::InlinedVector<NodeId, kMaxReplicaCount>;
+
+uint64_t hash_object_name(std::string_view name);
+
+// Returns the pg whose index is the top bits of `key_hash`.
+PgId get_pg(const PoolInfo& pool, uint64_t key_hash);
+
+// Returns the best nodes that are up and in. Empty if `pg` is not in `map`.
+ReplicaSet compute_replica_set(const ClusterMap& map, PgId pg);
+
+// Returns the replica set that `pg` would have if every node that is in were up. A member outside
+// this set is a substitute.
+ReplicaSet compute_target_set(const ClusterMap& map, PgId pg);
+
+}  // namespace reckon

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "protocol/object.h"
+#include "protocol/pg_record_messages.h"
+#include "runtime/task.h"
+
+namespace reckon {
+
+// What the pgs need from the storage node that hosts them.
+class NodeServices {
+ public:
+  virtual ~NodeServices() = default;
+
+  // Returns whether the node holds an unexpired read lease and has applied the epoch named in it.
+  virtual bool has_read_lease() const = 0;
+
+  // Never decreases, and is at least the store's request floor plus kRequestLifetime.
+  virtual ClusterTime get_cluster_time() = 0;
+
+  // Waits, for a bounded time, until the node has applied `stamp.epoch`, which `peer` has. Returns
+  // whether it has. Does not suspend if the node's map is already as new.
+  virtual Task<bool> wait_for_map(MapStamp stamp, NodeId peer) = 0;
+
+  // Each sends the request to the monitor leader, following redirections, for a bounded time.
+  virtual Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) = 0;
+  virtual Task<Result<PgRecord>> activate_pg(ActivatePgRequest request) = 0;
+  virtual Task<Result<PgRecord>> update_holder(UpdateHolderRequest request) = 0;
+
+  // Records one exchange with `peer` that needed its disk: the time that it took, and whether the
+  // peer answered. The node derives failure reports for the monitors from these.
+  virtual void record_peer_response(NodeId peer, Duration latency, bool has_answered) = 0;
+};
+
+}  // namespace reckon

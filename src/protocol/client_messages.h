@@ -1,0 +1,116 @@
+#pragma once
+
+// Requests from clients to storage nodes.
+
+#include "map/cluster_map.h"
+#include "protocol/object.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// Starts every reply to a client.
+struct ReplyHeader {
+  MapStamp map_stamp;
+  // Advances the request's map to `map_stamp`. Empty if the request's map was current, or if the
+  // node has just sent this client the same update.
+  MapUpdate map_update;
+  ClusterTime cluster_time;
+  // If set, the rest of the reply is empty. These codes mean that this send had no effect:
+  //   NotPgOwner      retry under the newer map
+  //   Unavailable     the pg is peering, is read-only or lacks a holder; retry after a delay
+  //   Overloaded      retry after a delay
+  //   RequestExpired  the creation time is not within kRequestLifetime of `cluster_time`
+  //   Corrupt         this member cannot read the object; try another
+  //   PoolNotFound, AccessDenied, NoSpace, InvalidArgument
+  // Sealed means that the activation ended with the mutation pending; retry with the same id.
+  std::optional<Error> error;
+};
+
+template <typename Body>
+struct ClientReply {
+  ReplyHeader header;
+  Body body;
+};
+
+// Starts every request from a client.
+struct RequestHeader {
+  MapStamp map_stamp;
+  uint64_t client_id = 0;
+};
+
+// Also sent by a storage node to a peer that has shown a newer epoch.
+struct GetMapRequest {
+  static constexpr MessageType kType{100};
+  using Reply = ReplyHeader;
+
+  MapStamp map_stamp;
+  // A storage node needs every epoch; a client takes one merged delta.
+  bool needs_every_epoch = false;
+};
+
+// An absent key has `info.kind` Tombstone.
+struct ReadResult {
+  ObjectInfo info;
+  Bytes metadata;
+  Bytes data;
+};
+
+// Served by any member. A stat is a read of zero bytes.
+struct ReadRequest {
+  static constexpr MessageType kType{101};
+  using Reply = ClientReply<ReadResult>;
+
+  RequestHeader header;
+  PoolId pool;
+  std::string key;
+  ByteRange range;
+
+  bool is_valid() const { return is_valid_key(key); }
+};
+
+enum class ConditionKind : uint8_t { Absent = 0, Present = 1, HasVersion = 2 };
+
+struct Condition {
+  // A stored key in the same pg as the mutated one. Empty means the mutated key itself.
+  std::string key;
+  ConditionKind kind = ConditionKind::Absent;
+  Sequence version = 0;
+
+  bool is_valid() const {
+    return (key.empty() || is_valid_key(key)) && kind <= ConditionKind::HasVersion;
+  }
+};
+
+// A put, or a delete if `object.info.kind` is Tombstone.
+struct Mutation {
+  static constexpr size_t kMaxConditionCount = 4;
+
+  RequestId request_id;
+  // The primary sets `info.sequence` and `info.modified_time`.
+  StoredObject object;
+  // All must hold, atomically with the mutation.
+  std::vector<Condition> conditions;
+
+  bool is_valid() const {
+    return conditions.size() <= kMaxConditionCount &&
+           (object.info.kind == ObjectKind::Manifest ||
+            object.info.size_bytes == object.data.size());
+  }
+};
+
+struct MutationResult {
+  MutationOutcome outcome = MutationOutcome::Applied;
+  Sequence sequence = 0;
+};
+
+// Served by the primary.
+struct MutateRequest {
+  static constexpr MessageType kType{102};
+  using Reply = ClientReply<MutationResult>;
+
+  RequestHeader header;
+  PoolId pool;
+  Mutation mutation;
+};
+
+}  // namespace reckon

@@ -1,0 +1,112 @@
+#pragma once
+
+// Objects and log entries, as they appear in messages and on disk.
+
+#include "common/ids.h"
+#include "common/units.h"
+#include "protocol/range_set.h"
+#include "protocol/stored_key.h"
+#include "reckon/bytes.h"
+
+namespace reckon {
+
+// The most data in one stored object. Larger user objects are split into chunks.
+inline constexpr size_t kMaxInlineSize = kMiB;
+// Encoded size: 8 KiB of names and values, and their lengths.
+inline constexpr size_t kMaxMetadataSize = 24 * kKiB;
+inline constexpr size_t kMaxTagSize = 64;
+
+// A clock shared by the cluster. It advances with each node's monotonic clock and jumps forward to
+// the highest value heard from a node or monitor, so no wall clock can affect it.
+struct ClusterClockTag;
+using ClusterTime = std::chrono::time_point<ClusterClockTag, std::chrono::duration<uint32_t>>;
+
+// A mutation is executed only if it was created within this interval of the primary's cluster time.
+inline constexpr ClusterTime::duration kRequestLifetime{60};
+
+// Identifies one mutation across all its retries.
+struct RequestId {
+  // Random.
+  uint64_t client_id = 0;
+  uint64_t number = 0;
+  ClusterTime creation_time;
+
+  friend auto operator<=>(const RequestId&, const RequestId&) = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const RequestId& id) {
+    return State::combine(std::move(state), id.client_id, id.number);
+  }
+};
+
+enum class ObjectKind : uint8_t {
+  // The key is absent.
+  Tombstone = 0,
+  // `data` is the content.
+  Inline = 1,
+  // `data` describes the chunks that hold the content.
+  Manifest = 2,
+};
+
+// What the index knows about a key. The default value describes a key that was never written.
+struct ObjectInfo {
+  Sequence sequence = 0;
+  ObjectKind kind = ObjectKind::Tombstone;
+  // The size of the content.
+  uint64_t size_bytes = 0;
+  WallTime modified_time;
+  // Chosen by the writer and returned by listings, such as a content digest.
+  std::string tag;
+
+  bool exists() const { return kind != ObjectKind::Tombstone; }
+  bool is_valid() const { return kind <= ObjectKind::Manifest && tag.size() <= kMaxTagSize; }
+
+  friend bool operator==(const ObjectInfo&, const ObjectInfo&) = default;
+};
+
+// One version of a stored key.
+struct StoredObject {
+  std::string key;
+  ObjectInfo info;
+  Bytes metadata;
+  Bytes data;
+
+  bool is_valid() const {
+    return is_valid_key(key) && metadata.size() <= kMaxMetadataSize &&
+           data.size() <= kMaxInlineSize;
+  }
+
+  friend bool operator==(const StoredObject&, const StoredObject&) = default;
+};
+
+// Selects part of an inline object's data; clamped to its size. A manifest is always read whole.
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = kMaxInlineSize;
+};
+
+enum class MutationOutcome : uint8_t { Applied = 0, ConditionFailed = 1, NotFound = 2 };
+
+// One mutation in a pg's order, at `object.info.sequence`.
+struct LogEntry {
+  RequestId request_id;
+  // Unless it is Applied, the entry records the result and changes no object.
+  MutationOutcome outcome = MutationOutcome::Applied;
+  StoredObject object;
+
+  Sequence get_sequence() const { return object.info.sequence; }
+  bool is_valid() const { return outcome <= MutationOutcome::NotFound; }
+
+  friend bool operator==(const LogEntry&, const LogEntry&) = default;
+};
+
+// One row of a pg's request table.
+struct RequestRow {
+  RequestId request_id;
+  Sequence sequence = 0;
+  MutationOutcome outcome = MutationOutcome::Applied;
+
+  friend bool operator==(const RequestRow&, const RequestRow&) = default;
+};
+
+}  // namespace reckon

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+
+#include "map/cluster_map.h"
+#include "protocol/range_set.h"
+
+namespace reckon {
+
+// Identifies a peering attempt, and the activation that it starts if it wins. A pg has one primary
+// process in each epoch, so ids are unique. Successive activations of a pg have increasing ids.
+struct ActivationId {
+  // The primary's epoch when it began the attempt; 0 means "no activation".
+  Epoch epoch;
+  uint64_t attempt_number = 0;
+
+  friend auto operator<=>(const ActivationId&, const ActivationId&) = default;
+};
+
+struct Member {
+  NodeId node_id;
+  StoreId store_id;
+  BootId boot_id;
+
+  friend bool operator==(const Member&, const Member&) = default;
+};
+
+// A period in which one fixed replica set serves a pg.
+struct Activation {
+  ActivationId id;
+  // Primary first.
+  std::vector<Member> members;
+  // The end of the preceding activation. This one's entries start at `start_after` + 1.
+  Sequence start_after = 0;
+
+  const Member* find_member(StoreId store_id) const;
+
+  friend bool operator==(const Activation&, const Activation&) = default;
+};
+
+// A store that has been a member of a writable activation and has not been released.
+struct Holder {
+  NodeId node_id;
+  StoreId store_id;
+  // An upper bound: only the store's own claims prove that it holds a range. For a member of the
+  // current writable activation, everything above `start_after` is implied.
+  RangeSet ranges;
+  // The last writable activation with this store as a member and, if it has ended, its end.
+  ActivationId last_activation;
+  Sequence last_activation_end = 0;
+
+  friend bool operator==(const Holder&, const Holder&) = default;
+};
+
+// The monitors' record of one pg. The default value describes a pg that has never been active.
+struct PgRecord {
+  // Increases with every change.
+  uint64_t version = 0;
+  Activation writable;
+  // Follows `writable`, while fewer than R hosts are up.
+  std::optional<Activation> read_only;
+  std::vector<Holder> holders;
+  // Tombstones up to this sequence number may have been purged.
+  Sequence purge_floor = 0;
+
+  const Activation& get_latest_activation() const { return read_only ? *read_only : writable; }
+  const Holder* find_holder(StoreId store_id) const;
+
+  friend bool operator==(const PgRecord&, const PgRecord&) = default;
+};
+
+// Returns the nodes of `replica_set` with the store ids and boot ids that they have in `map`.
+std::vector<Member> get_members(const ClusterMap& map, std::span<const NodeId> replica_set);
+
+// A store is lost if its node was removed, has registered another store, or was declared lost.
+bool is_store_lost(const ClusterMap& map, NodeId node_id, StoreId store_id);
+bool is_store_up(const ClusterMap& map, NodeId node_id, StoreId store_id);
+
+}  // namespace reckon
+
+template <>
+struct fmt::formatter<reckon::ActivationId> : fmt::formatter<fmt::string_view> {
+  auto format(reckon::ActivationId id, format_context& context) const {
+    return fmt::format_to(context.out(), "{}:{}", id.epoch, id.attempt_number);
+  }
+};

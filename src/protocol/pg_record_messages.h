@@ -1,0 +1,61 @@
+#pragma once
+
+// Requests from storage nodes to the monitor leader about pg records. Each fails with PoolNotFound
+// if the pg is not in the map.
+
+#include "protocol/pg_record.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// Returns a committed record. It may be stale, so the leader needs no quorum round.
+struct ReadPgRecordRequest {
+  static constexpr MessageType kType{350};
+  using Reply = PgRecord;
+
+  PgId pg;
+};
+
+// Starts `activation` by compare-and-swap. The reply is the committed record, whether or not the
+// swap happened, so the request can be repeated. The swap happens only if:
+//   - the record's latest activation is `expected_activation`, and `activation.id` is higher;
+//   - `activation.members` is the replica set under the current map, with its store and boot ids;
+//   - for each member of the record's activations that is not in `sealed_members`, every lease that
+//     names an epoch below the one current when this request arrived has expired.
+// With fewer than R members the activation is read-only, and only `PgRecord::read_only` changes.
+// Otherwise, in this order:
+//   - each old member's holder gains the old activation's range and its end, `start_after`;
+//   - each new member's holder is created or replaced, with its ranges from `member_ranges`;
+//   - `read_only` is cleared, and holders are released as for UpdateHolderRequest.
+struct ActivatePgRequest {
+  static constexpr MessageType kType{351};
+  using Reply = PgRecord;
+
+  PgId pg;
+  ActivationId expected_activation;
+  Activation activation;
+  // The durable claims of each of `activation.members`, including the staged tail.
+  std::vector<RangeSet> member_ranges;
+  std::vector<Member> sealed_members;
+
+  bool is_valid() const {
+    return !activation.members.empty() && member_ranges.size() == activation.members.size();
+  }
+};
+
+// Adds `ranges`, which are durable, to the holder `store_id`. Has no effect unless `activation` is
+// the writable activation and the store is one of its members. Then:
+//   - each holder that is not a member is released if every member holds all its ranges;
+//   - if only the members remain, the purge floor rises to the end of the longest prefix that is
+//     listed in the `ranges` of each.
+struct UpdateHolderRequest {
+  static constexpr MessageType kType{352};
+  using Reply = PgRecord;
+
+  PgId pg;
+  ActivationId activation;
+  StoreId store_id;
+  RangeSet ranges;
+};
+
+}  // namespace reckon

@@ -1,0 +1,151 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/object.h"
+#include "protocol/pg_record.h"
+#include "runtime/callback.h"
+
+namespace reckon {
+
+// What a peering attempt needs its members to store before it can win.
+struct Stage {
+  ActivationId activation;
+  // Entries up to this one are known to be committed.
+  Sequence committed = 0;
+  // Entries `committed` + 1 and up, which commit if the attempt wins.
+  std::vector<LogEntry> tail;
+
+  Sequence get_end() const { return committed + tail.size(); }
+};
+
+// The state of one pg in one store, apart from its objects and its request table.
+struct ReplicaState {
+  // The activation of the last installed stage. Pending entries belong to it.
+  ActivationId activation;
+  // The commit watermark.
+  Sequence committed = 0;
+  // Entries `committed` + 1 and up, with their data in memory.
+  std::deque<LogEntry> pending;
+  std::map<ActivationId, Stage> stages;
+  // For each write in these ranges, the store has that version of the key or a later one.
+  RangeSet claims;
+  Sequence purge_floor = 0;
+
+  Sequence get_end() const { return committed + pending.size(); }
+};
+
+struct IndexedObject {
+  PgId pg;
+  std::string key;
+  ObjectInfo info;
+};
+
+struct StoreUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t live_bytes = 0;
+  // Stored keys that are not tombstones.
+  uint64_t object_count = 0;
+  // Only the reserve is left. Callers refuse puts and copies; every method still works.
+  bool is_full = false;
+};
+
+// Iterates over one pool's committed keys, tombstones included, in byte order. Valid only until
+// the store is next changed.
+class KeyCursor {
+ public:
+  virtual ~KeyCursor() = default;
+
+  // Moves to the first key that is not less than `key`.
+  virtual void seek_key(std::string_view key) = 0;
+  virtual void advance_key() = 0;
+  // Returns null past the last key.
+  virtual const IndexedObject* get_object() const = 0;
+};
+
+// The replicas on one storage node. Not thread-safe.
+//
+// A change is visible at once and becomes durable later, in order, without further calls. After a
+// crash the store has the state after some prefix of the changes, which includes every change that
+// a completed sync_changes() followed. A failed write stops the process.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual StoreId get_store_id() const = 0;
+  virtual StoreUsage get_usage() const = 0;
+
+  // Calls `on_durable` once every earlier change is durable. Callbacks run in order, and never
+  // inside this call.
+  virtual void sync_changes(Callback<> on_durable) = 0;
+  // Returns how long the oldest write in flight has been waiting for the disk.
+  virtual Duration get_write_delay() const = 0;
+
+  // Replica state.
+
+  // Returns the pgs that have been changed and not dropped, sorted.
+  virtual std::vector<PgId> list_pgs() const = 0;
+  // Returns the default state for an unknown pg. Valid until the store is next changed.
+  virtual const ReplicaState& get_replica(PgId pg) const = 0;
+  // Resets `pg` to the default state, with no objects or requests, in time independent of its size.
+  virtual void drop_pg(PgId pg) = 0;
+
+  // Adds a pending entry, whose sequence number is get_end() + 1.
+  virtual void append_entry(PgId pg, LogEntry entry) = 0;
+  // Commits the pending entries up to `through`, if any. Each raises the watermark, is claimed,
+  // and, if it is Applied, replaces a lower version of its key. This change alone starts no disk
+  // write.
+  virtual void commit_entries(PgId pg, Sequence through) = 0;
+  // Removes the pending entries and their request rows.
+  virtual void discard_pending(PgId pg) = 0;
+
+  // Has no effect if the pg has a stage for `stage.activation`.
+  virtual void add_stage(PgId pg, Stage stage) = 0;
+  // Atomically, for the existing stage `activation`: commits the pending entries up to its end and
+  // discards the others; commits its tail entries above the watermark; sets the watermark to its
+  // end and the activation to `activation`; and removes the stages up to `activation`.
+  virtual void install_stage(PgId pg, ActivationId activation) = 0;
+  virtual void remove_stages(PgId pg, ActivationId through) = 0;
+
+  // Stores a committed version from another holder. It replaces a lower version of the key, or the
+  // same version if that was found corrupt, and is otherwise ignored.
+  virtual void insert_copy(PgId pg, StoredObject object) = 0;
+  virtual void add_claim(PgId pg, SequenceRange range) = 0;
+  // Lets the store remove tombstones up to `floor` in the background.
+  virtual void raise_purge_floor(PgId pg, Sequence floor) = 0;
+
+  // Request table. Each pending or committed entry has a row, which may be removed once its
+  // creation time is below the store's request floor.
+
+  virtual std::optional<RequestRow> find_request(PgId pg, const RequestId& id) const = 0;
+  // Returns the first `max_count` rows in `range`, by ascending sequence number.
+  virtual std::vector<RequestRow> list_requests(PgId pg, SequenceRange range,
+                                                size_t max_count) const = 0;
+  // Adds ascending rows of committed entries that the store lacks. The pg has no pending entry.
+  // Rows at or below the pg's watermark or its highest row are ignored.
+  virtual void add_requests(PgId pg, std::vector<RequestRow> rows) = 0;
+  virtual ClusterTime get_request_floor() const = 0;
+  // This change alone starts no disk write.
+  virtual void raise_request_floor(ClusterTime floor) = 0;
+
+  // Committed objects.
+
+  // Calls `on_ready`, possibly inside this call, when find_object() will not wait for the disk.
+  virtual void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) = 0;
+  virtual ObjectInfo find_object(PgId pg, std::string_view key) = 0;
+  // Reads the version that is current at the time of the call, verifying its checksums. An absent
+  // key gives a tombstone. `on_done` may run inside this call. The only error is Corrupt.
+  virtual void read_object(PgId pg, std::string_view key, ByteRange range,
+                           Callback<Result<StoredObject>> on_done) = 0;
+  // Returns the first `max_count` current versions in `range`, by descending sequence number.
+  virtual std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range,
+                                                      size_t max_count) = 0;
+  virtual std::unique_ptr<KeyCursor> open_cursor(PoolId pool) = 0;
+
+  // Returns up to `max_count` current versions that a read, compaction or scrub found corrupt.
+  virtual std::vector<IndexedObject> list_corrupt_objects(size_t max_count) = 0;
+};
+
+}  // namespace reckon
