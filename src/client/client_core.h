@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/client_context.h"
+#include "map/cluster_map.h"
+#include "reckon/types.h"
+
+namespace reckon {
+
+// One logical client, with its own id and epoch. Sans-I/O and not thread-safe.
+//
+// Each `on_done` runs exactly once, by the operation's timeout and never inside the call, unless
+// the client is destroyed first. It must not destroy the client.
+class ClientCore {
+ public:
+  // `context` must outlive the client. The first operation fetches the map.
+  explicit ClientCore(ClientContext& context);
+  ~ClientCore();
+
+  void put(std::string_view pool, std::string_view key, Bytes data, const PutOptions& options,
+           Callback<Result<Version>> on_done);
+  void get(std::string_view pool, std::string_view key, const GetOptions& options,
+           Callback<Result<Object>> on_done);
+  void stat(std::string_view pool, std::string_view key, const StatOptions& options,
+            Callback<Result<ObjectStat>> on_done);
+  void remove(std::string_view pool, std::string_view key, const RemoveOptions& options,
+              Callback<Result<Version>> on_done);
+
+  // Asks a storage node for its map.
+  void refresh_map(Duration timeout, Callback<Result<void>> on_done);
+  // Null before the first map arrives.
+  const MapPointer& get_map() const;
+  MapStamp get_map_stamp() const;
+};
+
+}  // namespace reckon
