@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "net/file_descriptor.h"
+#include "net/thread_pool.h"
+#include "net/timer_queue.h"
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+// The production Scheduler, over epoll. One iteration runs descriptor callbacks (posted callbacks
+// among them), then due timers, then deferred callbacks. Any number of transports may share a loop;
+// it must outlive them.
+//
+// Only post() and stop() are thread-safe. Call the other methods from a callback, or while run() is
+// not executing.
+class EventLoop final : public Scheduler {
+ public:
+  enum class Priority : uint8_t { Normal, High };
+
+  // Background threads start on demand. Throws std::system_error if the process has no descriptors
+  // left.
+  explicit EventLoop(size_t max_background_thread_count = 4);
+  ~EventLoop() override;
+
+  // Runs callbacks until stop(), or until stop_with_error(), whose error it returns. Before it
+  // returns it waits for all background work, so the caller may then destroy what that work uses.
+  // After stop() it may be called again.
+  Result<void> run();
+
+  // Makes the current or next run() return at the end of its iteration.
+  void stop();
+
+  // Runs `callback` on the loop's thread. Callbacks from one thread run in order.
+  void post(Callback<> callback);
+
+  // Runs `callback` after SIGTERM or SIGINT. At most one loop in a process may call this.
+  void handle_termination_signals(Callback<> callback);
+
+  // Calls `callback(ready_events)` in each iteration in which `descriptor` has any of the epoll
+  // `events`, such as EPOLLIN. Call unwatch_descriptor() before closing the descriptor; a callback
+  // may do so for any descriptor.
+  void watch_descriptor(int descriptor, uint32_t events, Callback<uint32_t> callback);
+  void set_watched_events(int descriptor, uint32_t events);
+  // High-priority descriptors are served first in each iteration, however many others are ready.
+  void set_watch_priority(int descriptor, Priority priority);
+  void unwatch_descriptor(int descriptor);
+
+  MonotonicTime get_time() const override;
+  WallTime get_wall_time() const override;
+  uint64_t generate_random() override;
+  TimerId start_timer(Duration delay, Callback<> callback) override;
+  void cancel_timer(TimerId id) override;
+  void defer(Callback<> callback) override;
+  void run_in_background(Callback<> work, Callback<> on_done) override;
+  void stop_with_error(Error error) override;
+};
+
+}  // namespace reckon
