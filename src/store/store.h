@@ -52,6 +52,21 @@ struct StoreUsage {
   bool is_full = false;
 };
 
+// For metrics. Counters start at zero when the store is opened.
+struct StoreStatistics {
+  uint64_t log_write_count = 0;
+  uint64_t log_written_bytes = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t segment_count = 0;
+  uint64_t compacted_segment_count = 0;
+  uint64_t relocated_bytes = 0;
+  uint64_t scrubbed_bytes = 0;
+  // The running time since the last complete scrub ended or the store was created.
+  Duration scrub_age{};
+  // Current versions that are known to be corrupt.
+  uint64_t corrupt_object_count = 0;
+};
+
 // Iterates over one pool's committed keys, tombstones included, in byte order. Valid only until
 // the store is next changed.
 class KeyCursor {
@@ -76,6 +91,7 @@ class Store {
 
   virtual StoreId get_store_id() const = 0;
   virtual StoreUsage get_usage() const = 0;
+  virtual StoreStatistics get_statistics() const = 0;
 
   // Calls `on_durable` once every earlier change is durable. Callbacks run in order, and never
   // inside this call.

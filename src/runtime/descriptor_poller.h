@@ -1,0 +1,16 @@
+#pragma once
+
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+// A scheduler that also waits on file descriptors. Only production I/O code uses it.
+class PollingScheduler : public Scheduler {
+ public:
+  // Calls `on_readable` whenever `descriptor` becomes readable. The callback must consume all
+  // available input. The caller keeps ownership of `descriptor`.
+  virtual void watch_descriptor(int descriptor, Callback<> on_readable) = 0;
+  virtual void unwatch_descriptor(int descriptor) = 0;
+};
+
+}  // namespace reckon

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "common/result.h"
+#include "reckon/bytes.h"
+
+namespace reckon {
+
+// Returns the NotFound, NoSpace or IoError that corresponds to `error_number`.
+tl::unexpected<Error> make_file_error(int error_number, std::string_view operation,
+                                      std::string_view path);
+
+// Owns an open file or directory. All methods block and are thread-safe.
+class DiskDescriptor {
+ public:
+  // `flags` are those of open(2). A created file is accessible to its owner alone.
+  static Result<std::shared_ptr<DiskDescriptor>> open_path(std::string path, int flags);
+
+  DiskDescriptor(int number, std::string path) : number_(number), path_(std::move(path)) {}
+  DiskDescriptor(const DiskDescriptor&) = delete;
+  DiskDescriptor& operator=(const DiskDescriptor&) = delete;
+  ~DiskDescriptor();
+
+  int get_number() const { return number_; }
+  const std::string& get_path() const { return path_; }
+
+  // Returns the error in errno if `status`, the result of system call `operation`, is negative.
+  Result<void> check_status(int64_t status, std::string_view operation) const;
+
+  // Returns fewer than `size` bytes only at the end of the file.
+  Result<Bytes> read_range(uint64_t offset, size_t size) const;
+  // `flags` are those of pwritev2(2).
+  Result<void> write_range(uint64_t offset, std::string_view data, int flags) const;
+
+ private:
+  int number_;
+  std::string path_;
+};
+
+}  // namespace reckon

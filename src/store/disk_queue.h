@@ -1,0 +1,22 @@
+#pragma once
+
+#include "runtime/descriptor_poller.h"
+#include "store/descriptor.h"
+
+namespace reckon {
+
+// Performs disk I/O without blocking the loop. Callbacks run on the loop, never inside the call.
+class DiskQueue {
+ public:
+  virtual ~DiskQueue() = default;
+
+  virtual void start_read(std::shared_ptr<DiskDescriptor> file, uint64_t offset, size_t size,
+                          Callback<Result<Bytes>> on_done) = 0;
+  virtual void start_durable_write(std::shared_ptr<DiskDescriptor> file, uint64_t offset,
+                                   Bytes data, Callback<Result<void>> on_done) = 0;
+};
+
+Result<std::unique_ptr<DiskQueue>> create_uring_queue(PollingScheduler& scheduler);
+std::unique_ptr<DiskQueue> create_thread_queue(Scheduler& scheduler);
+
+}  // namespace reckon

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "runtime/file_system.h"
+#include "runtime/scheduler.h"
+#include "store/store.h"
+#include "store/store_options.h"
+
+namespace reckon {
+
+// Opens the store in `file_system` and replays its log, or creates one with a random store id if
+// there is none. Returns InvalidArgument if the store belongs to another cluster or node, or has
+// another format version. Blocks. The arguments must outlive the store, which uses only files whose
+// names start with "store-", "segment-" or "index".
+Result<std::unique_ptr<Store>> open_store(Scheduler& scheduler, FileSystem& file_system,
+                                          const StoreOptions& options);
+
+}  // namespace reckon

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+
+#include "common/ids.h"
+#include "common/units.h"
+
+namespace reckon {
+
+enum class IndexKind : uint8_t { RocksDb = 0, Memory = 1 };
+
+struct StoreOptions {
+  // Recorded when the store is created, and checked when it is opened.
+  ClusterId cluster_id;
+  NodeId node_id;
+  IndexKind index_kind = IndexKind::RocksDb;
+
+  // The path of the FileSystem. Only IndexKind::RocksDb uses it.
+  std::filesystem::path directory;
+  // Limits the total size of the segments. With 0, the limit is the free space of the disk.
+  uint64_t capacity_bytes = 0;
+
+  // Segments grow with the store, between these sizes. A larger record gets a segment of its size.
+  uint64_t min_segment_bytes = 2 * kMiB;
+  uint64_t max_segment_bytes = kGiB;
+  // The amount of log that starts a checkpoint, which bounds the replay time.
+  uint64_t checkpoint_interval_bytes = 512 * kMiB;
+  // The time from the end of one scrub to the start of the next.
+  Duration scrub_interval = 24h * 7;
+};
+
+}  // namespace reckon
