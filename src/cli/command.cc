@@ -1,0 +1,177 @@
+#include "cli/command.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
+
+#include <CLI/CLI.hpp>
+
+namespace reckon {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+int get_exit_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::InvalidArgument:
+      return kUsageExitCode;
+    case ErrorCode::NotFound:
+    case ErrorCode::PoolNotFound:
+      return 3;
+    case ErrorCode::ConditionFailed:
+      return 4;
+    case ErrorCode::Unavailable:
+    case ErrorCode::OutcomeUnknown:
+    case ErrorCode::Timeout:
+    case ErrorCode::ConnectFailed:
+    case ErrorCode::ConnectionLost:
+    case ErrorCode::Overloaded:
+    case ErrorCode::NotLeader:
+      return 5;
+    case ErrorCode::AccessDenied:
+      return 6;
+    default:
+      return 1;
+  }
+}
+
+}  // namespace
+
+Option Option::set_required() const { return Option(*option_->required()->default_str("")); }
+
+Option Option::set_range(double min_value, double max_value) const {
+  const auto check_value = [=](const std::string& text) {
+    double value = 0;
+    return absl::SimpleAtod(text, &value) && value >= min_value && value <= max_value
+               ? std::string()
+               : fmt::format("{} is not a number from {} to {}", text, min_value, max_value);
+  };
+  return Option(*option_->check(check_value));
+}
+
+Option Option::set_choices(const std::vector<std::string>& choices) const {
+  return Option(*option_->transform(CLI::IsMember(choices, CLI::ignore_case)));
+}
+
+Option Option::set_value_name(const std::string& value_name) const {
+  return Option(*option_->type_name(value_name));
+}
+
+Option Option::exclude_option(Option other) const {
+  return Option(*option_->excludes(other.option_));
+}
+
+Command Command::add_group(const std::string& name, const std::string& description) const {
+  return Command(*app_->add_subcommand(name, description)->require_subcommand(1));
+}
+
+Command Command::get_group(const std::string& name) const {
+  return Command(*app_->get_subcommand(name));
+}
+
+Command Command::add_subcommand(const std::string& name, const std::string& description,
+                                const std::string& examples) const {
+  const std::string footer = "Examples:\n  " + absl::StrReplaceAll(examples, {{"\n", "\n  "}});
+  const bool is_first_in_group = app_->get_parent() != nullptr && app_->get_subcommands({}).empty();
+  if (is_first_in_group) app_->footer(footer);
+  return Command(*app_->add_subcommand(name, description)->footer(footer));
+}
+
+template <typename T>
+Option Command::add_option(const std::string& name, T& value,
+                           const std::string& description) const {
+  return Option(*app_->add_option(name, value, description)->capture_default_str());
+}
+
+#define RECKON_INSTANTIATE_OPTION(T)                                                         \
+  template Option Command::add_option<T>(const std::string&, std::add_lvalue_reference_t<T>, \
+                                         const std::string&) const
+
+RECKON_INSTANTIATE_OPTION(std::string);
+RECKON_INSTANTIATE_OPTION(uint32_t);
+RECKON_INSTANTIATE_OPTION(uint64_t);
+RECKON_INSTANTIATE_OPTION(double);
+RECKON_INSTANTIATE_OPTION(std::optional<std::string>);
+RECKON_INSTANTIATE_OPTION(std::optional<uint32_t>);
+RECKON_INSTANTIATE_OPTION(std::optional<uint64_t>);
+RECKON_INSTANTIATE_OPTION(std::optional<double>);
+RECKON_INSTANTIATE_OPTION(std::vector<std::string>);
+RECKON_INSTANTIATE_OPTION(std::vector<uint32_t>);
+
+Option Command::add_duration_option(const std::string& name, Duration& value,
+                                    const std::string& description) const {
+  const auto parse_value = [name, &value](const std::string& text) {
+    absl::Duration parsed;
+    if (!absl::ParseDuration(absl::AsciiStrToLower(text), &parsed) ||
+        parsed < absl::ZeroDuration() || parsed > absl::Hours(24 * 365)) {
+      throw CLI::ValidationError(
+          name, fmt::format("{} is not a duration of at most a year, such as 500ms or 10s", text));
+    }
+    value = absl::ToChronoNanoseconds(parsed);
+  };
+  return Option(*app_->add_option_function<std::string>(name, parse_value, description)
+                     ->type_name("DURATION")
+                     ->default_str(absl::FormatDuration(absl::FromChrono(value))));
+}
+
+Option Command::add_size_option(const std::string& name, std::optional<uint64_t>& size_bytes,
+                                const std::string& description) const {
+  return Option(*app_->add_option(name, size_bytes, description)
+                     ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+                     ->type_name("SIZE"));
+}
+
+Option Command::add_flag(const std::string& name, bool& is_set,
+                         const std::string& description) const {
+  return Option(*app_->add_flag(name, is_set, description));
+}
+
+void Command::add_connection_options(ConnectionArguments& connection) const {
+  app_->add_option("--config", connection.config_path, "Monitor addresses and key, in TOML")
+      ->envname("RECKON_CONFIG")
+      ->type_name("FILE")
+      ->required();
+  add_duration_option("--timeout", connection.timeout, "Timeout of each request");
+}
+
+void Command::add_json_flag(bool& prints_json) const {
+  add_flag("--json", prints_json, "Print the result as JSON");
+}
+
+void Command::set_callback(std::function<Result<void>()> callback) const {
+  app_->final_callback([callback = std::move(callback)] {
+    Result<void> result = callback();
+    if (std::fflush(stdout) != 0 && result) {
+      result = make_error(ErrorCode::IoError, "cannot write to standard output: {}",
+                          std::strerror(errno));
+    }
+    if (result) return;
+    fmt::print(stderr, "error: {}\n", result.error().message);
+    throw CLI::RuntimeError(get_exit_code(result.error().code));
+  });
+}
+
+int run_command_line(int argument_count, char** arguments, void (*add_commands)(Command)) {
+  CLI::App app("Reckon: an object storage cluster whose clients compute placement", "reckon");
+  app.set_version_flag("--version", RECKON_VERSION);
+  app.require_subcommand(1);
+  add_commands(Command(app));
+  app.footer(
+      "Examples:\n"
+      "  reckon cluster start --dir /tmp/cluster\n"
+      "  export RECKON_CONFIG=/tmp/cluster/admin.toml\n"
+      "  reckon put default/intro.mp4 intro.mp4\n\n"
+      "Exit codes: 0 success, 1 other error, 2 usage, 3 not found, 4 condition failed,\n"
+      "5 unavailable or outcome unknown, 6 access denied");
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  return 0;
+}
+
+}  // namespace reckon

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace reckon {
+
+// Each add_NAME_commands() is defined in NAME_commands.cc and called from main.cc. Keep them
+// sorted.
+
+}  // namespace reckon

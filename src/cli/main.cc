@@ -1,0 +1,18 @@
+#include "cli/command_groups.h"
+
+namespace reckon {
+namespace {
+
+void add_all_commands(Command root) {
+  // Several files add subcommands to these groups.
+  root.add_group("node", "Run and administer storage nodes");
+  root.add_group("monitor", "Run and administer monitors");
+  root.add_group("map", "Inspect, balance and simulate the cluster map");
+}
+
+}  // namespace
+}  // namespace reckon
+
+int main(int argument_count, char** arguments) {
+  return reckon::run_command_line(argument_count, arguments, reckon::add_all_commands);
+}
