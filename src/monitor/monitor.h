@@ -1,0 +1,38 @@
+#pragma once
+
+#include "monitor/monitor_options.h"
+#include "protocol/pg_record.h"
+#include "runtime/file_system.h"
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+// The first state of a cluster. It is the same for every monitor.
+struct ClusterSeed {
+  ClusterId cluster_id;
+  std::vector<MonitorInfo> monitors;
+  // At least a monitor key, a node key and an admin key.
+  std::vector<AccessKey> access_keys;
+};
+
+// Writes the state of monitor `id` of a new cluster. Fails with AlreadyExists if the directory has
+// state. A monitor that starts on an empty directory never creates a cluster; it recovers from its
+// peers. Blocks.
+Result<void> create_monitor_state(FileSystem& file_system, MonitorId id, const ClusterSeed& seed);
+
+// One monitor process. Not thread-safe.
+class Monitor {
+ public:
+  // Loads the state in `file_system` and listens on `options.listen_address`.
+  static Result<std::unique_ptr<Monitor>> start(MonitorOptions options, Scheduler& scheduler,
+                                                Transport& transport, FileSystem& file_system);
+  ~Monitor();
+
+  bool is_leader() const;
+  // Returns the committed map, or null if the monitor has no state.
+  MapPointer get_map() const;
+  // Returns the committed record of `pg`, or null if it is not in the map.
+  const PgRecord* find_pg_record(PgId pg) const;
+};
+
+}  // namespace reckon

@@ -1,0 +1,188 @@
+#pragma once
+
+// Messages between the monitors and storage nodes or clients. All use Channel::Control.
+
+#include <variant>
+
+#include "map/cluster_map.h"
+#include "protocol/object.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// How far the monitors' log had advanced when a reply was sent. A storage node persists the highest
+// values that it has acted on, and reports them in a WitnessReply.
+struct LogPosition {
+  uint64_t ballot = 0;
+  uint64_t commit_index = 0;
+
+  friend bool operator==(const LogPosition&, const LogPosition&) = default;
+};
+
+// The answer of a monitor that is not the leader. The request may have been executed if the monitor
+// lost its leadership meanwhile.
+struct LeaderRedirect {
+  // Empty if the monitor knows of no leader.
+  Address leader_address;
+};
+
+template <typename Body>
+struct LeaderReply {
+  LogPosition position;
+  Body body;
+};
+
+// The wire form of a request that only the leader answers. LeaderConnection sends it.
+template <typename Request>
+struct LeaderRequest {
+  static constexpr MessageType kType = Request::kType;
+  using Reply = std::variant<LeaderRedirect, LeaderReply<typename Request::Reply>>;
+
+  Request body;
+};
+
+// Gives a node's process a boot id. For the leader; it can be repeated. The reply waits for the
+// lease of the previous process to expire. These errors are final:
+//   AlreadyExists     another process with this node id is alive
+//   InvalidArgument   the store belongs to another cluster or node, or `node` is not valid
+struct RegisterNodeRequest {
+  static constexpr MessageType kType{300};
+  struct Reply {
+    // If false, nothing changed: repeat the request with `boot_id` as its `previous_boot_id`. Only
+    // a live process can, so a delayed request never supersedes a newer process.
+    bool is_registered = false;
+    BootId boot_id;
+    ClusterId cluster_id;
+  };
+
+  // 0 if the node's directory has not yet joined a cluster.
+  ClusterId cluster_id;
+  // `node.weight` applies only to a node that is not in the map.
+  NodeInfo node;
+  // Random; chosen when the process starts.
+  uint64_t process_nonce = 0;
+  BootId previous_boot_id;
+};
+
+// Marks a node down, without damping, until it registers again. For the leader. The node stops
+// using its read lease before it sends this, and answers seal requests until its pgs have moved.
+struct StopNodeRequest {
+  static constexpr MessageType kType{301};
+  // An epoch in which the node is down.
+  using Reply = Epoch;
+
+  NodeId node_id;
+  BootId boot_id;
+};
+
+struct NodeUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t live_bytes = 0;
+  uint64_t object_count = 0;
+  bool is_full = false;
+};
+
+// What a node observes at the time of a heartbeat. Each replaces the previous one.
+struct NodeReport {
+  NodeUsage usage;
+  // The pgs whose primary is this node but which are not serving, sorted.
+  std::vector<PgId> peering_pgs;
+  // The node's own disk is stalled or too slow to serve.
+  bool is_disk_stalled = false;
+  // Peers that have stopped answering, or that answer far more slowly than the node's other peers.
+  std::vector<NodeId> failing_peers;
+};
+
+struct AccessKeySet {
+  // Increases with every change, from 1.
+  uint64_t version = 0;
+  // Sorted by name.
+  std::vector<AccessKey> keys;
+};
+
+// Lets a node serve reads alone, once it has applied `epoch`, until `duration` after it sent the
+// heartbeat. The monitors add the margin for clock drift.
+struct ReadLease {
+  Epoch epoch;
+  Duration duration{};
+};
+
+struct HeartbeatReply {
+  LogPosition position;
+  MapStamp map_stamp;
+  // Every epoch after the request's, or a full map.
+  MapUpdate map_update;
+  ClusterTime cluster_time;
+  // Absent without a quorum, and for a node that is down or suspected.
+  std::optional<ReadLease> lease;
+  // Present if newer than the request's `access_key_version`.
+  std::optional<AccessKeySet> access_keys;
+};
+
+// Any monitor answers, within a lease duration, with or without a quorum. A node should change
+// monitors after a reply that is late or has no lease. A node whose map shows a higher boot id for
+// it, or no longer contains it, must exit. Fails with InvalidArgument in another cluster.
+struct HeartbeatRequest {
+  static constexpr MessageType kType{302};
+  using Reply = HeartbeatReply;
+
+  // 0 if the node's directory has not yet joined a cluster.
+  ClusterId cluster_id;
+  NodeId node_id;
+  // 0 before registration, when a node needs the access keys to answer a WitnessRequest.
+  BootId boot_id;
+  MapStamp map_stamp;
+  ClusterTime cluster_time;
+  uint64_t access_key_version = 0;
+  NodeReport report;
+};
+
+// Delivers a new epoch to a node without waiting for its next heartbeat. Any monitor replies as
+// soon as it has an epoch after `map_stamp`, or with an empty update within kMaxWait.
+struct WatchMapRequest {
+  static constexpr MessageType kType{303};
+  static constexpr Duration kMaxWait = 10s;
+  using Reply = MapUpdate;
+
+  MapStamp map_stamp;
+};
+
+// From a monitor: asks which process listens on a node's address.
+struct ProbeRequest {
+  static constexpr MessageType kType{310};
+  struct Reply {
+    NodeId node_id;
+    // 0 before registration.
+    BootId boot_id;
+  };
+};
+
+// From monitors that restart without all their members. A node answers, before registration too,
+// once it has durably raised the ballot of its LogPosition to `ballot`. From then on it ignores
+// every reply with a lower ballot.
+struct WitnessRequest {
+  static constexpr MessageType kType{311};
+  struct Reply {
+    NodeId node_id;
+    StoreId store_id;
+    // The position before this request raised it.
+    LogPosition position;
+    // The highest epoch that the node has acted on, which it may have received from a peer.
+    Epoch epoch;
+  };
+
+  uint64_t ballot = 0;
+};
+
+// From a starting client. Any monitor that has a map answers, with or without a quorum.
+struct BootstrapRequest {
+  static constexpr MessageType kType{400};
+  struct Reply {
+    ClusterId cluster_id;
+    // A random sample of the storage nodes, those that are up first.
+    std::vector<Address> node_addresses;
+  };
+};
+
+}  // namespace reckon
