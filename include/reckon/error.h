@@ -39,6 +39,8 @@ enum class ErrorCode : uint8_t {
   NotLeader = 39,
   Sealed = 40,
   RequestExpired = 41,
+  // Two different maps have the same epoch, or belong to different clusters.
+  MapConflict = 42,
 };
 
 // Callers branch on `code`; `message` names the operation, the values and the corrective action.

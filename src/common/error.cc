@@ -48,6 +48,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "not_leader";
     case ErrorCode::Sealed:
       return "sealed";
+    case ErrorCode::MapConflict:
+      return "map_conflict";
     case ErrorCode::RequestExpired:
       return "request_expired";
   }

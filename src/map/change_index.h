@@ -1,0 +1,28 @@
+#pragma once
+
+#include "map/map_delta.h"
+
+namespace reckon {
+
+// The epoch at which each part of a map last changed. With the current map it yields the merged
+// delta from any older epoch, in space proportional to the node count (journal/map-deltas.md).
+struct ChangeIndex {
+  struct NodeEpochs {
+    Epoch info;
+    Epoch liveness;
+  };
+
+  Epoch settings_epoch;
+  Epoch removal_epoch;
+  std::map<NodeId, NodeEpochs> nodes;
+
+  void record_delta(const MapDelta& delta);
+
+  // True if the index has exactly the nodes of `map`, and no later epoch.
+  bool matches_map(const ClusterMap& map) const;
+
+  // Requires matches_map(map).
+  MapDelta make_merged_delta(const ClusterMap& map, Epoch base_epoch) const;
+};
+
+}  // namespace reckon

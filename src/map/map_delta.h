@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "map/cluster_map.h"
+
+namespace reckon {
+
+// The new value of everything that changed after `base` and up to `stamp`. Because the values are
+// absolute, a delta applies to the map of any epoch in that interval. A delta from epoch 0 is a
+// full map. Encodable by common/codec.h.
+struct MapDelta {
+  ClusterId cluster_id;
+  // The hash is 0 in a merged delta, whose sender need not know it.
+  MapStamp base;
+  MapStamp stamp;
+  std::optional<MapSettings> settings;
+  // If set, every other node of the older map is removed. Listing the survivors lets a merged
+  // delta span any number of removals without a record of each.
+  std::optional<std::set<NodeId>> retained_nodes;
+  // Added or changed, sorted by id.
+  std::vector<NodeInfo> nodes;
+  std::map<NodeId, NodeLiveness> liveness;
+};
+
+// Returns the map at `delta.stamp`, or `base` itself if it is at least as new. A null `base` is
+// epoch 0. `delta` may be untrusted. Errors:
+//   EpochGap       `base` is older than `delta.base`
+//   MapConflict    the two disagree on the cluster id or on the hash of an epoch; this is fatal
+//   ProtocolError  `delta` is malformed
+Result<MapPointer> apply_delta(const MapPointer& base, const MapDelta& delta);
+
+// Returns the delta from epoch 0 to `map`.
+MapDelta make_full_delta(const ClusterMap& map);
+
+// Returns ErrorCode::MapConflict if the stamps have the same epoch and different hashes.
+Result<void> check_stamps_agree(MapStamp local, MapStamp remote);
+
+}  // namespace reckon

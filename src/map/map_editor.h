@@ -1,0 +1,53 @@
+#pragma once
+
+#include "map/map_delta.h"
+
+namespace reckon {
+
+// Collects a batch of changes into the delta for the next epoch. Deterministic. A call that fails
+// changes nothing.
+class MapEditor {
+ public:
+  // Edits the first map of a new cluster.
+  explicit MapEditor(ClusterId cluster_id);
+  explicit MapEditor(MapPointer base);
+
+  // These include the changes so far. A change invalidates the pointer and the reference.
+  const NodeInfo* find_node(NodeId id) const;
+  NodeLiveness get_liveness(NodeId id) const;
+  const MapSettings& get_settings() const;
+
+  // Adds or replaces a node. A new node is down and out.
+  Result<void> set_node(const NodeInfo& node);
+  // These return ErrorCode::NotFound for an unknown node.
+  Result<void> set_liveness(NodeId id, NodeLiveness liveness);
+  Result<void> remove_node(NodeId id);
+
+  // Ignores `pool.id` and returns the assigned one, or AlreadyExists or InvalidArgument.
+  Result<PoolId> create_pool(PoolInfo pool);
+  Result<void> delete_pool(PoolId id);
+
+  Result<void> set_monitors(std::vector<MonitorInfo> monitors);
+  // The level never decreases.
+  Result<void> set_feature_level(uint32_t feature_level);
+  void set_maintenance(bool is_in_maintenance);
+
+  // False if the edited map equals the base.
+  bool has_changes() const;
+
+  // Returns the delta to the next epoch, for apply_delta() or MapHistory::append_delta(). This is
+  // the only function that computes a map hash.
+  MapDelta build_delta() const;
+
+ private:
+  Result<void> check_node_exists(NodeId id) const;
+  Result<void> replace_settings(MapSettings settings);
+
+  MapPointer base_;
+  std::optional<MapSettings> settings_;
+  // These hold only values that differ from `base_`. An empty optional is a removed node.
+  std::map<NodeId, std::optional<NodeInfo>> nodes_;
+  std::map<NodeId, NodeLiveness> liveness_;
+};
+
+}  // namespace reckon

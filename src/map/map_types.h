@@ -1,0 +1,100 @@
+#pragma once
+
+// The parts of a cluster map. Their field order is part of the map's format.
+
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/result.h"
+
+namespace reckon {
+
+inline constexpr uint32_t kMaxReplicaCount = 5;
+inline constexpr NodeId kMaxNodeId{65534};
+inline constexpr Epoch kMaxEpoch{uint64_t{1} << 48};
+inline constexpr size_t kMaxMonitorCount = 16;
+inline constexpr size_t kMaxPoolCount = 4096;
+// Summed over all pools.
+inline constexpr uint32_t kMaxPgCount = 1 << 20;
+// Applies to addresses and to the names of pools, racks and hosts.
+inline constexpr size_t kMaxLabelSize = 255;
+// 1.0 in 16.16 fixed point.
+inline constexpr uint32_t kUnitWeight = 1 << 16;
+
+// Computed once by the monitors, over an epoch's committed bytes and its parent's hash.
+using MapHash = TaggedInteger<struct MapHashTag, uint64_t>;
+
+// Identifies the map that a participant holds. Every operation carries one.
+struct MapStamp {
+  Epoch epoch;
+  MapHash hash;
+
+  friend bool operator==(const MapStamp&, const MapStamp&) = default;
+};
+
+enum class FailureDomain : uint8_t { Rack = 0, Host = 1 };
+
+struct MonitorInfo {
+  MonitorId id;
+  std::string address;
+
+  friend bool operator==(const MonitorInfo&, const MonitorInfo&) = default;
+};
+
+struct PoolInfo {
+  PoolId id;
+  std::string name;
+  // A power of two.
+  uint32_t pg_count = 0;
+  uint32_t replica_count = 3;
+  FailureDomain failure_domain = FailureDomain::Rack;
+
+  friend bool operator==(const PoolInfo&, const PoolInfo&) = default;
+};
+
+// The part of a node's state that changes rarely.
+struct NodeInfo {
+  NodeId id;
+  std::string address;
+  std::string rack;
+  // Unique within the rack.
+  std::string host;
+  // 16.16 fixed point. A node of weight 0 is in no replica set.
+  uint32_t weight = 0;
+  StoreId store_id;
+  // The balancer's factor on `weight`, in 16.16 fixed point. Never 0.
+  uint32_t correction = kUnitWeight;
+
+  friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
+};
+
+struct NodeLiveness {
+  BootId boot_id;
+  bool is_up = false;
+  bool is_in = false;
+  // Set by `reckon node lost`, and cleared when the node registers again.
+  bool is_lost = false;
+
+  friend bool operator==(const NodeLiveness&, const NodeLiveness&) = default;
+};
+
+// Everything in the map that is not per node.
+struct MapSettings {
+  // Gates new formats during a rolling upgrade.
+  uint32_t feature_level = 1;
+  // While set, the monitors mark no node out automatically.
+  bool is_in_maintenance = false;
+  std::vector<MonitorInfo> monitors;
+  // Sorted by id.
+  std::vector<PoolInfo> pools;
+  PoolId next_pool_id{1};
+
+  friend bool operator==(const MapSettings&, const MapSettings&) = default;
+};
+
+// These return ErrorCode::InvalidArgument, naming the field that is out of range.
+Result<void> validate_node(const NodeInfo& node);
+Result<void> validate_settings(const MapSettings& settings);
+
+}  // namespace reckon

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "map/cluster_map.h"
+
+namespace reckon {
+
+// Counts of pg replicas on one node.
+struct NodeMovement {
+  uint64_t count_before = 0;
+  uint64_t count_after = 0;
+  uint64_t received_count = 0;
+};
+
+struct MovementEstimate {
+  // Pg replicas under the newer map, and how many of them must be copied.
+  uint64_t replica_count = 0;
+  uint64_t moved_replica_count = 0;
+  // Pgs for which the newer map has fewer hosts than the replica count.
+  uint64_t undersized_pg_count = 0;
+  std::map<NodeId, NodeMovement> nodes;
+};
+
+// Compares the target sets of every pg that is in both maps.
+MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& after);
+
+}  // namespace reckon
