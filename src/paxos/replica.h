@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "paxos/options.h"
+#include "paxos/state_machine.h"
+#include "paxos/status.h"
+#include "protocol/messenger.h"
+#include "runtime/file_system.h"
+
+namespace reckon::paxos {
+
+// Writes the first state of a new cluster. Every monitor's directory must get the same `members`
+// (1, 3 or 5) and the same `snapshot`, and the first election needs all of them running. Returns
+// AlreadyExists if the directory has Paxos state. Blocks.
+Result<void> create_replica_directory(FileSystem& file_system, const Members& members,
+                                      const Bytes& snapshot);
+
+// One monitor's part in Multi-Paxos. Not thread-safe. No callback runs inside the call that
+// registers it, or after destruction. The messenger must deliver no frame after destruction.
+class Replica {
+ public:
+  Replica(Scheduler& scheduler, Messenger& messenger, FileSystem& file_system,
+          StateMachine& state_machine, Options options);
+  ~Replica();
+
+  // Loads the snapshot and the committed entries into the state machine, blocking, and starts as a
+  // learner. With an empty or corrupt directory the state machine is first loaded from a peer. A
+  // later disk error stops the process.
+  Result<void> start();
+
+  // Replicates `command`. Commands proposed in one loop iteration share a message and a disk write.
+  // `on_done` runs directly after apply_command(), with its result. NotLeader, Overloaded and
+  // InvalidArgument mean that the command was not proposed; OutcomeUnknown that the leadership
+  // ended first.
+  void propose(Bytes command, Callback<Result<Bytes>> on_done);
+
+  // Succeeds once a majority has confirmed this leader's ballot in a round begun after this call,
+  // or fails with NotLeader. Concurrent calls share a round. Waits for no disk.
+  void confirm_leadership(Callback<Result<void>> on_done);
+
+  // Moves monitor `id` to `address`, where it starts with an empty directory and recovers. Fails
+  // as propose() does, with NotFound, or with Unsafe while monitor `id` still votes.
+  void replace_member(MonitorId id, Address address, Callback<Result<void>> on_done);
+
+  // Records the operator's statement that the state of monitor `id` is gone for good, so that the
+  // current cold start stops waiting for it. Any running monitor may be told; it needs no quorum.
+  // Fails with NotFound, or with InvalidArgument if a leader exists.
+  Result<void> declare_member_lost(MonitorId id);
+
+  // True between StateMachine::start_leading() and stop_leading().
+  bool is_leader() const;
+  // Returns the monitor, possibly this one, that has recently acted as the leader.
+  std::optional<MonitorId> get_leader_hint() const;
+  const Members& get_members() const;
+  // Covers everything applied so far. Every reply to a storage node carries it.
+  CommitStamp get_commit_stamp() const;
+  Status get_status() const;
+};
+
+}  // namespace reckon::paxos

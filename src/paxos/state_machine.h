@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "reckon/bytes.h"
+#include "reckon/error.h"
+
+namespace reckon::paxos {
+
+struct Witness {
+  NodeId node_id;
+  StoreId store_id;
+  bool is_up = false;
+};
+
+// The storage nodes that a cold start consults.
+struct WitnessSet {
+  // Every node that is up or in, and not lost.
+  std::vector<Witness> nodes;
+  // How many nodes that are up may fail to report: the lowest replica count of any pool, less 1.
+  uint32_t max_absent_count = 0;
+};
+
+// The replicated state. The replica never calls these methods from inside propose(),
+// replace_member() or confirm_leadership(), and they may call those three.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies the next committed command, deterministically, and returns the result for its
+  // proposer. The commands of one leadership that commit are a prefix of those proposed.
+  virtual Bytes apply_command(const Bytes& command) = 0;
+
+  // Applied in log order, like a command, after a cold start that could not read every monitor's
+  // disk. Commits that no reporting witness saw may then be lost, although an absent node or a
+  // client has seen them. Advances the epoch, and every other counter whose values must never be
+  // reused, by `count`.
+  virtual void skip_identifiers(uint64_t count) = 0;
+
+  virtual Bytes save_snapshot() const = 0;
+  // Replaces the whole state. After a cold start it need not descend from the current state.
+  virtual Result<void> load_snapshot(const Bytes& snapshot) = 0;
+
+  virtual WitnessSet get_witnesses() const = 0;
+
+  // This monitor leads, and has applied the entries of all earlier ballots.
+  virtual void start_leading() = 0;
+  // Follows start_leading(), and precedes the failure of the pending proposals and confirmations.
+  virtual void stop_leading() = 0;
+};
+
+}  // namespace reckon::paxos

@@ -1,0 +1,69 @@
+#pragma once
+
+// Storage nodes witness the monitors' commits, so that monitors that restart without a voting
+// majority can tell whether their disks are current. See journal/monitor-cold-start.md.
+
+#include <algorithm>
+
+#include "common/ids.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// One attempt of one monitor to become the Paxos leader.
+struct Ballot {
+  // Increases with each cold start, so that the new ballot exceeds ballots that no disk remembers.
+  uint64_t generation = 0;
+  uint64_t round = 0;
+  MonitorId proposer;
+
+  friend auto operator<=>(const Ballot&, const Ballot&) = default;
+};
+
+// Identifies one entry of the monitors' log, and thereby every entry before it.
+struct PaxosPosition {
+  // The ballot in which the entry was first proposed.
+  Ballot ballot;
+  uint64_t index = 0;
+
+  friend auto operator<=>(const PaxosPosition&, const PaxosPosition&) = default;
+};
+
+// The position of the last entry that a monitor knew to be committed when it sent a reply.
+using CommitStamp = PaxosPosition;
+
+// What a storage node persists about the monitors.
+struct WitnessState {
+  CommitStamp highest_commit;
+  uint64_t min_generation = 0;
+
+  // Records the `stamp` of a monitor's reply. Returns false if a cold start has superseded the
+  // sender; the node must then ignore the reply.
+  [[nodiscard]] bool admit_stamp(const CommitStamp& stamp) {
+    if (stamp.ballot.generation < min_generation) return false;
+    min_generation = stamp.ballot.generation;
+    highest_commit = std::max(highest_commit, stamp);
+    return true;
+  }
+
+  friend bool operator==(const WitnessState&, const WitnessState&) = default;
+};
+
+struct WitnessReply {
+  // If this exceeds the node's `min_generation`, the node adopts it, persists it and reports again.
+  uint64_t min_generation = 0;
+};
+
+// A storage node, registered or not, sends this to every monitor about twice a second for as long
+// as it gets no answer from a leader.
+struct WitnessReport {
+  static constexpr MessageType kType{690};
+  using Reply = WitnessReply;
+
+  NodeId node_id;
+  StoreId store_id;
+  // `state.min_generation` is durable.
+  WitnessState state;
+};
+
+}  // namespace reckon
