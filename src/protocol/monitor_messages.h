@@ -6,18 +6,9 @@
 
 #include "map/cluster_map.h"
 #include "protocol/object.h"
-#include "runtime/transport.h"
+#include "protocol/witness.h"
 
 namespace reckon {
-
-// How far the monitors' log had advanced when a reply was sent. A storage node persists the highest
-// values that it has acted on, and reports them in a WitnessReply.
-struct LogPosition {
-  uint64_t ballot = 0;
-  uint64_t commit_index = 0;
-
-  friend bool operator==(const LogPosition&, const LogPosition&) = default;
-};
 
 // The answer of a monitor that is not the leader. The request may have been executed if the monitor
 // lost its leadership meanwhile.
@@ -28,7 +19,7 @@ struct LeaderRedirect {
 
 template <typename Body>
 struct LeaderReply {
-  LogPosition position;
+  CommitStamp commit_stamp;
   Body body;
 };
 
@@ -109,7 +100,7 @@ struct ReadLease {
 };
 
 struct HeartbeatReply {
-  LogPosition position;
+  CommitStamp commit_stamp;
   MapStamp map_stamp;
   // Every epoch after the request's, or a full map.
   MapUpdate map_update;
@@ -122,7 +113,8 @@ struct HeartbeatReply {
 
 // Any monitor answers, within a lease duration, with or without a quorum. A node should change
 // monitors after a reply that is late or has no lease. A node whose map shows a higher boot id for
-// it, or no longer contains it, must exit. Fails with InvalidArgument in another cluster.
+// it, or no longer contains it, must exit. Fails with InvalidArgument in another cluster, and with
+// Unavailable on a monitor that is still recovering.
 struct HeartbeatRequest {
   static constexpr MessageType kType{302};
   using Reply = HeartbeatReply;
@@ -130,7 +122,7 @@ struct HeartbeatRequest {
   // 0 if the node's directory has not yet joined a cluster.
   ClusterId cluster_id;
   NodeId node_id;
-  // 0 before registration, when a node needs the access keys to answer a WitnessRequest.
+  // 0 before registration.
   BootId boot_id;
   MapStamp map_stamp;
   ClusterTime cluster_time;
@@ -156,23 +148,6 @@ struct ProbeRequest {
     // 0 before registration.
     BootId boot_id;
   };
-};
-
-// From monitors that restart without all their members. A node answers, before registration too,
-// once it has durably raised the ballot of its LogPosition to `ballot`. From then on it ignores
-// every reply with a lower ballot.
-struct WitnessRequest {
-  static constexpr MessageType kType{311};
-  struct Reply {
-    NodeId node_id;
-    StoreId store_id;
-    // The position before this request raised it.
-    LogPosition position;
-    // The highest epoch that the node has acted on, which it may have received from a peer.
-    Epoch epoch;
-  };
-
-  uint64_t ballot = 0;
 };
 
 // From a starting client. Any monitor that has a map answers, with or without a quorum.
