@@ -1,0 +1,2 @@
+reckon_add_module(simulation_runtime reckon_protocol)
+target_include_directories(reckon_simulation_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,112 @@
+#include "simulation/runtime/simulated_file_system.h"
+
+#include "common/result.h"
+#include "simulation/runtime/simulated_process.h"
+
+namespace reckon {
+
+class SimulatedFileSystem::OpenFile final : public File,
+                                            public std::enable_shared_from_this<OpenFile> {
+ public:
+  OpenFile(const SimulatedFileSystem& file_system, std::shared_ptr<SimulatedInode> inode)
+      : process_(file_system.process_),
+        disk_(file_system.disk_),
+        random_(file_system.random_),
+        inode_(std::move(inode)) {}
+
+  Result<uint64_t> get_size() override { return inode_->get_contents().size(); }
+
+  Result<Bytes> read(uint64_t offset, size_t size) override {
+    const std::string_view contents = inode_->get_contents();
+    return Bytes::copy_from(contents.substr(std::min<uint64_t>(offset, contents.size()), size));
+  }
+
+  Result<void> write(uint64_t offset, std::string_view data) override {
+    RECKON_RETURN_IF_ERROR(begin_change(offset + data.size()));
+    inode_->write(offset, data);
+    return {};
+  }
+
+  Result<void> resize(uint64_t size) override {
+    RECKON_RETURN_IF_ERROR(begin_change(size));
+    inode_->resize(size);
+    return {};
+  }
+
+  Result<void> sync() override { return sync_range(0, inode_->get_contents().size()); }
+
+  void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
+    if (process_.is_running() && random_.draw_bool(disk_.get_options().cached_read_probability)) {
+      return on_done(read(offset, size));
+    }
+    process_.start_timer(disk_.draw_latency(), [file = shared_from_this(), offset, size,
+                                                on_done = std::move(on_done)]() mutable {
+      on_done(file->read(offset, size));
+    });
+  }
+
+  // Like a write with O_DSYNC, this makes no other write to the file durable.
+  void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
+    const auto result = std::make_shared<Result<void>>();
+    const auto file = shared_from_this();
+    process_.run_in_background(
+        [file, result, offset, data] { *result = file->write(offset, data.view()); },
+        [file, result, offset, size = data.size(), on_done = std::move(on_done)]() mutable {
+          on_done(*result ? file->sync_range(offset, size) : *result);
+        });
+  }
+
+ private:
+  Result<void> begin_change(uint64_t end_offset) {
+    RECKON_RETURN_IF_ERROR(process_.begin_disk_operation());
+    const uint64_t size = inode_->get_contents().size();
+    if (end_offset > size && end_offset - size > disk_.get_space().available_bytes) {
+      return make_error(ErrorCode::NoSpace, "no space to extend a file to {} bytes", end_offset);
+    }
+    return {};
+  }
+
+  Result<void> sync_range(uint64_t offset, uint64_t size) {
+    RECKON_RETURN_IF_ERROR(process_.begin_disk_operation());
+    if (random_.draw_bool(disk_.get_options().sync_failure_probability)) {
+      inode_->lose_unsynced_writes(random_, 0.5);
+      return make_error(ErrorCode::IoError, "injected sync failure");
+    }
+    inode_->sync_range(offset, size);
+    return {};
+  }
+
+  SimulatedProcess& process_;
+  SimulatedDisk& disk_;
+  SeededRandom& random_;
+  std::shared_ptr<SimulatedInode> inode_;
+};
+
+Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::string& name,
+                                                             OpenMode mode) {
+  std::shared_ptr<SimulatedInode> inode = disk_.find_file(name);
+  if (!inode) {
+    if (mode == OpenMode::Existing) return make_error(ErrorCode::NotFound, "no file {}", name);
+    RECKON_RETURN_IF_ERROR(process_.begin_disk_operation());
+    inode = std::make_shared<SimulatedInode>();
+    disk_.change_directory("", name, inode);
+  }
+  return std::make_shared<OpenFile>(*this, std::move(inode));
+}
+
+Result<void> SimulatedFileSystem::rename_file(const std::string& old_name,
+                                              const std::string& new_name) {
+  RECKON_RETURN_IF_ERROR(process_.begin_disk_operation());
+  std::shared_ptr<SimulatedInode> inode = disk_.find_file(old_name);
+  if (!inode) return make_error(ErrorCode::NotFound, "no file {}", old_name);
+  disk_.change_directory(old_name, new_name, std::move(inode));
+  return {};
+}
+
+Result<void> SimulatedFileSystem::sync_directory() {
+  RECKON_RETURN_IF_ERROR(process_.begin_disk_operation());
+  disk_.sync_directory();
+  return {};
+}
+
+}  // namespace reckon

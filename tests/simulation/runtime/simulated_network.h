@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "runtime/transport.h"
+#include "simulation/runtime/event_queue.h"
+
+namespace reckon {
+
+class SimulatedMachine;
+class SimulatedTransport;
+
+// May be changed at any time. Probabilities are per frame.
+struct SimulatedNetworkOptions {
+  Duration min_latency = 50us;
+  Duration max_latency = 500us;
+  // A stall, as after packet loss, delays a frame and those behind it on its connection.
+  double stall_probability = 0;
+  Duration max_stall = 300ms;
+  // A reset closes the connection and loses some of the frames in flight.
+  double reset_probability = 0;
+  // Applies between two listening processes. The copy arrives up to `max_stall` later.
+  double duplicate_probability = 0;
+
+  // A connection that cannot reach its peer retries at this interval until a timeout.
+  Duration retransmit_interval = 50ms;
+  Duration connect_timeout = 2s;
+  Duration retransmit_timeout = 10s;
+};
+
+struct SentFrame {
+  SimulatedMachine* source;
+  // Null if no process has ever listened on the address.
+  SimulatedMachine* destination;
+  Frame frame;
+};
+
+// Later frames on the connection overtake a dropped or held frame.
+enum class FrameAction : uint8_t { Deliver, Drop, Hold };
+
+// The links between machines, and the faults on them.
+class SimulatedNetwork {
+ public:
+  using FrameFilter = std::function<FrameAction(const SentFrame&)>;
+  using FrameObserver = std::function<void(const SentFrame&)>;
+  using Machines = std::vector<const SimulatedMachine*>;
+
+  explicit SimulatedNetwork(EventQueue& events) : events_(events) {}
+
+  SimulatedNetworkOptions& get_options() { return options_; }
+
+  // Frames on a blocked link wait, as in TCP, until it heals or their connection times out.
+  // block_link() affects one direction; the other calls affect both.
+  void block_link(const SimulatedMachine& source, const SimulatedMachine& destination);
+  void unblock_link(const SimulatedMachine& source, const SimulatedMachine& destination);
+  void partition_machines(const Machines& first_side, const Machines& second_side);
+  void isolate_machine(const SimulatedMachine& machine) { isolated_machines_.insert(&machine); }
+  void rejoin_machine(const SimulatedMachine& machine) { isolated_machines_.erase(&machine); }
+  void heal_partitions();
+  bool is_reachable(const SimulatedMachine& source, const SimulatedMachine& destination) const;
+
+  // Observers and then the filter see each frame inside Transport::send().
+  void add_frame_observer(FrameObserver observer) { observers_.push_back(std::move(observer)); }
+  // A null `filter` delivers every frame.
+  void set_frame_filter(FrameFilter filter) { filter_ = std::move(filter); }
+  size_t get_held_frame_count() const { return held_frames_.size(); }
+  // Sends the held frames that satisfy `predicate`, or all if it is null, in their original order.
+  void release_held_frames(const std::function<bool(const SentFrame&)>& predicate = nullptr);
+
+ private:
+  friend class SimulatedTransport;
+  friend class SimulatedSocket;
+
+  struct HeldFrame {
+    SentFrame sent;
+    Callback<Frame> transmit;
+  };
+
+  FrameAction inspect_frame(const SentFrame& sent);
+  Duration draw_latency();
+  // Returns the transport that last listened on `address`, even if it has stopped, or null.
+  SimulatedTransport* find_listener(const Address& address) const;
+
+  EventQueue& events_;
+  SimulatedNetworkOptions options_;
+  absl::flat_hash_map<Address, SimulatedTransport*> listeners_;
+  absl::flat_hash_set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> blocked_links_;
+  absl::flat_hash_set<const SimulatedMachine*> isolated_machines_;
+  std::vector<FrameObserver> observers_;
+  FrameFilter filter_;
+  std::vector<HeldFrame> held_frames_;
+};
+
+}  // namespace reckon

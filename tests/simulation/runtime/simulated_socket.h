@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "simulation/runtime/simulated_network.h"
+
+namespace reckon {
+
+// One end of a simulated connection, with the frames that it has sent and that are still in flight.
+class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
+ public:
+  SimulatedSocket(SimulatedTransport& transport, ConnectionId id);
+
+  ConnectionId get_id() const { return id_; }
+  bool is_open() const { return is_open_; }
+  // Null on an outbound connection.
+  const std::shared_ptr<const AccessKey>& get_peer_key() const { return peer_key_; }
+
+  void start_handshake(Address address);
+  void send_frame(Frame frame);
+
+  // The peer sees the disconnect after the frames in flight.
+  void close_gracefully();
+  // Loses a suffix of the frames in flight. The peer sees the disconnect after the others.
+  void close_with_reset();
+  // Loses a suffix of the frames in flight. The peer sees the disconnect only if it sends a frame.
+  void close_silently();
+
+ private:
+  struct Packet {
+    Duration arrival_time;
+    // Empty at the end of the stream.
+    std::optional<Frame> frame;
+  };
+
+  void schedule_call(Duration delay, void (SimulatedSocket::*method)());
+  void attempt_handshake();
+  void transmit_packet(std::optional<Frame> frame);
+  void schedule_delivery();
+  void deliver_packets();
+  void lose_packets();
+  void close_with_error(ErrorCode code, std::string message);
+  SimulatedMachine* find_peer_machine() const;
+
+  SimulatedTransport& transport_;
+  SimulatedNetwork& network_;
+  EventQueue& events_;
+  ConnectionId id_;
+  Address peer_address_;
+  Duration connect_deadline_{};
+  // Null until the handshake completes.
+  SimulatedTransport* peer_transport_ = nullptr;
+  std::weak_ptr<SimulatedSocket> peer_;
+  std::shared_ptr<const AccessKey> peer_key_;
+  std::deque<Packet> packets_;
+  bool is_open_ = true;
+  bool is_delivery_scheduled_ = false;
+};
+
+}  // namespace reckon

@@ -1,0 +1,96 @@
+#include "simulation/runtime/simulated_transport.h"
+
+#include "simulation/runtime/simulated_machine.h"
+
+namespace reckon {
+
+Result<void> SimulatedTransport::listen(const Address& address, KeyLookup key_lookup) {
+  SimulatedTransport*& listener = network_.listeners_[address];
+  if (listener != nullptr && listener->is_listening()) {
+    return make_error(ErrorCode::IoError, "cannot listen on {}: address in use", address);
+  }
+  listener = this;
+  key_lookup_ = std::move(key_lookup);
+  return {};
+}
+
+ConnectionId SimulatedTransport::connect(const Address& address, Channel channel) {
+  ConnectionId& connection = outbound_connections_[address].at(static_cast<size_t>(channel));
+  if (find_open_socket(connection) == nullptr) {
+    const std::shared_ptr<SimulatedSocket> socket = create_socket();
+    connection = socket->get_id();
+    if (process_.is_running()) socket->start_handshake(address);
+  }
+  return connection;
+}
+
+void SimulatedTransport::send(ConnectionId connection, Frame frame) {
+  RECKON_ASSERT(frame.body.size() <= kMaxFrameBodySize, "message type {} has {} bytes", frame.type,
+                frame.body.size());
+  SimulatedSocket* const socket = find_open_socket(connection);
+  if (socket != nullptr && process_.is_running()) socket->send_frame(std::move(frame));
+}
+
+void SimulatedTransport::close(ConnectionId connection) {
+  if (SimulatedSocket* const socket = find_open_socket(connection)) socket->close_gracefully();
+}
+
+void SimulatedTransport::close_revoked_connections() {
+  for (const auto& [connection, socket] : sockets_) {
+    if (!socket->get_peer_key()) continue;
+    const auto current_key = key_lookup_(socket->get_peer_key()->name);
+    if (!current_key || *current_key != *socket->get_peer_key()) socket->close_gracefully();
+  }
+}
+
+void SimulatedTransport::reset_connections() {
+  for (const auto& [connection, socket] : sockets_) socket->close_with_reset();
+}
+
+void SimulatedTransport::abort_connections() {
+  for (const auto& [connection, socket] : sockets_) socket->close_silently();
+}
+
+SimulatedMachine& SimulatedTransport::get_machine() const { return process_.get_machine(); }
+
+bool SimulatedTransport::is_listening() const { return key_lookup_ && process_.is_running(); }
+
+std::shared_ptr<SimulatedSocket> SimulatedTransport::create_socket() {
+  ++last_connection_.value;
+  return sockets_[last_connection_] = std::make_shared<SimulatedSocket>(*this, last_connection_);
+}
+
+SimulatedSocket* SimulatedTransport::find_open_socket(ConnectionId connection) const {
+  const auto socket = sockets_.find(connection);
+  return socket != sockets_.end() && socket->second->is_open() ? socket->second.get() : nullptr;
+}
+
+void SimulatedTransport::receive_frame(const SimulatedSocket& socket, Frame frame) {
+  if (handler_ == nullptr) return;
+  EventQueue::set_log_source(get_machine().get_name());
+  handler_->handle_frame(socket.get_id(), socket.get_peer_key(), std::move(frame));
+}
+
+void SimulatedTransport::report_disconnect(ConnectionId connection, Error reason) {
+  process_.defer([this, connection, reason = std::move(reason)] {
+    sockets_.erase(connection);
+    if (handler_ != nullptr) handler_->handle_disconnect(connection, reason);
+  });
+}
+
+AccessKey make_test_key(Role role) {
+  return {.name = fmt::format("test-role-{}", static_cast<int>(role)),
+          .secret = std::string(AccessKey::kSecretSize, static_cast<char>(role)),
+          .role = role,
+          .pool_rights = {{"*", true, true}}};
+}
+
+std::shared_ptr<const AccessKey> find_test_key(std::string_view name) {
+  for (const Role role : {Role::Client, Role::Node, Role::Monitor, Role::Admin}) {
+    AccessKey key = make_test_key(role);
+    if (key.name == name) return std::make_shared<const AccessKey>(std::move(key));
+  }
+  return nullptr;
+}
+
+}  // namespace reckon

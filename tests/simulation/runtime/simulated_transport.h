@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "simulation/runtime/simulated_socket.h"
+
+namespace reckon {
+
+class SimulatedProcess;
+
+// The connections of one process.
+class SimulatedTransport final : public Transport {
+ public:
+  SimulatedTransport(SimulatedProcess& process, SimulatedNetwork& network, AccessKey key)
+      : process_(process), network_(network), key_(std::move(key)) {}
+
+  void set_handler(TransportHandler* handler) override { handler_ = handler; }
+  Result<void> listen(const Address& address, KeyLookup key_lookup) override;
+  ConnectionId connect(const Address& address, Channel channel) override;
+  void send(ConnectionId connection, Frame frame) override;
+  void close(ConnectionId connection) override;
+  void close_revoked_connections() override;
+
+  // Closes every connection and loses some of the frames in flight.
+  void reset_connections();
+  // As above, but without telling the peers.
+  void abort_connections();
+
+ private:
+  friend class SimulatedSocket;
+
+  SimulatedMachine& get_machine() const;
+  bool is_listening() const;
+  std::shared_ptr<SimulatedSocket> create_socket();
+  SimulatedSocket* find_open_socket(ConnectionId connection) const;
+  void receive_frame(const SimulatedSocket& socket, Frame frame);
+  void report_disconnect(ConnectionId connection, Error reason);
+
+  SimulatedProcess& process_;
+  SimulatedNetwork& network_;
+  AccessKey key_;
+  KeyLookup key_lookup_;
+  TransportHandler* handler_ = nullptr;
+  ConnectionId last_connection_;
+  // A socket stays here until its disconnect is reported.
+  absl::btree_map<ConnectionId, std::shared_ptr<SimulatedSocket>> sockets_;
+  // The latest connection to each address, by channel.
+  absl::flat_hash_map<Address, std::array<ConnectionId, 3>> outbound_connections_;
+};
+
+// Returns a key with `role` and rights to every pool, which find_test_key() accepts.
+AccessKey make_test_key(Role role);
+// A KeyLookup.
+std::shared_ptr<const AccessKey> find_test_key(std::string_view name);
+
+}  // namespace reckon
