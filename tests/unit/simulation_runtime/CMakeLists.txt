@@ -1,0 +1,1 @@
+reckon_add_unit_test(simulation_runtime reckon_simulation_runtime)
