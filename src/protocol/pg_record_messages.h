@@ -19,6 +19,7 @@ struct ReadPgRecordRequest {
 // Starts `activation` by compare-and-swap. The reply is the committed record, whether or not the
 // swap happened, so the request can be repeated. The swap happens only if:
 //   - the record's latest activation is `expected_activation`, and `activation.id` is higher;
+//   - the purge floor is `expected_purge_floor`, under which the members staged;
 //   - `activation.members` is the replica set under the current map, with its store and boot ids;
 //   - for each member of the record's activations that is not in `sealed_members`, every lease that
 //     names an epoch below the one current when this request arrived has expired.
@@ -37,6 +38,7 @@ struct ActivatePgRequest {
   // The durable claims of each of `activation.members`, including the staged tail.
   std::vector<RangeSet> member_ranges;
   std::vector<Member> sealed_members;
+  Sequence expected_purge_floor = 0;
 
   bool is_valid() const {
     return !activation.members.empty() && member_ranges.size() == activation.members.size();

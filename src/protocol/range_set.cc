@@ -43,10 +43,12 @@ bool RangeSet::contains(const RangeSet& other) const {
   return std::ranges::all_of(other.ranges, [&](SequenceRange range) { return contains(range); });
 }
 
-bool RangeSet::intersects(const RangeSet& other) const {
-  RangeSet remainder = *this;
-  remainder.remove(other);
-  return remainder != *this;
+RangeSet RangeSet::get_intersection(const RangeSet& other) const {
+  RangeSet difference = *this;
+  difference.remove(other);
+  RangeSet intersection = *this;
+  intersection.remove(difference);
+  return intersection;
 }
 
 RangeSet RangeSet::get_missing(SequenceRange range) const {

@@ -32,8 +32,8 @@ struct RangeSet {
   bool is_empty() const { return ranges.empty(); }
   bool contains(SequenceRange range) const;
   bool contains(const RangeSet& other) const;
-  bool intersects(const RangeSet& other) const;
 
+  RangeSet get_intersection(const RangeSet& other) const;
   // Returns the part of `range` that is not in this set.
   RangeSet get_missing(SequenceRange range) const;
   // Returns the highest n such that the set contains 1 to n.

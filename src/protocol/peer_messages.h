@@ -1,0 +1,186 @@
+#pragma once
+
+// Messages between the storage nodes of one pg. A request that names an activation fails with
+// Sealed if the receiver will never again serve that activation.
+
+#include <algorithm>
+
+#include "protocol/object.h"
+#include "protocol/seal_quorum.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// Returns whether `entries` have the sequence numbers `after` + 1 and up.
+inline bool are_entries_consecutive(const std::vector<LogEntry>& entries, Sequence after) {
+  return std::ranges::all_of(
+      entries, [&](const LogEntry& entry) { return entry.get_sequence() == ++after; });
+}
+
+// Committed facts about a pg. A store applies them before it answers from its copy, which resolves
+// its pending entries and its purge floor.
+struct PgView {
+  PgId pg;
+  PgRecord record;
+  // A commit watermark of `record.writable`.
+  Sequence committed = 0;
+};
+
+// Replication.
+
+struct AppendReply {
+  // The member's log is durable up to here.
+  Sequence durable_end = 0;
+  bool is_store_full = false;
+};
+
+// From the primary to a member, which skips entries that it has and entries after a gap.
+struct AppendRequest {
+  static constexpr MessageType kType{200};
+  using Reply = AppendReply;
+
+  PgId pg;
+  ActivationId activation;
+  // Starts the activation. Sent until the member has replied once.
+  std::optional<PgRecord> record;
+  Sequence committed = 0;
+  std::vector<LogEntry> entries;
+};
+
+// From an idle primary to a member.
+struct CommitNotice {
+  static constexpr MessageType kType{201};
+
+  PgId pg;
+  ActivationId activation;
+  Sequence committed = 0;
+};
+
+struct ConfirmReply {
+  Sequence committed = 0;
+};
+
+// Succeeds only if the receiver is active in `activation`.
+struct ConfirmRequest {
+  static constexpr MessageType kType{202};
+  using Reply = ConfirmReply;
+
+  PgId pg;
+  ActivationId activation;
+};
+
+// Peering.
+
+// From a member that is not active to its primary.
+struct SealedNotice {
+  static constexpr MessageType kType{210};
+
+  PgId pg;
+  // The member refuses every activation up to this one.
+  ActivationId sealed_through;
+};
+
+struct SealReply {
+  SealResponse response;
+  // Set only if `response.has_state`.
+  Sequence committed = 0;
+  std::vector<LogEntry> pending;
+
+  Sequence get_end() const { return committed + pending.size(); }
+  bool is_valid() const { return are_entries_consecutive(pending, committed); }
+};
+
+// Ends the activations in `record` on the receiver, and asks for its state in the writable one.
+struct SealRequest {
+  static constexpr MessageType kType{211};
+  using Reply = SealReply;
+
+  PgId pg;
+  NodeId sender;
+  MapStamp map_stamp;
+  PgRecord record;
+};
+
+struct StageReply {
+  // The member's durable claims, including the staged tail.
+  RangeSet ranges;
+};
+
+// Makes the receiver a member of `activation`, should that become the successor of `record`.
+struct StageRequest {
+  static constexpr MessageType kType{212};
+  using Reply = StageReply;
+
+  PgId pg;
+  NodeId sender;
+  MapStamp map_stamp;
+  PgRecord record;
+  Activation activation;
+  // The highest watermark among the seal replies, and the entries above it in the longest log.
+  Sequence committed = 0;
+  std::vector<LogEntry> tail;
+  // The node with the longest log, which supplies the request table.
+  NodeId log_source;
+
+  bool is_valid() const { return are_entries_consecutive(tail, committed); }
+};
+
+struct FetchRequestRowsReply {
+  std::vector<RequestRow> rows;
+  bool has_more = false;
+  // Rows created before this time may be missing.
+  ClusterTime request_floor;
+};
+
+// Asks for the request table's rows in (`after`, `view.committed`].
+struct FetchRequestRowsRequest {
+  static constexpr MessageType kType{213};
+  using Reply = FetchRequestRowsReply;
+
+  PgView view;
+  Sequence after = 0;
+};
+
+// Recovery.
+
+struct LookupReply {
+  // The ranges that `object` accounts for.
+  RangeSet claims;
+  Sequence purge_floor = 0;
+  StoredObject object;
+};
+
+// Asks a holder for its highest committed version of `key`.
+struct LookupRequest {
+  static constexpr MessageType kType{220};
+  using Reply = LookupReply;
+
+  PgView view;
+  std::string key;
+  ByteRange range;
+
+  bool is_valid() const { return is_valid_key(key); }
+};
+
+struct CopyReply {
+  // `objects` are the holder's current versions from here to the end of the requested range.
+  Sequence after = 0;
+  std::vector<StoredObject> objects;
+  // A version is omitted if the holder has a later one, which is at most `committed`.
+  ActivationId activation;
+  Sequence committed = 0;
+};
+
+// Asks a holder for the newest part of `range`: at least one object, and about `max_bytes`.
+struct CopyRequest {
+  static constexpr MessageType kType{221};
+  using Reply = CopyReply;
+
+  PgView view;
+  SequenceRange range;
+  uint32_t max_bytes = 0;
+
+  bool is_valid() const { return !range.is_empty() && max_bytes <= kMaxFrameBodySize / 2; }
+};
+
+}  // namespace reckon

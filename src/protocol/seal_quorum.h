@@ -1,0 +1,21 @@
+#pragma once
+
+#include "protocol/pg_record.h"
+
+namespace reckon {
+
+// A store that has sealed an activation.
+struct SealResponse {
+  Member member;
+  // Whether the store has installed that activation.
+  bool has_state = false;
+};
+
+// Returns whether the longest log among `responses` is sure to contain every entry that the
+// writable `activation` committed. It is if one member has run continuously since the activation.
+// A restarted member may have an old disk, so otherwise every member that is not lost must respond;
+// once a majority has responded with state, members that are out need not.
+bool is_seal_quorum(const ClusterMap& map, const Activation& activation,
+                    std::span<const SealResponse> responses);
+
+}  // namespace reckon
