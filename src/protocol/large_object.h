@@ -1,0 +1,79 @@
+#pragma once
+
+// The stored form of an object that is too large for one log entry. All keys are in its pg.
+//
+//   'u' hash upload                 the marker, which exists while the upload can commit
+//   'c' hash upload extent index    a chunk; its metadata is the name of the object
+//   'c' hash upload 0 number        a part of a multipart upload: a Manifest with one extent
+//   'o' name                        the Manifest
+//
+// Chunks, parts and the manifest are written only if the marker is present, and a deleted marker is
+// never created again. So once the marker is absent, a chunk that the object's current manifest
+// does not reference will never be referenced.
+
+#include "protocol/object.h"
+#include "reckon/types.h"
+
+namespace reckon {
+
+inline constexpr uint8_t kLargeObjectFormatVersion = 1;
+
+// Both are random.
+using UploadId = TaggedInteger<struct UploadIdTag, uint64_t>;
+using ExtentId = TaggedInteger<struct ExtentIdTag, uint64_t>;
+
+inline constexpr ExtentId kPartListExtentId{0};
+
+// The chunks written by one stream. Each has `chunk_size` bytes, except the last.
+struct Extent {
+  ExtentId id;
+  uint64_t size_bytes = 0;
+  uint64_t chunk_size = 0;
+
+  bool is_valid() const {
+    return size_bytes <= kMaxPutSize && chunk_size > 0 && chunk_size <= kMaxInlineSize;
+  }
+};
+
+struct Manifest {
+  uint8_t format_version = kLargeObjectFormatVersion;
+  UploadId upload_id;
+  // The content is their concatenation.
+  std::vector<Extent> extents;
+
+  uint64_t get_size_bytes() const;
+  bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
+};
+
+// Stored with kind Manifest, so that its deletion notifies the chunk collector.
+struct UploadMarker {
+  uint8_t format_version = kLargeObjectFormatVersion;
+  std::string object_name;
+  WallTime creation_time;
+  // The collector deletes the marker after this time. Writers extend it.
+  ClusterTime expiry_time;
+
+  bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
+};
+
+// Builds the stored keys of one upload.
+struct UploadKeys {
+  uint64_t key_hash = 0;
+  UploadId upload_id;
+
+  // Returns the upload that a marker or chunk key belongs to, or nothing for any other key.
+  static std::optional<UploadKeys> parse_key(std::string_view key);
+
+  std::string make_marker_key() const;
+  // The prefix of every chunk key and part key.
+  std::string make_chunk_prefix() const;
+  std::string make_extent_prefix(ExtentId extent_id) const;
+  std::string make_chunk_key(ExtentId extent_id, uint64_t chunk_index) const;
+  std::string make_part_key(uint32_t part_number) const;
+};
+
+// Each returns 0 unless `key` has the length of a chunk key.
+ExtentId get_extent_id(std::string_view key);
+uint32_t get_part_number(std::string_view key);
+
+}  // namespace reckon

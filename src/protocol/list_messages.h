@@ -1,0 +1,68 @@
+#pragma once
+
+// Ordered listing of stored keys.
+
+#include "protocol/client_messages.h"
+#include "protocol/key_range.h"
+
+namespace reckon {
+
+struct KeyEntry {
+  std::string key;
+  ObjectInfo info;
+};
+
+// The result of scanning a KeyRange from its start.
+struct KeyBatch {
+  // Ascending.
+  std::vector<KeyEntry> entries;
+  // The scan covered every key below this one. Absent if it reached the end of the range.
+  std::optional<std::string> next_key;
+};
+
+struct ListResult {
+  // The requested pgs that `batch` covers, ascending. The client asks other members for the rest.
+  std::vector<uint32_t> pg_indexes;
+  // Keys that exist, and only the first one of each common prefix.
+  KeyBatch batch;
+};
+
+// From a client to any member of the pgs. The result reflects every write that was acknowledged
+// before the request was sent. It may have fewer than `max_entry_count` entries and a `next_key`.
+struct ListRequest {
+  static constexpr MessageType kType{110};
+  using Reply = ClientReply<ListResult>;
+
+  RequestHeader header;
+  PoolId pool;
+  std::vector<uint32_t> pg_indexes;
+  KeyRange range;
+  uint32_t max_entry_count = 0;
+
+  bool is_valid() const { return max_entry_count > 0; }
+};
+
+// What one store holds of one pg.
+struct PgClaims {
+  RangeSet ranges;
+  Sequence purge_floor = 0;
+};
+
+// One store's committed keys, tombstones included, and its claims at the same instant.
+struct StoreScan {
+  // One for each requested pg.
+  std::vector<PgClaims> claims;
+  KeyBatch batch;
+};
+
+// From a member that lacks ranges of the pgs to a holder. `range.delimiter` is ignored.
+struct ScanStoreRequest {
+  static constexpr MessageType kType{290};
+  using Reply = StoreScan;
+
+  PoolId pool;
+  std::vector<uint32_t> pg_indexes;
+  KeyRange range;
+};
+
+}  // namespace reckon
