@@ -26,10 +26,13 @@ bool has_error_code(const Result<T>& result, ErrorCode code) {
 
 }  // namespace reckon
 
-// Returns from the enclosing function if `expression`, a Result, holds an error.
-#define RECKON_RETURN_IF_ERROR(expression)                       \
-  do {                                                           \
-    if (auto&& checked_result = (expression); !checked_result) { \
-      return ::reckon::forward_error(checked_result);            \
-    }                                                            \
+#define RECKON_FORWARD_ERROR_WITH(keyword, ...)                   \
+  do {                                                            \
+    if (auto&& checked_result = (__VA_ARGS__); !checked_result) { \
+      keyword ::reckon::forward_error(checked_result);            \
+    }                                                             \
   } while (false)
+
+// These return from the enclosing function or coroutine if their argument, a Result, is an error.
+#define RECKON_RETURN_IF_ERROR(...) RECKON_FORWARD_ERROR_WITH(return, __VA_ARGS__)
+#define RECKON_CO_RETURN_IF_ERROR(...) RECKON_FORWARD_ERROR_WITH(co_return, __VA_ARGS__)

@@ -1,16 +1,9 @@
 #pragma once
 
-#include "pg/node_services.h"
-#include "protocol/client_messages.h"
-#include "protocol/messenger.h"
-#include "store/store.h"
+#include "map/assignment_tracker.h"
+#include "pg/peer_dispatcher.h"
 
 namespace reckon {
-
-struct PgOptions {
-  // How often a member tells the monitors what it holds, so that tombstones can be purged.
-  Duration purge_interval = 10min;
-};
 
 // All pgs of one storage node: replication, reads, peering and recovery. It handles the messages
 // between storage nodes itself. Not thread-safe.
@@ -19,7 +12,6 @@ class PgHost {
   // `self` has the boot id that the monitors assigned to this process.
   PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Messenger& messenger,
          Store& store, NodeServices& services);
-  ~PgHost();
 
   // Applies the node's next map. The first call directly follows construction, with a map that
   // contains `self`. A map that skips an epoch ends every activation on this node.
@@ -27,14 +19,30 @@ class PgHost {
 
   // These check ownership under the current map and fail with the codes listed in ReplyHeader. They
   // wait briefly for a pg that is peering. `on_done` runs exactly once, possibly inside the call.
-  void read_object(PgId pg, std::string key, ByteRange range,
+  void read_object(PgId id, std::string key, ByteRange range,
                    Callback<Result<StoredObject>> on_done);
-  void mutate_object(PgId pg, Mutation mutation, Callback<Result<MutationResult>> on_done);
+  void mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done);
+  // Returns a view that covers every write to `key`, or to kAllKeys, acknowledged before this call.
+  void pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done);
 
   // Returns the pgs whose primary is this node but which are not serving, sorted.
   std::vector<PgId> list_peering_pgs() const;
   // Returns the number of pgs whose replica set contains this node.
   size_t count_assigned_pgs() const;
+
+ private:
+  tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
+  void schedule_maintenance();
+  void run_maintenance();
+  Task<void> repair_objects();
+
+  PgContext context_;
+  AssignmentTracker assignments_;
+  PgTable pgs_;
+  PeerDispatcher dispatcher_;
+  Timer maintenance_timer_;
+  TaskScope read_tasks_;
+  TaskScope repair_task_;
 };
 
 }  // namespace reckon

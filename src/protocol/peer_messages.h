@@ -125,6 +125,14 @@ struct StageRequest {
   bool is_valid() const { return are_entries_consecutive(tail, committed); }
 };
 
+// From the primary of a read-only activation to the other members, once it has started.
+struct RecordNotice {
+  static constexpr MessageType kType{214};
+
+  PgId pg;
+  PgRecord record;
+};
+
 struct FetchRequestRowsReply {
   std::vector<RequestRow> rows;
   bool has_more = false;

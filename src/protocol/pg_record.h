@@ -12,7 +12,13 @@ namespace reckon {
 struct ActivationId {
   // The primary's epoch when it began the attempt; 0 means "no activation".
   Epoch epoch;
+  // Counts from 1.
   uint64_t attempt_number = 0;
+
+  // Returns an id that is lower than this one, and not lower than that of any earlier attempt.
+  ActivationId get_predecessor() const {
+    return {epoch, attempt_number > 0 ? attempt_number - 1 : 0};
+  }
 
   friend auto operator<=>(const ActivationId&, const ActivationId&) = default;
 };

@@ -165,6 +165,20 @@ class TaskScope {
   std::list<task_internal::Root*> roots_;
 };
 
+// Passes the result of `task` to `on_done`.
+template <typename T, typename Function>
+Task<void> forward_result(Task<T> task, Function on_done) {
+  on_done(co_await task);
+}
+
+// Runs `task` in `scope`, concurrently with the caller.
+template <typename T>
+Future<T> start_task(TaskScope& scope, Task<T> task) {
+  Future<T> result;
+  scope.spawn(forward_result(std::move(task), result.get_callback()));
+  return result;
+}
+
 Task<void> sleep_for(Scheduler& scheduler, Duration delay);
 
 }  // namespace reckon

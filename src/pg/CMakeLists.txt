@@ -1,0 +1,1 @@
+reckon_add_module(pg reckon_protocol)

@@ -1,0 +1,55 @@
+#include "pg/active_member.h"
+
+namespace reckon {
+
+ActiveMember::ActiveMember(ActivationContext context, std::optional<KeySet> undecided_keys)
+    : context_(std::move(context)),
+      is_writable_(!undecided_keys),
+      read_barrier_(context_, std::move(undecided_keys)),
+      recovery_(context_) {
+  if (context_.is_primary() && is_writable_)
+    executor_ = std::make_unique<MutationExecutor>(context_);
+}
+
+bool ActiveMember::can_read_locally(std::string_view key) const {
+  return context_.has_whole_history() && read_barrier_.is_open(key);
+}
+
+void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completion on_done) {
+  if (executor_) return executor_->submit_mutation(std::move(mutation), std::move(on_done));
+  on_done(make_error(ErrorCode::Unavailable,
+                     "pg {} is read-only because only {} hosts are up for its replicas",
+                     context_.get_pg(), context_.activation.members.size()));
+}
+
+void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> responder) {
+  Store& store = context_.node.store;
+  context_.replica.apply_watermark(request.activation, request.committed);
+  Sequence end = context_.replica.get_state().get_end();
+  for (LogEntry& entry : request.entries) {
+    if (entry.get_sequence() != end + 1) continue;
+    store.append_entry(request.pg, std::move(entry));
+    ++end;
+  }
+  // The reply is safe even after a seal, because the seal reply includes every entry up to `end`.
+  store.sync_changes([&store, end, responder = std::move(responder)] {
+    responder.send_reply({end, store.get_usage().is_full});
+  });
+}
+
+void ActiveMember::run_maintenance() {
+  if (!is_writable_) return;
+  const ReplicaState& state = context_.replica.get_state();
+  const bool has_missed_watermark =
+      state.committed < std::exchange(end_at_last_maintenance_, state.get_end());
+  if (has_missed_watermark && !context_.is_primary())
+    read_barrier_.confirm_activation([](const Result<void>&) {});
+  recovery_.start_due_work();
+}
+
+void ActiveMember::fail_requests() {
+  read_barrier_.fail_confirmations();
+  if (executor_) executor_->fail_mutations();
+}
+
+}  // namespace reckon

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "pg/mutation_executor.h"
+#include "pg/read_barrier.h"
+#include "pg/recovery.h"
+
+namespace reckon {
+
+// Serves one activation of a pg on one member. It exists only in memory, from the moment that the
+// member learns that the activation started until the member seals it.
+class ActiveMember {
+ public:
+  // `undecided_keys` is set for a read-only activation.
+  ActiveMember(ActivationContext context, std::optional<KeySet> undecided_keys);
+
+  const ActivationContext& get_context() const { return context_; }
+  ReadBarrier& get_read_barrier() { return read_barrier_; }
+
+  // Returns whether the local store alone can answer a read of `key` now.
+  bool can_read_locally(std::string_view key) const;
+
+  // Requires that this member is the primary.
+  void submit_mutation(Mutation mutation, MutationExecutor::Completion on_done);
+
+  void handle_append(AppendRequest request, Responder<AppendReply> responder);
+
+  void run_maintenance();
+
+  // Completes every request in progress with an error. Call it before destruction, unless the whole
+  // node is stopping.
+  void fail_requests();
+
+ private:
+  ActivationContext context_;
+  bool is_writable_;
+  ReadBarrier read_barrier_;
+  std::unique_ptr<MutationExecutor> executor_;
+  Recovery recovery_;
+  Sequence end_at_last_maintenance_ = 0;
+};
+
+}  // namespace reckon

@@ -1,0 +1,66 @@
+#include "pg/holder_client.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const RangeSet& needed) {
+  const Activation& writable = view.record.writable;
+  std::map<std::pair<uint64_t, uint64_t>, NodeId> ranking;
+  for (const Holder& holder : view.record.holders) {
+    if (holder.store_id == context.self.store_id ||
+        !is_store_up(*context.map, holder.node_id, holder.store_id)) {
+      continue;
+    }
+    RangeSet missing = needed;
+    missing.remove(holder.ranges);
+    if (writable.find_member(holder.store_id) != nullptr) {
+      missing.remove(SequenceRange{writable.start_after, view.committed});
+    }
+    ranking[{missing.count_sequences(), context.scheduler.generate_random()}] = holder.node_id;
+  }
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(ranking.size());
+  for (const auto& [rank, node_id] : ranking) node_ids.push_back(node_id);
+  return node_ids;
+}
+
+Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view, std::string key,
+                                                ByteRange range) {
+  Store& store = context.store;
+  const Future<> prefetch;
+  store.prefetch_object(view.pg, key, prefetch.get_callback());
+  co_await prefetch;
+
+  // The local version, the claims and the floor come from one state of the store.
+  const Sequence local_version = store.find_object(view.pg, key).sequence;
+  const ReplicaState& state = store.get_replica(view.pg);
+  RangeSet needed = state.claims.get_missing({local_version, view.committed});
+  const Sequence known_tombstones_end = std::max(state.purge_floor, state.claims.get_prefix_end());
+  const Future<Result<StoredObject>> local_read;
+  store.read_object(view.pg, key, range, local_read.get_callback());
+
+  Result<StoredObject> latest = co_await local_read;
+  if (!latest) needed.add(SequenceRange{local_version - 1, local_version});
+  if (needed.is_empty()) co_return latest;
+
+  RECKON_COUNT_EVENT("pg_read_through");
+  const LookupRequest request{view, key, range};
+  for (const NodeId holder : rank_holders(context, view, needed)) {
+    Result<LookupReply> reply =
+        co_await context.call_peer(holder, request, {context.options.peer_timeout});
+    // Above `known_tombstones_end`, the holder may have purged a deletion of the local version.
+    if (!reply || reply->purge_floor > known_tombstones_end) continue;
+    const Sequence version = reply->object.info.sequence;
+    if (latest ? version > latest->info.sequence : version >= local_version)
+      latest = std::move(reply->object);
+    needed.remove(reply->claims);
+    if (needed.is_empty()) co_return latest;
+  }
+  RECKON_COUNT_EVENT("pg_range_without_holder");
+  co_return make_error(ErrorCode::Unavailable,
+                       "no reachable node holds sequence numbers {} to {} of pg {}",
+                       needed.ranges.back().after + 1, needed.ranges.back().through, view.pg);
+}
+
+}  // namespace reckon

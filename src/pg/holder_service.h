@@ -1,0 +1,15 @@
+#pragma once
+
+// Answers other stores from this store's committed copy of a pg, whether or not it is a member. The
+// caller has applied `request.view`. Each reply describes one state of the store.
+
+#include "pg/pg_context.h"
+
+namespace reckon {
+
+Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
+                                                         FetchRequestRowsRequest request);
+Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest request);
+Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest request);
+
+}  // namespace reckon

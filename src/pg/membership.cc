@@ -1,0 +1,131 @@
+#include "pg/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+Membership::Membership(PgContext& context, PgId pg, Callback<> on_change)
+    : context_(context), replica_(context.store, pg), on_change_(std::move(on_change)) {}
+
+Result<ActiveMember*> Membership::find_active_member(ActivationId activation) const {
+  if (active_member_ && active_member_->get_context().activation.id == activation)
+    return active_member_.get();
+  RECKON_RETURN_IF_ERROR(check_staged(activation));
+  return make_error(ErrorCode::Unavailable, "node {} has not started activation {} of pg {}",
+                    context_.self.node_id, activation, replica_.get_pg());
+}
+
+Result<void> Membership::check_staged(ActivationId activation) const {
+  if (staged_ && staged_->id == activation) return {};
+  return make_error(ErrorCode::Sealed, "node {} has sealed activation {} of pg {}",
+                    context_.self.node_id, activation, replica_.get_pg());
+}
+
+void Membership::set_members(std::vector<Member> members) {
+  members_ = std::move(members);
+  seal_through({context_.map->get_epoch(), 0});
+}
+
+void Membership::seal_through(ActivationId activation) {
+  sealed_through_ = std::max(sealed_through_, activation);
+  if (staged_ && staged_->id <= sealed_through_) staged_.reset();
+  if (!active_member_ || active_member_->get_context().activation.id > sealed_through_) return;
+  spdlog::debug("pg {}: sealed activation {}", replica_.get_pg(),
+                active_member_->get_context().activation.id);
+  std::exchange(active_member_, nullptr)->fail_requests();
+  on_change_();
+}
+
+void Membership::apply_record(const PgRecord& record) {
+  const Activation& latest = record.get_latest_activation();
+  seal_through(latest.id.get_predecessor());
+  replica_.apply_record(record);
+  if (!staged_ || staged_->id != latest.id) return;
+
+  spdlog::debug("pg {}: started activation {} after sequence number {}", replica_.get_pg(),
+                latest.id, latest.start_after);
+  ActivationContext activation_context{context_, replica_, latest,
+                                       [this, id = latest.id] { seal_through(id); }};
+  active_member_ = std::make_unique<ActiveMember>(std::move(activation_context),
+                                                  std::move(staged_->undecided_keys));
+  staged_.reset();
+  active_member_->run_maintenance();
+  on_change_();
+}
+
+Task<Result<SealReply>> Membership::handle_peering_request(SealRequest request) {
+  seal_through(request.record.get_latest_activation().id);
+  replica_.apply_record(request.record);
+  const ReplicaState& state = replica_.get_state();
+  if (state.activation != request.record.writable.id) co_return SealReply{{context_.self, false}};
+  co_return SealReply{
+      {context_.self, true}, state.committed, {state.pending.begin(), state.pending.end()}};
+}
+
+Task<Result<StageReply>> Membership::handle_peering_request(StageRequest request) {
+  RECKON_CO_RETURN_IF_ERROR(begin_stage(request));
+  if (staged_->undecided_keys) co_return StageReply{};
+  RECKON_CO_RETURN_IF_ERROR(co_await fetch_request_rows(request));
+
+  context_.store.add_stage(request.pg,
+                           {request.activation.id, request.committed, std::move(request.tail)});
+  StageReply reply{replica_.get_state().claims};
+  reply.ranges.add(SequenceRange{request.committed, request.activation.start_after});
+  co_await context_.sync_store();
+  co_return reply;
+}
+
+// Staging the same attempt again has no further effect, so the primary can repeat the request.
+Result<void> Membership::begin_stage(const StageRequest& request) {
+  const ActivationId id = request.activation.id;
+  const ActivationId predecessor = request.record.writable.id;
+  if (members_.empty() || request.activation.members != members_) {
+    return make_error(ErrorCode::NotPgOwner, "pg {} has another replica set at epoch {}",
+                      request.pg, context_.map->get_epoch());
+  }
+  if (id <= sealed_through_ || id <= replica_.get_record().get_latest_activation().id ||
+      predecessor < std::max(replica_.get_record().writable.id, replica_.get_state().activation)) {
+    RECKON_COUNT_EVENT("pg_stale_stage_refused");
+    return make_error(ErrorCode::Sealed, "attempt {} of pg {} is superseded", id, request.pg);
+  }
+
+  seal_through(id.get_predecessor());
+  replica_.apply_record(request.record);
+  replica_.apply_watermark(predecessor, request.committed);
+  staged_ = {id};
+  if (members_.size() < context_.map->find_pool(request.pg.pool)->replica_count) {
+    RECKON_COUNT_EVENT("pg_read_only_staged");
+    staged_->undecided_keys.emplace();
+    for (const LogEntry& entry : request.tail) staged_->undecided_keys->insert(entry.object.key);
+  }
+  return {};
+}
+
+// A store has the request rows of its whole log, so it lacks only those above its watermark.
+Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
+  FetchRequestRowsRequest fetch{{request.pg, request.record, request.committed},
+                                replica_.get_state().committed};
+  while (fetch.after < request.committed) {
+    auto reply =
+        co_await context_.call_peer(request.log_source, fetch, {context_.options.peering_timeout});
+    RECKON_CO_RETURN_IF_ERROR(check_staged(request.activation.id));
+    if (!reply) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "cannot fetch the request table from node {}: {}", request.log_source,
+                           reply.error().message);
+    }
+    // A higher floor may have emptied the store, and with it the rows below `fetch.after`.
+    if (replica_.get_state().purge_floor != request.record.purge_floor) {
+      co_return make_error(ErrorCode::Unavailable, "the purge floor of pg {} rose", request.pg);
+    }
+    fetch.after =
+        reply->has_more && !reply->rows.empty() ? reply->rows.back().sequence : request.committed;
+    context_.store.raise_request_floor(reply->request_floor);
+    if (!reply->rows.empty()) context_.store.add_requests(request.pg, std::move(reply->rows));
+  }
+  co_return {};
+}
+
+}  // namespace reckon

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "pg/active_member.h"
+
+namespace reckon {
+
+// A store's side of peering for one pg: which activation it has staged, serves or has sealed.
+class Membership {
+ public:
+  // Calls `on_change` after an activation has started or ended.
+  Membership(PgContext& context, PgId pg, Callback<> on_change);
+
+  Replica& get_replica() { return replica_; }
+  // Returns null unless this store serves an activation.
+  ActiveMember* get_active_member() const { return active_member_.get(); }
+  // Fails with Sealed, or with Unavailable if `activation` is staged and may yet start.
+  Result<ActiveMember*> find_active_member(ActivationId activation) const;
+
+  // The pg's replica set under the current map; empty if that does not contain this node.
+  const std::vector<Member>& get_members() const { return members_; }
+  ActivationId get_sealed_through() const { return sealed_through_; }
+  bool is_staged() const { return staged_.has_value(); }
+
+  // Also seals every activation and attempt from before the current epoch.
+  void set_members(std::vector<Member> members);
+
+  // Seals what `record` supersedes, and starts the staged activation if `record` names it.
+  void apply_record(const PgRecord& record);
+
+  Task<Result<SealReply>> handle_peering_request(SealRequest request);
+  Task<Result<StageReply>> handle_peering_request(StageRequest request);
+
+ private:
+  struct StagedAttempt {
+    ActivationId id;
+    // Set if the attempt is read-only.
+    std::optional<KeySet> undecided_keys;
+  };
+
+  void seal_through(ActivationId activation);
+  Result<void> begin_stage(const StageRequest& request);
+  Result<void> check_staged(ActivationId activation) const;
+  Task<Result<void>> fetch_request_rows(const StageRequest& request);
+
+  PgContext& context_;
+  Replica replica_;
+  Callback<> on_change_;
+  std::vector<Member> members_;
+  // This store refuses every activation up to this one, for good.
+  ActivationId sealed_through_;
+  // At most one of these two is set.
+  std::optional<StagedAttempt> staged_;
+  std::unique_ptr<ActiveMember> active_member_;
+};
+
+}  // namespace reckon

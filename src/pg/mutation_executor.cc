@@ -1,0 +1,180 @@
+#include "pg/mutation_executor.h"
+
+#include "common/event_counter.h"
+#include "pg/holder_client.h"
+
+namespace reckon {
+namespace {
+
+const std::string& get_condition_key(const Mutation& mutation, const Condition& condition) {
+  return condition.key.empty() ? mutation.object.key : condition.key;
+}
+
+// Returns the keys whose versions decide the outcome. An unconditional put has none.
+std::vector<std::string> list_input_keys(const Mutation& mutation) {
+  std::vector<std::string> keys;
+  if (!mutation.object.info.exists()) keys.push_back(mutation.object.key);
+  for (const Condition& condition : mutation.conditions)
+    keys.push_back(get_condition_key(mutation, condition));
+  return keys;
+}
+
+bool is_condition_met(const Condition& condition, const ObjectInfo& info) {
+  if (condition.kind == ConditionKind::Absent) return !info.exists();
+  return info.exists() &&
+         (condition.kind == ConditionKind::Present || info.sequence == condition.version);
+}
+
+}  // namespace
+
+MutationExecutor::MutationExecutor(ActivationContext& context)
+    : context_(context),
+      node_(context.node),
+      replicator_(context, [this](Sequence watermark) { handle_commit(watermark); }) {}
+
+void MutationExecutor::submit_mutation(Mutation mutation, Completion on_done) {
+  std::vector<std::string> keys = list_input_keys(mutation);
+  Submission submission{std::move(mutation), std::move(on_done)};
+  if (keys.empty()) return execute_or_queue(std::move(submission));
+  tasks_.spawn(
+      load_versions(loading_.insert(loading_.end(), std::move(submission)), std::move(keys)));
+}
+
+Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submission,
+                                           std::vector<std::string> keys) {
+  Result<StoredObject> object;
+  for (const std::string& key : keys) {
+    if (context_.has_whole_history()) {
+      const Future<> prefetch;
+      node_.store.prefetch_object(context_.get_pg(), key, prefetch.get_callback());
+      co_await prefetch;
+      continue;
+    }
+    object = co_await read_through_holders(node_, context_.get_view(), key, {.length = 0});
+    if (!object) break;
+    submission->loaded_versions[key] = object->info;
+  }
+  Submission loaded = std::move(*submission);
+  loading_.erase(submission);
+  if (object) {
+    execute_or_queue(std::move(loaded));
+  } else {
+    loaded.on_done(forward_error(object));
+  }
+}
+
+void MutationExecutor::execute_or_queue(Submission submission) {
+  if (queued_.empty() && is_window_open()) return execute_submission(std::move(submission));
+  queued_.push_back(std::move(submission));
+}
+
+bool MutationExecutor::is_window_open() const {
+  return pending_bytes_ < node_.options.max_pending_bytes &&
+         context_.replica.get_state().pending.size() < node_.options.max_pending_count;
+}
+
+void MutationExecutor::execute_submission(Submission submission) {
+  Mutation& mutation = submission.mutation;
+  if (const auto row = node_.store.find_request(context_.get_pg(), mutation.request_id)) {
+    RECKON_COUNT_EVENT("pg_duplicate_request");
+    const MutationResult result{row->outcome, row->sequence};
+    if (row->sequence <= context_.get_committed()) return submission.on_done(result);
+    commit_waiters_.emplace(row->sequence, CommitWaiter{result, 0, std::move(submission.on_done)});
+    return;
+  }
+  if (const Result<void> admission = check_admission(mutation); !admission) {
+    return submission.on_done(forward_error(admission));
+  }
+
+  const MutationResult result{decide_outcome(submission),
+                              context_.replica.get_state().get_end() + 1};
+  LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
+  if (result.outcome != MutationOutcome::Applied)
+    entry.object = {.key = std::move(entry.object.key)};
+  entry.object.info.sequence = result.sequence;
+  entry.object.info.modified_time = node_.scheduler.get_wall_time();
+
+  const size_t entry_bytes = get_encoded_size(entry);
+  pending_bytes_ += entry_bytes;
+  commit_waiters_.emplace_hint(commit_waiters_.end(), result.sequence,
+                               CommitWaiter{result, entry_bytes, std::move(submission.on_done)});
+  replicator_.append_entry(std::move(entry));
+}
+
+Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
+  const ClusterTime now = node_.services.get_cluster_time();
+  const ClusterTime creation_time = mutation.request_id.creation_time;
+  if (creation_time < node_.store.get_request_floor() || creation_time > now + kRequestLifetime) {
+    RECKON_COUNT_EVENT("pg_request_expired");
+    return make_error(ErrorCode::RequestExpired,
+                      "the request has creation_time={} s, but cluster_time={} s",
+                      creation_time.time_since_epoch().count(), now.time_since_epoch().count());
+  }
+  if (!mutation.object.info.exists()) return {};
+  if (const std::optional<NodeId> full_member = replicator_.find_full_member()) {
+    RECKON_COUNT_EVENT("pg_put_refused_when_full");
+    return make_error(
+        ErrorCode::NoSpace,
+        "put refused: the disk of storage node {} is full; delete objects or add nodes",
+        *full_member);
+  }
+  return {};
+}
+
+MutationOutcome MutationExecutor::decide_outcome(const Submission& submission) {
+  const Mutation& mutation = submission.mutation;
+  for (const Condition& condition : mutation.conditions) {
+    if (!is_condition_met(condition,
+                          get_latest_version(submission, get_condition_key(mutation, condition)))) {
+      return MutationOutcome::ConditionFailed;
+    }
+  }
+  if (!mutation.object.info.exists() &&
+      !get_latest_version(submission, mutation.object.key).exists()) {
+    return MutationOutcome::NotFound;
+  }
+  return MutationOutcome::Applied;
+}
+
+// Every write since the versions were loaded went through this primary, so it is in the local log.
+ObjectInfo MutationExecutor::get_latest_version(const Submission& submission,
+                                                const std::string& key) {
+  if (const ObjectInfo* const pending = context_.replica.find_pending_version(key)) return *pending;
+  ObjectInfo local = node_.store.find_object(context_.get_pg(), key);
+  const auto loaded = submission.loaded_versions.find(key);
+  if (loaded == submission.loaded_versions.end()) return local;
+  // If the store has since claimed the loaded version and lacks it, it was deleted and purged.
+  const Sequence loaded_version = loaded->second.sequence;
+  const bool is_loaded_latest =
+      loaded_version > local.sequence && !context_.replica.get_state().claims.contains(
+                                             SequenceRange{loaded_version - 1, loaded_version});
+  return is_loaded_latest ? loaded->second : local;
+}
+
+void MutationExecutor::handle_commit(Sequence watermark) {
+  while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= watermark) {
+    CommitWaiter waiter = std::move(commit_waiters_.extract(commit_waiters_.begin()).mapped());
+    pending_bytes_ -= waiter.entry_bytes;
+    waiter.on_done(waiter.result);
+  }
+  while (!queued_.empty() && is_window_open()) {
+    Submission submission = std::move(queued_.front());
+    queued_.pop_front();
+    execute_submission(std::move(submission));
+  }
+}
+
+void MutationExecutor::fail_mutations() {
+  tasks_.cancel_all();
+  const PgId pg = context_.get_pg();
+  for (auto& [sequence, waiter] : std::exchange(commit_waiters_, {})) {
+    waiter.on_done(
+        make_error(ErrorCode::Sealed, "pg {} began peering before the mutation committed", pg));
+  }
+  queued_.splice(queued_.end(), loading_);
+  for (Submission& submission : std::exchange(queued_, {})) {
+    submission.on_done(make_error(ErrorCode::Unavailable, "pg {} is peering", pg));
+  }
+}
+
+}  // namespace reckon

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "pg/replicator.h"
+#include "protocol/client_messages.h"
+
+namespace reckon {
+
+// Turns mutations into log entries on the primary: at most once, and only if their conditions hold.
+// Every result, a failed condition included, commits as an entry before it is returned.
+class MutationExecutor {
+ public:
+  using Completion = Callback<Result<MutationResult>>;
+
+  explicit MutationExecutor(ActivationContext& context);
+
+  void submit_mutation(Mutation mutation, Completion on_done);
+
+  // Completes every mutation with an error, because the activation has ended.
+  void fail_mutations();
+
+ private:
+  struct Submission {
+    Mutation mutation;
+    Completion on_done;
+    // The committed versions of the keys that the result depends on, as read in this activation.
+    std::map<std::string, ObjectInfo> loaded_versions;
+  };
+
+  struct CommitWaiter {
+    MutationResult result;
+    // The size of the entry; 0 for a duplicate request.
+    size_t entry_bytes = 0;
+    Completion on_done;
+  };
+
+  Task<void> load_versions(std::list<Submission>::iterator submission,
+                           std::vector<std::string> keys);
+  void execute_or_queue(Submission submission);
+  bool is_window_open() const;
+  void execute_submission(Submission submission);
+  Result<void> check_admission(const Mutation& mutation);
+  MutationOutcome decide_outcome(const Submission& submission);
+  ObjectInfo get_latest_version(const Submission& submission, const std::string& key);
+  void handle_commit(Sequence watermark);
+
+  ActivationContext& context_;
+  PgContext& node_;
+  Replicator replicator_;
+  // A mutation passes through these in order.
+  std::list<Submission> loading_;
+  std::list<Submission> queued_;
+  std::multimap<Sequence, CommitWaiter> commit_waiters_;
+  size_t pending_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,107 @@
+#include "pg/peer_dispatcher.h"
+
+#include "pg/holder_service.h"
+
+namespace reckon {
+namespace {
+
+template <typename Reply>
+Task<void> send_result(Task<Result<Reply>> handler, Responder<Reply> responder) {
+  responder.send_result(co_await handler);
+}
+
+Result<SealReply> make_unknown_pg_reply(const PgContext& context, const SealRequest& /*request*/) {
+  return SealReply{{context.self, false}};
+}
+
+Result<StageReply> make_unknown_pg_reply(const PgContext& context, const StageRequest& request) {
+  return make_error(ErrorCode::NotPgOwner, "node {} is not a member of pg {} at epoch {}",
+                    context.self.node_id, request.pg, context.map->get_epoch());
+}
+
+}  // namespace
+
+PeerDispatcher::PeerDispatcher(PgContext& context, PgTable& pgs) : context_(context), pgs_(pgs) {
+  register_replication_handlers();
+  register_peering_handler<SealRequest>();
+  register_peering_handler<StageRequest>();
+  register_holder_handler<FetchRequestRowsRequest>();
+  register_holder_handler<LookupRequest>();
+  register_holder_handler<CopyRequest>();
+  context_.messenger.register_handler<SealedNotice>({Role::Node},
+                                                    [this](const SealedNotice& notice) {
+                                                      if (Pg* const pg = pgs_.find_pg(notice.pg))
+                                                        pg->handle_sealed_notice(notice);
+                                                    });
+  context_.messenger.register_handler<RecordNotice>(
+      {Role::Node}, [this](const RecordNotice& notice) {
+        if (Pg* const pg = pgs_.find_pg(notice.pg))
+          pg->get_membership().apply_record(notice.record);
+      });
+}
+
+void PeerDispatcher::register_replication_handlers() {
+  Messenger& messenger = context_.messenger;
+  messenger.register_handler<AppendRequest>(
+      {Role::Node}, [this](AppendRequest request, Responder<AppendReply> responder) {
+        if (Pg* const pg = request.record ? pgs_.find_pg(request.pg) : nullptr)
+          pg->get_membership().apply_record(*request.record);
+        const Result<ActiveMember*> member = find_active_member(request.pg, request.activation);
+        if (!member) return responder.send_result(forward_error(member));
+        (*member)->handle_append(std::move(request), std::move(responder));
+      });
+  messenger.register_handler<CommitNotice>({Role::Node}, [this](const CommitNotice& notice) {
+    if (Pg* const pg = pgs_.find_pg(notice.pg))
+      pg->get_membership().get_replica().apply_watermark(notice.activation, notice.committed);
+  });
+  messenger.register_handler<ConfirmRequest>(
+      {Role::Node},
+      [this](const ConfirmRequest& request, const Responder<ConfirmReply>& responder) {
+        const Result<ActiveMember*> member = find_active_member(request.pg, request.activation);
+        if (!member) return responder.send_result(forward_error(member));
+        responder.send_reply({(*member)->get_context().get_committed()});
+      });
+}
+
+Result<ActiveMember*> PeerDispatcher::find_active_member(PgId id, ActivationId activation) {
+  if (Pg* const pg = pgs_.find_pg(id)) return pg->get_membership().find_active_member(activation);
+  return make_error(ErrorCode::Sealed, "node {} has no copy of pg {}", context_.self.node_id, id);
+}
+
+template <typename Request>
+void PeerDispatcher::register_peering_handler() {
+  context_.messenger.register_handler<Request>(
+      {Role::Node}, [this](Request request, auto responder) {
+        tasks_.spawn(dispatch_peering_request(std::move(request), std::move(responder)));
+      });
+}
+
+template <typename Request>
+Task<void> PeerDispatcher::dispatch_peering_request(Request request,
+                                                    Responder<typename Request::Reply> responder) {
+  if (!co_await context_.services.wait_for_map(request.map_stamp, request.sender)) {
+    responder.send_result(make_error(ErrorCode::Unavailable, "node {} has not reached epoch {}",
+                                     context_.self.node_id, request.map_stamp.epoch));
+  } else if (Pg* const pg = pgs_.find_pg(request.pg)) {
+    pg->spawn_task(send_result(pg->get_membership().handle_peering_request(std::move(request)),
+                               std::move(responder)));
+  } else {
+    responder.send_result(make_unknown_pg_reply(context_, request));
+  }
+}
+
+template <typename Request>
+void PeerDispatcher::register_holder_handler() {
+  context_.messenger.register_handler<Request>({Role::Node}, [this](Request request,
+                                                                    auto responder) {
+    const PgView& view = request.view;
+    if (Pg* const pg = pgs_.find_pg(view.pg)) {
+      pg->get_membership().apply_record(view.record);
+      pg->get_membership().get_replica().apply_watermark(view.record.writable.id, view.committed);
+    }
+    tasks_.spawn(
+        send_result(serve_holder_request(context_, std::move(request)), std::move(responder)));
+  });
+}
+
+}  // namespace reckon

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "pg/pg_table.h"
+
+namespace reckon {
+
+// Routes the messages from other storage nodes to their pgs.
+class PeerDispatcher {
+ public:
+  PeerDispatcher(PgContext& context, PgTable& pgs);
+
+ private:
+  void register_replication_handlers();
+  template <typename Request>
+  void register_peering_handler();
+  template <typename Request>
+  void register_holder_handler();
+
+  template <typename Request>
+  Task<void> dispatch_peering_request(Request request,
+                                      Responder<typename Request::Reply> responder);
+  Result<ActiveMember*> find_active_member(PgId id, ActivationId activation);
+
+  PgContext& context_;
+  PgTable& pgs_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

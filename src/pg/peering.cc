@@ -1,0 +1,172 @@
+#include "pg/peering.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+constexpr Duration kInitialRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+template <typename T>
+bool is_unanswered(const Result<T>& result) {
+  return has_error_code(result, ErrorCode::Timeout) ||
+         has_error_code(result, ErrorCode::ConnectFailed) ||
+         has_error_code(result, ErrorCode::ConnectionLost);
+}
+
+}  // namespace
+
+void Peering::start_attempts() {
+  stop_attempts();
+  tasks_.spawn(run_attempts());
+}
+
+Task<void> Peering::run_attempts() {
+  // A node often applies several epochs in one loop iteration; only the last needs an attempt.
+  co_await sleep_for(context_.scheduler, 0s);
+  // A member of the recorded activation probably has the current record. If not, the swap fails.
+  const Activation& recorded = membership_.get_replica().get_record().get_latest_activation();
+  bool should_read_record = recorded.find_member(context_.self.store_id) == nullptr;
+  Backoff backoff(kInitialRetryDelay, kMaxRetryDelay);
+  while (true) {
+    const Result<void> result = co_await run_attempt(std::exchange(should_read_record, true));
+    if (result) co_return;
+    RECKON_COUNT_EVENT("pg_peering_attempt_failed");
+    spdlog::debug("pg {}: peering attempt failed: {}", get_pg(), result.error().message);
+    co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
+  }
+}
+
+Task<Result<void>> Peering::run_attempt(bool should_read_record) {
+  if (should_read_record) {
+    const Result<PgRecord> record = co_await context_.services.read_pg_record({get_pg()});
+    RECKON_CO_RETURN_IF_ERROR(record);
+    membership_.apply_record(*record);
+    if (membership_.get_active_member() != nullptr) co_return {};
+  }
+  const PgRecord record = membership_.get_replica().get_record();
+  const ActivationId recorded_id = record.get_latest_activation().id;
+  if (recorded_id.epoch > context_.map->get_epoch()) {
+    co_return make_error(ErrorCode::Unavailable, "activation {} is from a later epoch",
+                         recorded_id);
+  }
+
+  Result<std::vector<SealReply>> seal_replies = co_await seal_members(record);
+  RECKON_CO_RETURN_IF_ERROR(seal_replies);
+  const StageRequest stage = plan_stage(record, *seal_replies);
+  Result<std::vector<RangeSet>> member_ranges = co_await stage_members(stage);
+  RECKON_CO_RETURN_IF_ERROR(member_ranges);
+
+  // Staging a successor seals its predecessor too.
+  std::vector<Member> sealed_members = stage.activation.members;
+  for (const SealReply& reply : *seal_replies) {
+    if (std::ranges::count(sealed_members, reply.response.member) == 0)
+      sealed_members.push_back(reply.response.member);
+  }
+  co_return co_await commit_activation({get_pg(), recorded_id, stage.activation,
+                                        std::move(*member_ranges), std::move(sealed_members),
+                                        record.purge_floor});
+}
+
+template <typename Request>
+Future<Result<typename Request::Reply>> Peering::call_member(TaskScope& scope, NodeId peer,
+                                                             const Request& request,
+                                                             Duration timeout) {
+  if (peer == context_.self.node_id)
+    return start_task(scope, membership_.handle_peering_request(request));
+  return context_.call_peer(peer, request, {timeout});
+}
+
+// Waits for every member that is up, because each seal saves the wait for that member's lease.
+Task<Result<std::vector<SealReply>>> Peering::seal_members(const PgRecord& record) {
+  const SealRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
+  TaskScope scope;
+  std::map<NodeId, Future<Result<SealReply>>> calls;
+  for (const Activation* const activation : {&record.writable, &record.get_latest_activation()}) {
+    for (const Member& member : activation->members) {
+      if (calls.contains(member.node_id) ||
+          !is_store_up(*context_.map, member.node_id, member.store_id))
+        continue;
+      calls.emplace(member.node_id,
+                    call_member(scope, member.node_id, request, context_.options.peering_timeout));
+    }
+  }
+
+  std::vector<SealReply> replies;
+  std::vector<SealResponse> responses;
+  for (const auto& [node_id, call] : calls) {
+    Result<SealReply> reply = co_await call;
+    if (is_unanswered(reply))
+      context_.services.record_peer_response(node_id, context_.options.peering_timeout, false);
+    if (!reply) continue;
+    responses.push_back(reply->response);
+    replies.push_back(std::move(*reply));
+  }
+  if (is_seal_quorum(*context_.map, record.writable, responses)) co_return replies;
+  RECKON_COUNT_EVENT("pg_seal_quorum_missing");
+  co_return make_error(ErrorCode::Unavailable,
+                       "too few members of activation {} replied to the seal", record.writable.id);
+}
+
+StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies) {
+  StageRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
+  if (!seal_replies.empty()) {
+    request.committed =
+        std::ranges::max_element(seal_replies, {}, &SealReply::committed)->committed;
+    SealReply& longest = *std::ranges::max_element(seal_replies, {}, &SealReply::get_end);
+    request.log_source = longest.response.member.node_id;
+    request.tail = std::move(longest.pending);
+    request.tail.erase(request.tail.begin(),
+                       request.tail.begin() + (request.committed - longest.committed));
+  }
+  if (!request.tail.empty()) RECKON_COUNT_EVENT("pg_tail_staged");
+
+  const std::vector<Member>& members = membership_.get_members();
+  const bool is_writable = members.size() == context_.map->find_pool(get_pg().pool)->replica_count;
+  request.activation = {{context_.map->get_epoch(), ++attempt_count_},
+                        members,
+                        request.committed + (is_writable ? request.tail.size() : 0)};
+  return request;
+}
+
+// Repeats unanswered requests within the attempt, because every attempt leaves a stage on disk.
+Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& request) {
+  const std::vector<Member>& members = request.activation.members;
+  const Duration timeout = context_.options.peering_timeout;
+  TaskScope scope;
+  std::vector<Future<Result<StageReply>>> calls;
+  calls.reserve(members.size());
+  for (const Member& member : members)
+    calls.push_back(call_member(scope, member.node_id, request, timeout));
+
+  std::vector<RangeSet> member_ranges;
+  for (size_t index = 0; index < members.size(); ++index) {
+    Result<StageReply> reply = co_await calls[index];
+    for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); is_unanswered(reply);) {
+      context_.services.record_peer_response(members[index].node_id, timeout, false);
+      co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
+      reply = co_await call_member(scope, members[index].node_id, request,
+                                   context_.options.transfer_timeout);
+    }
+    RECKON_CO_RETURN_IF_ERROR(reply);
+    member_ranges.push_back(std::move(reply->ranges));
+  }
+  co_return member_ranges;
+}
+
+Task<Result<void>> Peering::commit_activation(const ActivatePgRequest& request) {
+  Result<PgRecord> record = co_await context_.services.activate_pg(request);
+  for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); !record;) {
+    co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
+    record = co_await context_.services.activate_pg(request);
+  }
+  membership_.apply_record(*record);
+  if (membership_.get_active_member() != nullptr) co_return {};
+  RECKON_COUNT_EVENT("pg_swap_lost");
+  co_return make_error(ErrorCode::Sealed, "attempt {} lost or was sealed", request.activation.id);
+}
+
+}  // namespace reckon

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "pg/membership.h"
+
+namespace reckon {
+
+// The primary's side of peering: read the record, seal its activations, stage a successor on the
+// current replica set, and commit it by compare-and-swap.
+class Peering {
+ public:
+  Peering(PgContext& context, Membership& membership)
+      : context_(context), membership_(membership) {}
+
+  // Makes attempts until it is stopped. Abandons any attempt in progress.
+  void start_attempts();
+  void stop_attempts() { tasks_.cancel_all(); }
+
+ private:
+  Task<void> run_attempts();
+  Task<Result<void>> run_attempt(bool should_read_record);
+  Task<Result<std::vector<SealReply>>> seal_members(const PgRecord& record);
+  StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies);
+  Task<Result<std::vector<RangeSet>>> stage_members(const StageRequest& request);
+  Task<Result<void>> commit_activation(const ActivatePgRequest& request);
+
+  // Calls `peer`, which may be this node. `scope` owns a local call.
+  template <typename Request>
+  Future<Result<typename Request::Reply>> call_member(TaskScope& scope, NodeId peer,
+                                                      const Request& request, Duration timeout);
+
+  PgId get_pg() const { return membership_.get_replica().get_pg(); }
+
+  PgContext& context_;
+  Membership& membership_;
+  uint64_t attempt_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

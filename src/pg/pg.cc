@@ -1,0 +1,93 @@
+#include "pg/pg.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+Pg::Pg(PgContext& context, PgId id)
+    : context_(context),
+      id_(id),
+      membership_(context, id, [this] { handle_membership_change(); }),
+      peering_(context, membership_),
+      waiter_timer_(context.scheduler) {}
+
+void Pg::set_members(std::vector<Member> members) {
+  const bool was_active = is_active();
+  membership_.set_members(std::move(members));
+  if (!was_active) handle_membership_change();
+}
+
+void Pg::handle_membership_change() {
+  peering_.stop_attempts();
+  poll_task_.cancel_all();
+  if (is_active()) {
+    announce_read_only_activation();
+  } else if (is_primary()) {
+    peering_.start_attempts();
+  } else {
+    poll_task_.spawn(poll_record());
+    // The primary learns of a new replica set from the map, but of nothing else.
+    if (is_member() && membership_.get_replica().get_record().get_latest_activation().members ==
+                           membership_.get_members()) {
+      send_sealed_notice();
+    }
+  }
+  notify_waiters({});
+}
+
+void Pg::wait_for_change(Callback<Result<void>> on_done) {
+  waiters_.push_back(std::move(on_done));
+  if (waiter_timer_.is_running()) return;
+  waiter_timer_.start(context_.options.activation_timeout, [this] {
+    notify_waiters(
+        make_error(ErrorCode::Unavailable, "pg {} is peering; see `reckon status`", id_));
+  });
+}
+
+void Pg::notify_waiters(const Result<void>& result) {
+  for (auto& on_done : std::exchange(waiters_, {})) on_done(result);
+  if (waiters_.empty()) waiter_timer_.cancel();
+}
+
+void Pg::send_sealed_notice() {
+  context_.messenger.send_notice(context_.get_address(membership_.get_members().front().node_id),
+                                 SealedNotice{id_, membership_.get_sealed_through()});
+}
+
+void Pg::handle_sealed_notice(const SealedNotice& notice) {
+  if (!is_active()) return;
+  const ActivationContext& active = membership_.get_active_member()->get_context();
+  if (active.activation.id > notice.sealed_through) return;
+  RECKON_COUNT_EVENT("pg_sealed_by_notice");
+  active.seal_activation();
+}
+
+// A writable activation needs no announcement, because its first append carries the record.
+void Pg::announce_read_only_activation() {
+  const PgRecord& record = membership_.get_replica().get_record();
+  if (!is_primary() || !record.read_only) return;
+  for (const Member& member : std::span(membership_.get_members()).subspan(1)) {
+    context_.messenger.send_notice(context_.get_address(member.node_id), RecordNotice{id_, record});
+  }
+}
+
+// Lets a former member learn of its release, and a staged member of a start that it missed.
+Task<void> Pg::poll_record() {
+  const Duration interval = context_.options.maintenance_interval;
+  for (Backoff backoff(2 * interval, 10 * interval);;) {
+    co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
+    if (is_member() && !membership_.is_staged()) continue;
+    const Result<PgRecord> record = co_await context_.services.read_pg_record({id_});
+    if (record) membership_.apply_record(*record);
+  }
+}
+
+void Pg::run_maintenance() {
+  if (is_active()) {
+    membership_.get_active_member()->run_maintenance();
+  } else if (is_member() && !is_primary()) {
+    send_sealed_notice();
+  }
+}
+
+}  // namespace reckon

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "pg/peering.h"
+
+namespace reckon {
+
+// One pg on one storage node that is in its replica set or still holds some of its data.
+class Pg {
+ public:
+  Pg(PgContext& context, PgId id);
+
+  Membership& get_membership() { return membership_; }
+  bool is_member() const { return !membership_.get_members().empty(); }
+  bool is_primary() const {
+    return is_member() && membership_.get_members().front() == context_.self;
+  }
+  bool is_active() const { return membership_.get_active_member() != nullptr; }
+
+  // Ends any activation and starts peering. `members` is empty if this node is not among them.
+  void set_members(std::vector<Member> members);
+
+  // Calls `on_done` when the pg starts to serve or its replica set changes, or with Unavailable
+  // after `activation_timeout`.
+  void wait_for_change(Callback<Result<void>> on_done);
+
+  // Runs `task` for as long as this pg exists.
+  void spawn_task(Task<void> task) { tasks_.spawn(std::move(task)); }
+
+  void handle_sealed_notice(const SealedNotice& notice);
+  void run_maintenance();
+
+ private:
+  void handle_membership_change();
+  void notify_waiters(const Result<void>& result);
+  void send_sealed_notice();
+  void announce_read_only_activation();
+  Task<void> poll_record();
+
+  PgContext& context_;
+  PgId id_;
+  Membership membership_;
+  Peering peering_;
+  std::vector<Callback<Result<void>>> waiters_;
+  Timer waiter_timer_;
+  TaskScope poll_task_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

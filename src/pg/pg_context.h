@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "pg/node_services.h"
+#include "pg/recovery_throttle.h"
+#include "protocol/messenger.h"
+#include "protocol/peer_messages.h"
+#include "store/store.h"
+
+namespace reckon {
+
+// What the pgs of one storage node share.
+struct PgContext {
+  Member self;
+  PgOptions options;
+  Scheduler& scheduler;
+  Messenger& messenger;
+  Store& store;
+  NodeServices& services;
+  MapPointer map;
+  // The peers whose last append reply reported a full store.
+  absl::flat_hash_set<NodeId> full_peers;
+  RecoveryThrottle recovery_throttle{scheduler, options};
+
+  // `peer` must be in the map, as every member of a current replica set is.
+  const Address& get_address(NodeId peer) const { return map->find_node(peer)->address; }
+
+  template <typename Request>
+  Future<Result<typename Request::Reply>> call_peer(NodeId peer, const Request& request,
+                                                    CallOptions call_options) {
+    if (map->find_node(peer) != nullptr)
+      return messenger.call(get_address(peer), request, call_options);
+    Future<Result<typename Request::Reply>> reply;
+    reply.get_callback()(make_error(ErrorCode::Unavailable, "node {} is not in the map", peer));
+    return reply;
+  }
+
+  Future<> sync_store() {
+    Future<> durability;
+    store.sync_changes(durability.get_callback());
+    return durability;
+  }
+};
+
+}  // namespace reckon

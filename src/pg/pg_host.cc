@@ -1,0 +1,152 @@
+#include "pg/pg_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "pg/holder_client.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kRepairBatchSize = 1024;
+
+}  // namespace
+
+PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Messenger& messenger,
+               Store& store, NodeServices& services)
+    : context_{self, options, scheduler, messenger, store, services},
+      assignments_(self.node_id),
+      pgs_(context_),
+      dispatcher_(context_, pgs_),
+      maintenance_timer_(scheduler) {
+  for (const PgId id : store.list_pgs()) pgs_.get_or_create_pg(id);
+  schedule_maintenance();
+}
+
+void PgHost::advance_map(const MapPointer& map) {
+  const bool is_consecutive =
+      context_.map && map->get_epoch().value == context_.map->get_epoch().value + 1;
+  context_.map = map;
+
+  std::map<PgId, std::vector<Member>> changes;
+  if (!is_consecutive) {
+    // A skipped epoch may have had another replica set, which may have acknowledged writes.
+    for (const PgId id : pgs_.list_pgs())
+      changes[id] = pgs_.find_pg(id)->get_membership().get_members();
+  }
+  for (const PgAssignment& assignment : assignments_.advance_map(map)) {
+    changes[assignment.pg] = get_members(*map, assignment.replica_set);
+  }
+  for (auto& [id, members] : changes) {
+    if (std::ranges::count(members, context_.self) == 0) members.clear();
+    pgs_.get_or_create_pg(id).set_members(std::move(members));
+  }
+}
+
+tl::unexpected<Error> PgHost::make_ownership_error(PgId id, std::string_view role) const {
+  RECKON_COUNT_EVENT("pg_request_rejected_by_ownership");
+  return make_error(
+      ErrorCode::NotPgOwner,
+      "storage node {} is not {} of pg {} at epoch {}; retry with a newer cluster map",
+      context_.self.node_id, role, id, context_.map->get_epoch());
+}
+
+void PgHost::read_object(PgId id, std::string key, ByteRange range,
+                         Callback<Result<StoredObject>> on_done) {
+  context_.recovery_throttle.record_client_request();
+  Pg* const pg = pgs_.find_pg(id);
+  if (pg != nullptr && pg->is_active() &&
+      pg->get_membership().get_active_member()->can_read_locally(key)) {
+    return context_.store.read_object(id, key, range, std::move(on_done));
+  }
+  pass_read_barrier(
+      id, key, [this, key, range, on_done = std::move(on_done)](Result<PgView> view) mutable {
+        if (!view) return on_done(forward_error(view));
+        read_tasks_.spawn(
+            forward_result(read_through_holders(context_, std::move(*view), std::move(key), range),
+                           std::move(on_done)));
+      });
+}
+
+void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done) {
+  Pg* const pg = pgs_.find_pg(id);
+  if (pg == nullptr || !pg->is_member()) return on_done(make_ownership_error(id, "a member"));
+  if (!pg->is_active()) {
+    return pg->wait_for_change([this, id, key = std::move(key),
+                                on_done = std::move(on_done)](const Result<void>& change) mutable {
+      if (!change) return on_done(forward_error(change));
+      pass_read_barrier(id, std::move(key), std::move(on_done));
+    });
+  }
+  ActiveMember* const member = pg->get_membership().get_active_member();
+  if (member->get_read_barrier().is_open(key)) return on_done(member->get_context().get_view());
+  member->get_read_barrier().confirm_activation(
+      [member, on_done = std::move(on_done)](const Result<void>& confirmation) mutable {
+        if (!confirmation) return on_done(forward_error(confirmation));
+        on_done(member->get_context().get_view());
+      });
+}
+
+void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done) {
+  context_.recovery_throttle.record_client_request();
+  Pg* const pg = pgs_.find_pg(id);
+  if (pg == nullptr || !pg->is_primary()) return on_done(make_ownership_error(id, "the primary"));
+  if (pg->is_active()) {
+    return pg->get_membership().get_active_member()->submit_mutation(std::move(mutation),
+                                                                     std::move(on_done));
+  }
+  pg->wait_for_change([this, id, mutation = std::move(mutation),
+                       on_done = std::move(on_done)](const Result<void>& change) mutable {
+    if (!change) return on_done(forward_error(change));
+    mutate_object(id, std::move(mutation), std::move(on_done));
+  });
+}
+
+std::vector<PgId> PgHost::list_peering_pgs() const {
+  return pgs_.list_pgs([](const Pg& pg) { return !pg.is_active() && pg.is_primary(); });
+}
+
+size_t PgHost::count_assigned_pgs() const {
+  return pgs_.list_pgs([](const Pg& pg) { return pg.is_member(); }).size();
+}
+
+void PgHost::schedule_maintenance() {
+  maintenance_timer_.start(context_.options.maintenance_interval, [this] {
+    run_maintenance();
+    schedule_maintenance();
+  });
+}
+
+void PgHost::run_maintenance() {
+  for (const PgId id : pgs_.list_pgs()) {
+    Pg& pg = *pgs_.find_pg(id);
+    if (pg.is_member()) {
+      pg.run_maintenance();
+    } else if (context_.map->find_pool(id.pool) == nullptr ||
+               pg.get_membership().get_replica().is_released()) {
+      RECKON_COUNT_EVENT("pg_released");
+      pgs_.drop_pg(id);
+    }
+  }
+  if (repair_task_.get_task_count() == 0) repair_task_.spawn(repair_objects());
+}
+
+Task<void> PgHost::repair_objects() {
+  for (const IndexedObject& corrupt : context_.store.list_corrupt_objects(kRepairBatchSize)) {
+    Pg* const pg = pgs_.find_pg(corrupt.pg);
+    if (pg == nullptr) continue;
+    const Sequence version = corrupt.info.sequence;
+    const PgView view{corrupt.pg, pg->get_membership().get_replica().get_record()};
+    Result<StoredObject> object = co_await read_through_holders(context_, view, corrupt.key, {});
+    // Any other version arrives by replication or recovery, which also claim its range.
+    if (!object || object->info.sequence != version ||
+        context_.store.find_object(corrupt.pg, corrupt.key).sequence != version) {
+      continue;
+    }
+    RECKON_COUNT_EVENT("pg_object_repaired");
+    spdlog::warn("pg {}: repaired corrupt version {} from another holder", corrupt.pg, version);
+    context_.store.insert_copy(corrupt.pg, std::move(*object));
+  }
+}
+
+}  // namespace reckon

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "common/units.h"
+
+namespace reckon {
+
+struct PgOptions {
+  // For appends, confirmations and lookups.
+  Duration peer_timeout = 500ms;
+  // For seals, stages and request table pages.
+  Duration peering_timeout = 1s;
+  // For copy pages and repeated stages.
+  Duration transfer_timeout = 5s;
+  // How long a request waits for its pg to finish peering before it is refused.
+  Duration activation_timeout = 250ms;
+  // How long the primary waits for an append to carry its watermark before it sends it alone.
+  Duration commit_notice_delay = 5ms;
+  // How often each pg checks for recovery, repair and release.
+  Duration maintenance_interval = 1s;
+  // How often a member tells the monitors what it holds, so that tombstones can be purged.
+  Duration purge_interval = 10min;
+
+  // Limits on one pg's pending entries. They keep a seal reply within one frame.
+  size_t max_pending_count = 1024;
+  size_t max_pending_bytes = 8 * kMiB;
+
+  size_t request_page_row_count = 32768;
+  // The copy pages that one node has in flight, and their size without and with client traffic.
+  size_t recovery_concurrency = 8;
+  uint32_t idle_copy_page_bytes = 2 * kMiB;
+  uint32_t busy_copy_page_bytes = 128 * kKiB;
+  // A member with more ranges than this closes its gaps first, so that pg records stay small.
+  size_t max_range_count = 16;
+};
+
+}  // namespace reckon

@@ -1,0 +1,77 @@
+#include "pg/read_barrier.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+ReadBarrier::ReadBarrier(ActivationContext& context, std::optional<KeySet> undecided_keys)
+    : context_(context), undecided_keys_(std::move(undecided_keys)) {}
+
+bool ReadBarrier::is_open(std::string_view key) const {
+  if (!context_.node.services.has_read_lease()) return false;
+  if (undecided_keys_)
+    return key == kAllKeys ? undecided_keys_->empty() : !undecided_keys_->contains(key);
+  if (context_.is_primary()) return true;
+  // The primary may already have acknowledged an entry that is pending here.
+  return key == kAllKeys ? context_.replica.get_state().pending.empty()
+                         : context_.replica.find_pending_version(key) == nullptr;
+}
+
+void ReadBarrier::confirm_activation(Callback<Result<void>> on_done) {
+  if (undecided_keys_) {
+    return on_done(make_error(
+        ErrorCode::Unavailable,
+        "pg {} has too few nodes up, and this read needs a lease or the outcome of a pending write",
+        context_.get_pg()));
+  }
+  next_round_.push_back(std::move(on_done));
+  if (tasks_.get_task_count() == 0) tasks_.spawn(run_rounds());
+}
+
+Task<void> ReadBarrier::run_rounds() {
+  while (!next_round_.empty()) {
+    current_round_ = std::exchange(next_round_, {});
+    Result<void> result = co_await ask_members();
+    if (has_error_code(result, ErrorCode::Sealed)) co_return context_.seal_activation();
+    if (!result) {
+      result = make_error(ErrorCode::Unavailable, "a member of pg {} did not confirm the read: {}",
+                          context_.get_pg(), result.error().message);
+    }
+    for (auto& on_done : std::exchange(current_round_, {})) on_done(result);
+  }
+}
+
+Task<Result<void>> ReadBarrier::ask_members() {
+  PgContext& node = context_.node;
+  std::span<const Member> members = context_.activation.members;
+  if (node.services.has_read_lease()) {
+    RECKON_COUNT_EVENT("pg_watermark_query");
+    members = members.first(1);
+  } else {
+    RECKON_COUNT_EVENT("pg_confirmation_round");
+  }
+
+  const ConfirmRequest request{context_.get_pg(), context_.activation.id};
+  std::vector<Future<Result<ConfirmReply>>> calls;
+  for (const Member& member : members) {
+    if (member != node.self)
+      calls.push_back(node.call_peer(member.node_id, request, {node.options.peer_timeout}));
+  }
+  for (const auto& call : calls) {
+    const Result<ConfirmReply> reply = co_await call;
+    if (!reply) co_return forward_error(reply);
+    context_.replica.apply_watermark(request.activation, reply->committed);
+  }
+  co_return {};
+}
+
+void ReadBarrier::fail_confirmations() {
+  tasks_.cancel_all();
+  for (auto* const round : {&current_round_, &next_round_}) {
+    for (auto& on_done : std::exchange(*round, {})) {
+      on_done(make_error(ErrorCode::Unavailable, "pg {} is peering", context_.get_pg()));
+    }
+  }
+}
+
+}  // namespace reckon

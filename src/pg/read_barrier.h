@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+
+#include "pg/activation_context.h"
+
+namespace reckon {
+
+// Stands for every key of a pg. No stored key is empty.
+inline constexpr std::string_view kAllKeys;
+
+using KeySet = std::set<std::string, std::less<>>;
+
+// Decides when a member's watermark covers every write that was acknowledged before a read arrived.
+// From then on, any committed version that is the latest at that watermark, or later, is a
+// linearizable answer, even if the activation ends before the read does.
+class ReadBarrier {
+ public:
+  // `undecided_keys` is set for a read-only activation: the keys in the uncommitted tail.
+  ReadBarrier(ActivationContext& context, std::optional<KeySet> undecided_keys);
+
+  // Returns whether a read of `key` can pass without a message.
+  bool is_open(std::string_view key) const;
+
+  // For a read that cannot. Asks the primary for its watermark if the node has a lease, and
+  // otherwise has every member confirm the activation. Concurrent reads share a round.
+  void confirm_activation(Callback<Result<void>> on_done);
+
+  // Completes every confirmation with an error, because the activation has ended.
+  void fail_confirmations();
+
+ private:
+  Task<void> run_rounds();
+  Task<Result<void>> ask_members();
+
+  ActivationContext& context_;
+  std::optional<KeySet> undecided_keys_;
+  std::vector<Callback<Result<void>>> current_round_;
+  std::vector<Callback<Result<void>>> next_round_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,134 @@
+#include "pg/recovery.h"
+
+#include "common/event_counter.h"
+#include "map/placement.h"
+#include "pg/holder_client.h"
+#include "runtime/backoff.h"
+
+namespace reckon {
+
+Recovery::Recovery(ActivationContext& context)
+    : context_(context),
+      node_(context.node),
+      next_purge_report_time_(node_.scheduler.get_time() +
+                              apply_jitter(node_.scheduler, node_.options.purge_interval)) {}
+
+void Recovery::start_due_work() {
+  if (tasks_.get_task_count() == 0 && (plan_copy() || is_report_due()))
+    tasks_.spawn(run_recovery());
+}
+
+std::optional<Recovery::CopyPlan> Recovery::plan_copy() const {
+  const RangeSet& claims = context_.replica.get_state().claims;
+  const SequenceRange history{0, context_.activation.start_after};
+  if (claims.contains(history) || node_.store.get_usage().is_full) return std::nullopt;
+
+  const RangeSet missing = claims.get_missing(history);
+  if (claims.ranges.size() > node_.options.max_range_count) {
+    RECKON_COUNT_EVENT("pg_range_limit_reached");
+    return CopyPlan{missing.ranges.back(), 0, true};
+  }
+  const size_t copy_count = count_fewest_copies(missing);
+  const bool is_substitute = std::ranges::count(compute_target_set(*node_.map, context_.get_pg()),
+                                                node_.self.node_id) == 0;
+  if (is_substitute && copy_count > 1) return std::nullopt;
+  return CopyPlan{missing.ranges.back(), copy_count, false};
+}
+
+size_t Recovery::count_fewest_copies(const RangeSet& ranges) const {
+  // Element n is the part of `ranges` that has at least n live holders.
+  std::vector<RangeSet> coverage{ranges};
+  for (const Holder& holder : context_.replica.get_record().holders) {
+    if (holder.store_id == node_.self.store_id ||
+        !is_store_up(*node_.map, holder.node_id, holder.store_id)) {
+      continue;
+    }
+    coverage.emplace_back();
+    for (size_t count = coverage.size() - 1; count > 0; --count) {
+      coverage[count].add(coverage[count - 1].get_intersection(holder.ranges));
+    }
+  }
+  return std::ranges::count(coverage, ranges) - 1;
+}
+
+bool Recovery::is_report_due() const {
+  const ReplicaState& state = context_.replica.get_state();
+  const Holder* const holder = context_.replica.get_record().find_holder(node_.self.store_id);
+  const bool has_unreported_copies =
+      std::ranges::any_of(state.claims.ranges, [&](SequenceRange range) {
+        range.through = std::min(range.through, context_.activation.start_after);
+        return holder != nullptr && !holder->ranges.contains(range);
+      });
+  return has_unreported_copies || (state.claims.get_prefix_end() > state.purge_floor &&
+                                   node_.scheduler.get_time() >= next_purge_report_time_);
+}
+
+Task<void> Recovery::run_recovery() {
+  Result<void> copy_result;
+  while (copy_result) {
+    const std::optional<CopyPlan> plan = plan_copy();
+    if (!plan) break;
+    copy_result = co_await copy_throttled_page(*plan);
+  }
+  if (has_error_code(copy_result, ErrorCode::Sealed)) {
+    context_.seal_activation();
+  } else if (is_report_due()) {
+    co_await report_claims();
+  } else if (!copy_result) {
+    // A newer record may name other holders for the next attempt.
+    apply_record(co_await node_.services.read_pg_record({context_.get_pg()}));
+  }
+}
+
+Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
+  const RecoveryThrottle::Permit permit(node_.recovery_throttle, plan.copy_count);
+  co_await permit.wait_for_grant();
+  if (plan.is_urgent || !node_.recovery_throttle.has_client_traffic()) {
+    co_return co_await copy_page(plan.gap, node_.options.idle_copy_page_bytes);
+  }
+  // The permit stays unused for as long as the page took, so slower nodes get less recovery load.
+  const MonotonicTime start_time = node_.scheduler.get_time();
+  Result<void> result = co_await copy_page(plan.gap, node_.options.busy_copy_page_bytes);
+  if (result) co_await sleep_for(node_.scheduler, node_.scheduler.get_time() - start_time);
+  co_return result;
+}
+
+Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
+  const PgId pg = context_.get_pg();
+  const CopyRequest request{context_.get_view(), gap, max_bytes};
+  const RangeSet newest{{{gap.through - 1, gap.through}}};
+  for (const NodeId holder : rank_holders(node_, request.view, newest)) {
+    Result<CopyReply> reply =
+        co_await node_.call_peer(holder, request, {node_.options.transfer_timeout, Channel::Bulk});
+    if (!reply || reply->after < gap.after || reply->after >= gap.through) continue;
+    if (reply->activation > context_.activation.id) {
+      co_return make_error(ErrorCode::Sealed, "pg {} has a later activation", pg);
+    }
+    RECKON_COUNT_EVENT("pg_page_copied");
+    // The versions that replaced omitted ones may still be pending here.
+    context_.replica.apply_watermark(reply->activation, reply->committed);
+    for (StoredObject& object : reply->objects) node_.store.insert_copy(pg, std::move(object));
+    node_.store.add_claim(pg, {reply->after, gap.through});
+    co_await node_.sync_store();
+    co_return {};
+  }
+  co_return make_error(ErrorCode::Unavailable,
+                       "no reachable node holds sequence number {} of pg {}", gap.through, pg);
+}
+
+Task<void> Recovery::report_claims() {
+  UpdateHolderRequest request{context_.get_pg(), context_.activation.id, node_.self.store_id,
+                              context_.replica.get_state().claims};
+  next_purge_report_time_ = node_.scheduler.get_time() + node_.options.purge_interval;
+  co_await node_.sync_store();
+  apply_record(co_await node_.services.update_holder(std::move(request)));
+}
+
+void Recovery::apply_record(const Result<PgRecord>& record) {
+  if (!record) return;
+  if (record->get_latest_activation().id > context_.activation.id)
+    return context_.seal_activation();
+  context_.replica.apply_record(*record);
+}
+
+}  // namespace reckon

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "pg/activation_context.h"
+
+namespace reckon {
+
+// Copies the ranges that a member of a writable activation lacks, and tells the monitors what the
+// member holds.
+//
+// Copying goes strictly from new to old. A holder omits a version that it has replaced, so a range
+// can be claimed only by a store that already holds everything above it.
+class Recovery {
+ public:
+  explicit Recovery(ActivationContext& context);
+
+  // Starts any work that is due under the current map.
+  void start_due_work();
+
+ private:
+  struct CopyPlan {
+    SequenceRange gap;
+    // The fewest live holders of any missing range.
+    size_t copy_count = 0;
+    // Urgent copying does not yield to client traffic.
+    bool is_urgent = false;
+  };
+
+  std::optional<CopyPlan> plan_copy() const;
+  size_t count_fewest_copies(const RangeSet& ranges) const;
+  bool is_report_due() const;
+
+  Task<void> run_recovery();
+  Task<Result<void>> copy_throttled_page(CopyPlan plan);
+  Task<Result<void>> copy_page(SequenceRange gap, uint32_t max_bytes);
+  Task<void> report_claims();
+  void apply_record(const Result<PgRecord>& record);
+
+  ActivationContext& context_;
+  PgContext& node_;
+  MonotonicTime next_purge_report_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

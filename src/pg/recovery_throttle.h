@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "pg/pg_options.h"
+#include "runtime/task.h"
+
+namespace reckon {
+
+// Limits the copy pages that one node has in flight, and makes them yield to client traffic.
+class RecoveryThrottle {
+ public:
+  // A position in the queue and then the right to copy one page, until it is destroyed.
+  class Permit {
+   public:
+    // Permits are granted by ascending `copy_count`, then in order of creation.
+    Permit(RecoveryThrottle& throttle, size_t copy_count);
+    Permit(const Permit&) = delete;
+    Permit& operator=(const Permit&) = delete;
+    ~Permit();
+
+    Future<> wait_for_grant() const { return grant_; }
+
+   private:
+    RecoveryThrottle& throttle_;
+    Future<> grant_;
+    std::multimap<size_t, Future<>>::iterator position_;
+  };
+
+  RecoveryThrottle(Scheduler& scheduler, const PgOptions& options);
+
+  void record_client_request() { has_new_client_request_ = true; }
+
+  // Returns whether the node has recently served a client.
+  bool has_client_traffic();
+
+ private:
+  void schedule_grants();
+
+  Scheduler& scheduler_;
+  size_t free_permit_count_;
+  std::multimap<size_t, Future<>> queue_;
+  bool has_new_client_request_ = false;
+  MonotonicTime busy_until_;
+  Timer grant_timer_;
+};
+
+}  // namespace reckon

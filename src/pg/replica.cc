@@ -1,0 +1,66 @@
+#include "pg/replica.h"
+
+#include <ranges>
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+void Replica::apply_record(const PgRecord& record) {
+  if (record.version <= record_.version || record.writable.id < get_state().activation) return;
+  record_ = record;
+  resolve_pending_entries();
+  apply_purge_floor();
+}
+
+void Replica::resolve_pending_entries() {
+  const Holder* const holder = record_.find_holder(store_.get_store_id());
+  if (holder != nullptr && get_state().stages.contains(holder->last_activation)) {
+    store_.install_stage(pg_, holder->last_activation);
+  }
+  if (!get_state().stages.empty() && get_state().stages.begin()->first <= record_.writable.id) {
+    RECKON_COUNT_EVENT("pg_losing_stage_removed");
+    store_.remove_stages(pg_, record_.writable.id);
+  }
+  if (get_state().activation == record_.writable.id) return;
+
+  // On an old disk the entries can predate `last_activation`; its end says nothing about those.
+  if (holder != nullptr) apply_watermark(holder->last_activation, holder->last_activation_end);
+  if (!get_state().pending.empty()) {
+    RECKON_COUNT_EVENT("pg_pending_entries_discarded");
+    store_.discard_pending(pg_);
+  }
+}
+
+void Replica::apply_purge_floor() {
+  const ReplicaState& state = get_state();
+  if (record_.purge_floor <= state.purge_floor) return;
+  // A store that missed a purged tombstone could otherwise bring the deleted object back.
+  if (state.committed > 0 && state.claims.get_prefix_end() < record_.purge_floor) {
+    RECKON_COUNT_EVENT("pg_dropped_below_purge_floor");
+    store_.drop_pg(pg_);
+  }
+  store_.raise_purge_floor(pg_, record_.purge_floor);
+}
+
+void Replica::apply_watermark(ActivationId activation, Sequence committed) {
+  const ReplicaState& state = get_state();
+  const Sequence through = std::min(committed, state.get_end());
+  if (state.activation == activation && through > state.committed)
+    store_.commit_entries(pg_, through);
+}
+
+const ObjectInfo* Replica::find_pending_version(std::string_view key) const {
+  for (const LogEntry& entry : std::views::reverse(get_state().pending)) {
+    if (entry.outcome == MutationOutcome::Applied && entry.object.key == key)
+      return &entry.object.info;
+  }
+  return nullptr;
+}
+
+bool Replica::is_released() const {
+  return record_.version > 0 && record_.find_holder(store_.get_store_id()) == nullptr &&
+         get_state().stages.empty();
+}
+
+}  // namespace reckon

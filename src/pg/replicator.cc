@@ -1,0 +1,136 @@
+#include "pg/replicator.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMinBulkObjectSize = 128 * kKiB;
+
+Channel choose_channel(const std::vector<LogEntry>& entries) {
+  const bool has_large_object = std::ranges::any_of(entries, [](const LogEntry& entry) {
+    return entry.object.data.size() >= kMinBulkObjectSize;
+  });
+  return has_large_object ? Channel::Bulk : Channel::Data;
+}
+
+}  // namespace
+
+Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
+    : context_(context),
+      node_(context.node),
+      on_commit_(std::move(on_commit)),
+      local_durable_end_(context.activation.start_after),
+      commit_notice_timer_(node_.scheduler) {
+  for (const Member& member : std::span(context.activation.members).subspan(1)) {
+    send_append(followers_.emplace_back(member.node_id, local_durable_end_, node_.scheduler));
+  }
+}
+
+void Replicator::append_entry(LogEntry entry) {
+  node_.store.append_entry(context_.get_pg(), std::move(entry));
+  if (!std::exchange(is_flush_scheduled_, true)) {
+    node_.scheduler.defer(guard_.bind([this] { flush_entries(); }));
+  }
+}
+
+std::optional<NodeId> Replicator::find_full_member() {
+  if (node_.store.get_usage().is_full) return node_.self.node_id;
+  for (Follower& follower : followers_) {
+    if (node_.full_peers.contains(follower.node_id)) {
+      schedule_probe(follower);
+      return follower.node_id;
+    }
+  }
+  return std::nullopt;
+}
+
+void Replicator::flush_entries() {
+  is_flush_scheduled_ = false;
+  for (Follower& follower : followers_) send_append(follower);
+  node_.store.sync_changes(guard_.bind([this, end = context_.replica.get_state().get_end()] {
+    local_durable_end_ = end;
+    advance_watermark();
+  }));
+}
+
+void Replicator::send_append(Follower& follower) {
+  const ReplicaState& state = context_.replica.get_state();
+  AppendRequest request{
+      .pg = context_.get_pg(), .activation = context_.activation.id, .committed = state.committed};
+  if (!follower.has_replied) request.record = context_.replica.get_record();
+  request.entries.assign(state.pending.begin() + (follower.sent_end - state.committed),
+                         state.pending.end());
+  follower.sent_end = state.get_end();
+  follower.sent_watermark = state.committed;
+  // Channels are not ordered with each other, so the channel changes only when it is idle.
+  if (follower.in_flight_count++ == 0) follower.channel = choose_channel(request.entries);
+
+  const SentAppend sent{follower.sent_end, follower.rewind_count, node_.scheduler.get_time()};
+  node_.messenger.call(node_.get_address(follower.node_id), request,
+                       {node_.options.peer_timeout, follower.channel},
+                       guard_.bind([this, &follower, sent](const Result<AppendReply>& reply) {
+                         handle_append_reply(follower, sent, reply);
+                       }));
+}
+
+void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,
+                                     const Result<AppendReply>& reply) {
+  if (has_error_code(reply, ErrorCode::Sealed)) return context_.seal_activation();
+  --follower.in_flight_count;
+  node_.services.record_peer_response(follower.node_id, node_.scheduler.get_time() - sent.send_time,
+                                      reply.has_value());
+  if (!reply) return schedule_probe(follower);
+
+  follower.has_replied = true;
+  if (reply->is_store_full) {
+    node_.full_peers.insert(follower.node_id);
+    schedule_probe(follower);
+  } else {
+    node_.full_peers.erase(follower.node_id);
+    follower.probe_backoff.reset();
+  }
+
+  const Sequence reported_end =
+      std::min(reply->durable_end, context_.replica.get_state().get_end());
+  follower.durable_end = std::max(follower.durable_end, reported_end);
+  follower.sent_end = std::max(follower.sent_end, follower.durable_end);
+  if (follower.durable_end < sent.end && follower.rewind_count == sent.rewind_count) {
+    RECKON_COUNT_EVENT("pg_entries_resent");
+    ++follower.rewind_count;
+    follower.sent_end = follower.durable_end;
+    send_append(follower);
+  }
+  advance_watermark();
+}
+
+// A probe repeats no entries, so a slow member gets no extra load. Its reply reveals any gap.
+void Replicator::schedule_probe(Follower& follower) {
+  if (follower.probe_timer.is_running()) return;
+  follower.probe_timer.start(follower.probe_backoff.get_next_delay(node_.scheduler),
+                             [this, &follower] { send_append(follower); });
+}
+
+void Replicator::advance_watermark() {
+  Sequence watermark = local_durable_end_;
+  for (const Follower& follower : followers_) watermark = std::min(watermark, follower.durable_end);
+  if (watermark <= context_.replica.get_state().committed) return;
+
+  node_.store.commit_entries(context_.get_pg(), watermark);
+  if (!commit_notice_timer_.is_running()) {
+    commit_notice_timer_.start(node_.options.commit_notice_delay,
+                               [this] { send_commit_notices(); });
+  }
+  on_commit_(watermark);
+}
+
+void Replicator::send_commit_notices() {
+  const CommitNotice notice{context_.get_pg(), context_.activation.id, context_.get_committed()};
+  for (Follower& follower : followers_) {
+    if (std::exchange(follower.sent_watermark, notice.committed) < notice.committed) {
+      node_.messenger.send_notice(node_.get_address(follower.node_id), notice);
+    }
+  }
+}
+
+}  // namespace reckon
