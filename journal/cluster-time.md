@@ -1,0 +1,26 @@
+# Request expiry uses cluster time, not wall clocks
+
+## Problem
+
+The request table is bounded by refusing requests older than a floor. With wall clocks, one node
+whose clock is an hour ahead hands clients creation times whose rows stay for an hour, and one that
+is behind hands out times that every other node refuses. The design limited the rate of the floor
+and replicated it per pg.
+
+## Options
+
+1. Wall clocks, a replicated floor per pg, and a rate limit. Each entry carries the floor, and a
+   stepped clock still costs availability until it is corrected.
+2. A logical clock that advances with each machine's monotonic clock and jumps to the highest value
+   heard in a heartbeat.
+
+## Choice
+
+Option 2, by reasoning. No wall clock is read, so the rule that the floor advances no faster than
+monotonic time holds by construction.
+
+The floor need not be replicated. At-most-once needs only this, for each store by itself: it has the
+row of every entry in its log whose creation time is at or above its own floor. So each store has
+one floor for all its pgs, and adopts the floor of any store that it takes rows from. A request that
+one primary refused as expired can in principle be executed by a successor whose floor is a second
+lower. The client has reported "outcome unknown" by then, and it is still executed at most once.
