@@ -22,7 +22,10 @@ namespace reckon {
 //   RECKON_RETURN_IF_ERROR(reader->finish());
 class ConfigReader {
  public:
-  static Result<ConfigReader> open(const std::string& path);
+  // Each of `overrides` is "TABLE.KEY=VALUE" and replaces that key of the file. A VALUE that is not
+  // valid TOML is a string, so "store.capacity=64MiB" needs no quotes.
+  static Result<ConfigReader> open(const std::string& path,
+                                   const std::vector<std::string>& overrides = {});
 
   ConfigReader(ConfigReader&&) noexcept;
   ~ConfigReader();

@@ -2,12 +2,14 @@
 
 #include <atomic>
 #include <mutex>
+#include <random>
 #include <vector>
 
-#include "net/file_descriptor.h"
+#include "common/file_descriptor.h"
+#include "net/poller.h"
 #include "net/thread_pool.h"
 #include "net/timer_queue.h"
-#include "runtime/scheduler.h"
+#include "runtime/descriptor_poller.h"
 
 namespace reckon {
 
@@ -17,14 +19,13 @@ namespace reckon {
 //
 // Only post() and stop() are thread-safe. Call the other methods from a callback, or while run() is
 // not executing.
-class EventLoop final : public Scheduler {
+class EventLoop final : public PollingScheduler {
  public:
-  enum class Priority : uint8_t { Normal, High };
+  using Priority = net::Poller::Priority;
 
   // Background threads start on demand. Throws std::system_error if the process has no descriptors
   // left.
   explicit EventLoop(size_t max_background_thread_count = 4);
-  ~EventLoop() override;
 
   // Runs callbacks until stop(), or until stop_with_error(), whose error it returns. Before it
   // returns it waits for all background work, so the caller may then destroy what that work uses.
@@ -37,7 +38,7 @@ class EventLoop final : public Scheduler {
   // Runs `callback` on the loop's thread. Callbacks from one thread run in order.
   void post(Callback<> callback);
 
-  // Runs `callback` after SIGTERM or SIGINT. At most one loop in a process may call this.
+  // Runs `callback` after each SIGTERM or SIGINT. At most one loop in a process may call this.
   void handle_termination_signals(Callback<> callback);
 
   // Calls `callback(ready_events)` in each iteration in which `descriptor` has any of the epoll
@@ -47,7 +48,15 @@ class EventLoop final : public Scheduler {
   void set_watched_events(int descriptor, uint32_t events);
   // High-priority descriptors are served first in each iteration, however many others are ready.
   void set_watch_priority(int descriptor, Priority priority);
-  void unwatch_descriptor(int descriptor);
+  void unwatch_descriptor(int descriptor) override;
+  // Watches for EPOLLIN with high priority, so that disk completions precede new requests.
+  void watch_descriptor(int descriptor, Callback<> on_readable) override;
+
+  // Runs `callback` after the deferred callbacks of this iteration, to send what they have queued.
+  void defer_output(Callback<> callback);
+
+  // Whether stop_with_error() was called.
+  bool has_failed() const { return error_.has_value(); }
 
   MonotonicTime get_time() const override;
   WallTime get_wall_time() const override;
@@ -57,6 +66,33 @@ class EventLoop final : public Scheduler {
   void defer(Callback<> callback) override;
   void run_in_background(Callback<> work, Callback<> on_done) override;
   void stop_with_error(Error error) override;
+
+ private:
+  void run_iteration();
+  void dispatch_descriptors();
+  void run_expired_timers();
+  // Empties `callbacks` and runs them. Callbacks that they add stay in it.
+  void run_callbacks(std::vector<Callback<>>& callbacks);
+  void run_posted_callbacks();
+  void arm_timer_descriptor();
+
+  net::Poller poller_;
+  net::TimerQueue timers_;
+  FileDescriptor timer_descriptor_;
+  MonotonicTime armed_deadline_ = MonotonicTime::max();
+  std::vector<Callback<>> deferred_callbacks_;
+  std::vector<Callback<>> output_callbacks_;
+  std::vector<Callback<>> running_callbacks_;
+  std::mt19937_64 random_generator_;
+  std::optional<Error> error_;
+
+  std::atomic<bool> is_stop_requested_ = false;
+  FileDescriptor wakeup_descriptor_;
+  std::mutex posted_mutex_;
+  std::vector<Callback<>> posted_callbacks_;
+
+  // Declared last, because its threads use the members above.
+  net::ThreadPool background_threads_;
 };
 
 }  // namespace reckon

@@ -1,18 +1,14 @@
 #pragma once
 
+#include <deque>
+
+#include "net/connection_table.h"
 #include "net/event_loop.h"
+#include "net/listener.h"
+#include "net/transport_options.h"
 #include "runtime/transport.h"
 
 namespace reckon {
-
-struct TlsTransportOptions {
-  // Above this count the least recently used connection is closed. The default is the process's
-  // descriptor limit less a reserve; transports in one process must divide that between them.
-  size_t max_connection_count = get_process_connection_limit();
-
-  // Raises the soft descriptor limit to the hard limit and returns the share for connections.
-  static size_t get_process_connection_limit();
-};
 
 struct TransportStatistics {
   size_t connection_count = 0;
@@ -21,21 +17,65 @@ struct TransportStatistics {
   uint64_t sent_bytes = 0;
 };
 
-// The production Transport: TCP and TLS 1.3 with a pre-shared key.
-class TlsTransport final : public Transport {
+// The production Transport: TCP and TLS 1.3 with a pre-shared key. It must not be destroyed inside
+// a call to its own handler.
+class TlsTransport final : public Transport, private net::Listener::Handler {
  public:
   // Outbound connections present `key`.
   TlsTransport(EventLoop& loop, AccessKey key, TlsTransportOptions options = {});
   ~TlsTransport() override;
 
-  void set_handler(TransportHandler* handler) override;
+  void set_handler(TransportHandler* handler) override { handler_ = handler; }
+  // Call it once, at start-up: unlike connect(), it blocks while it resolves a host name.
   Result<void> listen(const Address& address, KeyLookup key_lookup) override;
   ConnectionId connect(const Address& address, Channel channel) override;
-  void send(ConnectionId connection, Frame frame) override;
-  void close(ConnectionId connection) override;
+  void send(ConnectionId id, Frame frame) override;
+  void close(ConnectionId id) override;
   void close_revoked_connections() override;
 
   TransportStatistics get_statistics() const;
+
+ private:
+  using Connection = net::Connection;
+
+  size_t get_accept_limit() const override;
+  void handle_accept(FileDescriptor socket, Address peer_address) override;
+  bool evict_connection() override;
+
+  void start_handshake(Connection& connection, FileDescriptor socket);
+  void schedule_handshake_step(Connection& connection);
+  void run_handshake_steps();
+  void finish_handshake(Connection& connection);
+
+  void handle_events(Connection& connection, uint32_t events);
+  void receive_frames(Connection& connection);
+  void flush_connection(Connection& connection);
+  void schedule_output();
+  void run_output();
+
+  void close_longest_queue();
+  void close_connection(Connection& connection, const Error& cause);
+  void log_refusal(const Error& reason);
+
+  EventLoop& loop_;
+  const AccessKey key_;
+  const TlsTransportOptions options_;
+  TransportHandler* handler_ = nullptr;
+  KeyLookup key_lookup_;
+  std::optional<net::Listener> listener_;
+  // Separate from the loop's threads, so that an unreachable name server cannot delay disk I/O.
+  net::ThreadPool resolver_threads_{2};
+
+  net::StreamCounters counters_;
+  uint64_t handshake_count_ = 0;
+  MonotonicTime next_refusal_log_time_;
+  net::ConnectionTable connections_;
+
+  // The work of run_output(). A connection is in each queue at most once.
+  std::deque<ConnectionId> handshake_queue_;
+  std::deque<ConnectionId> flush_queue_;
+  bool is_output_scheduled_ = false;
+  LifetimeGuard guard_;
 };
 
 }  // namespace reckon

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace reckon::net {
+namespace reckon {
 
 // Closes the descriptor on destruction. A negative value means "none".
 class FileDescriptor {
@@ -24,9 +24,11 @@ class FileDescriptor {
 
   int get() const { return value_; }
   bool is_open() const { return value_ >= 0; }
+  // The caller becomes the owner.
+  int release() { return std::exchange(value_, -1); }
 
  private:
   int value_ = -1;
 };
 
-}  // namespace reckon::net
+}  // namespace reckon

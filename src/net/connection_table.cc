@@ -1,0 +1,64 @@
+#include "net/connection_table.h"
+
+namespace reckon::net {
+
+auto& ConnectionTable::get_outbound_index(const Connection& connection) {
+  return outbound_connections_[static_cast<size_t>(connection.stream.get_session().get_channel())];
+}
+
+Connection& ConnectionTable::add(std::unique_ptr<Connection> connection) {
+  ++last_id_.value;
+  Connection& added = *(connections_[last_id_] = std::move(connection));
+  added.id = last_id_;
+  if (!added.is_inbound()) get_outbound_index(added)[added.peer_address] = &added;
+  if (!added.is_control()) opening_.push_back(added);
+  return added;
+}
+
+void ConnectionTable::mark_established(Connection& connection) {
+  unlink(connection);
+  connection.state = Connection::State::Established;
+  if (!connection.is_control()) established_.push_back(connection);
+}
+
+void ConnectionTable::mark_used(Connection& connection) {
+  if (connection.state != Connection::State::Established || !connection.is_linked()) return;
+  established_.splice(established_.end(), established_, established_.iterator_to(connection));
+}
+
+std::unique_ptr<Connection> ConnectionTable::remove(Connection& connection) {
+  unlink(connection);
+  connection.state = Connection::State::Closed;
+  if (!connection.is_inbound()) get_outbound_index(connection).erase(connection.peer_address);
+  return std::move(connections_.extract(connection.id).mapped());
+}
+
+void ConnectionTable::unlink(Connection& connection) {
+  List& list = connection.state == Connection::State::Opening ? opening_ : established_;
+  if (connection.is_linked()) list.erase(list.iterator_to(connection));
+}
+
+Connection* ConnectionTable::find(ConnectionId id) const {
+  const auto entry = connections_.find(id);
+  return entry == connections_.end() ? nullptr : entry->second.get();
+}
+
+Connection* ConnectionTable::find_outbound(const Address& address, Channel channel) const {
+  const auto& index = outbound_connections_[static_cast<size_t>(channel)];
+  const auto entry = index.find(address);
+  return entry == index.end() ? nullptr : entry->second;
+}
+
+Connection* ConnectionTable::find_eviction_candidate() {
+  List& list = established_.empty() || 4 * opening_.size() > get_count() ? opening_ : established_;
+  return list.empty() ? nullptr : &list.front();
+}
+
+std::vector<Connection*> ConnectionTable::get_all() const {
+  std::vector<Connection*> connections;
+  connections.reserve(connections_.size());
+  for (const auto& [id, connection] : connections_) connections.push_back(connection.get());
+  return connections;
+}
+
+}  // namespace reckon::net

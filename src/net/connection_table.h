@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+
+#include "net/connector.h"
+#include "net/frame_stream.h"
+
+namespace reckon::net {
+
+struct Connection : boost::intrusive::list_base_hook<> {
+  template <typename... StreamArguments>
+  Connection(Scheduler& scheduler, Address address, StreamArguments&&... arguments)
+      : stream(std::forward<StreamArguments>(arguments)...),
+        peer_address(std::move(address)),
+        handshake_timer(scheduler) {}
+
+  bool is_inbound() const { return stream.get_session().is_server(); }
+  bool is_control() const { return stream.get_session().get_channel() == Channel::Control; }
+
+  enum class State : uint8_t { Opening, Established, Closed };
+
+  // ConnectionTable maintains these two.
+  ConnectionId id;
+  State state = State::Opening;
+
+  bool is_flush_scheduled = false;
+  FrameStream stream;
+  Address peer_address;
+  // Set while an outbound connection has no socket.
+  std::unique_ptr<Connector> connector;
+  Timer handshake_timer;
+};
+
+// Owns the open connections of a transport, finds them, and chooses which to close under pressure.
+class ConnectionTable {
+ public:
+  Connection& add(std::unique_ptr<Connection> connection);
+  void mark_established(Connection& connection);
+  void mark_used(Connection& connection);
+  std::unique_ptr<Connection> remove(Connection& connection);
+
+  // Each returns null if there is no such connection.
+  Connection* find(ConnectionId id) const;
+  Connection* find_outbound(const Address& address, Channel channel) const;
+  // Returns the least recently used connection, other than a Control connection. While more than a
+  // quarter of all connections are opening, returns the oldest of those instead, so that peers
+  // without a key cannot displace the rest.
+  Connection* find_eviction_candidate();
+
+  std::vector<Connection*> get_all() const;
+  size_t get_count() const { return connections_.size(); }
+
+ private:
+  using List = boost::intrusive::list<Connection>;
+
+  auto& get_outbound_index(const Connection& connection);
+  void unlink(Connection& connection);
+
+  ConnectionId last_id_;
+  absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
+  // Indexed by channel.
+  std::array<absl::flat_hash_map<Address, Connection*>, 3> outbound_connections_;
+  // The evictable connections, oldest first.
+  List opening_;
+  List established_;
+};
+
+}  // namespace reckon::net

@@ -1,0 +1,52 @@
+#include "net/connector.h"
+
+#include "common/result.h"
+
+namespace reckon::net {
+
+Connector::Connector(EventLoop& loop, ThreadPool& resolver_threads,
+                     const TlsTransportOptions& options, const Address& address,
+                     Callback<Result<FileDescriptor>> on_done)
+    : loop_(loop), options_(options), on_done_(std::move(on_done)), timer_(loop) {
+  auto on_resolved = guard_.bind(std::bind_front(&Connector::handle_resolution, this));
+  if (auto endpoints = resolve_address(address, ResolveMode::NumericOnly)) {
+    loop.defer(std::bind_front(on_resolved, std::move(endpoints)));
+    return;
+  }
+  resolver_threads.submit(guard_.bind([&loop, address, on_resolved] {
+    loop.post(std::bind_front(on_resolved, resolve_address(address, ResolveMode::Blocking)));
+  }));
+}
+
+void Connector::handle_resolution(Result<std::vector<Endpoint>> endpoints) {
+  if (!endpoints) return finish_attempt(forward_error(endpoints));
+  endpoints_ = std::move(*endpoints);
+  start_attempt();
+}
+
+void Connector::start_attempt() {
+  Result<FileDescriptor> socket =
+      open_connecting_socket(endpoints_[attempt_count_++], options_.dead_peer_timeout);
+  if (!socket) return finish_attempt(forward_error(socket));
+  socket_ = std::move(*socket);
+  loop_.watch_descriptor(socket_.get(), EPOLLOUT,
+                         [this](uint32_t) { finish_attempt(get_connect_result(socket_)); });
+  timer_.start(options_.connect_timeout, [this] { finish_attempt(make_socket_error(ETIMEDOUT)); });
+}
+
+void Connector::finish_attempt(const Result<void>& outcome) {
+  timer_.cancel();
+  Result<FileDescriptor> socket = release_socket();
+  if (!outcome) {
+    socket = forward_error(outcome);
+    if (attempt_count_ < endpoints_.size()) return start_attempt();
+  }
+  std::exchange(on_done_, nullptr)(std::move(socket));
+}
+
+FileDescriptor Connector::release_socket() {
+  if (socket_.is_open()) loop_.unwatch_descriptor(socket_.get());
+  return std::move(socket_);
+}
+
+}  // namespace reckon::net

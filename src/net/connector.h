@@ -1,0 +1,34 @@
+#pragma once
+
+#include "net/event_loop.h"
+#include "net/socket.h"
+#include "net/transport_options.h"
+
+namespace reckon::net {
+
+// Opens one TCP connection: resolves the address without blocking the loop, and tries its endpoints
+// in order. Destruction cancels the attempt.
+class Connector {
+ public:
+  // `on_done` runs once, never inside the constructor, and may destroy the connector.
+  Connector(EventLoop& loop, ThreadPool& resolver_threads, const TlsTransportOptions& options,
+            const Address& address, Callback<Result<FileDescriptor>> on_done);
+  ~Connector() { release_socket(); }
+
+ private:
+  void handle_resolution(Result<std::vector<Endpoint>> endpoints);
+  void start_attempt();
+  void finish_attempt(const Result<void>& outcome);
+  FileDescriptor release_socket();
+
+  EventLoop& loop_;
+  const TlsTransportOptions& options_;
+  Callback<Result<FileDescriptor>> on_done_;
+  std::vector<Endpoint> endpoints_;
+  size_t attempt_count_ = 0;
+  FileDescriptor socket_;
+  Timer timer_;
+  LifetimeGuard guard_;
+};
+
+}  // namespace reckon::net

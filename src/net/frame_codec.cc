@@ -1,0 +1,89 @@
+#include "net/frame_codec.h"
+
+#include "common/result.h"
+
+namespace reckon::net {
+namespace {
+
+// Copies the encoding of `frame`, from `offset` on, into `output`. Returns the count of bytes.
+size_t copy_encoding(const Frame& frame, size_t offset, std::span<char> output) {
+  const FrameHeader header{kWireVersion, frame.kind, frame.type.value,
+                           static_cast<uint32_t>(frame.body.size()), frame.call_id};
+  const size_t header_offset = std::min(offset, sizeof header);
+  const size_t header_size = std::string_view(reinterpret_cast<const char*>(&header), sizeof header)
+                                 .copy(output.data(), output.size(), header_offset);
+  output = output.subspan(header_size);
+  return header_size + frame.body.view().copy(output.data(), output.size(), offset - header_offset);
+}
+
+// Moves bytes from `input` to `buffer` at `offset`. Returns whether `buffer` is then full.
+bool fill_buffer(std::span<char> buffer, size_t& offset, std::string_view& input) {
+  const size_t size = input.copy(buffer.data() + offset, buffer.size() - offset);
+  input.remove_prefix(size);
+  offset += size;
+  return offset == buffer.size();
+}
+
+Result<void> check_header(const FrameHeader& header) {
+  if (header.version != kWireVersion) {
+    return make_error(ErrorCode::ProtocolError, "frame has wire version {}; expected {}",
+                      header.version, kWireVersion);
+  }
+  if (header.kind > FrameKind::Notice) {
+    return make_error(ErrorCode::ProtocolError, "frame has unknown kind {}",
+                      static_cast<int>(header.kind));
+  }
+  return check_body_size(header.body_size);
+}
+
+}  // namespace
+
+Result<void> check_body_size(size_t body_size) {
+  if (body_size <= kMaxFrameBodySize) return {};
+  return make_error(ErrorCode::ProtocolError, "frame body of {} bytes exceeds the limit of {}",
+                    body_size, kMaxFrameBodySize);
+}
+
+void FrameEncoder::push(Frame frame) {
+  queued_size_ += sizeof(FrameHeader) + frame.body.size();
+  frames_.push_back(std::move(frame));
+}
+
+size_t FrameEncoder::read(std::span<char> output) {
+  const size_t total_size = std::min(output.size(), queued_size_);
+  queued_size_ -= total_size;
+  for (output = output.first(total_size); !output.empty();) {
+    Frame& frame = frames_[front_index_];
+    const size_t size = copy_encoding(frame, front_offset_, output);
+    output = output.subspan(size);
+    front_offset_ += size;
+    if (front_offset_ == sizeof(FrameHeader) + frame.body.size()) {
+      frame.body = {};
+      front_offset_ = 0;
+      ++front_index_;
+    }
+  }
+  if (2 * front_index_ >= frames_.size()) {
+    frames_ = std::vector(std::move_iterator(frames_.begin() + front_index_),
+                          std::move_iterator(frames_.end()));
+    front_index_ = 0;
+  }
+  return total_size;
+}
+
+Result<std::optional<Frame>> FrameDecoder::decode_next(std::string_view& input) {
+  if (header_offset_ < sizeof header_) {
+    const std::span header_bytes(reinterpret_cast<char*>(&header_), sizeof header_);
+    if (!fill_buffer(header_bytes, header_offset_, input)) return std::nullopt;
+    RECKON_RETURN_IF_ERROR(check_header(header_));
+    if (header_.body_size > 0) body_ = std::make_shared_for_overwrite<char[]>(header_.body_size);
+  }
+  const std::span<char> body(body_.get(), header_.body_size);
+  if (!fill_buffer(body, body_offset_, input)) return std::nullopt;
+  header_offset_ = 0;
+  body_offset_ = 0;
+  return Frame{header_.kind, MessageType{header_.type}, header_.call_id,
+               Bytes(std::exchange(body_, nullptr), {body.data(), body.size()})};
+}
+
+}  // namespace reckon::net

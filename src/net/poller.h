@@ -1,0 +1,70 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "runtime/callback.h"
+
+namespace reckon::net {
+
+// Takes the result of `system_call`, which creates a descriptor. Throws std::system_error if it is
+// negative.
+FileDescriptor adopt_descriptor_or_throw(int descriptor, const char* system_call);
+
+// Level-triggered readiness with two priorities. Normal descriptors are served round-robin, even if
+// the caller dispatches only some of them between polls.
+class Poller {
+ public:
+  enum class Priority : uint8_t { Normal, High };
+
+  Poller();
+
+  // The contracts are those of EventLoop::watch_descriptor() and its related methods.
+  void add(int descriptor, uint32_t events, Callback<uint32_t> callback);
+  void set_events(int descriptor, uint32_t events);
+  void set_priority(int descriptor, Priority priority);
+  void remove(int descriptor);
+
+  // Collects ready descriptors. Blocks only if `may_block` and none is left from an earlier poll.
+  void poll(bool may_block);
+
+  // Runs the callback of the next ready descriptor with `priority`. Returns false if there is none.
+  bool dispatch_next(Priority priority);
+
+ private:
+  struct Watch {
+    // The descriptor and a sequence number, so that the events of a removed watch are recognized.
+    uint64_t token;
+    uint32_t events;
+    Callback<uint32_t> callback;
+    Priority priority = Priority::Normal;
+  };
+
+  struct EpollSet {
+    FileDescriptor descriptor;
+    std::array<epoll_event, 256> buffer;
+    // The events in `buffer` that have not been dispatched.
+    std::span<epoll_event> ready_events;
+
+    void update(int operation, const Watch& watch) const;
+    void wait(int timeout_ms);
+  };
+
+  Watch* find_watch(const epoll_event& event, Priority priority) const;
+
+  EpollSet all_;
+  // Polled only when one batch from `all_` may have missed a high-priority descriptor.
+  EpollSet high_priority_;
+  uint32_t last_sequence_ = 0;
+  // Indexed by descriptor.
+  std::vector<std::unique_ptr<Watch>> watches_;
+  // Kept until the next poll, because a callback may remove its own watch.
+  std::vector<std::unique_ptr<Watch>> removed_watches_;
+};
+
+}  // namespace reckon::net

@@ -1,0 +1,102 @@
+#include "net/socket.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+
+#include "common/result.h"
+#include "runtime/address.h"
+
+namespace reckon::net {
+namespace {
+
+// Keepalive probes release idle connections whose peer's machine has disappeared.
+constexpr int kKeepaliveIdleSeconds = 300;
+constexpr int kKeepaliveIntervalSeconds = 10;
+// The kernel lowers this to net.core.somaxconn.
+constexpr int kListenBacklog = 4096;
+
+bool set_option(const FileDescriptor& socket, int level, int name, int value) {
+  return ::setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_timeout) {
+  FileDescriptor socket(
+      ::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket.is_open() && set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1) &&
+      set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, dead_peer_timeout / 1ms) &&
+      set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds) &&
+      set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds) &&
+      set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1) &&
+      set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1)) {
+    return socket;
+  }
+  return make_socket_error(errno);
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_socket_error(int error_number) {
+  return make_error(ErrorCode::IoError, "{}", std::strerror(error_number));
+}
+
+Result<std::vector<Endpoint>> resolve_address(const Address& address, ResolveMode mode) {
+  const Result<HostAndPort> parts = parse_address(address);
+  RECKON_RETURN_IF_ERROR(parts);
+  const addrinfo hints{
+      .ai_flags = AI_NUMERICSERV | (mode == ResolveMode::NumericOnly ? AI_NUMERICHOST : 0),
+      .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  const int status =
+      ::getaddrinfo(parts->host.c_str(), std::to_string(parts->port).c_str(), &hints, &results);
+  if (status != 0) {
+    return make_error(ErrorCode::IoError, "cannot resolve host {:?}: {}", parts->host,
+                      ::gai_strerror(status));
+  }
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    Endpoint& endpoint = endpoints.emplace_back(Endpoint{.size = result->ai_addrlen});
+    std::memcpy(&endpoint.storage, result->ai_addr, endpoint.size);
+  }
+  ::freeaddrinfo(results);
+  return endpoints;
+}
+
+Address format_endpoint(Endpoint endpoint) {
+  char host[NI_MAXHOST] = "";
+  char port[NI_MAXSERV] = "";
+  ::getnameinfo(endpoint.get_sockaddr(), endpoint.size, host, sizeof host, port, sizeof port,
+                NI_NUMERICHOST | NI_NUMERICSERV);
+  return endpoint.storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host, port)
+                                                : fmt::format("{}:{}", host, port);
+}
+
+Result<FileDescriptor> open_listening_socket(Endpoint endpoint, Duration dead_peer_timeout) {
+  Result<FileDescriptor> socket = open_socket(endpoint, dead_peer_timeout);
+  if (socket && (::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
+                 ::listen(socket->get(), kListenBacklog) != 0)) {
+    return make_socket_error(errno);
+  }
+  return socket;
+}
+
+Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout) {
+  Result<FileDescriptor> socket = open_socket(endpoint, dead_peer_timeout);
+  if (socket && ::connect(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 &&
+      errno != EINPROGRESS) {
+    return make_socket_error(errno);
+  }
+  return socket;
+}
+
+Result<void> get_connect_result(const FileDescriptor& socket) {
+  int error_number = 0;
+  socklen_t size = sizeof error_number;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0) return make_socket_error(error_number);
+  return {};
+}
+
+}  // namespace reckon::net

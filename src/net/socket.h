@@ -1,0 +1,37 @@
+#pragma once
+
+// Non-blocking TCP sockets. Errors have ErrorCode::IoError unless the address is malformed.
+
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "runtime/transport.h"
+
+namespace reckon::net {
+
+struct Endpoint {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+
+  sockaddr* get_sockaddr() { return reinterpret_cast<sockaddr*>(&storage); }
+};
+
+enum class ResolveMode : uint8_t { NumericOnly, Blocking };
+
+// Returns the endpoints of `address`, best first.
+Result<std::vector<Endpoint>> resolve_address(const Address& address, ResolveMode mode);
+
+Address format_endpoint(Endpoint endpoint);
+
+// The kernel closes a connection whose peer accepts no data for `dead_peer_timeout`. Accepted
+// sockets inherit that from the listening socket.
+Result<FileDescriptor> open_listening_socket(Endpoint endpoint, Duration dead_peer_timeout);
+// The socket becomes writable when get_connect_result() has the outcome.
+Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout);
+Result<void> get_connect_result(const FileDescriptor& socket);
+
+tl::unexpected<Error> make_socket_error(int error_number);
+
+}  // namespace reckon::net

@@ -1,0 +1,46 @@
+#include "net/thread_pool.h"
+
+namespace reckon::net {
+
+ThreadPool::~ThreadPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  work_available_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void ThreadPool::submit(Callback<> work) {
+  {
+    const std::lock_guard lock(mutex_);
+    queue_.push_back(std::move(work));
+    ++unfinished_count_;
+    if (threads_.size() < std::min(unfinished_count_, max_thread_count_)) {
+      threads_.emplace_back([this] { run_worker(); });
+    }
+  }
+  work_available_.notify_one();
+}
+
+void ThreadPool::wait_until_idle() {
+  std::unique_lock lock(mutex_);
+  became_idle_.wait(lock, [&] { return unfinished_count_ == 0; });
+}
+
+void ThreadPool::run_worker() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    work_available_.wait(lock, [&] { return is_stopping_ || !queue_.empty(); });
+    if (is_stopping_) return;
+    Callback<> work = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    work();
+    work = nullptr;
+    lock.lock();
+    if (--unfinished_count_ == 0) became_idle_.notify_all();
+  }
+}
+
+}  // namespace reckon::net

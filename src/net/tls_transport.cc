@@ -1,0 +1,254 @@
+#include "net/tls_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "common/result.h"
+
+namespace reckon {
+namespace {
+
+// Bounds how long handshakes delay established connections in each loop iteration.
+constexpr Duration kMaxHandshakeDuration = 1ms;
+// While this many handshakes wait for their next step, no connection is accepted.
+constexpr size_t kMaxHandshakeQueueSize = 32;
+constexpr Duration kRefusalLogInterval = 1s;
+
+using State = net::Connection::State;
+
+}  // namespace
+
+TlsTransport::TlsTransport(EventLoop& loop, AccessKey key, TlsTransportOptions options)
+    : loop_(loop), key_(std::move(key)), options_(options) {}
+
+TlsTransport::~TlsTransport() {
+  for (const Connection* connection : connections_.get_all()) {
+    const FileDescriptor& socket = connection->stream.get_socket();
+    if (socket.is_open()) loop_.unwatch_descriptor(socket.get());
+  }
+}
+
+Result<void> TlsTransport::listen(const Address& address, KeyLookup key_lookup) {
+  Result<FileDescriptor> socket =
+      net::resolve_address(address, net::ResolveMode::Blocking)
+          .and_then([&](const auto& endpoints) {
+            return net::open_listening_socket(endpoints.front(), options_.dead_peer_timeout);
+          });
+  if (!socket) {
+    return make_error(socket.error().code, "cannot listen on {}: {}", address,
+                      socket.error().message);
+  }
+  key_lookup_ = std::move(key_lookup);
+  listener_.emplace(loop_, std::move(*socket), static_cast<Handler&>(*this));
+  return {};
+}
+
+ConnectionId TlsTransport::connect(const Address& address, Channel channel) {
+  if (const Connection* existing = connections_.find_outbound(address, channel)) {
+    return existing->id;
+  }
+  if (connections_.get_count() >= options_.max_connection_count) evict_connection();
+  Connection& connection =
+      connections_.add(std::make_unique<Connection>(loop_, address, counters_, key_, channel));
+  connection.connector =
+      std::make_unique<net::Connector>(loop_, resolver_threads_, options_, address,
+                                       [this, &connection](Result<FileDescriptor> socket) {
+                                         if (!socket)
+                                           return close_connection(connection, socket.error());
+                                         connection.connector.reset();
+                                         start_handshake(connection, std::move(*socket));
+                                       });
+  return connection.id;
+}
+
+void TlsTransport::send(ConnectionId id, Frame frame) {
+  Connection* connection = connections_.find(id);
+  if (connection == nullptr) return;
+  if (const Result<void> size_check = net::check_body_size(frame.body.size()); !size_check) {
+    return close_connection(*connection, size_check.error());
+  }
+  connection->stream.enqueue(std::move(frame));
+  if (connection->stream.get_session().is_established() &&
+      !std::exchange(connection->is_flush_scheduled, true)) {
+    connection->is_control() ? flush_queue_.push_front(id) : flush_queue_.push_back(id);
+    schedule_output();
+  }
+  while (counters_.queued_bytes > options_.max_queued_bytes) close_longest_queue();
+}
+
+void TlsTransport::close(ConnectionId id) {
+  if (Connection* connection = connections_.find(id)) {
+    close_connection(*connection, {ErrorCode::ConnectionLost, "closed locally"});
+  }
+}
+
+void TlsTransport::close_revoked_connections() {
+  for (Connection* connection : connections_.get_all()) {
+    const auto& presented_key = connection->stream.get_session().get_peer_key();
+    if (!presented_key) continue;
+    const auto current_key = key_lookup_(presented_key->name);
+    if (current_key && *current_key == *presented_key) continue;
+    close_connection(*connection, {ErrorCode::AccessDenied,
+                                   fmt::format("key {:?} was revoked", presented_key->name)});
+  }
+}
+
+TransportStatistics TlsTransport::get_statistics() const {
+  return {connections_.get_count(), handshake_count_, counters_.received_bytes,
+          counters_.sent_bytes};
+}
+
+size_t TlsTransport::get_accept_limit() const {
+  return kMaxHandshakeQueueSize - std::min(kMaxHandshakeQueueSize, handshake_queue_.size());
+}
+
+void TlsTransport::handle_accept(FileDescriptor socket, Address peer_address) {
+  if (connections_.get_count() >= options_.max_connection_count && !evict_connection()) return;
+  start_handshake(connections_.add(std::make_unique<Connection>(
+                      loop_, std::move(peer_address), counters_, key_lookup_,
+                      options_.backpressure_threshold_bytes)),
+                  std::move(socket));
+}
+
+bool TlsTransport::evict_connection() {
+  Connection* connection = connections_.find_eviction_candidate();
+  if (connection == nullptr) return false;
+  RECKON_COUNT_EVENT("net_connection_evicted");
+  close_connection(*connection, {ErrorCode::Overloaded, "evicted at the connection limit"});
+  return true;
+}
+
+// An opening connection is watched with EPOLLONESHOT, so it is silent while in `handshake_queue_`.
+void TlsTransport::start_handshake(Connection& connection, FileDescriptor socket) {
+  loop_.watch_descriptor(
+      socket.get(), EPOLLONESHOT | (connection.is_inbound() ? EPOLLIN : EPOLLOUT),
+      [this, &connection](uint32_t events) { handle_events(connection, events); });
+  connection.stream.attach_socket(std::move(socket));
+  connection.handshake_timer.start(options_.handshake_timeout, [this, &connection] {
+    RECKON_COUNT_EVENT("net_handshake_timed_out");
+    close_connection(connection, {ErrorCode::Timeout, "the TLS handshake timed out"});
+  });
+}
+
+// Started handshakes go first, so that under overload some finish instead of all timing out.
+void TlsTransport::schedule_handshake_step(Connection& connection) {
+  const bool is_urgent = connection.is_control() || connection.stream.get_session().has_started();
+  is_urgent ? handshake_queue_.push_front(connection.id)
+            : handshake_queue_.push_back(connection.id);
+  schedule_output();
+}
+
+void TlsTransport::run_handshake_steps() {
+  const MonotonicTime deadline = loop_.get_time() + kMaxHandshakeDuration;
+  do {
+    Connection* connection = connections_.find(handshake_queue_.front());
+    handshake_queue_.pop_front();
+    if (connection == nullptr) continue;
+    receive_frames(*connection);
+    if (connection->state == State::Opening && connection->stream.get_session().is_established()) {
+      finish_handshake(*connection);
+    }
+    flush_connection(*connection);
+  } while (!handshake_queue_.empty() && loop_.get_time() < deadline);
+}
+
+void TlsTransport::finish_handshake(Connection& connection) {
+  ++handshake_count_;
+  connection.handshake_timer.cancel();
+  connections_.mark_established(connection);
+  if (connection.is_control()) {
+    loop_.set_watch_priority(connection.stream.get_socket().get(), EventLoop::Priority::High);
+  }
+}
+
+void TlsTransport::handle_events(Connection& connection, uint32_t events) {
+  if (connection.state == State::Opening) return schedule_handshake_step(connection);
+  if (connection.stream.can_receive(events)) receive_frames(connection);
+  if (!connection.is_flush_scheduled) flush_connection(connection);
+}
+
+void TlsTransport::receive_frames(Connection& connection) {
+  const Result<void> result = connection.stream.receive([&](Frame&& frame) {
+    if (handler_ != nullptr && !loop_.has_failed()) {
+      handler_->handle_frame(connection.id, connection.stream.get_session().get_peer_key(),
+                             std::move(frame));
+    }
+    return connection.state != State::Closed;
+  });
+  if (!result) close_connection(connection, result.error());
+}
+
+void TlsTransport::flush_connection(Connection& connection) {
+  if (connection.state == State::Closed || loop_.has_failed()) return;
+  if (const Result<void> result = connection.stream.flush(); !result) {
+    return close_connection(connection, result.error());
+  }
+  connections_.mark_used(connection);
+  uint32_t events = connection.stream.get_awaited_events();
+  if (connection.state == State::Opening) events |= EPOLLONESHOT;
+  loop_.set_watched_events(connection.stream.get_socket().get(), events);
+}
+
+void TlsTransport::schedule_output() {
+  if (std::exchange(is_output_scheduled_, true)) return;
+  loop_.defer_output(guard_.bind([this] { run_output(); }));
+}
+
+void TlsTransport::run_output() {
+  is_output_scheduled_ = false;
+  for (const ConnectionId id : flush_queue_) {
+    if (Connection* connection = connections_.find(id)) {
+      connection->is_flush_scheduled = false;
+      flush_connection(*connection);
+    }
+  }
+  flush_queue_.clear();
+  if (!handshake_queue_.empty()) run_handshake_steps();
+  if (!handshake_queue_.empty()) schedule_output();
+}
+
+void TlsTransport::close_longest_queue() {
+  Connection* connection = std::ranges::max(connections_.get_all(), {}, [](Connection* candidate) {
+    return candidate->stream.get_queued_size();
+  });
+  RECKON_COUNT_EVENT("net_send_queue_overflowed");
+  close_connection(*connection,
+                   {ErrorCode::Overloaded, fmt::format("the send queue overflowed at {} bytes",
+                                                       connection->stream.get_queued_size())});
+}
+
+void TlsTransport::close_connection(Connection& connection, const Error& cause) {
+  Error reason{ErrorCode::ConnectFailed,
+               fmt::format("connection {} {}: {}", connection.is_inbound() ? "from" : "to",
+                           connection.peer_address, cause.message)};
+  if (connection.stream.get_session().is_established()) {
+    reason.code = ErrorCode::ConnectionLost;
+  } else if (cause.code == ErrorCode::AccessDenied) {
+    reason.code = ErrorCode::AccessDenied;
+  }
+  if (connection.is_inbound() &&
+      (cause.code == ErrorCode::AccessDenied || cause.code == ErrorCode::ProtocolError)) {
+    log_refusal(reason);
+  }
+
+  const FileDescriptor& socket = connection.stream.get_socket();
+  if (socket.is_open()) loop_.unwatch_descriptor(socket.get());
+  connection.stream.close();
+  connection.connector.reset();
+  connection.handshake_timer.cancel();
+  // The callback owns the connection, because a caller of this method may still refer to it.
+  loop_.defer(
+      guard_.bind([this, closed = connections_.remove(connection), reason = std::move(reason)] {
+        if (handler_ != nullptr) handler_->handle_disconnect(closed->id, reason);
+      }));
+}
+
+void TlsTransport::log_refusal(const Error& reason) {
+  RECKON_COUNT_EVENT("net_connection_refused");
+  const MonotonicTime time = loop_.get_time();
+  if (time < next_refusal_log_time_) return;
+  next_refusal_log_time_ = time + kRefusalLogInterval;
+  spdlog::warn("refused {}", reason.message);
+}
+
+}  // namespace reckon

@@ -1,0 +1,142 @@
+#include "net/event_loop.h"
+
+#include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+#include <latch>
+
+#include "common/result.h"
+
+namespace reckon {
+namespace {
+
+using testing::ElementsAre;
+
+FileDescriptor create_readable_descriptor() { return FileDescriptor(::eventfd(1, 0)); }
+
+TEST(EventLoop, FiresTimersInOrderAndNeverEarly) {
+  EventLoop loop;
+  std::vector<TimerId> ids;
+  std::vector<TimerId> fired_ids;
+  for (const Duration delay : {9ms, 1ms, 5ms}) {
+    ids.push_back(loop.start_timer(delay, [&, index = ids.size()] {
+      EXPECT_GE(loop.get_time(), ids[index].deadline);
+      fired_ids.push_back(ids[index]);
+    }));
+  }
+  loop.cancel_timer(loop.start_timer(0ms, [] { FAIL(); }));
+  loop.start_timer(Duration::max(), [] { FAIL(); });
+  loop.start_timer(10ms, [&] { loop.stop(); });
+  ASSERT_TRUE(loop.run());
+  std::ranges::sort(ids);
+  EXPECT_EQ(fired_ids, ids);
+}
+
+TEST(EventLoop, RunsOutputAfterNestedDeferredCallbacks) {
+  EventLoop loop;
+  std::vector<std::string> order;
+  loop.defer_output([&] { order.emplace_back("output"); });
+  loop.defer([&] { loop.defer([&] { order.emplace_back("deferred"); }); });
+  loop.stop();
+  ASSERT_TRUE(loop.run());
+  EXPECT_THAT(order, ElementsAre("deferred", "output"));
+}
+
+TEST(EventLoop, EndlessDeferralDoesNotStarveTimers) {
+  EventLoop loop;
+  const std::function<void()> defer_again = [&] { loop.defer(defer_again); };
+  defer_again();
+  loop.start_timer(1ms, [&] { loop.stop(); });
+  EXPECT_TRUE(loop.run());
+}
+
+TEST(EventLoop, RunsEveryCallbackPostedBeforeStopInOrder) {
+  constexpr int kCallbackCount = 100'000;
+  EventLoop loop;
+  int run_count = 0;
+  const std::jthread poster([&] {
+    for (int index = 0; index < kCallbackCount; ++index) {
+      loop.post([&, index] { ASSERT_EQ(run_count++, index); });
+    }
+    loop.stop();
+  });
+  ASSERT_TRUE(loop.run());
+  EXPECT_EQ(run_count, kCallbackCount);
+}
+
+TEST(EventLoop, RunsBackgroundWorkConcurrentlyAndCompletesOnItsOwnThread) {
+  constexpr int kThreadCount = 3;
+  EventLoop loop(kThreadCount);
+  std::latch all_started(kThreadCount);
+  int done_count = 0;
+  for (int index = 0; index < kThreadCount; ++index) {
+    loop.run_in_background([&] { all_started.arrive_and_wait(); },
+                           [&, loop_thread = std::this_thread::get_id()] {
+                             EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+                             if (++done_count == kThreadCount) loop.stop();
+                           });
+  }
+  EXPECT_TRUE(loop.run());
+}
+
+TEST(EventLoop, RunsNoCallbackAfterStopWithError) {
+  EventLoop loop;
+  loop.start_timer(0ms, [&] { loop.stop_with_error({ErrorCode::IoError, "sync failed"}); });
+  loop.start_timer(0ms, [] { FAIL(); });
+  loop.defer([] { FAIL(); });
+  loop.defer_output([] { FAIL(); });
+  EXPECT_TRUE(has_error_code(loop.run(), ErrorCode::IoError));
+}
+
+TEST(EventLoopDeathTest, ReportsEachTerminationSignal) {
+  const auto count_signals = [] {
+    EventLoop loop;
+    int signal_count = 0;
+    loop.handle_termination_signals([&] {
+      if (++signal_count == 2) std::_Exit(signal_count);
+      std::raise(SIGINT);
+    });
+    std::raise(SIGTERM);
+    std::ignore = loop.run();
+  };
+  EXPECT_EXIT(count_signals(), testing::ExitedWithCode(2), "");
+}
+
+TEST(EventLoop, DiscardsTheEventsOfADescriptorWhoseNumberIsReused) {
+  EventLoop loop;
+  const FileDescriptor first = create_readable_descriptor();
+  FileDescriptor second = create_readable_descriptor();
+  loop.watch_descriptor(first.get(), [&] {
+    loop.unwatch_descriptor(first.get());
+    loop.unwatch_descriptor(second.get());
+    second = {};
+    second = FileDescriptor(::eventfd(0, 0));
+    loop.watch_descriptor(second.get(), EPOLLIN, [](uint32_t) { FAIL(); });
+    loop.stop();
+  });
+  loop.watch_descriptor(second.get(), EPOLLIN, [](uint32_t) { FAIL(); });
+  EXPECT_TRUE(loop.run());
+}
+
+TEST(EventLoop, ServesBusyDescriptorsRoundRobinWithoutDelayingHighPriorityOnes) {
+  EventLoop loop;
+  std::vector<FileDescriptor> descriptors;
+  std::vector<int> call_counts(600);
+  int consecutive_normal_count = 0;
+  for (int& call_count : call_counts) {
+    descriptors.push_back(create_readable_descriptor());
+    loop.watch_descriptor(descriptors.back().get(), EPOLLIN, [&](uint32_t) {
+      std::this_thread::sleep_for(100us);
+      EXPECT_LE(++consecutive_normal_count, 21);
+      if (++call_count == 3) loop.stop();
+    });
+  }
+  const FileDescriptor high_priority = create_readable_descriptor();
+  loop.watch_descriptor(high_priority.get(), [&] { consecutive_normal_count = 0; });
+  ASSERT_TRUE(loop.run());
+  EXPECT_EQ(std::ranges::min(call_counts), 2);
+}
+
+}  // namespace
+}  // namespace reckon

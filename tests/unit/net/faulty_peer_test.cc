@@ -1,0 +1,110 @@
+// The transport against peers that are silent or do not follow the protocol.
+
+#include "unit/net/transport_fixture.h"
+
+namespace reckon {
+namespace {
+
+using namespace std::string_view_literals;
+using testing::HasSubstr;
+
+class FaultyPeer : public TransportFixture {
+ protected:
+  net::Endpoint get_endpoint() const {
+    return net::resolve_address(address_, net::ResolveMode::NumericOnly)->front();
+  }
+
+  FileDescriptor connect_socket() const {
+    FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+    net::Endpoint endpoint = get_endpoint();
+    EXPECT_EQ(::connect(socket.get(), endpoint.get_sockaddr(), endpoint.size), 0);
+    return socket;
+  }
+
+  static void send_bytes(const FileDescriptor& socket, std::string_view bytes) {
+    ASSERT_EQ(::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
+  }
+
+  // Passes what has arrived on `socket` to `session_`, which appends its answer to `output_`.
+  Result<size_t> advance_session(const FileDescriptor& socket) {
+    std::string input(kKiB, '\0');
+    input.resize(std::max<ssize_t>(0, ::recv(socket.get(), input.data(), kKiB, MSG_DONTWAIT)));
+    std::string plaintext(kKiB + net::TlsSession::kMaxRecordSize, '\0');
+    return session_.decrypt(input, plaintext, output_);
+  }
+
+  net::TlsSession session_{keys_[0], Channel::Data};
+  std::string output_;
+};
+
+TEST_F(FaultyPeer, OversizedFrameClosesOnlyItsOwnConnection) {
+  RecordingPeer& server = add_server();
+  RecordingPeer& client = add_client();
+  const ConnectionId connection = exchange_frames(client);
+  const FileDescriptor socket = connect_socket();
+  run_until([&] {
+    EXPECT_TRUE(advance_session(socket));
+    send_bytes(socket, std::exchange(output_, ""));
+    return session_.is_established();
+  });
+  const std::string_view header = "\1\0\1\0\xff\xff\xff\xff\1\0\0\0\0\0\0\0"sv;
+  ASSERT_TRUE(session_.encrypt(header, output_));
+  EXPECT_EQ(output_.find(header), std::string::npos) << "the frame was not encrypted";
+  send_bytes(socket, output_);
+
+  EXPECT_THAT(wait_for_disconnect(server).message, HasSubstr("4294967295 bytes exceeds the limit"));
+  EXPECT_EQ(exchange_frames(client), connection);
+}
+
+TEST_F(FaultyPeer, UnsupportedAlpnProtocolIsRefusedAtBothEnds) {
+  RecordingPeer& server = add_server();
+  const FileDescriptor socket = connect_socket();
+  net::TlsSession session(keys_[0], Channel{99});
+  std::string buffer(2 * net::TlsSession::kMaxRecordSize, '\0');
+  ASSERT_TRUE(session.decrypt("", buffer, output_));
+  send_bytes(socket, output_);
+  EXPECT_THAT(wait_for_disconnect(server).message, HasSubstr("wire version"));
+
+  std::string alert(kKiB, '\0');
+  alert.resize(::recv(socket.get(), alert.data(), alert.size(), 0));
+  EXPECT_THAT(session.decrypt(alert, buffer, output_).error().message, HasSubstr("wire version"));
+}
+
+TEST_F(FaultyPeer, OtherProtocolIsRefused) {
+  RecordingPeer& server = add_server();
+  const FileDescriptor socket = connect_socket();
+  send_bytes(socket, "GET / HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(wait_for_disconnect(server).message, HasSubstr("TLS error"));
+  exchange_frames(add_client());
+}
+
+TEST_F(FaultyPeer, SilentClientAndSilentServerTimeOut) {
+  options_.handshake_timeout = 20ms;
+  RecordingPeer& server = add_server();
+  const FileDescriptor silent_client = connect_socket();
+  EXPECT_THAT(wait_for_disconnect(server).message, HasSubstr("handshake timed out"));
+
+  peers_.clear();
+  const FileDescriptor silent_server = net::open_listening_socket(get_endpoint(), 60s).value();
+  const Error error = get_send_error(add_client());
+  EXPECT_EQ(error.code, ErrorCode::ConnectFailed);
+  EXPECT_THAT(error.message, HasSubstr("handshake timed out"));
+}
+
+TEST_F(FaultyPeer, UnauthenticatedConnectionsEvictEachOther) {
+  options_.max_connection_count = 8;
+  options_.handshake_timeout = 60s;
+  const RecordingPeer& server = add_server();
+  RecordingPeer& client = add_client();
+  const ConnectionId connection = exchange_frames(client);
+  std::vector<FileDescriptor> sockets(50);
+  std::ranges::generate(sockets, [&] { return connect_socket(); });
+  run_until([&] { return server.disconnects.size() == 43; });
+
+  EXPECT_EQ(server.transport.get_statistics().connection_count, 8);
+  EXPECT_EQ(exchange_frames(client), connection);
+  exchange_frames(add_client());
+}
+
+}  // namespace
+}  // namespace reckon

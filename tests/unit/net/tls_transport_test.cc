@@ -1,0 +1,161 @@
+#include "unit/net/transport_fixture.h"
+
+namespace reckon {
+namespace {
+
+using testing::HasSubstr;
+using TlsTransportTest = TransportFixture;
+
+TEST_F(TlsTransportTest, DeliversFramesOfEverySizeInOrder) {
+  const RecordingPeer& server = add_server();
+  RecordingPeer& client = add_client();
+  const std::vector<size_t> sizes{0, 1, 16367, 16368, 16369, kMaxFrameBodySize, 0, 131072, 4096};
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    client.transport.send(client.transport.connect(address_, Channel::Bulk),
+                          make_request(index, sizes[index]));
+  }
+  run_until([&] { return client.frames.size() == sizes.size(); });
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    EXPECT_EQ(client.frames[index].call_id, index);
+    EXPECT_TRUE(client.frames[index].body == make_request(index, sizes[index]).body);
+  }
+  EXPECT_EQ(server.last_peer_key->name, "alice");
+  EXPECT_EQ(client.last_peer_key, nullptr);
+  EXPECT_EQ(server.transport.get_statistics().handshake_count, 1);
+}
+
+TEST_F(TlsTransportTest, CoalescesTheFramesOfOneIterationIntoOneRecord) {
+  constexpr size_t kTlsRecordOverhead = 22;
+  add_server();
+  RecordingPeer& client = add_client();
+  const ConnectionId connection = exchange_frames(client);
+  const uint64_t initial_size = client.transport.get_statistics().sent_bytes;
+  for (int index = 0; index < 100; ++index) client.transport.send(connection, make_request(2, 0));
+  run_until([&] { return client.frames.size() == 101; });
+  EXPECT_EQ(client.transport.get_statistics().sent_bytes - initial_size,
+            100 * sizeof(net::FrameHeader) + kTlsRecordOverhead);
+}
+
+TEST_F(TlsTransportTest, ResolvesHostNames) {
+  const RecordingPeer& server = add_server("localhost");
+  exchange_frames(add_client());
+  EXPECT_EQ(server.frames.size(), 1);
+}
+
+TEST_F(TlsTransportTest, ReportsUnusableAddresses) {
+  add_server();
+  EXPECT_THAT(add_client().transport.listen(address_, {}).error().message, HasSubstr("in use"));
+  peers_.clear();
+  const Error refusal = get_send_error(add_client());
+  EXPECT_EQ(refusal.code, ErrorCode::ConnectFailed);
+  EXPECT_THAT(refusal.message, HasSubstr(address_ + ": Connection refused"));
+  address_ = "127.0.0.1";
+  EXPECT_THAT(get_send_error(add_client()).message, HasSubstr("expected HOST:PORT"));
+}
+
+TEST_F(TlsTransportTest, ReportsACloseAtBothEndsAndReconnects) {
+  RecordingPeer& server = add_server();
+  RecordingPeer& client = add_client();
+  const ConnectionId connection = exchange_frames(client);
+  client.transport.close(connection);
+  client.transport.send(connection, make_request(2));
+  EXPECT_EQ(wait_for_disconnect(client).code, ErrorCode::ConnectionLost);
+  EXPECT_EQ(wait_for_disconnect(server).code, ErrorCode::ConnectionLost);
+  EXPECT_NE(exchange_frames(client), connection);
+  EXPECT_EQ(server.frames.size(), 2);
+}
+
+TEST_F(TlsTransportTest, RefusesUnknownKeysAndWrongSecrets) {
+  RecordingPeer& server = add_server();
+  for (const AccessKey& key : {make_key("carol", 'a'), make_key("alice", 'b')}) {
+    const Error error = get_send_error(add_client(key));
+    EXPECT_EQ(error.code, ErrorCode::AccessDenied);
+    EXPECT_THAT(error.message, HasSubstr(key.name));
+    const Error server_error = wait_for_disconnect(server);
+    EXPECT_EQ(server_error.code, ErrorCode::AccessDenied) << server_error.message;
+  }
+  EXPECT_TRUE(server.frames.empty());
+  exchange_frames(add_client());
+}
+
+TEST_F(TlsTransportTest, ClosesOnlyConnectionsWhoseKeyWasRevokedOrChanged) {
+  RecordingPeer& server = add_server();
+  RecordingPeer& alice = add_client(keys_[0]);
+  RecordingPeer& bob = add_client(keys_[1]);
+  const ConnectionId connection = exchange_frames(alice);
+  exchange_frames(bob);
+
+  keys_.pop_back();
+  server.transport.close_revoked_connections();
+  EXPECT_EQ(wait_for_disconnect(bob).code, ErrorCode::ConnectionLost);
+  EXPECT_EQ(get_send_error(bob).code, ErrorCode::AccessDenied);
+  EXPECT_EQ(exchange_frames(alice), connection);
+
+  keys_[0].pool_rights.push_back({"videos", true, false});
+  server.transport.close_revoked_connections();
+  EXPECT_EQ(wait_for_disconnect(alice).code, ErrorCode::ConnectionLost);
+}
+
+TEST_F(TlsTransportTest, EvictsTheLeastRecentlyUsedConnectionButNeverControl) {
+  options_.max_connection_count = 3;
+  add_server();
+  RecordingPeer& active = add_client();
+  RecordingPeer& idle = add_client();
+  const ConnectionId control = exchange_frames(active, Channel::Control);
+  const ConnectionId data = exchange_frames(active);
+  exchange_frames(idle);
+  exchange_frames(active);
+
+  exchange_frames(add_client());
+  EXPECT_EQ(wait_for_disconnect(idle).code, ErrorCode::ConnectionLost);
+  EXPECT_EQ(exchange_frames(active, Channel::Control), control);
+  EXPECT_EQ(exchange_frames(active), data);
+}
+
+TEST_F(TlsTransportTest, ClosesTheLongestQueueAboveTheTotalLimit) {
+  options_.max_queued_bytes = kMiB;
+  add_server();
+  RecordingPeer& client = add_client();
+  const ConnectionId control = exchange_frames(client, Channel::Control);
+  client.transport.send(exchange_frames(client), make_request(2, kMiB - sizeof(net::FrameHeader)));
+  EXPECT_EQ(exchange_frames(client, Channel::Control), control);
+  EXPECT_THAT(wait_for_disconnect(client).message, HasSubstr("send queue overflowed"));
+}
+
+TEST_F(TlsTransportTest, DelaysRequestsInsteadOfQueueingAllTheirReplies) {
+  options_.backpressure_threshold_bytes = kMiB;
+  options_.max_queued_bytes = 3 * kMiB;
+  RecordingPeer& server = add_server();
+  server.reply_body = make_request(0, kMiB).body;
+  RecordingPeer& client = add_client();
+  for (int index = 0; index < 50; ++index) {
+    client.transport.send(client.transport.connect(address_, Channel::Data), make_request(index));
+  }
+  run_until([&] { return client.frames.size() == 50 || !server.disconnects.empty(); });
+  EXPECT_TRUE(server.disconnects.empty());
+  EXPECT_TRUE(std::ranges::is_sorted(client.frames, {}, &Frame::call_id));
+}
+
+TEST_F(TlsTransportTest, RefusesToSendAnOversizedFrame) {
+  add_server();
+  EXPECT_THAT(get_send_error(add_client(), kMaxFrameBodySize + 1).message, HasSubstr("exceeds"));
+}
+
+TEST_F(TlsTransportTest, ServesEstablishedConnectionsDuringManyHandshakes) {
+  constexpr size_t kClientCount = 300;
+  options_.handshake_timeout = 60s;
+  const RecordingPeer& server = add_server();
+  RecordingPeer& established = add_client();
+  exchange_frames(established);
+  for (size_t index = 1; index < kClientCount; ++index) {
+    add_client().transport.connect(address_, Channel::Data);
+  }
+  while (server.transport.get_statistics().handshake_count < kClientCount) {
+    exchange_frames(established);
+  }
+  EXPECT_GT(established.frames.size(), 4);
+  EXPECT_TRUE(server.disconnects.empty());
+}
+
+}  // namespace
+}  // namespace reckon
