@@ -1,5 +1,8 @@
 #pragma once
 
+#include "map/map_history.h"
+#include "node/admission_counter.h"
+#include "node/peer_health.h"
 #include "pg/pg_host.h"
 
 namespace reckon {
@@ -13,14 +16,32 @@ struct NodeOptions {
   std::string rack;
   std::string host;
   // 16.16 fixed point. It applies only when the node first joins the cluster.
-  uint32_t weight = 1 << 16;
-  // Used until the node has a map.
+  uint32_t weight = kUnitWeight;
+  // Used until the node has joined; the map then supplies them.
   std::vector<Address> monitor_addresses;
-  // The key that the transport presents. The node accepts it before the monitors send the others.
-  AccessKey key;
 
   Duration heartbeat_interval = 100ms;
+  // Bounds one request to the monitor leader, including redirections.
+  Duration leader_timeout = 3s;
+  // While it gets no lease, the node reports its witness state to every monitor at this interval.
+  Duration witness_report_interval = 500ms;
+  // How long the commit stamp of a heartbeat reply may stay unwritten.
+  Duration witness_write_delay = 2s;
+  // How long a request from a newer epoch waits for the node to catch up.
+  Duration map_wait_timeout = 250ms;
+  // A client is sent the update to one epoch at most once in this interval.
+  Duration map_resend_interval = 200ms;
+  // The node reports its disk as stalled when a write has waited for this long.
+  Duration disk_stall_timeout = 2s;
+  Duration handover_timeout = 3s;
 
+  AdmissionLimits read_limits{.max_request_count = 8192, .max_bytes = 16 * kMiB};
+  AdmissionLimits mutation_limits{.max_request_count = 8192, .max_bytes = 64 * kMiB};
+  // For requests that wait for a newer map.
+  AdmissionLimits map_wait_limits{.max_request_count = 2048, .max_bytes = 16 * kMiB};
+
+  MapHistoryOptions map_history;
+  PeerHealthOptions peer_health;
   PgOptions pg;
 };
 

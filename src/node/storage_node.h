@@ -1,34 +1,83 @@
 #pragma once
 
-#include "node/node_options.h"
-#include "runtime/file_system.h"
+#include "node/access_key_table.h"
+#include "node/client_service.h"
+#include "node/heartbeat_sender.h"
+#include "node/lease_tracker.h"
 
 namespace reckon {
 
 // One run of a storage node: it registers with the monitors, follows the map, and serves clients
 // and peers. A fatal condition calls Scheduler::stop_with_error(). Not thread-safe.
-class StorageNode {
+//
+// Start-up has four steps: a heartbeat fetches the access keys; the node listens; it registers and
+// receives a boot id; and the map that contains the boot id creates the PgHost.
+class StorageNode final : private NodeServices, private HeartbeatSender::Handler {
  public:
   // The referenced objects outlive the node. `file_system` is the node's directory, which the store
   // may share; the node keeps only the file "witness" in it.
   StorageNode(NodeOptions options, Scheduler& scheduler, Transport& transport,
               FileSystem& file_system, Store& store);
-  ~StorageNode();
 
-  // Listens and begins to register. Fails if the directory belongs to another node or cluster.
+  // Loads the witness state and sends the first heartbeat. Blocks.
   Result<void> start();
 
-  // Moves the node's pgs to its peers, then calls `on_done`, within a bounded time. The caller then
-  // ends the process.
+  // Moves the node's pgs to its peers, then calls `on_done`, within `handover_timeout`. The caller
+  // then ends the process.
   void hand_over(Callback<> on_done);
 
   // Returns null until the node has the map that contains its boot id.
-  MapPointer get_map() const;
+  MapPointer get_map() const { return maps_.get_map(); }
   // Null while get_map() is.
-  const PgHost* get_pg_host() const;
+  const PgHost* get_pg_host() const { return pg_host_.get(); }
 
   // Calls `listener` with each map that the node applies.
   void add_map_listener(Callback<const MapPointer&> listener);
+
+  // Fails with Unavailable, and the reason, unless the node is up and can serve.
+  Result<void> check_health() const;
+  bool has_read_lease() const override { return lease_.has_lease(scheduler_.get_time()); }
+  const ClientStatistics& get_client_statistics() const { return clients_.get_statistics(); }
+
+ private:
+  ClusterTime get_cluster_time() override { return clock_.get_time(); }
+  Task<bool> wait_for_map(MapStamp stamp, NodeId peer) override;
+  Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) override;
+  Task<Result<PgRecord>> activate_pg(ActivatePgRequest request) override;
+  Task<Result<PgRecord>> update_holder(UpdateHolderRequest request) override;
+  void record_peer_response(NodeId peer, Duration latency, bool has_answered) override;
+
+  HeartbeatRequest build_heartbeat() override;
+  void handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time) override;
+  void handle_watch_reply(const WatchMapRequest::Reply& reply) override;
+
+  void replace_access_keys(const AccessKeySet& key_set);
+  Task<void> join_cluster();
+  void handle_map(const MapPointer& map);
+  void raise_request_floor();
+  bool is_disk_stalled() const { return store_.get_write_delay() >= options_.disk_stall_timeout; }
+  Member get_member() const;
+
+  Task<void> run_handover(Callback<> on_done);
+  Task<void> move_pgs_to_peers(Callback<> on_moved);
+  Task<void> wait_until_replaced(PgId pg);
+
+  const NodeOptions options_;
+  Scheduler& scheduler_;
+  FileSystem& file_system_;
+  Store& store_;
+  Messenger messenger_;
+  ClusterClock clock_;
+  AccessKeyTable keys_;
+  LeaseTracker lease_;
+  PeerHealth peer_health_;
+  WitnessFile witness_;
+  MonitorClient monitors_;
+  MapFollower maps_;
+  HeartbeatSender heartbeats_;
+  ClientService clients_;
+  std::unique_ptr<PgHost> pg_host_;
+  TaskScope tasks_;
 };
 
 }  // namespace reckon

@@ -2,6 +2,7 @@
 
 // Messages between the monitors and storage nodes or clients. All use Channel::Control.
 
+#include <optional>
 #include <variant>
 
 #include "map/cluster_map.h"
@@ -135,7 +136,10 @@ struct HeartbeatRequest {
 struct WatchMapRequest {
   static constexpr MessageType kType{303};
   static constexpr Duration kMaxWait = 10s;
-  using Reply = MapUpdate;
+  struct Reply {
+    CommitStamp commit_stamp;
+    MapUpdate map_update;
+  };
 
   MapStamp map_stamp;
 };

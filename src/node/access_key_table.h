@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/monitor_messages.h"
+
+namespace reckon {
+
+// The node's copy of the cluster's access keys. It is kept in memory only.
+class AccessKeyTable {
+ public:
+  // Returns false, and changes nothing, unless `key_set` is newer than the table.
+  bool replace_keys(const AccessKeySet& key_set) {
+    if (key_set.version <= version_) return false;
+    version_ = key_set.version;
+    keys_.clear();
+    for (const AccessKey& key : key_set.keys) keys_[key.name] = std::make_shared<AccessKey>(key);
+    return true;
+  }
+
+  // Returns null for an unknown key.
+  std::shared_ptr<const AccessKey> find_key(std::string_view name) const {
+    const auto entry = keys_.find(name);
+    return entry == keys_.end() ? nullptr : entry->second;
+  }
+
+  // 0 before the first set.
+  uint64_t get_version() const { return version_; }
+
+ private:
+  uint64_t version_ = 0;
+  std::map<std::string, std::shared_ptr<const AccessKey>, std::less<>> keys_;
+};
+
+}  // namespace reckon

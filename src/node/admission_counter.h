@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+
+namespace reckon {
+
+struct AdmissionLimits {
+  uint64_t max_request_count = 0;
+  // Limits the total size of the requests.
+  uint64_t max_bytes = 0;
+};
+
+// Counts one class of requests in flight.
+class AdmissionCounter {
+ public:
+  explicit AdmissionCounter(AdmissionLimits limits) : limits_(limits) {}
+
+  // Counts the request unless a limit has been reached. The last request may exceed `max_bytes`, so
+  // that small requests cannot starve large ones.
+  [[nodiscard]] bool admit_request(uint64_t size_bytes) {
+    if (request_count_ >= limits_.max_request_count || total_bytes_ >= limits_.max_bytes) {
+      return false;
+    }
+    ++request_count_;
+    total_bytes_ += size_bytes;
+    return true;
+  }
+
+  void release_request(uint64_t size_bytes) {
+    --request_count_;
+    total_bytes_ -= size_bytes;
+  }
+
+  uint64_t get_request_count() const { return request_count_; }
+  uint64_t get_total_bytes() const { return total_bytes_; }
+
+ private:
+  AdmissionLimits limits_;
+  uint64_t request_count_ = 0;
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace reckon

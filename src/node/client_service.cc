@@ -1,0 +1,186 @@
+#include "node/client_service.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// No node is this far behind, although each monitor cold start may skip a few million epochs.
+constexpr uint64_t kMaxEpochLead = 100'000'000;
+
+size_t get_request_size(const ReadRequest& request) { return request.key.size(); }
+
+size_t get_request_size(const MutateRequest& request) {
+  const StoredObject& object = request.mutation.object;
+  return object.key.size() + object.metadata.size() + object.data.size();
+}
+
+}  // namespace
+
+void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done) {
+  const PgId pg = get_pg(pool, get_key_hash(request.key));
+  pg_host_->read_object(pg, std::move(request.key), request.range,
+                        [this, on_done = std::move(on_done)](Result<StoredObject> object) {
+                          if (!object) return on_done(forward_error(object));
+                          statistics_.reads.data_bytes += object->data.size();
+                          on_done(ReadResult{std::move(object->info), std::move(object->metadata),
+                                             std::move(object->data)});
+                        });
+}
+
+void ClientService::execute_request(const PoolInfo& pool, MutateRequest& request, auto on_done) {
+  const PgId pg = get_pg(pool, get_key_hash(request.mutation.object.key));
+  statistics_.mutations.data_bytes += request.mutation.object.data.size();
+  pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done));
+}
+
+template <typename Body>
+void ClientService::send_result(const RequestHeader& request,
+                                const Responder<ClientReply<Body>>& responder,
+                                std::type_identity_t<Result<Body>> result) {
+  ClientReply<Body> reply{headers_.build_header(request, responder.get_connection())};
+  if (result) {
+    reply.body = std::move(*result);
+  } else {
+    reply.header.error = std::move(result.error());
+  }
+  count_reply(reply.header);
+  responder.send_reply(reply);
+}
+
+template <typename Request>
+void ClientService::serve_request(RequestClass& request_class, Request& request,
+                                  ResponderOf<Request>& responder) {
+  const RequestHeader header = request.header;
+  const Result<const PoolInfo*> pool = authorize_request(
+      header.map_stamp, request.pool, responder.get_peer_key(), request_class.access);
+  if (!pool) return send_result(header, responder, forward_error(pool));
+
+  const size_t size_bytes = get_request_size(request);
+  if (!request_class.admission.admit_request(size_bytes)) {
+    return send_result(header, responder, make_overload_error(request_class.admission));
+  }
+  execute_request(**pool, request,
+                  [this, &request_class, header, size_bytes, start_time = scheduler_.get_time(),
+                   responder = std::move(responder)](auto result) {
+                    request_class.admission.release_request(size_bytes);
+                    request_class.statistics.record_latency(scheduler_.get_time() - start_time);
+                    send_result(header, responder, std::move(result));
+                  });
+}
+
+template <typename Request>
+Task<void> ClientService::serve_after_catch_up(RequestClass& request_class, Request request,
+                                               ResponderOf<Request> responder) {
+  // A node that has not joined is behind every client.
+  const Epoch epoch = std::max(request.header.map_stamp.epoch, Epoch{1});
+  if (maps_.get_map() && epoch.value - maps_.get_epoch().value > kMaxEpochLead) {
+    co_return send_result(
+        request.header, responder,
+        make_error(ErrorCode::InvalidArgument,
+                   "request epoch {} does not exist; storage node {} has epoch {}", epoch,
+                   options_.node_id, maps_.get_epoch()));
+  }
+  const size_t size_bytes = get_request_size(request);
+  if (!map_waits_.admit_request(size_bytes)) {
+    co_return send_result(request.header, responder, make_overload_error(map_waits_));
+  }
+  RECKON_COUNT_EVENT("node_request_waited_for_map");
+  const bool has_caught_up = co_await maps_.wait_for_epoch(epoch, options_.map_wait_timeout);
+  map_waits_.release_request(size_bytes);
+  if (!has_caught_up) co_return send_result(request.header, responder, make_behind_error(epoch));
+  serve_request(request_class, request, responder);
+}
+
+template <typename Request>
+void ClientService::register_request(Messenger& messenger, RequestClass& request_class) {
+  messenger.register_handler<Request>(
+      {Role::Client, Role::Admin},
+      [this, &request_class](Request&& request, ResponderOf<Request>&& responder) {
+        if (pg_host_ != nullptr && request.header.map_stamp.epoch <= maps_.get_epoch()) {
+          return serve_request(request_class, request, responder);
+        }
+        tasks_.spawn(serve_after_catch_up(request_class, std::move(request), std::move(responder)));
+      });
+}
+
+ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
+                             MapFollower& maps, const ClusterClock& clock)
+    : options_(options),
+      scheduler_(scheduler),
+      maps_(maps),
+      headers_(options.map_resend_interval, scheduler, maps, clock),
+      reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads},
+      mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
+                 statistics_.mutations},
+      map_waits_(options.map_wait_limits) {
+  register_request<ReadRequest>(messenger, reads_);
+  register_request<MutateRequest>(messenger, mutations_);
+  messenger.register_handler<GetMapRequest>({Role::Client, Role::Node, Role::Admin},
+                                            std::bind_front(&ClientService::handle_get_map, this));
+}
+
+void ClientService::handle_get_map(const GetMapRequest& request,
+                                   const Responder<ReplyHeader>& responder) {
+  const bool is_from_peer = responder.get_peer_key().role == Role::Node;
+  if (is_from_peer && !maps_.verify_stamp(request.map_stamp)) return;
+
+  const Epoch epoch = request.map_stamp.epoch;
+  ReplyHeader reply = headers_.build_bare_header();
+  if (!maps_.get_map()) {
+    reply.error = make_behind_error(epoch).value();
+  } else if (const Result<void> checked = check_client_stamp(request.map_stamp); !checked) {
+    reply.error = checked.error();
+  } else {
+    reply.map_update = request.needs_every_epoch ? maps_.get_history().make_node_update(epoch)
+                                                 : maps_.get_history().make_client_update(epoch);
+  }
+  if (!is_from_peer) count_reply(reply);
+  responder.send_reply(reply);
+}
+
+// A client is not trusted, so a conflicting hash fails its request and does not stop the node.
+Result<void> ClientService::check_client_stamp(MapStamp stamp) const {
+  if (stamp == maps_.get_map()->get_stamp()) return {};
+  Result<void> result = maps_.get_history().check_stamp(stamp);
+  if (!result) RECKON_COUNT_EVENT("node_client_map_conflict");
+  return result;
+}
+
+Result<const PoolInfo*> ClientService::authorize_request(MapStamp stamp, PoolId pool_id,
+                                                         const AccessKey& key,
+                                                         PoolAccess access) const {
+  RECKON_RETURN_IF_ERROR(check_client_stamp(stamp));
+  const PoolInfo* const pool = maps_.get_map()->find_pool(pool_id);
+  if (pool == nullptr) {
+    return make_error(ErrorCode::PoolNotFound, "pool id {} does not exist at epoch {}", pool_id,
+                      maps_.get_epoch());
+  }
+  if (!key.has_pool_access(pool->name, access)) {
+    return make_error(ErrorCode::AccessDenied, "key {:?} may not {} pool {:?}", key.name,
+                      access == PoolAccess::Read ? "read" : "write", pool->name);
+  }
+  return pool;
+}
+
+tl::unexpected<Error> ClientService::make_overload_error(const AdmissionCounter& admission) const {
+  RECKON_COUNT_EVENT("node_request_shed");
+  return make_error(ErrorCode::Overloaded,
+                    "storage node {} has {} such requests of {} bytes in flight; retry later",
+                    options_.node_id, admission.get_request_count(), admission.get_total_bytes());
+}
+
+tl::unexpected<Error> ClientService::make_behind_error(Epoch request_epoch) const {
+  return make_error(ErrorCode::Unavailable,
+                    "storage node {} is catching up (epoch={}, request_epoch={}); retry later",
+                    options_.node_id, maps_.get_epoch(), request_epoch);
+}
+
+void ClientService::count_reply(const ReplyHeader& header) {
+  if (header.error) ++statistics_.error_counts[header.error->code];
+  if (header.map_update.encoded.empty()) return;
+  statistics_.map_update_bytes += header.map_update.encoded.size();
+  if (is_full_map(header.map_update)) ++statistics_.full_map_count;
+}
+
+}  // namespace reckon

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "node/client_statistics.h"
+#include "node/reply_header_builder.h"
+
+namespace reckon {
+
+// Serves the requests in protocol/client_messages.h. Each request for a pool passes these steps:
+//   1. wait until the node's epoch is at least the request's;
+//   2. check the map hash, the pool and the key's rights;
+//   3. admission control;
+//   4. execute_request(), in which the PgHost checks ownership.
+class ClientService {
+ public:
+  ClientService(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
+                MapFollower& maps, const ClusterClock& clock);
+
+  // Call this when the first map is applied. `pg_host` is destroyed before this object.
+  void attach_pg_host(PgHost& pg_host) { pg_host_ = &pg_host; }
+
+  const ClientStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  // What one type of request needs, and what it counts toward.
+  struct RequestClass {
+    PoolAccess access;
+    AdmissionCounter admission;
+    OperationStatistics& statistics;
+  };
+
+  template <typename Request>
+  using ResponderOf = Responder<typename Request::Reply>;
+
+  template <typename Request>
+  void register_request(Messenger& messenger, RequestClass& request_class);
+  template <typename Request>
+  Task<void> serve_after_catch_up(RequestClass& request_class, Request request,
+                                  ResponderOf<Request> responder);
+  template <typename Request>
+  void serve_request(RequestClass& request_class, Request& request,
+                     ResponderOf<Request>& responder);
+  template <typename Body>
+  void send_result(const RequestHeader& request, const Responder<ClientReply<Body>>& responder,
+                   std::type_identity_t<Result<Body>> result);
+
+  // Each consumes `request` and calls `on_done` once, with the Result of the reply's body.
+  void execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done);
+  void execute_request(const PoolInfo& pool, MutateRequest& request, auto on_done);
+
+  void handle_get_map(const GetMapRequest& request, const Responder<ReplyHeader>& responder);
+  Result<void> check_client_stamp(MapStamp stamp) const;
+  Result<const PoolInfo*> authorize_request(MapStamp stamp, PoolId pool_id, const AccessKey& key,
+                                            PoolAccess access) const;
+  tl::unexpected<Error> make_overload_error(const AdmissionCounter& admission) const;
+  tl::unexpected<Error> make_behind_error(Epoch request_epoch) const;
+  void count_reply(const ReplyHeader& header);
+
+  const NodeOptions& options_;
+  Scheduler& scheduler_;
+  MapFollower& maps_;
+  PgHost* pg_host_ = nullptr;
+  ReplyHeaderBuilder headers_;
+  ClientStatistics statistics_;
+  RequestClass reads_;
+  RequestClass mutations_;
+  AdmissionCounter map_waits_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,90 @@
+#include "node/heartbeat_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+constexpr Duration kWarningInterval = 10s;
+
+}  // namespace
+
+HeartbeatSender::HeartbeatSender(const NodeOptions& options, Scheduler& scheduler,
+                                 Messenger& messenger, const MonitorClient& monitors,
+                                 const MapFollower& maps, Handler& handler)
+    : options_(options),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      monitors_(monitors),
+      maps_(maps),
+      handler_(handler),
+      monitor_index_(options.node_id.value),
+      next_warning_time_(scheduler.get_time()),
+      timer_(scheduler) {}
+
+void HeartbeatSender::restart_heartbeats() {
+  has_received_lease_ = false;
+  failure_count_ = 0;
+  timer_.start(options_.heartbeat_interval, [this] {
+    if (!has_received_lease_) {
+      RECKON_COUNT_EVENT("node_monitor_failover");
+      ++monitor_index_;
+    }
+    restart_heartbeats();
+  });
+  send_heartbeat();
+}
+
+const Address& HeartbeatSender::get_monitor_address() const {
+  const std::vector<Address>& addresses = monitors_.get_addresses();
+  return addresses[monitor_index_ % addresses.size()];
+}
+
+void HeartbeatSender::send_heartbeat() {
+  const Address& address = get_monitor_address();
+  const MonotonicTime send_time = scheduler_.get_time();
+  messenger_.call(address, handler_.build_heartbeat(), {options_.leader_timeout, Channel::Control},
+                  [this, address, send_time](const Result<HeartbeatReply>& reply) {
+                    if (!reply) return handle_failure(address, reply.error());
+                    has_received_lease_ |= reply->lease && address == get_monitor_address();
+                    handler_.handle_heartbeat_reply(*reply, send_time);
+                    watch_map();
+                  });
+}
+
+void HeartbeatSender::handle_failure(const Address& address, const Error& error) {
+  if (error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::MapConflict) {
+    return scheduler_.stop_with_error(
+        {error.code, fmt::format("monitor {} refused a heartbeat: {}", address, error.message)});
+  }
+  if (const MonotonicTime now = scheduler_.get_time(); now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
+    spdlog::warn("heartbeat failed monitor={}: {}", address, error.message);
+  }
+  // A timeout concerns a heartbeat of an earlier interval, which has already caused a move.
+  if (error.code != ErrorCode::Timeout && address == get_monitor_address() &&
+      ++failure_count_ < monitors_.get_addresses().size()) {
+    ++monitor_index_;
+    send_heartbeat();
+  }
+}
+
+void HeartbeatSender::watch_map() {
+  const Address& address = get_monitor_address();
+  if (!watched_monitors_.insert(address).second) return;
+  const MapStamp stamp = maps_.get_history().get_stamp();
+  messenger_.call(address, WatchMapRequest{stamp},
+                  {WatchMapRequest::kMaxWait + options_.leader_timeout, Channel::Control},
+                  [this, address, stamp](const Result<WatchMapRequest::Reply>& reply) {
+                    watched_monitors_.erase(address);
+                    if (!reply) return;
+                    handler_.handle_watch_reply(*reply);
+                    // Without progress the next heartbeat reply renews the watch, so that a
+                    // discarded reply cannot cause a busy loop.
+                    if (maps_.get_history().get_stamp() != stamp) watch_map();
+                  });
+}
+
+}  // namespace reckon

@@ -1,0 +1,85 @@
+#include "node/monitor_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+MonitorClient::MonitorClient(const NodeOptions& options, StoreId store_id, Scheduler& scheduler,
+                             Messenger& messenger, WitnessFile& witness)
+    : options_(options),
+      store_id_(store_id),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      witness_(witness),
+      process_nonce_(scheduler.generate_random()),
+      addresses_(options.monitor_addresses),
+      leader_(scheduler, messenger, addresses_),
+      report_timer_(scheduler) {}
+
+void MonitorClient::update_addresses(const ClusterMap& map) {
+  if (std::ranges::equal(map.get_monitors(), addresses_, {}, &MonitorInfo::address)) return;
+  addresses_.clear();
+  for (const MonitorInfo& monitor : map.get_monitors()) addresses_.push_back(monitor.address);
+  leader_.set_monitor_addresses(addresses_);
+}
+
+Task<bool> MonitorClient::persist_commit_stamp(CommitStamp stamp) {
+  if (!witness_.admit_stamp(stamp)) co_return false;
+  co_await witness_.sync_state();
+  co_return true;
+}
+
+Task<Result<BootId>> MonitorClient::register_node() {
+  RegisterNodeRequest request{.cluster_id = options_.cluster_id,
+                              .node = {.id = options_.node_id,
+                                       .address = options_.advertised_address,
+                                       .rack = options_.rack,
+                                       .host = options_.host,
+                                       .weight = options_.weight,
+                                       .store_id = store_id_},
+                              .process_nonce = process_nonce_};
+  while (true) {
+    const auto reply = co_await call_leader(request);
+    if (reply) {
+      if (reply->is_registered) co_return reply->boot_id;
+      request.previous_boot_id = reply->boot_id;
+    } else if (reply.error().code == ErrorCode::AlreadyExists ||
+               reply.error().code == ErrorCode::InvalidArgument) {
+      co_return make_error(reply.error().code, "the monitors refused storage node {}: {}",
+                           options_.node_id, reply.error().message);
+    } else {
+      spdlog::warn("registration failed and will be retried: {}", reply.error().message);
+      co_await sleep_for(scheduler_, options_.heartbeat_interval);
+    }
+  }
+}
+
+void MonitorClient::schedule_witness_reports() {
+  report_timer_.start(options_.witness_report_interval, [this] {
+    if (report_task_.get_task_count() == 0) report_task_.spawn(report_witness_state());
+    schedule_witness_reports();
+  });
+}
+
+Task<void> MonitorClient::report_witness_state() {
+  co_await witness_.sync_state();
+  const WitnessReport report{options_.node_id, store_id_, witness_.get_durable_state()};
+  for (const Address& address : addresses_) {
+    messenger_.call(address, report, {options_.leader_timeout, Channel::Control},
+                    [this](const Result<WitnessReply>& reply) {
+                      if (reply) handle_witness_reply(*reply);
+                    });
+  }
+}
+
+void MonitorClient::handle_witness_reply(const WitnessReply& reply) {
+  if (reply.min_generation <= witness_.get_state().min_generation) return;
+  RECKON_COUNT_EVENT("node_witnessed_cold_start");
+  spdlog::info("witnessing a monitor cold start generation={}", reply.min_generation);
+  witness_.raise_min_generation(reply.min_generation);
+  report_task_.spawn(report_witness_state());
+}
+
+}  // namespace reckon

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "node/node_options.h"
+#include "node/witness_file.h"
+#include "protocol/leader_connection.h"
+
+namespace reckon {
+
+// The node's requests to the monitors, other than heartbeats. It enforces the witness rules: the
+// commit stamp of a reply is durable before the node acts on it, and a reply from a monitor that a
+// cold start has superseded is discarded.
+class MonitorClient {
+ public:
+  MonitorClient(const NodeOptions& options, StoreId store_id, Scheduler& scheduler,
+                Messenger& messenger, WitnessFile& witness);
+
+  const std::vector<Address>& get_addresses() const { return addresses_; }
+  void update_addresses(const ClusterMap& map);
+
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_leader(Request request) {
+    auto reply = co_await leader_.call_leader(std::move(request), {options_.leader_timeout});
+    if (!reply) co_return forward_error(reply);
+    if (!co_await persist_commit_stamp(reply->commit_stamp)) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "the monitor leader of generation {} has been superseded",
+                           reply->commit_stamp.ballot.generation);
+    }
+    co_return std::move(reply->body);
+  }
+
+  // Returns true once `stamp` is durable, or false if a cold start has superseded it.
+  Task<bool> persist_commit_stamp(CommitStamp stamp);
+
+  // Obtains this process's boot id, retrying until the leader grants or finally refuses it.
+  Task<Result<BootId>> register_node();
+
+  // Sends the witness state to every monitor periodically, starting one interval from now. Each
+  // lease proves that a leader exists, and restarts the interval.
+  void schedule_witness_reports();
+
+ private:
+  Task<void> report_witness_state();
+  void handle_witness_reply(const WitnessReply& reply);
+
+  const NodeOptions& options_;
+  StoreId store_id_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  WitnessFile& witness_;
+  uint64_t process_nonce_;
+  std::vector<Address> addresses_;
+  LeaderConnection leader_;
+  Timer report_timer_;
+  TaskScope report_task_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,77 @@
+#include "node/peer_health.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+PeerHealth::PeerHealth(PeerHealthOptions options, MonotonicTime now)
+    : options_(options), last_poll_time_(now), window_end_time_(now + options.window) {}
+
+void PeerHealth::record_response(NodeId peer_id, Duration latency, bool has_answered,
+                                 MonotonicTime now) {
+  detect_own_stall(now);
+  Peer& peer = peers_[peer_id];
+  const MonotonicTime start_time = now - latency;
+  if (start_time < std::max(stall_end_time_, peer.reset_time)) return;
+  peer.total_latency += latency;
+  ++peer.response_count;
+  if (has_answered) {
+    peer.last_answer_time = now;
+    peer.failure_time.reset();
+  } else if (peer.last_answer_time <= start_time) {
+    peer.failure_time = now;
+  }
+}
+
+void PeerHealth::advance_map(const MapPointer& map, MonotonicTime now) {
+  for (auto& [peer_id, peer] : peers_) {
+    if (map_->get_liveness(peer_id) != map->get_liveness(peer_id)) {
+      peer = {.reset_time = now};
+    }
+  }
+  map_ = map;
+}
+
+std::vector<NodeId> PeerHealth::list_failing_peers(MonotonicTime now) {
+  detect_own_stall(now);
+  last_poll_time_ = now;
+  if (now >= window_end_time_) {
+    close_window();
+    window_end_time_ = now + options_.window;
+  }
+  std::vector<NodeId> failing_peers;
+  for (const auto& [peer_id, peer] : peers_) {
+    const bool is_silent = peer.failure_time && now - *peer.failure_time < options_.window;
+    const bool is_slow = peer.slow_window_count >= options_.slow_window_count;
+    if ((is_silent || is_slow) && map_->get_liveness(peer_id).is_up) {
+      failing_peers.push_back(peer_id);
+    }
+  }
+  return failing_peers;
+}
+
+void PeerHealth::detect_own_stall(MonotonicTime now) {
+  if (now - last_poll_time_ <= options_.max_poll_interval) return;
+  RECKON_COUNT_EVENT("node_event_loop_stalled");
+  last_poll_time_ = stall_end_time_ = now;
+}
+
+void PeerHealth::close_window() {
+  std::vector<Duration> means;
+  for (const auto& [peer_id, peer] : peers_) {
+    if (peer.response_count > 0) means.push_back(peer.total_latency / peer.response_count);
+  }
+  std::ranges::sort(means);
+  // A slow peer is in the upper half, so the lower median is a median of the other peers.
+  const Duration median = means.empty() ? Duration{} : means[(means.size() - 1) / 2];
+  const Duration limit = std::max(options_.min_slow_latency, options_.slow_latency_factor * median);
+  for (auto& [peer_id, peer] : peers_) {
+    const bool is_slow = peer.total_latency > limit * peer.response_count;
+    peer.slow_window_count = is_slow ? peer.slow_window_count + 1 : 0;
+    if (peer.slow_window_count == options_.slow_window_count) RECKON_COUNT_EVENT("node_slow_peer");
+    peer.total_latency = {};
+    peer.response_count = 0;
+  }
+}
+
+}  // namespace reckon

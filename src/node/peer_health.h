@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "common/units.h"
+#include "map/cluster_map.h"
+
+namespace reckon {
+
+struct PeerHealthOptions {
+  // Latencies are averaged over a window. A report lapses one window after its last evidence.
+  Duration window = 1s;
+  // A peer is slow in a window if its mean latency exceeds both `min_slow_latency` and
+  // `slow_latency_factor` times the median over the other peers.
+  Duration min_slow_latency = 100ms;
+  uint32_t slow_latency_factor = 8;
+  // A peer is reported after it was slow in this many consecutive windows.
+  uint32_t slow_window_count = 2;
+  // A longer gap between calls to list_failing_peers() means that this node itself was stalled.
+  Duration max_poll_interval = 300ms;
+};
+
+// Decides which peers this node reports to the monitors: those that have stopped answering, and
+// those that are much slower than the others. Load that slows all peers alike causes no report, and
+// neither does a stall of this node. See journal/peer-reports.md.
+class PeerHealth {
+ public:
+  PeerHealth(PeerHealthOptions options, MonotonicTime now);
+
+  // Records an exchange that began at `now` - `latency`.
+  void record_response(NodeId peer_id, Duration latency, bool has_answered, MonotonicTime now);
+
+  // Forgets the peers whose liveness has changed. The first call precedes record_response().
+  void advance_map(const MapPointer& map, MonotonicTime now);
+
+  // Call this at each heartbeat. The result is sorted.
+  std::vector<NodeId> list_failing_peers(MonotonicTime now);
+
+ private:
+  struct Peer {
+    // Exchanges that began earlier concern another process or another period of being up.
+    MonotonicTime reset_time = MonotonicTime::min();
+    MonotonicTime last_answer_time = MonotonicTime::min();
+    // The end of the last unanswered exchange, unless the peer has answered since it began.
+    std::optional<MonotonicTime> failure_time;
+    // Over the current window.
+    Duration total_latency{};
+    int64_t response_count = 0;
+    uint32_t slow_window_count = 0;
+  };
+
+  void detect_own_stall(MonotonicTime now);
+  void close_window();
+
+  PeerHealthOptions options_;
+  MapPointer map_;
+  absl::btree_map<NodeId, Peer> peers_;
+  MonotonicTime last_poll_time_;
+  MonotonicTime window_end_time_;
+  MonotonicTime stall_end_time_ = MonotonicTime::min();
+};
+
+}  // namespace reckon

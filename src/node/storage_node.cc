@@ -1,0 +1,196 @@
+#include "node/storage_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& transport,
+                         FileSystem& file_system, Store& store)
+    : options_(std::move(options)),
+      scheduler_(scheduler),
+      file_system_(file_system),
+      store_(store),
+      messenger_(scheduler, transport),
+      clock_(scheduler),
+      peer_health_(options_.peer_health, scheduler.get_time()),
+      witness_(scheduler, options_.witness_write_delay),
+      monitors_(options_, store.get_store_id(), scheduler, messenger_, witness_),
+      maps_(options_, scheduler, messenger_),
+      heartbeats_(options_, scheduler, messenger_, monitors_, maps_, *this),
+      clients_(options_, scheduler, messenger_, maps_, clock_) {
+  clock_.advance_time(store.get_request_floor() + kRequestLifetime);
+  maps_.add_listener([this](const MapPointer& map) { handle_map(map); });
+  messenger_.register_handler<ProbeRequest>(
+      {Role::Monitor}, [this](ProbeRequest, const Responder<ProbeRequest::Reply>& responder) {
+        responder.send_reply({options_.node_id, maps_.get_boot_id()});
+      });
+}
+
+Result<void> StorageNode::start() {
+  RECKON_RETURN_IF_ERROR(witness_.load_state(file_system_));
+  monitors_.schedule_witness_reports();
+  heartbeats_.restart_heartbeats();
+  return {};
+}
+
+void StorageNode::add_map_listener(Callback<const MapPointer&> listener) {
+  maps_.add_listener(std::move(listener));
+}
+
+Result<void> StorageNode::check_health() const {
+  if (!pg_host_) return make_error(ErrorCode::Unavailable, "not yet registered with the monitors");
+  if (is_disk_stalled()) return make_error(ErrorCode::Unavailable, "the disk is stalled");
+  if (!maps_.get_map()->get_liveness(options_.node_id).is_up) {
+    return make_error(ErrorCode::Unavailable, "marked down at epoch {}", maps_.get_epoch());
+  }
+  return {};
+}
+
+Task<bool> StorageNode::wait_for_map(MapStamp stamp, NodeId peer) {
+  return maps_.catch_up_with_peer(stamp, peer);
+}
+
+Task<Result<PgRecord>> StorageNode::read_pg_record(ReadPgRecordRequest request) {
+  return monitors_.call_leader(request);
+}
+
+Task<Result<PgRecord>> StorageNode::activate_pg(ActivatePgRequest request) {
+  return monitors_.call_leader(std::move(request));
+}
+
+Task<Result<PgRecord>> StorageNode::update_holder(UpdateHolderRequest request) {
+  return monitors_.call_leader(std::move(request));
+}
+
+void StorageNode::record_peer_response(NodeId peer, Duration latency, bool has_answered) {
+  peer_health_.record_response(peer, latency, has_answered, scheduler_.get_time());
+}
+
+HeartbeatRequest StorageNode::build_heartbeat() {
+  raise_request_floor();
+  const StoreUsage usage = store_.get_usage();
+  NodeReport report{.usage = {usage.capacity_bytes, usage.used_bytes, usage.live_bytes,
+                              usage.object_count, usage.is_full},
+                    .is_disk_stalled = is_disk_stalled(),
+                    .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time())};
+  if (pg_host_) report.peering_pgs = pg_host_->list_peering_pgs();
+  return {.cluster_id = options_.cluster_id,
+          .node_id = options_.node_id,
+          .boot_id = maps_.get_boot_id(),
+          .map_stamp = maps_.get_history().get_stamp(),
+          .cluster_time = clock_.get_time(),
+          .access_key_version = keys_.get_version(),
+          .report = std::move(report)};
+}
+
+void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time) {
+  if (!witness_.admit_stamp(reply.commit_stamp)) return;
+  clock_.advance_time(reply.cluster_time);
+  maps_.apply_update(reply.map_update);
+  if (!maps_.verify_stamp(reply.map_stamp)) return;
+  if (reply.access_keys) replace_access_keys(*reply.access_keys);
+  if (reply.lease) {
+    lease_.add_lease(*reply.lease, send_time);
+    monitors_.schedule_witness_reports();
+  }
+}
+
+void StorageNode::handle_watch_reply(const WatchMapRequest::Reply& reply) {
+  if (witness_.admit_stamp(reply.commit_stamp)) maps_.apply_update(reply.map_update);
+}
+
+void StorageNode::replace_access_keys(const AccessKeySet& key_set) {
+  const bool is_first_set = keys_.get_version() == 0;
+  if (!keys_.replace_keys(key_set)) return;
+  if (is_first_set) {
+    tasks_.spawn(join_cluster());
+  } else {
+    messenger_.get_transport().close_revoked_connections();
+  }
+}
+
+Task<void> StorageNode::join_cluster() {
+  // A node that listened before it had the keys would refuse valid clients with AccessDenied.
+  const Result<void> listening = messenger_.get_transport().listen(
+      options_.listen_address, [this](std::string_view name) { return keys_.find_key(name); });
+  if (!listening) co_return scheduler_.stop_with_error(listening.error());
+
+  // A monitor cold start can undo a registration before its map arrives.
+  do {
+    const Result<BootId> boot_id = co_await monitors_.register_node();
+    if (!boot_id) co_return scheduler_.stop_with_error(boot_id.error());
+    spdlog::info("registered node={} boot_id={} address={}", options_.node_id, *boot_id,
+                 options_.advertised_address);
+    maps_.set_boot_id(*boot_id);
+    heartbeats_.restart_heartbeats();
+  } while (!co_await maps_.wait_for_epoch(Epoch{1}, options_.leader_timeout));
+}
+
+void StorageNode::handle_map(const MapPointer& map) {
+  monitors_.update_addresses(*map);
+  peer_health_.advance_map(map, scheduler_.get_time());
+  if (!pg_host_) {
+    NodeServices& services = *this;
+    pg_host_ = std::make_unique<PgHost>(get_member(), options_.pg, scheduler_, messenger_, store_,
+                                        services);
+    clients_.attach_pg_host(*pg_host_);
+  }
+  pg_host_->advance_map(map);
+  // Only now have the pgs sealed the activations that this epoch ends.
+  lease_.advance_epoch(map->get_epoch());
+}
+
+void StorageNode::raise_request_floor() {
+  const ClusterTime floor = clock_.get_time() - kRequestLifetime;
+  if (floor > store_.get_request_floor()) store_.raise_request_floor(floor);
+}
+
+Member StorageNode::get_member() const {
+  return {options_.node_id, store_.get_store_id(), maps_.get_boot_id()};
+}
+
+void StorageNode::hand_over(Callback<> on_done) { tasks_.spawn(run_handover(std::move(on_done))); }
+
+Task<void> StorageNode::run_handover(Callback<> on_done) {
+  lease_.surrender_leases();
+  const Future<bool> has_moved;
+  Timer timer(scheduler_);
+  timer.start(options_.handover_timeout, std::bind_front(has_moved.get_callback(), false));
+  TaskScope scope;
+  scope.spawn(move_pgs_to_peers(std::bind_front(has_moved.get_callback(), true)));
+  if (co_await has_moved) {
+    spdlog::info("handover complete");
+  } else {
+    RECKON_COUNT_EVENT("node_handover_timeout");
+    spdlog::warn("handover timed out; the remaining pgs recover as after a crash");
+  }
+  on_done();
+}
+
+Task<void> StorageNode::move_pgs_to_peers(Callback<> on_moved) {
+  if (!pg_host_) co_return on_moved();
+  const StopNodeRequest request{options_.node_id, maps_.get_boot_id()};
+  while (!co_await monitors_.call_leader(request)) {
+    co_await sleep_for(scheduler_, options_.heartbeat_interval);
+  }
+  for (const PgId pg : store_.list_pgs()) co_await wait_until_replaced(pg);
+  on_moved();
+}
+
+// Until a later activation is committed, this node's answer to a seal request spares the new
+// primary the wait for its lease.
+Task<void> StorageNode::wait_until_replaced(PgId pg) {
+  Backoff backoff(2ms, options_.heartbeat_interval);
+  while (true) {
+    const Result<PgRecord> record = co_await read_pg_record({pg});
+    if (has_error_code(record, ErrorCode::PoolNotFound)) co_return;
+    if (record && std::ranges::count(record->get_latest_activation().members, get_member()) == 0) {
+      co_return;
+    }
+    co_await sleep_for(scheduler_, backoff.get_next_delay(scheduler_));
+  }
+}
+
+}  // namespace reckon

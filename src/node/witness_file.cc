@@ -1,0 +1,137 @@
+#include "node/witness_file.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include "common/codec.h"
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+constexpr const char* kFileName = "witness";
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kSlotSize = 4 * kKiB;
+constexpr size_t kSlotCount = 2;
+
+struct SlotContent {
+  uint64_t write_number = 0;
+  WitnessState state;
+};
+
+// A slot is one byte with the encoded size of this struct, the struct, and zeros.
+struct SlotRecord {
+  uint32_t format_version = kFormatVersion;
+  // XXH3 of `content`, seeded with `format_version`.
+  uint64_t checksum = 0;
+  Bytes content;
+
+  uint64_t compute_checksum() const {
+    return XXH3_64bits_withSeed(content.data(), content.size(), format_version);
+  }
+  bool is_valid() const { return checksum == compute_checksum(); }
+};
+
+std::string encode_slot(const SlotContent& content) {
+  SlotRecord record{.content = encode(content)};
+  record.checksum = record.compute_checksum();
+  std::string slot(kSlotSize, '\0');
+  slot[0] = static_cast<char>(get_encoded_size(record));
+  encode_to(record, &slot[1]);
+  return slot;
+}
+
+// Returns the newest slot that is intact, or a default value if none is.
+Result<SlotContent> decode_newest_slot(const Bytes& file_contents) {
+  std::optional<SlotContent> newest;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const Bytes slot = file_contents.slice(index * kSlotSize, kSlotSize);
+    if (slot.empty()) continue;
+    const auto record = decode<SlotRecord>(slot.slice(1, static_cast<uint8_t>(slot.view()[0])));
+    if (!record) continue;
+    if (record->format_version != kFormatVersion) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "file \"{}\" has format version {}, but this program reads version {}",
+                        kFileName, record->format_version, kFormatVersion);
+    }
+    const auto content = decode<SlotContent>(record->content);
+    RECKON_RETURN_IF_ERROR(content);
+    if (!newest || content->write_number > newest->write_number) newest = *content;
+  }
+  if (!newest) {
+    // The monitors already allow for a node that returns with an old disk.
+    RECKON_COUNT_EVENT("node_witness_file_corrupt");
+    spdlog::warn("both slots of file \"{}\" are corrupt; using an empty witness state", kFileName);
+  }
+  return newest.value_or(SlotContent{});
+}
+
+}  // namespace
+
+WitnessFile::WitnessFile(Scheduler& scheduler, Duration write_delay)
+    : scheduler_(scheduler), write_delay_(write_delay), write_timer_(scheduler) {}
+
+Result<void> WitnessFile::load_state(FileSystem& file_system) {
+  auto file = file_system.open_file(kFileName, OpenMode::Existing);
+  if (has_error_code(file, ErrorCode::NotFound)) {
+    RECKON_RETURN_IF_ERROR(replace_file(file_system, kFileName, encode_slot({}) + encode_slot({})));
+    file = file_system.open_file(kFileName, OpenMode::Existing);
+  }
+  RECKON_RETURN_IF_ERROR(file);
+  file_ = std::move(*file);
+  // A process that was killed during a write may have left a slot only in the page cache.
+  RECKON_RETURN_IF_ERROR(file_->sync());
+  const auto content = file_->read(0, kSlotCount * kSlotSize).and_then(decode_newest_slot);
+  RECKON_RETURN_IF_ERROR(content);
+  write_number_ = content->write_number;
+  state_ = durable_state_ = content->state;
+  return {};
+}
+
+bool WitnessFile::admit_stamp(const CommitStamp& stamp) {
+  if (!state_.admit_stamp(stamp)) {
+    RECKON_COUNT_EVENT("node_superseded_monitor_reply");
+    return false;
+  }
+  if (state_ != durable_state_ && !write_timer_.is_running()) {
+    write_timer_.start(write_delay_, [this] { start_write(); });
+  }
+  return true;
+}
+
+void WitnessFile::raise_min_generation(uint64_t generation) {
+  state_.min_generation = std::max(state_.min_generation, generation);
+}
+
+Task<void> WitnessFile::sync_state() {
+  const WitnessState required = state_;
+  while (durable_state_.highest_commit < required.highest_commit ||
+         durable_state_.min_generation < required.min_generation) {
+    const Future<> written;
+    write_waiters_.emplace_back(written.get_callback());
+    start_write();
+    co_await written;
+  }
+}
+
+void WitnessFile::start_write() {
+  if (is_writing_ || state_ == durable_state_) return;
+  is_writing_ = true;
+  write_timer_.cancel();
+  const SlotContent content{write_number_ + 1, state_};
+  file_->write_durably_async(content.write_number % kSlotCount * kSlotSize,
+                             Bytes::from_string(encode_slot(content)),
+                             guard_.bind([this, content](const Result<void>& result) {
+                               if (!result) return scheduler_.stop_with_error(result.error());
+                               finish_write(content.state);
+                             }));
+}
+
+void WitnessFile::finish_write(const WitnessState& written_state) {
+  is_writing_ = false;
+  ++write_number_;
+  durable_state_ = written_state;
+  for (Callback<>& waiter : std::exchange(write_waiters_, {})) waiter();
+}
+
+}  // namespace reckon

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "protocol/witness.h"
+#include "runtime/file_system.h"
+#include "runtime/task.h"
+
+namespace reckon {
+
+// The node's WitnessState and its durable copy in the file "witness".
+//
+// The file has two 4 KiB slots that are overwritten alternately, so an update costs one write and a
+// torn write leaves the previous state. A failed write stops the process.
+class WitnessFile {
+ public:
+  // An admitted stamp is written within `write_delay` even if nobody waits for it.
+  WitnessFile(Scheduler& scheduler, Duration write_delay);
+
+  // Loads the file, or creates it. Call this first. Blocks.
+  Result<void> load_state(FileSystem& file_system);
+
+  // May be ahead of the file.
+  const WitnessState& get_state() const { return state_; }
+  const WitnessState& get_durable_state() const { return durable_state_; }
+
+  // As WitnessState::admit_stamp().
+  [[nodiscard]] bool admit_stamp(const CommitStamp& stamp);
+  void raise_min_generation(uint64_t generation);
+
+  // Returns once the state at the time of the call is durable. Concurrent calls share writes.
+  Task<void> sync_state();
+
+ private:
+  void start_write();
+  void finish_write(const WitnessState& written_state);
+
+  Scheduler& scheduler_;
+  Duration write_delay_;
+  std::shared_ptr<File> file_;
+  WitnessState state_;
+  WitnessState durable_state_;
+  // The number of the write that holds `durable_state_`. Its parity selects the slot.
+  uint64_t write_number_ = 0;
+  bool is_writing_ = false;
+  std::vector<Callback<>> write_waiters_;
+  Timer write_timer_;
+  LifetimeGuard guard_;
+};
+
+}  // namespace reckon
