@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "map/placement.h"
+#include "map/witness_table.h"
 
 namespace reckon {
 
@@ -11,6 +14,11 @@ struct PgAssignment {
 };
 
 // Follows the pgs of one storage node across epochs without recomputing every pg.
+//
+// A node outside a replica set can enter it only if one of its members becomes worse (it goes down
+// or out, loses weight, moves or is removed) or the node itself becomes better. The tracker
+// therefore remembers the members that each pg had when it was last placed, as witnesses, and
+// places a pg of other nodes again only when a witness fails (journal/assignment-tracking.md).
 class AssignmentTracker {
  public:
   explicit AssignmentTracker(NodeId node_id);
@@ -18,6 +26,38 @@ class AssignmentTracker {
   // Moves to `map`, which may skip epochs. Returns, sorted by pg, each pg whose replica set
   // contained or now contains the node and has changed, in its nodes, their order or a boot id.
   std::vector<PgAssignment> advance_map(const MapPointer& map);
+
+  // Returns how many times advance_map() has placed a pg.
+  uint64_t get_placement_count() const { return placement_count_; }
+
+ private:
+  struct Membership {
+    ReplicaSet replica_set;
+    absl::InlinedVector<BootId, kMaxReplicaCount> boot_ids;
+
+    friend bool operator==(const Membership&, const Membership&) = default;
+  };
+
+  struct PoolState {
+    explicit PoolState(const PoolInfo& pool) : witnesses(pool) {}
+
+    WitnessTable witnesses;
+    // The pgs that contain the node, by index.
+    std::map<uint32_t, Membership> memberships;
+  };
+
+  // Requires that the node is eligible in `map`.
+  std::vector<NodeId> find_failed_witnesses(const ClusterMap& map) const;
+  void drop_deleted_pools(const ClusterMap& map, std::vector<PgAssignment>& changes);
+  void place_pg(const ClusterMap& map, PgId pg, PoolState& state,
+                std::vector<PgAssignment>& changes);
+
+  NodeId node_id_;
+  bool is_eligible_ = false;
+  // The newest map in which the node was eligible. Every witness is valid in it.
+  MapPointer witness_map_;
+  std::map<PoolId, PoolState> pools_;
+  uint64_t placement_count_ = 0;
 };
 
 }  // namespace reckon

@@ -23,6 +23,9 @@ struct MapDelta {
   // Added or changed, sorted by id.
   std::vector<NodeInfo> nodes;
   std::map<NodeId, NodeLiveness> liveness;
+
+  bool is_full_map() const { return base.epoch == Epoch{}; }
+  bool spans_one_epoch() const { return stamp.epoch.value == base.epoch.value + 1; }
 };
 
 // Returns the map at `delta.stamp`, or `base` itself if it is at least as new. A null `base` is

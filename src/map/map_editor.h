@@ -39,8 +39,11 @@ class MapEditor {
   // the only function that computes a map hash.
   MapDelta build_delta() const;
 
+  // Returns the map that build_delta() leads to, for a preview.
+  MapPointer build_map() const;
+
  private:
-  Result<void> check_node_exists(NodeId id) const;
+  bool has_new_settings() const;
   Result<void> replace_settings(MapSettings settings);
 
   MapPointer base_;

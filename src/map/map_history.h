@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "common/units.h"
@@ -54,15 +56,17 @@ class MapHistory {
 
   struct WindowEntry {
     MapStamp base;
-    // Encoded, which takes a tenth of the memory.
+    // Encoded, to save memory.
     Bytes delta;
   };
 
-  void advance_map(MapPointer map, const MapDelta& delta);
+  Result<std::vector<MapPointer>> apply_content(const MapUpdateContent& content);
+  void install_summary(const MapHistorySummary& summary);
   void extend_window(const MapDelta& delta);
+  void shrink_window(size_t max_delta_count);
   std::vector<MapDelta> get_newest_deltas(size_t count) const;
-  MapUpdate get_cached_update(UpdateKind kind, Epoch base_epoch) const;
-  MapUpdate build_update(UpdateKind kind, Epoch base_epoch) const;
+  MapUpdate get_cached_update(UpdateKind kind, Epoch base_epoch,
+                              absl::FunctionRef<MapUpdate()> build_update) const;
   MapUpdate build_merged_update(Epoch base_epoch) const;
 
   MapHistoryOptions options_;

@@ -21,6 +21,8 @@ inline constexpr uint32_t kMaxPgCount = 1 << 20;
 inline constexpr size_t kMaxLabelSize = 255;
 // 1.0 in 16.16 fixed point.
 inline constexpr uint32_t kUnitWeight = 1 << 16;
+inline constexpr uint32_t kMinCorrection = kUnitWeight / 16;
+inline constexpr uint32_t kMaxCorrection = kUnitWeight * 16;
 
 // Computed once by the monitors, over an epoch's committed bytes and its parent's hash.
 using MapHash = TaggedInteger<struct MapHashTag, uint64_t>;
@@ -63,7 +65,7 @@ struct NodeInfo {
   // 16.16 fixed point. A node of weight 0 is in no replica set.
   uint32_t weight = 0;
   StoreId store_id;
-  // The balancer's factor on `weight`, in 16.16 fixed point. Never 0.
+  // The balancer's factor on `weight`, in 16.16 fixed point.
   uint32_t correction = kUnitWeight;
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
@@ -93,7 +95,7 @@ struct MapSettings {
   friend bool operator==(const MapSettings&, const MapSettings&) = default;
 };
 
-// These return ErrorCode::InvalidArgument, naming the field that is out of range.
+// These return InvalidArgument, naming the field, or AlreadyExists for a repeated pool name.
 Result<void> validate_node(const NodeInfo& node);
 Result<void> validate_settings(const MapSettings& settings);
 

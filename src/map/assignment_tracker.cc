@@ -1,0 +1,96 @@
+#include "map/assignment_tracker.h"
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "map/find_by_id.h"
+
+namespace reckon {
+namespace {
+
+const StrawNode* find_eligible_node(const ClusterMap& map, NodeId id) {
+  if (!map.is_eligible(id, Eligibility::UpAndIn)) return nullptr;
+  return find_by_id(map.get_straw_table().get_nodes(), id);
+}
+
+// True if `left` is in the failure domains of `right` and has no worse a score for any pg.
+bool ranks_as_high(const StrawNode& left, const StrawNode& right) {
+  return left.weight >= right.weight && left.rack_key == right.rack_key &&
+         left.host_key == right.host_key;
+}
+
+}  // namespace
+
+AssignmentTracker::AssignmentTracker(NodeId node_id) : node_id_(node_id) {}
+
+std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map) {
+  std::vector<PgAssignment> changes;
+  drop_deleted_pools(*map, changes);
+
+  // An ineligible node only leaves its pgs. The witnesses are checked when it returns.
+  const bool is_eligible = find_eligible_node(*map, node_id_) != nullptr;
+  std::vector<NodeId> failed_witnesses;
+  if (is_eligible) {
+    failed_witnesses = find_failed_witnesses(*map);
+    witness_map_ = map;
+  }
+  is_eligible_ = is_eligible;
+
+  for (const PoolInfo& pool : map->get_pools()) {
+    PoolState& state = pools_.try_emplace(pool.id, pool).first->second;
+    std::vector<uint32_t> unwitnessed_pgs;
+    if (is_eligible) unwitnessed_pgs = state.witnesses.find_unwitnessed_pgs(failed_witnesses);
+    std::vector<uint32_t> pg_indexes;
+    std::ranges::set_union(unwitnessed_pgs, std::views::keys(state.memberships),
+                           std::back_inserter(pg_indexes));
+    for (const uint32_t pg_index : pg_indexes) place_pg(*map, {pool.id, pg_index}, state, changes);
+  }
+  std::ranges::sort(changes, {}, &PgAssignment::pg);
+  return changes;
+}
+
+std::vector<NodeId> AssignmentTracker::find_failed_witnesses(const ClusterMap& map) const {
+  if (!witness_map_) return {};
+  std::vector<NodeId> failed_witnesses;
+  // A node that returns is a witness of exactly the pgs that it had before.
+  if (!is_eligible_) failed_witnesses.push_back(node_id_);
+  const bool has_improved = !ranks_as_high(*find_eligible_node(*witness_map_, node_id_),
+                                           *find_eligible_node(map, node_id_));
+  for (const StrawNode& previous : witness_map_->get_straw_table().get_nodes()) {
+    const StrawNode* current = find_eligible_node(map, previous.id);
+    if (has_improved || current == nullptr || !ranks_as_high(*current, previous))
+      failed_witnesses.push_back(previous.id);
+  }
+  return failed_witnesses;
+}
+
+void AssignmentTracker::drop_deleted_pools(const ClusterMap& map,
+                                           std::vector<PgAssignment>& changes) {
+  std::erase_if(pools_, [&](const auto& entry) {
+    const auto& [pool_id, state] = entry;
+    if (map.find_pool(pool_id) != nullptr) return false;
+    for (const uint32_t pg_index : std::views::keys(state.memberships))
+      changes.push_back({{pool_id, pg_index}, {}});
+    return true;
+  });
+}
+
+void AssignmentTracker::place_pg(const ClusterMap& map, PgId pg, PoolState& state,
+                                 std::vector<PgAssignment>& changes) {
+  ++placement_count_;
+  const ReplicaSet replica_set = compute_replica_set(map, pg);
+  if (is_eligible_) state.witnesses.set_witnesses(pg.index, replica_set);
+
+  if (!absl::c_linear_search(replica_set, node_id_)) {
+    if (state.memberships.erase(pg.index) > 0) changes.push_back({pg, replica_set});
+    return;
+  }
+  Membership membership{replica_set, {}};
+  for (const NodeId id : replica_set) membership.boot_ids.push_back(map.get_liveness(id).boot_id);
+  if (std::exchange(state.memberships[pg.index], membership) != membership)
+    changes.push_back({pg, replica_set});
+}
+
+}  // namespace reckon

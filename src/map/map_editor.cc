@@ -1,0 +1,147 @@
+#include "map/map_editor.h"
+
+#include <xxhash.h>
+
+#include "common/codec.h"
+
+namespace reckon {
+namespace {
+
+// The encoding includes the parent's hash. The result is never 0, which means "unknown".
+MapHash compute_hash(const MapDelta& delta) {
+  const Bytes encoded = encode(delta);
+  return {std::max<uint64_t>(XXH3_64bits(encoded.data(), encoded.size()), 1)};
+}
+
+}  // namespace
+
+MapEditor::MapEditor(ClusterId cluster_id) : base_(make_empty_map(cluster_id)) {}
+
+MapEditor::MapEditor(MapPointer base) : base_(std::move(base)) {}
+
+const NodeInfo* MapEditor::find_node(NodeId id) const {
+  const auto change = nodes_.find(id);
+  if (change == nodes_.end()) return base_->find_node(id);
+  return change->second ? &*change->second : nullptr;
+}
+
+NodeLiveness MapEditor::get_liveness(NodeId id) const {
+  const auto change = liveness_.find(id);
+  return change == liveness_.end() ? base_->get_liveness(id) : change->second;
+}
+
+const MapSettings& MapEditor::get_settings() const {
+  return settings_ ? *settings_ : base_->get_settings();
+}
+
+Result<void> MapEditor::set_node(const NodeInfo& node) {
+  RECKON_RETURN_IF_ERROR(validate_node(node));
+  const NodeInfo* base_node = base_->find_node(node.id);
+  if (base_node != nullptr && *base_node == node) {
+    nodes_.erase(base_node->id);
+  } else {
+    nodes_[node.id] = node;
+  }
+  return {};
+}
+
+Result<void> MapEditor::set_liveness(NodeId id, NodeLiveness liveness) {
+  if (find_node(id) == nullptr) {
+    return make_error(ErrorCode::NotFound, "storage node {} is not in the map", id);
+  }
+  if (base_->get_liveness(id) == liveness) {
+    liveness_.erase(id);
+  } else {
+    liveness_[id] = liveness;
+  }
+  return {};
+}
+
+Result<void> MapEditor::remove_node(NodeId id) {
+  RECKON_RETURN_IF_ERROR(set_liveness(id, {}));
+  if (base_->find_node(id) == nullptr) {
+    nodes_.erase(id);
+  } else {
+    nodes_[id] = std::nullopt;
+  }
+  return {};
+}
+
+Result<PoolId> MapEditor::create_pool(PoolInfo pool) {
+  MapSettings settings = get_settings();
+  const PoolId id{settings.next_pool_id.value++};
+  pool.id = id;
+  settings.pools.push_back(std::move(pool));
+  RECKON_RETURN_IF_ERROR(replace_settings(std::move(settings)));
+  return id;
+}
+
+Result<void> MapEditor::delete_pool(PoolId id) {
+  MapSettings settings = get_settings();
+  if (std::erase_if(settings.pools, [&](const PoolInfo& pool) { return pool.id == id; }) == 0) {
+    return make_error(ErrorCode::PoolNotFound, "pool {} is not in the map", id);
+  }
+  return replace_settings(std::move(settings));
+}
+
+Result<void> MapEditor::set_monitors(std::vector<MonitorInfo> monitors) {
+  MapSettings settings = get_settings();
+  settings.monitors = std::move(monitors);
+  return replace_settings(std::move(settings));
+}
+
+Result<void> MapEditor::set_feature_level(uint32_t feature_level) {
+  MapSettings settings = get_settings();
+  if (feature_level < settings.feature_level) {
+    return make_error(ErrorCode::InvalidArgument, "the feature level cannot decrease from {} to {}",
+                      settings.feature_level, feature_level);
+  }
+  settings.feature_level = feature_level;
+  return replace_settings(std::move(settings));
+}
+
+void MapEditor::set_maintenance(bool is_in_maintenance) {
+  if (!settings_) settings_ = base_->get_settings();
+  settings_->is_in_maintenance = is_in_maintenance;
+}
+
+bool MapEditor::has_changes() const {
+  return has_new_settings() || !nodes_.empty() || !liveness_.empty();
+}
+
+MapDelta MapEditor::build_delta() const {
+  MapDelta delta{.cluster_id = base_->get_cluster_id(),
+                 .base = base_->get_stamp(),
+                 .stamp = {.epoch = {base_->get_epoch().value + 1}},
+                 .liveness = liveness_};
+  if (has_new_settings()) delta.settings = settings_;
+  for (const auto& [id, node] : nodes_) {
+    if (node) {
+      delta.nodes.push_back(*node);
+    } else {
+      delta.liveness.erase(id);
+      delta.retained_nodes.emplace();
+    }
+  }
+  if (delta.retained_nodes) {
+    for (const NodeInfo& node : base_->get_nodes()) {
+      if (find_node(node.id) != nullptr) delta.retained_nodes->insert(node.id);
+    }
+  }
+  delta.stamp.hash = compute_hash(delta);
+  return delta;
+}
+
+MapPointer MapEditor::build_map() const { return apply_delta(base_, build_delta()).value(); }
+
+bool MapEditor::has_new_settings() const {
+  return settings_ && *settings_ != base_->get_settings();
+}
+
+Result<void> MapEditor::replace_settings(MapSettings settings) {
+  RECKON_RETURN_IF_ERROR(validate_settings(settings));
+  settings_ = std::move(settings);
+  return {};
+}
+
+}  // namespace reckon

@@ -1,0 +1,79 @@
+#include "map/map_types.h"
+
+#include <bit>
+#include <set>
+
+namespace reckon {
+namespace {
+
+Result<void> check_range(std::string_view field, uint64_t value, uint64_t minimum,
+                         uint64_t maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return make_error(ErrorCode::InvalidArgument, "{} is {}; it must be from {} to {}", field, value,
+                    minimum, maximum);
+}
+
+Result<void> check_label(std::string_view field, std::string_view label) {
+  if (!label.empty() && label.size() <= kMaxLabelSize) return {};
+  return make_error(ErrorCode::InvalidArgument, "{} has {} bytes; it must have 1 to {}", field,
+                    label.size(), kMaxLabelSize);
+}
+
+Result<void> validate_pool(const PoolInfo& pool) {
+  RECKON_RETURN_IF_ERROR(check_label("pool name", pool.name));
+  RECKON_RETURN_IF_ERROR(check_range("replica count", pool.replica_count, 1, kMaxReplicaCount));
+  if (!std::has_single_bit(pool.pg_count)) {
+    return make_error(ErrorCode::InvalidArgument, "pg count is {}; it must be a power of two",
+                      pool.pg_count);
+  }
+  return check_range("failure domain", static_cast<uint64_t>(pool.failure_domain), 0,
+                     static_cast<uint64_t>(FailureDomain::Host));
+}
+
+Result<void> validate_pools(const std::vector<PoolInfo>& pools, PoolId next_pool_id) {
+  RECKON_RETURN_IF_ERROR(check_range("pool count", pools.size(), 0, kMaxPoolCount));
+  RECKON_RETURN_IF_ERROR(check_range("next pool id", next_pool_id.value, 1, UINT32_MAX));
+  std::set<std::string_view> names;
+  uint64_t total_pg_count = 0;
+  uint64_t previous_id = 0;
+  for (const PoolInfo& pool : pools) {
+    RECKON_RETURN_IF_ERROR(validate_pool(pool));
+    RECKON_RETURN_IF_ERROR(
+        check_range("pool id", pool.id.value, previous_id + 1, next_pool_id.value - 1));
+    if (!names.insert(pool.name).second) {
+      return make_error(ErrorCode::AlreadyExists, "pool {:?} already exists", pool.name);
+    }
+    previous_id = pool.id.value;
+    total_pg_count += pool.pg_count;
+  }
+  return check_range("the pg count of all pools", total_pg_count, 0, kMaxPgCount);
+}
+
+Result<void> validate_monitors(const std::vector<MonitorInfo>& monitors) {
+  RECKON_RETURN_IF_ERROR(check_range("monitor count", monitors.size(), 0, kMaxMonitorCount));
+  std::set<MonitorId> ids;
+  for (const MonitorInfo& monitor : monitors) {
+    RECKON_RETURN_IF_ERROR(check_label("monitor address", monitor.address));
+    if (!ids.insert(monitor.id).second) {
+      return make_error(ErrorCode::InvalidArgument, "monitor id {} appears twice", monitor.id);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> validate_node(const NodeInfo& node) {
+  RECKON_RETURN_IF_ERROR(check_range("node id", node.id.value, 0, kMaxNodeId.value));
+  RECKON_RETURN_IF_ERROR(check_label("node address", node.address));
+  RECKON_RETURN_IF_ERROR(check_label("rack name", node.rack));
+  RECKON_RETURN_IF_ERROR(check_label("host name", node.host));
+  return check_range("weight correction", node.correction, kMinCorrection, kMaxCorrection);
+}
+
+Result<void> validate_settings(const MapSettings& settings) {
+  RECKON_RETURN_IF_ERROR(validate_monitors(settings.monitors));
+  return validate_pools(settings.pools, settings.next_pool_id);
+}
+
+}  // namespace reckon

@@ -1,0 +1,69 @@
+#include "map/straw_table.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace reckon {
+namespace {
+
+// The mean number of nodes that pass their thresholds at depth 0.
+constexpr uint64_t kCandidateCount = 8;
+
+StrawNode make_straw_node(const NodeInfo& node) {
+  const uint64_t rack_key = XXH3_64bits(node.rack.data(), node.rack.size());
+  return {.id = node.id,
+          .weight = std::max<uint64_t>(uint64_t{node.weight} * node.correction / kUnitWeight, 1),
+          .rack_key = rack_key,
+          .host_key = XXH3_64bits_withSeed(node.host.data(), node.host.size(), rack_key)};
+}
+
+}  // namespace
+
+StrawTable::StrawTable(std::span<const NodeInfo> nodes) {
+  uint64_t total_weight = 0;
+  nodes_.reserve(nodes.size());
+  for (const NodeInfo& node : nodes) {
+    if (node.weight > 0) total_weight += nodes_.emplace_back(make_straw_node(node)).weight;
+  }
+  if (total_weight == 0) return;
+
+  blocks_.resize((nodes_.size() + StrawBlock::kSize - 1) / StrawBlock::kSize);
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const __uint128_t threshold =
+        (__uint128_t{kCandidateCount} << 32) * nodes_[index].weight / total_weight;
+    StrawBlock& block = blocks_[index / StrawBlock::kSize];
+    block.node_seeds[index % StrawBlock::kSize] = make_node_seed(nodes_[index].id);
+    block.thresholds[index % StrawBlock::kSize] = std::clamp<__uint128_t>(threshold, 1, UINT32_MAX);
+  }
+  // A rejected node has hash / 2^32 / weight > kCandidateCount / total_weight, and its score is at
+  // least that divided by ln(2). 23 / 16 is slightly less than 1 / ln(2).
+  score_limit_ = (kCandidateCount << kScoreFractionBits) / 16 * 23 / total_weight;
+}
+
+Ranking StrawTable::rank_nodes(PgId pg, int depth) const {
+  const uint64_t pg_seed = make_pg_seed(pg);
+  Ranking ranking;
+  for (size_t block_index = 0; block_index < blocks_.size(); ++block_index) {
+    const StrawBlock& block = blocks_[block_index];
+    for (uint64_t mask = filter_block(block, pg_seed, depth); mask != 0; mask &= mask - 1) {
+      const size_t lane = std::countr_zero(mask);
+      const size_t index = block_index * StrawBlock::kSize + lane;
+      if (index >= nodes_.size()) break;
+      const uint32_t hash = draw_straw_hash(pg_seed, block.node_seeds[lane]);
+      ranking.push_back({compute_straw_score(hash, nodes_[index].weight), &nodes_[index]});
+    }
+  }
+  std::ranges::sort(ranking, [](const RankedNode& left, const RankedNode& right) {
+    return left.score != right.score ? left.score < right.score : left.node->id < right.node->id;
+  });
+  if (ranking.size() < nodes_.size()) {
+    // A rejected node could precede a candidate at or above the limit.
+    const __uint128_t limit = __uint128_t{score_limit_} << depth;
+    while (!ranking.empty() && ranking.back().score >= limit) ranking.pop_back();
+  }
+  return ranking;
+}
+
+}  // namespace reckon

@@ -1,0 +1,79 @@
+#include "map/assignment_tracker.h"
+
+#include "unit/map/map_generators.h"
+
+namespace reckon {
+namespace {
+
+using Members = std::vector<std::pair<NodeId, BootId>>;
+
+std::map<PgId, Members> find_memberships(const ClusterMap& map, NodeId node_id) {
+  std::map<PgId, Members> memberships;
+  for (const PoolInfo& pool : map.get_pools()) {
+    for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+      const ReplicaSet members = compute_replica_set(map, pg);
+      if (std::ranges::count(members, node_id) == 0) continue;
+      for (const NodeId id : members)
+        memberships[pg].emplace_back(id, map.get_liveness(id).boot_id);
+    }
+  }
+  return memberships;
+}
+
+std::set<PgId> find_changed_pgs(const ClusterMap& before, const ClusterMap& after, NodeId node_id) {
+  std::vector<std::pair<PgId, Members>> differences;
+  std::ranges::set_symmetric_difference(find_memberships(before, node_id),
+                                        find_memberships(after, node_id),
+                                        std::back_inserter(differences));
+  std::set<PgId> pgs;
+  for (const auto& [pg, members] : differences) pgs.insert(pg);
+  return pgs;
+}
+
+RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgAtEveryEpoch, ()) {
+  MapPointer map = generate_map(*rc::gen::element(6, 24));
+  MapPointer previous_map = make_empty_map({});
+  std::map<NodeId, AssignmentTracker> trackers;
+  for (NodeId id; id.value < 6; ++id.value) trackers.emplace(id, id);
+  for (int step = 0; step < 40; ++step) {
+    for (auto& [id, tracker] : trackers) {
+      const std::vector<PgAssignment> changes = tracker.advance_map(map);
+      RC_ASSERT(std::ranges::equal(changes, find_changed_pgs(*previous_map, *map, id), {},
+                                   &PgAssignment::pg));
+      for (const PgAssignment& change : changes)
+        RC_ASSERT(change.replica_set == compute_replica_set(*map, change.pg));
+    }
+    previous_map = map;
+    for (uint32_t count = 1 + generate_index(2); count > 0; --count)
+      map = apply_delta(map, generate_delta(map)).value();
+  }
+}
+
+TEST(AssignmentTracker, PlacesOnlyItsOwnPgsWhileARackFlaps) {
+  // Node 0 is in the flapping rack, and node 1 is not.
+  for (const NodeId id : {NodeId{0}, NodeId{1}}) {
+    MapPointer map = make_synthetic_map({}).value();
+    AssignmentTracker tracker(id);
+    const auto flap_rack = [&](int epoch_count) {
+      for (; epoch_count > 0; --epoch_count) {
+        tracker.advance_map(map);
+        map = apply_delta(map, make_flap_delta(map, "rack0")).value();
+      }
+    };
+    flap_rack(2);
+    const uint64_t initial_count = tracker.get_placement_count();
+    flap_rack(100);
+    EXPECT_LT(tracker.get_placement_count() - initial_count, 100U * 250);
+  }
+}
+
+TEST(AssignmentTracker, PlacesOnlyItsOwnPgsWhenNodesJoin) {
+  const MapPointer map = make_synthetic_map({}).value();
+  AssignmentTracker tracker({0});
+  const size_t pg_count = tracker.advance_map(map).size();
+  tracker.advance_map(add_synthetic_nodes(map, {}, 400).value());
+  EXPECT_EQ(tracker.get_placement_count(), 32768 + pg_count);
+}
+
+}  // namespace
+}  // namespace reckon
