@@ -72,6 +72,7 @@ bool PgRecordTable::can_activate_pg(const ActivatePgRequest& request, const Clus
   const PgRecord* const record = find_record(request.pg);
   return record != nullptr && record->get_latest_activation().id == request.expected_activation &&
          request.activation.id > request.expected_activation &&
+         record->purge_floor == request.expected_purge_floor &&
          request.activation.members == get_members(map, compute_replica_set(map, request.pg));
 }
 

@@ -1,10 +1,25 @@
 #pragma once
 
-// Requests from an admin key to the monitor leader, sent through LeaderConnection.
+// Requests from an admin key to the monitors. Each can be repeated. Unless its comment says
+// otherwise, it is for the leader and is sent through LeaderConnection.
 
-#include "protocol/monitor_messages.h"
+#include "protocol/cluster_status.h"
 
 namespace reckon {
+
+struct GetStatusRequest {
+  static constexpr MessageType kType{401};
+  using Reply = ClusterStatus;
+};
+
+// Returns a full map, or NotFound if the monitors do not have `epoch`.
+struct ReadMapRequest {
+  static constexpr MessageType kType{402};
+  using Reply = MapUpdate;
+
+  // The default is the current epoch.
+  std::optional<Epoch> epoch;
+};
 
 // Succeeds without effect if the pool exists with the same settings.
 struct CreatePoolRequest {
@@ -17,11 +32,12 @@ struct CreatePoolRequest {
   FailureDomain failure_domain = FailureDomain::Rack;
 };
 
-struct ClusterSettings {
-  // Nodes that fail repeatedly are held down.
-  bool is_damping_enabled = true;
-  // No node is marked out automatically.
-  bool is_in_maintenance = false;
+// Deletes the pool and its objects.
+struct DeletePoolRequest {
+  static constexpr MessageType kType{411};
+  using Reply = Epoch;
+
+  PoolId pool;
 };
 
 // Changes the settings that are present.
@@ -31,6 +47,114 @@ struct UpdateSettingsRequest {
 
   std::optional<bool> is_damping_enabled;
   std::optional<bool> is_in_maintenance;
+};
+
+struct ListNodesRequest {
+  static constexpr MessageType kType{420};
+  struct Reply {
+    // A full map.
+    MapUpdate map;
+    // Has every node of `map`.
+    std::map<NodeId, NodeStatus> nodes;
+  };
+};
+
+enum class NodeAction : uint8_t {
+  // Marks the nodes out until the drain is cancelled.
+  Drain = 0,
+  CancelDrain = 1,
+  // Declares the stores of down nodes lost. The nodes stay in, to be refilled on new disks.
+  Replace = 2,
+  // As Replace, and marks the nodes out.
+  DeclareLost = 3,
+  // Removes nodes that are lost, or are out and hold no pg. Ignores nodes that are not in the map.
+  Remove = 4,
+};
+
+// Applies `action` to all the nodes or to none. Fails with Unsafe if it would discard data that no
+// other node that is up holds.
+struct ChangeNodesRequest {
+  static constexpr MessageType kType{421};
+  using Reply = Epoch;
+
+  NodeAction action = NodeAction::Drain;
+  std::set<NodeId> node_ids;
+
+  bool is_valid() const { return action <= NodeAction::Remove; }
+};
+
+// Sets NodeInfo::weight and NodeInfo::correction, in one epoch.
+struct SetWeightsRequest {
+  static constexpr MessageType kType{422};
+  using Reply = Epoch;
+
+  std::map<NodeId, uint32_t> weights;
+  std::map<NodeId, uint32_t> corrections;
+};
+
+// Predicts the state, directly after the nodes stop, of the pgs that they hold. Changes nothing.
+struct PreviewStopRequest {
+  static constexpr MessageType kType{423};
+  using Reply = PgSummary;
+
+  std::set<NodeId> node_ids;
+};
+
+// Fails with AlreadyExists if a different key has the name.
+struct CreateKeyRequest {
+  static constexpr MessageType kType{430};
+  using Reply = Epoch;
+
+  AccessKey key;
+};
+
+struct ListKeysRequest {
+  static constexpr MessageType kType{431};
+  // Without their secrets.
+  using Reply = std::vector<AccessKey>;
+};
+
+// Fails with Unsafe for the leader's own key and for the last admin or node key.
+struct RevokeKeyRequest {
+  static constexpr MessageType kType{432};
+  using Reply = Epoch;
+
+  std::string name;
+};
+
+// One monitor's own view.
+struct MonitorStatus {
+  MonitorId id;
+  // "leader", "follower" or "learner".
+  std::string role;
+  uint64_t applied_index = 0;
+  // What its recovery or an election waits for; otherwise empty.
+  std::string waiting_for;
+  std::vector<MonitorInfo> members;
+  // A full map, or empty if the monitor has no state.
+  MapUpdate map;
+};
+
+// Any monitor answers, with or without a quorum.
+struct GetMonitorStatusRequest {
+  static constexpr MessageType kType{440};
+  using Reply = MonitorStatus;
+};
+
+// Moves a monitor that has stopped to a new address.
+struct ReplaceMonitorRequest {
+  static constexpr MessageType kType{441};
+  using Reply = Epoch;
+
+  MonitorInfo monitor;
+};
+
+// Lets a cold start continue without monitor `id`. For any monitor, while there is no leader.
+struct DeclareMonitorLostRequest {
+  static constexpr MessageType kType{442};
+  struct Reply {};
+
+  MonitorId id;
 };
 
 }  // namespace reckon

@@ -16,9 +16,18 @@ void LeaderConnection::set_monitor_addresses(std::vector<Address> monitor_addres
   monitor_addresses_ = std::move(monitor_addresses);
 }
 
-bool LeaderConnection::is_connection_error(const Error& error) {
-  return error.code == ErrorCode::Timeout || error.code == ErrorCode::ConnectFailed ||
-         error.code == ErrorCode::ConnectionLost;
+bool LeaderConnection::is_final_error(const Error& error, size_t denying_monitor_count) const {
+  switch (error.code) {
+    case ErrorCode::Timeout:
+    case ErrorCode::ConnectFailed:
+    case ErrorCode::ConnectionLost:
+      return false;
+    case ErrorCode::AccessDenied:
+      // A monitor with an empty or old disk does not know the key until it has recovered.
+      return 2 * denying_monitor_count > monitor_addresses_.size();
+    default:
+      return true;
+  }
 }
 
 void LeaderConnection::switch_monitor(const Address& failed_address,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/messenger.h"
 #include "protocol/monitor_messages.h"
 #include "runtime/backoff.h"
@@ -29,12 +31,14 @@ class LeaderConnection {
     const LeaderRequest<Request> message{std::move(request)};
     const MonotonicTime deadline = scheduler_.get_time() + options.total_timeout;
     Backoff backoff(2ms, 100ms);
+    std::set<Address> denying_monitors;
     while (true) {
       const Address address = presumed_leader_;
       auto reply =
           co_await messenger_.call(address, message, {options.attempt_timeout, Channel::Control});
       if (!reply) {
-        if (!is_connection_error(reply.error())) co_return forward_error(reply);
+        if (has_error_code(reply, ErrorCode::AccessDenied)) denying_monitors.insert(address);
+        if (is_final_error(reply.error(), denying_monitors.size())) co_return forward_error(reply);
         switch_monitor(address, {});
       } else if (const auto* redirect = std::get_if<LeaderRedirect>(&*reply)) {
         switch_monitor(address, redirect->leader_address);
@@ -50,7 +54,7 @@ class LeaderConnection {
   }
 
  private:
-  static bool is_connection_error(const Error& error);
+  bool is_final_error(const Error& error, size_t denying_monitor_count) const;
 
   // Moves to `leader_address` or, if that is empty, to the next monitor. Has no effect if another
   // call has already moved away from `failed_address`.

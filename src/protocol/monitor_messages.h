@@ -113,7 +113,7 @@ struct HeartbeatReply {
 };
 
 // Any monitor answers, within a lease duration, with or without a quorum. A node should change
-// monitors after a reply that is late or has no lease. A node whose map shows a higher boot id for
+// monitors after a reply that is late or has no lease. A node whose map shows another boot id for
 // it, or no longer contains it, must exit. Fails with InvalidArgument in another cluster, and with
 // Unavailable on a monitor that is still recovering.
 struct HeartbeatRequest {
