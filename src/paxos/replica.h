@@ -11,6 +11,11 @@
 
 namespace reckon::paxos {
 
+class Acceptor;
+class Candidate;
+class Leader;
+struct Context;
+
 // Writes the first state of a new cluster. Every monitor's directory must get the same `members`
 // (1, 3 or 5) and the same `snapshot`, and the first election needs all of them running. Returns
 // AlreadyExists if the directory has Paxos state. Blocks.
@@ -57,6 +62,23 @@ class Replica {
   // Covers everything applied so far. Every reply to a storage node carries it.
   CommitStamp get_commit_stamp() const;
   Status get_status() const;
+
+ private:
+  void handle_tick();
+  Result<void> check_leader() const;
+  Result<void> check_member(MonitorId id) const;
+  Result<void> check_proposal(size_t size_bytes) const;
+  Result<void> check_replacement(MonitorId id, const Address& address) const;
+  template <typename T>
+  void defer_error(const Error& error, Callback<Result<T>> on_done);
+
+  std::unique_ptr<Context> context_;
+  std::unique_ptr<Acceptor> acceptor_;
+  std::unique_ptr<Candidate> candidate_;
+  // Null before this monitor first wins an election.
+  std::unique_ptr<Leader> leader_;
+  Timer tick_timer_;
+  LifetimeGuard guard_;
 };
 
 }  // namespace reckon::paxos

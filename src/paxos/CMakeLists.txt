@@ -1,0 +1,1 @@
+reckon_add_module(paxos reckon_protocol absl::function_ref PkgConfig::xxhash)

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "paxos/context.h"
+
+namespace reckon::paxos {
+
+// Answers other monitors' requests, and tracks whether this monitor votes and whom it follows.
+class Acceptor {
+ public:
+  // `on_promise` runs whenever the promised ballot has risen, before the log changes.
+  Acceptor(Context& context, Callback<> on_promise);
+
+  void register_handlers();
+  void handle_tick();
+
+  void handle_request(const PreVoteRequest& request, Callback<StateReply> on_reply);
+  void handle_request(const PrepareRequest& request, Callback<StateReply> on_reply);
+  void handle_request(const RecoverRequest& request, Callback<StateReply> on_reply);
+  void handle_request(AcceptRequest request, Callback<AcceptReply> on_reply);
+
+  AcceptReply make_accept_reply() const;
+
+  // Returns whether `vote` counts toward a quorum: its sender votes, in an incarnation that this
+  // monitor does not know to be superseded.
+  bool is_countable(const Vote& vote) const;
+  bool is_voter() const { return is_current(context_.options.id, incarnation_); }
+  void start_voting(const Incarnation& incarnation);
+  // Starts voting if the first entry of the cold start that this process joined is committed.
+  void finish_cold_start_if_committed();
+
+  void raise_promise(const Ballot& ballot);
+  // Notes that the proposer of the promised ballot is leading.
+  void record_leader_contact();
+  std::optional<MonitorId> get_leader() const;
+  // Returns the number of ticks since the proposer of the promised ballot was last heard.
+  uint64_t get_silent_tick_count() const { return silent_tick_count_; }
+
+  uint64_t get_run_id() const { return run_id_; }
+  void declare_member_lost(MonitorId id) { lost_members_.insert(id); }
+
+ private:
+  template <typename Request>
+  void register_handler();
+
+  bool is_current(MonitorId id, const std::optional<Incarnation>& incarnation) const;
+  bool is_proposer_active() const;
+  Vote make_vote() const;
+  StateReply make_state_reply(bool is_granted) const;
+  Task<void> catch_up(Address leader_address, Ballot ballot);
+
+  Context& context_;
+  Callback<> on_promise_;
+  const uint64_t run_id_;
+  std::optional<Incarnation> incarnation_;
+  // The cold start that this process joined as a learner. It votes in phase 2 of that ballot only,
+  // until the ballot's first entry is committed.
+  std::optional<Ballot> cold_start_ballot_;
+  std::set<MonitorId> lost_members_;
+  bool is_proposer_leading_ = false;
+  uint64_t silent_tick_count_;
+  uint32_t unsynced_promise_count_ = 0;
+  TaskScope catch_up_scope_;
+};
+
+}  // namespace reckon::paxos

@@ -1,0 +1,76 @@
+#include "paxos/applier.h"
+
+#include "common/codec.h"
+#include "common/event_counter.h"
+
+namespace reckon::paxos {
+
+Result<void> Applier::load() {
+  if (storage_.get_encoded_snapshot().empty()) return {};
+  const Result<Snapshot> snapshot = decode<Snapshot>(storage_.get_encoded_snapshot());
+  RECKON_RETURN_IF_ERROR(snapshot);
+  RECKON_RETURN_IF_ERROR(load_snapshot(*snapshot));
+  commit(storage_.get_state().commit_index, storage_.get_state().commit_stamp);
+  return {};
+}
+
+void Applier::commit(uint64_t commit_index, const CommitStamp& stamp, ResultHandler on_applied) {
+  storage_.raise_commit(commit_index, stamp);
+  while (applied_index_ < commit_index) {
+    const Entry& entry = storage_.get_log().get_entry(++applied_index_);
+    bytes_since_snapshot_ += get_encoded_size(entry);
+    on_applied(applied_index_, apply_entry(entry));
+  }
+  save_snapshot_if_due();
+}
+
+Result<void> Applier::install_snapshot(const Bytes& encoded_snapshot, const CommitStamp& stamp) {
+  const Result<Snapshot> snapshot = decode<Snapshot>(encoded_snapshot);
+  RECKON_RETURN_IF_ERROR(snapshot);
+  // A log that reaches the snapshot is kept, because its later entries may have been acknowledged.
+  const PaxosPosition& position = snapshot->position;
+  if (position.index <= applied_index_ || !storage_.get_log().contains(position)) {
+    RECKON_COUNT_EVENT("paxos_snapshot_installed");
+    RECKON_RETURN_IF_ERROR(load_snapshot(*snapshot));
+    storage_.install_snapshot(position, encoded_snapshot);
+  }
+  commit(position.index, stamp);
+  return {};
+}
+
+Result<void> Applier::load_snapshot(const Snapshot& snapshot) {
+  members_ = snapshot.members;
+  skipped_generation_ = snapshot.skipped_generation;
+  applied_index_ = snapshot.position.index;
+  bytes_since_snapshot_ = 0;
+  return state_machine_.load_snapshot(snapshot.state);
+}
+
+Bytes Applier::apply_entry(const Entry& entry) {
+  if (const auto* command = std::get_if<Bytes>(&entry.payload)) {
+    return state_machine_.apply_command(*command);
+  }
+  if (const auto* replacement = std::get_if<MemberReplacement>(&entry.payload)) {
+    members_[replacement->id] = replacement->address;
+  } else if (std::get<LeaderStart>(entry.payload).may_have_lost_commits) {
+    // The total skipped is proportional to the generation, so it also exceeds the skips of cold
+    // starts that were themselves lost.
+    const uint64_t generation_count = entry.ballot.generation - skipped_generation_;
+    skipped_generation_ = entry.ballot.generation;
+    state_machine_.skip_identifiers(generation_count * kIdentifiersPerGeneration);
+  }
+  return {};
+}
+
+void Applier::save_snapshot_if_due() {
+  const size_t threshold_bytes =
+      std::max(options_.snapshot_threshold_bytes, storage_.get_encoded_snapshot().size());
+  if (bytes_since_snapshot_ <= threshold_bytes || storage_.is_writing_snapshot()) return;
+  RECKON_COUNT_EVENT("paxos_snapshot_saved");
+  bytes_since_snapshot_ = 0;
+  storage_.save_snapshot(applied_index_,
+                         encode(Snapshot{storage_.get_log().get_position(applied_index_), members_,
+                                         skipped_generation_, state_machine_.save_snapshot()}));
+}
+
+}  // namespace reckon::paxos

@@ -1,0 +1,256 @@
+#include "paxos/candidate.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "paxos/log_transfer.h"
+
+namespace reckon::paxos {
+namespace {
+
+std::vector<StateReply> select_granted(std::vector<StateReply> replies) {
+  std::erase_if(replies, [](const StateReply& reply) { return !reply.is_granted; });
+  return replies;
+}
+
+Ballot find_highest_promise(std::span<const StateReply> replies) {
+  Ballot ballot;
+  for (const StateReply& reply : replies) ballot = std::max(ballot, reply.vote.promised_ballot);
+  return ballot;
+}
+
+// Among equal logs, prefers the highest commit index and then the lowest monitor id.
+const StateReply& find_most_recent(std::span<const StateReply> replies) {
+  return *std::ranges::max_element(replies, {}, [](const StateReply& reply) {
+    return std::tuple(reply.last_position, reply.commit_index, -int64_t{reply.vote.id.value});
+  });
+}
+
+}  // namespace
+
+Candidate::Candidate(Context& context, Acceptor& acceptor, Callback<LeaderStart> on_elected)
+    : context_(context),
+      acceptor_(acceptor),
+      on_elected_(std::move(on_elected)),
+      witnesses_(context) {}
+
+template <typename Request>
+Future<Candidate::Replies> Candidate::broadcast(const Request& request, Duration timeout,
+                                                RepliesPredicate is_complete) {
+  struct Round {
+    size_t pending_count;
+    RepliesPredicate is_complete;
+    Replies replies;
+    Future<Replies> result;
+  };
+  const Members& members = context_.applier.get_members();
+  const auto round = std::make_shared<Round>(members.size(), std::move(is_complete));
+  for (const auto& [id, address] : members) {
+    auto on_reply = guard_.bind([this, id, round](Result<StateReply> reply) {
+      if (reply && reply->vote.id == id) {
+        context_.storage.merge_incarnations(reply->vote.incarnations);
+        round->replies.push_back(std::move(*reply));
+      }
+      if (--round->pending_count == 0 || round->is_complete(round->replies)) {
+        round->result.get_callback()(round->replies);
+      }
+    });
+    if (id == context_.options.id) {
+      acceptor_.handle_request(request, std::move(on_reply));
+    } else {
+      context_.messenger.call(address, request, {timeout, Channel::Control}, std::move(on_reply));
+    }
+  }
+  return round->result;
+}
+
+void Candidate::handle_tick() {
+  witnesses_.discard_expired_reports();
+  if (scope_.get_task_count() > 0) return;
+  if (acceptor_.is_voter() &&
+      acceptor_.get_silent_tick_count() < context_.options.election_timeout_ticks) {
+    remaining_delay_ticks_ = draw_delay_ticks();
+    cold_start_possible_time_.reset();
+    waiting_reason_.clear();
+  } else if (remaining_delay_ticks_ > 0) {
+    --remaining_delay_ticks_;
+  } else {
+    remaining_delay_ticks_ = draw_delay_ticks();
+    scope_.spawn(run_attempt());
+  }
+}
+
+uint32_t Candidate::draw_delay_ticks() {
+  return context_.scheduler.generate_random() % (context_.options.election_timeout_ticks / 2 + 1);
+}
+
+Task<void> Candidate::run_attempt() {
+  // The leader contacts only a member's current address, so a replaced process never recovers.
+  const Result<void> result = co_await (acceptor_.get_leader() ? run_recovery() : campaign());
+  std::string reason = result ? "" : result.error().message;
+  if (!result && reason != waiting_reason_) {
+    spdlog::info("monitor {}: {}", context_.options.id, reason);
+  }
+  waiting_reason_ = std::move(reason);
+}
+
+Task<Result<void>> Candidate::campaign() {
+  const Replies pre_votes =
+      co_await broadcast(PreVoteRequest{context_.options.id}, context_.options.probe_timeout,
+                         std::bind_front(&Candidate::has_granting_majority, this));
+  if (acceptor_.get_leader()) co_return {};
+  if (!has_voter_majority(pre_votes)) co_return co_await run_cold_start(pre_votes);
+  if (!acceptor_.is_voter() || !has_granting_majority(pre_votes)) {
+    co_return make_error(ErrorCode::Unavailable, "waiting for a message from the leader");
+  }
+  const Ballot highest_ballot = find_highest_promise(pre_votes);
+  co_return co_await run_election(
+      {highest_ballot.generation, highest_ballot.round + 1, context_.options.id});
+}
+
+Task<Result<void>> Candidate::run_election(Ballot ballot) {
+  const Replies promises =
+      select_granted(co_await broadcast(PrepareRequest{ballot}, context_.options.call_timeout,
+                                        [this, ballot](const Replies& replies) {
+                                          return has_granting_majority(replies) ||
+                                                 find_highest_promise(replies) > ballot;
+                                        }));
+  if (!has_granting_majority(promises)) {
+    co_return make_error(ErrorCode::Unavailable, "waiting for a majority to elect a leader");
+  }
+  // The most recent log of a majority contains every entry that can have been chosen.
+  const StateReply& source = find_most_recent(promises);
+  if (source.last_position > context_.get_log().get_last_position()) {
+    RECKON_COUNT_EVENT("paxos_candidate_adopted_log");
+    const Result<void> fetched =
+        co_await fetch_log(context_, context_.applier.get_members().at(source.vote.id), ballot);
+    if (!fetched) {
+      co_return make_error(ErrorCode::Unavailable, "waiting for the log of monitor {}: {}",
+                           source.vote.id, fetched.error().message);
+    }
+  }
+  co_return start_leading(ballot, {});
+}
+
+Task<Result<void>> Candidate::run_recovery() {
+  const Options& options = context_.options;
+  const auto is_complete = std::bind_front(&Candidate::has_voter_majority, this);
+  const auto no_majority = make_error(ErrorCode::Unavailable,
+                                      "waiting for a majority of voting monitors to recover from");
+
+  Replies replies =
+      co_await broadcast(PreVoteRequest{options.id}, options.probe_timeout, is_complete);
+  if (!is_complete(replies)) co_return no_majority;
+  const Incarnation previous =
+      IncarnationTable(context_.storage.get_state().incarnations)[options.id];
+  const Incarnation incarnation{
+      std::max(previous.generation, find_highest_promise(replies).generation), previous.number + 1,
+      acceptor_.get_run_id()};
+
+  // Take any quorum that includes a vote of an earlier incarnation. One of its other members is in
+  // this majority. Either that member voted before it replied, and its reply covers the vote, or
+  // its vote carries the new incarnation and invalidates the earlier one's.
+  replies = co_await broadcast(RecoverRequest{options.id, incarnation}, options.call_timeout,
+                               is_complete);
+  if (!is_complete(replies)) co_return no_majority;
+  acceptor_.raise_promise(find_highest_promise(replies));
+
+  const PaxosPosition target = find_most_recent(replies).last_position;
+  waiting_reason_ = fmt::format("waiting for the leader's log through index {}", target.index);
+  while (context_.storage.get_durable_position() < target) {
+    if (!acceptor_.get_leader())
+      co_return make_error(ErrorCode::Unavailable, "{}", waiting_reason_);
+    co_await sleep_for(context_.scheduler, options.tick_interval);
+  }
+  RECKON_COUNT_EVENT("paxos_recovered");
+  acceptor_.start_voting(incarnation);
+  co_return {};
+}
+
+Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  const MonotonicTime possible_time =
+      std::exchange(cold_start_possible_time_, std::nullopt).value_or(now);
+  const Result<ColdStartPlan> plan = plan_cold_start(context_.applier.get_members(), pre_votes);
+  RECKON_RETURN_IF_ERROR(plan);
+  if (!std::ranges::all_of(pre_votes, &StateReply::is_granted)) {
+    return make_error(ErrorCode::Unavailable, "waiting for a message from the leader");
+  }
+  cold_start_possible_time_ = possible_time;
+  if (plan->may_have_lost_commits &&
+      now < possible_time + context_.options.absent_monitor_timeout) {
+    return make_error(ErrorCode::Unavailable, "waiting for more monitors and witness reports");
+  }
+  // Every monitor makes these checks, so that each can tell the operator what is awaited.
+  const StateReply& coordinator = find_most_recent(pre_votes);
+  RECKON_RETURN_IF_ERROR(witnesses_.check_no_later_commit(coordinator.last_position));
+  if (plan->needs_witnesses && context_.get_log().get_last_index() > 0) {
+    RECKON_RETURN_IF_ERROR(witnesses_.check_enough_reports(0));
+  }
+  if (coordinator.vote.id != context_.options.id) {
+    return make_error(ErrorCode::Unavailable, "waiting for monitor {} to lead the cold start",
+                      coordinator.vote.id);
+  }
+  return *plan;
+}
+
+Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
+  const Result<ColdStartPlan> plan = check_cold_start(pre_votes);
+  if (!plan) co_return forward_error(plan);
+
+  const uint64_t generation =
+      std::max(find_highest_promise(pre_votes).generation, witnesses_.get_highest_generation()) + 1;
+  PrepareRequest request{{generation, 0, context_.options.id}};
+  for (const StateReply& reply : pre_votes) request.cold_start_run_ids.insert(reply.run_id);
+  const auto is_complete = [count = pre_votes.size()](const Replies& replies) {
+    return select_granted(replies).size() == count;
+  };
+  const Replies promises = co_await broadcast(request, context_.options.call_timeout, is_complete);
+  const PaxosPosition last_position = context_.get_log().get_last_position();
+  if (!is_complete(promises) || find_most_recent(promises).last_position > last_position) {
+    co_return make_error(ErrorCode::Unavailable, "waiting for the monitors to join the cold start");
+  }
+
+  if (plan->needs_witnesses) {
+    if (auto fenced = co_await fence_witnesses(generation); !fenced) co_return fenced;
+    RECKON_COUNT_EVENT("paxos_witnesses_fenced");
+  }
+  if (auto checked = witnesses_.check_no_later_commit(last_position); !checked) co_return checked;
+  RECKON_COUNT_EVENT("paxos_cold_start");
+  co_return start_leading(request.ballot, {plan->may_have_lost_commits});
+}
+
+// A report is final only once its node refuses earlier generations: until then the node can still
+// receive a delayed reply with a later commit.
+Task<Result<void>> Candidate::fence_witnesses(uint64_t generation) {
+  witnesses_.raise_min_generation(generation);
+  Scheduler& scheduler = context_.scheduler;
+  const MonotonicTime deadline = scheduler.get_time() + context_.options.witness_report_lifetime;
+  while (true) {
+    Result<void> checked = witnesses_.check_enough_reports(generation);
+    if (checked || scheduler.get_time() >= deadline) co_return checked;
+    co_await sleep_for(scheduler, context_.options.tick_interval);
+  }
+}
+
+Result<void> Candidate::start_leading(const Ballot& ballot, LeaderStart start) {
+  if (context_.get_promised_ballot() != ballot) {
+    return make_error(ErrorCode::Unavailable, "waiting for monitor {}, which has a higher ballot",
+                      context_.get_promised_ballot().proposer);
+  }
+  cold_start_possible_time_.reset();
+  on_elected_(start);
+  return {};
+}
+
+bool Candidate::has_voter_majority(const Replies& replies) const {
+  const size_t voter_count = std::ranges::count_if(
+      replies, [this](const StateReply& reply) { return acceptor_.is_countable(reply.vote); });
+  return voter_count >= context_.applier.get_majority_size();
+}
+
+bool Candidate::has_granting_majority(const Replies& replies) const {
+  return has_voter_majority(select_granted(replies));
+}
+
+}  // namespace reckon::paxos

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "paxos/acceptor.h"
+#include "paxos/cold_start.h"
+
+namespace reckon::paxos {
+
+// What a monitor initiates while it does not lead:
+//
+//   election     a voter without a leader runs the pre-vote and phase 1 with a majority of voters
+//   recovery     a learner with a leader becomes a voter, through a majority of voters
+//   cold start   without a majority of voters, the monitor with the most recent log runs phase 1
+//                with voters and learners, under the conditions in cold_start.h
+class Candidate {
+ public:
+  // `on_elected` runs when phase 1 of the promised ballot is complete.
+  Candidate(Context& context, Acceptor& acceptor, Callback<LeaderStart> on_elected);
+
+  void register_handlers() { witnesses_.register_handler(); }
+  void handle_tick();
+
+  // Returns why the last attempt failed, or an empty string if none is needed.
+  const std::string& get_waiting_reason() const { return waiting_reason_; }
+
+ private:
+  using Replies = std::vector<StateReply>;
+  using RepliesPredicate = std::function<bool(const Replies&)>;
+
+  Task<void> run_attempt();
+  Task<Result<void>> campaign();
+  Task<Result<void>> run_election(Ballot ballot);
+  Task<Result<void>> run_recovery();
+  Task<Result<void>> run_cold_start(Replies pre_votes);
+  Result<ColdStartPlan> check_cold_start(const Replies& pre_votes);
+  Task<Result<void>> fence_witnesses(uint64_t generation);
+  Result<void> start_leading(const Ballot& ballot, LeaderStart start);
+
+  // Sends `request` to every monitor, including this one. Returns the replies once `is_complete`
+  // accepts them or every call has ended.
+  template <typename Request>
+  Future<Replies> broadcast(const Request& request, Duration timeout, RepliesPredicate is_complete);
+
+  bool has_voter_majority(const Replies& replies) const;
+  bool has_granting_majority(const Replies& replies) const;
+  uint32_t draw_delay_ticks();
+
+  Context& context_;
+  Acceptor& acceptor_;
+  Callback<LeaderStart> on_elected_;
+  WitnessRegistry witnesses_;
+  uint32_t remaining_delay_ticks_ = 0;
+  // Since when enough monitors for a cold start have been present.
+  std::optional<MonotonicTime> cold_start_possible_time_;
+  std::string waiting_reason_;
+  LifetimeGuard guard_;
+  TaskScope scope_;
+};
+
+}  // namespace reckon::paxos

@@ -1,0 +1,118 @@
+#include "paxos/cold_start.h"
+
+#include <fmt/format.h>
+
+#include "common/event_counter.h"
+
+namespace reckon::paxos {
+namespace {
+
+constexpr size_t kMaxReportCount = 100'000;
+constexpr size_t kMaxListedIdCount = 20;
+
+template <typename Id>
+std::string format_ids(const std::vector<Id>& ids) {
+  const auto listed_ids = std::span(ids).first(std::min(ids.size(), kMaxListedIdCount));
+  return fmt::format("[{}{}]", fmt::join(listed_ids, ", "),
+                     listed_ids.size() < ids.size() ? ", ..." : "");
+}
+
+}  // namespace
+
+Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const StateReply> replies) {
+  size_t state_count = 0;
+  // Neither list includes a monitor that is declared lost.
+  std::vector<MonitorId> absent_ids;
+  std::vector<MonitorId> empty_ids;
+  for (const auto& [id, address] : members) {
+    const auto reply = std::ranges::find(replies, id, [](auto& each) { return each.vote.id; });
+    const bool is_lost =
+        std::ranges::any_of(replies, [&](auto& each) { return each.lost_members.contains(id); });
+    if (reply != replies.end() && reply->last_position.index > 0) {
+      ++state_count;
+    } else if (!is_lost) {
+      (reply == replies.end() ? absent_ids : empty_ids).push_back(id);
+    }
+  }
+
+  const size_t majority_size = members.size() / 2 + 1;
+  if (replies.size() < majority_size) {
+    return make_error(ErrorCode::Unavailable,
+                      "waiting for monitors {}: {} of {} are reachable and {} are needed; start a "
+                      "destroyed monitor with an empty directory",
+                      format_ids(absent_ids), replies.size(), members.size(), majority_size);
+  }
+  if (state_count == 0) {
+    return make_error(ErrorCode::Unavailable,
+                      "waiting for a monitor with state: every reachable monitor's directory is "
+                      "empty; a new cluster is created by `reckon cluster init`");
+  }
+  if (state_count < majority_size && !(absent_ids.empty() && empty_ids.empty())) {
+    return make_error(ErrorCode::Unavailable,
+                      "waiting for {} monitors with state: monitors {} are unreachable and {} are "
+                      "empty; run `reckon monitor lost` for each whose state is gone for good",
+                      majority_size, format_ids(absent_ids), format_ids(empty_ids));
+  }
+  return ColdStartPlan{state_count < members.size(), !absent_ids.empty()};
+}
+
+void WitnessRegistry::register_handler() {
+  context_.messenger.register_handler<WitnessReport>(
+      {Role::Node}, [this](const WitnessReport& report, Responder<WitnessReply> responder) {
+        if (reports_.size() < kMaxReportCount) {
+          reports_[report.node_id] = {report, context_.scheduler.get_time()};
+        }
+        responder.send_reply({min_generation_});
+      });
+}
+
+void WitnessRegistry::discard_expired_reports() {
+  const MonotonicTime oldest_time =
+      context_.scheduler.get_time() - context_.options.witness_report_lifetime;
+  std::erase_if(reports_, [&](const auto& item) { return item.second.time < oldest_time; });
+}
+
+uint64_t WitnessRegistry::get_highest_generation() const {
+  uint64_t generation = 0;
+  for (const auto& [id, received] : reports_) {
+    generation = std::max(generation, received.report.state.min_generation);
+  }
+  return generation;
+}
+
+Result<void> WitnessRegistry::check_no_later_commit(const PaxosPosition& last_position) const {
+  for (const auto& [id, received] : reports_) {
+    const CommitStamp& stamp = received.report.state.highest_commit;
+    if (stamp <= last_position) continue;
+    RECKON_COUNT_EVENT("paxos_witness_has_later_commit");
+    return make_error(ErrorCode::Unavailable,
+                      "waiting for a monitor with current state: storage node {} has seen commit "
+                      "{}, which the reachable monitors lack (their log ends at {})",
+                      id, stamp.index, last_position.index);
+  }
+  return {};
+}
+
+Result<void> WitnessRegistry::check_enough_reports(uint64_t min_generation) const {
+  const WitnessSet witnesses = context_.state_machine.get_witnesses();
+  std::vector<NodeId> absent_ids;
+  size_t absent_up_count = 0;
+  for (const Witness& witness : witnesses.nodes) {
+    const auto received = reports_.find(witness.node_id);
+    if (received == reports_.end() || received->second.report.store_id != witness.store_id ||
+        received->second.report.state.min_generation < min_generation) {
+      absent_ids.push_back(witness.node_id);
+      absent_up_count += witness.is_up;
+    }
+  }
+  // With a majority, any two cold starts share a witness and so get different generations.
+  const bool has_majority = 2 * absent_ids.size() < witnesses.nodes.size();
+  if (has_majority && absent_up_count <= witnesses.max_absent_count) return {};
+  return make_error(ErrorCode::Unavailable,
+                    "waiting for every monitor, or for storage nodes {} ({} of {} have not "
+                    "reported) to witness that the reachable monitors are current; run `reckon "
+                    "monitor lost` for each monitor that is gone for good",
+                    format_ids(absent_ids), absent_ids.size(), witnesses.nodes.size());
+}
+
+}  // namespace reckon::paxos

@@ -1,0 +1,52 @@
+#pragma once
+
+// The conditions under which monitors recover together when no majority of them votes. A failed
+// check returns Unavailable, with a message that tells the operator what is awaited. See
+// journal/monitor-cold-start.md.
+
+#include <span>
+
+#include "paxos/context.h"
+
+namespace reckon::paxos {
+
+struct ColdStartPlan {
+  // Some monitor's state cannot be read, so a rolled-back disk could hide a commit.
+  bool may_have_lost_commits = false;
+  // A monitor that is not declared lost is absent.
+  bool needs_witnesses = false;
+};
+
+// Decides whether the senders of `replies` suffice for a cold start.
+Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const StateReply> replies);
+
+// Collects the storage nodes' recent witness reports.
+class WitnessRegistry {
+ public:
+  explicit WitnessRegistry(Context& context) : context_(context) {}
+
+  void register_handler();
+  void discard_expired_reports();
+
+  // Returns the highest `min_generation` of any report.
+  uint64_t get_highest_generation() const;
+  // Tells the nodes that report from now on to refuse the replies of lower generations.
+  void raise_min_generation(uint64_t generation) { min_generation_ = generation; }
+
+  // Fails if any node has seen a commit that a log ending at `last_position` lacks.
+  Result<void> check_no_later_commit(const PaxosPosition& last_position) const;
+  // Fails unless enough nodes of the applied map have reported at least `min_generation`.
+  Result<void> check_enough_reports(uint64_t min_generation) const;
+
+ private:
+  struct ReceivedReport {
+    WitnessReport report;
+    MonotonicTime time;
+  };
+
+  Context& context_;
+  uint64_t min_generation_ = 0;
+  std::map<NodeId, ReceivedReport> reports_;
+};
+
+}  // namespace reckon::paxos

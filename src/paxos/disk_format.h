@@ -1,0 +1,49 @@
+#pragma once
+
+// A monitor's directory has two Paxos files. Each is a sequence of records:
+//
+//   8 bytes   XXH3 of the rest of the record     (integers are little-endian)
+//   4 bytes   format version
+//   8 bytes   body size
+//   body      encoded by common/codec.h
+//
+// kSnapshotFileName holds one Snapshot. kLogFileName holds one LogRecord per group commit, and is
+// replaced after each snapshot.
+
+#include "paxos/log.h"
+#include "runtime/file_system.h"
+
+namespace reckon::paxos {
+
+inline constexpr const char* kSnapshotFileName = "paxos-snapshot";
+inline constexpr const char* kLogFileName = "paxos-log";
+
+struct AcceptorState {
+  Ballot promised_ballot;
+  IncarnationTable incarnations;
+  uint64_t commit_index = 0;
+  // Can be beyond `commit_index` while the monitor catches up.
+  CommitStamp commit_stamp;
+};
+
+struct LogRecord {
+  AcceptorState state;
+  // `entries` replace everything after this position.
+  PaxosPosition previous;
+  std::vector<Entry> entries;
+};
+
+struct DirectoryContents {
+  // Empty if the directory has no state. Its position is the base of `log`.
+  Bytes encoded_snapshot;
+  Log log;
+  AcceptorState state;
+};
+
+Bytes make_record(const Bytes& body);
+
+// Reads each file up to its first invalid record, so a corrupt directory is equivalent to an old or
+// empty one. Fails on an I/O error or an unknown format version. Blocks.
+Result<DirectoryContents> read_directory(FileSystem& file_system);
+
+}  // namespace reckon::paxos

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+
+#include "paxos/acceptor.h"
+
+namespace reckon::paxos {
+
+// Phase 2 of one ballot: replicates and commits entries, and confirms the ballot for leases.
+class Leader {
+ public:
+  // A majority has promised `ballot`, and the local log is at least as recent as each of theirs.
+  Leader(Context& context, Acceptor& acceptor, const Ballot& ballot, LeaderStart start);
+
+  // The ballot's first entry is applied, and the leader has not resigned.
+  bool is_ready() const { return phase_ == Phase::Ready; }
+  bool has_resigned() const { return phase_ == Phase::Resigned; }
+  // Returns the voting monitors that have answered recently.
+  std::vector<MonitorId> get_quorum() const;
+  size_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
+
+  // These two require is_ready().
+  void propose(Payload payload, Callback<Result<Bytes>> on_done);
+  void confirm_leadership(Callback<Result<void>> on_done);
+
+  void handle_tick();
+  // Fails the pending proposals and confirmations. Idempotent.
+  void resign();
+
+ private:
+  enum class Phase : uint8_t { Starting, Ready, Resigned };
+
+  // What one incarnation of a monitor has acknowledged in this ballot.
+  struct Acknowledgement {
+    Vote vote;
+    uint64_t durable_index = 0;
+    uint64_t round = 0;
+  };
+
+  struct Peer {
+    Acknowledgement acknowledged;
+    uint64_t sent_index = 0;
+    uint64_t sent_round = 0;
+    uint64_t sent_commit_index = 0;
+    uint32_t pending_batch_count = 0;
+    uint32_t pending_heartbeat_count = 0;
+    uint64_t silent_tick_count = 0;
+    // After a failed call, the peer gets only one heartbeat per tick until it answers.
+    bool is_reachable = true;
+  };
+
+  struct Proposal {
+    size_t size_bytes = 0;
+    Callback<Result<Bytes>> on_done;
+  };
+
+  struct Confirmation {
+    uint64_t round = 0;
+    Callback<Result<void>> on_done;
+  };
+
+  void schedule_flush();
+  void flush();
+  void send_updates(MonitorId id, Peer& peer);
+  void send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries);
+  void handle_reply(const AcceptReply& reply, uint64_t round);
+  // Returns the highest value of `field` that a majority of countable votes has reached.
+  uint64_t get_majority_value(uint64_t Acknowledgement::* field) const;
+  void advance_commit();
+  void finish_proposal(uint64_t index, Bytes result);
+  void finish_confirmations();
+
+  Context& context_;
+  Acceptor& acceptor_;
+  const Ballot ballot_;
+  const uint64_t first_index_;
+  Phase phase_ = Phase::Starting;
+  // Includes this monitor.
+  std::map<MonitorId, Peer> peers_;
+  uint64_t tick_count_without_quorum_ = 0;
+  // One for each uncommitted entry after `first_index_`.
+  std::deque<Proposal> proposals_;
+  size_t uncommitted_bytes_ = 0;
+  // The last confirmation round begun. Every request belongs to the round current when it is sent.
+  uint64_t round_ = 0;
+  std::deque<Confirmation> confirmations_;
+  bool is_flush_scheduled_ = false;
+  LifetimeGuard guard_;
+};
+
+}  // namespace reckon::paxos

@@ -1,0 +1,82 @@
+#include "paxos/log_transfer.h"
+
+namespace reckon::paxos {
+namespace {
+
+Result<void> check_promise(const Context& context, const Ballot& ballot) {
+  if (context.get_promised_ballot() == ballot) return {};
+  return make_error(ErrorCode::NotLeader, "monitor {} does not follow this ballot of monitor {}",
+                    context.options.id, ballot.proposer);
+}
+
+PaxosPosition get_commit_position(const Context& context) {
+  return context.get_log().get_position(context.storage.get_state().commit_index);
+}
+
+// Returns the position of the end of `batch`.
+Result<PaxosPosition> store_batch(Context& context, const PaxosPosition& previous, LogBatch batch,
+                                  const CommitStamp& stamp) {
+  const uint64_t end_index = previous.index + batch.entries.size();
+  if (!context.storage.merge_entries(previous, std::move(batch.entries))) {
+    return make_error(ErrorCode::Unavailable, "entry {} was truncated during the fetch",
+                      previous.index);
+  }
+  context.applier.commit(std::min(end_index, batch.commit_index), stamp);
+  return context.get_log().get_position(end_index);
+}
+
+}  // namespace
+
+Task<Result<void>> fetch_log(Context& context, Address source, Ballot ballot) {
+  FetchRequest request{context.options.id, ballot, get_commit_position(context)};
+  std::string snapshot;
+  while (true) {
+    Result<FetchReply> reply = co_await context.messenger.call(
+        source, request, {context.options.call_timeout, Channel::Control});
+    if (!reply) co_return forward_error(reply);
+    if (auto checked = check_promise(context, ballot); !checked) co_return checked;
+
+    if (auto* batch = std::get_if<LogBatch>(&reply->content)) {
+      const bool is_end_of_log = batch->is_end_of_log;
+      const auto end =
+          store_batch(context, request.previous, std::move(*batch), reply->commit_stamp);
+      if (!end) co_return forward_error(end);
+      context.storage.sync();
+      if (is_end_of_log) co_return {};
+      request.previous = *end;
+      continue;
+    }
+
+    const auto& part = std::get<SnapshotPart>(reply->content);
+    if (part.offset == 0) snapshot.clear();
+    snapshot += part.data.view();
+    if (snapshot.size() >= part.total_size) {
+      auto installed = context.applier.install_snapshot(
+          Bytes::from_string(std::exchange(snapshot, {})), reply->commit_stamp);
+      if (!installed) co_return installed;
+      request.previous = part.position;
+    }
+    request.snapshot_position = part.position;
+    request.snapshot_offset = snapshot.size();
+  }
+}
+
+Result<FetchReply> make_fetch_reply(const Context& context, const FetchRequest& request) {
+  RECKON_RETURN_IF_ERROR(check_promise(context, request.ballot));
+  const Log& log = context.get_log();
+  const AcceptorState& state = context.storage.get_state();
+  const size_t max_bytes = context.options.max_batch_bytes;
+  if (log.contains(request.previous)) {
+    std::vector<Entry> entries = log.read_after(request.previous.index, max_bytes);
+    const bool is_end_of_log = request.previous.index + entries.size() == log.get_last_index();
+    return FetchReply{state.commit_stamp,
+                      LogBatch{std::move(entries), is_end_of_log, state.commit_index}};
+  }
+  const PaxosPosition position = context.storage.get_snapshot_position();
+  const Bytes& snapshot = context.storage.get_encoded_snapshot();
+  const uint64_t offset = position == request.snapshot_position ? request.snapshot_offset : 0;
+  return FetchReply{state.commit_stamp, SnapshotPart{position, snapshot.size(), offset,
+                                                     snapshot.slice(offset, max_bytes)}};
+}
+
+}  // namespace reckon::paxos

@@ -1,0 +1,154 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <variant>
+#include <vector>
+
+#include "paxos/options.h"
+#include "protocol/witness.h"
+
+namespace reckon::paxos {
+
+// The first entry of each ballot. Committing it commits the entries of earlier ballots.
+struct LeaderStart {
+  // The ballot was won by a cold start that could not read every monitor's state.
+  bool may_have_lost_commits = false;
+};
+
+struct MemberReplacement {
+  MonitorId id;
+  Address address;
+};
+
+// Bytes is a command of the state machine.
+using Payload = std::variant<Bytes, LeaderStart, MemberReplacement>;
+
+struct Entry {
+  Ballot ballot;
+  Payload payload;
+};
+
+// The result of applying the log through `position`.
+struct Snapshot {
+  PaxosPosition position;
+  Members members;
+  // The generation of the last LeaderStart with `may_have_lost_commits`.
+  uint64_t skipped_generation = 0;
+  Bytes state;
+};
+
+// One period in which a monitor votes. A restart ends it.
+struct Incarnation {
+  uint64_t generation = 0;
+  uint64_t number = 0;
+  // Distinguishes two processes that recover under one monitor id.
+  uint64_t run_id = 0;
+
+  friend auto operator<=>(const Incarnation&, const Incarnation&) = default;
+};
+
+// The highest known incarnation of each monitor.
+using IncarnationTable = std::map<MonitorId, Incarnation>;
+
+// Part of every reply that can count toward a quorum.
+struct Vote {
+  MonitorId id;
+  // Absent if the sender is a learner.
+  std::optional<Incarnation> incarnation;
+  IncarnationTable incarnations;
+  Ballot promised_ballot;
+};
+
+struct StateReply {
+  Vote vote;
+  bool is_granted = false;
+  // The index is 0 if the sender has no state.
+  PaxosPosition last_position;
+  uint64_t commit_index = 0;
+  // Random for each start of the process.
+  uint64_t run_id = 0;
+  // The monitors that the operator has declared lost to the sender.
+  std::set<MonitorId> lost_members;
+};
+
+// The pre-vote. Changes nothing. Granted unless the receiver follows a monitor other than `sender`.
+struct PreVoteRequest {
+  static constexpr MessageType kType{600};
+  using Reply = StateReply;
+
+  MonitorId sender;
+};
+
+// Phase 1. Granted if the receiver has durably promised `ballot`.
+struct PrepareRequest {
+  static constexpr MessageType kType{601};
+  using Reply = StateReply;
+
+  Ballot ballot;
+  // Not empty in a cold start: the processes that take part in it.
+  std::set<uint64_t> cold_start_run_ids;
+};
+
+// Has the receiver durably record a new incarnation of `sender`.
+struct RecoverRequest {
+  static constexpr MessageType kType{602};
+  using Reply = StateReply;
+
+  MonitorId sender;
+  Incarnation incarnation;
+};
+
+struct AcceptReply {
+  Vote vote;
+  PaxosPosition durable_position;
+};
+
+// Phase 2. Without entries it is a heartbeat, which is answered without waiting for the disk.
+struct AcceptRequest {
+  static constexpr MessageType kType{603};
+  using Reply = AcceptReply;
+
+  Ballot ballot;
+  // A follower that lags may not know the address of a replaced monitor.
+  Address leader_address;
+  // The position before `entries`. A receiver whose log lacks it fetches the leader's log.
+  PaxosPosition previous;
+  std::vector<Entry> entries;
+  CommitStamp commit_stamp;
+};
+
+struct LogBatch {
+  std::vector<Entry> entries;
+  bool is_end_of_log = false;
+  uint64_t commit_index = 0;
+};
+
+struct SnapshotPart {
+  PaxosPosition position;
+  uint64_t total_size = 0;
+  uint64_t offset = 0;
+  Bytes data;
+};
+
+struct FetchReply {
+  CommitStamp commit_stamp;
+  std::variant<LogBatch, SnapshotPart> content;
+};
+
+// Asks for the entries after `previous` or, if the receiver's log lacks that position, for part of
+// its encoded snapshot. Fails with NotLeader unless `ballot` is the receiver's promise.
+struct FetchRequest {
+  static constexpr MessageType kType{604};
+  using Reply = FetchReply;
+
+  MonitorId sender;
+  Ballot ballot;
+  PaxosPosition previous;
+  // The sender has `snapshot_offset` bytes of the snapshot at `snapshot_position`.
+  PaxosPosition snapshot_position;
+  uint64_t snapshot_offset = 0;
+};
+
+}  // namespace reckon::paxos

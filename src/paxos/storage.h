@@ -1,0 +1,79 @@
+#pragma once
+
+#include "paxos/disk_format.h"
+#include "runtime/scheduler.h"
+
+namespace reckon::paxos {
+
+// A monitor's persistent Paxos state. A change takes effect in memory at once, and reaches the disk
+// with the next sync(). A failed write stops the process.
+class Storage {
+ public:
+  Storage(Scheduler& scheduler, FileSystem& file_system)
+      : scheduler_(scheduler), file_system_(file_system) {}
+
+  // Blocks.
+  Result<void> load();
+
+  const Log& get_log() const { return log_; }
+  const AcceptorState& get_state() const { return state_; }
+  // Empty if this monitor has no state.
+  const Bytes& get_encoded_snapshot() const { return encoded_snapshot_; }
+  PaxosPosition get_snapshot_position() const { return log_.get_position(snapshot_index_); }
+  // Returns the end of the part of the log that is on disk, or a zero position.
+  PaxosPosition get_durable_position() const;
+  bool is_writing_snapshot() const { return is_writing_snapshot_; }
+
+  void set_promised_ballot(const Ballot& ballot);
+  void merge_incarnations(const IncarnationTable& incarnations);
+  void raise_commit(uint64_t commit_index, const CommitStamp& stamp);
+
+  void append(Entry entry);
+  // Makes `entries` follow `previous`, truncating the log at the first entry that differs. Returns
+  // false if the log lacks `previous` or that entry is committed.
+  [[nodiscard]] bool merge_entries(const PaxosPosition& previous, std::vector<Entry> entries);
+
+  // Stores a snapshot of this log through `index`, and then truncates the log.
+  void save_snapshot(uint64_t index, Bytes encoded_snapshot);
+  // Replaces the log and the commit index by another monitor's snapshot.
+  void install_snapshot(const PaxosPosition& position, Bytes encoded_snapshot);
+
+  // Starts a group commit. `on_durable`, if not null, runs once all earlier changes are on disk.
+  void sync(Callback<> on_durable = nullptr);
+
+ private:
+  void limit_written_indexes(uint64_t index);
+  void write_log();
+  void replace_log_file(Bytes record);
+  void finish_log_write(const Result<void>& result);
+  void write_snapshot();
+  void finish_snapshot_write(const Bytes& written_snapshot);
+
+  Scheduler& scheduler_;
+  FileSystem& file_system_;
+  AcceptorState state_;
+  Log log_;
+
+  // Null if the next write must replace the file.
+  std::shared_ptr<File> log_file_;
+  uint64_t log_file_size_ = 0;
+  uint64_t log_file_base_index_ = 0;
+  // The entries through `submitted_index_` are on disk or in the write in progress.
+  uint64_t submitted_index_ = 0;
+  uint64_t durable_index_ = 0;
+  bool has_changes_ = false;
+  bool is_write_scheduled_ = false;
+  bool is_writing_log_ = false;
+  std::vector<Callback<>> next_write_waiters_;
+  std::vector<Callback<>> current_write_waiters_;
+
+  Bytes encoded_snapshot_;
+  uint64_t snapshot_index_ = 0;
+  // Absent until an installed snapshot is on disk. Log writes wait meanwhile.
+  std::optional<uint64_t> durable_snapshot_index_;
+  bool is_writing_snapshot_ = false;
+
+  LifetimeGuard guard_;
+};
+
+}  // namespace reckon::paxos
