@@ -95,9 +95,11 @@ Task<void> Candidate::run_attempt() {
 }
 
 Task<Result<void>> Candidate::campaign() {
-  const Replies pre_votes =
-      co_await broadcast(PreVoteRequest{context_.options.id}, context_.options.probe_timeout,
-                         std::bind_front(&Candidate::has_granting_majority, this));
+  const Replies pre_votes = co_await broadcast(
+      PreVoteRequest{context_.options.id}, context_.options.probe_timeout,
+      [this](const Replies& replies) {
+        return acceptor_.is_voter() ? has_granting_majority(replies) : has_voter_majority(replies);
+      });
   if (acceptor_.get_leader()) co_return {};
   if (!has_voter_majority(pre_votes)) co_return co_await run_cold_start(pre_votes);
   if (!acceptor_.is_voter() || !has_granting_majority(pre_votes)) {

@@ -1,0 +1,1 @@
+reckon_add_unit_test(paxos reckon_paxos reckon_simulation_runtime)

@@ -1,0 +1,119 @@
+#include <gmock/gmock.h>
+#include <xxhash.h>
+
+#include "paxos/disk_format.h"
+#include "unit/paxos/test_cluster.h"
+
+namespace reckon::paxos {
+namespace {
+
+// Safety rule S1. M0 leads, and M0 and M2 accept X.
+TEST(PaxosRecovery, VoteOfASupersededIncarnationCountsTowardNoQuorum) {
+  TestCluster cluster({.monitor_count = 5});
+  Simulation& simulation = cluster.get_simulation();
+  const auto ids = cluster.wait_for_convergence();
+  simulation.run_for(100ms);
+  const auto get_machine = [&](size_t rank) { return &cluster.get_machine(ids[rank]); };
+
+  // M0's requests reach only M2, except that those to M4 are delayed. M0 misses M2's recovery.
+  bool has_restarted = false;
+  std::optional<AcceptRequest> old_heartbeat;
+  cluster.get_network().set_frame_filter([&](const SentFrame& sent) {
+    if (sent.source != get_machine(0)) {
+      return sent.destination == get_machine(0) && sent.frame.kind == FrameKind::Request
+                 ? FrameAction::Drop
+                 : FrameAction::Deliver;
+    }
+    if (!old_heartbeat) old_heartbeat = decode<AcceptRequest>(sent.frame.body).value();
+    if (sent.destination == get_machine(4)) return FrameAction::Hold;
+    return sent.destination == get_machine(2) && !has_restarted ? FrameAction::Deliver
+                                                                : FrameAction::Drop;
+  });
+  ASSERT_TRUE(simulation.run_until([&] { return old_heartbeat.has_value(); }, 1s));
+  const DiskSnapshot old_disk = get_machine(2)->get_disk().take_snapshot();
+  const auto proposal = cluster.propose(ids[0]);
+  simulation.run_for(5ms);
+
+  // M2 forgets X, receives a delayed heartbeat from before X, and recovers from M1, M3 and M4.
+  has_restarted = true;
+  cluster.restart_monitor(ids[2], old_disk);
+  simulation.add_machine("relay")
+      .start_process(make_test_key(Role::Monitor))
+      .get_messenger()
+      .call(get_machine(2)->get_address(), *old_heartbeat, {}, [](const auto&) {});
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return cluster.get_status(ids[2]).role == ReplicaRole::Follower; }, 250ms));
+
+  // M4 accepts X. M0 now has three acceptances, but only two monitors have X.
+  cluster.get_network().release_held_frames();
+  simulation.run_for(10ms);
+  ASSERT_TRUE(cluster.get_replica(ids[0]).is_leader());
+  EXPECT_FALSE(proposal.is_ready());
+
+  // M1, M2 and M3 choose Y for the same epoch.
+  get_machine(0)->crash();
+  get_machine(4)->crash();
+  EXPECT_EQ(cluster.commit_command().epoch, 2);
+}
+
+TEST(PaxosRecovery, MonitorWithAnOldOrEmptyDiskDoesNotVote) {
+  for (const bool is_empty : {false, true}) {
+    TestCluster cluster;
+    const auto ids = cluster.wait_for_convergence();
+    const DiskSnapshot old_disk = cluster.get_machine(ids[1]).get_disk().take_snapshot();
+    cluster.get_network().block_link(cluster.get_machine(ids[0]), cluster.get_machine(ids[2]));
+    const TestMap map = cluster.commit_command();
+    cluster.get_machine(ids[0]).crash(CrashMode::PowerLoss);
+    cluster.restart_monitor(ids[1], is_empty ? DiskSnapshot{} : old_disk);
+
+    cluster.get_simulation().run_for(30s);
+    EXPECT_EQ(cluster.find_leader(), std::nullopt);
+    EXPECT_EQ(cluster.get_status(ids[1]).role, ReplicaRole::Learner);
+
+    cluster.get_network().heal_partitions();
+    cluster.start_monitor(ids[0]);
+    cluster.wait_for_convergence();
+    EXPECT_TRUE(cluster.collect_hashes(ids[1]).contains(map.hash));
+  }
+}
+
+TEST(PaxosRecovery, RepairsACorruptFileFromTheLeader) {
+  for (const char* name : {kSnapshotFileName, kLogFileName}) {
+    TestCluster cluster;
+    const TestMap map = cluster.commit_command();
+    const uint32_t follower = cluster.wait_for_convergence()[1];
+    cluster.get_simulation().run_for(100ms);
+    cluster.get_machine(follower).get_disk().corrupt_byte(name, 21);
+    cluster.restart_monitor(follower);
+    EXPECT_NE(cluster.get_monitor(follower).get_map(), map);
+    cluster.wait_for_convergence();
+    cluster.restart_monitor(follower);
+    EXPECT_EQ(cluster.get_monitor(follower).get_map(), map);
+  }
+}
+
+TEST(PaxosDirectory, RefusesAnEvenMemberCountAndASecondCreation) {
+  Simulation simulation;
+  FileSystem& file_system = simulation.add_machine("monitor").start_process().get_file_system();
+  const Members one_member = {{MonitorId{0}, "a:1"}};
+  const Members two_members = {{MonitorId{0}, "a:1"}, {MonitorId{1}, "b:1"}};
+  EXPECT_TRUE(has_error_code(create_replica_directory(file_system, two_members, {}),
+                             ErrorCode::InvalidArgument));
+  EXPECT_TRUE(create_replica_directory(file_system, one_member, {}));
+  EXPECT_TRUE(has_error_code(create_replica_directory(file_system, one_member, {}),
+                             ErrorCode::AlreadyExists));
+}
+
+TEST(PaxosDirectory, RefusesANewerFormatVersion) {
+  Simulation simulation;
+  FileSystem& file_system = simulation.add_machine("monitor").start_process().get_file_system();
+  std::string record(make_record({}).view());
+  record[8] = 2;
+  const uint64_t checksum = XXH3_64bits(record.data() + 8, record.size() - 8);
+  std::memcpy(record.data(), &checksum, 8);
+  ASSERT_TRUE(replace_file(file_system, kLogFileName, record));
+  EXPECT_THAT(read_directory(file_system).error().message, testing::HasSubstr("format version 2"));
+}
+
+}  // namespace
+}  // namespace reckon::paxos
