@@ -1,15 +1,13 @@
 #pragma once
 
+#include "client/client_options.h"
+#include "client/hedge_budget.h"
+#include "client/hot_key_detector.h"
+#include "client/node_health.h"
+#include "client/routing_map.h"
 #include "protocol/messenger.h"
-#include "protocol/object.h"
 
 namespace reckon {
-
-struct ClientCoreOptions {
-  std::vector<Address> monitor_addresses;
-  // A larger object is split into chunks of this size. At most kMaxInlineSize.
-  size_t chunk_size = kMaxInlineSize;
-};
 
 // Totals over the logical clients of one ClientContext.
 struct ClientCounters {
@@ -26,11 +24,24 @@ struct ClientCounters {
 
 // What the logical clients of one thread share: connections and their health, immutable maps and
 // computed placements. No client learns of an epoch through it. Not thread-safe.
-class ClientContext {
- public:
-  ClientContext(Scheduler& scheduler, Messenger& messenger, ClientCoreOptions options);
+struct ClientContext {
+  ClientContext(Scheduler& scheduler, Messenger& messenger, ClientCoreOptions options)
+      : scheduler(scheduler), messenger(messenger), options(std::move(options)) {}
+  ClientContext(const ClientContext&) = delete;
 
-  const ClientCounters& get_counters() const;
+  const ClientCounters& get_counters() const { return counters; }
+
+  Scheduler& scheduler;
+  Messenger& messenger;
+  const ClientCoreOptions options;
+
+  RoutingMapCache maps;
+  NodeHealth node_health;
+  HotKeyDetector hot_keys;
+  // Separate, so that slow nodes cannot use up the credit for leaving one that has stopped.
+  HedgeBudget slow_node_budget{scheduler.get_time()};
+  HedgeBudget silent_node_budget{scheduler.get_time()};
+  ClientCounters counters;
 };
 
 }  // namespace reckon

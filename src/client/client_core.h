@@ -1,20 +1,19 @@
 #pragma once
 
-#include "client/client_context.h"
-#include "map/cluster_map.h"
+#include "client/request_router.h"
 #include "reckon/types.h"
 
 namespace reckon {
 
 // One logical client, with its own id and epoch. Sans-I/O and not thread-safe.
 //
-// Each `on_done` runs exactly once, by the operation's timeout and never inside the call, unless
-// the client is destroyed first. It must not destroy the client.
+// Each `on_done` runs exactly once, by the operation's timeout (for a large object, by that of each
+// chunk) and never inside the call, unless the client is destroyed first. It must not destroy the
+// client.
 class ClientCore {
  public:
   // `context` must outlive the client. The first operation fetches the map.
-  explicit ClientCore(ClientContext& context);
-  ~ClientCore();
+  explicit ClientCore(ClientContext& context) : router_(context) {}
 
   void put(std::string_view pool, std::string_view key, Bytes data, const PutOptions& options,
            Callback<Result<Version>> on_done);
@@ -28,8 +27,17 @@ class ClientCore {
   // Asks a storage node for its map.
   void refresh_map(Duration timeout, Callback<Result<void>> on_done);
   // Null before the first map arrives.
-  const MapPointer& get_map() const;
-  MapStamp get_map_stamp() const;
+  MapPointer get_map() const;
+  MapStamp get_map_stamp() const { return router_.get_session().map_tracker.get_stamp(); }
+
+  // For the coroutines of streams, multipart uploads and listings.
+  RequestRouter& get_router() { return router_; }
+
+ private:
+  void submit_mutation(std::string_view pool, Result<Mutation> mutation, Duration timeout,
+                       Callback<Result<Version>> on_done);
+
+  RequestRouter router_;
 };
 
 }  // namespace reckon

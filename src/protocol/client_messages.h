@@ -2,6 +2,8 @@
 
 // Requests from clients to storage nodes.
 
+#include <optional>
+
 #include "map/cluster_map.h"
 #include "protocol/object.h"
 #include "runtime/transport.h"

@@ -1,0 +1,1 @@
+reckon_add_module(client reckon_protocol)

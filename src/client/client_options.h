@@ -1,0 +1,47 @@
+#pragma once
+
+#include "protocol/object.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// journal/client-retries.md explains the values.
+struct ClientCoreOptions {
+  std::vector<Address> monitor_addresses;
+
+  // A read with no reply after this long is hedged.
+  Duration hedge_delay = 25ms;
+  // The same for a mutation, which cannot be hedged: the client polls for a newer map instead.
+  Duration mutation_poll_delay = 100ms;
+  // Replaces both for a request on Channel::Bulk.
+  Duration bulk_hedge_delay = 250ms;
+  // A request is sent again after this long. The value doubles each time.
+  Duration send_timeout = 2s;
+
+  // Retry delays double from the minimum up to a quarter of the operation's age, clamped to the
+  // range from `failover_retry_delay` to `max_retry_delay`.
+  Duration min_retry_delay = 4ms;
+  Duration failover_retry_delay = 80ms;
+  Duration max_retry_delay = 1s;
+
+  Duration min_poll_interval = 20ms;
+  Duration poll_timeout = 1s;
+  // Without a map, the client asks another monitor or node after this long. The value doubles.
+  Duration bootstrap_interval = 200ms;
+  // How long a new pool or access key may take to reach the storage nodes. PoolNotFound and
+  // AccessDenied are retried for this long.
+  Duration propagation_delay = 250ms;
+
+  // A larger object is split into chunks of this size. At most kMaxInlineSize.
+  size_t chunk_size = kMaxInlineSize;
+  // Chunks in flight for each stream.
+  size_t chunk_window = 8;
+  // An upload that receives no chunk expires after between half and all of its lifetime.
+  ClusterTime::duration stream_upload_lifetime = 30min;
+  ClusterTime::duration multipart_upload_lifetime = std::chrono::days(14);
+
+  // A listing asks other members after this long. The value doubles each time.
+  Duration list_timeout = 500ms;
+};
+
+}  // namespace reckon

@@ -1,0 +1,245 @@
+#include "client/key_lister.h"
+
+#include <numeric>
+
+#include "client/object_requests.h"
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// Merges one page from the members of all pgs, in rounds of parallel requests. Each pg is in
+// exactly one cursor until it can no longer contribute to the page.
+class PageBuilder {
+ public:
+  PageBuilder(ClientSession& session, KeyQuery query, const RetrySchedule& schedule, PoolId pool)
+      : session_(session),
+        context_(session.context),
+        query_(std::move(query)),
+        schedule_(schedule),
+        pool_(pool),
+        request_timeout_(context_.options.list_timeout) {}
+
+  Task<Result<std::vector<KeyEntry>>> build_page(std::vector<uint32_t> pg_indexes) {
+    pg_count_ = pg_indexes.size();
+    cursors_.push_back({std::move(pg_indexes), query_.range.start_key});
+    while (!cursors_.empty()) {
+      if (schedule_.has_expired()) co_return tl::unexpected(schedule_.make_timeout_error(error_));
+      error_.reset();
+      for (Request& request : send_requests()) handle_reply(request, co_await request.reply);
+      if (const std::optional<Error> error = find_final_error()) co_return tl::unexpected(*error);
+      prune_cursors();
+      if (!error_) continue;
+      RECKON_COUNT_EVENT("client_list_retry");
+      if (error_->code == ErrorCode::Timeout) request_timeout_ *= 2;
+      session_.map_tracker.poll_map();
+      co_await sleep_for(context_.scheduler, schedule_.get_next_delay());
+    }
+    std::vector<KeyEntry> page;
+    page.reserve(entries_.size());
+    for (auto& [name, entry] : entries_) page.push_back(std::move(entry));
+    co_return page;
+  }
+
+ private:
+  // Pgs whose keys below `next_key` have been merged.
+  struct Cursor {
+    std::vector<uint32_t> pg_indexes;
+    std::string next_key;
+    uint32_t failure_count = 0;
+    uint32_t batch_count = 0;
+  };
+
+  struct Request {
+    NodeId node;
+    Cursor cursor;
+    Future<Result<ListRequest::Reply>> reply;
+  };
+
+  std::vector<Request> send_requests() {
+    std::vector<Request> requests;
+    for (const Cursor& cursor : std::exchange(cursors_, {})) {
+      for (auto& [node, pg_indexes] : assign_pgs(cursor)) {
+        Cursor part{std::move(pg_indexes), cursor.next_key, cursor.failure_count,
+                    cursor.batch_count};
+        if (node) {
+          requests.push_back(send_request(*node, std::move(part)));
+        } else {
+          retry_cursor(std::move(part), {ErrorCode::Unavailable, "no storage node is up"});
+        }
+      }
+    }
+    return requests;
+  }
+
+  std::map<std::optional<NodeId>, std::vector<uint32_t>> assign_pgs(const Cursor& cursor) {
+    const RoutingMap& map = *session_.map_tracker.get_routing_map();
+    const MonotonicTime time = context_.scheduler.get_time();
+    std::map<std::optional<NodeId>, std::vector<uint32_t>> assignment;
+    for (const uint32_t pg_index : cursor.pg_indexes) {
+      const ReplicaSet members = map.get_read_order({pool_, pg_index}, 0);
+      std::optional<NodeId> node;
+      for (size_t index = 0; index < members.size(); ++index) {
+        node = members[(cursor.failure_count + index) % members.size()];
+        if (context_.node_health.try_select_node(*node, time)) break;
+      }
+      assignment[node].push_back(pg_index);
+    }
+    return assignment;
+  }
+
+  // Keys are spread uniformly over pgs, so the cursor's share of the page is close to a Poisson
+  // variable. Three standard deviations above its mean are nearly always enough.
+  uint32_t get_batch_size(const Cursor& cursor) const {
+    const auto page_size = static_cast<double>(query_.max_entry_count);
+    const double mean = page_size * cursor.pg_indexes.size() / pg_count_;
+    return std::min(page_size,
+                    (mean + 3 * std::sqrt(mean) + 2) * std::exp2(2 * cursor.batch_count));
+  }
+
+  Request send_request(NodeId node, Cursor cursor) {
+    const ListRequest request{session_.make_request_header(),
+                              pool_,
+                              cursor.pg_indexes,
+                              {query_.range.prefix, cursor.next_key, query_.range.delimiter},
+                              get_batch_size(cursor)};
+    const ClusterMap& map = *session_.map_tracker.get_routing_map()->get_map();
+    const Duration timeout = std::clamp(schedule_.get_remaining_time(), {}, request_timeout_);
+    return {node, std::move(cursor),
+            context_.messenger.call(map.find_node(node)->address, request, {timeout})};
+  }
+
+  void handle_reply(Request& request, Result<ListRequest::Reply> reply) {
+    const MonotonicTime time = context_.scheduler.get_time();
+    if (!reply) {
+      context_.node_health.mark_suspect(request.node, time);
+      return retry_cursor(std::move(request.cursor), reply.error());
+    }
+    context_.node_health.record_reply(request.node, time);
+    session_.map_tracker.handle_header(reply->header, time);
+    if (reply->header.error) return retry_cursor(std::move(request.cursor), *reply->header.error);
+    merge_result(std::move(request.cursor), std::move(reply->body));
+  }
+
+  void merge_result(Cursor cursor, ListResult result) {
+    if (!std::ranges::is_sorted(result.pg_indexes) ||
+        !std::ranges::includes(cursor.pg_indexes, result.pg_indexes)) {
+      return retry_cursor(std::move(cursor), {ErrorCode::ProtocolError,
+                                              "the reply repeats a pg or has an unrequested one"});
+    }
+    for (KeyEntry& entry : result.batch.entries) {
+      std::string name(query_.range.find_common_prefix(entry.key).value_or(entry.key));
+      entries_.try_emplace(std::move(name), std::move(entry));
+      if (entries_.size() > query_.max_entry_count) entries_.erase(std::prev(entries_.end()));
+    }
+    std::vector<uint32_t> uncovered_pg_indexes;
+    std::ranges::set_difference(cursor.pg_indexes, result.pg_indexes,
+                                std::back_inserter(uncovered_pg_indexes));
+    if (result.batch.next_key && !result.pg_indexes.empty()) {
+      cursors_.push_back({std::move(result.pg_indexes), std::move(*result.batch.next_key),
+                          cursor.failure_count, cursor.batch_count + 1});
+    }
+    if (uncovered_pg_indexes.empty()) return;
+    cursor.pg_indexes = std::move(uncovered_pg_indexes);
+    retry_cursor(std::move(cursor), {ErrorCode::Unavailable, "it is peering or lacks a holder"});
+  }
+
+  void retry_cursor(Cursor cursor, const Error& error) {
+    error_ = {error.code, fmt::format("cannot list pg {}: {}",
+                                      PgId{pool_, cursor.pg_indexes.front()}, error.message)};
+    ++cursor.failure_count;
+    cursors_.push_back(std::move(cursor));
+  }
+
+  std::optional<Error> find_final_error() const {
+    const MapTracker& map_tracker = session_.map_tracker;
+    if (map_tracker.get_fatal_error()) return map_tracker.get_fatal_error();
+    if (map_tracker.get_routing_map()->get_map()->find_pool(pool_) == nullptr) {
+      return map_tracker.make_pool_not_found_error(query_.pool);
+    }
+    return error_ && schedule_.is_permanent_error(*error_) ? error_ : std::nullopt;
+  }
+
+  // Moves cursors past the common prefixes that are known, and drops those past a full page.
+  void prune_cursors() {
+    for (Cursor& cursor : cursors_) {
+      const auto common_prefix = query_.range.find_common_prefix(cursor.next_key);
+      if (common_prefix && entries_.contains(*common_prefix)) {
+        cursor.next_key = get_prefix_end(*common_prefix);
+      }
+    }
+    if (entries_.size() < query_.max_entry_count) return;
+    const std::string& last_name = entries_.rbegin()->first;
+    std::erase_if(cursors_, [&](const Cursor& cursor) { return cursor.next_key >= last_name; });
+  }
+
+  ClientSession& session_;
+  ClientContext& context_;
+  const KeyQuery query_;
+  RetrySchedule schedule_;
+  const PoolId pool_;
+  Duration request_timeout_;
+  size_t pg_count_ = 0;
+  std::vector<Cursor> cursors_;
+  // The lowest entries so far, by common prefix or else by key.
+  std::map<std::string, KeyEntry, std::less<>> entries_;
+  // The last failure in the current round.
+  std::optional<Error> error_;
+};
+
+Result<void> validate_list_options(const ListOptions& options) {
+  if (options.limit < 1 || options.limit > kMaxListLimit) {
+    return make_error(ErrorCode::InvalidArgument, "limit is {}; it must be from 1 to {}",
+                      options.limit, kMaxListLimit);
+  }
+  if (std::max({options.prefix.size(), options.delimiter.size(), options.start_after.size()}) >
+      kMaxNameSize) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "prefix, delimiter and start_after must each have at most {} bytes",
+                      kMaxNameSize);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<std::vector<KeyEntry>>> list_keys(RequestRouter& router, KeyQuery query,
+                                              Duration timeout) {
+  const RetrySchedule schedule(router.get_context(), timeout);
+  const Result<PoolInfo> pool =
+      co_await router.get_session().map_tracker.wait_for_pool(query.pool, schedule);
+  RECKON_CO_RETURN_IF_ERROR(pool);
+  std::vector<uint32_t> pg_indexes(query.key_hash ? 1 : pool->pg_count);
+  std::iota(pg_indexes.begin(), pg_indexes.end(),
+            query.key_hash ? get_pg(*pool, *query.key_hash).index : 0);
+  PageBuilder builder(router.get_session(), std::move(query), schedule, pool->id);
+  co_return co_await builder.build_page(std::move(pg_indexes));
+}
+
+Task<Result<ListPage>> list_objects(RequestRouter& router, std::string pool, ListOptions options) {
+  RECKON_CO_RETURN_IF_ERROR(validate_list_options(options));
+  KeyRange range{.prefix = make_object_key(options.prefix), .delimiter = options.delimiter};
+  range.start_key =
+      std::max(range.prefix, range.get_next_start_key(make_object_key(options.start_after)));
+  // The extra entry shows whether another page follows.
+  Result<std::vector<KeyEntry>> entries =
+      co_await list_keys(router, {std::move(pool), range, options.limit + 1}, options.timeout);
+  RECKON_CO_RETURN_IF_ERROR(entries);
+  const bool has_next_page = entries->size() > options.limit;
+  if (has_next_page) entries->pop_back();
+
+  ListPage page;
+  for (KeyEntry& entry : *entries) {
+    const std::optional<std::string_view> common_prefix = range.find_common_prefix(entry.key);
+    std::string name(common_prefix.value_or(entry.key).substr(1));
+    if (has_next_page) page.next_start_after = name;
+    if (common_prefix) {
+      page.common_prefixes.push_back(std::move(name));
+    } else {
+      page.objects.push_back({std::move(name), make_object_stat(std::move(entry.info))});
+    }
+  }
+  co_return page;
+}
+
+}  // namespace reckon

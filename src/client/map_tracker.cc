@@ -1,0 +1,201 @@
+#include "client/map_tracker.h"
+
+#include "common/event_counter.h"
+#include "map/map_update.h"
+#include "protocol/monitor_messages.h"
+
+namespace reckon {
+namespace {
+
+// A prime above any node count, so that its multiples visit every node, in distant racks.
+constexpr uint64_t kNodeStride = 2'654'435'761;
+// In a larger cluster, this many silent nodes count as "no known node answers".
+constexpr size_t kMaxUnansweredPollCount = 16;
+// A starting client waits longer than a running one, because thousands may start at once.
+constexpr int kBootstrapTimeoutFactor = 5;
+
+}  // namespace
+
+MapTracker::MapTracker(ClientContext& context, Callback<> on_map_change)
+    : context_(context),
+      on_map_change_(std::move(on_map_change)),
+      node_cursor_(context.scheduler.generate_random()),
+      monitor_cursor_(context.scheduler.generate_random()),
+      bootstrap_backoff_(context.options.bootstrap_interval, context.options.poll_timeout) {}
+
+const PoolInfo* MapTracker::find_pool(std::string_view name) const {
+  return routing_map_ && !fatal_error_ ? routing_map_->get_map()->find_pool(name) : nullptr;
+}
+
+Error MapTracker::make_pool_not_found_error(std::string_view name) const {
+  return {ErrorCode::PoolNotFound,
+          fmt::format("pool {:?} does not exist at epoch {}", name, stamp_.epoch)};
+}
+
+ClusterTime MapTracker::get_cluster_time(MonotonicTime time) const {
+  return cluster_time_ + std::chrono::duration_cast<ClusterTime::duration>(time - last_reply_time_);
+}
+
+void MapTracker::handle_header(const ReplyHeader& header, MonotonicTime time) {
+  // A node without a map has not learned the cluster time either.
+  if (fatal_error_ || header.map_stamp.epoch == Epoch{}) return;
+  cluster_time_ = header.cluster_time;
+  last_reply_time_ = time;
+  unanswered_poll_count_ = 0;
+  poll_error_.reset();
+  context_.counters.map_update_bytes += header.map_update.encoded.size();
+  if (header.map_stamp == stamp_) return;
+
+  const Result<void> applied = apply_update(header);
+  if (has_error_code(applied, ErrorCode::MapConflict)) {
+    fatal_error_ = applied.error();
+  } else if (!applied) {
+    RECKON_COUNT_EVENT("client_invalid_map_update");
+    poll_error_ = applied.error();
+  }
+}
+
+Result<void> MapTracker::apply_update(const ReplyHeader& header) {
+  if (header.error && header.error->code == ErrorCode::MapConflict) {
+    return tl::unexpected(*header.error);
+  }
+  RECKON_RETURN_IF_ERROR(check_stamps_agree(stamp_, header.map_stamp));
+  if (header.map_stamp.epoch < stamp_.epoch || header.map_update.encoded.empty()) return {};
+  Result<RoutingMapPointer> routing_map =
+      context_.maps.apply_update(routing_map_.get(), header.map_update, header.map_stamp);
+  RECKON_RETURN_IF_ERROR(routing_map);
+  if (routing_map_ && is_full_map(header.map_update)) ++context_.counters.full_map_fetch_count;
+  routing_map_ = std::move(*routing_map);
+  stamp_ = header.map_stamp;
+  on_map_change_();
+  return {};
+}
+
+void MapTracker::poll_map() {
+  const MonotonicTime time = context_.scheduler.get_time();
+  if (fatal_error_ || time < next_poll_time_) return;
+  next_poll_time_ = time + (routing_map_ ? context_.options.min_poll_interval
+                                         : bootstrap_backoff_.get_next_delay(context_.scheduler));
+  if (!seed_addresses_.empty()) return request_map_from_seed();
+  if (needs_monitor(time)) return request_addresses();
+  if (unanswered_poll_count_++ == 0) first_unanswered_poll_time_ = time;
+  const NodeInfo& node = select_node(time);
+  request_map(node.address, node.id);
+}
+
+bool MapTracker::needs_monitor(MonotonicTime time) const {
+  const size_t node_count = routing_map_ ? routing_map_->get_map()->get_nodes().size() : 0;
+  return node_count == 0 ||
+         (unanswered_poll_count_ >= std::min(node_count, kMaxUnansweredPollCount) &&
+          time - first_unanswered_poll_time_ >= context_.options.poll_timeout);
+}
+
+const NodeInfo& MapTracker::select_node(MonotonicTime time) {
+  const ClusterMap& map = *routing_map_->get_map();
+  const std::span<const NodeInfo> nodes = map.get_nodes();
+  // After a whole cycle without a healthy node, any node is better than none.
+  for (size_t step_count = 0;; ++step_count) {
+    const NodeInfo& node = nodes[++node_cursor_ * kNodeStride % nodes.size()];
+    if (step_count == nodes.size() ||
+        (map.get_liveness(node.id).is_up && context_.node_health.try_select_node(node.id, time))) {
+      return node;
+    }
+  }
+}
+
+void MapTracker::request_addresses() {
+  std::vector<Address> addresses = context_.options.monitor_addresses;
+  if (routing_map_) {
+    RECKON_COUNT_EVENT("client_monitor_fallback");
+    for (const MonitorInfo& monitor : routing_map_->get_map()->get_monitors()) {
+      addresses.push_back(monitor.address);
+    }
+  }
+  const Address& address = addresses[++monitor_cursor_ % addresses.size()];
+  unanswered_poll_count_ = 0;
+  ++context_.counters.monitor_request_count;
+  context_.messenger.call(address, BootstrapRequest{},
+                          {.timeout = kBootstrapTimeoutFactor * context_.options.poll_timeout},
+                          guard_.bind([this, address](Result<BootstrapRequest::Reply> reply) {
+                            if (reply && reply->node_addresses.empty()) {
+                              reply = make_error(ErrorCode::Unavailable,
+                                                 "the cluster has no storage nodes");
+                            }
+                            if (!reply) return record_poll_error(address, reply.error());
+                            seed_addresses_ = std::move(reply->node_addresses);
+                            request_map_from_seed();
+                          }));
+}
+
+void MapTracker::request_map_from_seed() {
+  request_map(seed_addresses_.front(), std::nullopt);
+  seed_addresses_.erase(seed_addresses_.begin());
+}
+
+void MapTracker::request_map(const Address& address, std::optional<NodeId> node) {
+  ++context_.counters.map_poll_count;
+  const MonotonicTime send_time = context_.scheduler.get_time();
+  const auto handle_reply = [this, address, node, send_time](const Result<ReplyHeader>& reply) {
+    const MonotonicTime time = context_.scheduler.get_time();
+    if (!reply) {
+      if (node) context_.node_health.mark_suspect(*node, time);
+      return record_poll_error(address, reply.error());
+    }
+    if (node) context_.node_health.record_reply(*node, time);
+    handle_header(*reply, time);
+    if (reply->error) return record_poll_error(address, *reply->error);
+    if (!routing_map_ || reply->map_stamp.epoch > stamp_.epoch) return;
+    seed_addresses_ = std::vector<Address>();
+    refresh_time_ = std::max(refresh_time_, send_time);
+    for (const Future<>& waiter : std::exchange(poll_waiters_, {})) waiter.get_callback()();
+  };
+  const Duration timeout = (node ? 1 : kBootstrapTimeoutFactor) * context_.options.poll_timeout;
+  context_.messenger.call(address, GetMapRequest{stamp_}, {.timeout = timeout},
+                          guard_.bind(handle_reply));
+}
+
+void MapTracker::record_poll_error(const Address& address, const Error& error) {
+  poll_error_ = {error.code,
+                 fmt::format("cannot get the cluster map through {}: {}", address, error.message)};
+  // The bootstrap interval allows for a slow peer, which this one is not.
+  next_poll_time_ =
+      std::min(next_poll_time_, context_.scheduler.get_time() + context_.options.min_poll_interval);
+}
+
+Task<void> MapTracker::wait_for_poll(Duration timeout) {
+  std::erase_if(poll_waiters_, [](const Future<>& waiter) { return waiter.is_ready(); });
+  const Future<> wakeup = poll_waiters_.emplace_back();
+  Timer timer(context_.scheduler);
+  timer.start(timeout, wakeup.get_callback());
+  co_await wakeup;
+}
+
+Task<Result<void>> MapTracker::refresh_map(MonotonicTime time, RetrySchedule schedule) {
+  if (routing_map_ && unanswered_poll_count_ == 0) next_poll_time_ = MonotonicTime::min();
+  while (!fatal_error_ && !is_refreshed_since(time)) {
+    if (poll_error_ && schedule.is_permanent_error(*poll_error_)) {
+      co_return tl::unexpected(*poll_error_);
+    }
+    if (schedule.has_expired()) co_return tl::unexpected(schedule.make_timeout_error(poll_error_));
+    poll_map();
+    co_await wait_for_poll(schedule.get_next_delay());
+  }
+  if (fatal_error_) co_return tl::unexpected(*fatal_error_);
+  co_return {};
+}
+
+Task<Result<PoolInfo>> MapTracker::wait_for_pool(std::string name, RetrySchedule schedule) {
+  while (find_pool(name) == nullptr) {
+    if (is_refreshed_since(schedule.get_propagation_end())) {
+      co_return tl::unexpected(make_pool_not_found_error(name));
+    }
+    if (is_refreshed_since(schedule.get_start_time())) {
+      co_await sleep_for(context_.scheduler, schedule.get_next_delay());
+    }
+    const Result<void> refreshed = co_await refresh_map(context_.scheduler.get_time(), schedule);
+    if (!refreshed) co_return forward_error(refreshed);
+  }
+  co_return *find_pool(name);
+}
+
+}  // namespace reckon

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "client/retry_schedule.h"
+#include "protocol/client_messages.h"
+
+namespace reckon {
+
+// The map and cluster time of one logical client. Both come from storage nodes; a monitor is asked
+// only for node addresses, at start-up and when no known node answers.
+class MapTracker {
+ public:
+  // `on_map_change` runs after each increase of the epoch.
+  MapTracker(ClientContext& context, Callback<> on_map_change);
+
+  // Null, and epoch 0, before the first map.
+  const RoutingMapPointer& get_routing_map() const { return routing_map_; }
+  MapStamp get_stamp() const { return stamp_; }
+  // Valid until the map changes. Null if there is no map or no such pool.
+  const PoolInfo* find_pool(std::string_view name) const;
+
+  // Extrapolates from the last reply, so that an idle client's request has its whole lifetime.
+  ClusterTime get_cluster_time(MonotonicTime time) const;
+
+  // Takes the map update and the cluster time from any reply of a storage node.
+  void handle_header(const ReplyHeader& header, MonotonicTime time);
+
+  // Asks the next node for a newer map, unless that was done very recently.
+  void poll_map();
+
+  // Returns whether a node has answered a poll that was sent at or after `time`.
+  bool is_refreshed_since(MonotonicTime time) const { return refresh_time_ >= time; }
+  // Polls until is_refreshed_since(time).
+  Task<Result<void>> refresh_map(MonotonicTime time, RetrySchedule schedule);
+  // Returns the pool `name`, polling if it is not in the map.
+  Task<Result<PoolInfo>> wait_for_pool(std::string name, RetrySchedule schedule);
+
+  // The failure of the last poll, if no node has answered since.
+  const std::optional<Error>& get_poll_error() const { return poll_error_; }
+  // Set for good once the client has seen two hashes for one epoch.
+  const std::optional<Error>& get_fatal_error() const { return fatal_error_; }
+  Error make_pool_not_found_error(std::string_view name) const;
+
+ private:
+  Result<void> apply_update(const ReplyHeader& header);
+  bool needs_monitor(MonotonicTime time) const;
+  const NodeInfo& select_node(MonotonicTime time);
+  void request_addresses();
+  void request_map_from_seed();
+  void request_map(const Address& address, std::optional<NodeId> node);
+  void record_poll_error(const Address& address, const Error& error);
+  Task<void> wait_for_poll(Duration timeout);
+
+  ClientContext& context_;
+  Callback<> on_map_change_;
+  RoutingMapPointer routing_map_;
+  MapStamp stamp_;
+  ClusterTime cluster_time_;
+  MonotonicTime last_reply_time_;
+  std::optional<Error> fatal_error_;
+
+  MonotonicTime next_poll_time_ = MonotonicTime::min();
+  MonotonicTime refresh_time_ = MonotonicTime::min();
+  // Polls since the last reply from a node or the last request to a monitor.
+  uint32_t unanswered_poll_count_ = 0;
+  MonotonicTime first_unanswered_poll_time_;
+  uint32_t node_cursor_;
+  uint32_t monitor_cursor_;
+  Backoff bootstrap_backoff_;
+  // Node addresses from a monitor that have not been tried.
+  std::vector<Address> seed_addresses_;
+  std::optional<Error> poll_error_;
+  std::vector<Future<>> poll_waiters_;
+  LifetimeGuard guard_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,160 @@
+#include "client/multipart.h"
+
+#include "client/key_lister.h"
+#include "client/object_requests.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kReadWindow = 64;
+
+Task<Result<std::vector<ReadResult>>> read_keys(RequestRouter& router, std::string pool,
+                                                std::vector<std::string> keys, Duration timeout) {
+  std::vector<Future<Result<ReadResult>>> reads;
+  std::vector<ReadResult> results;
+  while (results.size() < keys.size()) {
+    while (reads.size() < std::min(keys.size(), results.size() + kReadWindow)) {
+      reads.push_back(router.read_key(pool, {.key = keys[reads.size()]}, {timeout}));
+    }
+    Result<ReadResult> result = co_await reads[results.size()];
+    RECKON_CO_RETURN_IF_ERROR(result);
+    results.push_back(std::move(*result));
+  }
+  co_return results;
+}
+
+Task<Result<std::vector<std::string>>> list_multipart_markers(RequestRouter& router,
+                                                              std::string pool, Duration timeout) {
+  const std::string prefix(1, static_cast<char>(KeySpace::Upload));
+  KeyQuery query{std::move(pool), {prefix, prefix}, kMaxListLimit};
+  std::vector<std::string> keys;
+  while (true) {
+    const Result<std::vector<KeyEntry>> entries = co_await list_keys(router, query, timeout);
+    RECKON_CO_RETURN_IF_ERROR(entries);
+    for (const KeyEntry& entry : *entries) {
+      if (entry.info.tag == Upload::kMultipartTag) keys.push_back(entry.key);
+    }
+    if (entries->size() < query.max_entry_count) co_return keys;
+    query.range.start_key = get_key_successor(entries->back().key);
+  }
+}
+
+Result<void> validate_parts(const std::vector<SelectedPart>& parts) {
+  if (!parts.empty() && parts.back().number <= kMaxPartNumber &&
+      std::ranges::adjacent_find(parts, std::greater_equal(), &SelectedPart::number) ==
+          parts.end()) {
+    return {};
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "an upload needs at least one part, and ascending part numbers up to {}",
+                    kMaxPartNumber);
+}
+
+Task<Result<std::vector<Extent>>> read_part_extents(RequestRouter& router, std::string pool,
+                                                    UploadKeys upload_keys,
+                                                    std::vector<SelectedPart> parts,
+                                                    Duration timeout) {
+  std::vector<std::string> keys;
+  keys.reserve(parts.size());
+  for (const SelectedPart& part : parts) keys.push_back(upload_keys.make_part_key(part.number));
+  const Result<std::vector<ReadResult>> records =
+      co_await read_keys(router, std::move(pool), std::move(keys), timeout);
+  RECKON_CO_RETURN_IF_ERROR(records);
+
+  std::vector<Extent> extents;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const SelectedPart& part = parts[index];
+    const ReadResult& record = (*records)[index];
+    if (!record.info.exists()) {
+      co_return make_error(ErrorCode::InvalidArgument, "part {} was not uploaded", part.number);
+    }
+    if (part.tag && part.tag != record.info.tag) {
+      co_return make_error(ErrorCode::InvalidArgument, "part {} has the tag {:?}, not {:?}",
+                           part.number, record.info.tag, *part.tag);
+    }
+    const Result<Manifest> manifest = decode_manifest(record.data, record.info.size_bytes);
+    RECKON_CO_RETURN_IF_ERROR(manifest);
+    extents.insert(extents.end(), manifest->extents.begin(), manifest->extents.end());
+  }
+  co_return extents;
+}
+
+}  // namespace
+
+Task<Result<MultipartUpload>> create_upload(RequestRouter& router, ObjectPath path,
+                                            CreateUploadOptions options) {
+  RECKON_CO_RETURN_IF_ERROR(validate_key(path.key));
+  const Result<Bytes> metadata = encode_metadata(options.metadata);
+  RECKON_CO_RETURN_IF_ERROR(metadata);
+  const Result<Upload> upload =
+      co_await Upload::create(router, path, Upload::Kind::Multipart, *metadata, options.timeout);
+  RECKON_CO_RETURN_IF_ERROR(upload);
+  co_return MultipartUpload{path.pool, path.key, format_upload_id(upload->get_keys().upload_id)};
+}
+
+Task<Result<std::vector<ListedPart>>> list_parts(RequestRouter& router, MultipartUpload upload,
+                                                 Duration timeout) {
+  const Result<Upload> opened = co_await Upload::open(router, upload, timeout);
+  RECKON_CO_RETURN_IF_ERROR(opened);
+  const std::string prefix = opened->get_keys().make_extent_prefix(kPartListExtentId);
+  Result<std::vector<KeyEntry>> entries = co_await list_keys(
+      router, {upload.pool, {prefix, prefix}, kMaxPartNumber, opened->get_keys().key_hash},
+      timeout);
+  RECKON_CO_RETURN_IF_ERROR(entries);
+  std::vector<ListedPart> parts;
+  for (KeyEntry& entry : *entries) {
+    parts.push_back({get_part_number(entry.key), make_object_stat(std::move(entry.info))});
+  }
+  co_return parts;
+}
+
+Task<Result<std::vector<ListedUpload>>> list_uploads(RequestRouter& router, std::string pool,
+                                                     std::string prefix, Duration timeout) {
+  const Result<std::vector<std::string>> keys =
+      co_await list_multipart_markers(router, pool, timeout);
+  RECKON_CO_RETURN_IF_ERROR(keys);
+  const Result<std::vector<ReadResult>> records = co_await read_keys(router, pool, *keys, timeout);
+  RECKON_CO_RETURN_IF_ERROR(records);
+
+  std::vector<ListedUpload> uploads;
+  for (size_t index = 0; index < keys->size(); ++index) {
+    // A marker that was deleted after the listing has no data.
+    const Result<UploadMarker> marker = decode<UploadMarker>((*records)[index].data);
+    const std::optional<UploadKeys> upload_keys = UploadKeys::parse_key((*keys)[index]);
+    if (!marker || !upload_keys || !marker->object_name.starts_with(prefix)) continue;
+    uploads.push_back({{pool, marker->object_name, format_upload_id(upload_keys->upload_id)},
+                       marker->creation_time});
+  }
+  std::ranges::sort(uploads, {}, [](const ListedUpload& listed) {
+    return std::tie(listed.upload.key, listed.creation_time);
+  });
+  co_return uploads;
+}
+
+Task<Result<Version>> complete_upload(RequestRouter& router, MultipartUpload upload,
+                                      std::vector<SelectedPart> parts, PutOptions options) {
+  RECKON_CO_RETURN_IF_ERROR(validate_parts(parts));
+  Result<Upload> opened = co_await Upload::open(router, upload, options.timeout);
+  RECKON_CO_RETURN_IF_ERROR(opened);
+  Result<Metadata> metadata = decode_metadata(opened->get_metadata());
+  RECKON_CO_RETURN_IF_ERROR(metadata);
+  options.metadata.merge(*metadata);
+  Result<Mutation> mutation = make_put_mutation(upload.key, options);
+  RECKON_CO_RETURN_IF_ERROR(mutation);
+  Result<std::vector<Extent>> extents = co_await read_part_extents(
+      router, upload.pool, opened->get_keys(), std::move(parts), options.timeout);
+  RECKON_CO_RETURN_IF_ERROR(extents);
+
+  const Result<Version> version =
+      co_await opened->write_manifest(std::move(*mutation), std::move(*extents));
+  if (version) co_await opened->try_close();
+  co_return version;
+}
+
+Task<Result<void>> abort_upload(RequestRouter& router, MultipartUpload upload, Duration timeout) {
+  Result<Upload> opened = co_await Upload::open(router, std::move(upload), timeout);
+  RECKON_CO_RETURN_IF_ERROR(opened);
+  co_return co_await opened->close();
+}
+
+}  // namespace reckon

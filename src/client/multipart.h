@@ -1,0 +1,19 @@
+#pragma once
+
+// Multipart uploads; reckon/client.h has the contracts. StreamWriter writes the parts.
+
+#include "client/upload.h"
+
+namespace reckon {
+
+Task<Result<MultipartUpload>> create_upload(RequestRouter& router, ObjectPath path,
+                                            CreateUploadOptions options);
+Task<Result<std::vector<ListedPart>>> list_parts(RequestRouter& router, MultipartUpload upload,
+                                                 Duration timeout);
+Task<Result<std::vector<ListedUpload>>> list_uploads(RequestRouter& router, std::string pool,
+                                                     std::string prefix, Duration timeout);
+Task<Result<Version>> complete_upload(RequestRouter& router, MultipartUpload upload,
+                                      std::vector<SelectedPart> parts, PutOptions options);
+Task<Result<void>> abort_upload(RequestRouter& router, MultipartUpload upload, Duration timeout);
+
+}  // namespace reckon

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "common/units.h"
+
+namespace reckon {
+
+// Which storage nodes answer, as observed on one pool of connections.
+class NodeHealth {
+ public:
+  // A suspect node gets one request in each such interval, to find out whether it has recovered.
+  static constexpr Duration kProbeInterval = 500ms;
+
+  void record_reply(NodeId node, MonotonicTime time) { get_state(node) = {time}; }
+  // Records that `node` is silent or unreachable. Its next reply clears the mark.
+  void mark_suspect(NodeId node, MonotonicTime time);
+
+  bool has_replied_since(NodeId node, MonotonicTime time) {
+    return get_state(node).last_reply_time >= time;
+  }
+
+  // Returns false if the caller should prefer another node. For a suspect node, a true result
+  // uses up the probe of this interval.
+  bool try_select_node(NodeId node, MonotonicTime time);
+
+ private:
+  struct State {
+    MonotonicTime last_reply_time = MonotonicTime::min();
+    bool is_suspect = false;
+    MonotonicTime next_probe_time;
+  };
+
+  State& get_state(NodeId node);
+
+  // Indexed by node id.
+  std::vector<State> states_;
+};
+
+}  // namespace reckon

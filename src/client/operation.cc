@@ -1,0 +1,246 @@
+#include "client/operation.h"
+
+#include <absl/algorithm/container.h>
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// Returns whether `code` proves that one send had no effect.
+bool is_refusal(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::AccessDenied:
+    case ErrorCode::ConnectFailed:
+    case ErrorCode::Corrupt:
+    case ErrorCode::InvalidArgument:
+    case ErrorCode::NoSpace:
+    case ErrorCode::NotPgOwner:
+    case ErrorCode::Overloaded:
+    case ErrorCode::PoolNotFound:
+    case ErrorCode::RequestExpired:
+    case ErrorCode::Unavailable:
+      return true;
+    default:
+      return false;
+  }
+}
+
+Duration get_reply_delay(const ClientCoreOptions& options, bool is_read, Channel channel) {
+  if (channel == Channel::Bulk) return options.bulk_hedge_delay;
+  return is_read ? options.hedge_delay : options.mutation_poll_delay;
+}
+
+}  // namespace
+
+Operation::Operation(ClientSession& session, Kind kind, PgId pg, CallOptions options)
+    : session_(&session),
+      kind_(kind),
+      pg_(pg),
+      send_options_{session.context.options.send_timeout, options.channel},
+      reply_delay_(get_reply_delay(session.context.options, kind == Kind::Read, options.channel)),
+      schedule_(session.context, options.timeout),
+      timer_(session.context.scheduler) {}
+
+void Operation::start() {
+  self_ = this;
+  ensure_send(get_start_time());
+}
+
+void Operation::handle_map_change() {
+  const MonotonicTime time = session_->context.scheduler.get_time();
+  if (!self_ || is_last_error_final(time)) return;
+  failed_nodes_.clear();
+  ensure_send(time);
+}
+
+void Operation::cancel() {
+  session_ = nullptr;
+  mark_finished();
+}
+
+void Operation::mark_finished() {
+  timer_.cancel();
+  self_.reset();
+}
+
+bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
+  if (session_ == nullptr) return false;
+  MapTracker& map_tracker = session_->map_tracker;
+  const MonotonicTime time = session_->context.scheduler.get_time();
+  const NodeId node = remove_send(send_number);
+  session_->context.node_health.record_reply(node, time);
+
+  // The map update must not make this operation send again before its reply is evaluated.
+  boost::intrusive_ptr<Operation> self = std::exchange(self_, nullptr);
+  map_tracker.handle_header(header, time);
+  self_ = std::move(self);
+  if (!self_) return false;
+
+  if (!header.error && !map_tracker.get_fatal_error()) {
+    mark_finished();
+    return true;
+  }
+  if (header.error) record_failure(node, *header.error);
+  if (!fail_if_final(time)) ensure_send(time);
+  return false;
+}
+
+void Operation::handle_call_error(uint32_t send_number, const Error& error) {
+  if (!self_) return;
+  const MonotonicTime time = session_->context.scheduler.get_time();
+  const NodeId node = remove_send(send_number);
+  session_->context.node_health.mark_suspect(node, time);
+  if (error.code == ErrorCode::Timeout) send_options_.timeout *= 2;
+  record_failure(node, {error.code, fmt::format("storage node {}: {}", node, error.message)});
+  if (!fail_if_final(time)) ensure_send(time);
+}
+
+NodeId Operation::remove_send(uint32_t send_number) {
+  auto* const send = std::ranges::find(sends_in_flight_, send_number, &Send::number);
+  const NodeId node = send->node;
+  sends_in_flight_.erase(send);
+  return node;
+}
+
+void Operation::record_failure(NodeId node, const Error& error) {
+  if (is_refusal(error.code)) --unrefused_send_count_;
+  if (error.code == ErrorCode::NotPgOwner) ++session_->context.counters.rejection_count;
+  if (error.code == ErrorCode::Corrupt && !absl::c_linear_search(corrupt_nodes_, node)) {
+    corrupt_nodes_.push_back(node);
+  }
+  failed_nodes_.push_back(node);
+  last_error_ = error;
+}
+
+bool Operation::is_last_error_final(MonotonicTime time) const {
+  if (!last_error_) return false;
+  switch (last_error_->code) {
+    case ErrorCode::Corrupt:
+      return kind_ == Kind::Read && std::ranges::all_of(get_current_targets(), [&](NodeId node) {
+               return absl::c_linear_search(corrupt_nodes_, node);
+             });
+    case ErrorCode::RequestExpired:
+      // A younger request was refused by a node whose cluster time is off, which is temporary.
+      return may_have_executed() && time - get_start_time() >= kRequestLifetime / 2;
+    default:
+      return schedule_.is_permanent_error(*last_error_);
+  }
+}
+
+bool Operation::fail_if_final(MonotonicTime time) {
+  const MapTracker& map_tracker = session_->map_tracker;
+  Error error;
+  if (map_tracker.get_fatal_error()) {
+    error = *map_tracker.get_fatal_error();
+  } else if (map_tracker.get_routing_map()->get_map()->find_pool(pg_.pool) == nullptr) {
+    error = {ErrorCode::PoolNotFound, fmt::format("the pool with id {} was deleted", pg_.pool)};
+  } else if (is_last_error_final(time)) {
+    error = *last_error_;
+  } else if (time >= schedule_.get_deadline()) {
+    error = schedule_.make_timeout_error(last_error_);
+  } else {
+    return false;
+  }
+  if (kind_ == Kind::Mutation && may_have_executed()) {
+    RECKON_COUNT_EVENT("client_outcome_unknown");
+    error = {ErrorCode::OutcomeUnknown,
+             fmt::format("the write to pg {} may have been applied: {}", pg_, error.message)};
+  }
+  mark_finished();
+  report_error(std::move(error));
+  return true;
+}
+
+void Operation::start_timer(Duration delay) {
+  timer_.start(delay, [this] { handle_timer(); });
+}
+
+void Operation::handle_timer() {
+  const boost::intrusive_ptr<Operation> self = self_;
+  const MonotonicTime time = session_->context.scheduler.get_time();
+  if (fail_if_final(time)) return;
+  failed_nodes_.clear();
+  const ReplicaSet targets = get_current_targets();
+  if (const Send* send = find_useful_send(targets)) {
+    return handle_late_reply(send->node, targets, time);
+  }
+  ensure_send(time);
+}
+
+void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time) {
+  ClientContext& context = session_->context;
+  const bool is_silent = !context.node_health.has_replied_since(node, time - reply_delay_ / 2);
+  if (is_silent) context.node_health.mark_suspect(node, time);
+
+  HedgeBudget& budget = is_silent ? context.silent_node_budget : context.slow_node_budget;
+  const std::optional<NodeId> target = select_target(targets, time);
+  if (target && budget.try_spend_credit(time)) {
+    ++context.counters.hedge_count;
+    return send_to_node(*target, time);
+  }
+  // A node that answers other requests is busy, or else cut off from the rest of the cluster.
+  if (is_silent || time - get_start_time() >= context.options.poll_timeout / 2) {
+    session_->map_tracker.poll_map();
+  }
+  start_timer(std::min(std::max(schedule_.get_next_delay(), reply_delay_),
+                       schedule_.get_deadline() - time));
+}
+
+ReplicaSet Operation::get_current_targets() const {
+  return get_targets(*session_->map_tracker.get_routing_map());
+}
+
+const Operation::Send* Operation::find_useful_send(const ReplicaSet& targets) const {
+  const ClusterMap& map = *session_->map_tracker.get_routing_map()->get_map();
+  const Send* latest_send = nullptr;
+  for (const Send& send : sends_in_flight_) {
+    if (absl::c_linear_search(targets, send.node) &&
+        map.get_liveness(send.node).boot_id == send.boot_id) {
+      latest_send = &send;
+    }
+  }
+  return latest_send;
+}
+
+void Operation::ensure_send(MonotonicTime time) {
+  if (time >= schedule_.get_deadline()) return start_timer(0s);
+  const ReplicaSet targets = get_current_targets();
+  if (find_useful_send(targets) != nullptr) return;
+
+  ClientContext& context = session_->context;
+  const bool was_shed = !failed_nodes_.empty() && last_error_->code == ErrorCode::Overloaded;
+  const std::optional<NodeId> target = select_target(targets, time);
+  if (target && (!was_shed || context.slow_node_budget.try_spend_credit(time))) {
+    if (send_count_ > 0) ++context.counters.retry_count;
+    return send_to_node(*target, time);
+  }
+  if (targets.empty()) {
+    last_error_ = {ErrorCode::Unavailable, fmt::format("no storage node is up for pg {}", pg_)};
+  }
+  if (!was_shed) session_->map_tracker.poll_map();
+  start_timer(schedule_.get_next_delay());
+}
+
+std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
+                                               MonotonicTime time) const {
+  std::optional<NodeId> suspect_target;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    // Successive sends start from successive targets, so that retries do not dwell on one.
+    const NodeId node = targets[(send_count_ + index) % targets.size()];
+    if (absl::c_linear_search(failed_nodes_, node) || find_useful_send({node}) != nullptr) continue;
+    if (session_->context.node_health.try_select_node(node, time)) return node;
+    if (!suspect_target) suspect_target = node;
+  }
+  return suspect_target;
+}
+
+void Operation::send_to_node(NodeId node, MonotonicTime time) {
+  const ClusterMap& map = *session_->map_tracker.get_routing_map()->get_map();
+  sends_in_flight_.push_back({++send_count_, node, map.get_liveness(node).boot_id});
+  send_request(map.find_node(node)->address, time);
+  ++unrefused_send_count_;
+  start_timer(std::min(reply_delay_, schedule_.get_deadline() - time));
+}
+
+}  // namespace reckon

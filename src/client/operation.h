@@ -1,0 +1,124 @@
+#pragma once
+
+#include <boost/intrusive/list_hook.hpp>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+
+#include "client/map_tracker.h"
+
+namespace reckon {
+
+// The identity and map of one logical client.
+struct ClientSession {
+  ClientContext& context;
+  MapTracker map_tracker;
+  const uint64_t client_id = context.scheduler.generate_random();
+  uint64_t last_request_number = 0;
+
+  RequestHeader make_request_header() const { return {map_tracker.get_stamp(), client_id}; }
+};
+
+// One request about one stored key, from its first send to its result. It keeps a send in flight
+// to one of its targets under the current map:
+//
+//   a send fails          try the next target, or all again after a delay, polling for a newer map
+//   a reply is late       hedge to the next target within the budget, or poll for a newer map
+//   the map changes       send at once, unless a send to one of the new targets is in flight
+//
+// It owns itself until it has finished, and its sends keep it alive, because a late reply may carry
+// a map update that the node will not repeat.
+class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_unsafe_counter>,
+                  public boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  virtual ~Operation() = default;
+
+  // Neither reports a result inside the call.
+  void start();
+  void handle_map_change();
+
+  // Drops the operation without a result, because its session is being destroyed.
+  void cancel();
+
+ protected:
+  enum class Kind : uint8_t { Read, Mutation };
+
+  Operation(ClientSession& session, Kind kind, PgId pg, CallOptions options);
+
+  // Returns the nodes that can serve the request, best first.
+  virtual ReplicaSet get_targets(const RoutingMap& map) const = 0;
+  // Calls send_message().
+  virtual void send_request(const Address& address, MonotonicTime time) = 0;
+  virtual void report_error(Error error) = 0;
+
+  // Passes the body of the first successful reply to `operation->report_success()`.
+  template <typename Derived, typename Request>
+  static void send_message(Derived* operation, const Address& address, Request& request) {
+    request.header = operation->session_->make_request_header();
+    operation->session_->context.messenger.call(
+        address, request, operation->send_options_,
+        [operation = boost::intrusive_ptr(operation),
+         send_number = operation->send_count_](Result<typename Request::Reply> reply) {
+          if (!reply) return operation->handle_call_error(send_number, reply.error());
+          if (operation->handle_reply(send_number, reply->header)) {
+            operation->report_success(std::move(reply->body));
+          }
+        });
+  }
+
+  ClientSession& get_session() const { return *session_; }
+  PgId get_pg() const { return pg_; }
+  MonotonicTime get_start_time() const { return schedule_.get_start_time(); }
+  // False if every send so far is known to have had no effect.
+  bool may_have_executed() const { return unrefused_send_count_ > 0; }
+
+ private:
+  struct Send {
+    uint32_t number = 0;
+    NodeId node;
+    BootId boot_id;
+  };
+
+  // Returns whether the reply is the result of the operation.
+  bool handle_reply(uint32_t send_number, const ReplyHeader& header);
+  void handle_call_error(uint32_t send_number, const Error& error);
+  void handle_timer();
+  void handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time);
+
+  NodeId remove_send(uint32_t send_number);
+  void record_failure(NodeId node, const Error& error);
+  bool is_last_error_final(MonotonicTime time) const;
+  // Returns whether the operation has failed for good.
+  bool fail_if_final(MonotonicTime time);
+  void mark_finished();
+
+  ReplicaSet get_current_targets() const;
+  // Returns the latest send in flight to the current process of one of `targets`, or null.
+  const Send* find_useful_send(const ReplicaSet& targets) const;
+  void ensure_send(MonotonicTime time);
+  std::optional<NodeId> select_target(const ReplicaSet& targets, MonotonicTime time) const;
+  void send_to_node(NodeId node, MonotonicTime time);
+  void start_timer(Duration delay);
+
+  // Null after cancel().
+  ClientSession* session_;
+  // Null once the operation has finished.
+  boost::intrusive_ptr<Operation> self_;
+  const Kind kind_;
+  const PgId pg_;
+  CallOptions send_options_;
+  // How long a reply may take before it is late.
+  const Duration reply_delay_;
+  RetrySchedule schedule_;
+  Timer timer_;
+
+  uint32_t send_count_ = 0;
+  uint32_t unrefused_send_count_ = 0;
+  absl::InlinedVector<Send, 2> sends_in_flight_;
+  // Since the last retry delay or map change.
+  ReplicaSet failed_nodes_;
+  ReplicaSet corrupt_nodes_;
+  std::optional<Error> last_error_;
+};
+
+}  // namespace reckon

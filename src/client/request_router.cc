@@ -1,0 +1,159 @@
+#include "client/request_router.h"
+
+namespace reckon {
+namespace {
+
+// A larger mutation would noticeably delay the small requests behind it on Channel::Data.
+constexpr size_t kMaxDataChannelSize = 128 * kKiB;
+
+class ReadOperation final : public Operation {
+ public:
+  ReadOperation(ClientSession& session, PgId pg, uint64_t key_hash, ReadRequest request,
+                CallOptions options, Callback<Result<ReadResult>> on_done)
+      : Operation(session, Kind::Read, pg, options),
+        request_(std::move(request)),
+        on_done_(std::move(on_done)) {
+    ClientContext& context = session.context;
+    // Chunks of one object have one key hash, so a long stream also uses every member.
+    const bool is_hot = context.hot_keys.record_read(key_hash);
+    member_selector_ = is_hot ? context.scheduler.generate_random() : key_hash;
+    context.slow_node_budget.record_read(get_start_time());
+    context.silent_node_budget.record_read(get_start_time());
+    request_.pool = pg.pool;
+  }
+
+  void report_success(ReadResult result) { std::exchange(on_done_, nullptr)(std::move(result)); }
+
+ private:
+  ReplicaSet get_targets(const RoutingMap& map) const override {
+    return map.get_read_order(get_pg(), member_selector_);
+  }
+
+  void send_request(const Address& address, MonotonicTime /*time*/) override {
+    send_message(this, address, request_);
+  }
+
+  void report_error(Error error) override {
+    std::exchange(on_done_, nullptr)(tl::unexpected(std::move(error)));
+  }
+
+  ReadRequest request_;
+  uint64_t member_selector_;
+  Callback<Result<ReadResult>> on_done_;
+};
+
+class MutateOperation final : public Operation {
+ public:
+  MutateOperation(ClientSession& session, PgId pg, Mutation mutation, CallOptions options,
+                  Callback<Result<MutationResult>> on_done)
+      : Operation(session, Kind::Mutation, pg, options),
+        request_{.pool = pg.pool, .mutation = std::move(mutation)},
+        on_done_(std::move(on_done)) {}
+
+  void report_success(MutationResult result) { report_result(result); }
+
+ private:
+  ReplicaSet get_targets(const RoutingMap& map) const override {
+    ReplicaSet members = map.get_replica_set(get_pg());
+    members.resize(std::min<size_t>(members.size(), 1));
+    return members;
+  }
+
+  void send_request(const Address& address, MonotonicTime time) override {
+    // Safety rule S4: the id may change only while no send can have been executed.
+    if (!may_have_executed()) {
+      ClientSession& session = get_session();
+      RequestId& id = request_.mutation.request_id;
+      if (id.number == 0) id = {session.client_id, ++session.last_request_number};
+      id.creation_time = session.map_tracker.get_cluster_time(time);
+    }
+    send_message(this, address, request_);
+  }
+
+  void report_error(Error error) override { report_result(tl::unexpected(std::move(error))); }
+
+  void report_result(Result<MutationResult> result) {
+    // A send to a silent node keeps this object alive, which must not pin the caller's data.
+    request_.mutation.object.data = {};
+    std::exchange(on_done_, nullptr)(std::move(result));
+  }
+
+  MutateRequest request_;
+  Callback<Result<MutationResult>> on_done_;
+};
+
+}  // namespace
+
+RequestRouter::RequestRouter(ClientContext& context)
+    : session_{context, MapTracker(context, [this] {
+                 for (Operation& operation : operations_) operation.handle_map_change();
+               })} {}
+
+RequestRouter::~RequestRouter() {
+  tasks_.cancel_all();
+  operations_.clear_and_dispose([](Operation* operation) { operation->cancel(); });
+}
+
+template <typename T, typename Function>
+void RequestRouter::retry_with_pool(std::string_view pool, Duration timeout,
+                                    Callback<Result<T>> on_done, Function retry) {
+  const RetrySchedule schedule(get_context(), timeout);
+  run_task(session_.map_tracker.wait_for_pool(std::string(pool), schedule),
+           [schedule, on_done = std::move(on_done),
+            retry = std::move(retry)](const Result<PoolInfo>& found_pool) mutable {
+             if (!found_pool) return on_done(forward_error(found_pool));
+             retry(found_pool->name, schedule.get_remaining_time(), std::move(on_done));
+           });
+}
+
+void RequestRouter::read_key(std::string_view pool, ReadRequest request, CallOptions options,
+                             Callback<Result<ReadResult>> on_done) {
+  const PoolInfo* const pool_info = session_.map_tracker.find_pool(pool);
+  if (pool_info == nullptr) {
+    return retry_with_pool(pool, options.timeout, std::move(on_done),
+                           [=, this](std::string_view name, Duration timeout, auto on_result) {
+                             read_key(name, request, {timeout, options.channel},
+                                      std::move(on_result));
+                           });
+  }
+  const uint64_t key_hash = get_key_hash(request.key);
+  start_operation(*new ReadOperation(session_, get_pg(*pool_info, key_hash), key_hash,
+                                     std::move(request), options, std::move(on_done)));
+}
+
+void RequestRouter::mutate_key(std::string_view pool, Mutation mutation, Duration timeout,
+                               Callback<Result<MutationResult>> on_done) {
+  const PoolInfo* const pool_info = session_.map_tracker.find_pool(pool);
+  if (pool_info == nullptr) {
+    return retry_with_pool(pool, timeout, std::move(on_done),
+                           [=, this](std::string_view name, Duration remaining, auto on_result) {
+                             mutate_key(name, mutation, remaining, std::move(on_result));
+                           });
+  }
+  const PgId pg = get_pg(*pool_info, get_key_hash(mutation.object.key));
+  const bool is_bulk = mutation.object.data.size() > kMaxDataChannelSize;
+  start_operation(*new MutateOperation(session_, pg, std::move(mutation),
+                                       {timeout, is_bulk ? Channel::Bulk : Channel::Data},
+                                       std::move(on_done)));
+}
+
+Future<Result<ReadResult>> RequestRouter::read_key(std::string_view pool, ReadRequest request,
+                                                   CallOptions options) {
+  Future<Result<ReadResult>> result;
+  read_key(pool, std::move(request), options, result.get_callback());
+  return result;
+}
+
+Future<Result<MutationResult>> RequestRouter::mutate_key(std::string_view pool, Mutation mutation,
+                                                         Duration timeout) {
+  Future<Result<MutationResult>> result;
+  mutate_key(pool, std::move(mutation), timeout, result.get_callback());
+  return result;
+}
+
+void RequestRouter::start_operation(Operation& operation) {
+  operations_.push_back(operation);
+  operation.start();
+}
+
+}  // namespace reckon

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "client/operation.h"
+
+namespace reckon {
+
+// Reads and mutates the stored keys of any pool for one logical client.
+//
+// Each `on_done` runs once, within `options.timeout` and never inside the call, unless the router
+// is destroyed first. It must not destroy the router.
+class RequestRouter {
+ public:
+  explicit RequestRouter(ClientContext& context);
+  ~RequestRouter();
+
+  // The router fills in the request's header, pool id and request id.
+  void read_key(std::string_view pool, ReadRequest request, CallOptions options,
+                Callback<Result<ReadResult>> on_done);
+  void mutate_key(std::string_view pool, Mutation mutation, Duration timeout,
+                  Callback<Result<MutationResult>> on_done);
+
+  Future<Result<ReadResult>> read_key(std::string_view pool, ReadRequest request,
+                                      CallOptions options);
+  Future<Result<MutationResult>> mutate_key(std::string_view pool, Mutation mutation,
+                                            Duration timeout);
+
+  // Runs `task`, starting after this call, and passes its result to `on_done`.
+  template <typename T>
+  void run_task(Task<T> task, std::type_identity_t<Callback<T>> on_done) {
+    tasks_.spawn(await_task(std::move(task), std::move(on_done)));
+  }
+
+  ClientSession& get_session() { return session_; }
+  const ClientSession& get_session() const { return session_; }
+  ClientContext& get_context() const { return session_.context; }
+
+ private:
+  template <typename T>
+  Task<void> await_task(Task<T> task, Callback<T> on_done) {
+    const Future<> deferred;
+    get_context().scheduler.defer(deferred.get_callback());
+    co_await deferred;
+    on_done(co_await task);
+  }
+
+  // Calls `retry(pool, remaining_time, on_done)` once `pool` is in the map, or reports the error.
+  template <typename T, typename Function>
+  void retry_with_pool(std::string_view pool, Duration timeout, Callback<Result<T>> on_done,
+                       Function retry);
+
+  void start_operation(Operation& operation);
+
+  ClientSession session_;
+  boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,70 @@
+#include "client/routing_map.h"
+
+#include <algorithm>
+
+#include "map/map_update.h"
+
+namespace reckon {
+namespace {
+
+bool have_same_target_sets(const ClusterMap& left, const ClusterMap& right) {
+  return std::ranges::equal(left.get_pools(), right.get_pools()) &&
+         std::ranges::equal(left.get_nodes(), right.get_nodes()) &&
+         std::ranges::all_of(left.get_nodes(), [&](const NodeInfo& node) {
+           return left.get_liveness(node.id).is_in == right.get_liveness(node.id).is_in;
+         });
+}
+
+}  // namespace
+
+RoutingMap::RoutingMap(MapPointer map, const RoutingMap* other)
+    : map_(std::move(map)),
+      target_sets_(other != nullptr && have_same_target_sets(*map_, *other->map_)
+                       ? other->target_sets_
+                       : std::make_shared<absl::flat_hash_map<PgId, ReplicaSet>>()) {}
+
+ReplicaSet RoutingMap::get_replica_set(PgId pg) const {
+  const ReplicaSet& target_set = get_target_set(pg);
+  return are_all_up(target_set) ? target_set : compute_replica_set(*map_, pg);
+}
+
+ReplicaSet RoutingMap::get_read_order(PgId pg, uint64_t selector) const {
+  ReplicaSet target_set = get_target_set(pg);
+  if (target_set.empty()) return target_set;
+  std::ranges::rotate(target_set, target_set.begin() + selector % target_set.size());
+  if (are_all_up(target_set)) return target_set;
+  ReplicaSet members = compute_replica_set(*map_, pg);
+  std::ranges::sort(members, {}, [&](NodeId node) { return std::ranges::find(target_set, node); });
+  return members;
+}
+
+const ReplicaSet& RoutingMap::get_target_set(PgId pg) const {
+  const auto [entry, is_new] = target_sets_->try_emplace(pg);
+  if (is_new) entry->second = compute_target_set(*map_, pg);
+  return entry->second;
+}
+
+bool RoutingMap::are_all_up(const ReplicaSet& nodes) const {
+  return std::ranges::all_of(nodes, [&](NodeId node) { return map_->get_liveness(node).is_up; });
+}
+
+Result<RoutingMapPointer> RoutingMapCache::apply_update(const RoutingMap* base,
+                                                        const MapUpdate& update, MapStamp stamp) {
+  if (const auto cached = maps_.find(stamp.epoch); cached != maps_.end()) {
+    RECKON_RETURN_IF_ERROR(check_stamps_agree(cached->second->get_map()->get_stamp(), stamp));
+    return cached->second;
+  }
+  const Result<MapPointer> map = apply_map_update(base ? base->get_map() : nullptr, update);
+  RECKON_RETURN_IF_ERROR(map);
+  if (!*map || (*map)->get_stamp() != stamp) {
+    return make_error(ErrorCode::ProtocolError, "a map update does not lead to its epoch {}",
+                      stamp.epoch);
+  }
+  const RoutingMap* const newest = maps_.empty() ? nullptr : maps_.rbegin()->second.get();
+  const auto routing_map = std::make_shared<const RoutingMap>(*map, newest);
+  maps_.emplace(stamp.epoch, routing_map);
+  if (maps_.size() > kMaxMapCount) maps_.erase(maps_.begin());
+  return routing_map;
+}
+
+}  // namespace reckon

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "map/placement.h"
+
+namespace reckon {
+
+// One epoch of the map, with a cache of placements. Not thread-safe.
+class RoutingMap {
+ public:
+  // Shares the cache of `other`, which may be null, if the maps differ only in which nodes are up.
+  RoutingMap(MapPointer map, const RoutingMap* other);
+
+  const MapPointer& get_map() const { return map_; }
+
+  // Primary first.
+  ReplicaSet get_replica_set(PgId pg) const;
+
+  // Returns the replica set in the order in which to try reads. `selector` picks the first member.
+  // Substitutes come last, because they hold only recent writes.
+  ReplicaSet get_read_order(PgId pg, uint64_t selector) const;
+
+ private:
+  const ReplicaSet& get_target_set(PgId pg) const;
+  bool are_all_up(const ReplicaSet& nodes) const;
+
+  MapPointer map_;
+  std::shared_ptr<absl::flat_hash_map<PgId, ReplicaSet>> target_sets_;
+};
+
+using RoutingMapPointer = std::shared_ptr<const RoutingMap>;
+
+// The recent maps of one thread's clients, so that each epoch is decoded and stored once.
+class RoutingMapCache {
+ public:
+  // Returns the map that `update` produces from `base`, which may be null; the sender says that it
+  // has `stamp`. Fails as apply_map_update() does.
+  Result<RoutingMapPointer> apply_update(const RoutingMap* base, const MapUpdate& update,
+                                         MapStamp stamp);
+
+ private:
+  static constexpr size_t kMaxMapCount = 16;
+
+  std::map<Epoch, RoutingMapPointer> maps_;
+};
+
+}  // namespace reckon

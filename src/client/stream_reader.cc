@@ -1,0 +1,123 @@
+#include "client/stream_reader.h"
+
+#include "client/object_requests.h"
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// An object that is replaced faster than it can be read would otherwise be retried forever.
+constexpr int kMaxRestartCount = 3;
+
+Task<Result<Object>> read_to_end(Result<StreamReader> reader) {
+  RECKON_CO_RETURN_IF_ERROR(reader);
+  if (reader->get_range_size() > kMaxPutSize) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "the range has {} bytes; use open_reader for more than {} GiB",
+                         reader->get_range_size(), kMaxPutSize / kGiB);
+  }
+  std::string data;
+  data.reserve(reader->get_range_size());
+  while (data.size() < reader->get_range_size()) {
+    const Result<Bytes> piece = co_await reader->read();
+    RECKON_CO_RETURN_IF_ERROR(piece);
+    data += piece->view();
+  }
+  co_return Object{reader->get_stat(), Bytes::from_string(std::move(data))};
+}
+
+}  // namespace
+
+Task<Result<StreamReader>> StreamReader::open(RequestRouter& router, ObjectPath path,
+                                              GetOptions options) {
+  Result<ReadRequest> request = make_read_request(path.key, options);
+  RECKON_CO_RETURN_IF_ERROR(request);
+  Result<ReadResult> head =
+      co_await router.read_key(path.pool, std::move(*request), {options.timeout});
+  co_return create(router, std::move(path), options, std::move(head));
+}
+
+Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path,
+                                          GetOptions options, Result<ReadResult> head) {
+  const bool is_large = head && head->info.kind == ObjectKind::Manifest;
+  Result<Object> object = make_object(std::move(head));
+  RECKON_RETURN_IF_ERROR(object);
+  const uint64_t size_bytes = object->stat.size_bytes;
+  const uint64_t offset = std::min(options.offset, size_bytes);
+
+  StreamReader reader(router, std::move(path), options.timeout);
+  reader.stat_ = std::move(object->stat);
+  reader.range_size_ = std::min(options.length.value_or(size_bytes), size_bytes - offset);
+  if (!is_large) {
+    reader.inline_data_ = std::move(object->data);
+    return reader;
+  }
+  Result<Manifest> manifest = decode_manifest(object->data, size_bytes);
+  RECKON_RETURN_IF_ERROR(manifest);
+  reader.manifest_ = std::move(*manifest);
+  reader.extent_offset_ = offset;
+  reader.unrequested_size_ = reader.range_size_;
+  return reader;
+}
+
+void StreamReader::request_chunks() {
+  const size_t window = router_->get_context().options.chunk_window;
+  while (unrequested_size_ > 0 && chunks_in_flight_.size() < window) {
+    while (extent_offset_ >= manifest_.extents[extent_index_].size_bytes) {
+      extent_offset_ -= manifest_.extents[extent_index_++].size_bytes;
+    }
+    const Extent& extent = manifest_.extents[extent_index_];
+    const uint64_t chunk_offset = extent_offset_ % extent.chunk_size;
+    const uint64_t length = std::min(
+        {extent.chunk_size - chunk_offset, extent.size_bytes - extent_offset_, unrequested_size_});
+    const UploadKeys keys{hash_object_name(path_.key), manifest_.upload_id};
+    ReadRequest request{.key = keys.make_chunk_key(extent.id, extent_offset_ / extent.chunk_size),
+                        .range = {chunk_offset, length}};
+    chunks_in_flight_.push_back(
+        {router_->read_key(path_.pool, std::move(request), {timeout_, Channel::Bulk}), length});
+    extent_offset_ += length;
+    unrequested_size_ -= length;
+  }
+}
+
+Task<Result<Bytes>> StreamReader::read() {
+  RECKON_CO_RETURN_IF_ERROR(status_);
+  request_chunks();
+  if (chunks_in_flight_.empty()) co_return std::exchange(inline_data_, {});
+
+  const ChunkRead chunk_read = chunks_in_flight_.front();
+  chunks_in_flight_.erase(chunks_in_flight_.begin());
+  Result<ReadResult> chunk = co_await chunk_read.result;
+  if (chunk && chunk->data.size() == chunk_read.size_bytes) co_return std::move(chunk->data);
+  status_ = tl::unexpected(chunk ? co_await diagnose_missing_chunk() : chunk.error());
+  co_return forward_error(status_);
+}
+
+Task<Error> StreamReader::diagnose_missing_chunk() {
+  const Result<ReadResult> head = co_await router_->read_key(
+      path_.pool, {.key = make_object_key(path_.key), .range = {.length = 0}}, {timeout_});
+  if (!head) co_return head.error();
+  if (head->info.sequence == stat_.version) {
+    co_return Error{
+        ErrorCode::Corrupt,
+        fmt::format("version {} of key {:?} lacks one of its chunks", stat_.version, path_.key)};
+  }
+  RECKON_COUNT_EVENT("client_object_changed");
+  co_return Error{ErrorCode::ObjectChanged,
+                  fmt::format("version {} of key {:?} was overwritten or deleted during the read",
+                              stat_.version, path_.key)};
+}
+
+Task<Result<Object>> get_large_object(RequestRouter& router, ObjectPath path, GetOptions options,
+                                      ReadResult head) {
+  Result<Object> object =
+      co_await read_to_end(StreamReader::create(router, path, options, std::move(head)));
+  for (int restart_count = 0;
+       restart_count < kMaxRestartCount && has_error_code(object, ErrorCode::ObjectChanged);
+       ++restart_count) {
+    object = co_await read_to_end(co_await StreamReader::open(router, path, options));
+  }
+  co_return object;
+}
+
+}  // namespace reckon

@@ -1,0 +1,130 @@
+#include "client/stream_writer.h"
+
+#include "client/object_requests.h"
+
+namespace reckon {
+
+StreamWriter::StreamWriter(RequestRouter& router, ObjectPath path, PutOptions options)
+    : router_(router),
+      path_(std::move(path)),
+      options_(std::move(options)),
+      extent_{.chunk_size = router.get_context().options.chunk_size} {}
+
+StreamWriter::StreamWriter(RequestRouter& router, MultipartUpload upload, uint32_t part_number,
+                           Duration timeout)
+    : StreamWriter(router, {upload.pool, upload.key}, {.timeout = timeout}) {
+  part_ = {std::move(upload.upload_id), part_number};
+}
+
+Task<Result<void>> StreamWriter::write(Bytes data) {
+  if (status_) status_ = co_await append_data(std::move(data));
+  co_return status_;
+}
+
+Task<Result<Version>> StreamWriter::finish(FinishOptions options) {
+  RECKON_CO_RETURN_IF_ERROR(status_);
+  if (options.metadata) options_.metadata = std::move(*options.metadata);
+  if (options.tag) options_.tag = std::move(*options.tag);
+  const Result<Version> version = co_await commit_data();
+  co_await abort();
+  co_return version;
+}
+
+Task<void> StreamWriter::abort() {
+  status_ = make_error(ErrorCode::InvalidArgument, "the writer is already finished");
+  if (upload_ && !part_) co_await upload_->try_close();
+  upload_.reset();
+}
+
+Task<Result<void>> StreamWriter::append_data(Bytes data) {
+  const auto get_buffered_size = [&] { return copied_data_.size() + last_piece_.size(); };
+  if (extent_.size_bytes + get_buffered_size() + data.size() > kMaxPutSize) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "the data exceeds {} GiB, the limit of one put or part",
+                         kMaxPutSize / kGiB);
+  }
+  while (!data.empty()) {
+    // A full buffer waits for more data, because the last chunk may also be the only one.
+    if (get_buffered_size() == extent_.chunk_size)
+      RECKON_CO_RETURN_IF_ERROR(co_await send_buffer());
+    copied_data_ += last_piece_.view();
+    last_piece_ = data.slice(0, extent_.chunk_size - copied_data_.size());
+    data = data.slice(last_piece_.size());
+  }
+  co_return {};
+}
+
+Bytes StreamWriter::take_buffer() {
+  Bytes last_piece = std::exchange(last_piece_, {});
+  if (copied_data_.empty()) return last_piece;
+  copied_data_ += last_piece.view();
+  return Bytes::from_string(std::exchange(copied_data_, {}));
+}
+
+Task<Result<void>> StreamWriter::open_upload() {
+  // Invalid arguments are reported before the transfer, not after it.
+  RECKON_CO_RETURN_IF_ERROR(make_put_mutation(path_.key, options_));
+  if (part_ && (part_->number < 1 || part_->number > kMaxPartNumber)) {
+    co_return make_error(ErrorCode::InvalidArgument, "part_number is {}; it must be from 1 to {}",
+                         part_->number, kMaxPartNumber);
+  }
+  Result<Upload> upload = co_await (
+      part_ ? Upload::open(router_, {path_.pool, path_.key, part_->upload_id}, options_.timeout)
+            : Upload::create(router_, path_, Upload::Kind::Stream, {}, options_.timeout));
+  RECKON_CO_RETURN_IF_ERROR(upload);
+  upload_ = std::move(*upload);
+  // Never kPartListExtentId.
+  extent_.id = {router_.get_context().scheduler.generate_random() | 1};
+  co_return {};
+}
+
+Task<Result<void>> StreamWriter::send_buffer() {
+  if (!upload_) RECKON_CO_RETURN_IF_ERROR(co_await open_upload());
+  RECKON_CO_RETURN_IF_ERROR(co_await upload_->renew_marker());
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await wait_for_chunks(router_.get_context().options.chunk_window - 1));
+  Bytes chunk = take_buffer();
+  if (chunk.empty()) co_return {};
+  const uint64_t chunk_index = extent_.size_bytes / extent_.chunk_size;
+  extent_.size_bytes += chunk.size();
+  chunks_in_flight_.push_back(upload_->write_chunk(extent_.id, chunk_index, std::move(chunk)));
+  co_return {};
+}
+
+Task<Result<void>> StreamWriter::wait_for_chunks(size_t max_in_flight_count) {
+  for (; chunks_in_flight_.size() > max_in_flight_count; chunks_in_flight_.pop_front()) {
+    RECKON_CO_RETURN_IF_ERROR(upload_->check_write(co_await chunks_in_flight_.front()));
+  }
+  co_return {};
+}
+
+Task<Result<Version>> StreamWriter::commit_data() {
+  Result<Mutation> mutation = make_put_mutation(path_.key, options_);
+  RECKON_CO_RETURN_IF_ERROR(mutation);
+  if (!upload_ && !part_) {
+    set_inline_data(mutation->object, take_buffer());
+    co_return get_mutation_version(
+        co_await router_.mutate_key(path_.pool, std::move(*mutation), options_.timeout));
+  }
+  if (part_ && !options_.metadata.empty()) {
+    co_return make_error(ErrorCode::InvalidArgument, "a part cannot have metadata");
+  }
+  RECKON_CO_RETURN_IF_ERROR(co_await send_buffer());
+  RECKON_CO_RETURN_IF_ERROR(co_await wait_for_chunks(0));
+  if (part_) {
+    mutation->object.key = upload_->get_keys().make_part_key(part_->number);
+    mutation->object.metadata = Bytes::copy_from(path_.key);
+  }
+  co_return co_await upload_->write_manifest(std::move(*mutation), {extent_});
+}
+
+Task<Result<Version>> put_large_object(RequestRouter& router, ObjectPath path, Bytes data,
+                                       PutOptions options) {
+  StreamWriter writer(router, std::move(path), std::move(options));
+  const Result<void> written = co_await writer.write(std::move(data));
+  if (written) co_return co_await writer.finish({});
+  co_await writer.abort();
+  co_return forward_error(written);
+}
+
+}  // namespace reckon

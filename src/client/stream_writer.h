@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "client/upload.h"
+
+namespace reckon {
+
+// Writes one object or one part from pieces of any size. An object that fits in one chunk becomes
+// a plain put. One call at a time; after an error every call fails.
+class StreamWriter {
+ public:
+  StreamWriter(RequestRouter& router, ObjectPath path, PutOptions options);
+  StreamWriter(RequestRouter& router, MultipartUpload upload, uint32_t part_number,
+               Duration timeout);
+
+  // Returns when the window of chunks in flight has room.
+  Task<Result<void>> write(Bytes data);
+  Task<Result<Version>> finish(FinishOptions options);
+  // Lets the chunks of an unfinished object be collected at once, not when the upload expires.
+  Task<void> abort();
+
+ private:
+  struct Part {
+    std::string upload_id;
+    uint32_t number = 0;
+  };
+
+  Task<Result<void>> append_data(Bytes data);
+  Task<Result<Version>> commit_data();
+  Task<Result<void>> open_upload();
+  Task<Result<void>> send_buffer();
+  Task<Result<void>> wait_for_chunks(size_t max_in_flight_count);
+  Bytes take_buffer();
+
+  RequestRouter& router_;
+  ObjectPath path_;
+  PutOptions options_;
+  std::optional<Part> part_;
+
+  std::optional<Upload> upload_;
+  // Covers the chunks that have been sent.
+  Extent extent_;
+  // The next chunk is `copied_data_` and then `last_piece_`, so a chunk of one piece is not copied.
+  std::string copied_data_;
+  Bytes last_piece_;
+  std::deque<Future<Result<MutationResult>>> chunks_in_flight_;
+  Result<void> status_;
+};
+
+// Writes all of `data` through a StreamWriter.
+Task<Result<Version>> put_large_object(RequestRouter& router, ObjectPath path, Bytes data,
+                                       PutOptions options);
+
+}  // namespace reckon

@@ -1,0 +1,144 @@
+#include "client/upload.h"
+
+#include <absl/strings/numbers.h>
+
+#include "client/object_requests.h"
+
+namespace reckon {
+
+Upload::Upload(RequestRouter& router, ObjectPath path, UploadId id, Kind kind, Duration timeout)
+    : router_(&router),
+      pool_(std::move(path.pool)),
+      keys_{hash_object_name(path.key), id},
+      kind_(kind),
+      timeout_(timeout),
+      marker_{.object_name = std::move(path.key)} {}
+
+Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind kind,
+                                    Bytes metadata, Duration timeout) {
+  ClientContext& context = router.get_context();
+  // The expiry needs the cluster time, which arrives with the first map.
+  const RetrySchedule schedule(context, timeout);
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await router.get_session().map_tracker.wait_for_pool(path.pool, schedule));
+  Upload upload(router, std::move(path), {context.scheduler.generate_random()}, kind, timeout);
+  upload.marker_.creation_time = context.scheduler.get_wall_time();
+  upload.metadata_ = std::move(metadata);
+  RECKON_CO_RETURN_IF_ERROR(co_await upload.write_marker(ConditionKind::Absent));
+  co_return upload;
+}
+
+Task<Result<Upload>> Upload::open(RequestRouter& router, MultipartUpload upload, Duration timeout) {
+  RECKON_CO_RETURN_IF_ERROR(validate_key(upload.key));
+  UploadId id;
+  if (!absl::SimpleHexAtoi(upload.upload_id, &id.value)) {
+    co_return make_error(ErrorCode::NotFound, "{:?} is not an upload id", upload.upload_id);
+  }
+  Upload opened(router, {upload.pool, upload.key}, id, Kind::Multipart, timeout);
+  const Result<ReadResult> stored =
+      co_await router.read_key(upload.pool, {.key = opened.keys_.make_marker_key()}, {timeout});
+  RECKON_CO_RETURN_IF_ERROR(stored);
+  const Result<UploadMarker> marker = decode<UploadMarker>(stored->data);
+  if (stored->info.tag != kMultipartTag || !marker || marker->object_name != upload.key) {
+    co_return opened.make_closed_error();
+  }
+  opened.marker_ = *marker;
+  opened.metadata_ = stored->metadata;
+  co_return opened;
+}
+
+ClusterTime Upload::get_cluster_time() const {
+  return router_->get_session().map_tracker.get_cluster_time(
+      router_->get_context().scheduler.get_time());
+}
+
+ClusterTime::duration Upload::get_lifetime() const {
+  const ClientCoreOptions& options = router_->get_context().options;
+  return kind_ == Kind::Stream ? options.stream_upload_lifetime : options.multipart_upload_lifetime;
+}
+
+Task<Result<void>> Upload::renew_marker() {
+  if (get_cluster_time() + get_lifetime() / 2 < marker_.expiry_time) co_return {};
+  co_return co_await write_marker(ConditionKind::Present);
+}
+
+Task<Result<void>> Upload::write_marker(ConditionKind condition) {
+  marker_.expiry_time = get_cluster_time() + get_lifetime();
+  Mutation mutation{.object = {keys_.make_marker_key(),
+                               {.kind = ObjectKind::Manifest},
+                               metadata_,
+                               encode(marker_)},
+                    .conditions = {{.kind = condition}}};
+  if (kind_ == Kind::Multipart) mutation.object.info.tag = kMultipartTag;
+  co_return check_write(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
+}
+
+Future<Result<MutationResult>> Upload::write_chunk(ExtentId extent_id, uint64_t chunk_index,
+                                                   Bytes data) {
+  Mutation mutation{.object = {.key = keys_.make_chunk_key(extent_id, chunk_index),
+                               .metadata = Bytes::copy_from(marker_.object_name)},
+                    .conditions = {{keys_.make_marker_key(), ConditionKind::Present}}};
+  set_inline_data(mutation.object, std::move(data));
+  return router_->mutate_key(pool_, std::move(mutation), timeout_);
+}
+
+Result<void> Upload::check_write(const Result<MutationResult>& result) const {
+  if (has_error_code(result, ErrorCode::OutcomeUnknown)) {
+    return make_error(ErrorCode::Unavailable, "the upload failed and the object is unchanged ({})",
+                      result.error().message);
+  }
+  RECKON_RETURN_IF_ERROR(result);
+  if (result->outcome != MutationOutcome::Applied) return make_closed_error();
+  return {};
+}
+
+Task<Result<Version>> Upload::write_manifest(Mutation mutation, std::vector<Extent> extents) {
+  const Manifest manifest{.upload_id = keys_.upload_id, .extents = std::move(extents)};
+  mutation.object.info.kind = ObjectKind::Manifest;
+  mutation.object.info.size_bytes = manifest.get_size_bytes();
+  mutation.object.data = encode(manifest);
+  mutation.conditions.push_back({keys_.make_marker_key(), ConditionKind::Present});
+  const Result<Version> version =
+      get_mutation_version(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
+  if (!has_error_code(version, ErrorCode::ConditionFailed)) co_return version;
+
+  // If the marker still exists, it existed then too, so the caller's condition is the failed one.
+  const Result<ReadResult> marker =
+      co_await router_->read_key(pool_, {.key = keys_.make_marker_key()}, {timeout_});
+  RECKON_CO_RETURN_IF_ERROR(marker);
+  co_return marker->info.exists() ? version : make_closed_error();
+}
+
+Task<Result<void>> Upload::close() {
+  const Result<MutationResult> result =
+      co_await router_->mutate_key(pool_, {.object = {keys_.make_marker_key()}}, timeout_);
+  RECKON_CO_RETURN_IF_ERROR(result);
+  co_return check_write(result);
+}
+
+Task<void> Upload::try_close() {
+  timeout_ = std::min(timeout_, router_->get_context().options.send_timeout);
+  std::ignore = co_await close();
+}
+
+tl::unexpected<Error> Upload::make_closed_error() const {
+  if (kind_ == Kind::Stream) {
+    return make_error(ErrorCode::Unavailable,
+                      "the upload expired after more than {} s without data; repeat the put",
+                      get_lifetime().count() / 2);
+  }
+  return make_error(ErrorCode::NotFound,
+                    "upload {} of key {:?} does not exist; it may have been completed or aborted",
+                    format_upload_id(keys_.upload_id), marker_.object_name);
+}
+
+std::string format_upload_id(UploadId id) { return fmt::format("{:016x}", id.value); }
+
+Result<Manifest> decode_manifest(const Bytes& data, uint64_t size_bytes) {
+  Result<Manifest> manifest = decode<Manifest>(data);
+  if (manifest && manifest->get_size_bytes() == size_bytes) return manifest;
+  return make_error(ErrorCode::Corrupt, "the manifest is invalid, or not in format version {}",
+                    kLargeObjectFormatVersion);
+}
+
+}  // namespace reckon
