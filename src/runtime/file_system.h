@@ -29,6 +29,13 @@ class File {
   virtual void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) = 0;
   // Calls `on_done`, never before the call returns, once `data` is durable.
   virtual void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) = 0;
+  // As above, but may bypass the page cache if `offset` and the address and size of `data` are
+  // multiples of kPageSize.
+  virtual void write_uncached_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) {
+    write_durably_async(offset, std::move(data), std::move(on_done));
+  }
+
+  static constexpr size_t kPageSize = 4096;
 };
 
 struct DiskSpace {

@@ -9,8 +9,9 @@ namespace reckon {
 
 // Opens the store in `file_system` and replays its log, or creates one with a random store id if
 // there is none. Returns InvalidArgument if the store belongs to another cluster or node, or has
-// another format version. Blocks. The arguments must outlive the store, which uses only files whose
-// names start with "store-", "segment-" or "index".
+// another format version, and Corrupt, changing nothing, if its identity or index is damaged.
+// Blocks. The arguments must outlive the store, which uses only files whose names start with
+// "store-", "segment-" or "index".
 Result<std::unique_ptr<Store>> open_store(Scheduler& scheduler, FileSystem& file_system,
                                           const StoreOptions& options);
 

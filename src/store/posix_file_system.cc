@@ -61,6 +61,15 @@ class PosixFile final : public File {
     queue_.start_durable_write(descriptor_, offset, std::move(data), std::move(on_done));
   }
 
+  void write_uncached_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
+    auto descriptor = descriptor_;
+    if ((offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % kPageSize == 0) {
+      descriptor = DiskDescriptor::open_path(descriptor_->get_path(), O_WRONLY | O_DIRECT)
+                       .value_or(descriptor_);
+    }
+    queue_.start_durable_write(std::move(descriptor), offset, std::move(data), std::move(on_done));
+  }
+
  private:
   DiskQueue& queue_;
   std::shared_ptr<DiskDescriptor> descriptor_;
@@ -75,6 +84,8 @@ class PosixFileSystem final : public FileSystem {
     const int flags = O_RDWR | (mode == OpenMode::CreateIfAbsent ? O_CREAT : 0);
     auto descriptor = DiskDescriptor::open_path(get_path(name), flags);
     RECKON_RETURN_IF_ERROR(descriptor);
+    // Callers read exactly what they need, so readahead would waste disk bandwidth.
+    ::posix_fadvise((*descriptor)->get_number(), 0, 0, POSIX_FADV_RANDOM);
     return std::make_shared<PosixFile>(*queue_, std::move(*descriptor));
   }
 

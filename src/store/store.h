@@ -61,14 +61,14 @@ struct StoreStatistics {
   uint64_t compacted_segment_count = 0;
   uint64_t relocated_bytes = 0;
   uint64_t scrubbed_bytes = 0;
-  // The running time since the last complete scrub ended or the store was created.
+  // The time since the last complete scrub ended or the store was created.
   Duration scrub_age{};
   // Current versions that are known to be corrupt.
   uint64_t corrupt_object_count = 0;
 };
 
 // Iterates over one pool's committed keys, tombstones included, in byte order. Valid only until
-// the store is next changed.
+// the store is next changed or control returns to the loop.
 class KeyCursor {
  public:
   virtual ~KeyCursor() = default;
@@ -84,7 +84,8 @@ class KeyCursor {
 //
 // A change is visible at once and becomes durable later, in order, without further calls. After a
 // crash the store has the state after some prefix of the changes, which includes every change that
-// a completed sync_changes() followed. A failed write stops the process.
+// a completed sync_changes() followed. A write waits for free space; any other
+// failure stops the process.
 class Store {
  public:
   virtual ~Store() = default;
@@ -162,6 +163,10 @@ class Store {
 
   // Returns up to `max_count` current versions that a read, compaction or scrub found corrupt.
   virtual std::vector<IndexedObject> list_corrupt_objects(size_t max_count) = 0;
+
+  // `listener` receives the key when a later version replaces a Manifest. It runs inside the
+  // change, so it must not call the store.
+  virtual void set_manifest_listener(Callback<PgId, std::string_view> listener) = 0;
 };
 
 }  // namespace reckon

@@ -20,11 +20,13 @@ struct StoreOptions {
   // Limits the total size of the segments. With 0, the limit is the free space of the disk.
   uint64_t capacity_bytes = 0;
 
-  // Segments grow with the store, between these sizes. A larger record gets a segment of its size.
+  // Segments grow with the store, between these sizes. The last record may extend past the size.
   uint64_t min_segment_bytes = 2 * kMiB;
   uint64_t max_segment_bytes = kGiB;
   // The amount of log that starts a checkpoint, which bounds the replay time.
   uint64_t checkpoint_interval_bytes = 512 * kMiB;
+  // The number of log records and index changes that does the same.
+  uint64_t checkpoint_interval_changes = 500'000;
   // The time from the end of one scrub to the start of the next.
   Duration scrub_interval = 24h * 7;
 };

@@ -1,0 +1,175 @@
+#include "store/compactor.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+constexpr Duration kCheckInterval = 50ms;
+// Unless the store is full, garbage may reach this fraction of the live bytes plus this many of the
+// smallest segments.
+constexpr uint64_t kGarbageDivisor = 4;
+constexpr uint64_t kToleratedSegmentCount = 2;
+// A step scans this many bytes for each byte that other callers appended during the preceding step,
+// so compaction keeps up with any write rate and is unobtrusive at a low one.
+constexpr uint64_t kScanRatio = 6;
+constexpr uint64_t kMinStepSize = 256 * kKiB;
+constexpr uint64_t kMaxStepSize = 32 * kMiB;
+// Bounds the time for which one step occupies the loop.
+constexpr size_t kMaxStepRecordCount = 2048;
+
+// The gain must exceed the padding that the copies add, or compaction would never end.
+bool is_worth_compacting(const Segment& segment) {
+  return segment.live_bytes + segment.size_bytes / 16 + 3 * kSectorSize < segment.size_bytes;
+}
+
+}  // namespace
+
+Compactor::Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log,
+                     Checkpointer& checkpointer, Scrubber& scrubber)
+    : scheduler_(scheduler),
+      state_(state),
+      log_(log),
+      checkpointer_(checkpointer),
+      scrubber_(scrubber),
+      task_(scheduler, [this] { return compact_segments(); }) {}
+
+Task<void> Compactor::compact_segments() {
+  while (const auto number = choose_segment()) co_await compact_segment(*number);
+  const SegmentNumber active_segment = log_.get_active_segment();
+  co_await sleep_for(scheduler_, kCheckInterval);
+  // A segment becomes reclaimable only when its last write completes.
+  if (log_.get_write_delay() > 0s || log_.get_active_segment() > active_segment) request_check();
+}
+
+std::optional<SegmentNumber> Compactor::choose_segment() {
+  std::optional<SegmentNumber> emptiest;
+  double lowest_utilization = 1;
+  uint64_t garbage_bytes = 0;
+  uint64_t unused_bytes = 0;
+  for (const auto& [number, segment] : checkpointer_.list_reclaimable_segments()) {
+    if (segment.live_bytes == 0) {
+      unused_bytes += segment.size_bytes;
+      damaged_segments_.erase(number);
+    } else if (is_worth_compacting(segment) && !damaged_segments_.contains(number)) {
+      garbage_bytes += segment.size_bytes - segment.live_bytes;
+      const double utilization = static_cast<double>(segment.live_bytes) / segment.size_bytes;
+      if (utilization < lowest_utilization) {
+        lowest_utilization = utilization;
+        emptiest = number;
+      }
+    }
+  }
+
+  const StoreUsage usage = state_.segments.get_usage();
+  const uint64_t tolerated_bytes =
+      usage.is_full ? 0
+                    : usage.live_bytes / kGarbageDivisor +
+                          kToleratedSegmentCount * state_.options.min_segment_bytes;
+  if (unused_bytes > tolerated_bytes / kGarbageDivisor) checkpointer_.request_checkpoint();
+  return garbage_bytes > tolerated_bytes ? emptiest : std::nullopt;
+}
+
+Task<void> Compactor::compact_segment(SegmentNumber number) {
+  const uint64_t segment_size = state_.segments.get_segments().at(number).size_bytes;
+  LogPosition position{number, 0};
+  uint64_t step_size = kMinStepSize;
+  while (position.offset + kRecordPrefixSize < segment_size && get_live_bytes(number) > 0) {
+    const uint64_t initial_log_bytes = log_.get_length().byte_count;
+    const Future<> preceding_step = log_.sync_records();
+    const uint64_t read_size = std::min(step_size, segment_size - position.offset);
+    const Result<Bytes> contents = co_await log_.read_range(position, read_size);
+    if (!contents || contents->size() < read_size) break;
+    ScanResult scan = scan_records(*contents, position, segment_size);
+    co_await prefetch_rows(scan.records);
+    co_await preceding_step;
+
+    const uint64_t appended_bytes = log_.get_length().byte_count - initial_log_bytes;
+    step_size = std::max(scan.required_size,
+                         std::clamp(kScanRatio * appended_bytes, kMinStepSize, kMaxStepSize));
+    for (LocatedRecord& record : scan.records) {
+      relocate_if_live(record, contents->slice(record.location.position.offset - position.offset));
+    }
+    position.offset = scan.end_offset;
+  }
+  log_.request_write();
+
+  ++state_.statistics.compacted_segment_count;
+  RECKON_COUNT_EVENT("store_segment_compacted");
+  if (get_live_bytes(number) > 0) {
+    RECKON_COUNT_EVENT("store_damaged_segment_kept");
+    damaged_segments_.insert(number);
+    // Only the index knows the keys of records whose headers are corrupt.
+    scrubber_.request_scrub();
+  }
+  // The reserve has room for the copies of one segment.
+  if (state_.segments.get_usage().is_full) co_await checkpointer_.wait_for_checkpoint();
+}
+
+Compactor::ScanResult Compactor::scan_records(const Bytes& contents, LogPosition start,
+                                              uint64_t segment_size) const {
+  ScanResult scan{.end_offset = start.offset};
+  uint64_t& offset = scan.end_offset;
+  const uint64_t contents_end = start.offset + contents.size();
+  bool is_searching = false;
+  while (offset + kRecordPrefixSize <= contents_end && scan.records.size() < kMaxStepRecordCount) {
+    const LogPosition position{start.segment, offset};
+    const Bytes input = contents.slice(offset - start.offset);
+    const auto location = RecordCodec::decode_location(input.view(), position);
+    const bool is_plausible = location && offset + location->get_size() <= segment_size &&
+                              (!is_searching || location->header_size <= 2 * kMaxMetadataSize);
+    if (is_plausible && location->get_size() > input.size()) {
+      scan.required_size = location->get_size();
+      break;
+    }
+    auto record = is_plausible ? state_.codec.decode_header(input, position) : std::nullopt;
+    // After a corrupt header, try every offset for the header of an object. The checksum covers
+    // the position, so object data cannot be mistaken for one.
+    is_searching = !record;
+    if (is_searching) {
+      ++offset;
+      continue;
+    }
+    const LogPosition next = record->get_next_position();
+    offset = next.segment == start.segment ? next.offset : segment_size;
+    const StoredObject* const object = find_record_object(record->record);
+    if (object != nullptr && object->info.exists()) scan.records.push_back(std::move(*record));
+  }
+  return scan;
+}
+
+Future<> Compactor::prefetch_rows(std::vector<LocatedRecord>& records) {
+  Future<> prefetched;
+  const auto count_down = [remaining_count = std::make_shared<size_t>(records.size() + 1),
+                           on_done = prefetched.get_callback()] {
+    if (--*remaining_count == 0) on_done();
+  };
+  for (auto& [record, location] : records) {
+    state_.objects.prefetch_row(*find_record_pg(record), find_record_object(record)->key,
+                                count_down);
+  }
+  count_down();
+  return prefetched;
+}
+
+void Compactor::relocate_if_live(LocatedRecord& record, const Bytes& contents) {
+  const PgId pg = *find_record_pg(record.record);
+  StoredObject& object = *find_record_object(record.record);
+  if (!state_.objects.check_liveness(pg, object.key, record.location)) return;
+  object.data = contents.slice(record.location.header_size, record.location.data_size);
+  if (!RecordCodec::verify_blocks(contents.view(), 0, object.data.view())) {
+    return state_.objects.mark_corrupt(pg, object.key);
+  }
+  LogRecord copy = log_record::InsertCopy{pg, std::move(object)};
+  const RecordLocation location = log_.append_record(copy);
+  state_.replicas.apply_record(std::move(copy), location);
+  state_.statistics.relocated_bytes += location.get_size();
+}
+
+uint64_t Compactor::get_live_bytes(SegmentNumber number) const {
+  const SegmentTable::Segments& segments = state_.segments.get_segments();
+  const auto position = segments.find(number);
+  return position == segments.end() ? 0 : position->second.live_bytes;
+}
+
+}  // namespace reckon

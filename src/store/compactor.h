@@ -1,0 +1,46 @@
+#pragma once
+
+#include "store/checkpoint.h"
+#include "store/scrubber.h"
+
+namespace reckon {
+
+// Copies the live records of the emptiest segments to the end of the log. The next checkpoint then
+// removes those segments.
+class Compactor {
+ public:
+  Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log, Checkpointer& checkpointer,
+            Scrubber& scrubber);
+
+  // Call after a change that may have left garbage. Checks are rate-limited.
+  void request_check() { task_.request_run(); }
+
+ private:
+  // The object records in part of a segment.
+  struct ScanResult {
+    std::vector<LocatedRecord> records;
+    uint64_t end_offset = 0;
+    // The size of the read that the next record needs.
+    uint64_t required_size = 0;
+  };
+
+  Task<void> compact_segments();
+  std::optional<SegmentNumber> choose_segment();
+  Task<void> compact_segment(SegmentNumber number);
+  ScanResult scan_records(const Bytes& contents, LogPosition start, uint64_t segment_size) const;
+  Future<> prefetch_rows(std::vector<LocatedRecord>& records);
+  // `contents` starts with the encoded `record`.
+  void relocate_if_live(LocatedRecord& record, const Bytes& contents);
+  uint64_t get_live_bytes(SegmentNumber number) const;
+
+  Scheduler& scheduler_;
+  StoreState& state_;
+  SegmentLog& log_;
+  Checkpointer& checkpointer_;
+  Scrubber& scrubber_;
+  // Their live records are all corrupt, and stay until they are replaced.
+  std::set<SegmentNumber> damaged_segments_;
+  OnDemandTask task_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string_view>
+
+#include "reckon/error.h"
+#include "runtime/callback.h"
+
+namespace reckon {
+
+// Iterates in key order. Valid until the index is changed or control returns to the loop.
+class IndexCursor {
+ public:
+  virtual ~IndexCursor() = default;
+
+  // Moves to the first key that is not less than `key`. Must precede the other calls.
+  virtual void seek_key(std::string_view key) = 0;
+  virtual bool has_row() const = 0;
+  // These require has_row().
+  virtual void advance_key() = 0;
+  virtual std::string_view get_key() const = 0;
+  virtual std::string_view get_value() const = 0;
+};
+
+// An ordered map from byte strings to non-empty byte strings. Changes stay in memory until a
+// checkpoint, and a reopened index has the contents of a checkpoint. A failed read stops the
+// process. Not thread-safe.
+class Index {
+ public:
+  // Blocks, and may run on any thread. It may be called again after NoSpace.
+  using CheckpointWriter = absl::AnyInvocable<Result<void>()>;
+
+  virtual ~Index() = default;
+
+  // Returns an empty value if `key` is absent. The value is valid until the next call.
+  virtual std::string_view find_value(std::string_view key) = 0;
+  // Calls `on_ready`, possibly inside this call, when find_value() will not wait for the disk.
+  virtual void prefetch_value(std::string_view key, Callback<> on_ready) = 0;
+  // Returns a cursor over the keys that start with `prefix`.
+  virtual std::unique_ptr<IndexCursor> open_cursor(std::string prefix) = 0;
+  // Returns the error of the first failed read.
+  virtual Result<void> get_status() const = 0;
+
+  virtual void put_value(std::string_view key, std::string_view value) = 0;
+  void erase_value(std::string_view key) { put_value(key, {}); }
+  // Returns the number of changes since begin_checkpoint().
+  virtual uint64_t get_change_count() const = 0;
+
+  // Returns a function that atomically makes the present contents durable. Once it has succeeded,
+  // call finish_checkpoint(). Changes may continue meanwhile.
+  virtual CheckpointWriter begin_checkpoint() = 0;
+  virtual void finish_checkpoint() = 0;
+  virtual uint64_t get_disk_bytes() const = 0;
+};
+
+}  // namespace reckon

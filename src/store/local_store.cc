@@ -1,0 +1,230 @@
+#include "store/local_store.h"
+
+#include "common/assertion.h"
+#include "store/compactor.h"
+
+namespace reckon {
+namespace {
+
+// The pace at which purged tombstones and the rows of dropped pgs are removed.
+constexpr size_t kRemovedKeysPerStep = 128;
+constexpr Duration kRemovalInterval = 1ms;
+
+// Turns each change into a log record and applies it. A change without effect writes no record.
+class LocalStore final : public Store {
+ public:
+  LocalStore(Scheduler& scheduler, std::unique_ptr<StoreState> state, const LogEnd& log_end)
+      : scheduler_(scheduler),
+        state_(std::move(state)),
+        objects_(state_->objects),
+        replicas_(state_->replicas),
+        log_(scheduler, state_->segments, state_->codec, log_end, state_->statistics),
+        logged_request_floor_(replicas_.get_request_floor()),
+        reader_(*state_, log_),
+        checkpointer_(scheduler, *state_, log_),
+        scrubber_(scheduler, *state_, reader_, checkpointer_),
+        compactor_(scheduler, *state_, log_, checkpointer_, scrubber_),
+        row_remover_(scheduler, [this] { return remove_obsolete_rows(); }) {
+    schedule_maintenance();
+  }
+
+  StoreId get_store_id() const override { return state_->store_id; }
+
+  StoreUsage get_usage() const override {
+    StoreUsage usage = state_->segments.get_usage();
+    usage.object_count = objects_.get_state().object_count;
+    return usage;
+  }
+
+  StoreStatistics get_statistics() const override {
+    StoreStatistics statistics = state_->statistics;
+    statistics.segment_count = state_->segments.get_segments().size();
+    statistics.scrub_age = scrubber_.get_scrub_age();
+    statistics.corrupt_object_count = objects_.get_state().corrupt_keys.size();
+    return statistics;
+  }
+
+  void sync_changes(Callback<> on_durable) override {
+    log_request_floor();
+    log_.sync_records(std::move(on_durable));
+  }
+
+  Duration get_write_delay() const override { return log_.get_write_delay(); }
+
+  std::vector<PgId> list_pgs() const override { return replicas_.list_pgs(); }
+
+  const ReplicaState& get_replica(PgId pg) const override {
+    return replicas_.get_replica(pg).state;
+  }
+
+  void drop_pg(PgId pg) override {
+    if (replicas_.has_pg(pg)) write_change(log_record::DropPg{pg});
+  }
+
+  void append_entry(PgId pg, LogEntry entry) override {
+    prepare_commit(pg, entry);
+    write_change(log_record::AppendEntry{pg, std::move(entry)});
+  }
+
+  void commit_entries(PgId pg, Sequence through) override {
+    const ReplicaState& replica = get_replica(pg);
+    if (through > replica.committed && !replica.pending.empty()) {
+      buffer_change(log_record::CommitEntries{pg, through});
+    }
+  }
+
+  void discard_pending(PgId pg) override {
+    if (!get_replica(pg).pending.empty()) write_change(log_record::DiscardPending{pg});
+  }
+
+  void add_stage(PgId pg, Stage stage) override {
+    if (get_replica(pg).stages.contains(stage.activation)) return;
+    for (LogEntry& entry : stage.tail) {
+      prepare_commit(pg, entry);
+      buffer_change(log_record::StageEntry{pg, std::move(entry)});
+    }
+    write_change(log_record::AddStage{pg, stage.activation, stage.committed, stage.tail.size()});
+  }
+
+  void install_stage(PgId pg, ActivationId activation) override {
+    RECKON_ASSERT(get_replica(pg).stages.contains(activation), "pg={} activation={}", pg,
+                  activation);
+    write_change(log_record::InstallStage{pg, activation});
+  }
+
+  void remove_stages(PgId pg, ActivationId through) override {
+    const auto& stages = get_replica(pg).stages;
+    if (!stages.empty() && stages.begin()->first <= through) {
+      write_change(log_record::RemoveStages{pg, through});
+    }
+  }
+
+  void insert_copy(PgId pg, StoredObject object) override {
+    RECKON_ASSERT(object.is_valid() && object.info.is_valid());
+    const Sequence current = find_object(pg, object.key).sequence;
+    if (current < object.info.sequence ||
+        (current == object.info.sequence && objects_.is_corrupt(pg, object.key))) {
+      write_change(log_record::InsertCopy{pg, std::move(object)});
+    }
+  }
+
+  void add_claim(PgId pg, SequenceRange range) override {
+    if (!get_replica(pg).claims.contains(range)) write_change(log_record::AddClaim{pg, range});
+  }
+
+  void raise_purge_floor(PgId pg, Sequence floor) override {
+    if (floor > get_replica(pg).purge_floor) write_change(log_record::RaisePurgeFloor{pg, floor});
+  }
+
+  std::optional<RequestRow> find_request(PgId pg, const RequestId& id) const override {
+    return replicas_.get_replica(pg).requests.find_row(id);
+  }
+
+  std::vector<RequestRow> list_requests(PgId pg, SequenceRange range,
+                                        size_t max_count) const override {
+    return replicas_.get_replica(pg).requests.list_rows(range, max_count);
+  }
+
+  void add_requests(PgId pg, std::vector<RequestRow> rows) override {
+    if (!rows.empty()) write_change(log_record::AddRequests{pg, std::move(rows)});
+  }
+
+  ClusterTime get_request_floor() const override { return replicas_.get_request_floor(); }
+
+  // Logged before the next change or sync, so that an idle store accumulates no records.
+  void raise_request_floor(ClusterTime floor) override {
+    if (floor > get_request_floor())
+      replicas_.apply_record(log_record::RaiseRequestFloor{floor}, {});
+  }
+
+  void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) override {
+    objects_.prefetch_row(pg, key, std::move(on_ready));
+  }
+
+  ObjectInfo find_object(PgId pg, std::string_view key) override {
+    auto row = objects_.find_row(pg, key);
+    return row ? std::move(row->info) : ObjectInfo();
+  }
+
+  void read_object(PgId pg, std::string_view key, ByteRange range,
+                   Callback<Result<StoredObject>> on_done) override {
+    reader_.read_object(pg, key, range, std::move(on_done));
+  }
+
+  std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range,
+                                              size_t max_count) override {
+    return objects_.list_by_sequence(pg, range, max_count);
+  }
+
+  std::unique_ptr<KeyCursor> open_cursor(PoolId pool) override {
+    return objects_.open_cursor(pool);
+  }
+
+  std::vector<IndexedObject> list_corrupt_objects(size_t max_count) override {
+    return objects_.list_corrupt_objects(max_count);
+  }
+
+  void set_manifest_listener(Callback<PgId, std::string_view> listener) override {
+    objects_.set_manifest_listener(std::move(listener));
+  }
+
+ private:
+  // Loads the index row of the entry's key while the entry is being written.
+  void prepare_commit(PgId pg, const LogEntry& entry) {
+    // Replay would take an invalid entry for the end of the log.
+    RECKON_ASSERT(entry.is_valid() && entry.object.is_valid() && entry.object.info.is_valid());
+    if (entry.outcome == MutationOutcome::Applied) prefetch_object(pg, entry.object.key, [] {});
+  }
+
+  void buffer_change(LogRecord&& record) {
+    log_request_floor();
+    const RecordLocation location = log_.append_record(record);
+    replicas_.apply_record(std::move(record), location);
+    schedule_maintenance();
+  }
+
+  void write_change(LogRecord&& record) {
+    buffer_change(std::move(record));
+    log_.request_write();
+  }
+
+  void log_request_floor() {
+    if (logged_request_floor_ == get_request_floor()) return;
+    logged_request_floor_ = get_request_floor();
+    LogRecord record = log_record::RaiseRequestFloor{logged_request_floor_};
+    log_.append_record(record);
+  }
+
+  void schedule_maintenance() {
+    checkpointer_.check_interval();
+    compactor_.request_check();
+    if (objects_.has_obsolete_rows()) row_remover_.request_run();
+  }
+
+  Task<void> remove_obsolete_rows() {
+    objects_.remove_obsolete_rows(kRemovedKeysPerStep);
+    schedule_maintenance();
+    co_await sleep_for(scheduler_, kRemovalInterval);
+  }
+
+  Scheduler& scheduler_;
+  std::unique_ptr<StoreState> state_;
+  ObjectIndex& objects_;
+  ReplicaTable& replicas_;
+  SegmentLog log_;
+  ClusterTime logged_request_floor_;
+  ObjectReader reader_;
+  Checkpointer checkpointer_;
+  Scrubber scrubber_;
+  Compactor compactor_;
+  OnDemandTask row_remover_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> create_local_store(Scheduler& scheduler, std::unique_ptr<StoreState> state,
+                                          const LogEnd& log_end) {
+  return std::make_unique<LocalStore>(scheduler, std::move(state), log_end);
+}
+
+}  // namespace reckon

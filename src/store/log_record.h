@@ -1,0 +1,170 @@
+#pragma once
+
+// The records of the segment log. docs/formats.md describes their layout.
+
+#include <variant>
+
+#include "protocol/object.h"
+#include "protocol/pg_record.h"
+#include "reckon/error.h"
+
+namespace reckon {
+
+// Segments are numbered from 1, in log order.
+using SegmentNumber = uint64_t;
+
+inline constexpr size_t kRecordPrefixSize = 16;
+// Object data has one checksum for each block of this size.
+inline constexpr size_t kDataBlockSize = 16 * kKiB;
+inline constexpr size_t kSectorSize = 512;
+
+struct LogPosition {
+  SegmentNumber segment = 1;
+  uint64_t offset = 0;
+
+  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
+};
+
+// A record is a header followed by the data of its object, if it has one.
+struct RecordLocation {
+  LogPosition position;
+  uint32_t header_size = 0;
+  uint32_t data_size = 0;
+
+  uint64_t get_size() const { return uint64_t{header_size} + data_size; }
+
+  friend bool operator==(const RecordLocation&, const RecordLocation&) = default;
+};
+
+// Unless noted, a record stands for the Store method of the same name.
+namespace log_record {
+
+// Ends the records of one disk write. Replay applies all of a batch or none of it.
+struct EndBatch {
+  // The next batch starts at a multiple of this, or in the next segment.
+  uint16_t alignment = kSectorSize;
+  bool ends_segment = false;
+
+  bool is_valid() const { return alignment > 0; }
+};
+
+struct AppendEntry {
+  PgId pg;
+  LogEntry entry;
+};
+
+struct CommitEntries {
+  PgId pg;
+  Sequence through = 0;
+};
+
+struct DiscardPending {
+  PgId pg;
+};
+
+// One entry of the tail of the next AddStage.
+struct StageEntry {
+  PgId pg;
+  LogEntry entry;
+};
+
+struct AddStage {
+  PgId pg;
+  ActivationId activation;
+  Sequence committed = 0;
+  uint64_t entry_count = 0;
+};
+
+struct InstallStage {
+  PgId pg;
+  ActivationId activation;
+};
+
+struct RemoveStages {
+  PgId pg;
+  ActivationId through;
+};
+
+// Also written by compaction. Replaces the same version of the key or a lower one.
+struct InsertCopy {
+  PgId pg;
+  StoredObject object;
+};
+
+struct AddClaim {
+  PgId pg;
+  SequenceRange range;
+};
+
+struct RaisePurgeFloor {
+  PgId pg;
+  Sequence floor = 0;
+};
+
+struct AddRequests {
+  PgId pg;
+  std::vector<RequestRow> rows;
+};
+
+struct DropPg {
+  PgId pg;
+};
+
+struct RaiseRequestFloor {
+  ClusterTime floor;
+};
+
+}  // namespace log_record
+
+// The order of the alternatives is part of the disk format.
+using LogRecord =
+    std::variant<log_record::EndBatch, log_record::AppendEntry, log_record::CommitEntries,
+                 log_record::DiscardPending, log_record::StageEntry, log_record::AddStage,
+                 log_record::InstallStage, log_record::RemoveStages, log_record::InsertCopy,
+                 log_record::AddClaim, log_record::RaisePurgeFloor, log_record::AddRequests,
+                 log_record::DropPg, log_record::RaiseRequestFloor>;
+
+struct LocatedRecord {
+  LogRecord record;
+  RecordLocation location;
+
+  LogPosition get_next_position() const;
+};
+
+// These return nothing for a record type without that part.
+std::optional<PgId> find_record_pg(const LogRecord& record);
+LogEntry* find_record_entry(LogRecord& record);
+StoredObject* find_record_object(LogRecord& record);
+
+// Encodes and decodes records. A checksum covers the store id and the record's position, so a
+// record is invalid anywhere else. Decoding is safe on arbitrary input.
+class RecordCodec {
+ public:
+  explicit RecordCodec(StoreId store_id) : store_id_(store_id) {}
+
+  // `record` holds no object data; `data_size` is the size of that data.
+  static RecordLocation compute_location(const LogRecord& record, size_t data_size,
+                                         LogPosition position);
+  // Writes `location.header_size` bytes to `destination`.
+  void encode_header(const LogRecord& record, std::string_view data, const RecordLocation& location,
+                     char* destination) const;
+
+  // Returns the unverified location of the record at the start of `input`, or nothing if `input` is
+  // shorter than kRecordPrefixSize or the sizes are out of range.
+  static std::optional<RecordLocation> decode_location(std::string_view input,
+                                                       LogPosition position);
+  // Verifies and decodes the header at the start of `input`. The object's data is left empty.
+  std::optional<LocatedRecord> decode_header(const Bytes& input, LogPosition position) const;
+  // As above, but with the data, which shares the memory of `input`.
+  std::optional<LocatedRecord> decode_record(const Bytes& input, LogPosition position) const;
+
+  // Verifies `blocks`, which start at the block boundary `data_offset`, against a verified header.
+  static bool verify_blocks(std::string_view header, uint64_t data_offset, std::string_view blocks);
+
+ private:
+  uint64_t compute_header_checksum(std::string_view header, LogPosition position) const;
+
+  StoreId store_id_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <set>
+
+#include "store/segment_table.h"
+
+namespace reckon {
+
+// Identifies the rows that a pg has added since it was last dropped. Never reused.
+using Generation = uint64_t;
+
+// The value of a row in IndexTable::Objects.
+struct ObjectRow {
+  uint32_t pg_index = 0;
+  Generation generation = 0;
+  ObjectInfo info;
+  // Empty for a tombstone, which exists only in the index.
+  RecordLocation location;
+};
+
+struct IndexedPg {
+  Generation generation = 0;
+  uint64_t object_count = 0;
+  Sequence purge_floor = 0;
+  // The pg has no tombstone below this.
+  Sequence lowest_tombstone = std::numeric_limits<Sequence>::max();
+};
+
+// The current version of each key, by key and by sequence number. Keeps the live bytes of the
+// segments up to date.
+class ObjectIndex {
+ public:
+  // The part of a checkpoint that is not in rows.
+  struct State {
+    absl::btree_map<PgId, IndexedPg> pgs;
+    Generation last_generation = 0;
+    // Their rows are invisible, and not all removed yet.
+    std::set<std::pair<Generation, PoolId>> dropped_generations;
+    // These may have tombstones at or below their purge floor.
+    std::set<PgId> purgeable_pgs;
+    std::set<std::pair<PgId, std::string>> corrupt_keys;
+    uint64_t object_count = 0;
+  };
+
+  ObjectIndex(Index& index, SegmentTable& segments) : index_(index), segments_(segments) {}
+
+  const State& get_state() const { return state_; }
+  void restore_state(State state) { state_ = std::move(state); }
+
+  void prefetch_row(PgId pg, std::string_view key, Callback<> on_ready);
+  std::optional<ObjectRow> find_row(PgId pg, std::string_view key);
+  std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range, size_t max_count);
+  std::unique_ptr<KeyCursor> open_cursor(PoolId pool);
+  // Returns false if `row`, a row of `pool`, belongs to a pg that has been dropped.
+  bool is_visible(PoolId pool, const ObjectRow& row) const;
+
+  // Makes `object` current, unless its key has a higher version.
+  void insert_version(PgId pg, const StoredObject& object, const RecordLocation& location);
+  // Returns whether the current version of `key` is at `location`. Removes an invisible row for
+  // `key`, so a false result means that `location` does not count as live.
+  bool check_liveness(PgId pg, std::string_view key, const RecordLocation& location);
+  void set_manifest_listener(Callback<PgId, std::string_view> listener);
+
+  // These two leave obsolete rows.
+  void drop_pg(PgId pg);
+  void set_purge_floor(PgId pg, Sequence floor);
+  bool has_obsolete_rows() const;
+  // Removes up to `max_count` keys of one pg.
+  void remove_obsolete_rows(size_t max_count);
+
+  // Marks the current version of `key`, until it is replaced.
+  void mark_corrupt(PgId pg, std::string_view key);
+  bool is_corrupt(PgId pg, std::string_view key) const;
+  std::vector<IndexedObject> list_corrupt_objects(size_t max_count);
+
+ private:
+  IndexedPg& get_or_create_pg(PgId pg);
+  std::optional<ObjectRow> find_any_row(PoolId pool, std::string_view key);
+  // Removes everything that `row` contributes, except the row itself.
+  void unlink_row(PoolId pool, const ObjectRow& row);
+  void erase_key(PoolId pool, std::string_view key);
+  void schedule_purge(PgId pg, const IndexedPg& pg_state);
+  void remove_dropped_rows(size_t max_count);
+  void purge_tombstones(size_t max_count);
+
+  Index& index_;
+  SegmentTable& segments_;
+  State state_;
+  // Where the removal of dropped rows continues, so that it need not skip the erased rows.
+  std::string removal_key_;
+  Callback<PgId, std::string_view> manifest_listener_;
+};
+
+}  // namespace reckon

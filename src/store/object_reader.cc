@@ -1,0 +1,70 @@
+#include "store/object_reader.h"
+
+#include "common/result.h"
+
+namespace reckon {
+namespace {
+
+ByteRange clamp_range(ByteRange range, uint64_t size) {
+  if (range.offset >= size || range.length == 0) return {0, 0};
+  return {range.offset, std::min(range.length, size - range.offset)};
+}
+
+ByteRange expand_to_blocks(ByteRange range, uint64_t size) {
+  const uint64_t begin = range.offset / kDataBlockSize * kDataBlockSize;
+  const uint64_t end_block = (range.offset + range.length + kDataBlockSize - 1) / kDataBlockSize;
+  return clamp_range({begin, end_block * kDataBlockSize - begin}, size);
+}
+
+}  // namespace
+
+void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
+                               Callback<Result<StoredObject>> on_done) {
+  ObjectRow row = state_.objects.find_row(pg, key).value_or(ObjectRow());
+  if (!row.info.exists()) return on_done(StoredObject{std::string(key), std::move(row.info)});
+
+  const RecordLocation& location = row.location;
+  range =
+      clamp_range(row.info.kind == ObjectKind::Inline ? range : ByteRange(), location.data_size);
+  const ByteRange blocks = expand_to_blocks(range, location.data_size);
+  Read read{pg, std::string(key), row.info.sequence, location, range, blocks, std::move(on_done)};
+  if (blocks.offset > 0) return scope_.spawn(read_header_and_blocks(std::move(read)));
+
+  log_.read_range(location.position, location.header_size + blocks.length,
+                  lifetime_.bind([this, read = std::move(read)](Result<Bytes> result) mutable {
+                    const Bytes contents = std::move(result).value_or(Bytes());
+                    finish_read(read, contents, contents.slice(read.location.header_size));
+                  }));
+}
+
+Task<void> ObjectReader::read_header_and_blocks(Read read) {
+  const auto [segment, offset] = read.location.position;
+  const uint64_t header_size = read.location.header_size;
+  // Both reads start now, because compaction may remove the segment.
+  const auto header_read = log_.read_range({segment, offset}, header_size);
+  const auto blocks_read =
+      log_.read_range({segment, offset + header_size + read.blocks.offset}, read.blocks.length);
+  const Bytes header = (co_await header_read).value_or(Bytes());
+  const Bytes blocks = (co_await blocks_read).value_or(Bytes());
+  finish_read(read, header, blocks);
+}
+
+void ObjectReader::finish_read(Read& read, const Bytes& header, const Bytes& blocks) {
+  const LogPosition position = read.location.position;
+  auto decoded = state_.codec.decode_header(header, position);
+  StoredObject* const object = decoded ? find_record_object(decoded->record) : nullptr;
+  if (object != nullptr && decoded->location == read.location && object->key == read.key &&
+      object->info.sequence == read.sequence && blocks.size() == read.blocks.length &&
+      RecordCodec::verify_blocks(header.view(), read.blocks.offset, blocks.view())) {
+    object->data = blocks.slice(read.range.offset - read.blocks.offset, read.range.length);
+    return read.on_done(std::move(*object));
+  }
+
+  const auto row = state_.objects.find_row(read.pg, read.key);
+  if (row && row->location == read.location) state_.objects.mark_corrupt(read.pg, read.key);
+  read.on_done(make_error(ErrorCode::Corrupt,
+                          "the record at offset {} of segment {} (pg {}) is unreadable or corrupt",
+                          position.offset, position.segment, read.pg));
+}
+
+}  // namespace reckon

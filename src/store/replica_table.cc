@@ -1,0 +1,211 @@
+#include "store/replica_table.h"
+
+#include <span>
+
+#include "common/assertion.h"
+
+namespace reckon {
+namespace {
+
+// Appends the entries at `locations` to `entries`. Returns false at the first unreadable one.
+bool read_entries(const auto& locations, ReplicaTable::EntryReader read_entry, auto& entries) {
+  for (const RecordLocation& location : locations) {
+    auto entry = read_entry(location);
+    if (!entry) return false;
+    entries.push_back(std::move(*entry));
+  }
+  return true;
+}
+
+}  // namespace
+
+void ReplicaTable::apply_record(LogRecord&& record, const RecordLocation& location) {
+  std::visit(
+      [&]<typename Change>(Change& change) {
+        if constexpr (std::is_same_v<Change, log_record::EndBatch>) {
+          return;
+        } else if constexpr (std::is_same_v<Change, log_record::RaiseRequestFloor>) {
+          raise_request_floor(change.floor);
+        } else if constexpr (std::is_same_v<Change, log_record::StageEntry>) {
+          stage_entries_.emplace_back(std::move(change.entry), location);
+        } else if constexpr (requires { apply_change(replicas_[change.pg], change, location); }) {
+          apply_change(replicas_[change.pg], change, location);
+        } else {
+          apply_change(replicas_[change.pg], change);
+        }
+      },
+      record);
+}
+
+void ReplicaTable::apply_change(Replica& replica, log_record::AppendEntry& change,
+                                const RecordLocation& location) {
+  LogEntry& entry = change.entry;
+  const Sequence end = replica.state.get_end();
+  RECKON_ASSERT(entry.get_sequence() == end + 1, "pg={} sequence={} end={}", change.pg,
+                entry.get_sequence(), end);
+  replica.requests.remove_rows_after(end);
+  replica.requests.add_row({entry.request_id, entry.get_sequence(), entry.outcome});
+  replica.state.pending.push_back(std::move(entry));
+  replica.pending_locations.push_back(location);
+}
+
+void ReplicaTable::apply_change(Replica& /*replica*/, log_record::InsertCopy& change,
+                                const RecordLocation& location) {
+  objects_.insert_version(change.pg, change.object, location);
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::CommitEntries& change) {
+  ReplicaState& state = replica.state;
+  while (!state.pending.empty() && state.committed < change.through) {
+    commit_entry(change.pg, state, state.pending.front(), replica.pending_locations.front());
+    state.pending.pop_front();
+    replica.pending_locations.pop_front();
+  }
+}
+
+void ReplicaTable::commit_entry(PgId pg, ReplicaState& state, const LogEntry& entry,
+                                const RecordLocation& location) {
+  state.committed = entry.get_sequence();
+  state.claims.add({state.committed - 1, state.committed});
+  if (entry.outcome == MutationOutcome::Applied)
+    objects_.insert_version(pg, entry.object, location);
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::DiscardPending& /*change*/) {
+  // Without pending entries, the rows above the watermark are those of committed entries.
+  if (replica.state.pending.empty()) return;
+  replica.requests.remove_rows_after(replica.state.committed);
+  replica.state.pending.clear();
+  replica.pending_locations.clear();
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::AddStage& change) {
+  RECKON_ASSERT(change.entry_count <= stage_entries_.size());
+  Stage stage{change.activation, change.committed};
+  SavedStage saved_stage{change.committed};
+  // Any earlier entries belong to a stage that a crash interrupted.
+  for (auto& [entry, location] : std::span(stage_entries_).last(change.entry_count)) {
+    stage.tail.push_back(std::move(entry));
+    saved_stage.tail.push_back(location);
+  }
+  stage_entries_.clear();
+  replica.state.stages.emplace(change.activation, std::move(stage));
+  replica.saved_stages.emplace(change.activation, std::move(saved_stage));
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::InstallStage& change) {
+  ReplicaState& state = replica.state;
+  const Stage& stage = state.stages.at(change.activation);
+  const SavedStage& saved_stage = replica.saved_stages.at(change.activation);
+  apply_change(replica, log_record::CommitEntries{change.pg, stage.get_end()});
+  apply_change(replica, log_record::DiscardPending{change.pg});
+  for (size_t index = 0; index < stage.tail.size(); ++index) {
+    const LogEntry& entry = stage.tail[index];
+    if (entry.get_sequence() <= state.committed) continue;
+    replica.requests.add_row({entry.request_id, entry.get_sequence(), entry.outcome});
+    commit_entry(change.pg, state, entry, saved_stage.tail[index]);
+  }
+  state.committed = stage.get_end();
+  state.activation = change.activation;
+  apply_change(replica, log_record::RemoveStages{change.pg, change.activation});
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::RemoveStages& change) {
+  const auto is_removed = [&](const auto& stage) { return stage.first <= change.through; };
+  std::erase_if(replica.state.stages, is_removed);
+  std::erase_if(replica.saved_stages, is_removed);
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::AddClaim& change) {
+  replica.state.claims.add(change.range);
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::RaisePurgeFloor& change) {
+  replica.state.purge_floor = change.floor;
+  objects_.set_purge_floor(change.pg, change.floor);
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::AddRequests& change) {
+  for (const RequestRow& row : change.rows) {
+    if (row.sequence > replica.state.committed) replica.requests.add_row(row);
+  }
+}
+
+void ReplicaTable::apply_change(Replica& replica, const log_record::DropPg& change) {
+  replica.requests.erase_saved_rows(index_, change.pg);
+  objects_.drop_pg(change.pg);
+  replicas_.erase(change.pg);
+}
+
+void ReplicaTable::raise_request_floor(ClusterTime floor) {
+  request_floor_ = floor;
+  for (auto& [pg, replica] : replicas_) replica.requests.expire_rows(floor);
+}
+
+std::vector<PgId> ReplicaTable::list_pgs() const {
+  std::vector<PgId> pgs;
+  pgs.reserve(replicas_.size());
+  for (const auto& [pg, replica] : replicas_) pgs.push_back(pg);
+  std::ranges::sort(pgs);
+  return pgs;
+}
+
+const ReplicaTable::Replica& ReplicaTable::get_replica(PgId pg) const {
+  const auto position = replicas_.find(pg);
+  return position == replicas_.end() ? empty_replica_ : position->second;
+}
+
+std::set<SegmentNumber> ReplicaTable::list_pinned_segments() const {
+  std::set<SegmentNumber> numbers;
+  const auto add_segments = [&](const auto& locations) {
+    for (const RecordLocation& location : locations) numbers.insert(location.position.segment);
+  };
+  for (const auto& [pg, replica] : replicas_) {
+    add_segments(replica.pending_locations);
+    for (const auto& [activation, stage] : replica.saved_stages) add_segments(stage.tail);
+  }
+  return numbers;
+}
+
+ReplicaTable::State ReplicaTable::save_state() {
+  State saved{request_floor_};
+  for (const PgId pg : list_pgs()) {
+    Replica& replica = replicas_.at(pg);
+    const ReplicaState& state = replica.state;
+    replica.requests.save_rows(index_, pg);
+    saved.replicas[pg] = {state.activation,     state.committed, replica.pending_locations,
+                          replica.saved_stages, state.claims,    state.purge_floor};
+  }
+  return saved;
+}
+
+std::set<PgId> ReplicaTable::restore_state(const State& state, EntryReader read_entry) {
+  std::set<PgId> damaged_pgs;
+  for (const auto& [pg, saved] : state.replicas) {
+    Replica& replica = replicas_[pg];
+    replica.state = {.activation = saved.activation,
+                     .committed = saved.committed,
+                     .claims = saved.claims,
+                     .purge_floor = saved.purge_floor};
+    replica.requests.load_rows(index_, pg);
+    replica.pending_locations = saved.pending;
+    if (!read_entries(saved.pending, read_entry, replica.state.pending)) {
+      replica.pending_locations.resize(replica.state.pending.size());
+      replica.requests.remove_rows_after(replica.state.get_end());
+      damaged_pgs.insert(pg);
+    }
+    for (const auto& [activation, saved_stage] : saved.stages) {
+      Stage stage{activation, saved_stage.committed};
+      if (read_entries(saved_stage.tail, read_entry, stage.tail)) {
+        replica.state.stages.emplace(activation, std::move(stage));
+        replica.saved_stages.emplace(activation, saved_stage);
+      } else {
+        damaged_pgs.insert(pg);
+      }
+    }
+  }
+  raise_request_floor(state.request_floor);
+  return damaged_pgs;
+}
+
+}  // namespace reckon

@@ -1,0 +1,166 @@
+#include "store/rocksdb_index.h"
+
+#include "common/result.h"
+#include "common/units.h"
+#include "store/merging_cursor.h"
+#include "store/rocksdb_database.h"
+#include "store/row_cache.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kRowCacheBytes = 192 * kMiB;
+
+// Returns the lowest key above all keys that start with `prefix`, which has a byte below 0xff.
+std::string get_prefix_end(std::string prefix) {
+  prefix.erase(prefix.find_last_not_of('\xff') + 1);
+  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
+class DatabaseCursor final : public IndexCursor {
+ public:
+  DatabaseCursor(rocksdb::DB& database, std::string prefix,
+                 Callback<const rocksdb::Status&> check_status)
+      : end_key_(get_prefix_end(std::move(prefix))),
+        upper_bound_(end_key_),
+        check_status_(std::move(check_status)) {
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &upper_bound_;
+    iterator_.reset(database.NewIterator(options));
+  }
+
+  void seek_key(std::string_view key) override {
+    iterator_->Seek(key);
+    if (!has_row()) check_status_(iterator_->status());
+  }
+
+  bool has_row() const override { return iterator_->Valid(); }
+
+  void advance_key() override {
+    iterator_->Next();
+    if (!has_row()) check_status_(iterator_->status());
+  }
+
+  std::string_view get_key() const override { return iterator_->key().ToStringView(); }
+  std::string_view get_value() const override { return iterator_->value().ToStringView(); }
+
+ private:
+  std::string end_key_;
+  rocksdb::Slice upper_bound_;
+  Callback<const rocksdb::Status&> check_status_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+};
+
+// Changes collect in a buffer of this class instead of a RocksDB memtable. The loop therefore never
+// meets a write stall, and the database never holds a change whose log record is not durable.
+class RocksDbIndex final : public Index {
+ public:
+  RocksDbIndex(Scheduler& scheduler, std::shared_ptr<RocksDbDatabase> database)
+      : scheduler_(scheduler), database_(std::move(database)) {
+    finish_checkpoint();
+  }
+
+  std::string_view find_value(std::string_view key) override {
+    const IndexRow* const row = load_row(key, rocksdb::kReadAllTier);
+    return row == nullptr ? std::string_view() : row->get_value();
+  }
+
+  void prefetch_value(std::string_view key, Callback<> on_ready) override {
+    if (load_row(key, rocksdb::kBlockCacheTier) != nullptr) return on_ready();
+    // Fills the block cache. An error recurs in find_value(), which reports it.
+    scheduler_.run_in_background(
+        [owner = database_, handle = handle_, key = std::string(key)] {
+          std::string value;
+          handle->Get({}, key, &value).PermitUncheckedError();
+        },
+        lifetime_.bind(std::move(on_ready)));
+  }
+
+  std::unique_ptr<IndexCursor> open_cursor(std::string prefix) override {
+    std::vector<std::unique_ptr<IndexCursor>> sources;
+    sources.push_back(changes_.open_cursor(prefix));
+    if (checkpoint_changes_) sources.push_back(checkpoint_changes_->open_cursor(prefix));
+    if (handle_ != nullptr) {
+      sources.push_back(std::make_unique<DatabaseCursor>(
+          *handle_, prefix, [this](const rocksdb::Status& status) { check_status(status); }));
+    }
+    return std::make_unique<MergingCursor>(std::move(sources));
+  }
+
+  Result<void> get_status() const override { return status_; }
+
+  void put_value(std::string_view key, std::string_view value) override {
+    ++change_count_;
+    changes_.put_row(key, value);
+    if (cache_.find_row(key) != nullptr) cache_.put_row(key, value);
+  }
+
+  uint64_t get_change_count() const override { return change_count_; }
+
+  CheckpointWriter begin_checkpoint() override {
+    change_count_ = 0;
+    checkpoint_changes_ = std::make_shared<const SortedRows>(std::exchange(changes_, {}));
+    return
+        [database = database_, rows = checkpoint_changes_] { return database->ingest_rows(*rows); };
+  }
+
+  void finish_checkpoint() override {
+    handle_ = database_->get_handle();
+    disk_bytes_ = database_->get_disk_bytes();
+    checkpoint_changes_.reset();
+  }
+
+  uint64_t get_disk_bytes() const override { return disk_bytes_; }
+
+ private:
+  // Returns the row of `key`, with an empty value if it is absent. Returns null if `tier` does not
+  // have the answer or the read fails.
+  const IndexRow* load_row(std::string_view key, rocksdb::ReadTier tier) {
+    if (const IndexRow* const cached = cache_.find_row(key)) return cached;
+    const IndexRow* changed = changes_.find_row(key);
+    if (changed == nullptr && checkpoint_changes_) changed = checkpoint_changes_->find_row(key);
+    if (changed != nullptr) return &cache_.put_row(key, changed->get_value());
+    if (handle_ == nullptr) return &cache_.put_row(key, {});
+
+    rocksdb::ReadOptions options;
+    options.read_tier = tier;
+    rocksdb::PinnableSlice value;
+    const auto status = handle_->Get(options, handle_->DefaultColumnFamily(), key, &value);
+    if (status.IsNotFound()) return &cache_.put_row(key, {});
+    // For a block that is not cached, RocksDB 7 returns either Incomplete or OK with no value.
+    if (status.ok() && !value.empty()) return &cache_.put_row(key, value.ToStringView());
+    if (!status.IsIncomplete()) check_status(status);
+    return nullptr;
+  }
+
+  void check_status(const rocksdb::Status& status) {
+    if (status.ok() || !status_) return;
+    status_ = convert_status(status);
+    scheduler_.stop_with_error(status_.error());
+  }
+
+  Scheduler& scheduler_;
+  std::shared_ptr<RocksDbDatabase> database_;
+  // Copied from `database_` while no checkpoint is being written.
+  rocksdb::DB* handle_ = nullptr;
+  uint64_t disk_bytes_ = 0;
+  // An empty value marks an erased key.
+  SortedRows changes_;
+  std::shared_ptr<const SortedRows> checkpoint_changes_;
+  uint64_t change_count_ = 0;
+  RowCache cache_{kRowCacheBytes};
+  Result<void> status_;
+  LifetimeGuard lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Index>> open_rocksdb_index(Scheduler& scheduler, FileSystem& file_system,
+                                                  const std::filesystem::path& directory) {
+  auto database = std::make_shared<RocksDbDatabase>(file_system, directory);
+  RECKON_RETURN_IF_ERROR(database->open_if_present());
+  return std::make_unique<RocksDbIndex>(scheduler, std::move(database));
+}
+
+}  // namespace reckon

@@ -1,0 +1,75 @@
+#include "store/scrubber.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// At most 2,000 objects and 64 MiB per second: 15 million objects and 10 TB take two days.
+constexpr Duration kDelayPerObject = 500us;
+constexpr Duration kDelayPerMebibyte = 15625us;
+constexpr size_t kObjectsPerStep = 16;
+
+}  // namespace
+
+Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader,
+                   Checkpointer& checkpointer)
+    : scheduler_(scheduler),
+      state_(state),
+      reader_(reader),
+      checkpointer_(checkpointer),
+      timer_(scheduler),
+      task_(scheduler, [this] { return scrub_objects(); }) {
+  schedule_scrub();
+}
+
+Duration Scrubber::get_scrub_age() const {
+  return std::max<Duration>(scheduler_.get_wall_time() - state_.scrub.completion_time, 0s);
+}
+
+void Scrubber::schedule_scrub() {
+  const Duration interval = state_.options.scrub_interval;
+  timer_.start(interval - std::min(interval, get_scrub_age()), [this] { request_scrub(); });
+}
+
+Task<void> Scrubber::scrub_objects() {
+  timer_.cancel();
+  for (auto objects = take_next_objects(); !objects.empty(); objects = take_next_objects()) {
+    uint64_t byte_count = 0;
+    for (const IndexedObject& object : objects) {
+      const Future<Result<StoredObject>> read;
+      reader_.read_object(object.pg, object.key, {}, read.get_callback());
+      if (const auto stored = co_await read) byte_count += stored->data.size();
+    }
+    state_.statistics.scrubbed_bytes += byte_count;
+    co_await sleep_for(scheduler_, std::max<Duration>(kDelayPerObject * objects.size(),
+                                                      kDelayPerMebibyte * byte_count / kMiB));
+  }
+  RECKON_COUNT_EVENT("store_scrub_completed");
+  state_.scrub = {.completion_time = scheduler_.get_wall_time()};
+  checkpointer_.request_checkpoint();
+  schedule_scrub();
+}
+
+std::vector<IndexedObject> Scrubber::take_next_objects() {
+  ScrubProgress& progress = state_.scrub;
+  const auto& pgs = state_.objects.get_state().pgs;
+  std::vector<IndexedObject> objects;
+  while (objects.empty()) {
+    const auto next_pg = pgs.lower_bound(PgId{progress.pool, 0});
+    if (next_pg == pgs.end()) break;
+    const PoolId pool = next_pg->first.pool;
+    const auto cursor = state_.objects.open_cursor(pool);
+    cursor->seek_key(pool == progress.pool ? progress.key : "");
+    for (; cursor->get_object() != nullptr && objects.size() < kObjectsPerStep;
+         cursor->advance_key()) {
+      objects.push_back(*cursor->get_object());
+    }
+    const IndexedObject* const next_object = cursor->get_object();
+    progress.pool = next_object != nullptr ? pool : PoolId{pool.value + 1};
+    progress.key = next_object != nullptr ? next_object->key : "";
+  }
+  return objects;
+}
+
+}  // namespace reckon

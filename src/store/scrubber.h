@@ -1,0 +1,32 @@
+#pragma once
+
+#include "store/checkpoint.h"
+#include "store/object_reader.h"
+
+namespace reckon {
+
+// Reads every object once per scrub interval, at a limited rate, so that corruption is found while
+// other holders still have intact copies. Checkpoints save its progress.
+class Scrubber {
+ public:
+  Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader,
+           Checkpointer& checkpointer);
+
+  void request_scrub() { task_.request_run(); }
+  Duration get_scrub_age() const;
+
+ private:
+  void schedule_scrub();
+  Task<void> scrub_objects();
+  // Returns the next keys and advances the progress past them. Empty at the end of the store.
+  std::vector<IndexedObject> take_next_objects();
+
+  Scheduler& scheduler_;
+  StoreState& state_;
+  ObjectReader& reader_;
+  Checkpointer& checkpointer_;
+  Timer timer_;
+  OnDemandTask task_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/align/aligned_allocator.hpp>
+#include <deque>
+
+#include "store/segment_table.h"
+
+namespace reckon {
+
+// Counted from the checkpoint at which the store was opened.
+struct LogLength {
+  uint64_t byte_count = 0;
+  uint64_t record_count = 0;
+};
+
+struct LogEnd {
+  LogPosition position;
+  LogLength length;
+};
+
+// Appends records with group commit, and reads them back. One write is in flight at a time, and the
+// records that arrive meanwhile form the next batch.
+class SegmentLog {
+ public:
+  // `end` is where replay ended.
+  SegmentLog(Scheduler& scheduler, SegmentTable& segments, const RecordCodec& codec,
+             const LogEnd& end, StoreStatistics& statistics);
+
+  // Buffers `record`, which is unchanged on return. Starts no disk write.
+  RecordLocation append_record(LogRecord& record);
+  // Starts writing the buffered records at the end of the loop iteration.
+  void request_write();
+  // See Store::sync_changes() and Store::get_write_delay().
+  void sync_records(Callback<> on_durable);
+  Future<> sync_records();
+  Duration get_write_delay() const;
+  // While paused, no write starts.
+  void set_paused(bool is_paused);
+
+  // Ends the current batch, and returns the position of the next record.
+  LogPosition end_batch();
+  // The segments before this one are complete and durable.
+  SegmentNumber get_active_segment() const;
+  LogLength get_length() const { return length_; }
+
+  // Reads a range that is durable or within one record. Returns fewer than `size` bytes at the
+  // end of the segment. `on_done` may run inside this call.
+  void read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done);
+  Future<Result<Bytes>> read_range(LogPosition position, size_t size);
+
+ private:
+  using Buffer = std::basic_string<char, std::char_traits<char>,
+                                   boost::alignment::aligned_allocator<char, File::kPageSize>>;
+
+  struct Batch {
+    LogPosition position;
+    Bytes contents;
+    // The record count of the log after its last record.
+    uint64_t record_count = 0;
+    bool has_large_object = false;
+  };
+
+  struct SyncWaiter {
+    uint64_t record_count = 0;
+    Callback<> on_durable;
+  };
+
+  RecordLocation encode_record(const LogRecord& record, std::string_view data);
+  std::optional<Bytes> find_buffered_range(LogPosition position, size_t size) const;
+  Task<void> write_next_batch();
+  Task<void> write_batch(Batch batch);
+  Task<void> create_files();
+  Bytes add_zero_fill(const Batch& batch);
+  void notify_waiters();
+
+  Scheduler& scheduler_;
+  SegmentTable& segments_;
+  const RecordCodec& codec_;
+  StoreStatistics& statistics_;
+
+  // The batch that is accepting records.
+  LogPosition buffer_position_;
+  Buffer buffer_;
+  bool has_large_object_ = false;
+  uint64_t average_batch_size_ = 0;
+  // Ended and not yet durable, in log order.
+  std::deque<Batch> batches_;
+
+  LogLength length_;
+  uint64_t requested_record_count_ = 0;
+  uint64_t durable_record_count_;
+  std::deque<SyncWaiter> waiters_;
+
+  // The file has been written up to here, with records or zeros.
+  LogPosition initialized_end_;
+  // The files from the active segment through this one exist or are being created.
+  SegmentNumber last_requested_file_ = 0;
+  Callback<> on_file_created_;
+  std::optional<MonotonicTime> write_start_time_;
+  bool is_paused_ = false;
+  OnDemandTask file_creator_;
+  OnDemandTask writer_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,87 @@
+#include <gtest/gtest.h>
+
+#include "unit/store/model_driver.h"
+
+namespace reckon {
+namespace {
+
+constexpr uint64_t kSeedCount = 60;
+constexpr int kRoundCount = 25;
+
+// Random changes against the reference model on a simulated disk. To run further seeds, add
+// --gtest_shuffle --gtest_repeat=N.
+class StoreCrashTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static uint64_t get_seed() {
+    const int repetition = testing::UnitTest::GetInstance()->random_seed();
+    return GetParam() + (GTEST_FLAG_GET(shuffle) ? repetition * kSeedCount : 0);
+  }
+
+  void SetUp() override {
+    harness_.options.min_segment_bytes = random_.draw_element({2, 8, 64}) * kKiB;
+    harness_.options.checkpoint_interval_bytes = random_.draw_element({4, 32, 1024}) * kKiB;
+    harness_.options.scrub_interval = random_.draw_element({50ms, 100'000ms});
+    ASSERT_TRUE(harness_.restart_store());
+  }
+
+  CrashMode draw_crash_mode() {
+    return random_.draw_element({CrashMode::Kill, CrashMode::PowerLoss});
+  }
+
+  // Returns early if the process crashes.
+  void apply_changes() {
+    uint64_t count = random_.draw_integer(0, random_.draw_element({3, 100}));
+    for (; count > 0 && harness_.machine.is_running(); --count) {
+      driver_.apply_random_change();
+      if (random_.draw_bool(0.1)) driver_.check_state();
+      if (random_.draw_bool(0.3)) harness_.run_for(random_.draw_log_uniform_duration(10us, 20ms));
+    }
+  }
+
+  SimulatedStoreHarness harness_{get_seed()};
+  SeededRandom& random_ = harness_.simulation.get_random();
+  ModelDriver driver_{harness_, random_.draw_bits()};
+};
+
+TEST_P(StoreCrashTest, RecoversASyncedPrefixOfTheChanges) {
+  for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
+    harness_.machine.get_process().crash_after_disk_operations(random_.draw_integer(0, 150),
+                                                               draw_crash_mode());
+    apply_changes();
+    harness_.machine.crash(draw_crash_mode());
+    while (random_.draw_bool(0.3)) {
+      SimulatedProcess& process = harness_.machine.start_process();
+      process.crash_after_disk_operations(random_.draw_integer(0, 6), draw_crash_mode());
+      std::ignore = open_store(process, process.get_file_system(), harness_.options);
+      harness_.machine.crash(draw_crash_mode());
+    }
+    const auto restarted = harness_.restart_store();
+    ASSERT_TRUE(restarted) << restarted.error().message;
+    ASSERT_NO_FATAL_FAILURE(driver_.adopt_recovered_state());
+    driver_.check_contents();
+  }
+}
+
+TEST_P(StoreCrashTest, NeverGivesAWrongAnswerFromCorruptFiles) {
+  for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
+    apply_changes();
+    harness_.machine.crash(draw_crash_mode());
+    const auto [name, contents] = random_.draw_element(harness_.disk.take_snapshot());
+    const uint64_t offset = random_.draw_integer(0, contents.size());
+    if (offset < contents.size()) harness_.disk.corrupt_byte(name, offset);
+    if (const auto restarted = harness_.restart_store(); !restarted) {
+      ASSERT_EQ(restarted.error().code, ErrorCode::Corrupt);
+      ASSERT_FALSE(name.starts_with("segment-")) << restarted.error().message;
+      // Inverts the same bit again.
+      harness_.disk.corrupt_byte(name, offset);
+      ASSERT_TRUE(harness_.restart_store());
+    }
+    ASSERT_NO_FATAL_FAILURE(driver_.adopt_rolled_back_state());
+    driver_.check_contents(/*may_be_corrupt=*/true);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreCrashTest, testing::Range<uint64_t>(0, kSeedCount));
+
+}  // namespace
+}  // namespace reckon

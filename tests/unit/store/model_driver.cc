@@ -1,0 +1,250 @@
+#include "unit/store/model_driver.h"
+
+#include <gtest/gtest.h>
+
+#include "common/codec.h"
+
+namespace reckon {
+namespace {
+
+constexpr SequenceRange kAllSequences{0, std::numeric_limits<Sequence>::max()};
+constexpr size_t kUnlimited = std::numeric_limits<size_t>::max();
+
+// Returns `earlier` without the pending entries and stages that `actual` lacks.
+ModelReplica remove_lost_entries(ModelReplica earlier, const ReplicaState& actual) {
+  for (auto& pending = earlier.state.pending; pending.size() > actual.pending.size();
+       pending.pop_back()) {
+    earlier.requests.erase(pending.back().get_sequence());
+  }
+  std::erase_if(earlier.state.stages,
+                [&](const auto& stage) { return !actual.stages.contains(stage.first); });
+  return earlier;
+}
+
+}  // namespace
+
+StoredObject ModelDriver::make_object(PgId pg, Sequence sequence) {
+  const std::string name = fmt::format("{}/{}", random_.draw_integer(0, 11), pg.index);
+  if (random_.draw_bool(0.2)) return {make_object_key(name), {.sequence = sequence}};
+  const size_t max_size = random_.draw_bool(0.03) ? 50'000 : 1500;
+  StoredObject object = make_test_object(name, ++last_id_, random_.draw_integer(0, max_size));
+  object.info.sequence = sequence;
+  object.info.tag = std::to_string(last_id_);
+  if (random_.draw_bool(0.1)) object.info.kind = ObjectKind::Manifest;
+  if (random_.draw_bool()) object.metadata = Bytes::from_string("metadata " + object.info.tag);
+  return object;
+}
+
+LogEntry ModelDriver::make_entry(PgId pg, Sequence sequence) {
+  return {{random_.draw_integer(1, 3), ++last_id_, model_.request_floor + ClusterTime::duration(2)},
+          random_.draw_bool(0.9) ? MutationOutcome::Applied : MutationOutcome::ConditionFailed,
+          make_object(pg, sequence)};
+}
+
+void ModelDriver::apply_random_change() {
+  Store& store = harness_.get_store();
+  const PgId pg = random_.draw_element({kTestPg, PgId{{1}, 1}, PgId{{1}, 2}, PgId{{255}, 0}});
+  const uint64_t choice = random_.draw_integer(0, 199);
+  if (choice < 120) {
+    change_entries(pg, model_.replicas[pg]);
+  } else if (choice < 145) {
+    change_stages(pg, model_.replicas[pg]);
+  } else if (choice < 175) {
+    change_history(pg, model_.replicas[pg]);
+  } else if (choice < 180) {
+    model_.request_floor += ClusterTime::duration(1);
+    store.raise_request_floor(model_.request_floor);
+  } else if (choice < 181) {
+    store.drop_pg(pg);
+    model_.replicas.erase(pg);
+  } else {
+    return store.sync_changes([this, index = history_.size() - 1] {
+      EXPECT_GE(index, durable_index_);
+      durable_index_ = index;
+    });
+  }
+  history_.push_back(model_);
+}
+
+void ModelDriver::change_entries(PgId pg, ModelReplica& replica) {
+  Store& store = harness_.get_store();
+  ReplicaState& state = replica.state;
+  if (random_.draw_bool(0.03)) {
+    store.discard_pending(pg);
+    replica.discard_pending();
+  } else if (!state.stages.empty()) {
+    change_stages(pg, replica);
+  } else if (random_.draw_bool(0.6)) {
+    const LogEntry entry = make_entry(pg, state.get_end() + 1);
+    store.append_entry(pg, entry);
+    replica.add_request(entry);
+    state.pending.push_back(entry);
+  } else {
+    const Sequence through = random_.draw_integer(state.committed, state.get_end() + 1);
+    store.commit_entries(pg, through);
+    replica.commit_entries(through);
+  }
+}
+
+void ModelDriver::change_stages(PgId pg, ModelReplica& replica) {
+  Store& store = harness_.get_store();
+  if (replica.state.stages.empty() || random_.draw_bool(0.2)) return add_stage(pg, replica);
+  const auto [activation, stage] = random_.draw_element(replica.state.stages);
+  if (stage.get_end() < replica.state.committed || random_.draw_bool(0.2)) {
+    store.remove_stages(pg, activation);
+    return replica.remove_stages(activation);
+  }
+  if (replica.state.pending.empty() && stage.committed > 0) {
+    const LogEntry entry = make_entry(pg, stage.committed);
+    store.add_requests(pg, {{entry.request_id, stage.committed, entry.outcome}});
+    replica.add_request(entry);
+    history_.push_back(model_);
+  }
+  store.install_stage(pg, activation);
+  replica.install_stage(activation);
+}
+
+void ModelDriver::add_stage(PgId pg, ModelReplica& replica) {
+  const Sequence committed = replica.state.committed;
+  Stage stage{{Epoch{1}, ++last_id_},
+              random_.draw_integer(committed - std::min<Sequence>(committed, 1), committed + 6)};
+  for (uint64_t count = random_.draw_integer(0, 4); count > 0; --count) {
+    stage.tail.push_back(make_entry(pg, stage.get_end() + 1));
+  }
+  harness_.get_store().add_stage(pg, stage);
+  replica.state.stages[stage.activation] = stage;
+}
+
+void ModelDriver::change_history(PgId pg, ModelReplica& replica) {
+  Store& store = harness_.get_store();
+  ReplicaState& state = replica.state;
+  if (state.purge_floor == state.committed) return;
+  const Sequence sequence = random_.draw_integer(state.purge_floor + 1, state.committed);
+  const auto has_sequence = [&](const auto& object) {
+    return object.second.info.sequence == sequence;
+  };
+  if (random_.draw_bool(0.15)) {
+    store.raise_purge_floor(pg, sequence);
+    state.purge_floor = sequence;
+  } else if (std::ranges::any_of(replica.objects, has_sequence)) {
+    store.add_claim(pg, {sequence / 2, sequence});
+    state.claims.add({sequence / 2, sequence});
+  } else {
+    const StoredObject object = make_object(pg, sequence);
+    store.insert_copy(pg, object);
+    replica.insert_version(object);
+  }
+}
+
+StoreModel ModelDriver::read_model() {
+  Store& store = harness_.get_store();
+  StoreModel model{.request_floor = store.get_request_floor()};
+  for (const PgId pg : store.list_pgs()) {
+    model.replicas[pg].state = store.get_replica(pg);
+    for (const RequestRow& row : store.list_requests(pg, kAllSequences, kUnlimited)) {
+      model.replicas[pg].requests[row.sequence] = row;
+    }
+  }
+  for (const PoolId pool : {PoolId{1}, PoolId{255}}) {
+    const auto cursor = store.open_cursor(pool);
+    std::string previous_key;
+    for (cursor->seek_key(""); const auto* object = cursor->get_object(); cursor->advance_key()) {
+      EXPECT_LT(std::exchange(previous_key, object->key), object->key);
+      model.replicas[object->pg].objects[object->key] = {object->key, object->info};
+    }
+  }
+  return model;
+}
+
+void ModelDriver::check_state() {
+  const StoreModel actual = read_model();
+  ASSERT_TRUE(actual.encode_retained_state() == model_.encode_retained_state());
+  uint64_t object_count = 0;
+  for (const auto& [pg, replica] : actual.replicas) {
+    check_replica(pg, replica);
+    for (const auto& [key, object] : replica.objects) object_count += object.info.exists() ? 1 : 0;
+  }
+  EXPECT_EQ(harness_.get_store().get_usage().object_count, object_count);
+}
+
+void ModelDriver::check_replica(PgId pg, const ModelReplica& replica) {
+  Store& store = harness_.get_store();
+  for (const auto& [sequence, row] : replica.requests) {
+    EXPECT_EQ(store.find_request(pg, row.request_id), row);
+  }
+  const SequenceRange range{random_.draw_integer(0, replica.state.committed / 2),
+                            random_.draw_integer(0, replica.state.committed + 5)};
+  std::map<Sequence, std::string, std::greater<>> expected_keys;
+  for (const auto& [key, object] : replica.objects) {
+    EXPECT_EQ(store.find_object(pg, key), object.info);
+    const Sequence sequence = object.info.sequence;
+    if (sequence > range.after && sequence <= range.through) expected_keys[sequence] = key;
+  }
+  const size_t max_count = random_.draw_integer(1, 12);
+  const auto listed = store.list_by_sequence(pg, range, max_count);
+  ASSERT_EQ(listed.size(), std::min(max_count, expected_keys.size()));
+  auto expected = expected_keys.begin();
+  for (const IndexedObject& object : listed) EXPECT_EQ(object.key, (expected++)->second);
+}
+
+void ModelDriver::check_contents(bool may_be_corrupt) {
+  for (const auto& [pg, replica] : model_.replicas) {
+    for (auto [key, expected] : replica.objects) {
+      if (!expected.info.exists()) continue;
+      ByteRange range;
+      if (random_.draw_bool()) {
+        range = {random_.draw_integer(0, expected.data.size() + 1),
+                 random_.draw_integer(0, expected.data.size())};
+      }
+      if (expected.info.kind == ObjectKind::Inline) {
+        expected.data = expected.data.slice(range.offset, range.length);
+      }
+      const auto actual = harness_.read_object(pg, key, range);
+      if (may_be_corrupt && has_error_code(actual, ErrorCode::Corrupt)) continue;
+      ASSERT_TRUE(actual) << actual.error().message;
+      ASSERT_TRUE(*actual == expected) << key;
+    }
+  }
+}
+
+void ModelDriver::adopt_recovered_state() {
+  const std::string actual = read_model().encode_retained_state();
+  while (history_.back().encode_retained_state() != actual) {
+    ASSERT_GT(history_.size() - 1, durable_index_) << "the state is not a synced prefix";
+    history_.pop_back();
+  }
+  model_ = history_.back();
+  durable_index_ = history_.size() - 1;
+  drop_interrupted_pgs();
+}
+
+void ModelDriver::adopt_rolled_back_state() {
+  model_ = read_model();
+  for (auto& [pg, replica] : model_.replicas) {
+    const auto encode_replica = [&](const ModelReplica& value) {
+      return StoreModel{{{pg, value}}, model_.request_floor}.encode_retained_state();
+    };
+    const std::string actual = encode_replica(replica);
+    const auto match = std::find_if(history_.rbegin(), history_.rend(), [&](StoreModel& earlier) {
+      return encode_replica(remove_lost_entries(earlier.replicas[pg], replica.state)) == actual;
+    });
+    ASSERT_TRUE(match != history_.rend()) << "the pg never had this state";
+    replica = remove_lost_entries(match->replicas[pg], replica.state);
+  }
+  history_.push_back(model_);
+  durable_index_ = history_.size() - 1;
+  drop_interrupted_pgs();
+}
+
+// A crash between add_requests() and install_stage() leaves rows for entries that are committed
+// elsewhere. Random changes would reuse their sequence numbers, which the protocol never does.
+void ModelDriver::drop_interrupted_pgs() {
+  for (const auto& [pg, replica] : StoreModel(model_).replicas) {
+    if (replica.requests.upper_bound(replica.state.get_end()) == replica.requests.end()) continue;
+    harness_.get_store().drop_pg(pg);
+    model_.replicas.erase(pg);
+    history_.push_back(model_);
+  }
+}
+
+}  // namespace reckon

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/task.h"
+#include "simulation/runtime/simulation.h"
+#include "store/open_store.h"
+
+namespace reckon {
+
+inline constexpr PgId kTestPg{PoolId{1}, 0};
+
+// Returns an inline object whose contents depend on `sequence`.
+StoredObject make_test_object(std::string_view name, Sequence sequence, size_t size);
+LogEntry make_test_entry(StoredObject object);
+
+// Owns a store with small segments and drives its scheduler.
+class StoreHarness {
+ public:
+  virtual ~StoreHarness() = default;
+
+  // Kills the running store, if any, and opens it with `options`.
+  virtual Result<void> restart_store() = 0;
+  // Returns false if `timeout` passes first.
+  virtual bool run_until(const std::function<bool()>& predicate, Duration timeout) = 0;
+
+  Store& get_store() const { return *store_; }
+  void run_for(Duration duration);
+  void sync_changes();
+  Result<StoredObject> read_object(PgId pg, std::string_view key, ByteRange range = {});
+
+  // These append and commit one entry in kTestPg.
+  StoredObject put_object(std::string_view name, size_t size);
+  void delete_object(std::string_view name);
+  StoredObject commit_object(StoredObject object);
+
+  StoreOptions options{.cluster_id = {7},
+                       .node_id = {3},
+                       .index_kind = IndexKind::Memory,
+                       .min_segment_bytes = 8 * kKiB,
+                       .max_segment_bytes = 64 * kKiB,
+                       .checkpoint_interval_bytes = 32 * kKiB};
+
+ protected:
+  Store* store_ = nullptr;
+};
+
+class SimulatedStoreHarness final : public StoreHarness {
+ public:
+  explicit SimulatedStoreHarness(uint64_t seed = 1) : simulation(seed) {}
+
+  Result<void> restart_store() override;
+  bool run_until(const std::function<bool()>& predicate, Duration timeout) override;
+
+  // Corrupts the first occurrence of `text` in a segment file.
+  void corrupt_text(std::string_view text);
+
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("node");
+  SimulatedDisk& disk = machine.get_disk();
+};
+
+}  // namespace reckon
