@@ -1,11 +1,11 @@
 #include "cli/command.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
-#include <absl/time/time.h>
 
 #include <CLI/CLI.hpp>
+
+#include "config/quantity.h"
 
 namespace reckon {
 namespace {
@@ -34,6 +34,18 @@ int get_exit_code(ErrorCode code) {
     default:
       return 1;
   }
+}
+
+template <typename T, typename Parsed>
+CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, T& value,
+                               const std::string& description,
+                               Result<Parsed> (*parse_text)(std::string_view)) {
+  const auto store_value = [name, &value, parse_text](const std::string& text) {
+    const Result<Parsed> parsed = parse_text(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    value = *parsed;
+  };
+  return app.add_option_function<std::string>(name, store_value, description);
 }
 
 }  // namespace
@@ -101,25 +113,15 @@ RECKON_INSTANTIATE_OPTION(std::vector<uint32_t>);
 
 Option Command::add_duration_option(const std::string& name, Duration& value,
                                     const std::string& description) const {
-  const auto parse_value = [name, &value](const std::string& text) {
-    absl::Duration parsed;
-    if (!absl::ParseDuration(absl::AsciiStrToLower(text), &parsed) ||
-        parsed < absl::ZeroDuration() || parsed > absl::Hours(24 * 365)) {
-      throw CLI::ValidationError(
-          name, fmt::format("{} is not a duration of at most a year, such as 500ms or 10s", text));
-    }
-    value = absl::ToChronoNanoseconds(parsed);
-  };
-  return Option(*app_->add_option_function<std::string>(name, parse_value, description)
+  return Option(*add_parsed_option(*app_, name, value, description, parse_duration)
                      ->type_name("DURATION")
-                     ->default_str(absl::FormatDuration(absl::FromChrono(value))));
+                     ->default_str(format_duration(value)));
 }
 
 Option Command::add_size_option(const std::string& name, std::optional<uint64_t>& size_bytes,
                                 const std::string& description) const {
-  return Option(*app_->add_option(name, size_bytes, description)
-                     ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
-                     ->type_name("SIZE"));
+  return Option(
+      *add_parsed_option(*app_, name, size_bytes, description, parse_size)->type_name("SIZE"));
 }
 
 Option Command::add_flag(const std::string& name, bool& is_set,

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <array>
 #include <nlohmann/json.hpp>
 
 namespace reckon {
@@ -48,14 +47,6 @@ std::string escape_control_characters(std::string_view text) {
     }
   }
   return escaped;
-}
-
-std::string format_size(uint64_t size_bytes) {
-  static constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
-  auto value = static_cast<double>(size_bytes);
-  size_t unit_index = 0;
-  for (; value >= kKiB; ++unit_index) value /= kKiB;
-  return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits[unit_index]);
 }
 
 ProgressLine::ProgressLine() : is_terminal_(isatty(STDERR_FILENO) == 1) {}

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "common/units.h"
+#include "config/quantity.h"
 
 namespace reckon {
 
@@ -22,9 +22,6 @@ void print_table(const std::vector<TableRow>& rows);
 
 // Replaces each ASCII control character with \xNN, so that users' text cannot control a terminal.
 std::string escape_control_characters(std::string_view text);
-
-// Returns text such as "512 B" or "1.5 GiB".
-std::string format_size(uint64_t size_bytes);
 
 // One line on standard error that is rewritten in place and erased on destruction. It prints
 // nothing unless standard error is a terminal.
