@@ -9,5 +9,7 @@ target_link_options(reckon PRIVATE LINKER:--as-needed)
 target_link_libraries(reckon PRIVATE
   CLI11::CLI11
   nlohmann_json::nlohmann_json
+  reckon_bench
   reckon_config
+  reckon_map
 )

@@ -87,7 +87,13 @@ Command Command::add_subcommand(const std::string& name, const std::string& desc
   const std::string footer = "Examples:\n  " + absl::StrReplaceAll(examples, {{"\n", "\n  "}});
   const bool is_first_in_group = app_->get_parent() != nullptr && app_->get_subcommands({}).empty();
   if (is_first_in_group) app_->footer(footer);
-  return Command(*app_->add_subcommand(name, description)->footer(footer));
+  // Selecting a subcommand cancels the action and the required options of its parent.
+  const auto disable_parent = [parent = app_](size_t /*argument_count*/) {
+    parent->final_callback(nullptr);
+    for (CLI::Option* option : parent->get_options()) option->required(false);
+  };
+  return Command(
+      *app_->add_subcommand(name, description)->footer(footer)->preparse_callback(disable_parent));
 }
 
 template <typename T>

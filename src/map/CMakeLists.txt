@@ -1,5 +1,5 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
+pkg_check_modules(libzstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
 
-reckon_add_module(map reckon_common absl::inlined_vector PkgConfig::xxhash PkgConfig::zstd)
+reckon_add_module(map reckon_common absl::inlined_vector PkgConfig::xxhash PkgConfig::libzstd)

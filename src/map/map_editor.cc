@@ -132,6 +132,15 @@ MapDelta MapEditor::build_delta() const {
   return delta;
 }
 
+MapDelta MapEditor::build_epoch_jump(uint64_t epoch_count) const {
+  MapDelta delta = make_full_delta(*build_map());
+  // The skipped epochs may have assigned pool ids.
+  delta.settings->next_pool_id.value += kMaxPoolCount;
+  delta.stamp = {.epoch = {base_->get_epoch().value + epoch_count}};
+  delta.stamp.hash = compute_hash(delta);
+  return delta;
+}
+
 MapPointer MapEditor::build_map() const { return apply_delta(base_, build_delta()).value(); }
 
 bool MapEditor::has_new_settings() const {

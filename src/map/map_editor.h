@@ -5,7 +5,7 @@
 namespace reckon {
 
 // Collects a batch of changes into the delta for the next epoch. Deterministic. A call that fails
-// changes nothing.
+// changes nothing. No other class computes a map hash.
 class MapEditor {
  public:
   // Edits the first map of a new cluster.
@@ -35,9 +35,12 @@ class MapEditor {
   // False if the edited map equals the base.
   bool has_changes() const;
 
-  // Returns the delta to the next epoch, for apply_delta() or MapHistory::append_delta(). This is
-  // the only function that computes a map hash.
+  // Returns the delta to the next epoch, for apply_delta() or MapHistory::append_delta().
   MapDelta build_delta() const;
+
+  // As build_delta(), but the result is a full map whose epoch is `epoch_count` above the base's.
+  // It also replaces any map in between, which monitors that lost state may have published.
+  MapDelta build_epoch_jump(uint64_t epoch_count) const;
 
   // Returns the map that build_delta() leads to, for a preview.
   MapPointer build_map() const;

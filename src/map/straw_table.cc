@@ -1,8 +1,10 @@
 #include "map/straw_table.h"
 
+#include <absl/container/fixed_array.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 namespace reckon {
@@ -17,6 +19,28 @@ StrawNode make_straw_node(const NodeInfo& node) {
           .weight = std::max<uint64_t>(uint64_t{node.weight} * node.correction / kUnitWeight, 1),
           .rack_key = rack_key,
           .host_key = XXH3_64bits_withSeed(node.host.data(), node.host.size(), rack_key)};
+}
+
+// Sorts by score; `candidates` arrive in the order of their ids, which breaks ties. For few
+// candidates, counting the predecessors of each one is faster than a comparison sort because it has
+// no unpredictable branches.
+void sort_candidates(Ranking& candidates) {
+  constexpr size_t kMaxCountedSize = 16;
+  if (candidates.size() > kMaxCountedSize) {
+    std::ranges::sort(candidates, {}, [](const RankedNode& candidate) {
+      return std::pair(candidate.score, candidate.node->id);
+    });
+    return;
+  }
+  std::array<RankedNode, kMaxCountedSize> padded;
+  padded.fill({UINT64_MAX, nullptr});
+  std::ranges::copy(candidates, padded.begin());
+  std::array<uint8_t, kMaxCountedSize> tie_counts{};
+  for (const RankedNode& candidate : std::span(padded).first(candidates.size())) {
+    size_t rank = 0;
+    for (const RankedNode& other : padded) rank += other.score < candidate.score;
+    candidates[rank + tie_counts[rank]++] = candidate;
+  }
 }
 
 }  // namespace
@@ -44,26 +68,30 @@ StrawTable::StrawTable(std::span<const NodeInfo> nodes) {
 
 Ranking StrawTable::rank_nodes(PgId pg, int depth) const {
   const uint64_t pg_seed = make_pg_seed(pg);
-  Ranking ranking;
+  // A separate pass, so that no mispredicted branch waits for the vector multiplications.
+  absl::FixedArray<uint64_t> masks(blocks_.size());
+  std::ranges::transform(blocks_, masks.begin(), [&](const StrawBlock& block) {
+    return filter_block(block, pg_seed, depth);
+  });
+
+  Ranking candidates;
   for (size_t block_index = 0; block_index < blocks_.size(); ++block_index) {
     const StrawBlock& block = blocks_[block_index];
-    for (uint64_t mask = filter_block(block, pg_seed, depth); mask != 0; mask &= mask - 1) {
+    for (uint64_t mask = masks[block_index]; mask != 0; mask &= mask - 1) {
       const size_t lane = std::countr_zero(mask);
       const size_t index = block_index * StrawBlock::kSize + lane;
       if (index >= nodes_.size()) break;
       const uint32_t hash = draw_straw_hash(pg_seed, block.node_seeds[lane]);
-      ranking.push_back({compute_straw_score(hash, nodes_[index].weight), &nodes_[index]});
+      candidates.push_back({compute_straw_score(hash, nodes_[index].weight), &nodes_[index]});
     }
   }
-  std::ranges::sort(ranking, [](const RankedNode& left, const RankedNode& right) {
-    return left.score != right.score ? left.score < right.score : left.node->id < right.node->id;
-  });
-  if (ranking.size() < nodes_.size()) {
+  sort_candidates(candidates);
+  if (candidates.size() < nodes_.size()) {
     // A rejected node could precede a candidate at or above the limit.
     const __uint128_t limit = __uint128_t{score_limit_} << depth;
-    while (!ranking.empty() && ranking.back().score >= limit) ranking.pop_back();
+    while (!candidates.empty() && candidates.back().score >= limit) candidates.pop_back();
   }
-  return ranking;
+  return candidates;
 }
 
 }  // namespace reckon

@@ -79,6 +79,22 @@ RC_GTEST_PROP(MapHistory, CorruptUpdateFailsWithoutEffectOrGivesAUsableMap, (boo
   }
 }
 
+RC_GTEST_PROP(MapHistory, EpochJumpReplacesAnAbandonedMap, ()) {
+  MapHistory monitor = start_history(generate_map(20));
+  MapHistory abandoned = monitor;
+  const MapPointer abandoned_map = append_random_deltas(abandoned, generate_index(20)).back();
+  RC_ASSERT(monitor.append_delta(MapEditor(monitor.get_map()).build_epoch_jump(1000)).has_value());
+  RC_ASSERT(monitor.get_stamp().epoch == Epoch{1001});
+  const MapPointer expected = append_random_deltas(monitor, generate_index(20)).back();
+
+  const Epoch epoch = abandoned_map->get_epoch();
+  RC_ASSERT(monitor.check_stamp(abandoned_map->get_stamp()).has_value());
+  RC_ASSERT(are_maps_equal(
+      *apply_map_update(abandoned_map, monitor.make_client_update(epoch)).value(), *expected));
+  RC_ASSERT(are_maps_equal(*abandoned.apply_update(monitor.make_node_update(epoch)).value().back(),
+                           *expected));
+}
+
 TEST(MapHistory, UpdatesOf600NodesMeetTheSizeTargets) {
   MapHistory history = start_history(make_synthetic_map({.max_weight = 4}).value());
   flap_rack(history, 1000);

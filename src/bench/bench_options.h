@@ -1,0 +1,41 @@
+#pragma once
+
+#include "bench/output_file.h"
+#include "bench/workload.h"
+#include "config/client_config.h"
+
+namespace reckon::bench {
+
+struct BenchOptions {
+  ClientConfig cluster;
+  std::string pool = "default";
+  // Must need no JSON escapes.
+  std::string key_prefix;
+  Workload workload;
+
+  // 1 <= thread_count <= connection_pool_count <= client_count.
+  uint32_t thread_count = 1;
+  uint32_t connection_pool_count = 1;
+  uint32_t client_count = 64;
+
+  // If set, the loop is open, with Poisson arrivals. Otherwise `concurrency` operations are in
+  // flight.
+  std::optional<double> ops_per_s;
+  uint32_t concurrency = 64;
+  Duration duration = 10s;
+  Duration timeout = 10s;
+
+  bool skips_preload = false;
+  // The timed phase starts no earlier than this.
+  WallTime start_time;
+  std::optional<OutputFile> history_file;
+  // Created when the preload is complete.
+  std::optional<std::string> ready_path;
+
+  // Returns the part of `total` that falls to one thread.
+  uint64_t get_thread_share(uint64_t total, uint32_t thread_index) const {
+    return total / thread_count + (thread_index < total % thread_count ? 1 : 0);
+  }
+};
+
+}  // namespace reckon::bench
