@@ -52,6 +52,19 @@ Result<KeyState> verify_read(const Operation& operation, const Object& object) {
   return KeyState{stat.version, get_fingerprint(*value_id)};
 }
 
+Result<void> verify_error(const Operation& operation, const Error& error,
+                          const KeySpace& key_space) {
+  if (error.code == ErrorCode::NotFound && key_space.must_exist(operation)) {
+    return make_error(ErrorCode::Corrupt, "not found, although it was written and never deleted");
+  }
+  if (error.code == ErrorCode::ConditionFailed && !operation.if_absent && !operation.if_version) {
+    return make_error(ErrorCode::Corrupt, "a condition failed, although the request had none");
+  }
+  if (error.code == ErrorCode::MapConflict)
+    return make_error(ErrorCode::Corrupt, "{}", error.message);
+  return {};
+}
+
 }  // namespace
 
 Outcome get_outcome(const Reply& reply) {
@@ -69,10 +82,7 @@ Outcome get_outcome(const Reply& reply) {
 }
 
 Result<void> verify_reply(const Operation& operation, const Reply& reply, KeySpace& key_space) {
-  if (has_error_code(reply, ErrorCode::NotFound) && key_space.must_exist(operation)) {
-    return make_error(ErrorCode::Corrupt, "not found, although it was written and never deleted");
-  }
-  if (!reply) return {};
+  if (!reply) return verify_error(operation, reply.error(), key_space);
   const Result<KeyState> state = operation.is_write() ? verify_write(operation, reply->stat.version)
                                                       : verify_read(operation, *reply);
   RECKON_RETURN_IF_ERROR(state);

@@ -235,7 +235,7 @@ void add_load_options(Command command, BenchArguments& arguments) {
   const Option rate = command
                           .add_option("--rate", options.ops_per_s,
                                       "Open loop: operations per second, over all clients")
-                          .set_range(0.01, 1e8);
+                          .set_range(0.01, 1e7);
   command
       .add_option("--concurrency", options.concurrency,
                   "Closed loop: operations in flight, over all clients")
