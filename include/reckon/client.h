@@ -13,7 +13,7 @@ struct ClientOptions {
   // Up to this many blocking calls at once run on their callers' threads, each with its own
   // connections. Further ones wait for the threads above.
   size_t max_direct_call_count = 32;
-  // With this many asynchronous calls in flight on a thread, the completion of another one runs
+  // With this many asynchronous calls in flight, the completion of another one runs
   // inside the call, with Unavailable.
   size_t max_pending_call_count = 65'536;
 };

@@ -7,9 +7,11 @@ set_target_properties(reckon PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINAR
 target_compile_definitions(reckon PRIVATE RECKON_VERSION="${PROJECT_VERSION}")
 target_link_options(reckon PRIVATE LINKER:--as-needed)
 target_link_libraries(reckon PRIVATE
+  absl::time
   CLI11::CLI11
   nlohmann_json::nlohmann_json
   reckon_bench
   reckon_config
   reckon_map
+  reckon_sdk
 )

@@ -6,7 +6,10 @@ namespace reckon {
 
 // Each add_NAME_commands() is defined in NAME_commands.cc and called from main.cc. Keep them
 // sorted.
+
 void add_bench_commands(Command root);
 void add_map_simulate_commands(Command root);
+void add_object_commands(Command root);
+void add_prefix_commands(Command root);
 
 }  // namespace reckon

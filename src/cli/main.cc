@@ -4,6 +4,8 @@ namespace reckon {
 namespace {
 
 void add_all_commands(Command root) {
+  add_object_commands(root);
+  add_prefix_commands(root);
   // Several files add subcommands to these groups.
   root.add_group("node", "Run and administer storage nodes");
   root.add_group("monitor", "Run and administer monitors");

@@ -15,6 +15,8 @@ size_t get_request_size(const MutateRequest& request) {
   return object.key.size() + object.metadata.size() + object.data.size();
 }
 
+size_t get_request_size(const ListRequest& request) { return get_encoded_size(request); }
+
 }  // namespace
 
 void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done) {
@@ -32,6 +34,10 @@ void ClientService::execute_request(const PoolInfo& pool, MutateRequest& request
   const PgId pg = get_pg(pool, get_key_hash(request.mutation.object.key));
   statistics_.mutations.data_bytes += request.mutation.object.data.size();
   pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done));
+}
+
+void ClientService::execute_request(const PoolInfo& /*pool*/, ListRequest& request, auto on_done) {
+  pg_host_->list_keys(std::move(request), std::move(on_done));
 }
 
 template <typename Body>
@@ -115,6 +121,7 @@ ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, M
                  statistics_.mutations},
       map_waits_(options.map_wait_limits) {
   register_request<ReadRequest>(messenger, reads_);
+  register_request<ListRequest>(messenger, reads_);
   register_request<MutateRequest>(messenger, mutations_);
   messenger.register_handler<GetMapRequest>({Role::Client, Role::Node, Role::Admin},
                                             std::bind_front(&ClientService::handle_get_map, this));

@@ -46,6 +46,7 @@ class ClientService {
   // Each consumes `request` and calls `on_done` once, with the Result of the reply's body.
   void execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done);
   void execute_request(const PoolInfo& pool, MutateRequest& request, auto on_done);
+  void execute_request(const PoolInfo& pool, ListRequest& request, auto on_done);
 
   void handle_get_map(const GetMapRequest& request, const Responder<ReplyHeader>& responder);
   Result<void> check_client_stamp(MapStamp stamp) const;

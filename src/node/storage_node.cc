@@ -136,6 +136,7 @@ void StorageNode::handle_map(const MapPointer& map) {
     pg_host_ = std::make_unique<PgHost>(get_member(), options_.pg, scheduler_, messenger_, store_,
                                         services);
     clients_.attach_pg_host(*pg_host_);
+    chunk_collector_.emplace(*pg_host_);
   }
   pg_host_->advance_map(map);
   // Only now have the pgs sealed the activations that this epoch ends.

@@ -4,6 +4,7 @@
 #include "node/client_service.h"
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
+#include "pg/chunk_collector.h"
 
 namespace reckon {
 
@@ -77,6 +78,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   HeartbeatSender heartbeats_;
   ClientService clients_;
   std::unique_ptr<PgHost> pg_host_;
+  std::optional<ChunkCollector> chunk_collector_;
   TaskScope tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "pg/peer_dispatcher.h"
 
 #include "pg/holder_service.h"
+#include "pg/store_scan.h"
 
 namespace reckon {
 namespace {
@@ -28,6 +29,12 @@ PeerDispatcher::PeerDispatcher(PgContext& context, PgTable& pgs) : context_(cont
   register_holder_handler<FetchRequestRowsRequest>();
   register_holder_handler<LookupRequest>();
   register_holder_handler<CopyRequest>();
+  context_.messenger.register_handler<ScanStoreRequest>(
+      {Role::Node}, [this](const ScanStoreRequest& request, const Responder<StoreScan>& responder) {
+        for (const PgView& view : request.views) apply_view(view);
+        responder.send_reply(
+            scan_all_keys(context_, request.pool, get_pg_indexes(request.views), request.range));
+      });
   context_.messenger.register_handler<SealedNotice>({Role::Node},
                                                     [this](const SealedNotice& notice) {
                                                       if (Pg* const pg = pgs_.find_pg(notice.pg))
@@ -63,6 +70,13 @@ void PeerDispatcher::register_replication_handlers() {
       });
 }
 
+void PeerDispatcher::apply_view(const PgView& view) {
+  if (Pg* const pg = pgs_.find_pg(view.pg)) {
+    pg->get_membership().apply_record(view.record);
+    pg->get_membership().get_replica().apply_watermark(view.record.writable.id, view.committed);
+  }
+}
+
 Result<ActiveMember*> PeerDispatcher::find_active_member(PgId id, ActivationId activation) {
   if (Pg* const pg = pgs_.find_pg(id)) return pg->get_membership().find_active_member(activation);
   return make_error(ErrorCode::Sealed, "node {} has no copy of pg {}", context_.self.node_id, id);
@@ -92,16 +106,12 @@ Task<void> PeerDispatcher::dispatch_peering_request(Request request,
 
 template <typename Request>
 void PeerDispatcher::register_holder_handler() {
-  context_.messenger.register_handler<Request>({Role::Node}, [this](Request request,
-                                                                    auto responder) {
-    const PgView& view = request.view;
-    if (Pg* const pg = pgs_.find_pg(view.pg)) {
-      pg->get_membership().apply_record(view.record);
-      pg->get_membership().get_replica().apply_watermark(view.record.writable.id, view.committed);
-    }
-    tasks_.spawn(
-        send_result(serve_holder_request(context_, std::move(request)), std::move(responder)));
-  });
+  context_.messenger.register_handler<Request>(
+      {Role::Node}, [this](Request request, auto responder) {
+        apply_view(request.view);
+        tasks_.spawn(
+            send_result(serve_holder_request(context_, std::move(request)), std::move(responder)));
+      });
 }
 
 }  // namespace reckon

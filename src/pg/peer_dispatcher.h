@@ -19,6 +19,7 @@ class PeerDispatcher {
   template <typename Request>
   Task<void> dispatch_peering_request(Request request,
                                       Responder<typename Request::Reply> responder);
+  void apply_view(const PgView& view);
   Result<ActiveMember*> find_active_member(PgId id, ActivationId activation);
 
   PgContext& context_;

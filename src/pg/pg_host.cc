@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "pg/holder_client.h"
+#include "pg/member_listing.h"
 
 namespace reckon {
 namespace {
@@ -68,6 +69,24 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
       });
 }
 
+void PgHost::list_keys(ListRequest request, Callback<Result<ListResult>> on_done) {
+  read_tasks_.spawn(forward_result(list_after_barriers(std::move(request)), std::move(on_done)));
+}
+
+Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
+  std::vector<Future<Result<PgView>>> barriers;
+  for (const uint32_t index : request.pg_indexes) {
+    const PgId id{request.pool, index};
+    if (pgs_.find_pg(id) == nullptr) continue;
+    pass_read_barrier(id, std::string(kAllKeys), barriers.emplace_back().get_callback());
+  }
+  std::vector<PgView> views;
+  for (const auto& barrier : barriers) {
+    if (Result<PgView> view = co_await barrier) views.push_back(std::move(*view));
+  }
+  co_return co_await list_member_keys(context_, std::move(request), std::move(views));
+}
+
 void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done) {
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_member()) return on_done(make_ownership_error(id, "a member"));
@@ -104,6 +123,11 @@ void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationR
 
 std::vector<PgId> PgHost::list_peering_pgs() const {
   return pgs_.list_pgs([](const Pg& pg) { return !pg.is_active() && pg.is_primary(); });
+}
+
+bool PgHost::is_primary(PgId id) const {
+  const Pg* const pg = pgs_.find_pg(id);
+  return pg != nullptr && pg->is_primary();
 }
 
 size_t PgHost::count_assigned_pgs() const {

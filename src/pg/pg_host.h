@@ -2,6 +2,7 @@
 
 #include "map/assignment_tracker.h"
 #include "pg/peer_dispatcher.h"
+#include "protocol/list_messages.h"
 
 namespace reckon {
 
@@ -22,6 +23,7 @@ class PgHost {
   void read_object(PgId id, std::string key, ByteRange range,
                    Callback<Result<StoredObject>> on_done);
   void mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done);
+  void list_keys(ListRequest request, Callback<Result<ListResult>> on_done);
   // Returns a view that covers every write to `key`, or to kAllKeys, acknowledged before this call.
   void pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done);
 
@@ -29,8 +31,11 @@ class PgHost {
   std::vector<PgId> list_peering_pgs() const;
   // Returns the number of pgs whose replica set contains this node.
   size_t count_assigned_pgs() const;
+  bool is_primary(PgId id) const;
+  PgContext& get_context() { return context_; }
 
  private:
+  Task<Result<ListResult>> list_after_barriers(ListRequest request);
   tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
   void schedule_maintenance();
   void run_maintenance();

@@ -31,6 +31,15 @@ struct PgOptions {
   uint32_t busy_copy_page_bytes = 128 * kKiB;
   // A member with more ranges than this closes its gaps first, so that pg records stay small.
   size_t max_range_count = 16;
+
+  // Limits on one scan of the index, which holds the event loop.
+  size_t max_scan_row_count = 2048;
+  Duration max_scan_duration = 1ms;
+  // How long the chunks of a replaced object remain, so that reads in progress can finish.
+  Duration chunk_grace_period = 10s;
+  // The pause between two scans for abandoned uploads, and after each upload in a scan.
+  Duration upload_scan_interval = 5min;
+  Duration upload_scan_step_delay = 20ms;
 };
 
 }  // namespace reckon

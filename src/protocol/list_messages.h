@@ -4,12 +4,15 @@
 
 #include "protocol/client_messages.h"
 #include "protocol/key_range.h"
+#include "protocol/peer_messages.h"
 
 namespace reckon {
 
 struct KeyEntry {
   std::string key;
   ObjectInfo info;
+
+  bool is_valid() const { return is_valid_key(key); }
 };
 
 // The result of scanning a KeyRange from its start.
@@ -35,11 +38,15 @@ struct ListRequest {
 
   RequestHeader header;
   PoolId pool;
+  // Ascending.
   std::vector<uint32_t> pg_indexes;
   KeyRange range;
   uint32_t max_entry_count = 0;
 
-  bool is_valid() const { return max_entry_count > 0; }
+  bool is_valid() const {
+    return max_entry_count > 0 &&
+           std::ranges::adjacent_find(pg_indexes, std::greater_equal()) == pg_indexes.end();
+  }
 };
 
 // What one store holds of one pg.
@@ -61,7 +68,8 @@ struct ScanStoreRequest {
   using Reply = StoreScan;
 
   PoolId pool;
-  std::vector<uint32_t> pg_indexes;
+  // Sorted by pg.
+  std::vector<PgView> views;
   KeyRange range;
 };
 

@@ -1,0 +1,90 @@
+#include "cli/local_file.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+
+namespace reckon {
+namespace {
+
+tl::unexpected<Error> make_file_error(std::string_view action, const std::string& path) {
+  return make_error(ErrorCode::IoError, "cannot {} {:?}: {}", action, path, std::strerror(errno));
+}
+
+FilePointer open_file(const std::string& path, const char* mode, int standard_descriptor) {
+  return {path == "-" ? ::fdopen(::dup(standard_descriptor), mode) : std::fopen(path.c_str(), mode),
+          std::fclose};
+}
+
+mode_t get_new_file_mode() {
+  const mode_t mask = ::umask(0);
+  ::umask(mask);
+  return DEFFILEMODE & ~mask;
+}
+
+}  // namespace
+
+Result<InputFile> InputFile::open(const std::string& path) {
+  FilePointer file = open_file(path, "rb", STDIN_FILENO);
+  if (!file) return make_file_error("open", path);
+  return InputFile(path, std::move(file));
+}
+
+uint64_t InputFile::get_size() const {
+  struct stat status = {};
+  return ::fstat(::fileno(file_.get()), &status) == 0 ? status.st_size : 0;
+}
+
+Result<Bytes> InputFile::read(size_t max_size) {
+  size_t size = 0;
+  const Bytes buffer = Bytes::create(
+      max_size, [&](char* data) { size = std::fread(data, 1, max_size, file_.get()); });
+  if (std::ferror(file_.get()) != 0) return make_file_error("read", path_);
+  return buffer.slice(0, size);
+}
+
+OutputFile::~OutputFile() {
+  if (!temporary_path_.empty()) ::unlink(temporary_path_.c_str());
+}
+
+Result<void> OutputFile::open() {
+  struct stat status = {};
+  const bool exists = ::stat(path_.c_str(), &status) == 0;
+  if (path_ == "-" || (exists && !S_ISREG(status.st_mode))) {
+    file_ = open_file(path_, "wb", STDOUT_FILENO);
+    if (!file_) return make_file_error("open", path_);
+    return {};
+  }
+  if (exists) {
+    if (::access(path_.c_str(), W_OK) != 0) return make_file_error("write", path_);
+    // The target of a symbolic link is replaced, not the link.
+    path_ = std::filesystem::canonical(path_);
+  }
+  std::string temporary_path = std::filesystem::path(path_).replace_filename(".reckon-get-XXXXXX");
+  const int descriptor = ::mkstemp(temporary_path.data());
+  if (descriptor < 0) return make_file_error("create", path_);
+  temporary_path_ = std::move(temporary_path);
+  file_.reset(::fdopen(descriptor, "wb"));
+  const mode_t mode = exists ? status.st_mode & ACCESSPERMS : get_new_file_mode();
+  if (!file_ || ::fchmod(descriptor, mode) != 0) return make_file_error("create", path_);
+  return {};
+}
+
+Result<void> OutputFile::write(std::string_view data) {
+  if (std::fwrite(data.data(), 1, data.size(), file_.get()) == data.size()) return {};
+  return make_file_error("write", path_);
+}
+
+Result<void> OutputFile::commit() {
+  if (std::fclose(file_.release()) != 0) return make_file_error("write", path_);
+  if (temporary_path_.empty()) return {};
+  if (::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+    return make_file_error("replace", path_);
+  }
+  temporary_path_.clear();
+  return {};
+}
+
+}  // namespace reckon

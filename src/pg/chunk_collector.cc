@@ -1,0 +1,199 @@
+#include "pg/chunk_collector.h"
+
+#include "common/event_counter.h"
+#include "protocol/key_range.h"
+#include "runtime/backoff.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMaxQueueLength = 32'768;
+constexpr size_t kDeletionWindow = 32;
+
+// Completions run in the middle of the pg's own work, which a resumed task must not re-enter.
+template <typename T>
+Callback<T> make_deferred_callback(Scheduler& scheduler, const Future<T>& future) {
+  return [&scheduler, future](T value) {
+    scheduler.defer(std::bind_front(future.get_callback(), std::move(value)));
+  };
+}
+
+}  // namespace
+
+ChunkCollector::ChunkCollector(PgHost& host)
+    : host_(host),
+      context_(host.get_context()),
+      last_request_id_{.client_id = context_.scheduler.generate_random()} {
+  context_.store.set_manifest_listener(
+      std::bind_front(&ChunkCollector::handle_replaced_manifest, this));
+  scan_task_.spawn(scan_periodically());
+}
+
+ChunkCollector::~ChunkCollector() { context_.store.set_manifest_listener(nullptr); }
+
+void ChunkCollector::handle_replaced_manifest(PgId pg, std::string_view key) {
+  if (get_key_space(key) == KeySpace::Chunk || !host_.is_primary(pg) ||
+      changed_objects_.size() == kMaxQueueLength) {
+    return;
+  }
+  changed_objects_.emplace(pg.pool, get_key_hash(key));
+  if (change_task_.get_task_count() == 0) change_task_.spawn(examine_changed_objects());
+}
+
+Task<void> ChunkCollector::examine_changed_objects() {
+  while (!changed_objects_.empty()) {
+    for (const auto& [pool, key_hash] : std::exchange(changed_objects_, {})) {
+      // The first pass starts inside a change to the store, which must finish first.
+      co_await sleep_for(context_.scheduler, 0s);
+      co_await examine_uploads(pool, make_internal_key(KeySpace::Chunk, key_hash, {}), 0s);
+    }
+  }
+}
+
+Task<void> ChunkCollector::scan_periodically() {
+  while (true) {
+    co_await sleep_for(context_.scheduler,
+                       apply_jitter(context_.scheduler, context_.options.upload_scan_interval));
+    const MapPointer map = context_.map;
+    for (const PoolInfo& pool : map->get_pools()) {
+      for (const KeySpace space : {KeySpace::Upload, KeySpace::Chunk}) {
+        co_await examine_uploads(pool.id, std::string(1, static_cast<char>(space)),
+                                 context_.options.upload_scan_step_delay);
+      }
+    }
+  }
+}
+
+Task<void> ChunkCollector::examine_uploads(PoolId pool, std::string prefix, Duration step_delay) {
+  std::string start_key = prefix;
+  while (const auto row = co_await find_existing_key(pool, prefix, start_key)) {
+    start_key = get_key_successor(row->key);
+    const std::optional<UploadKeys> keys = UploadKeys::parse_key(row->key);
+    const bool is_chunk = get_key_space(row->key) == KeySpace::Chunk;
+    if (keys && is_chunk) start_key = get_prefix_end(keys->make_chunk_prefix());
+    if (keys && host_.is_primary(row->pg)) {
+      co_await (is_chunk ? examine_chunks(row->pg, *keys, row->key)
+                         : expire_marker(row->pg, row->key));
+    }
+    co_await sleep_for(context_.scheduler, step_delay);
+  }
+}
+
+Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key) {
+  const Result<StoredObject> stored = co_await read_key(pg, marker_key);
+  if (!stored) co_return;
+  const Result<UploadMarker> marker = decode<UploadMarker>(stored->data);
+  if (!marker || marker->expiry_time >= context_.services.get_cluster_time()) co_return;
+  RECKON_COUNT_EVENT("pg_upload_expired");
+  // The condition lets a concurrent renewal win. A deletion calls handle_replaced_manifest().
+  const Condition is_unchanged{.kind = ConditionKind::HasVersion, .version = stored->info.sequence};
+  std::ignore = co_await delete_key(pg, std::move(marker_key), {is_unchanged});
+}
+
+Task<void> ChunkCollector::examine_chunks(PgId pg, UploadKeys keys, std::string chunk_key) {
+  if (queued_prefixes_.contains(keys.make_chunk_prefix())) co_return;
+  // The order of these reads is the proof. The chunk shows that the marker was created. Its absence
+  // afterwards shows that the upload can no longer commit. Only then is the manifest conclusive.
+  const Result<StoredObject> chunk = co_await read_key(pg, std::move(chunk_key));
+  if (!chunk) co_return;
+  const std::string object_key = make_object_key(chunk->metadata.view());
+  if (!is_valid_key(object_key) || get_key_hash(object_key) != keys.key_hash) co_return;
+  const Result<StoredObject> marker = co_await read_key(pg, keys.make_marker_key());
+  if (!marker || marker->info.exists()) co_return;
+  const Result<StoredObject> object = co_await read_key(pg, object_key);
+  if (!object) co_return;
+
+  ClosedUpload upload{pg, keys};
+  if (object->info.kind == ObjectKind::Manifest) {
+    const Result<Manifest> manifest = decode<Manifest>(object->data);
+    // A manifest in a newer format may reference anything.
+    if (!manifest) co_return;
+    if (manifest->upload_id == keys.upload_id) {
+      for (const Extent& extent : manifest->extents) upload.referenced_extents.insert(extent.id);
+    }
+  }
+  if (!co_await find_unreferenced_key(upload, {}) || deletion_queue_.size() == kMaxQueueLength) {
+    co_return;
+  }
+  if (upload.referenced_extents.empty()) queued_prefixes_.insert(keys.make_chunk_prefix());
+  upload.deletion_time = context_.scheduler.get_time() + context_.options.chunk_grace_period;
+  deletion_queue_.push_back(std::move(upload));
+  if (deletion_task_.get_task_count() == 0) deletion_task_.spawn(delete_queued_uploads());
+}
+
+Task<void> ChunkCollector::delete_queued_uploads() {
+  for (; !deletion_queue_.empty(); deletion_queue_.pop_front()) {
+    const ClosedUpload& upload = deletion_queue_.front();
+    co_await sleep_for(
+        context_.scheduler,
+        std::max<Duration>(upload.deletion_time - context_.scheduler.get_time(), 0s));
+    co_await delete_unreferenced_keys(upload);
+    queued_prefixes_.erase(upload.keys.make_chunk_prefix());
+  }
+}
+
+Task<void> ChunkCollector::delete_unreferenced_keys(ClosedUpload upload) {
+  std::deque<Future<Result<MutationResult>>> deletions;
+  std::string start_key;
+  while (auto key = co_await find_unreferenced_key(upload, start_key)) {
+    RECKON_COUNT_EVENT("pg_chunk_collected");
+    start_key = get_key_successor(*key);
+    deletions.push_back(delete_key(upload.pg, std::move(*key), {}));
+    if (deletions.size() < kDeletionWindow) continue;
+    if (!co_await deletions.front()) co_return;
+    deletions.pop_front();
+  }
+  if (!deletions.empty()) std::ignore = co_await deletions.back();
+}
+
+Task<std::optional<std::string>> ChunkCollector::find_unreferenced_key(const ClosedUpload& upload,
+                                                                       std::string start_key) {
+  const std::string prefix = upload.keys.make_chunk_prefix();
+  while (auto row =
+             co_await find_existing_key(upload.pg.pool, prefix, std::max(start_key, prefix))) {
+    const ExtentId extent_id = get_extent_id(row->key);
+    if (extent_id == kPartListExtentId || !upload.referenced_extents.contains(extent_id)) {
+      co_return std::move(row->key);
+    }
+    start_key = get_prefix_end(upload.keys.make_extent_prefix(extent_id));
+    co_await sleep_for(context_.scheduler, 0s);
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<IndexedObject>> ChunkCollector::find_existing_key(PoolId pool,
+                                                                     std::string prefix,
+                                                                     std::string start_key) {
+  while (true) {
+    std::unique_ptr<KeyCursor> cursor = context_.store.open_cursor(pool);
+    cursor->seek_key(start_key);
+    for (size_t row_count = 0; row_count < context_.options.max_scan_row_count; ++row_count) {
+      const IndexedObject* const row = cursor->get_object();
+      if (row == nullptr || !row->key.starts_with(prefix)) co_return std::nullopt;
+      if (row->info.exists()) co_return *row;
+      start_key = get_key_successor(row->key);
+      cursor->advance_key();
+    }
+    cursor.reset();
+    co_await sleep_for(context_.scheduler, 0s);
+  }
+}
+
+Future<Result<StoredObject>> ChunkCollector::read_key(PgId pg, std::string key) {
+  Future<Result<StoredObject>> object;
+  host_.read_object(pg, std::move(key), {.length = 0},
+                    make_deferred_callback(context_.scheduler, object));
+  return object;
+}
+
+Future<Result<MutationResult>> ChunkCollector::delete_key(PgId pg, std::string key,
+                                                          std::vector<Condition> conditions) {
+  ++last_request_id_.number;
+  last_request_id_.creation_time = context_.services.get_cluster_time();
+  Future<Result<MutationResult>> result;
+  host_.mutate_object(pg, {last_request_id_, {std::move(key)}, std::move(conditions)},
+                      make_deferred_callback(context_.scheduler, result));
+  return result;
+}
+
+}  // namespace reckon

@@ -1,0 +1,146 @@
+#include "pg/member_listing.h"
+
+#include <set>
+
+#include "common/event_counter.h"
+#include "map/placement.h"
+#include "pg/holder_client.h"
+
+namespace reckon {
+namespace {
+
+// Returns whether `store` can have no version whose tombstone `other` has purged (safety rule S10).
+bool has_seen_purged_deletions(const PgClaims& store, const PgClaims& other) {
+  return other.purge_floor <= std::max(store.purge_floor, store.ranges.get_prefix_end());
+}
+
+// Merges scans of this store and of other holders, until they cover the history of each pg.
+class HolderMerge {
+ public:
+  HolderMerge(PgContext& context, ListRequest request, std::vector<PgView> views)
+      : context_(context),
+        request_(std::move(request)),
+        pool_(*context.map->find_pool(request_.pool)) {
+    StoreScan scan = scan_all_keys(context_, pool_.id, get_pg_indexes(views), request_.range);
+    for (size_t index = 0; index < views.size(); ++index) {
+      PgProgress& pg = pgs_[views[index].pg.index];
+      pg = {std::move(views[index]), std::move(scan.claims[index])};
+      pg.needed = pg.local_claims.ranges.get_missing({0, pg.view.committed});
+      pg.holders = rank_holders(context_, pg.view, pg.needed);
+    }
+    merge_batch(std::move(scan.batch), {});
+  }
+
+  Task<void> scan_holders() {
+    for (size_t rank = 0;; ++rank) {
+      std::map<NodeId, std::vector<PgView>> views_by_holder;
+      for (const auto& [index, pg] : pgs_) {
+        if (!pg.needed.is_empty() && rank < pg.holders.size()) {
+          views_by_holder[pg.holders[rank]].push_back(pg.view);
+        }
+      }
+      if (views_by_holder.empty()) co_return;
+      std::map<NodeId, Future<Result<StoreScan>>> replies;
+      for (const auto& [holder, views] : views_by_holder) {
+        replies[holder] =
+            context_.call_peer(holder, ScanStoreRequest{pool_.id, views, request_.range},
+                               {context_.options.peer_timeout, Channel::Bulk});
+      }
+      for (const auto& [holder, views] : views_by_holder) {
+        Result<StoreScan> scan = co_await replies[holder];
+        if (scan && scan->claims.size() == views.size()) merge_scan(views, std::move(*scan));
+      }
+    }
+  }
+
+  ListResult build_result() const {
+    ListResult result{.batch = {.next_key = end_key_}};
+    for (const auto& [index, pg] : pgs_) {
+      if (pg.needed.is_empty()) result.pg_indexes.push_back(index);
+    }
+    std::string next_start_key;
+    for (const auto& [key, info] : versions_) {
+      if (end_key_ && key >= *end_key_) break;
+      if (key < next_start_key || !info.exists() ||
+          !std::ranges::binary_search(result.pg_indexes, get_pg_index(key))) {
+        continue;
+      }
+      if (result.batch.entries.size() == request_.max_entry_count) {
+        result.batch.next_key = key;
+        break;
+      }
+      result.batch.entries.push_back({key, info});
+      next_start_key = request_.range.get_next_start_key(key);
+    }
+    return result;
+  }
+
+ private:
+  struct PgProgress {
+    PgView view;
+    PgClaims local_claims;
+    // The sequence numbers that no merged scan covers.
+    RangeSet needed;
+    std::vector<NodeId> holders;
+  };
+
+  uint32_t get_pg_index(std::string_view key) const {
+    return get_pg(pool_, get_key_hash(key)).index;
+  }
+
+  void merge_scan(const std::vector<PgView>& views, StoreScan scan) {
+    std::set<uint32_t> rejected_pg_indexes;
+    for (size_t index = 0; index < views.size(); ++index) {
+      PgProgress& pg = pgs_[views[index].pg.index];
+      const PgClaims& claims = scan.claims[index];
+      if (has_seen_purged_deletions(pg.local_claims, claims) &&
+          has_seen_purged_deletions(claims, pg.local_claims)) {
+        pg.needed.remove(claims.ranges);
+      } else {
+        RECKON_COUNT_EVENT("pg_list_purge_floor_mismatch");
+        rejected_pg_indexes.insert(pg.view.pg.index);
+      }
+    }
+    merge_batch(std::move(scan.batch), rejected_pg_indexes);
+  }
+
+  void merge_batch(KeyBatch batch, const std::set<uint32_t>& rejected_pg_indexes) {
+    if (batch.next_key && (!end_key_ || *batch.next_key < *end_key_)) end_key_ = batch.next_key;
+    for (KeyEntry& entry : batch.entries) {
+      if (rejected_pg_indexes.contains(get_pg_index(entry.key))) continue;
+      ObjectInfo& latest = versions_[std::move(entry.key)];
+      if (entry.info.sequence > latest.sequence) latest = std::move(entry.info);
+    }
+  }
+
+  PgContext& context_;
+  const ListRequest request_;
+  const PoolInfo pool_;
+  std::map<uint32_t, PgProgress> pgs_;
+  std::map<std::string, ObjectInfo> versions_;
+  // Every merged scan covers the keys below this one.
+  std::optional<std::string> end_key_;
+};
+
+}  // namespace
+
+Task<Result<ListResult>> list_member_keys(PgContext& context, ListRequest request,
+                                          std::vector<PgView> views) {
+  if (context.map->find_pool(request.pool) == nullptr) {
+    co_return make_error(ErrorCode::PoolNotFound, "pool id {} was deleted", request.pool);
+  }
+  const bool has_whole_history = std::ranges::all_of(views, [&](const PgView& view) {
+    return context.store.get_replica(view.pg).claims.get_prefix_end() >= view.committed;
+  });
+  if (has_whole_history) {
+    const std::vector<uint32_t> pg_indexes = get_pg_indexes(views);
+    co_return ListResult{pg_indexes, scan_existing_keys(context, request.pool, pg_indexes,
+                                                        request.range, request.max_entry_count)};
+  }
+  RECKON_COUNT_EVENT("pg_list_through_holders");
+  HolderMerge merge(context, std::move(request), std::move(views));
+  co_await merge.scan_holders();
+  co_return merge.build_result();
+}
+
+}  // namespace reckon

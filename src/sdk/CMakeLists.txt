@@ -1,0 +1,1 @@
+reckon_add_module(sdk reckon_client reckon_config reckon_net)

@@ -1,0 +1,225 @@
+#include "reckon/client.h"
+
+#include "client/key_lister.h"
+#include "client/map_queries.h"
+#include "client/multipart.h"
+#include "sdk/stream_adapters.h"
+
+namespace reckon {
+namespace {
+
+// Returns an argument in a form that outlives the call.
+template <typename T>
+auto own_argument(T& argument) {
+  if constexpr (std::is_same_v<T, std::string_view>) {
+    return std::string(argument);
+  } else {
+    return std::move(argument);
+  }
+}
+
+// Makes a call for CallDispatcher from a method of ClientCore, or from a coroutine whose first
+// parameter is a RequestRouter.
+template <typename Function, typename... Arguments>
+auto bind_call(Function function, Arguments... arguments) {
+  return
+      [function, ... arguments = own_argument(arguments)](ClientCore& core, auto on_done) mutable {
+        if constexpr (std::is_member_function_pointer_v<Function>) {
+          (core.*function)(std::move(arguments)..., std::move(on_done));
+        } else {
+          RequestRouter& router = core.get_router();
+          router.run_task(function(router, std::move(arguments)...), std::move(on_done));
+        }
+      };
+}
+
+template <typename T, typename... Arguments>
+Result<T> run_call(CallDispatcher& dispatcher, Arguments... arguments) {
+  return dispatcher.run_call<T>(bind_call(std::move(arguments)...));
+}
+
+template <typename T, typename... Arguments>
+void submit_call(CallDispatcher& dispatcher, Completion<T> on_done, Arguments... arguments) {
+  dispatcher.submit_bounded_call<T>(dispatcher.select_background_loop(),
+                                    bind_call(std::move(arguments)...), std::move(on_done));
+}
+
+ObjectPath make_path(std::string_view pool, std::string_view key) {
+  return {std::string(pool), std::string(key)};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::open(const std::string& config_path,
+                                             ClientOptions options) {
+  if (options.thread_count == 0) {
+    return make_error(ErrorCode::InvalidArgument, "thread_count must be at least 1");
+  }
+  Result<ClientConfig> config = load_client_config(config_path);
+  RECKON_RETURN_IF_ERROR(config);
+  return std::unique_ptr<Client>(
+      new Client(std::make_unique<CallDispatcher>(std::move(*config), options)));
+}
+
+Client::Client(std::unique_ptr<CallDispatcher> dispatcher) : dispatcher_(std::move(dispatcher)) {}
+
+Client::~Client() = default;
+
+uint64_t Client::get_epoch() const { return dispatcher_->get_epoch(); }
+
+Result<Version> Client::put(std::string_view pool, std::string_view key, Bytes data,
+                            PutOptions options) {
+  return run_call<Version>(*dispatcher_, &ClientCore::put, pool, key, std::move(data),
+                           std::move(options));
+}
+
+void Client::put_async(std::string_view pool, std::string_view key, Bytes data, PutOptions options,
+                       Completion<Version> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), &ClientCore::put, pool, key, std::move(data),
+              std::move(options));
+}
+
+Result<Object> Client::get(std::string_view pool, std::string_view key, GetOptions options) {
+  return run_call<Object>(*dispatcher_, &ClientCore::get, pool, key, options);
+}
+
+void Client::get_async(std::string_view pool, std::string_view key, GetOptions options,
+                       Completion<Object> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), &ClientCore::get, pool, key, options);
+}
+
+Result<ObjectStat> Client::stat(std::string_view pool, std::string_view key, StatOptions options) {
+  return run_call<ObjectStat>(*dispatcher_, &ClientCore::stat, pool, key, options);
+}
+
+void Client::stat_async(std::string_view pool, std::string_view key, StatOptions options,
+                        Completion<ObjectStat> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), &ClientCore::stat, pool, key, options);
+}
+
+Result<Version> Client::remove(std::string_view pool, std::string_view key, RemoveOptions options) {
+  return run_call<Version>(*dispatcher_, &ClientCore::remove, pool, key, options);
+}
+
+void Client::remove_async(std::string_view pool, std::string_view key, RemoveOptions options,
+                          Completion<Version> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), &ClientCore::remove, pool, key, options);
+}
+
+Result<ListPage> Client::list(std::string_view pool, ListOptions options) {
+  return run_call<ListPage>(*dispatcher_, list_objects, pool, std::move(options));
+}
+
+void Client::list_async(std::string_view pool, ListOptions options, Completion<ListPage> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), list_objects, pool, std::move(options));
+}
+
+Result<MultipartUpload> Client::create_upload(std::string_view pool, std::string_view key,
+                                              CreateUploadOptions options) {
+  return run_call<MultipartUpload>(*dispatcher_, reckon::create_upload, make_path(pool, key),
+                                   std::move(options));
+}
+
+void Client::create_upload_async(std::string_view pool, std::string_view key,
+                                 CreateUploadOptions options, Completion<MultipartUpload> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), reckon::create_upload, make_path(pool, key),
+              std::move(options));
+}
+
+Result<std::vector<ListedPart>> Client::list_parts(MultipartUpload upload, RequestOptions options) {
+  return run_call<std::vector<ListedPart>>(*dispatcher_, reckon::list_parts, std::move(upload),
+                                           options.timeout);
+}
+
+void Client::list_parts_async(MultipartUpload upload, RequestOptions options,
+                              Completion<std::vector<ListedPart>> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), reckon::list_parts, std::move(upload),
+              options.timeout);
+}
+
+Result<std::vector<ListedUpload>> Client::list_uploads(std::string_view pool,
+                                                       std::string_view prefix,
+                                                       RequestOptions options) {
+  return run_call<std::vector<ListedUpload>>(*dispatcher_, reckon::list_uploads, pool, prefix,
+                                             options.timeout);
+}
+
+void Client::list_uploads_async(std::string_view pool, std::string_view prefix,
+                                RequestOptions options,
+                                Completion<std::vector<ListedUpload>> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), reckon::list_uploads, pool, prefix,
+              options.timeout);
+}
+
+Result<Version> Client::complete_upload(MultipartUpload upload, std::vector<SelectedPart> parts,
+                                        PutOptions options) {
+  return run_call<Version>(*dispatcher_, reckon::complete_upload, std::move(upload),
+                           std::move(parts), std::move(options));
+}
+
+void Client::complete_upload_async(MultipartUpload upload, std::vector<SelectedPart> parts,
+                                   PutOptions options, Completion<Version> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), reckon::complete_upload, std::move(upload),
+              std::move(parts), std::move(options));
+}
+
+Result<void> Client::abort_upload(MultipartUpload upload, RequestOptions options) {
+  return run_call<void>(*dispatcher_, reckon::abort_upload, std::move(upload), options.timeout);
+}
+
+void Client::abort_upload_async(MultipartUpload upload, RequestOptions options,
+                                Completion<void> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), reckon::abort_upload, std::move(upload),
+              options.timeout);
+}
+
+Result<std::vector<std::string>> Client::list_pools(RequestOptions options) {
+  return run_call<std::vector<std::string>>(*dispatcher_, list_pool_names, options.timeout);
+}
+
+void Client::list_pools_async(RequestOptions options,
+                              Completion<std::vector<std::string>> on_done) {
+  submit_call(*dispatcher_, std::move(on_done), list_pool_names, options.timeout);
+}
+
+Result<ObjectLocation> Client::locate(std::string_view pool, std::string_view key,
+                                      RequestOptions options) {
+  return run_call<ObjectLocation>(*dispatcher_, locate_object, pool, key, options.timeout);
+}
+
+std::unique_ptr<ObjectWriter> Client::open_writer(std::string_view pool, std::string_view key,
+                                                  PutOptions options) {
+  ClientLoop& loop = dispatcher_->select_background_loop();
+  return adapt_stream(
+      *dispatcher_, loop,
+      StreamWriter(loop.core.get_router(), make_path(pool, key), std::move(options)));
+}
+
+std::unique_ptr<ObjectWriter> Client::open_part_writer(MultipartUpload upload, uint32_t part_number,
+                                                       RequestOptions options) {
+  ClientLoop& loop = dispatcher_->select_background_loop();
+  return adapt_stream(
+      *dispatcher_, loop,
+      StreamWriter(loop.core.get_router(), std::move(upload), part_number, options.timeout));
+}
+
+Result<std::unique_ptr<ObjectReader>> Client::open_reader(std::string_view pool,
+                                                          std::string_view key,
+                                                          GetOptions options) {
+  return CallDispatcher::wait_for_result<std::unique_ptr<ObjectReader>>(
+      [&](auto on_done) { open_reader_async(pool, key, options, std::move(on_done)); });
+}
+
+void Client::open_reader_async(std::string_view pool, std::string_view key, GetOptions options,
+                               Completion<std::unique_ptr<ObjectReader>> on_done) {
+  CallDispatcher& dispatcher = *dispatcher_;
+  ClientLoop& loop = dispatcher.select_background_loop();
+  dispatcher.submit_bounded_call<StreamReader>(
+      loop, bind_call(&StreamReader::open, make_path(pool, key), options),
+      [&dispatcher, &loop, on_done = std::move(on_done)](Result<StreamReader> reader) {
+        if (!reader) return on_done(forward_error(reader));
+        on_done(adapt_stream(dispatcher, loop, std::move(*reader)));
+      });
+}
+
+}  // namespace reckon

@@ -1,0 +1,118 @@
+#include "sdk/stream_adapters.h"
+
+namespace reckon {
+namespace {
+
+// Owns a stream that is used, and finally destroyed, only on the thread of its loop.
+template <typename Stream>
+class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
+ public:
+  StreamHandle(CallDispatcher& dispatcher, ClientLoop& loop, Stream stream)
+      : dispatcher_(dispatcher),
+        loop_(loop),
+        stream_(std::make_unique<Stream>(std::move(stream))) {}
+
+  ~StreamHandle() {
+    dispatcher_.submit_call<void>(
+        loop_,
+        [stream = std::move(stream_)](ClientCore& core, Callback<Result<void>> on_done) mutable {
+          core.get_router().run_task(discard_stream(std::move(stream)), std::move(on_done));
+        },
+        [](const Result<void>&) {});
+  }
+
+  // Runs the coroutine `method` of the stream, which stays alive until it completes.
+  template <typename T, typename... Arguments>
+  void submit_call(Completion<T> on_done, Task<Result<T>> (Stream::*method)(Arguments...),
+                   Arguments... arguments) {
+    if (is_busy_.exchange(true)) {
+      return on_done(make_error(ErrorCode::InvalidArgument, "the stream has a call in flight"));
+    }
+    dispatcher_.submit_call<T>(
+        loop_,
+        [task = (*stream_.*method)(std::move(arguments)...)](
+            ClientCore& core, Callback<Result<T>> on_result) mutable {
+          core.get_router().run_task(std::move(task), std::move(on_result));
+        },
+        [self = this->shared_from_this(), on_done = std::move(on_done)](Result<T> result) {
+          self->is_busy_ = false;
+          on_done(std::move(result));
+        });
+  }
+
+ private:
+  static Task<Result<void>> discard_stream(std::unique_ptr<Stream> stream) {
+    if constexpr (std::is_same_v<Stream, StreamWriter>) co_await stream->abort();
+    co_return {};
+  }
+
+  CallDispatcher& dispatcher_;
+  ClientLoop& loop_;
+  std::unique_ptr<Stream> stream_;
+  std::atomic<bool> is_busy_ = false;
+};
+
+class WriterAdapter final : public ObjectWriter {
+ public:
+  WriterAdapter(CallDispatcher& dispatcher, ClientLoop& loop, StreamWriter writer)
+      : handle_(std::make_shared<StreamHandle<StreamWriter>>(dispatcher, loop, std::move(writer))) {
+  }
+
+  Result<void> write(Bytes data) override {
+    return CallDispatcher::wait_for_result<void>(
+        [&](Completion<void> on_done) { write_async(std::move(data), std::move(on_done)); });
+  }
+
+  void write_async(Bytes data, Completion<void> on_done) override {
+    handle_->submit_call(std::move(on_done), &StreamWriter::write, std::move(data));
+  }
+
+  Result<Version> finish(FinishOptions options) override {
+    return CallDispatcher::wait_for_result<Version>(
+        [&](Completion<Version> on_done) { finish_async(std::move(options), std::move(on_done)); });
+  }
+
+  void finish_async(FinishOptions options, Completion<Version> on_done) override {
+    handle_->submit_call(std::move(on_done), &StreamWriter::finish, std::move(options));
+  }
+
+ private:
+  std::shared_ptr<StreamHandle<StreamWriter>> handle_;
+};
+
+class ReaderAdapter final : public ObjectReader {
+ public:
+  ReaderAdapter(CallDispatcher& dispatcher, ClientLoop& loop, StreamReader reader)
+      : stat_(reader.get_stat()),
+        handle_(std::make_shared<StreamHandle<StreamReader>>(dispatcher, loop, std::move(reader))) {
+  }
+
+  const ObjectStat& get_stat() const override { return stat_; }
+
+  Result<Bytes> read() override {
+    return CallDispatcher::wait_for_result<Bytes>(
+        [&](Completion<Bytes> on_done) { read_async(std::move(on_done)); });
+  }
+
+  void read_async(Completion<Bytes> on_done) override {
+    handle_->submit_call(std::move(on_done), &StreamReader::read);
+  }
+
+ private:
+  ObjectStat stat_;
+  std::shared_ptr<StreamHandle<StreamReader>> handle_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, ClientLoop& loop,
+                                           StreamWriter writer) {
+  return std::make_unique<WriterAdapter>(dispatcher, loop, std::move(writer));
+}
+
+std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, ClientLoop& loop,
+                                           StreamReader reader) {
+  return std::make_unique<ReaderAdapter>(dispatcher, loop, std::move(reader));
+}
+
+}  // namespace reckon
