@@ -65,6 +65,7 @@ Result<void> MapTracker::apply_update(const ReplyHeader& header) {
       context_.maps.apply_update(routing_map_.get(), header.map_update, header.map_stamp);
   RECKON_RETURN_IF_ERROR(routing_map);
   if (routing_map_ && is_full_map(header.map_update)) ++context_.counters.full_map_fetch_count;
+  if (!routing_map_) next_poll_time_ = MonotonicTime::min();
   routing_map_ = std::move(*routing_map);
   stamp_ = header.map_stamp;
   on_map_change_();
@@ -77,17 +78,17 @@ void MapTracker::poll_map() {
   next_poll_time_ = time + (routing_map_ ? context_.options.min_poll_interval
                                          : bootstrap_backoff_.get_next_delay(context_.scheduler));
   if (!seed_addresses_.empty()) return request_map_from_seed();
-  if (needs_monitor(time)) return request_addresses();
+  if (!routing_map_ || routing_map_->get_map()->get_nodes().empty()) return request_addresses();
+  if (are_all_nodes_silent(time)) request_addresses();
   if (unanswered_poll_count_++ == 0) first_unanswered_poll_time_ = time;
   const NodeInfo& node = select_node(time);
   request_map(node.address, node.id);
 }
 
-bool MapTracker::needs_monitor(MonotonicTime time) const {
-  const size_t node_count = routing_map_ ? routing_map_->get_map()->get_nodes().size() : 0;
-  return node_count == 0 ||
-         (unanswered_poll_count_ >= std::min(node_count, kMaxUnansweredPollCount) &&
-          time - first_unanswered_poll_time_ >= context_.options.poll_timeout);
+bool MapTracker::are_all_nodes_silent(MonotonicTime time) const {
+  const size_t node_count = routing_map_->get_map()->get_nodes().size();
+  return unanswered_poll_count_ >= std::min(node_count, kMaxUnansweredPollCount) &&
+         time - first_unanswered_poll_time_ >= context_.options.poll_timeout;
 }
 
 const NodeInfo& MapTracker::select_node(MonotonicTime time) {
@@ -112,7 +113,6 @@ void MapTracker::request_addresses() {
     }
   }
   const Address& address = addresses[++monitor_cursor_ % addresses.size()];
-  unanswered_poll_count_ = 0;
   ++context_.counters.monitor_request_count;
   context_.messenger.call(address, BootstrapRequest{},
                           {.timeout = kBootstrapTimeoutFactor * context_.options.poll_timeout},

@@ -42,7 +42,7 @@ class MapTracker {
 
  private:
   Result<void> apply_update(const ReplyHeader& header);
-  bool needs_monitor(MonotonicTime time) const;
+  bool are_all_nodes_silent(MonotonicTime time) const;
   const NodeInfo& select_node(MonotonicTime time);
   void request_addresses();
   void request_map_from_seed();
@@ -60,7 +60,7 @@ class MapTracker {
 
   MonotonicTime next_poll_time_ = MonotonicTime::min();
   MonotonicTime refresh_time_ = MonotonicTime::min();
-  // Polls since the last reply from a node or the last request to a monitor.
+  // Polls since the last reply from a node.
   uint32_t unanswered_poll_count_ = 0;
   MonotonicTime first_unanswered_poll_time_;
   uint32_t node_cursor_;

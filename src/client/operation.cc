@@ -179,8 +179,10 @@ void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, Monoto
     ++context.counters.hedge_count;
     return send_to_node(*target, time);
   }
-  // A node that answers other requests is busy, or else cut off from the rest of the cluster.
-  if (is_silent || time - get_start_time() >= context.options.poll_timeout / 2) {
+  // A node that answers other requests is probably busy. For a read, an early poll would add the
+  // load that the budget has just refused.
+  if ((is_silent && kind_ == Kind::Mutation) ||
+      time - get_start_time() >= context.options.poll_timeout / 2) {
     session_->map_tracker.poll_map();
   }
   start_timer(std::min(std::max(schedule_.get_next_delay(), reply_delay_),

@@ -21,10 +21,10 @@ RoutingMap::RoutingMap(MapPointer map, const RoutingMap* other)
     : map_(std::move(map)),
       target_sets_(other != nullptr && have_same_target_sets(*map_, *other->map_)
                        ? other->target_sets_
-                       : std::make_shared<absl::flat_hash_map<PgId, ReplicaSet>>()) {}
+                       : std::make_shared<TargetSetCache>()) {}
 
 ReplicaSet RoutingMap::get_replica_set(PgId pg) const {
-  const ReplicaSet& target_set = get_target_set(pg);
+  const ReplicaSet target_set = get_target_set(pg);
   return are_all_up(target_set) ? target_set : compute_replica_set(*map_, pg);
 }
 
@@ -38,10 +38,19 @@ ReplicaSet RoutingMap::get_read_order(PgId pg, uint64_t selector) const {
   return members;
 }
 
-const ReplicaSet& RoutingMap::get_target_set(PgId pg) const {
-  const auto [entry, is_new] = target_sets_->try_emplace(pg);
-  if (is_new) entry->second = compute_target_set(*map_, pg);
-  return entry->second;
+ReplicaSet RoutingMap::get_target_set(PgId pg) const {
+  const PoolInfo* const pool = map_->find_pool(pg.pool);
+  if (pool == nullptr) return {};
+  CachedSet& cached = target_sets_->try_emplace(pg.pool, pool->pg_count).first->second[pg.index];
+  if (cached.node_count == 0) {
+    for (const NodeId node : compute_target_set(*map_, pg)) {
+      cached.node_ids[cached.node_count++] = node.value;
+    }
+  }
+  ReplicaSet nodes;
+  for (const uint16_t id : std::span(cached.node_ids).first(cached.node_count))
+    nodes.push_back({id});
+  return nodes;
 }
 
 bool RoutingMap::are_all_up(const ReplicaSet& nodes) const {

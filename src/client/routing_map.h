@@ -24,11 +24,21 @@ class RoutingMap {
   ReplicaSet get_read_order(PgId pg, uint64_t selector) const;
 
  private:
-  const ReplicaSet& get_target_set(PgId pg) const;
+  // Compact, so that the cache of a whole pool stays in the processor's L2 cache.
+  struct CachedSet {
+    // 0 until the set is computed.
+    uint16_t node_count = 0;
+    std::array<uint16_t, kMaxReplicaCount> node_ids{};
+  };
+  static_assert(kMaxNodeId.value <= UINT16_MAX);
+  // Each vector is indexed by pg.
+  using TargetSetCache = absl::flat_hash_map<PoolId, std::vector<CachedSet>>;
+
+  ReplicaSet get_target_set(PgId pg) const;
   bool are_all_up(const ReplicaSet& nodes) const;
 
   MapPointer map_;
-  std::shared_ptr<absl::flat_hash_map<PgId, ReplicaSet>> target_sets_;
+  std::shared_ptr<TargetSetCache> target_sets_;
 };
 
 using RoutingMapPointer = std::shared_ptr<const RoutingMap>;

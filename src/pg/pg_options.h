@@ -33,7 +33,7 @@ struct PgOptions {
   size_t max_range_count = 16;
 
   // Limits on one scan of the index, which holds the event loop.
-  size_t max_scan_row_count = 2048;
+  size_t max_scan_row_count = 1024;
   Duration max_scan_duration = 1ms;
   // How long the chunks of a replaced object remain, so that reads in progress can finish.
   Duration chunk_grace_period = 10s;

@@ -1,0 +1,7 @@
+find_package(benchmark REQUIRED)
+
+add_executable(client_core_benchmark client_core_benchmark.cc)
+target_link_libraries(client_core_benchmark PRIVATE reckon_client reckon_net benchmark::benchmark_main)
+
+add_executable(client_library_benchmark client_library_benchmark.cc)
+target_link_libraries(client_library_benchmark PRIVATE reckon_sdk benchmark::benchmark_main)

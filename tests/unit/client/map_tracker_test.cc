@@ -1,0 +1,112 @@
+#include <deque>
+
+#include "map/map_editor.h"
+#include "unit/client/scripted_cluster.h"
+
+namespace reckon {
+namespace {
+
+using MapTrackerTest = ScriptedClusterTest;
+
+TEST_F(MapTrackerTest, TwentyThousandClientsStartWithOneFullMapEach) {
+  constexpr size_t kClientCount = 20'000;
+  std::deque<ClientCore> clients;
+  size_t success_count = 0;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    clients.emplace_back(context).get(kPool, fmt::to_string(index), {}, [&](Result<Object> object) {
+      success_count += object ? 1 : 0;
+    });
+  }
+  EXPECT_TRUE(simulation.run_until([&] { return success_count == kClientCount; }, 200ms));
+  EXPECT_EQ(context.counters.map_poll_count, kClientCount);
+  EXPECT_EQ(clients.front().get_map(), clients.back().get_map());
+}
+
+TEST_F(MapTrackerTest, ClientsOfOneContextDoNotShareEpochs) {
+  ClientCore idle_client(context);
+  const Future<Result<void>> refresh;
+  idle_client.refresh_map(1s, refresh.get_callback());
+  ASSERT_TRUE(simulation.wait_for(refresh));
+  set_node_up(NodeId{0}, false);
+  ASSERT_TRUE(put_key());
+  EXPECT_EQ(client->get_map_stamp().epoch, Epoch{2});
+  EXPECT_EQ(idle_client.get_map_stamp().epoch, Epoch{1});
+}
+
+TEST_F(MapTrackerTest, StartsAlthoughTheFirstNodesAreDeadOrPaused) {
+  nodes[0].machine->crash();
+  nodes[1].machine->get_process().pause();
+  const Future<Result<void>> refresh;
+  client->refresh_map(1s, refresh.get_callback());
+  EXPECT_TRUE(simulation.wait_for(refresh));
+}
+
+TEST_F(MapTrackerTest, DoesNotAskAMonitorWhileOneNodeAnswers) {
+  ASSERT_TRUE(put_key());
+  const uint64_t request_count = context.counters.monitor_request_count;
+  for (ScriptedNode& node : nodes) {
+    if (&node != &nodes[get_members().back().value]) node.machine->get_process().pause();
+  }
+  EXPECT_FALSE(put_key(30s));
+  EXPECT_EQ(context.counters.monitor_request_count, request_count);
+  EXPECT_LT(context.counters.map_poll_count, 80);
+}
+
+TEST_F(MapTrackerTest, AsksAMonitorWhenEveryNodeHasMoved) {
+  ASSERT_TRUE(put_key());
+  for (uint32_t id = 0; id < nodes.size(); ++id) restart_node_at({id}, fmt::format("new{}:1", id));
+  EXPECT_TRUE(put_key());
+}
+
+TEST_F(MapTrackerTest, FetchesAnUpdateThatTheRejectionLeftOut) {
+  ASSERT_TRUE(put_key());
+  get_primary().edit_header = [](ReplyHeader& header) { header.map_update = {}; };
+  set_node_up(get_members().front(), false);
+  EXPECT_TRUE(put_key(200ms));
+}
+
+TEST_F(MapTrackerTest, FindsANewPoolAndReportsAnAbsentOne) {
+  const auto stat_in_pool = [&](std::string_view pool) {
+    const Future<Result<ObjectStat>> stat;
+    client->stat(pool, kKey, {}, stat.get_callback());
+    return get_outcome(simulation.wait_for(stat, 500ms));
+  };
+  EXPECT_EQ(stat_in_pool("videos"), "pool_not_found");
+  MapEditor editor(history.get_map());
+  ASSERT_TRUE(editor.create_pool({.name = "videos", .pg_count = 8}));
+  simulation.schedule_event(100ms,
+                            [&] { EXPECT_TRUE(history.append_delta(editor.build_delta())); });
+  EXPECT_EQ(stat_in_pool("videos"), "ok");
+}
+
+TEST_F(MapTrackerTest, TwoHashesForOneEpochFailEveryLaterOperation) {
+  ASSERT_TRUE(get_key());
+  for (ScriptedNode& node : nodes) {
+    node.edit_header = [](ReplyHeader& header) { ++header.map_stamp.hash.value; };
+  }
+  EXPECT_EQ(get_outcome(get_key()), "map_conflict");
+  for (ScriptedNode& node : nodes) node.edit_header = nullptr;
+  EXPECT_EQ(get_outcome(put_key()), "map_conflict");
+  EXPECT_TRUE(get_primary().request_ids.empty());
+}
+
+TEST_F(MapTrackerTest, CachedPlacementEqualsComputedPlacement) {
+  std::optional<RoutingMap> routing_map;
+  for (int step = 0; step < 500; ++step) {
+    MapEditor editor(history.get_map());
+    const uint64_t bits = simulation.get_random().draw_bits();
+    ASSERT_TRUE(editor.set_liveness({static_cast<uint32_t>((bits >> 8) % nodes.size())},
+                                    {.is_up = bits % 4 != 0, .is_in = bits / 4 % 8 != 0}));
+    ASSERT_TRUE(history.append_delta(editor.build_delta()));
+    routing_map = RoutingMap(history.get_map(), routing_map ? &*routing_map : nullptr);
+    for (uint32_t index = 0; index < 64; ++index) {
+      const PgId pg{PoolId{1}, index};
+      const ReplicaSet expected = compute_replica_set(*history.get_map(), pg);
+      ASSERT_EQ(routing_map->get_replica_set(pg), expected);
+      ASSERT_TRUE(std::ranges::is_permutation(routing_map->get_read_order(pg, bits), expected));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace reckon

@@ -1,0 +1,131 @@
+#include <gmock/gmock.h>
+
+#include "unit/client/scripted_cluster.h"
+
+namespace reckon {
+namespace {
+
+using MutationTest = ScriptedClusterTest;
+using testing::Each;
+using testing::ElementsAre;
+
+TEST_F(MutationTest, StaleClientCatchesUpFromTheRejection) {
+  ASSERT_TRUE(put_key());
+  const ClientCounters before = context.counters;
+  set_node_up(get_members().front(), false);
+
+  EXPECT_TRUE(put_key());
+  EXPECT_EQ(client->get_map_stamp(), history.get_stamp());
+  EXPECT_EQ(context.counters.rejection_count, 1);
+  EXPECT_EQ(context.counters.map_poll_count, before.map_poll_count);
+  EXPECT_EQ(context.counters.monitor_request_count, before.monitor_request_count);
+  EXPECT_EQ(context.counters.full_map_fetch_count, 0);
+}
+
+TEST_F(MutationTest, MovesFromASilentPrimaryWithTheSameRequestId) {
+  ScriptedNode& old_primary = get_primary();
+  old_primary.reply_delay = 1h;
+  const auto put = start_put();
+  ASSERT_TRUE(simulation.run_until([&] { return !old_primary.request_ids.empty(); }));
+  old_primary.machine->get_process().pause();
+  simulation.run_for(700ms);
+  cluster_time += 1s;
+  set_node_up(get_members().front(), false);
+
+  EXPECT_TRUE(simulation.wait_for(put, 200ms));
+  EXPECT_THAT(get_primary().request_ids, ElementsAre(old_primary.request_ids.front()));
+}
+
+TEST_F(MutationTest, ResendsToARestartedPrimaryWithoutWaitingForTheTimeout) {
+  get_primary().reply_delay = 1h;
+  const auto put = start_put();
+  ASSERT_TRUE(simulation.run_until([&] { return !get_primary().request_ids.empty(); }));
+  get_primary().reply_delay = 0s;
+  restart_node_at(get_members().front(), "moved:7000");
+  EXPECT_TRUE(simulation.wait_for(put, 200ms));
+}
+
+TEST_F(MutationTest, IsUnavailableIfEverySendWasRefused) {
+  for (const ErrorCode code : {ErrorCode::Unavailable, ErrorCode::Overloaded}) {
+    get_primary().error_code = code;
+    const Duration start_time = simulation.get_time();
+    EXPECT_EQ(get_outcome(put_key(1s)), "unavailable");
+    EXPECT_NEAR((simulation.get_time() - start_time) / 1ms, 1000, 1);
+  }
+  get_primary().machine->crash();
+  simulation.run_for(10ms);
+  EXPECT_EQ(get_outcome(put_key(1s)), "unavailable");
+}
+
+TEST_F(MutationTest, OutcomeIsUnknownWithoutAReply) {
+  get_primary().reply_delay = 1h;
+  EXPECT_EQ(get_outcome(put_key(1s)), "outcome_unknown");
+}
+
+TEST_F(MutationTest, OutcomeStaysUnknownWhenLaterSendsAreRefused) {
+  for (const ErrorCode code : {ErrorCode::Unavailable, ErrorCode::NoSpace, ErrorCode::AccessDenied,
+                               ErrorCode::RequestExpired}) {
+    ScriptedNode& primary = get_primary();
+    primary.request_ids.clear();
+    primary.error_code = ErrorCode::Sealed;
+    const auto put = start_put(1s);
+    ASSERT_TRUE(simulation.run_until([&] { return !primary.request_ids.empty(); }));
+    primary.error_code = code;
+    cluster_time += 5s;
+
+    EXPECT_EQ(get_outcome(simulation.wait_for(put)), "outcome_unknown");
+    EXPECT_GE(primary.request_ids.size(), 2);
+    EXPECT_THAT(primary.request_ids, Each(primary.request_ids.front()));
+  }
+}
+
+TEST_F(MutationTest, RestampsARequestThatWasOnlyRefused) {
+  ASSERT_TRUE(put_key());
+  cluster_time += 10 * kRequestLifetime;
+  EXPECT_TRUE(put_key());
+  EXPECT_EQ(get_primary().request_ids.size(), 3);
+  EXPECT_EQ(get_primary().request_ids.back().creation_time, cluster_time);
+}
+
+TEST_F(MutationTest, IdleClientExtrapolatesTheClusterTime) {
+  ASSERT_TRUE(put_key());
+  simulation.run_for(1h);
+  cluster_time += 1h;
+  EXPECT_TRUE(put_key());
+  EXPECT_EQ(get_primary().request_ids.size(), 2);
+}
+
+TEST_F(MutationTest, ReportsPermanentErrorsLongBeforeTheTimeout) {
+  for (const ErrorCode code : {ErrorCode::NoSpace, ErrorCode::AccessDenied}) {
+    get_primary().error_code = code;
+    EXPECT_EQ(get_outcome(simulation.wait_for(start_put(), 500ms)), get_error_name(code));
+  }
+}
+
+TEST_F(MutationTest, RefusesInvalidArgumentsAfterTheCallReturns) {
+  const std::vector<std::pair<std::string, PutOptions>> cases = {
+      {"", {}},
+      {std::string(1025, 'k'), {}},
+      {"key", {.metadata = {{"name", std::string(8189, 'v')}}}},
+      {"key", {.tag = std::string(65, 't')}},
+      {"key", {.if_absent = true, .if_version = 1}}};
+  for (const auto& [key, options] : cases) {
+    const Future<Result<Version>> put;
+    client->put(kPool, key, {}, options, put.get_callback());
+    EXPECT_FALSE(put.is_ready());
+    EXPECT_EQ(get_outcome(simulation.wait_for(put)), "invalid_argument");
+  }
+}
+
+TEST_F(MutationTest, DestroyedClientReportsNothing) {
+  ASSERT_TRUE(put_key());
+  const auto put = start_put();
+  const auto get = start_get();
+  client.reset();
+  simulation.run_for(20s);
+  EXPECT_FALSE(put.is_ready());
+  EXPECT_FALSE(get.is_ready());
+}
+
+}  // namespace
+}  // namespace reckon
