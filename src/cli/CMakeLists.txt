@@ -14,4 +14,5 @@ target_link_libraries(reckon PRIVATE
   reckon_config
   reckon_map
   reckon_sdk
+  reckon_net
 )

@@ -10,6 +10,8 @@ namespace reckon {
 void add_bench_commands(Command root);
 void add_map_simulate_commands(Command root);
 void add_object_commands(Command root);
+void add_pool_commands(Command root);
 void add_prefix_commands(Command root);
+void add_status_commands(Command root);
 
 }  // namespace reckon

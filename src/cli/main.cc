@@ -4,14 +4,16 @@ namespace reckon {
 namespace {
 
 void add_all_commands(Command root) {
-  add_object_commands(root);
-  add_prefix_commands(root);
   // Several files add subcommands to these groups.
   root.add_group("node", "Run and administer storage nodes");
   root.add_group("monitor", "Run and administer monitors");
   root.add_group("map", "Inspect, balance and simulate the cluster map");
   add_bench_commands(root);
   add_map_simulate_commands(root);
+  add_object_commands(root);
+  add_pool_commands(root);
+  add_prefix_commands(root);
+  add_status_commands(root);
 }
 
 }  // namespace

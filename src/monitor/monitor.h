@@ -1,6 +1,8 @@
 #pragma once
 
 #include "monitor/monitor_options.h"
+#include "paxos/status.h"
+#include "protocol/cluster_status.h"
 #include "protocol/pg_record.h"
 #include "runtime/file_system.h"
 #include "runtime/scheduler.h"
@@ -20,19 +22,32 @@ struct ClusterSeed {
 // peers. Blocks.
 Result<void> create_monitor_state(FileSystem& file_system, MonitorId id, const ClusterSeed& seed);
 
+struct MonitorStatistics {
+  bool is_voting = false;
+  size_t monitor_count = 0;
+  // The rest is set only on the leader.
+  size_t quorum_count = 0;
+  size_t held_down_node_count = 0;
+  // At most MonitorOptions::statistics_interval old.
+  std::optional<PgSummary> pgs;
+};
+
 // One monitor process. Not thread-safe.
 class Monitor {
  public:
   // Loads the state in `file_system` and listens on `options.listen_address`.
   static Result<std::unique_ptr<Monitor>> start(MonitorOptions options, Scheduler& scheduler,
                                                 Transport& transport, FileSystem& file_system);
-  ~Monitor();
+  virtual ~Monitor() = default;
 
-  bool is_leader() const;
+  virtual bool is_leader() const = 0;
+  virtual paxos::Status get_paxos_status() const = 0;
+  virtual MonitorStatistics get_statistics() const = 0;
+
   // Returns the committed map, or null if the monitor has no state.
-  MapPointer get_map() const;
+  virtual MapPointer get_map() const = 0;
   // Returns the committed record of `pg`, or null if it is not in the map.
-  const PgRecord* find_pg_record(PgId pg) const;
+  virtual const PgRecord* find_pg_record(PgId pg) const = 0;
 };
 
 }  // namespace reckon

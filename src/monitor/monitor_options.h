@@ -1,18 +1,28 @@
 #pragma once
 
-#include "map/cluster_map.h"
+#include "map/map_history.h"
+#include "paxos/options.h"
 #include "runtime/transport.h"
 
 namespace reckon {
 
 struct FailureDetectorOptions {
+  // How often the leader evaluates the nodes.
+  Duration tick_interval = 20ms;
   // A node is marked down after this long without a heartbeat.
   Duration heartbeat_timeout = 700ms;
+  // How long a report of a stalled disk, or reports from two racks, must persist.
+  Duration corroborated_report_delay = 200ms;
+  // How long reports from only one rack must persist.
+  Duration single_report_delay = 1s;
+  // How long a sign of overload widens `heartbeat_timeout` or suppresses reports.
+  Duration overload_duration = 5s;
   // A node is marked out after being down for this long.
   Duration out_timeout = 10min;
-  // A node that fails repeatedly is held down for this long, doubling with each further failure.
-  Duration initial_hold_down = 5s;
-  Duration max_hold_down = 5min;
+  // After its second failure, a node must send heartbeats for this long before it is marked up. The
+  // time doubles with each further failure.
+  Duration initial_hold_down = 1s;
+  Duration max_hold_down = 1min;
 };
 
 struct MonitorOptions {
@@ -23,8 +33,20 @@ struct MonitorOptions {
   // The key, of Role::Monitor, that the transport presents. It is accepted even without state.
   AccessKey monitor_key;
 
+  // Must be the same on every monitor.
   Duration lease_duration = 400ms;
+  // Heartbeats that arrive within this interval share one message to the leader.
+  Duration heartbeat_batch_interval = 10ms;
+  Duration probe_timeout = 300ms;
+  // Further requests to the leader fail with ErrorCode::Overloaded.
+  size_t max_pending_request_count = 200'000;
+  // How often the leader recomputes the pg states that Monitor::get_statistics() returns.
+  Duration statistics_interval = 10s;
+
   FailureDetectorOptions failure_detector;
+  MapHistoryOptions map_history;
+  // The monitor sets `id` and `seed_members`.
+  paxos::Options paxos;
 };
 
 }  // namespace reckon

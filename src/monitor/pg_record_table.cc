@@ -102,6 +102,12 @@ void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
   raise_purge_floor(record);
 }
 
+void PgRecordTable::skip_versions(uint64_t count) {
+  for (auto& [pool, records] : records_) {
+    for (PgRecord& record : records) record.version += count;
+  }
+}
+
 std::vector<Member> list_unsealed_members(const PgRecord& record,
                                           const ActivatePgRequest& request) {
   std::vector<Member> members = record.writable.members;

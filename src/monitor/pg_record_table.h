@@ -30,6 +30,9 @@ class PgRecordTable {
   void activate_pg(const ActivatePgRequest& request, const ClusterMap& map);
   void update_holder(const UpdateHolderRequest& request);
 
+  // Adds `count` to the version of every record.
+  void skip_versions(uint64_t count);
+
  private:
   Records records_;
 };

@@ -27,6 +27,7 @@ struct CreatePoolRequest {
   using Reply = PoolInfo;
 
   std::string name;
+  // 0 lets the leader choose by the node count, and matches an existing pool of any pg count.
   uint32_t pg_count = 0;
   uint32_t replica_count = 3;
   FailureDomain failure_domain = FailureDomain::Rack;

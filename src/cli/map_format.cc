@@ -1,0 +1,88 @@
+#include "cli/map_format.h"
+
+#include <cmath>
+
+namespace reckon {
+namespace {
+
+std::string get_failure_domain_name(FailureDomain domain) {
+  return domain == FailureDomain::Rack ? "rack" : "host";
+}
+
+}  // namespace
+
+double decode_weight(uint32_t weight) { return std::round(1e4 * weight / kUnitWeight) / 1e4; }
+
+std::string format_liveness(NodeLiveness liveness) {
+  return fmt::format("{}, {}{}", liveness.is_up ? "up" : "down", liveness.is_in ? "in" : "out",
+                     liveness.is_lost ? ", lost" : "");
+}
+
+Json make_node_json(const ClusterMap& map, const NodeInfo& node) {
+  const NodeLiveness liveness = map.get_liveness(node.id);
+  return {{"id", node.id.value},
+          {"address", node.address},
+          {"rack", node.rack},
+          {"host", node.host},
+          {"weight", decode_weight(node.weight)},
+          {"correction", decode_weight(node.correction)},
+          {"store_id", fmt::format("{:016x}", node.store_id)},
+          {"boot_id", liveness.boot_id.value},
+          {"up", liveness.is_up},
+          {"in", liveness.is_in},
+          {"lost", liveness.is_lost}};
+}
+
+Json make_usage_json(const NodeUsage& usage) {
+  return {{"capacity_bytes", usage.capacity_bytes},
+          {"used_bytes", usage.used_bytes},
+          {"live_bytes", usage.live_bytes},
+          {"object_count", usage.object_count},
+          {"full", usage.is_full}};
+}
+
+Json make_pool_json(const PoolInfo& pool) {
+  return {{"id", pool.id.value},
+          {"name", pool.name},
+          {"pg_count", pool.pg_count},
+          {"replica_count", pool.replica_count},
+          {"failure_domain", get_failure_domain_name(pool.failure_domain)}};
+}
+
+Json make_pool_array(const ClusterMap& map) {
+  Json pools = Json::array();
+  for (const PoolInfo& pool : map.get_pools()) pools.push_back(make_pool_json(pool));
+  return pools;
+}
+
+void print_pool_table(const ClusterMap& map) {
+  std::vector<TableRow> rows{{"POOL", "ID", "PGS", "REPLICAS", "FAILURE DOMAIN"}};
+  for (const PoolInfo& pool : map.get_pools()) {
+    rows.push_back({pool.name, fmt::to_string(pool.id.value), fmt::to_string(pool.pg_count),
+                    fmt::to_string(pool.replica_count),
+                    get_failure_domain_name(pool.failure_domain)});
+  }
+  print_table(rows);
+}
+
+Json make_pg_summary_json(const PgSummary& summary) {
+  Json json{{"total", summary.get_total_count()}, {"unavailable", summary.get_unavailable_count()}};
+  for (const PgState state : {PgState::Healthy, PgState::Recovering, PgState::Degraded,
+                              PgState::Peering, PgState::ReadOnly, PgState::Blocked}) {
+    json[std::string(get_pg_state_name(state))] = summary.get_count(state);
+  }
+  json["min_copy_count"] = summary.min_copy_count ? Json(*summary.min_copy_count) : Json();
+  json["needed_nodes"] = make_id_array(summary.needed_nodes);
+  return json;
+}
+
+std::string format_pg_counts(const PgSummary& summary) {
+  std::string text = fmt::format("{} total", summary.get_total_count());
+  char separator = ':';
+  for (const auto& [state, count] : summary.counts) {
+    text += fmt::format("{} {} {}", std::exchange(separator, ','), count, get_pg_state_name(state));
+  }
+  return text;
+}
+
+}  // namespace reckon

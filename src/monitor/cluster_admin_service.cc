@@ -1,0 +1,174 @@
+#include "monitor/cluster_admin_service.h"
+
+#include <absl/strings/ascii.h>
+
+#include <bit>
+
+namespace reckon {
+namespace {
+
+// Every storage node receives all keys in one frame.
+constexpr size_t kMaxKeySetBytes = kMiB;
+constexpr size_t kMaxKeyNameSize = 64;
+constexpr size_t kMinPgsPerNode = 32;
+
+Result<PoolInfo> create_pool(MapEditor& map, const CreatePoolRequest& request, size_t node_count) {
+  for (const PoolInfo& pool : map.get_settings().pools) {
+    if (pool.name == request.name && (request.pg_count == 0 || pool.pg_count == request.pg_count) &&
+        pool.replica_count == request.replica_count &&
+        pool.failure_domain == request.failure_domain) {
+      return pool;
+    }
+  }
+  const uint32_t default_pg_count = std::bit_ceil(kMinPgsPerNode * std::max<size_t>(node_count, 2));
+  PoolInfo pool{.name = request.name,
+                .pg_count = request.pg_count == 0 ? default_pg_count : request.pg_count,
+                .replica_count = request.replica_count,
+                .failure_domain = request.failure_domain};
+  const Result<PoolId> id = map.create_pool(pool);
+  RECKON_RETURN_IF_ERROR(id);
+  pool.id = *id;
+  return pool;
+}
+
+Result<void> validate_key(const AccessKey& key) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  if (key.name.empty() || key.name.size() > kMaxKeyNameSize ||
+      !std::ranges::all_of(key.name, is_name_character)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "a key name must have 1 to {} letters, digits, '-', '_' or '.'",
+                      kMaxKeyNameSize);
+  }
+  if (key.secret.size() != AccessKey::kSecretSize) {
+    return make_error(ErrorCode::InvalidArgument, "a secret must have {} bytes, not {}",
+                      AccessKey::kSecretSize, key.secret.size());
+  }
+  return {};
+}
+
+Result<void> add_key(AccessKeySet& key_set, const AccessKey& key) {
+  RECKON_RETURN_IF_ERROR(validate_key(key));
+  const auto position = std::ranges::lower_bound(key_set.keys, key.name, {}, &AccessKey::name);
+  if (position != key_set.keys.end() && position->name == key.name) {
+    if (*position == key) return {};
+    return make_error(ErrorCode::AlreadyExists, "key \"{}\" already exists", key.name);
+  }
+  if (get_encoded_size(key_set) + get_encoded_size(key) > kMaxKeySetBytes) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the keys would exceed their total limit of {} bytes; revoke unused keys",
+                      kMaxKeySetBytes);
+  }
+  key_set.keys.insert(position, key);
+  ++key_set.version;
+  return {};
+}
+
+Result<void> remove_key(AccessKeySet& key_set, const std::string& name) {
+  const auto key = std::ranges::find(key_set.keys, name, &AccessKey::name);
+  if (key == key_set.keys.end()) return {};
+  if (key->role != Role::Client &&
+      std::ranges::count(key_set.keys, key->role, &AccessKey::role) == 1) {
+    return make_error(ErrorCode::Unsafe,
+                      "key \"{}\" is the last one with its role; create its replacement first",
+                      name);
+  }
+  key_set.keys.erase(key);
+  ++key_set.version;
+  return {};
+}
+
+}  // namespace
+
+std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica) {
+  std::vector<MonitorInfo> monitors;
+  for (const auto& [id, address] : replica.get_members()) monitors.push_back({id, address});
+  return monitors;
+}
+
+ClusterAdminService::ClusterAdminService(const MonitorContext& context, EditQueue& edits)
+    : context_(context), edits_(edits) {
+  // The previous leader may have failed between the two steps of a replacement.
+  if (list_monitors(context.replica) != context.state.get_map()->get_settings().monitors) {
+    std::ignore = publish_monitor_addresses();
+  }
+}
+
+Task<Result<PoolInfo>> ClusterAdminService::handle_request(CreatePoolRequest request) {
+  PoolInfo pool;
+  const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) {
+    return create_pool(draft.edit_map(), request, context_.state.get_map()->get_nodes().size())
+        .map([&](const PoolInfo& created) { pool = created; });
+  });
+  if (!epoch) co_return forward_error(epoch);
+  co_return pool;
+}
+
+Task<Result<Epoch>> ClusterAdminService::handle_request(DeletePoolRequest request) {
+  co_return co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    const std::vector<PoolInfo>& pools = draft.get_map().get_settings().pools;
+    if (std::ranges::count(pools, request.pool, &PoolInfo::id) == 0) return {};
+    return draft.edit_map().delete_pool(request.pool);
+  });
+}
+
+Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettingsRequest request) {
+  const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    if (request.is_in_maintenance) draft.edit_map().set_maintenance(*request.is_in_maintenance);
+    if (request.is_damping_enabled) {
+      draft.edit_cluster_record().is_damping_enabled = *request.is_damping_enabled;
+    }
+    return {};
+  });
+  if (!epoch) co_return forward_error(epoch);
+  co_return context_.state.get_settings();
+}
+
+Task<Result<Epoch>> ClusterAdminService::handle_request(CreateKeyRequest request) {
+  co_return co_await edits_.commit_edit([&](StateDraft& draft) {
+    return add_key(draft.edit_cluster_record().access_keys, request.key);
+  });
+}
+
+Task<Result<std::vector<AccessKey>>> ClusterAdminService::handle_request(
+    ListKeysRequest /*request*/) {
+  std::vector<AccessKey> keys = context_.state.get_cluster_record().access_keys.keys;
+  for (AccessKey& key : keys) key.secret.clear();
+  co_return keys;
+}
+
+Task<Result<Epoch>> ClusterAdminService::handle_request(RevokeKeyRequest request) {
+  if (request.name == context_.options.monitor_key.name) {
+    co_return make_error(ErrorCode::Unsafe,
+                         "monitor {} uses key \"{}\"; restart every monitor with another key first",
+                         context_.options.id, request.name);
+  }
+  co_return co_await edits_.commit_edit([&](StateDraft& draft) {
+    return remove_key(draft.edit_cluster_record().access_keys, request.name);
+  });
+}
+
+Task<Result<Epoch>> ClusterAdminService::handle_request(ReplaceMonitorRequest request) {
+  std::vector<MonitorInfo> monitors = list_monitors(context_.replica);
+  if (std::ranges::count(monitors, request.monitor) == 0) {
+    if (std::ranges::count(monitors, request.monitor.address, &MonitorInfo::address) > 0) {
+      co_return make_error(ErrorCode::InvalidArgument, "another monitor has the address {}",
+                           request.monitor.address);
+    }
+    const Future<Result<void>> replacement;
+    context_.replica.replace_member(request.monitor.id, request.monitor.address,
+                                    replacement.get_callback());
+    if (const Result<void> result = co_await replacement; !result) co_return forward_error(result);
+  }
+  co_return co_await publish_monitor_addresses();
+}
+
+Future<Result<Epoch>> ClusterAdminService::publish_monitor_addresses() {
+  return edits_.commit_edit([this](StateDraft& draft) {
+    return draft.edit_map().set_monitors(list_monitors(context_.replica));
+  });
+}
+
+}  // namespace reckon

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "monitor/edit_queue.h"
+#include "protocol/admin_messages.h"
+
+namespace reckon {
+
+// Administers pools, settings, access keys and monitor addresses, on the leader.
+class ClusterAdminService {
+ public:
+  ClusterAdminService(const MonitorContext& context, EditQueue& edits);
+
+  Task<Result<PoolInfo>> handle_request(CreatePoolRequest request);
+  Task<Result<Epoch>> handle_request(DeletePoolRequest request);
+  Task<Result<ClusterSettings>> handle_request(UpdateSettingsRequest request);
+  Task<Result<Epoch>> handle_request(CreateKeyRequest request);
+  Task<Result<std::vector<AccessKey>>> handle_request(ListKeysRequest request);
+  Task<Result<Epoch>> handle_request(RevokeKeyRequest request);
+  Task<Result<Epoch>> handle_request(ReplaceMonitorRequest request);
+
+ private:
+  // Copies the Paxos membership into the map.
+  Future<Result<Epoch>> publish_monitor_addresses();
+
+  const MonitorContext& context_;
+  EditQueue& edits_;
+};
+
+std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica);
+
+}  // namespace reckon

@@ -1,0 +1,179 @@
+#include "monitor/failure_detector.h"
+
+#include "common/event_counter.h"
+#include "monitor/pg_health.h"
+
+namespace reckon {
+namespace {
+
+constexpr int kOverloadTimeoutFactor = 4;
+
+// Returns whether `node_ids` are more than one failed rack and a few failed nodes explain. The
+// likely cause is then overload or the monitors' own network, which marking nodes down would
+// worsen.
+bool is_widespread(const ClusterMap& map, const std::set<NodeId>& node_ids) {
+  std::map<std::string_view, size_t> rack_counts;
+  size_t max_rack_count = 0;
+  for (const NodeId id : node_ids) {
+    max_rack_count = std::max(max_rack_count, ++rack_counts[map.find_node(id)->rack]);
+  }
+  const size_t node_count = map.get_nodes().size();
+  const size_t unexplained_count = node_ids.size() - std::min(max_rack_count, node_count / 2);
+  return unexplained_count >= std::max<size_t>(2, node_count / 20);
+}
+
+}  // namespace
+
+bool is_partial_failure(DownReason reason) {
+  return reason == DownReason::PeerReports || reason == DownReason::DiskStalled;
+}
+
+void FailureDetector::record_heartbeat(NodeId id, Heartbeat heartbeat) {
+  Observation& observation = get_observation(id);
+  observation.heartbeat = std::move(heartbeat);
+  observation.heartbeat_time = now_;
+  observation.process_fault.reset();
+}
+
+void FailureDetector::record_exit(NodeId id) {
+  get_observation(id).process_fault = DownReason::ProcessExited;
+}
+
+void FailureDetector::ignore_reports(NodeId id, Duration duration) {
+  Observation& observation = get_observation(id);
+  observation.reports_ignored_until = now_ + duration;
+  observation.reported_fault.reset();
+}
+
+std::optional<DownReason> FailureDetector::get_suspicion(NodeId id) const {
+  const auto entry = observations_.find(id);
+  if (entry == observations_.end()) return std::nullopt;
+  return entry->second.process_fault ? entry->second.process_fault : entry->second.reported_fault;
+}
+
+const FailureDetector::Heartbeat* FailureDetector::find_heartbeat(NodeId id) const {
+  const auto entry = observations_.find(id);
+  if (entry == observations_.end()) return nullptr;
+  const Observation& observation = entry->second;
+  return observation.heartbeat && !observation.process_fault ? &*observation.heartbeat : nullptr;
+}
+
+FailureDetector::Observation& FailureDetector::get_observation(NodeId id) {
+  const auto [entry, is_new] = observations_.try_emplace(id);
+  if (is_new) entry->second.heartbeat_time = now_;
+  return entry->second;
+}
+
+bool FailureDetector::is_late(const Observation& observation) const {
+  return now_ - observation.heartbeat_time > options_.heartbeat_timeout / 2;
+}
+
+void FailureDetector::advance_time(Duration elapsed, const ClusterMap& map) {
+  now_ += elapsed;
+  std::erase_if(observations_, [&](const auto& entry) { return !map.find_node(entry.first); });
+  evaluate_reports(map, detect_silence(map));
+}
+
+bool FailureDetector::detect_silence(const ClusterMap& map) {
+  std::set<NodeId> late_nodes;
+  for (const NodeInfo& node : map.get_nodes()) {
+    Observation& observation = get_observation(node.id);
+    if (observation.process_fault) continue;
+    if (is_late(observation)) observation.late_until = now_ + options_.overload_duration;
+    if (now_ < observation.late_until && map.get_liveness(node.id).is_up) {
+      late_nodes.insert(node.id);
+    }
+  }
+
+  const bool is_overloaded = is_widespread(map, late_nodes);
+  const Duration timeout =
+      options_.heartbeat_timeout * (is_overloaded ? kOverloadTimeoutFactor : 1);
+  for (auto& [id, observation] : observations_) {
+    if (observation.process_fault || now_ - observation.heartbeat_time <= timeout) continue;
+    observation.process_fault = DownReason::HeartbeatTimeout;
+    observation.late_until = {};
+  }
+  return is_overloaded;
+}
+
+void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeats_late) {
+  std::map<NodeId, FaultyNode> implicated;
+  if (!are_heartbeats_late) implicated = find_implicated_nodes(map);
+  if (!implicated.empty() && !can_exclude_nodes(map, implicated)) implicated.clear();
+
+  for (auto& [id, observation] : observations_) {
+    if (implicated.contains(id)) continue;
+    observation.implicated_since.reset();
+    if (observation.reported_fault && map.get_liveness(id).is_up)
+      observation.reported_fault.reset();
+  }
+  for (const auto& [id, node] : implicated) implicate_node(node);
+}
+
+std::map<NodeId, FaultyNode> FailureDetector::find_implicated_nodes(const ClusterMap& map) const {
+  const auto is_eligible = [&](NodeId id) {
+    return map.get_liveness(id).is_up && find_heartbeat(id) != nullptr &&
+           now_ >= observations_.at(id).reports_ignored_until;
+  };
+  std::map<NodeId, FaultyNode> implicated;
+  std::vector<PeerReport> reports;
+  std::set<NodeId> distrusted_nodes;
+  for (const auto& [id, observation] : observations_) {
+    if (now_ < observation.distrusted_until) distrusted_nodes.insert(id);
+    if (!observation.heartbeat || is_late(observation)) continue;
+    const NodeReport& report = observation.heartbeat->report;
+    if (report.is_disk_stalled && is_eligible(id)) {
+      implicated[id] = {.id = id, .is_corroborated = true};
+    }
+    for (const NodeId peer : report.failing_peers) {
+      if (peer != id && is_eligible(id) && is_eligible(peer)) reports.push_back({id, peer});
+    }
+  }
+  // A stalled disk explains the reports by and about its node.
+  std::erase_if(reports, [&](const PeerReport& report) {
+    return implicated.contains(report.reporter) || implicated.contains(report.peer);
+  });
+  for (const FaultyNode& node : select_faulty_nodes(map, reports, distrusted_nodes)) {
+    implicated[node.id] = node;
+  }
+  return implicated;
+}
+
+bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
+                                        const std::map<NodeId, FaultyNode>& implicated) {
+  // Nodes that are already down because of reports count too, which stops a gradual cascade.
+  std::set<NodeId> excluded_nodes;
+  for (const auto& [id, observation] : observations_) {
+    if (implicated.contains(id) || (observation.reported_fault && !observation.process_fault)) {
+      excluded_nodes.insert(id);
+    }
+  }
+  if (is_widespread(map, excluded_nodes)) {
+    if (now_ >= reports_suppressed_until_) RECKON_COUNT_EVENT("monitor_reports_suppressed");
+    reports_suppressed_until_ = now_ + options_.overload_duration;
+  }
+  return now_ >= reports_suppressed_until_ && has_enough_hosts(map, excluded_nodes);
+}
+
+void FailureDetector::implicate_node(const FaultyNode& node) {
+  Observation& observation = observations_.at(node.id);
+  if (!observation.implicated_since) observation.implicated_since = now_;
+  const Duration delay =
+      node.is_corroborated ? options_.corroborated_report_delay : options_.single_report_delay;
+  if (now_ - *observation.implicated_since < delay) return;
+
+  if (is_late(observation)) {
+    observation.reported_fault = DownReason::HeartbeatTimeout;
+    return;
+  }
+  observation.reported_fault =
+      node.neighbors.empty() ? DownReason::DiskStalled : DownReason::PeerReports;
+  if (node.is_corroborated) return;
+  // Distrusting both ends keeps the outcome of this tie-break stable until the node is down.
+  observation.distrusted_until = now_ + options_.max_hold_down;
+  for (const NodeId neighbor : node.neighbors) {
+    observations_.at(neighbor).distrusted_until = observation.distrusted_until;
+  }
+}
+
+}  // namespace reckon

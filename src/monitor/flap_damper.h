@@ -1,0 +1,29 @@
+#pragma once
+
+#include "monitor/monitor_options.h"
+#include "protocol/cluster_status.h"
+
+namespace reckon {
+
+// Decides how long one node must send heartbeats before it is marked up again. Pure.
+class FlapDamper {
+ public:
+  explicit FlapDamper(const FailureDetectorOptions& options) : options_(options) {}
+
+  void record_failure(DownReason reason);
+
+  // `is_responsive` says whether the node sent heartbeats, and had a working disk, during
+  // `elapsed`.
+  void advance_time(Duration elapsed, bool is_responsive);
+
+  bool is_holding_down(bool is_damping_enabled) const;
+
+ private:
+  const FailureDetectorOptions& options_;
+  uint32_t penalty_ = 0;
+  bool was_partial_failure_ = false;
+  // Since the last failure or interruption.
+  Duration responsive_duration_{};
+};
+
+}  // namespace reckon

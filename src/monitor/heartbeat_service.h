@@ -1,0 +1,45 @@
+#pragma once
+
+#include "monitor/monitor_context.h"
+#include "monitor/relay_messages.h"
+#include "protocol/cluster_clock.h"
+
+namespace reckon {
+
+// Answers the heartbeats of storage nodes, on every monitor. It relays them to the leader in
+// batches, and reports the nodes whose processes have exited.
+class HeartbeatService {
+ public:
+  // Passes a request to this monitor's LivenessService, or fails with NotLeader.
+  using LocalLeader = Callback<RelayRequest, Callback<Result<RelayRequest::Reply>>>;
+
+  HeartbeatService(const MonitorContext& context, LocalLeader local_leader);
+
+ private:
+  struct PendingHeartbeat {
+    // Without its report.
+    HeartbeatRequest request;
+    Responder<HeartbeatReply> responder;
+  };
+
+  void handle_heartbeat(HeartbeatRequest request, Responder<HeartbeatReply> responder);
+  void handle_relay(RelayRequest request, Responder<RelayRequest::Reply> responder);
+  Task<void> handle_disconnect(ConnectionId connection);
+
+  void schedule_batch();
+  Task<void> relay_batch(RelayRequest request, std::vector<PendingHeartbeat> heartbeats);
+  Future<Result<RelayRequest::Reply>> send_to_leader(RelayRequest request);
+  HeartbeatReply make_reply(const HeartbeatRequest& request) const;
+
+  const MonitorContext& context_;
+  LocalLeader local_leader_;
+  ClusterClock clock_;
+  RelayRequest batch_;
+  std::vector<PendingHeartbeat> batch_heartbeats_;
+  // The process that last sent a heartbeat on each connection.
+  absl::flat_hash_map<ConnectionId, std::pair<NodeId, BootId>> senders_;
+  Timer batch_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

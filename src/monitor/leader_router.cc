@@ -1,0 +1,85 @@
+#include "monitor/leader_router.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace reckon {
+namespace {
+
+tl::unexpected<Error> make_not_leader_error() {
+  return make_error(ErrorCode::NotLeader, "this monitor is not the leader");
+}
+
+// Passes the result of `task` to `on_done`, or NotLeader if the task is cancelled.
+template <typename Reply, typename Function>
+Task<void> run_request(Task<Result<Reply>> task, Function on_done) {
+  absl::Cleanup report_cancellation = [&] { on_done(make_not_leader_error()); };
+  Result<Reply> result = co_await task;
+  std::move(report_cancellation).Cancel();
+  on_done(std::move(result));
+}
+
+}  // namespace
+
+template <typename Request, typename Service, typename Function>
+void LeaderRouter::start_request(Request request, Service Leadership::* service, Function on_done) {
+  if (!leadership_) return on_done(make_not_leader_error());
+  leadership_->requests.spawn(
+      run_request(((*leadership_).*service).handle_request(std::move(request)),
+                  guard_.bind(std::move(on_done))));
+}
+
+template <typename Request, typename Service>
+void LeaderRouter::add_route(Role role, Service Leadership::* service) {
+  using Message = LeaderRequest<Request>;
+  using Body = typename Request::Reply;
+  const auto send_result = [this](const Responder<typename Message::Reply>& responder,
+                                  Result<Body> result) {
+    if (result) {
+      responder.send_reply(
+          LeaderReply<Body>{context_.replica.get_commit_stamp(), std::move(*result)});
+    } else if (result.error().code == ErrorCode::NotLeader) {
+      responder.send_reply(LeaderRedirect{context_.get_remote_leader_address()});
+    } else {
+      responder.send_result(forward_error(result));
+    }
+  };
+  context_.messenger.register_handler<Message>(
+      {role}, [=, this](Message message, Responder<typename Message::Reply> responder) {
+        const size_t max_count = context_.options.max_pending_request_count;
+        if (leadership_ && leadership_->requests.get_task_count() >= max_count) {
+          return responder.send_result(
+              make_error(ErrorCode::Overloaded, "the leader has {} pending requests", max_count));
+        }
+        start_request(std::move(message.body), service,
+                      std::bind_front(send_result, std::move(responder)));
+      });
+}
+
+LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
+  add_route<RegisterNodeRequest>(Role::Node, &Leadership::registration);
+  add_route<StopNodeRequest>(Role::Node, &Leadership::registration);
+  add_route<ReadPgRecordRequest>(Role::Node, &Leadership::pg_records);
+  add_route<ActivatePgRequest>(Role::Node, &Leadership::pg_records);
+  add_route<UpdateHolderRequest>(Role::Node, &Leadership::pg_records);
+
+  add_route<GetStatusRequest>(Role::Admin, &Leadership::status);
+  add_route<ReadMapRequest>(Role::Admin, &Leadership::status);
+  add_route<ListNodesRequest>(Role::Admin, &Leadership::status);
+  add_route<PreviewStopRequest>(Role::Admin, &Leadership::status);
+  add_route<ChangeNodesRequest>(Role::Admin, &Leadership::node_admin);
+  add_route<SetWeightsRequest>(Role::Admin, &Leadership::node_admin);
+  add_route<CreatePoolRequest>(Role::Admin, &Leadership::cluster_admin);
+  add_route<DeletePoolRequest>(Role::Admin, &Leadership::cluster_admin);
+  add_route<UpdateSettingsRequest>(Role::Admin, &Leadership::cluster_admin);
+  add_route<CreateKeyRequest>(Role::Admin, &Leadership::cluster_admin);
+  add_route<ListKeysRequest>(Role::Admin, &Leadership::cluster_admin);
+  add_route<RevokeKeyRequest>(Role::Admin, &Leadership::cluster_admin);
+  add_route<ReplaceMonitorRequest>(Role::Admin, &Leadership::cluster_admin);
+}
+
+void LeaderRouter::route_relay(RelayRequest request,
+                               Callback<Result<RelayRequest::Reply>> on_done) {
+  start_request(std::move(request), &Leadership::liveness, std::move(on_done));
+}
+
+}  // namespace reckon

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "monitor/leadership.h"
+
+namespace reckon {
+
+// Passes each request that needs the leader to its service, or redirects it while this monitor does
+// not lead.
+class LeaderRouter {
+ public:
+  explicit LeaderRouter(const MonitorContext& context);
+
+  void start_leadership() { leadership_ = std::make_unique<Leadership>(context_); }
+  // Redirects the unfinished requests.
+  void end_leadership() { leadership_.reset(); }
+  // Null unless this monitor leads.
+  const Leadership* get_leadership() const { return leadership_.get(); }
+
+  // `on_done` runs exactly once, possibly inside the call, with NotLeader if there is no
+  // leadership.
+  void route_relay(RelayRequest request, Callback<Result<RelayRequest::Reply>> on_done);
+
+ private:
+  template <typename Request, typename Service>
+  void add_route(Role role, Service Leadership::* service);
+
+  template <typename Request, typename Service, typename Function>
+  void start_request(Request request, Service Leadership::* service, Function on_done);
+
+  const MonitorContext& context_;
+  std::unique_ptr<Leadership> leadership_;
+  // Declared last, so that the destruction of `leadership_` answers no request.
+  LifetimeGuard guard_;
+};
+
+}  // namespace reckon

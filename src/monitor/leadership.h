@@ -1,0 +1,35 @@
+#pragma once
+
+#include "monitor/cluster_admin_service.h"
+#include "monitor/node_admin_service.h"
+#include "monitor/pg_record_service.h"
+#include "monitor/registration_service.h"
+#include "monitor/status_service.h"
+
+namespace reckon {
+
+// Everything that a monitor has only while it leads. It is destroyed, with its unfinished requests,
+// when the leadership ends, so no decision made under one ballot is proposed under another.
+struct Leadership {
+  explicit Leadership(const MonitorContext& context)
+      : edits(context),
+        leases(context.options.lease_duration, context.scheduler.get_time()),
+        liveness(context, edits, leases),
+        registration(context, edits, leases, liveness),
+        pg_records(context, leases),
+        status(context, liveness),
+        node_admin(context, edits, liveness),
+        cluster_admin(context, edits) {}
+
+  EditQueue edits;
+  LeaseTable leases;
+  LivenessService liveness;
+  RegistrationService registration;
+  PgRecordService pg_records;
+  StatusService status;
+  NodeAdminService node_admin;
+  ClusterAdminService cluster_admin;
+  TaskScope requests;
+};
+
+}  // namespace reckon

@@ -1,0 +1,184 @@
+#include "monitor/liveness_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "monitor/pg_health.h"
+
+namespace reckon {
+
+LivenessService::LivenessService(const MonitorContext& context, EditQueue& edits,
+                                 LeaseTable& leases)
+    : context_(context),
+      options_(context.options.failure_detector),
+      edits_(edits),
+      leases_(leases),
+      detector_(options_) {
+  tasks_.spawn(run_ticks());
+  tasks_.spawn(release_needed_nodes());
+}
+
+Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest request) {
+  const MonotonicTime arrival_time = context_.scheduler.get_time();
+  for (auto& [id, heartbeat] : request.heartbeats) {
+    if (!is_current_process(id, heartbeat.boot_id)) continue;
+    detector_.record_heartbeat(id, {heartbeat.applied_epoch, std::move(heartbeat.report)});
+  }
+  for (const auto& [id, boot_id] : request.exited_processes) {
+    if (is_current_process(id, boot_id)) detector_.record_exit(id);
+  }
+
+  // The round proves that no later leader existed when the heartbeats were sent. Such a leader
+  // waits one full period, which therefore covers these leases.
+  const Result<void> confirmed = co_await context_.confirm_leadership();
+  if (!confirmed) co_return forward_error(confirmed);
+
+  const ClusterMap& map = *context_.state.get_map();
+  RelayRequest::Reply reply{.lease = {map.get_epoch(), context_.options.lease_duration}};
+  for (const auto& [id, heartbeat] : request.heartbeats) {
+    if (is_current_process(id, heartbeat.boot_id) && map.get_liveness(id).is_up &&
+        !detector_.get_suspicion(id)) {
+      leases_.record_lease(id, heartbeat.boot_id, map.get_epoch(), arrival_time);
+      reply.lease_holders[id] = heartbeat.boot_id;
+    }
+  }
+  co_return reply;
+}
+
+void LivenessService::admit_process(StateDraft& draft, NodeId id) {
+  if (draft.get_map().get_liveness(id).is_up) {
+    get_node_state(id).damper.record_failure(DownReason::ProcessExited);
+    draft.mark_node_down(id, DownReason::ProcessExited);
+  }
+  detector_.record_heartbeat(id, {});
+  detector_.ignore_reports(id, options_.single_report_delay);
+  if (!is_holding_down(id)) draft.mark_node_up(id);
+}
+
+LivenessService::NodeState& LivenessService::get_node_state(NodeId id) {
+  return node_states_.try_emplace(id, FlapDamper(options_)).first->second;
+}
+
+bool LivenessService::is_current_process(NodeId id, BootId boot_id) const {
+  return boot_id != BootId{} && context_.state.get_map()->get_liveness(id).boot_id == boot_id;
+}
+
+bool LivenessService::is_holding_down(NodeId id) {
+  return get_node_state(id).damper.is_holding_down(
+      context_.state.get_cluster_record().is_damping_enabled);
+}
+
+Task<void> LivenessService::run_ticks() {
+  while (true) {
+    const MonotonicTime start_time = context_.scheduler.get_time();
+    co_await sleep_for(context_.scheduler, options_.tick_interval);
+    // While this process was paused or starved it could not hear the nodes, so that time is
+    // omitted.
+    const Duration elapsed =
+        std::min(context_.scheduler.get_time() - start_time, 2 * options_.tick_interval);
+
+    const ClusterMap& map = *context_.state.get_map();
+    detector_.advance_time(elapsed, map);
+    held_down_nodes_.clear();
+    for (const NodeInfo& node : map.get_nodes()) evaluate_node(map, node.id, elapsed);
+    if (!map.get_settings().is_in_maintenance) mark_absent_nodes_out(map, elapsed);
+  }
+}
+
+void LivenessService::evaluate_node(const ClusterMap& map, NodeId id, Duration elapsed) {
+  NodeState& state = get_node_state(id);
+  const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(id);
+  const bool is_responsive = heartbeat != nullptr && !heartbeat->report.is_disk_stalled;
+  state.damper.advance_time(elapsed, is_responsive);
+  if (state.has_edit_in_flight) return;
+
+  const NodeLiveness liveness = map.get_liveness(id);
+  if (liveness.is_up) {
+    state.down_duration = {};
+    const std::optional<DownReason> reason = detector_.get_suspicion(id);
+    if (reason && leases_.get_expiry(id, liveness.boot_id) <= context_.scheduler.get_time()) {
+      mark_node_down(id, *reason);
+    }
+  } else if (heartbeat != nullptr && !context_.state.get_node_record(id).is_stopped) {
+    if (is_responsive && !is_holding_down(id)) {
+      mark_node_up(id, options_.single_report_delay);
+    } else {
+      held_down_nodes_.insert(id);
+    }
+  }
+}
+
+void LivenessService::mark_absent_nodes_out(const ClusterMap& map, Duration elapsed) {
+  std::map<std::string_view, std::vector<NodeId>> absent_nodes_by_rack;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const NodeLiveness liveness = map.get_liveness(node.id);
+    if (liveness.is_in && !liveness.is_up) absent_nodes_by_rack[node.rack].push_back(node.id);
+  }
+  for (const auto& [rack, absent_nodes] : absent_nodes_by_rack) {
+    const bool is_rack_down = std::ranges::none_of(map.get_nodes(), [&](const NodeInfo& node) {
+      return node.rack == rack && map.get_liveness(node.id).is_up;
+    });
+    if (is_rack_down) continue;
+    for (const NodeId id : absent_nodes) {
+      NodeState& state = get_node_state(id);
+      state.down_duration += elapsed;
+      if (state.down_duration < options_.out_timeout || state.has_edit_in_flight) continue;
+      RECKON_COUNT_EVENT("monitor_node_marked_out");
+      spdlog::warn("marking node {} out: it has been down for longer than out_timeout", id);
+      tasks_.spawn(commit_node_edit(id, [id](StateDraft& draft) { draft.mark_node_out(id); }));
+    }
+  }
+}
+
+Task<void> LivenessService::release_needed_nodes() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, options_.heartbeat_timeout / 2);
+    if (held_down_nodes_.empty()) continue;
+
+    const MapPointer map = context_.state.get_map();
+    std::set<NodeId> needed_nodes;
+    if (!has_enough_hosts(*map)) needed_nodes = held_down_nodes_;
+    co_await context_.scan_pg_records(map, [&](PgId /*pg*/, const PgRecord& record) {
+      // A record that is newer than `map` may have members that `map` shows as down.
+      const ClusterMap& current_map = *context_.state.get_map();
+      if (!has_holder_among(current_map, record, held_down_nodes_)) return;
+      needed_nodes.merge(assess_availability(current_map, record).needed_nodes);
+    });
+    for (const NodeId id : needed_nodes) {
+      if (held_down_nodes_.erase(id) == 0) continue;
+      RECKON_COUNT_EVENT("monitor_needed_node_released");
+      mark_node_up(id, options_.overload_duration);
+    }
+  }
+}
+
+void LivenessService::mark_node_up(NodeId id, Duration report_grace_period) {
+  spdlog::info("marking node {} up", id);
+  detector_.ignore_reports(id, report_grace_period);
+  tasks_.spawn(commit_node_edit(id, [id](StateDraft& draft) {
+    if (!draft.get_node_record(id).is_stopped) draft.mark_node_up(id);
+  }));
+}
+
+void LivenessService::mark_node_down(NodeId id, DownReason reason) {
+  tasks_.spawn(commit_node_edit(id, [this, id, reason](StateDraft& draft) {
+    if (!draft.get_map().get_liveness(id).is_up) return;
+    RECKON_COUNT_EVENT("monitor_node_marked_down");
+    spdlog::warn("marking node {} down: {}", id, describe_down_reason(reason));
+    get_node_state(id).damper.record_failure(reason);
+    draft.mark_node_down(id, reason);
+  }));
+}
+
+Task<void> LivenessService::commit_node_edit(NodeId id, Callback<StateDraft&> edit) {
+  const BootId boot_id = context_.state.get_map()->get_liveness(id).boot_id;
+  get_node_state(id).has_edit_in_flight = true;
+  // If the edit fails, a later tick repeats it.
+  std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    if (draft.has_process(id, boot_id)) edit(draft);
+    return {};
+  });
+  get_node_state(id).has_edit_in_flight = false;
+}
+
+}  // namespace reckon

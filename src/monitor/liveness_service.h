@@ -1,0 +1,64 @@
+#pragma once
+
+#include "monitor/edit_queue.h"
+#include "monitor/failure_detector.h"
+#include "monitor/flap_damper.h"
+#include "monitor/lease_table.h"
+#include "monitor/relay_messages.h"
+
+namespace reckon {
+
+// Grants leases and marks nodes up, down and out, on the leader.
+//
+// Members seal an activation when they see one of its nodes down, and serve no reads until its
+// successor starts, which needs that node's lease to have expired. So a suspect first loses its
+// renewals, and is marked down only when its lease expires (journal/lease-before-down.md).
+class LivenessService {
+ public:
+  LivenessService(const MonitorContext& context, EditQueue& edits, LeaseTable& leases);
+
+  // Does not set the reply's `cluster_time`.
+  Task<Result<RelayRequest::Reply>> handle_request(RelayRequest request);
+
+  // Marks up a node whose new process has just got its boot id in `draft`, or holds it down.
+  void admit_process(StateDraft& draft, NodeId id);
+
+  const FailureDetector& get_detector() const { return detector_; }
+  // Returns the nodes that send heartbeats but are kept down.
+  const std::set<NodeId>& get_held_down_nodes() const { return held_down_nodes_; }
+
+ private:
+  struct NodeState {
+    FlapDamper damper;
+    // Excludes time in maintenance mode, and time in which the node's whole rack was down.
+    Duration down_duration{};
+    bool has_edit_in_flight = false;
+  };
+
+  NodeState& get_node_state(NodeId id);
+  bool is_current_process(NodeId id, BootId boot_id) const;
+  bool is_holding_down(NodeId id);
+
+  Task<void> run_ticks();
+  void evaluate_node(const ClusterMap& map, NodeId id, Duration elapsed);
+  void mark_absent_nodes_out(const ClusterMap& map, Duration elapsed);
+
+  // Ends the hold-down of nodes without which some pg cannot serve.
+  Task<void> release_needed_nodes();
+
+  void mark_node_up(NodeId id, Duration report_grace_period);
+  void mark_node_down(NodeId id, DownReason reason);
+  // Runs `edit` unless another process has registered as the node, or it was removed, meanwhile.
+  Task<void> commit_node_edit(NodeId id, Callback<StateDraft&> edit);
+
+  const MonitorContext& context_;
+  const FailureDetectorOptions& options_;
+  EditQueue& edits_;
+  LeaseTable& leases_;
+  FailureDetector detector_;
+  std::map<NodeId, NodeState> node_states_;
+  std::set<NodeId> held_down_nodes_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,78 @@
+#include "monitor/map_publisher.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kBootstrapAddressCount = 8;
+// A watch ends after one to two of these.
+constexpr Duration kWatchInterval = WatchMapRequest::kMaxWait / 2;
+
+}  // namespace
+
+MapPublisher::MapPublisher(const MonitorContext& context)
+    : context_(context), timer_(context.scheduler) {
+  context.messenger.register_handler<WatchMapRequest>(
+      {Role::Node}, std::bind_front(&MapPublisher::handle_watch, this));
+  context.messenger.register_handler<BootstrapRequest>(
+      {Role::Client, Role::Admin},
+      [this](BootstrapRequest /*request*/, const Responder<BootstrapRequest::Reply>& responder) {
+        responder.send_result(make_bootstrap_reply());
+      });
+  schedule_publication();
+}
+
+void MapPublisher::schedule_publication() {
+  timer_.start(0s, [this] { answer_watches(); });
+}
+
+void MapPublisher::handle_watch(WatchMapRequest request,
+                                Responder<WatchMapRequest::Reply> responder) {
+  if (const Result<void> recovered = context_.check_recovered(); !recovered) {
+    return responder.send_result(forward_error(recovered));
+  }
+  const MonotonicTime now = context_.scheduler.get_time();
+  const Watch watch{request.map_stamp.epoch, now + kWatchInterval, responder};
+  if (!answer_watch(watch, now)) watches_.insert_or_assign(responder.get_connection(), watch);
+}
+
+bool MapPublisher::answer_watch(const Watch& watch, MonotonicTime now) const {
+  const MapHistory& history = context_.state.get_history();
+  if (history.get_stamp().epoch <= watch.epoch && now < watch.deadline) return false;
+  watch.responder.send_reply(
+      {context_.replica.get_commit_stamp(), history.make_node_update(watch.epoch)});
+  return true;
+}
+
+void MapPublisher::answer_watches() {
+  const Result<void> recovered = context_.check_recovered();
+  const MonotonicTime now = context_.scheduler.get_time();
+  std::erase_if(watches_, [&](const auto& entry) {
+    if (recovered) return answer_watch(entry.second, now);
+    entry.second.responder.send_result(forward_error(recovered));
+    return true;
+  });
+  timer_.start(kWatchInterval, [this] { answer_watches(); });
+}
+
+Result<BootstrapRequest::Reply> MapPublisher::make_bootstrap_reply() const {
+  const MapPointer& map = context_.state.get_map();
+  if (!map) {
+    return make_error(ErrorCode::Unavailable, "monitor {} has no map yet", context_.options.id);
+  }
+  std::vector<const NodeInfo*> up_nodes;
+  std::vector<const NodeInfo*> down_nodes;
+  for (const NodeInfo& node : map->get_nodes()) {
+    (map->get_liveness(node.id).is_up ? up_nodes : down_nodes).push_back(&node);
+  }
+  BootstrapRequest::Reply reply{.cluster_id = map->get_cluster_id()};
+  for (auto* const nodes : {&up_nodes, &down_nodes}) {
+    while (!nodes->empty() && reply.node_addresses.size() < kBootstrapAddressCount) {
+      std::swap(nodes->at(context_.scheduler.generate_random() % nodes->size()), nodes->back());
+      reply.node_addresses.push_back(nodes->back()->address);
+      nodes->pop_back();
+    }
+  }
+  return reply;
+}
+
+}  // namespace reckon

@@ -1,0 +1,173 @@
+#include "monitor/monitor.h"
+
+#include "monitor/heartbeat_service.h"
+#include "monitor/leader_router.h"
+#include "monitor/map_publisher.h"
+
+namespace reckon {
+namespace {
+
+paxos::Members make_members(const std::vector<MonitorInfo>& monitors) {
+  paxos::Members members;
+  for (const MonitorInfo& monitor : monitors) members[monitor.id] = monitor.address;
+  return members;
+}
+
+std::string get_role_name(paxos::ReplicaRole role) {
+  if (role == paxos::ReplicaRole::Learner) return "learner";
+  return role == paxos::ReplicaRole::Leader ? "leader" : "follower";
+}
+
+// Connects the Paxos replica to the replicated state and to the services that use it.
+class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
+ public:
+  ReplicatedMonitor(MonitorOptions options, Scheduler& scheduler, Transport& transport,
+                    FileSystem& file_system)
+      : options_(std::move(options)),
+        messenger_(scheduler, transport),
+        state_(options_.map_history),
+        replica_(scheduler, messenger_, file_system, *this, options_.paxos),
+        context_{options_, scheduler, messenger_, replica_, state_},
+        publisher_(context_),
+        heartbeats_(context_, std::bind_front(&LeaderRouter::route_relay, &router_)),
+        router_(context_) {
+    messenger_.register_handler<GetMonitorStatusRequest>(
+        {Role::Admin}, [this](GetMonitorStatusRequest /*request*/, const auto& responder) {
+          responder.send_reply(get_monitor_status());
+        });
+    messenger_.register_handler<DeclareMonitorLostRequest>(
+        {Role::Admin}, [this](DeclareMonitorLostRequest request, const auto& responder) {
+          responder.send_result(replica_.declare_member_lost(request.id).map([] {
+            return DeclareMonitorLostRequest::Reply{};
+          }));
+        });
+  }
+
+  Result<void> start_serving() {
+    RECKON_RETURN_IF_ERROR(replica_.start());
+    return messenger_.get_transport().listen(
+        options_.listen_address, [this](std::string_view name) { return find_key(name); });
+  }
+
+  bool is_leader() const override { return replica_.is_leader(); }
+  paxos::Status get_paxos_status() const override { return replica_.get_status(); }
+  MapPointer get_map() const override { return state_.get_map(); }
+
+  const PgRecord* find_pg_record(PgId pg) const override {
+    return state_.get_pg_records().find_record(pg);
+  }
+
+  MonitorStatistics get_statistics() const override {
+    const paxos::Status status = replica_.get_status();
+    MonitorStatistics statistics{.is_voting = status.role != paxos::ReplicaRole::Learner,
+                                 .monitor_count = replica_.get_members().size(),
+                                 .quorum_count = status.quorum.size()};
+    if (const Leadership* const leadership = router_.get_leadership()) {
+      statistics.held_down_node_count = leadership->liveness.get_held_down_nodes().size();
+      statistics.pgs = leadership->status.get_recent_summary();
+    }
+    return statistics;
+  }
+
+ private:
+  Bytes apply_command(const Bytes& encoded) override {
+    const Result<MonitorCommand> command = decode<MonitorCommand>(encoded);
+    const Result<void> result = command ? state_.apply_command(*command) : forward_error(command);
+    if (!result) {
+      context_.scheduler.stop_with_error(
+          {result.error().code, "cannot apply a committed command: " + result.error().message});
+    } else if (const auto* const change = std::get_if<StateChange>(&*command)) {
+      if (change->map_delta) publisher_.schedule_publication();
+      if (change->cluster_record) messenger_.get_transport().close_revoked_connections();
+    }
+    return {};
+  }
+
+  void skip_identifiers(uint64_t count) override {
+    state_.skip_identifiers(count);
+    publisher_.schedule_publication();
+  }
+
+  Bytes save_snapshot() const override { return state_.save_snapshot(); }
+
+  Result<void> load_snapshot(const Bytes& snapshot) override {
+    RECKON_RETURN_IF_ERROR(state_.load_snapshot(snapshot));
+    publisher_.schedule_publication();
+    messenger_.get_transport().close_revoked_connections();
+    return {};
+  }
+
+  paxos::WitnessSet get_witnesses() const override {
+    const ClusterMap& map = *state_.get_map();
+    paxos::WitnessSet witnesses{.max_absent_count = kMaxReplicaCount - 1};
+    for (const PoolInfo& pool : map.get_pools()) {
+      witnesses.max_absent_count = std::min(witnesses.max_absent_count, pool.replica_count - 1);
+    }
+    for (const NodeInfo& node : map.get_nodes()) {
+      const NodeLiveness liveness = map.get_liveness(node.id);
+      if (liveness.is_lost || !(liveness.is_up || liveness.is_in)) continue;
+      witnesses.nodes.push_back({node.id, node.store_id, liveness.is_up});
+    }
+    return witnesses;
+  }
+
+  void start_leading() override { router_.start_leadership(); }
+  void stop_leading() override { router_.end_leadership(); }
+
+  std::shared_ptr<const AccessKey> find_key(std::string_view name) const {
+    if (name == options_.monitor_key.name) return std::make_shared<AccessKey>(options_.monitor_key);
+    const std::vector<AccessKey>& keys = state_.get_cluster_record().access_keys.keys;
+    const auto key = std::ranges::lower_bound(keys, name, {}, &AccessKey::name);
+    return key != keys.end() && key->name == name ? std::make_shared<AccessKey>(*key) : nullptr;
+  }
+
+  MonitorStatus get_monitor_status() const {
+    const paxos::Status status = replica_.get_status();
+    return {.id = options_.id,
+            .role = get_role_name(status.role),
+            .applied_index = status.applied_index,
+            .waiting_for = status.waiting_for,
+            .members = list_monitors(replica_),
+            .map = state_.get_history().make_client_update(Epoch{})};
+  }
+
+  const MonitorOptions options_;
+  Messenger messenger_;
+  ReplicatedState state_;
+  paxos::Replica replica_;
+  const MonitorContext context_;
+  MapPublisher publisher_;
+  HeartbeatService heartbeats_;
+  LeaderRouter router_;
+};
+
+}  // namespace
+
+Result<void> create_monitor_state(FileSystem& file_system, MonitorId id, const ClusterSeed& seed) {
+  const paxos::Members members = make_members(seed.monitors);
+  if (!members.contains(id)) {
+    return make_error(ErrorCode::InvalidArgument, "monitor {} is not in the list of monitors", id);
+  }
+  MapEditor editor(seed.cluster_id);
+  RECKON_RETURN_IF_ERROR(editor.set_monitors(seed.monitors));
+  ClusterRecord record{.access_keys = {.version = 1, .keys = seed.access_keys}};
+  std::ranges::sort(record.access_keys.keys, {}, &AccessKey::name);
+
+  ReplicatedState state;
+  RECKON_RETURN_IF_ERROR(state.apply_command(
+      StateChange{.map_delta = editor.build_delta(), .cluster_record = std::move(record)}));
+  return paxos::create_replica_directory(file_system, members, state.save_snapshot());
+}
+
+Result<std::unique_ptr<Monitor>> Monitor::start(MonitorOptions options, Scheduler& scheduler,
+                                                Transport& transport, FileSystem& file_system) {
+  options.monitor_key.role = Role::Monitor;
+  options.paxos.id = options.id;
+  options.paxos.seed_members = make_members(options.monitors);
+  auto monitor =
+      std::make_unique<ReplicatedMonitor>(std::move(options), scheduler, transport, file_system);
+  RECKON_RETURN_IF_ERROR(monitor->start_serving());
+  return monitor;
+}
+
+}  // namespace reckon

@@ -1,0 +1,27 @@
+#include "monitor/monitor_context.h"
+
+namespace reckon {
+
+Future<Result<Bytes>> MonitorContext::commit_command(const MonitorCommand& command) const {
+  Future<Result<Bytes>> result;
+  replica.propose(encode(command), result.get_callback());
+  return result;
+}
+
+Future<Result<void>> MonitorContext::confirm_leadership() const {
+  Future<Result<void>> result;
+  replica.confirm_leadership(result.get_callback());
+  return result;
+}
+
+Result<void> MonitorContext::check_recovered() const {
+  if (replica.get_status().role != paxos::ReplicaRole::Learner && state.get_map()) return {};
+  return make_error(ErrorCode::Unavailable, "monitor {} is recovering", options.id);
+}
+
+Address MonitorContext::get_remote_leader_address() const {
+  const std::optional<MonitorId> leader = replica.get_leader_hint();
+  return leader && *leader != options.id ? replica.get_members().at(*leader) : Address();
+}
+
+}  // namespace reckon

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "monitor/monitor_options.h"
+#include "monitor/replicated_state.h"
+#include "paxos/replica.h"
+
+namespace reckon {
+
+// What the parts of one monitor share. Everything in it outlives them.
+struct MonitorContext {
+  const MonitorOptions& options;
+  Scheduler& scheduler;
+  Messenger& messenger;
+  paxos::Replica& replica;
+  const ReplicatedState& state;
+
+  // Proposes `command`. On success, the awaiting task resumes directly after it is applied.
+  Future<Result<Bytes>> commit_command(const MonitorCommand& command) const;
+
+  // Succeeds once a majority has confirmed this leader in a round begun after the call.
+  Future<Result<void>> confirm_leadership() const;
+
+  // Fails with Unavailable while this monitor is a learner, whose state must not be published.
+  Result<void> check_recovered() const;
+
+  // Empty if this monitor leads or knows of no leader.
+  Address get_remote_leader_address() const;
+
+  // Calls `visit(PgId, const PgRecord&)` for each pg of `map` that still exists. It yields often,
+  // so that heartbeats are not delayed, and a record may change before or after its visit.
+  template <typename Function>
+  Task<void> scan_pg_records(MapPointer map, Function visit) const {
+    constexpr uint32_t kSliceSize = 512;
+    uint32_t visited_count = 0;
+    for (const PoolInfo& pool : map->get_pools()) {
+      for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+        if (++visited_count % kSliceSize == 0) co_await sleep_for(scheduler, 1us);
+        if (const PgRecord* record = state.get_pg_records().find_record(pg)) visit(pg, *record);
+      }
+    }
+  }
+};
+
+}  // namespace reckon

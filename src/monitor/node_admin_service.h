@@ -1,0 +1,27 @@
+#pragma once
+
+#include "monitor/liveness_service.h"
+#include "protocol/admin_messages.h"
+
+namespace reckon {
+
+// Drains, reweights and retires storage nodes, on the leader.
+class NodeAdminService {
+ public:
+  NodeAdminService(const MonitorContext& context, EditQueue& edits, const LivenessService& liveness)
+      : context_(context), edits_(edits), liveness_(liveness) {}
+
+  Task<Result<Epoch>> handle_request(ChangeNodesRequest request);
+  Task<Result<Epoch>> handle_request(SetWeightsRequest request);
+
+ private:
+  // These fail with Unsafe unless the action is allowed.
+  Result<void> check_node_states(const MapEditor& map, const ChangeNodesRequest& request) const;
+  Task<Result<void>> check_stored_data(const ChangeNodesRequest& request) const;
+
+  const MonitorContext& context_;
+  EditQueue& edits_;
+  const LivenessService& liveness_;
+};
+
+}  // namespace reckon

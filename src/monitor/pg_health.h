@@ -1,0 +1,40 @@
+#pragma once
+
+// What a pg's record and the map imply about its availability and redundancy. Pure.
+
+#include "protocol/cluster_status.h"
+#include "protocol/pg_record.h"
+
+namespace reckon {
+
+struct PgAvailability {
+  // The fewest copies, on nodes that are up, of any of the pg's data. Absent if it was never
+  // active.
+  std::optional<uint32_t> copy_count;
+  // Peering cannot finish, or some data has no copy on a node that is up.
+  bool is_blocked = false;
+  // The down nodes that could unblock the pg.
+  std::set<NodeId> needed_nodes;
+};
+
+// Assumes that each store that is up holds what `record` says.
+PgAvailability assess_availability(const ClusterMap& map, const PgRecord& record);
+
+// Adds `pg` to `summary`. `is_peering` says that its current replica set does not serve yet.
+void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const PgRecord& record,
+                       bool is_peering);
+
+// Returns whether every pool would be writable if `excluded_nodes` were down.
+bool has_enough_hosts(const ClusterMap& map, const std::set<NodeId>& excluded_nodes = {});
+
+// Returns whether `holder` has data that no store that is up has.
+bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const Holder& holder);
+
+// Returns whether `holder` is the current store of one of `node_ids`.
+bool is_holder_among(const ClusterMap& map, const Holder& holder, const std::set<NodeId>& node_ids);
+
+// Returns whether the current store of one of `node_ids` is a holder in `record`.
+bool has_holder_among(const ClusterMap& map, const PgRecord& record,
+                      const std::set<NodeId>& node_ids);
+
+}  // namespace reckon

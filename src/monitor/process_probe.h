@@ -1,0 +1,12 @@
+#pragma once
+
+#include "monitor/monitor_context.h"
+
+namespace reckon {
+
+enum class ProcessState : uint8_t { Running, Exited, Unknown };
+
+// Asks the address that the map has for `node_id` whether the process `boot_id` still runs.
+Task<ProcessState> probe_process(const MonitorContext& context, NodeId node_id, BootId boot_id);
+
+}  // namespace reckon

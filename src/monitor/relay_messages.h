@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/monitor_messages.h"
+
+namespace reckon {
+
+struct RelayedHeartbeat {
+  BootId boot_id;
+  Epoch applied_epoch;
+  NodeReport report;
+};
+
+// What one monitor has recently learned about its storage nodes, for the leader. Fails with
+// NotLeader on any other monitor.
+struct RelayRequest {
+  static constexpr MessageType kType{500};
+  struct Reply {
+    ClusterTime cluster_time;
+    ReadLease lease;
+    // The processes that get `lease`.
+    std::map<NodeId, BootId> lease_holders;
+  };
+
+  ClusterTime cluster_time;
+  std::multimap<NodeId, RelayedHeartbeat> heartbeats;
+  // Processes whose connection has closed and that no longer listen on their address.
+  std::map<NodeId, BootId> exited_processes;
+};
+
+}  // namespace reckon

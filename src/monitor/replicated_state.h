@@ -1,0 +1,74 @@
+#pragma once
+
+#include "map/map_history.h"
+#include "monitor/map_archive.h"
+#include "monitor/pg_record_table.h"
+#include "protocol/cluster_status.h"
+
+namespace reckon {
+
+// What the monitors record about a node outside the map.
+struct NodeRecord {
+  // Identifies the process that has the node's boot id.
+  uint64_t process_nonce = 0;
+  bool is_drained = false;
+  // That process has sent a StopNodeRequest.
+  bool is_stopped = false;
+  std::optional<DownEvent> last_down_event;
+};
+
+// The replicated values that are neither in the map nor per node or pg.
+struct ClusterRecord {
+  AccessKeySet access_keys;
+  bool is_damping_enabled = true;
+  // Every new boot id is higher, so that none is reused after a node's removal or a cold start.
+  BootId boot_id_floor;
+};
+
+// The new values of everything that a batch of edits has changed.
+struct StateChange {
+  std::optional<MapDelta> map_delta;
+  std::map<NodeId, NodeRecord> node_records;
+  std::optional<ClusterRecord> cluster_record;
+};
+
+// One entry of the Paxos log. A new format is a new alternative at the end.
+using MonitorCommand = std::variant<StateChange, ActivatePgRequest, UpdateHolderRequest>;
+
+// The committed state of the monitors. Pure and deterministic.
+class ReplicatedState {
+ public:
+  explicit ReplicatedState(MapHistoryOptions history_options = {});
+
+  // Fails if a map delta does not follow the current map.
+  Result<void> apply_command(const MonitorCommand& command);
+
+  // Advances every counter whose values must never be reused by `count`.
+  void skip_identifiers(uint64_t count);
+
+  Bytes save_snapshot() const;
+  // Changes nothing if it fails.
+  Result<void> load_snapshot(const Bytes& encoded);
+
+  // Null before the first command or snapshot.
+  const MapPointer& get_map() const { return history_.get_map(); }
+  const MapHistory& get_history() const { return history_; }
+  const MapArchive& get_archive() const { return archive_; }
+  const PgRecordTable& get_pg_records() const { return pg_records_; }
+  const ClusterRecord& get_cluster_record() const { return cluster_record_; }
+  ClusterSettings get_settings() const;
+  // Returns the default record for an unknown node.
+  NodeRecord get_node_record(NodeId id) const;
+
+ private:
+  Result<void> apply_change(const StateChange& change);
+
+  MapHistoryOptions history_options_;
+  MapHistory history_;
+  MapArchive archive_;
+  PgRecordTable pg_records_;
+  std::map<NodeId, NodeRecord> node_records_;
+  ClusterRecord cluster_record_;
+};
+
+}  // namespace reckon
