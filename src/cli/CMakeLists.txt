@@ -12,6 +12,7 @@ target_link_libraries(reckon PRIVATE
   nlohmann_json::nlohmann_json
   reckon_bench
   reckon_config
+  reckon_daemon
   reckon_map
   reckon_sdk
   reckon_net

@@ -8,6 +8,8 @@ namespace reckon {
 // sorted.
 
 void add_bench_commands(Command root);
+void add_cluster_commands(Command root);
+void add_daemon_commands(Command root);
 void add_map_simulate_commands(Command root);
 void add_object_commands(Command root);
 void add_pool_commands(Command root);

@@ -9,6 +9,8 @@ void add_all_commands(Command root) {
   root.add_group("monitor", "Run and administer monitors");
   root.add_group("map", "Inspect, balance and simulate the cluster map");
   add_bench_commands(root);
+  add_cluster_commands(root);
+  add_daemon_commands(root);
   add_map_simulate_commands(root);
   add_object_commands(root);
   add_pool_commands(root);

@@ -1,0 +1,137 @@
+#include "cli/launcher.h"
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "common/result.h"
+#include "daemon/cluster_files.h"
+#include "net/socket.h"
+#include "net/transport_options.h"
+
+namespace reckon {
+namespace {
+
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 100ms;
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return last_line;
+}
+
+}  // namespace
+
+Launcher::Launcher(LocalLayout layout, Duration timeout)
+    : layout_(std::move(layout)), deadline_(std::chrono::steady_clock::now() + timeout) {
+  // Raises the descriptor limit, because each Process holds a descriptor.
+  TlsTransportOptions::get_process_connection_limit();
+  processes_ = Process::find_processes(std::bind_front(&LocalLayout::identify_daemon, &layout_));
+}
+
+Result<void> Launcher::start_daemons(const std::vector<LocalDaemon>& daemons) {
+  std::vector<LocalDaemon> starting;
+  for (const LocalDaemon daemon : daemons) {
+    if (is_running(daemon)) continue;
+    RECKON_RETURN_IF_ERROR(check_port_is_free(layout_, daemon));
+    const std::filesystem::path log_path = layout_.get_log_path(daemon);
+    RECKON_RETURN_IF_ERROR(ensure_directory(log_path.parent_path()));
+    Result<Process> process = Process::spawn_daemon(layout_.build_arguments(daemon), log_path);
+    RECKON_RETURN_IF_ERROR(process);
+    processes_.emplace(daemon.get_name(), std::move(*process));
+    started_daemons_.push_back(daemon);
+    starting.push_back(daemon);
+  }
+  return wait_until([&]() -> Result<void> {
+    std::erase_if(starting, [this](LocalDaemon daemon) { return has_written_pid_file(daemon); });
+    if (starting.empty()) return {};
+    return make_error(ErrorCode::Unavailable, "{} processes are starting, including {}",
+                      starting.size(), starting.front().get_name());
+  });
+}
+
+void Launcher::signal_daemons(const std::vector<LocalDaemon>& daemons, int signal_number) const {
+  for (const LocalDaemon daemon : daemons) {
+    const auto [first, last] = processes_.equal_range(daemon.get_name());
+    for (auto entry = first; entry != last; ++entry) entry->second.send_signal(signal_number);
+  }
+}
+
+Result<void> Launcher::kill_daemons(const std::vector<LocalDaemon>& daemons) {
+  signal_daemons(daemons, SIGKILL);
+  return wait_until([&] { return check_exited(daemons); });
+}
+
+Result<void> Launcher::stop_daemons(const std::vector<LocalDaemon>& daemons) {
+  signal_daemons(daemons, SIGTERM);
+  signal_daemons(daemons, SIGCONT);
+  return wait_until([&] { return check_exited(daemons); });
+}
+
+Result<void> Launcher::stop_cluster() {
+  RECKON_RETURN_IF_ERROR(stop_daemons(layout_.list_daemons(Role::Monitor)));
+  const std::vector<LocalDaemon> nodes = layout_.list_daemons(Role::Node);
+  signal_daemons(nodes, SIGCONT);
+  return wait_until([&] {
+    // The second SIGTERM cancels a node's handover, which cannot succeed without the monitors.
+    signal_daemons(nodes, SIGTERM);
+    return check_exited(nodes);
+  });
+}
+
+Result<void> Launcher::wait_until(const std::function<Result<void>()>& check) {
+  for (Duration interval = kMinPollInterval;; interval += interval / 4) {
+    RECKON_RETURN_IF_ERROR(check_started_daemons());
+    const Result<void> result = check();
+    if (result) break;
+    if (std::chrono::steady_clock::now() >= deadline_) {
+      return make_error(ErrorCode::Unavailable, "timed out: {}", result.error().message);
+    }
+    progress_.show_text(result.error().message);
+    interval = std::min(interval, kMaxPollInterval);
+    std::this_thread::sleep_for(interval);
+  }
+  progress_.erase_line();
+  return {};
+}
+
+Result<void> Launcher::check_started_daemons() const {
+  for (const LocalDaemon daemon : started_daemons_) {
+    if (!processes_.find(daemon.get_name())->second.has_exited()) continue;
+    const std::filesystem::path log_path = layout_.get_log_path(daemon);
+    return make_error(ErrorCode::IoError,
+                      "{} exited; its log {} ends with:\n  {}\n"
+                      "Other processes keep running until `reckon cluster stop --dir {}`.",
+                      daemon.get_name(), log_path.string(),
+                      escape_control_characters(read_last_line(log_path)),
+                      layout_.directory.string());
+  }
+  return {};
+}
+
+Result<void> Launcher::check_exited(const std::vector<LocalDaemon>& daemons) {
+  std::erase_if(processes_, [](const auto& entry) { return entry.second.has_exited(); });
+  const auto running = std::ranges::find_if(daemons, std::bind_front(&Launcher::is_running, this));
+  if (running == daemons.end()) return {};
+  return make_error(ErrorCode::Unavailable, "{} has not exited", running->get_name());
+}
+
+bool Launcher::has_written_pid_file(LocalDaemon daemon) const {
+  pid_t pid = 0;
+  std::ifstream(layout_.directory / daemon.get_name() / "pid") >> pid;
+  return pid == processes_.find(daemon.get_name())->second.get_pid();
+}
+
+Result<void> check_port_is_free(const LocalLayout& layout, LocalDaemon daemon) {
+  const Address address = layout.get_address(daemon);
+  const auto endpoints = net::resolve_address(address, net::ResolveMode::NumericOnly);
+  RECKON_RETURN_IF_ERROR(endpoints);
+  const auto socket = net::open_listening_socket(endpoints->front(), /*dead_peer_timeout=*/1s);
+  if (socket) return {};
+  return make_error(socket.error().code, "{} cannot listen on {} (from --base-port {}): {}",
+                    daemon.get_name(), address, layout.base_port, socket.error().message);
+}
+
+}  // namespace reckon

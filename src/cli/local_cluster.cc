@@ -1,0 +1,141 @@
+#include "cli/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <bit>
+
+#include "cli/admin_connection.h"
+#include "cli/launcher.h"
+#include "daemon/cluster_files.h"
+
+namespace reckon {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Short, so that the launcher soon notices a process that has exited.
+constexpr Duration kAdminRequestTimeout = 2s;
+
+// Serializes the commands that change cluster.toml, until the descriptor is closed.
+Result<FileDescriptor> lock_directory(const fs::path& directory) {
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor.is_open() && flock(descriptor.get(), LOCK_EX) == 0) return descriptor;
+  return make_error(errno == ENOENT ? ErrorCode::NotFound : ErrorCode::IoError,
+                    "cannot lock directory {}: {}", directory.string(), std::strerror(errno));
+}
+
+Result<LocalLayout> create_cluster(const fs::path& directory, const LocalClusterShape& shape) {
+  const uint32_t default_pg_count = std::clamp(std::bit_ceil(32 * shape.node_count), 64U, 32768U);
+  LocalLayout layout{.directory = directory,
+                     .monitor_count = shape.monitor_count,
+                     .base_port = shape.base_port,
+                     .pending_pg_count = shape.pg_count.value_or(default_pg_count)};
+  if (!std::has_single_bit(layout.pending_pg_count)) {
+    return make_error(ErrorCode::InvalidArgument, "--pgs must be a power of two, not {}",
+                      layout.pending_pg_count);
+  }
+  for (uint32_t id = 0; id < shape.node_count; ++id) {
+    RECKON_RETURN_IF_ERROR(check_port_is_free(layout, {Role::Node, id}));
+    layout.node_racks.push_back(fmt::format("rack{}", id % shape.rack_count));
+  }
+  std::vector<Address> monitor_addresses;
+  for (const LocalDaemon monitor : layout.list_daemons(Role::Monitor)) {
+    RECKON_RETURN_IF_ERROR(check_port_is_free(layout, monitor));
+    monitor_addresses.push_back(layout.get_address(monitor));
+  }
+  RECKON_RETURN_IF_ERROR(create_cluster_files(directory, monitor_addresses));
+  RECKON_RETURN_IF_ERROR(layout.save());
+  return layout;
+}
+
+Result<void> check_nodes_joined(AdminConnection& admin, const std::vector<LocalDaemon>& nodes) {
+  const auto reply = admin.call_leader(ListNodesRequest{});
+  RECKON_RETURN_IF_ERROR(reply);
+  const Result<MapPointer> map = decode_full_map(reply->map);
+  RECKON_RETURN_IF_ERROR(map);
+  const size_t joined_count = std::ranges::count_if(nodes, [&](LocalDaemon node) {
+    // After a restart of the whole cluster the map shows a node as up before it has registered.
+    const auto status = reply->nodes.find(NodeId{node.id});
+    return status != reply->nodes.end() && status->second.applied_epoch != Epoch{} &&
+           ((*map)->get_liveness(status->first).is_up || status->second.is_held_down);
+  });
+  if (joined_count == nodes.size()) return {};
+  return make_error(ErrorCode::Unavailable, "{} of {} storage nodes have joined", joined_count,
+                    nodes.size());
+}
+
+Result<void> create_default_pool(AdminConnection& admin, const LocalLayout& layout) {
+  CreatePoolRequest request{.name = "default", .pg_count = layout.pending_pg_count};
+  request.replica_count = std::min<size_t>(request.replica_count, layout.node_racks.size());
+  const std::set racks(layout.node_racks.begin(), layout.node_racks.end());
+  if (racks.size() < request.replica_count) request.failure_domain = FailureDomain::Host;
+  RECKON_RETURN_IF_ERROR(admin.call_leader(request));
+  return {};
+}
+
+Result<void> check_pgs_serving(AdminConnection& admin) {
+  const Result<ClusterStatus> status = admin.call_leader(GetStatusRequest{});
+  RECKON_RETURN_IF_ERROR(status);
+  if (status->pgs.get_unavailable_count() == 0) return {};
+  return make_error(ErrorCode::Unavailable, "{} of {} pgs are not serving",
+                    status->pgs.get_unavailable_count(), status->pgs.get_total_count());
+}
+
+}  // namespace
+
+Result<LocalLayout> start_local_cluster(const fs::path& directory, const LocalClusterShape& shape,
+                                        const std::vector<std::string>& overrides,
+                                        Duration timeout) {
+  const Result<fs::path> path = ensure_directory(directory);
+  const Result<FileDescriptor> lock = path.and_then(lock_directory);
+  RECKON_RETURN_IF_ERROR(lock);
+  Result<LocalLayout> layout = LocalLayout::load(*path);
+  if (has_error_code(layout, ErrorCode::NotFound)) layout = create_cluster(*path, shape);
+  RECKON_RETURN_IF_ERROR(layout);
+  RECKON_RETURN_IF_ERROR(layout->add_overrides(overrides));
+  if (!overrides.empty()) RECKON_RETURN_IF_ERROR(layout->save());
+
+  Launcher launcher(*layout, timeout);
+  const std::vector<LocalDaemon> nodes = layout->list_daemons(Role::Node);
+  RECKON_RETURN_IF_ERROR(launcher.start_daemons(layout->list_daemons(Role::Monitor)));
+  RECKON_RETURN_IF_ERROR(launcher.start_daemons(nodes));
+  const auto admin = AdminConnection::open({layout->get_admin_config_path(), kAdminRequestTimeout});
+  RECKON_RETURN_IF_ERROR(admin);
+  // With every node in the map before the pool exists, each pg peers once.
+  RECKON_RETURN_IF_ERROR(launcher.wait_until([&] { return check_nodes_joined(**admin, nodes); }));
+  if (layout->pending_pg_count > 0) {
+    RECKON_RETURN_IF_ERROR(
+        launcher.wait_until([&] { return create_default_pool(**admin, *layout); }));
+    layout->pending_pg_count = 0;
+    RECKON_RETURN_IF_ERROR(layout->save());
+  }
+  RECKON_RETURN_IF_ERROR(launcher.wait_until([&] { return check_pgs_serving(**admin); }));
+  return layout;
+}
+
+Result<NodeId> add_local_node(const fs::path& directory, const std::string& rack,
+                              const std::vector<std::string>& overrides, Duration timeout) {
+  const Result<FileDescriptor> lock = lock_directory(directory);
+  RECKON_RETURN_IF_ERROR(lock);
+  Result<LocalLayout> layout = LocalLayout::load(directory);
+  RECKON_RETURN_IF_ERROR(layout);
+  layout->node_racks.push_back(rack);
+  const LocalDaemon node = layout->list_daemons(Role::Node).back();
+  const NodeId node_id{node.id};
+  RECKON_RETURN_IF_ERROR(
+      validate_node({node_id, layout->get_address(node), rack, node.get_name()}));
+  RECKON_RETURN_IF_ERROR(check_port_is_free(*layout, node));
+  LocalLayout overridden_layout = *layout;
+  RECKON_RETURN_IF_ERROR(overridden_layout.add_overrides(overrides));
+  RECKON_RETURN_IF_ERROR(layout->save());
+
+  Launcher launcher(overridden_layout, timeout);
+  RECKON_RETURN_IF_ERROR(launcher.start_daemons({node}));
+  const auto admin = AdminConnection::open({layout->get_admin_config_path(), kAdminRequestTimeout});
+  RECKON_RETURN_IF_ERROR(admin);
+  RECKON_RETURN_IF_ERROR(launcher.wait_until([&] { return check_nodes_joined(**admin, {node}); }));
+  return node_id;
+}
+
+}  // namespace reckon

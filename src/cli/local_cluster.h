@@ -1,0 +1,29 @@
+#pragma once
+
+// The local cluster operations that need both the launcher and the monitors.
+
+#include "cli/local_layout.h"
+
+namespace reckon {
+
+struct LocalClusterShape {
+  uint32_t monitor_count = 3;
+  uint32_t node_count = 6;
+  uint32_t rack_count = 3;
+  // The default depends on `node_count`.
+  std::optional<uint32_t> pg_count;
+  uint32_t base_port = 7100;
+};
+
+// Creates a cluster of `shape` unless `directory` has one, starts the processes that are not
+// running, and waits until every pg serves. `overrides` are saved for later starts.
+Result<LocalLayout> start_local_cluster(const std::filesystem::path& directory,
+                                        const LocalClusterShape& shape,
+                                        const std::vector<std::string>& overrides,
+                                        Duration timeout);
+
+// Starts a new node and waits until it is in the map. `overrides` are not saved.
+Result<NodeId> add_local_node(const std::filesystem::path& directory, const std::string& rack,
+                              const std::vector<std::string>& overrides, Duration timeout);
+
+}  // namespace reckon

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cli/process.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// One monitor or storage node of a local cluster.
+struct LocalDaemon {
+  // Role::Monitor or Role::Node.
+  Role role = Role::Node;
+  uint32_t id = 0;
+
+  // Returns "monitor" or "node".
+  std::string get_role_name() const { return role == Role::Monitor ? "monitor" : "node"; }
+  // Returns the name of its directory, such as "node-3".
+  std::string get_name() const { return fmt::format("{}-{}", get_role_name(), id); }
+};
+
+// The processes of a cluster on one machine, as recorded in the file cluster.toml.
+struct LocalLayout {
+  // Canonical, because it identifies the cluster's processes.
+  std::filesystem::path directory;
+  uint32_t monitor_count = 0;
+  // The rack of each node, by id.
+  std::vector<std::string> node_racks;
+  // The monitors, and then the nodes, listen on consecutive loopback ports.
+  uint32_t base_port = 0;
+  // The pg count of pool "default" until the pool has been created, and 0 afterwards.
+  uint32_t pending_pg_count = 0;
+  // Each is "TABLE.KEY=VALUE", and goes to the daemons whose configuration has that table.
+  std::vector<std::string> overrides;
+
+  // Fails with NotFound if `directory` has no cluster.
+  static Result<LocalLayout> load(const std::filesystem::path& directory);
+  Result<void> save() const;
+
+  std::vector<LocalDaemon> list_daemons(Role role) const;
+  Address get_address(LocalDaemon daemon) const;
+  std::filesystem::path get_log_path(LocalDaemon daemon) const;
+  std::filesystem::path get_admin_config_path() const { return directory / "admin.toml"; }
+
+  // Replaces older overrides of the same keys. Fails if a daemon would reject its configuration.
+  Result<void> add_overrides(const std::vector<std::string>& new_overrides);
+  // Returns the arguments of `reckon` that run `daemon`.
+  CommandLine build_arguments(LocalDaemon daemon) const;
+  // Returns the name of the daemon of this cluster that `command_line` runs, if any.
+  std::optional<std::string> identify_daemon(const CommandLine& command_line) const;
+};
+
+}  // namespace reckon

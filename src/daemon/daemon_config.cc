@@ -1,0 +1,130 @@
+#include "daemon/daemon_config.h"
+
+#include <absl/strings/ascii.h>
+
+#include "runtime/address.h"
+
+namespace reckon {
+namespace {
+
+template <typename T>
+void read_choice(ConfigReader& reader, std::string_view key, T& value,
+                 const std::map<std::string, std::type_identity_t<T>>& choices) {
+  std::string text;
+  reader.read(key, text);
+  if (!reader.has_key(key)) return;
+  std::vector<std::string> names;
+  for (const auto& [name, choice] : choices) {
+    if (name == absl::AsciiStrToLower(text)) {
+      value = choice;
+      return;
+    }
+    names.push_back(name);
+  }
+  reader.reject(key, fmt::format("expected one of {}, not {:?}", fmt::join(names, ", "), text));
+}
+
+template <typename T>
+void read_positive(ConfigReader& reader, std::string_view key, T& value) {
+  reader.read(key, value);
+  if (value == T{}) reader.reject(key, "must be greater than 0");
+}
+
+void read_positive_size(ConfigReader& reader, std::string_view key, uint64_t& size_bytes) {
+  reader.read_size(key, size_bytes);
+  if (size_bytes == 0) reader.reject(key, "must be greater than 0");
+}
+
+DaemonConfig read_daemon_config(ConfigReader& reader) {
+  DaemonConfig config{.connection = read_client_config(reader)};
+  read_choice(reader, "log.level", config.log.level,
+              {{"debug", spdlog::level::debug},
+               {"info", spdlog::level::info},
+               {"warning", spdlog::level::warn},
+               {"error", spdlog::level::err}});
+  read_choice(reader, "log.format", config.log.format,
+              {{"text", LogFormat::Text}, {"json", LogFormat::Json}});
+  read_choice(reader, "disk.backend", config.disk.backend,
+              {{"io_uring", DiskBackend::IoUring}, {"threads", DiskBackend::Threads}});
+  return config;
+}
+
+void read_node_options(ConfigReader& reader, NodeOptions& options) {
+  reader.require("cluster_id");
+  reader.read("cluster_id", options.cluster_id.value);
+  reader.read("node.handover_timeout", options.handover_timeout);
+  read_positive(reader, "node.disk_stall_timeout", options.disk_stall_timeout);
+  read_positive(reader, "node.max_read_count", options.read_limits.max_request_count);
+  read_positive(reader, "node.max_mutation_count", options.mutation_limits.max_request_count);
+  read_positive_size(reader, "node.max_mutation_size", options.mutation_limits.max_bytes);
+  read_positive(reader, "node.recovery_concurrency", options.pg.recovery_concurrency);
+  read_positive(reader, "node.purge_interval", options.pg.purge_interval);
+}
+
+void read_store_options(ConfigReader& reader, StoreOptions& options) {
+  read_choice(reader, "store.index", options.index_kind,
+              {{"rocksdb", IndexKind::RocksDb}, {"memory", IndexKind::Memory}});
+  reader.read_size("store.capacity", options.capacity_bytes);
+  read_positive_size(reader, "store.checkpoint_interval", options.checkpoint_interval_bytes);
+  read_positive(reader, "store.scrub_interval", options.scrub_interval);
+}
+
+void read_failure_detector_options(ConfigReader& reader, Duration lease_duration,
+                                   FailureDetectorOptions& options) {
+  reader.read("monitor.heartbeat_timeout", options.heartbeat_timeout);
+  if (options.heartbeat_timeout < lease_duration) {
+    reader.reject("monitor.heartbeat_timeout",
+                  fmt::format("must be at least the lease duration, {}ms", lease_duration / 1ms));
+  }
+  read_positive(reader, "monitor.out_timeout", options.out_timeout);
+  read_positive(reader, "monitor.initial_hold_down", options.initial_hold_down);
+  read_positive(reader, "monitor.max_hold_down", options.max_hold_down);
+}
+
+}  // namespace
+
+Result<NodeConfig> load_node_config(const std::string& path,
+                                    const std::vector<std::string>& overrides) {
+  Result<ConfigReader> reader = ConfigReader::open(path, overrides);
+  RECKON_RETURN_IF_ERROR(reader);
+  NodeConfig config{.daemon = read_daemon_config(*reader)};
+  read_node_options(*reader, config.node);
+  read_store_options(*reader, config.store);
+  RECKON_RETURN_IF_ERROR(reader->finish());
+
+  config.node.monitor_addresses = config.daemon.connection.monitor_addresses;
+  config.store.cluster_id = config.node.cluster_id;
+  return config;
+}
+
+Result<MonitorConfig> load_monitor_config(const std::string& path,
+                                          const std::vector<std::string>& overrides) {
+  Result<ConfigReader> reader = ConfigReader::open(path, overrides);
+  RECKON_RETURN_IF_ERROR(reader);
+  MonitorConfig config{.daemon = read_daemon_config(*reader)};
+  MonitorOptions& options = config.monitor;
+  read_failure_detector_options(*reader, options.lease_duration, options.failure_detector);
+  RECKON_RETURN_IF_ERROR(reader->finish());
+
+  options.monitors = assign_monitor_ids(config.daemon.connection.monitor_addresses);
+  options.monitor_key = config.daemon.connection.key;
+  options.monitor_key.role = Role::Monitor;
+  return config;
+}
+
+std::vector<MonitorInfo> assign_monitor_ids(const std::vector<Address>& addresses) {
+  std::vector<MonitorInfo> monitors(addresses.size());
+  for (uint32_t id = 0; id < addresses.size(); ++id) monitors[id] = {MonitorId{id}, addresses[id]};
+  return monitors;
+}
+
+Result<void> validate_advertised_address(const Address& address) {
+  const Result<HostAndPort> parsed = parse_address(address);
+  RECKON_RETURN_IF_ERROR(parsed);
+  if (parsed->host != "0.0.0.0" && parsed->host != "::") return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "other machines cannot connect to {}; a wildcard is valid only for --listen",
+                    address);
+}
+
+}  // namespace reckon

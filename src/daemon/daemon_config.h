@@ -1,0 +1,46 @@
+#pragma once
+
+// The files node.toml and monitor.toml, which all processes of a role share. docs/configuration.md
+// lists their keys.
+
+#include "config/client_config.h"
+#include "daemon/logging.h"
+#include "monitor/monitor_options.h"
+#include "node/node_options.h"
+#include "store/posix_file_system.h"
+#include "store/store_options.h"
+
+namespace reckon {
+
+// What both files have.
+struct DaemonConfig {
+  ClientConfig connection;
+  LogOptions log;
+  PosixFileSystemOptions disk;
+};
+
+// The fields that identify one process are left for the caller to set.
+struct NodeConfig {
+  DaemonConfig daemon;
+  NodeOptions node;
+  StoreOptions store;
+};
+
+struct MonitorConfig {
+  DaemonConfig daemon;
+  MonitorOptions monitor;
+};
+
+// Each of `overrides` is "TABLE.KEY=VALUE".
+Result<NodeConfig> load_node_config(const std::string& path,
+                                    const std::vector<std::string>& overrides);
+Result<MonitorConfig> load_monitor_config(const std::string& path,
+                                          const std::vector<std::string>& overrides);
+
+// A monitor's id is its index in the `monitors` array.
+std::vector<MonitorInfo> assign_monitor_ids(const std::vector<Address>& addresses);
+
+// Fails unless `address` is HOST:PORT with a host other than a wildcard.
+Result<void> validate_advertised_address(const Address& address);
+
+}  // namespace reckon

@@ -1,0 +1,56 @@
+#include "daemon/daemon_runtime.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+namespace reckon {
+
+Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(std::string_view role,
+                                                           const DaemonArguments& arguments,
+                                                           const DaemonConfig& config) {
+  configure_logging(config.log, fmt::format("{}-{}", role, arguments.id));
+  std::unique_ptr<DaemonRuntime> runtime(new DaemonRuntime(arguments, config.connection.key));
+  auto file_system = open_posix_file_system(runtime->loop_, arguments.directory, config.disk);
+  RECKON_RETURN_IF_ERROR(file_system);
+  runtime->file_system_ = std::move(*file_system);
+  return runtime;
+}
+
+Result<void> DaemonRuntime::run_loop(MetricsSource source) {
+  source.collect_metrics = [this, collect_role = source.collect_metrics](MetricSet& metrics) {
+    collect_role(metrics);
+    add_transport_metrics(metrics);
+  };
+  const auto server = MetricsServer::start(
+      arguments_.metrics_address, [this](Callback<> query) { loop_.post(std::move(query)); },
+      std::move(source));
+  RECKON_RETURN_IF_ERROR(server);
+  const Address metrics_address = (*server)->get_address();
+  RECKON_RETURN_IF_ERROR(write_status_file("metrics-address", metrics_address));
+  RECKON_RETURN_IF_ERROR(write_status_file("pid", std::to_string(getpid())));
+  spdlog::info("started pid={} metrics_address={}", getpid(), metrics_address);
+  RECKON_RETURN_IF_ERROR(loop_.run());
+  spdlog::info("stopped");
+  return {};
+}
+
+void DaemonRuntime::add_transport_metrics(MetricSet& metrics) const {
+  const TransportStatistics statistics = transport_.get_statistics();
+  metrics.add_gauge("reckon_connections", "Open connections.", statistics.connection_count);
+  metrics.add_counter("reckon_handshakes_total", "TLS handshakes.", statistics.handshake_count);
+  metrics.add_counter("reckon_received_bytes_total", "Bytes received.", statistics.received_bytes);
+  metrics.add_counter("reckon_sent_bytes_total", "Bytes sent.", statistics.sent_bytes);
+}
+
+// The file describes a running process, so it is replaced atomically but need not be durable.
+Result<void> DaemonRuntime::write_status_file(const std::string& name, const std::string& line) {
+  const std::string temporary_name = name + ".new";
+  const std::string path = std::filesystem::path(arguments_.directory) / temporary_name;
+  if (!(std::ofstream(path) << line << '\n').flush()) {
+    return make_error(ErrorCode::IoError, "cannot write {}: {}", path, std::strerror(errno));
+  }
+  return file_system_->rename_file(temporary_name, name);
+}
+
+}  // namespace reckon

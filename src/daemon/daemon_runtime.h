@@ -1,0 +1,38 @@
+#pragma once
+
+#include "daemon/daemon_config.h"
+#include "daemon/run_daemon.h"
+#include "metrics/metrics_server.h"
+#include "net/tls_transport.h"
+
+namespace reckon {
+
+// The event loop, transport, data directory, log and metrics endpoint of one daemon process.
+class DaemonRuntime {
+ public:
+  // Configures the log, and creates and locks the data directory. `role` is "node" or "monitor".
+  static Result<std::unique_ptr<DaemonRuntime>> open(std::string_view role,
+                                                     const DaemonArguments& arguments,
+                                                     const DaemonConfig& config);
+
+  EventLoop& get_loop() { return loop_; }
+  Transport& get_transport() { return transport_; }
+  FileSystem& get_file_system() { return *file_system_; }
+
+  // Starts the metrics endpoint, writes the files "metrics-address" and "pid", and runs the loop.
+  Result<void> run_loop(MetricsSource source);
+
+ private:
+  DaemonRuntime(DaemonArguments arguments, const AccessKey& key)
+      : arguments_(std::move(arguments)), transport_(loop_, key) {}
+
+  void add_transport_metrics(MetricSet& metrics) const;
+  Result<void> write_status_file(const std::string& name, const std::string& line);
+
+  DaemonArguments arguments_;
+  EventLoop loop_;
+  TlsTransport transport_;
+  std::unique_ptr<FileSystem> file_system_;
+};
+
+}  // namespace reckon

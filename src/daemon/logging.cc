@@ -1,0 +1,42 @@
+#include "daemon/logging.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+namespace reckon {
+namespace {
+
+constexpr const char* kTextPattern = "%Y-%m-%dT%H:%M:%S.%fZ %l %n %v";
+constexpr const char* kJsonPattern =
+    R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l","process":"%n","message":%J})";
+
+// Formats the message as a JSON string.
+class JsonMessageFormatter final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm& /*time*/,
+              spdlog::memory_buf_t& output) override {
+    const nlohmann::json text = std::string_view(message.payload.data(), message.payload.size());
+    output.append(
+        text.dump(-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace));
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<JsonMessageFormatter>();
+  }
+};
+
+}  // namespace
+
+void configure_logging(const LogOptions& options, const std::string& process_name) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<JsonMessageFormatter>('J').set_pattern(
+      options.format == LogFormat::Json ? kJsonPattern : kTextPattern);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(process_name));
+  spdlog::set_formatter(std::move(formatter));
+  spdlog::set_level(options.level);
+}
+
+}  // namespace reckon

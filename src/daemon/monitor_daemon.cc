@@ -1,0 +1,85 @@
+#include "daemon/daemon_runtime.h"
+#include "monitor/monitor.h"
+
+namespace reckon {
+namespace {
+
+Result<void> check_monitor_health(const Monitor& monitor) {
+  const paxos::Status status = monitor.get_paxos_status();
+  if (monitor.get_statistics().is_voting && status.leader) return {};
+  return make_error(ErrorCode::Unavailable, "not in a quorum: {}", status.waiting_for);
+}
+
+void add_node_counts(MetricSet& metrics, const ClusterMap& map) {
+  std::map<std::string, size_t> counts = {{"up", 0}, {"down", 0}, {"out", 0}};
+  for (const NodeInfo& node : map.get_nodes()) {
+    const NodeLiveness liveness = map.get_liveness(node.id);
+    ++counts[!liveness.is_in ? "out" : liveness.is_up ? "up" : "down"];
+  }
+  for (const auto& [state, count] : counts) {
+    metrics.add_gauge("reckon_cluster_nodes", "Storage nodes, by state.", count,
+                      {{"state", state}});
+  }
+}
+
+void add_pg_metrics(MetricSet& metrics, const PgSummary& pgs) {
+  for (const PgState state : {PgState::Healthy, PgState::Recovering, PgState::Degraded,
+                              PgState::Peering, PgState::ReadOnly, PgState::Blocked}) {
+    metrics.add_gauge("reckon_cluster_pgs", "Placement groups, by state.", pgs.get_count(state),
+                      {{"state", std::string(get_pg_state_name(state))}});
+  }
+  metrics.add_gauge("reckon_cluster_unavailable_pgs",
+                    "Placement groups that do not serve every operation.",
+                    pgs.get_unavailable_count());
+  if (pgs.min_copy_count) {
+    metrics.add_gauge("reckon_cluster_fewest_copies",
+                      "The fewest copies of any data on nodes that are up.", *pgs.min_copy_count);
+  }
+}
+
+void add_monitor_metrics(MetricSet& metrics, const Monitor& monitor) {
+  const MonitorStatistics statistics = monitor.get_statistics();
+  const MapPointer map = monitor.get_map();
+  metrics.add_gauge("reckon_monitor_leader", "1 on the leader.", monitor.is_leader());
+  metrics.add_gauge("reckon_monitor_voting", "0 until a restarted monitor has recovered.",
+                    statistics.is_voting);
+  if (!map) return;
+  metrics.add_gauge("reckon_monitor_epoch", "The last committed epoch.", map->get_epoch().value);
+  if (!monitor.is_leader()) return;
+
+  const int64_t majority_size = statistics.monitor_count / 2 + 1;
+  metrics.add_gauge("reckon_cluster_quorum_margin",
+                    "Further monitors that can fail without the loss of the quorum.",
+                    static_cast<int64_t>(statistics.quorum_count) - majority_size);
+  metrics.add_gauge("reckon_cluster_held_down_nodes", "Nodes held down because they flap.",
+                    statistics.held_down_node_count);
+  add_node_counts(metrics, *map);
+  if (statistics.pgs) add_pg_metrics(metrics, *statistics.pgs);
+}
+
+}  // namespace
+
+Result<void> run_monitor_daemon(const DaemonArguments& arguments) {
+  Result<MonitorConfig> config = load_monitor_config(arguments.config_path, arguments.overrides);
+  RECKON_RETURN_IF_ERROR(config);
+  MonitorOptions& options = config->monitor;
+  if (arguments.id >= options.monitors.size()) {
+    return make_error(ErrorCode::InvalidArgument, "{} lists monitors 0 to {}, not monitor {}",
+                      arguments.config_path, options.monitors.size() - 1, arguments.id);
+  }
+  options.id = MonitorId{arguments.id};
+  options.listen_address =
+      arguments.listen_address.value_or(options.monitors[arguments.id].address);
+
+  const auto runtime = DaemonRuntime::open("monitor", arguments, config->daemon);
+  RECKON_RETURN_IF_ERROR(runtime);
+  EventLoop& loop = (*runtime)->get_loop();
+  const auto monitor =
+      Monitor::start(options, loop, (*runtime)->get_transport(), (*runtime)->get_file_system());
+  RECKON_RETURN_IF_ERROR(monitor);
+  loop.handle_termination_signals([&] { loop.stop(); });
+  return (*runtime)->run_loop({[&](MetricSet& metrics) { add_monitor_metrics(metrics, **monitor); },
+                               [&] { return check_monitor_health(**monitor); }});
+}
+
+}  // namespace reckon

@@ -1,0 +1,136 @@
+#include <sys/utsname.h>
+
+#include <cmath>
+
+#include "daemon/daemon_runtime.h"
+#include "node/storage_node.h"
+#include "runtime/address.h"
+#include "store/open_store.h"
+
+namespace reckon {
+namespace {
+
+void add_operation_metrics(MetricSet& metrics, const std::string& operation,
+                           const OperationStatistics& statistics) {
+  const MetricSet::Labels labels = {{"operation", operation}};
+  metrics.add_duration_histogram("reckon_node_request_duration_seconds",
+                                 "Time from the admission of a request to its reply.",
+                                 OperationStatistics::kLatencyBounds, statistics.latency_counts,
+                                 statistics.total_latency, labels);
+  metrics.add_counter("reckon_node_object_bytes_total", "Object data exchanged with clients.",
+                      statistics.data_bytes, labels);
+}
+
+void add_client_metrics(MetricSet& metrics, const ClientStatistics& statistics) {
+  add_operation_metrics(metrics, "read", statistics.reads);
+  add_operation_metrics(metrics, "mutate", statistics.mutations);
+  for (const auto& [code, count] : statistics.error_counts) {
+    metrics.add_counter("reckon_node_request_errors_total", "Requests that failed, by error code.",
+                        count, {{"code", std::string(get_error_name(code))}});
+  }
+  metrics.add_counter("reckon_node_map_update_bytes_total", "Map updates sent to clients.",
+                      statistics.map_update_bytes);
+  metrics.add_counter("reckon_node_full_maps_total", "Full maps sent to clients.",
+                      statistics.full_map_count);
+}
+
+void add_store_metrics(MetricSet& metrics, const Store& store) {
+  const StoreUsage usage = store.get_usage();
+  metrics.add_gauge("reckon_store_capacity_bytes", "Space that the store may use.",
+                    usage.capacity_bytes);
+  metrics.add_gauge("reckon_store_used_bytes", "Space in use.", usage.used_bytes);
+  metrics.add_gauge("reckon_store_live_bytes", "Size of the current versions.", usage.live_bytes);
+  metrics.add_gauge("reckon_store_objects", "Stored objects and chunks.", usage.object_count);
+  metrics.add_gauge("reckon_store_full", "1 if the store refuses puts.", usage.is_full);
+  metrics.add_gauge("reckon_store_write_delay_seconds", "Age of the oldest write in flight.",
+                    store.get_write_delay() / 1.0s);
+
+  const StoreStatistics statistics = store.get_statistics();
+  metrics.add_counter("reckon_store_log_writes_total", "Group commits.",
+                      statistics.log_write_count);
+  metrics.add_counter("reckon_store_log_bytes_total", "Bytes written to the log.",
+                      statistics.log_written_bytes);
+  metrics.add_counter("reckon_store_checkpoints_total", "Index checkpoints.",
+                      statistics.checkpoint_count);
+  metrics.add_gauge("reckon_store_segments", "Log segments.", statistics.segment_count);
+  metrics.add_counter("reckon_store_compacted_segments_total", "Segments reclaimed by compaction.",
+                      statistics.compacted_segment_count);
+  metrics.add_counter("reckon_store_relocated_bytes_total", "Bytes copied by compaction.",
+                      statistics.relocated_bytes);
+  metrics.add_counter("reckon_store_scrubbed_bytes_total", "Bytes verified by the scrubber.",
+                      statistics.scrubbed_bytes);
+  metrics.add_gauge("reckon_store_scrub_age_seconds", "Running time since the last complete scrub.",
+                    statistics.scrub_age / 1.0s);
+  metrics.add_gauge("reckon_store_corrupt_objects", "Corrupt objects that await repair.",
+                    statistics.corrupt_object_count);
+}
+
+void add_node_metrics(MetricSet& metrics, const StorageNode& node) {
+  metrics.add_gauge("reckon_node_serving", "1 if the node is up and its disk responds.",
+                    node.check_health().has_value());
+  metrics.add_gauge("reckon_node_has_lease", "1 if the node holds a read lease.",
+                    node.has_read_lease());
+  if (const PgHost* const pg_host = node.get_pg_host()) {
+    metrics.add_gauge("reckon_node_epoch", "The last applied epoch.",
+                      node.get_map()->get_epoch().value);
+    metrics.add_gauge("reckon_node_pgs", "Placement groups whose replica set has this node.",
+                      pg_host->count_assigned_pgs());
+    metrics.add_gauge("reckon_node_peering_pgs", "Placement groups that this primary is peering.",
+                      pg_host->list_peering_pgs().size());
+  }
+  add_client_metrics(metrics, node.get_client_statistics());
+}
+
+std::string get_host_name() {
+  utsname system{};
+  uname(&system);
+  return system.nodename;
+}
+
+// Validates the arguments before the node creates anything on disk.
+Result<NodeConfig> build_config(const NodeArguments& arguments) {
+  Result<NodeConfig> config =
+      load_node_config(arguments.daemon.config_path, arguments.daemon.overrides);
+  RECKON_RETURN_IF_ERROR(config);
+  NodeOptions& node = config->node;
+  node.node_id = config->store.node_id = NodeId{arguments.daemon.id};
+  node.advertised_address = arguments.advertised_address;
+  node.listen_address = arguments.daemon.listen_address.value_or(arguments.advertised_address);
+  node.rack = arguments.rack;
+  node.host = arguments.host.value_or(get_host_name());
+  node.weight = std::lround(arguments.weight * kUnitWeight);
+  config->store.directory = arguments.daemon.directory;
+
+  RECKON_RETURN_IF_ERROR(validate_advertised_address(node.advertised_address));
+  RECKON_RETURN_IF_ERROR(parse_address(node.listen_address));
+  RECKON_RETURN_IF_ERROR(
+      validate_node({node.node_id, node.advertised_address, node.rack, node.host, node.weight}));
+  return config;
+}
+
+}  // namespace
+
+Result<void> run_node_daemon(const NodeArguments& arguments) {
+  const Result<NodeConfig> config = build_config(arguments);
+  RECKON_RETURN_IF_ERROR(config);
+  const auto runtime = DaemonRuntime::open("node", arguments.daemon, config->daemon);
+  RECKON_RETURN_IF_ERROR(runtime);
+  EventLoop& loop = (*runtime)->get_loop();
+  FileSystem& file_system = (*runtime)->get_file_system();
+  const auto store = open_store(loop, file_system, config->store);
+  RECKON_RETURN_IF_ERROR(store);
+
+  StorageNode node(config->node, loop, (*runtime)->get_transport(), file_system, **store);
+  RECKON_RETURN_IF_ERROR(node.start());
+  loop.handle_termination_signals([&, is_handing_over = false]() mutable {
+    if (std::exchange(is_handing_over, true)) return loop.stop();
+    node.hand_over([&] { loop.stop(); });
+  });
+  const auto collect_metrics = [&](MetricSet& metrics) {
+    add_node_metrics(metrics, node);
+    add_store_metrics(metrics, **store);
+  };
+  return (*runtime)->run_loop({collect_metrics, [&] { return node.check_health(); }});
+}
+
+}  // namespace reckon

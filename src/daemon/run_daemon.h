@@ -1,0 +1,39 @@
+#pragma once
+
+// The entry points of the monitor and storage node processes. Each returns after SIGTERM or SIGINT,
+// or with the error that stopped the process.
+
+#include <optional>
+
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// What distinguishes one process from the others that share its configuration file.
+struct DaemonArguments {
+  std::string config_path;
+  // Each is "TABLE.KEY=VALUE" and replaces that key of the file.
+  std::vector<std::string> overrides;
+  uint32_t id = 0;
+  std::string directory;
+  // The default is the advertised address.
+  std::optional<Address> listen_address;
+  // The default is a free loopback port.
+  std::optional<Address> metrics_address;
+};
+
+struct NodeArguments {
+  DaemonArguments daemon;
+  Address advertised_address;
+  std::string rack;
+  // The default is the machine's host name.
+  std::optional<std::string> host;
+  double weight = 1;
+};
+
+Result<void> run_monitor_daemon(const DaemonArguments& arguments);
+
+// The first signal starts a handover, and a second one ends the process at once.
+Result<void> run_node_daemon(const NodeArguments& arguments);
+
+}  // namespace reckon

@@ -1,0 +1,1 @@
+reckon_add_unit_test(node reckon_monitor reckon_node reckon_simulation_runtime reckon_store)

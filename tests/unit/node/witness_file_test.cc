@@ -1,0 +1,65 @@
+#include "node/witness_file.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/runtime/simulation.h"
+
+namespace reckon {
+namespace {
+
+WitnessFile& start_witness(SimulatedMachine& machine) {
+  SimulatedProcess& process = machine.start_process();
+  auto& witness = process.create_object<WitnessFile>(process, 2s);
+  EXPECT_TRUE(witness.load_state(process.get_file_system()));
+  return witness;
+}
+
+Task<void> sync_rising_stamps(WitnessFile* witness, uint64_t* synced_index) {
+  while (witness->admit_stamp({.index = *synced_index + 1})) {
+    co_await witness->sync_state();
+    ++*synced_index;
+  }
+}
+
+TEST(WitnessFile, KeepsEverySyncedStampThroughPowerLosses) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("node");
+  uint64_t synced_index = 0;
+  for (int round = 0; round < 200; ++round) {
+    WitnessFile& witness = start_witness(machine);
+    ASSERT_GE(witness.get_state().highest_commit.index, synced_index);
+    machine.get_process().create_object<TaskScope>().spawn(
+        sync_rising_stamps(&witness, &synced_index));
+    simulation.run_for(round % 20 * 200us);
+    machine.crash(round % 3 == 0 ? CrashMode::Kill : CrashMode::PowerLoss);
+  }
+  EXPECT_GT(synced_index, 200);
+}
+
+TEST(WitnessFile, WritesAnUnawaitedStampAfterTheDelay) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("node");
+  ASSERT_TRUE(start_witness(machine).admit_stamp({.ballot = {.generation = 2}, .index = 7}));
+  simulation.run_for(3s);
+  machine.crash(CrashMode::PowerLoss);
+
+  WitnessFile& witness = start_witness(machine);
+  EXPECT_EQ(witness.get_state().highest_commit.index, 7);
+  EXPECT_FALSE(witness.admit_stamp({.ballot = {.generation = 1}, .index = 8}));
+}
+
+TEST(WitnessFile, UsesTheOtherSlotWhenOneIsCorrupt) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("node");
+  WitnessFile& witness = start_witness(machine);
+  for (const uint64_t index : {1, 2}) {
+    ASSERT_TRUE(witness.admit_stamp({.index = index}));
+    simulation.run_for(3s);
+  }
+  machine.crash();
+  machine.get_disk().corrupt_byte("witness", 5);
+  EXPECT_EQ(start_witness(machine).get_state().highest_commit.index, 1);
+}
+
+}  // namespace
+}  // namespace reckon
