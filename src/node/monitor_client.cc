@@ -16,7 +16,14 @@ MonitorClient::MonitorClient(const NodeOptions& options, StoreId store_id, Sched
       process_nonce_(scheduler.generate_random()),
       addresses_(options.monitor_addresses),
       leader_(scheduler, messenger, addresses_),
-      report_timer_(scheduler) {}
+      report_timer_(scheduler) {
+  messenger_.register_handler<PersistCommitStampRequest>(
+      {Role::Node}, [this](const PersistCommitStampRequest& request, auto responder) {
+        persist_tasks_.spawn(
+            forward_result(persist_commit_stamp(request.stamp),
+                           [responder](bool is_admitted) { responder.send_reply({is_admitted}); }));
+      });
+}
 
 void MonitorClient::update_addresses(const ClusterMap& map) {
   if (std::ranges::equal(map.get_monitors(), addresses_, {}, &MonitorInfo::address)) return;
@@ -29,6 +36,25 @@ Task<bool> MonitorClient::persist_commit_stamp(CommitStamp stamp) {
   if (!witness_.admit_stamp(stamp)) co_return false;
   co_await witness_.sync_state();
   co_return true;
+}
+
+Task<Result<void>> MonitorClient::replicate_commit_stamp(MapPointer map,
+                                                         std::vector<Member> members) {
+  const PersistCommitStampRequest request{witness_.get_state().highest_commit};
+  std::vector<Future<Result<PersistCommitStampRequest::Reply>>> calls;
+  for (const Member& member : members) {
+    if (member.node_id == options_.node_id) continue;
+    calls.push_back(messenger_.call(map->find_node(member.node_id)->address, request,
+                                    {options_.pg.peering_timeout}));
+  }
+  for (const auto& call : calls) {
+    const auto reply = co_await call;
+    RECKON_CO_RETURN_IF_ERROR(reply);
+    if (!reply->is_admitted) {
+      co_return make_error(ErrorCode::Unavailable, "a member has witnessed a later cold start");
+    }
+  }
+  co_return {};
 }
 
 Task<Result<BootId>> MonitorClient::register_node() {

@@ -3,6 +3,7 @@
 #include "node/node_options.h"
 #include "node/witness_file.h"
 #include "protocol/leader_connection.h"
+#include "protocol/pg_record.h"
 
 namespace reckon {
 
@@ -29,8 +30,8 @@ class MonitorClient {
     co_return std::move(reply->body);
   }
 
-  // Returns true once `stamp` is durable, or false if a cold start has superseded it.
-  Task<bool> persist_commit_stamp(CommitStamp stamp);
+  // Returns once each of `members` has persisted this node's highest commit stamp.
+  Task<Result<void>> replicate_commit_stamp(MapPointer map, std::vector<Member> members);
 
   // Obtains this process's boot id, retrying until the leader grants or finally refuses it.
   Task<Result<BootId>> register_node();
@@ -40,6 +41,8 @@ class MonitorClient {
   void schedule_witness_reports();
 
  private:
+  // Returns true once `stamp` is durable, or false if a cold start has superseded it.
+  Task<bool> persist_commit_stamp(CommitStamp stamp);
   Task<void> report_witness_state();
   void handle_witness_reply(const WitnessReply& reply);
 
@@ -53,6 +56,7 @@ class MonitorClient {
   LeaderConnection leader_;
   Timer report_timer_;
   TaskScope report_task_;
+  TaskScope persist_tasks_;
 };
 
 }  // namespace reckon

@@ -57,7 +57,13 @@ Task<Result<PgRecord>> StorageNode::read_pg_record(ReadPgRecordRequest request) 
 }
 
 Task<Result<PgRecord>> StorageNode::activate_pg(ActivatePgRequest request) {
-  return monitors_.call_leader(std::move(request));
+  const MapPointer map = maps_.get_map();
+  Result<PgRecord> record = co_await monitors_.call_leader(request);
+  if (record && record->get_latest_activation().id == request.activation.id) {
+    RECKON_CO_RETURN_IF_ERROR(
+        co_await monitors_.replicate_commit_stamp(map, request.activation.members));
+  }
+  co_return record;
 }
 
 Task<Result<PgRecord>> StorageNode::update_holder(UpdateHolderRequest request) {

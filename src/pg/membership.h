@@ -19,8 +19,9 @@ class Membership {
   // The pg's replica set under the current map; empty if that does not contain this node.
   const std::vector<Member>& get_members() const { return members_; }
   ActivationId get_sealed_through() const { return sealed_through_; }
-  bool is_staged() const { return staged_.has_value(); }
+  bool is_staged_read_only() const { return staged_ && staged_->undecided_keys; }
 
+  void seal_through(ActivationId activation);
   // Also seals every activation and attempt from before the current epoch.
   void set_members(std::vector<Member> members);
 
@@ -37,7 +38,6 @@ class Membership {
     std::optional<KeySet> undecided_keys;
   };
 
-  void seal_through(ActivationId activation);
   Result<void> begin_stage(const StageRequest& request);
   Result<void> check_staged(ActivationId activation) const;
   Task<Result<void>> fetch_request_rows(const StageRequest& request);

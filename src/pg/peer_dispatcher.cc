@@ -35,16 +35,20 @@ PeerDispatcher::PeerDispatcher(PgContext& context, PgTable& pgs) : context_(cont
         responder.send_reply(
             scan_all_keys(context_, request.pool, get_pg_indexes(request.views), request.range));
       });
-  context_.messenger.register_handler<SealedNotice>({Role::Node},
-                                                    [this](const SealedNotice& notice) {
-                                                      if (Pg* const pg = pgs_.find_pg(notice.pg))
-                                                        pg->handle_sealed_notice(notice);
-                                                    });
-  context_.messenger.register_handler<RecordNotice>(
-      {Role::Node}, [this](const RecordNotice& notice) {
-        if (Pg* const pg = pgs_.find_pg(notice.pg))
-          pg->get_membership().apply_record(notice.record);
-      });
+  register_notice_handler<SealedNotice>(
+      [](Pg& pg, const SealedNotice& notice) { pg.handle_sealed_notice(notice); });
+  register_notice_handler<RecordNotice>(
+      [](Pg& pg, const RecordNotice& notice) { pg.get_membership().apply_record(notice.record); });
+  register_notice_handler<CommitNotice>([](Pg& pg, const CommitNotice& notice) {
+    pg.get_membership().get_replica().apply_watermark(notice.activation, notice.committed);
+  });
+}
+
+template <typename Notice>
+void PeerDispatcher::register_notice_handler(void (*handler)(Pg&, const Notice&)) {
+  context_.messenger.register_handler<Notice>({Role::Node}, [this, handler](const Notice& notice) {
+    if (Pg* const pg = pgs_.find_pg(notice.pg)) handler(*pg, notice);
+  });
 }
 
 void PeerDispatcher::register_replication_handlers() {
@@ -57,10 +61,6 @@ void PeerDispatcher::register_replication_handlers() {
         if (!member) return responder.send_result(forward_error(member));
         (*member)->handle_append(std::move(request), std::move(responder));
       });
-  messenger.register_handler<CommitNotice>({Role::Node}, [this](const CommitNotice& notice) {
-    if (Pg* const pg = pgs_.find_pg(notice.pg))
-      pg->get_membership().get_replica().apply_watermark(notice.activation, notice.committed);
-  });
   messenger.register_handler<ConfirmRequest>(
       {Role::Node},
       [this](const ConfirmRequest& request, const Responder<ConfirmReply>& responder) {
@@ -91,11 +91,26 @@ void PeerDispatcher::register_peering_handler() {
 }
 
 template <typename Request>
+Task<Result<void>> PeerDispatcher::prepare_peering_request(const Request& request) {
+  if (!co_await context_.services.wait_for_map(request.map_stamp, request.sender)) {
+    co_return make_error(ErrorCode::Unavailable, "node {} has not reached epoch {}",
+                         context_.self.node_id, request.map_stamp.epoch);
+  }
+  // The sender may be the only witness of the record, so a monitor cold start could still undo it.
+  // Any reply from the leader makes this node a witness before it installs a stage.
+  Pg* const pg = pgs_.find_pg(request.pg);
+  if (pg != nullptr && pg->get_membership().get_replica().has_stage_decided_by(request.record)) {
+    RECKON_CO_RETURN_IF_ERROR(co_await context_.services.read_pg_record({request.pg}));
+  }
+  co_return {};
+}
+
+template <typename Request>
 Task<void> PeerDispatcher::dispatch_peering_request(Request request,
                                                     Responder<typename Request::Reply> responder) {
-  if (!co_await context_.services.wait_for_map(request.map_stamp, request.sender)) {
-    responder.send_result(make_error(ErrorCode::Unavailable, "node {} has not reached epoch {}",
-                                     context_.self.node_id, request.map_stamp.epoch));
+  const Result<void> preparation = co_await prepare_peering_request(request);
+  if (!preparation) {
+    responder.send_result(forward_error(preparation));
   } else if (Pg* const pg = pgs_.find_pg(request.pg)) {
     pg->spawn_task(send_result(pg->get_membership().handle_peering_request(std::move(request)),
                                std::move(responder)));

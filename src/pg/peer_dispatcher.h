@@ -11,11 +11,15 @@ class PeerDispatcher {
 
  private:
   void register_replication_handlers();
+  template <typename Notice>
+  void register_notice_handler(void (*handler)(Pg&, const Notice&));
   template <typename Request>
   void register_peering_handler();
   template <typename Request>
   void register_holder_handler();
 
+  template <typename Request>
+  Task<Result<void>> prepare_peering_request(const Request& request);
   template <typename Request>
   Task<void> dispatch_peering_request(Request request,
                                       Responder<typename Request::Reply> responder);

@@ -41,11 +41,12 @@ Task<void> Peering::run_attempts() {
 }
 
 Task<Result<void>> Peering::run_attempt(bool should_read_record) {
+  // Only commit_activation() may start an activation, even if an earlier attempt wins late.
+  membership_.seal_through({context_.map->get_epoch(), attempt_count_});
   if (should_read_record) {
     const Result<PgRecord> record = co_await context_.services.read_pg_record({get_pg()});
     RECKON_CO_RETURN_IF_ERROR(record);
     membership_.apply_record(*record);
-    if (membership_.get_active_member() != nullptr) co_return {};
   }
   const PgRecord record = membership_.get_replica().get_record();
   const ActivationId recorded_id = record.get_latest_activation().id;

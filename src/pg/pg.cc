@@ -71,12 +71,12 @@ void Pg::announce_read_only_activation() {
   }
 }
 
-// Lets a former member learn of its release, and a staged member of a start that it missed.
+// Lets a former member learn of its release, and a member of a lost RecordNotice.
 Task<void> Pg::poll_record() {
   const Duration interval = context_.options.maintenance_interval;
   for (Backoff backoff(2 * interval, 10 * interval);;) {
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
-    if (is_member() && !membership_.is_staged()) continue;
+    if (is_member() && !membership_.is_staged_read_only()) continue;
     const Result<PgRecord> record = co_await context_.services.read_pg_record({id_});
     if (record) membership_.apply_record(*record);
   }

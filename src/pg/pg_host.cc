@@ -158,7 +158,7 @@ void PgHost::run_maintenance() {
 Task<void> PgHost::repair_objects() {
   for (const IndexedObject& corrupt : context_.store.list_corrupt_objects(kRepairBatchSize)) {
     Pg* const pg = pgs_.find_pg(corrupt.pg);
-    if (pg == nullptr) continue;
+    if (pg == nullptr || !pg->is_active()) continue;
     const Sequence version = corrupt.info.sequence;
     const PgView view{corrupt.pg, pg->get_membership().get_replica().get_record()};
     Result<StoredObject> object = co_await read_through_holders(context_, view, corrupt.key, {});

@@ -13,12 +13,16 @@ void Replica::apply_record(const PgRecord& record) {
   apply_purge_floor();
 }
 
+bool Replica::has_stage_decided_by(const PgRecord& record) const {
+  return !get_state().stages.empty() && get_state().stages.begin()->first <= record.writable.id;
+}
+
 void Replica::resolve_pending_entries() {
   const Holder* const holder = record_.find_holder(store_.get_store_id());
   if (holder != nullptr && get_state().stages.contains(holder->last_activation)) {
     store_.install_stage(pg_, holder->last_activation);
   }
-  if (!get_state().stages.empty() && get_state().stages.begin()->first <= record_.writable.id) {
+  if (has_stage_decided_by(record_)) {
     RECKON_COUNT_EVENT("pg_losing_stage_removed");
     store_.remove_stages(pg_, record_.writable.id);
   }

@@ -19,6 +19,9 @@ class Replica {
   // purge floor. Ignores a stale record.
   void apply_record(const PgRecord& record);
 
+  // Returns whether applying `record` would install or remove a stage.
+  bool has_stage_decided_by(const PgRecord& record) const;
+
   // Commits up to `committed` if the pending entries belong to `activation`.
   void apply_watermark(ActivationId activation, Sequence committed);
 

@@ -66,4 +66,15 @@ struct WitnessReport {
   WitnessState state;
 };
 
+// From a primary to the other members of an activation that has just been committed. The reply
+// means that `stamp` is durable. R witnesses cannot all be absent from a cold start.
+struct PersistCommitStampRequest {
+  static constexpr MessageType kType{290};
+  struct Reply {
+    bool is_admitted = false;
+  };
+
+  CommitStamp stamp;
+};
+
 }  // namespace reckon
