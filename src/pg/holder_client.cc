@@ -28,9 +28,7 @@ std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const R
 Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view, std::string key,
                                                 ByteRange range) {
   Store& store = context.store;
-  const Future<> prefetch;
-  store.prefetch_object(view.pg, key, prefetch.get_callback());
-  co_await prefetch;
+  co_await context.prefetch_object(view.pg, key);
 
   // The local version, the claims and the floor come from one state of the store.
   const Sequence local_version = store.find_object(view.pg, key).sequence;

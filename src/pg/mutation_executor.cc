@@ -45,9 +45,7 @@ Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submi
   Result<StoredObject> object;
   for (const std::string& key : keys) {
     if (context_.has_whole_history()) {
-      const Future<> prefetch;
-      node_.store.prefetch_object(context_.get_pg(), key, prefetch.get_callback());
-      co_await prefetch;
+      co_await node_.prefetch_object(context_.get_pg(), key);
       continue;
     }
     object = co_await read_through_holders(node_, context_.get_view(), key, {.length = 0});

@@ -36,6 +36,12 @@ struct PgContext {
     return reply;
   }
 
+  Future<> prefetch_object(PgId pg, std::string_view key) {
+    Future<> prefetch;
+    store.prefetch_object(pg, key, prefetch.get_callback());
+    return prefetch;
+  }
+
   Future<> sync_store() {
     Future<> durability;
     store.sync_changes(durability.get_callback());

@@ -104,16 +104,27 @@ Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
     if (reply->activation > context_.activation.id) {
       co_return make_error(ErrorCode::Sealed, "pg {} has a later activation", pg);
     }
-    RECKON_COUNT_EVENT("pg_page_copied");
-    // The versions that replaced omitted ones may still be pending here.
-    context_.replica.apply_watermark(reply->activation, reply->committed);
-    for (StoredObject& object : reply->objects) node_.store.insert_copy(pg, std::move(object));
-    node_.store.add_claim(pg, {reply->after, gap.through});
-    co_await node_.sync_store();
+    co_await store_page(*reply, gap.through);
     co_return {};
   }
   co_return make_error(ErrorCode::Unavailable,
                        "no reachable node holds sequence number {} of pg {}", gap.through, pg);
+}
+
+Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
+  RECKON_COUNT_EVENT("pg_page_copied");
+  const PgId pg = context_.get_pg();
+  std::vector<Future<>> prefetches;
+  prefetches.reserve(page.objects.size());
+  for (const StoredObject& object : page.objects)
+    prefetches.push_back(node_.prefetch_object(pg, object.key));
+  for (const Future<>& prefetch : prefetches) co_await prefetch;
+
+  // The versions that replaced omitted ones may still be pending here.
+  context_.replica.apply_watermark(page.activation, page.committed);
+  for (StoredObject& object : page.objects) node_.store.insert_copy(pg, std::move(object));
+  node_.store.add_claim(pg, {page.after, through});
+  co_await node_.sync_store();
 }
 
 Task<void> Recovery::report_claims() {

@@ -32,6 +32,7 @@ class Recovery {
   Task<void> run_recovery();
   Task<Result<void>> copy_throttled_page(CopyPlan plan);
   Task<Result<void>> copy_page(SequenceRange gap, uint32_t max_bytes);
+  Task<void> store_page(CopyReply& page, Sequence through);
   Task<void> report_claims();
   void apply_record(const Result<PgRecord>& record);
 

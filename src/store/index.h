@@ -33,6 +33,8 @@ class Index {
 
   // Returns an empty value if `key` is absent. The value is valid until the next call.
   virtual std::string_view find_value(std::string_view key) = 0;
+  // Returns whether find_value() will not wait for the disk.
+  virtual bool is_value_cached(std::string_view key) = 0;
   // Calls `on_ready`, possibly inside this call, when find_value() will not wait for the disk.
   virtual void prefetch_value(std::string_view key, Callback<> on_ready) = 0;
   // Returns a cursor over the keys that start with `prefix`.

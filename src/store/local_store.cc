@@ -137,6 +137,10 @@ class LocalStore final : public Store {
       replicas_.apply_record(log_record::RaiseRequestFloor{floor}, {});
   }
 
+  bool is_lookup_cached(PgId pg, std::string_view key) override {
+    return objects_.is_row_cached(pg, key);
+  }
+
   void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) override {
     objects_.prefetch_row(pg, key, std::move(on_ready));
   }

@@ -57,6 +57,7 @@ class MemoryIndex final : public Index {
     return row == nullptr ? std::string_view() : row->get_value();
   }
 
+  bool is_value_cached(std::string_view /*key*/) override { return true; }
   void prefetch_value(std::string_view /*key*/, Callback<> on_ready) override { on_ready(); }
 
   std::unique_ptr<IndexCursor> open_cursor(std::string prefix) override {

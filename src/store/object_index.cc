@@ -85,6 +85,10 @@ class PoolCursor final : public KeyCursor {
 
 }  // namespace
 
+bool ObjectIndex::is_row_cached(PgId pg, std::string_view key) {
+  return index_.is_value_cached(make_object_row_key(pg.pool, key));
+}
+
 void ObjectIndex::prefetch_row(PgId pg, std::string_view key, Callback<> on_ready) {
   index_.prefetch_value(make_object_row_key(pg.pool, key), std::move(on_ready));
 }

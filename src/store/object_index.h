@@ -47,6 +47,7 @@ class ObjectIndex {
   const State& get_state() const { return state_; }
   void restore_state(State state) { state_ = std::move(state); }
 
+  bool is_row_cached(PgId pg, std::string_view key);
   void prefetch_row(PgId pg, std::string_view key, Callback<> on_ready);
   std::optional<ObjectRow> find_row(PgId pg, std::string_view key);
   std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range, size_t max_count);

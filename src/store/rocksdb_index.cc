@@ -66,8 +66,12 @@ class RocksDbIndex final : public Index {
     return row == nullptr ? std::string_view() : row->get_value();
   }
 
+  bool is_value_cached(std::string_view key) override {
+    return load_row(key, rocksdb::kBlockCacheTier) != nullptr;
+  }
+
   void prefetch_value(std::string_view key, Callback<> on_ready) override {
-    if (load_row(key, rocksdb::kBlockCacheTier) != nullptr) return on_ready();
+    if (is_value_cached(key)) return on_ready();
     // Fills the block cache. An error recurs in find_value(), which reports it.
     scheduler_.run_in_background(
         [owner = database_, handle = handle_, key = std::string(key)] {

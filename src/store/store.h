@@ -149,6 +149,8 @@ class Store {
 
   // Committed objects.
 
+  // Returns whether find_object() will not wait for the disk.
+  virtual bool is_lookup_cached(PgId pg, std::string_view key) = 0;
   // Calls `on_ready`, possibly inside this call, when find_object() will not wait for the disk.
   virtual void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) = 0;
   virtual ObjectInfo find_object(PgId pg, std::string_view key) = 0;
