@@ -12,7 +12,7 @@ Result<std::unique_ptr<AdminConnection>> AdminConnection::open(
 }
 
 AdminConnection::AdminConnection(const ClientConfig& config, Duration timeout)
-    : monitor_addresses_(config.monitor_addresses),
+    : config_(config),
       timeout_(timeout),
       transport_(loop_, config.key),
       messenger_(loop_, transport_),

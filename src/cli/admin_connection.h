@@ -16,7 +16,8 @@ class AdminConnection {
 
   AdminConnection(const ClientConfig& config, Duration timeout);
 
-  const std::vector<Address>& get_monitor_addresses() const { return monitor_addresses_; }
+  const std::vector<Address>& get_monitor_addresses() const { return config_.monitor_addresses; }
+  const std::string& get_key_name() const { return config_.key.name; }
 
   // Fails with Unavailable if no leader answers within the connection's timeout or `max_timeout`.
   template <typename Request>
@@ -67,7 +68,7 @@ class AdminConnection {
     return std::move(*result);
   }
 
-  std::vector<Address> monitor_addresses_;
+  ClientConfig config_;
   Duration timeout_;
   EventLoop loop_;
   TlsTransport transport_;

@@ -10,7 +10,12 @@ namespace reckon {
 void add_bench_commands(Command root);
 void add_cluster_commands(Command root);
 void add_daemon_commands(Command root);
+void add_key_commands(Command root);
+void add_map_commands(Command root);
 void add_map_simulate_commands(Command root);
+void add_monitor_commands(Command root);
+void add_node_change_commands(Command root);
+void add_node_report_commands(Command root);
 void add_object_commands(Command root);
 void add_pool_commands(Command root);
 void add_prefix_commands(Command root);

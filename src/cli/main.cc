@@ -11,7 +11,12 @@ void add_all_commands(Command root) {
   add_bench_commands(root);
   add_cluster_commands(root);
   add_daemon_commands(root);
+  add_key_commands(root);
+  add_map_commands(root);
   add_map_simulate_commands(root);
+  add_monitor_commands(root);
+  add_node_change_commands(root);
+  add_node_report_commands(root);
   add_object_commands(root);
   add_pool_commands(root);
   add_prefix_commands(root);

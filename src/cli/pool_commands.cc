@@ -1,6 +1,7 @@
 #include "cli/admin_command.h"
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
+#include "reckon/client.h"
 
 namespace reckon {
 namespace {
@@ -41,6 +42,18 @@ Result<void> run_pool_list(AdminConnection& admin, const AdminArguments& argumen
   return {};
 }
 
+Result<void> check_pool_is_empty(const DeleteArguments& arguments) {
+  const auto client = Client::open(arguments.connection.config_path);
+  RECKON_RETURN_IF_ERROR(client);
+  const Result<ListPage> page =
+      (*client)->list(arguments.name, {.limit = 1, .timeout = arguments.connection.timeout});
+  RECKON_RETURN_IF_ERROR(page);
+  if (page->objects.empty() && !page->next_start_after) return {};
+  return make_error(ErrorCode::Unsafe,
+                    "pool \"{}\" has objects; --delete-objects deletes them permanently",
+                    arguments.name);
+}
+
 Result<void> run_pool_delete(AdminConnection& admin, const DeleteArguments& arguments) {
   const Result<MapPointer> map = admin.read_map();
   RECKON_RETURN_IF_ERROR(map);
@@ -48,11 +61,7 @@ Result<void> run_pool_delete(AdminConnection& admin, const DeleteArguments& argu
   if (pool == nullptr) {
     return make_error(ErrorCode::PoolNotFound, "pool \"{}\" does not exist", arguments.name);
   }
-  if (!arguments.deletes_objects) {
-    return make_error(ErrorCode::Unsafe,
-                      "pool \"{}\" may have objects; --delete-objects deletes them permanently",
-                      pool->name);
-  }
+  if (!arguments.deletes_objects) RECKON_RETURN_IF_ERROR(check_pool_is_empty(arguments));
   return print_change(arguments, admin.call_leader(DeletePoolRequest{pool->id}),
                       fmt::format("deleted pool \"{}\"", pool->name));
 }

@@ -127,9 +127,8 @@ Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettings
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(CreateKeyRequest request) {
-  co_return co_await edits_.commit_edit([&](StateDraft& draft) {
-    return add_key(draft.edit_cluster_record().access_keys, request.key);
-  });
+  return change_keys(
+      [key = std::move(request.key)](AccessKeySet& keys) { return add_key(keys, key); });
 }
 
 Task<Result<std::vector<AccessKey>>> ClusterAdminService::handle_request(
@@ -145,9 +144,17 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(RevokeKeyRequest request
                          "monitor {} uses key \"{}\"; restart every monitor with another key first",
                          context_.options.id, request.name);
   }
-  co_return co_await edits_.commit_edit([&](StateDraft& draft) {
-    return remove_key(draft.edit_cluster_record().access_keys, request.name);
-  });
+  co_return co_await change_keys(
+      [&](AccessKeySet& keys) { return remove_key(keys, request.name); });
+}
+
+Task<Result<Epoch>> ClusterAdminService::change_keys(KeyEdit edit) {
+  const Result<Epoch> epoch = co_await edits_.commit_edit(
+      [&](StateDraft& draft) { return edit(draft.edit_cluster_record().access_keys); });
+  // Heartbeat replies carry the keys, so every node with a lease has them when the caller
+  // continues.
+  if (epoch) co_await sleep_for(context_.scheduler, context_.options.lease_duration);
+  co_return epoch;
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(ReplaceMonitorRequest request) {

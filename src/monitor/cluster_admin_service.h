@@ -19,6 +19,9 @@ class ClusterAdminService {
   Task<Result<Epoch>> handle_request(ReplaceMonitorRequest request);
 
  private:
+  using KeyEdit = absl::AnyInvocable<Result<void>(AccessKeySet&)>;
+
+  Task<Result<Epoch>> change_keys(KeyEdit edit);
   // Copies the Paxos membership into the map.
   Future<Result<Epoch>> publish_monitor_addresses();
 

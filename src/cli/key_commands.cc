@@ -1,0 +1,169 @@
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_command.h"
+#include "cli/command_groups.h"
+#include "cli/output.h"
+#include "config/secret.h"
+
+namespace reckon {
+namespace {
+
+// Indexed by Role.
+const std::vector<std::string> kRoleNames{"client", "node", "monitor", "admin"};
+
+struct CreateArguments : AdminArguments {
+  std::string name;
+  std::string role = "client";
+  std::vector<std::string> readable_pools;
+  std::vector<std::string> writable_pools;
+  std::optional<std::string> output_path;
+};
+
+struct RevokeArguments : AdminArguments {
+  std::string name;
+};
+
+const std::string& get_role_name(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
+
+std::vector<std::string> list_pools_with_right(const AccessKey& key, bool PoolRights::* right) {
+  std::vector<std::string> pool_names;
+  if (key.role == Role::Admin) pool_names.emplace_back("*");
+  for (const PoolRights& rights : key.pool_rights) {
+    if (rights.*right) pool_names.push_back(rights.pool_name);
+  }
+  return pool_names;
+}
+
+Json make_key_json(const AccessKey& key) {
+  return {{"name", key.name},
+          {"role", get_role_name(key.role)},
+          {"read", list_pools_with_right(key, &PoolRights::can_read)},
+          {"write", list_pools_with_right(key, &PoolRights::can_write)}};
+}
+
+Result<AccessKey> generate_key(const CreateArguments& arguments) {
+  AccessKey key{.name = arguments.name,
+                .secret = generate_secret(),
+                .role = static_cast<Role>(std::ranges::find(kRoleNames, arguments.role) -
+                                          kRoleNames.begin())};
+  std::map<std::string, PoolRights> rights_by_pool;
+  for (const std::string& pool : arguments.readable_pools) rights_by_pool[pool].can_read = true;
+  for (const std::string& pool : arguments.writable_pools) rights_by_pool[pool].can_write = true;
+  for (const auto& [pool, rights] : rights_by_pool) {
+    key.pool_rights.push_back({pool, rights.can_read, rights.can_write});
+  }
+  if ((key.role == Role::Client) == key.pool_rights.empty()) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "a client key needs --read or --write, and other roles take neither");
+  }
+  return key;
+}
+
+// Writes the file first, so that no key exists whose secret was not saved.
+Result<void> create_key_with_config(AdminConnection& admin, const AccessKey& key,
+                                    const std::string& path) {
+  std::error_code ignored_error;
+  if (std::filesystem::exists(path, ignored_error)) {
+    return make_error(ErrorCode::AlreadyExists, "{} exists, and may hold another key", path);
+  }
+  const Result<MapPointer> map = admin.read_map();
+  RECKON_RETURN_IF_ERROR(map);
+  ClientConfig config{.key = key};
+  for (const MonitorInfo& monitor : (*map)->get_monitors()) {
+    config.monitor_addresses.push_back(monitor.address);
+  }
+  RECKON_RETURN_IF_ERROR(save_client_config(path, config));
+
+  const Result<Epoch> epoch = admin.call_leader(CreateKeyRequest{key});
+  if (epoch) return {};
+  // Without an answer, the key may have been created.
+  if (epoch.error().code != ErrorCode::Unavailable) std::filesystem::remove(path, ignored_error);
+  return forward_error(epoch);
+}
+
+Result<void> run_key_create(AdminConnection& admin, const CreateArguments& arguments) {
+  const Result<AccessKey> key = generate_key(arguments);
+  RECKON_RETURN_IF_ERROR(key);
+  TableRow credential;
+  if (arguments.output_path) {
+    RECKON_RETURN_IF_ERROR(create_key_with_config(admin, *key, *arguments.output_path));
+    credential = {"config", *arguments.output_path};
+  } else {
+    RECKON_RETURN_IF_ERROR(admin.call_leader(CreateKeyRequest{*key}));
+    credential = {"secret", format_secret(key->secret)};
+  }
+
+  if (arguments.prints_json) {
+    Json json = make_key_json(*key);
+    json[credential.front()] = credential.back();
+    print_json(json);
+  } else {
+    print_table({{"name", key->name}, {"role", arguments.role}, credential});
+  }
+  return {};
+}
+
+Result<void> run_key_list(AdminConnection& admin, const AdminArguments& arguments) {
+  const Result<std::vector<AccessKey>> keys = admin.call_leader(ListKeysRequest{});
+  RECKON_RETURN_IF_ERROR(keys);
+  Json array = Json::array();
+  std::vector<TableRow> rows{{"KEY", "ROLE", "READ", "WRITE"}};
+  for (const AccessKey& key : *keys) {
+    const auto format_pools = [&](bool PoolRights::* right) {
+      const std::vector<std::string> pool_names = list_pools_with_right(key, right);
+      return pool_names.empty() ? "-" : fmt::format("{}", fmt::join(pool_names, ","));
+    };
+    array.push_back(make_key_json(key));
+    rows.push_back({key.name, get_role_name(key.role), format_pools(&PoolRights::can_read),
+                    format_pools(&PoolRights::can_write)});
+  }
+  arguments.prints_json ? print_json(array) : print_table(rows);
+  return {};
+}
+
+Result<void> run_key_revoke(AdminConnection& admin, const RevokeArguments& arguments) {
+  const Result<std::vector<AccessKey>> keys = admin.call_leader(ListKeysRequest{});
+  RECKON_RETURN_IF_ERROR(keys);
+  if (std::ranges::count(*keys, arguments.name, &AccessKey::name) == 0) {
+    return make_error(ErrorCode::NotFound, "key \"{}\" does not exist",
+                      escape_control_characters(arguments.name));
+  }
+  if (arguments.name == admin.get_key_name()) {
+    return make_error(ErrorCode::Unsafe, "key \"{}\" cannot revoke itself; use another admin key",
+                      arguments.name);
+  }
+  return print_change(arguments, admin.call_leader(RevokeKeyRequest{arguments.name}),
+                      fmt::format("revoked key \"{}\"", arguments.name));
+}
+
+void add_create_command(Command key) {
+  const Command create = key.add_subcommand(
+      "create", "Create a key, and print its secret once or write it to a configuration file",
+      "reckon key create transcoder --read '*' --write videos --output transcoder.toml\n"
+      "reckon key create admin-2 --role admin --output admin-2.toml");
+  CreateArguments& arguments = set_admin_action(create, run_key_create);
+  create.add_option("NAME", arguments.name, "Letters, digits, '-', '_' and '.'").set_required();
+  create.add_option("--role", arguments.role, "What the key acts as").set_choices(kRoleNames);
+  create.add_option("--read", arguments.readable_pools, "Pools that a client may read; * is all")
+      .set_value_name("POOL");
+  create.add_option("--write", arguments.writable_pools, "Pools that a client may write; * is all")
+      .set_value_name("POOL");
+  create.add_option("--output", arguments.output_path, "Write a new file for --config")
+      .set_value_name("FILE");
+}
+
+}  // namespace
+
+void add_key_commands(Command root) {
+  const Command key = root.add_group("key", "Create, list and revoke access keys");
+  add_create_command(key);
+  set_admin_action(key.add_subcommand("list", "List the keys and their rights", "reckon key list"),
+                   run_key_list);
+  const Command revoke = key.add_subcommand("revoke", "Delete a key and close its connections",
+                                            "reckon key revoke transcoder");
+  revoke.add_option("NAME", set_admin_action(revoke, run_key_revoke).name, "Name of the key")
+      .set_required();
+}
+
+}  // namespace reckon

@@ -1,0 +1,165 @@
+// `reckon node drain|reweight|replace|lost|remove`.
+
+#include <cmath>
+#include <thread>
+
+#include "cli/command_groups.h"
+#include "cli/output.h"
+#include "cli/placement_change.h"
+#include "map/map_editor.h"
+
+namespace reckon {
+namespace {
+
+constexpr Duration kDrainPollInterval = 250ms;
+
+struct DrainArguments : PlacementArguments {
+  NodeSelection nodes;
+  bool is_cancellation = false;
+  bool skips_wait = false;
+};
+
+struct ReweightArguments : PlacementArguments {
+  NodeSelection nodes;
+  double weight = 0;
+};
+
+struct RetireArguments : AdminArguments {
+  NodeSelection nodes;
+  NodeAction action = NodeAction::Remove;
+};
+
+// Returns how many pg replicas the selected nodes still hold. Fails if the drain was cancelled.
+Result<uint64_t> count_undrained_replicas(AdminConnection& admin, const NodeSelection& nodes) {
+  const Result<NodeListing> listing = fetch_selected_nodes(admin, nodes);
+  RECKON_RETURN_IF_ERROR(listing);
+  uint64_t replica_count = 0;
+  for (const NodeId id : listing->selected_ids) {
+    const NodeStatus& status = listing->statuses.at(id);
+    if (!status.is_drained) {
+      return make_error(ErrorCode::ConditionFailed, "the drain of node {} was cancelled", id);
+    }
+    replica_count += status.held_pg_count;
+  }
+  return replica_count;
+}
+
+Result<void> wait_until_drained(AdminConnection& admin, const NodeSelection& nodes) {
+  ProgressLine progress;
+  uint64_t total_count = 0;
+  while (true) {
+    const Result<uint64_t> remaining_count = count_undrained_replicas(admin, nodes);
+    RECKON_RETURN_IF_ERROR(remaining_count);
+    if (*remaining_count == 0) return {};
+    total_count = std::max(total_count, *remaining_count);
+    progress.show_count("pg replicas moved", total_count - *remaining_count, total_count);
+    std::this_thread::sleep_for(kDrainPollInterval);
+  }
+}
+
+Result<void> run_node_drain(AdminConnection& admin, const DrainArguments& arguments) {
+  const Result<NodeListing> listing = fetch_selected_nodes(admin, arguments.nodes);
+  RECKON_RETURN_IF_ERROR(listing);
+  MapEditor editor(listing->map);
+  for (const NodeId id : listing->selected_ids) {
+    NodeLiveness liveness = editor.get_liveness(id);
+    liveness.is_in = arguments.is_cancellation;
+    RECKON_RETURN_IF_ERROR(editor.set_liveness(id, liveness));
+  }
+
+  const std::string nodes = format_node_ids(listing->selected_ids);
+  const ChangeNodesRequest request{
+      arguments.is_cancellation ? NodeAction::CancelDrain : NodeAction::Drain,
+      listing->selected_ids};
+  RECKON_RETURN_IF_ERROR(
+      change_placement(arguments, *listing, *editor.build_map(),
+                       (arguments.is_cancellation ? "cancel the drain of " : "drain ") + nodes,
+                       [&] { return admin.call_leader(request); }));
+  if (arguments.is_cancellation || arguments.is_dry_run || arguments.skips_wait) return {};
+
+  std::fflush(stdout);
+  RECKON_RETURN_IF_ERROR(wait_until_drained(admin, arguments.nodes));
+  if (!arguments.prints_json) fmt::print("no data is left on {}\n", nodes);
+  return {};
+}
+
+Result<void> run_node_reweight(AdminConnection& admin, const ReweightArguments& arguments) {
+  const Result<NodeListing> listing = fetch_selected_nodes(admin, arguments.nodes);
+  RECKON_RETURN_IF_ERROR(listing);
+  MapEditor editor(listing->map);
+  SetWeightsRequest request;
+  for (const NodeId id : listing->selected_ids) {
+    NodeInfo node = *editor.find_node(id);
+    request.weights[id] = node.weight = std::lround(arguments.weight * kUnitWeight);
+    RECKON_RETURN_IF_ERROR(editor.set_node(node));
+  }
+  return change_placement(arguments, *listing, *editor.build_map(),
+                          fmt::format("set the weight of {} to {}",
+                                      format_node_ids(listing->selected_ids), arguments.weight),
+                          [&] { return admin.call_leader(request); });
+}
+
+std::string describe_retirement(NodeAction action, const std::string& nodes) {
+  if (action == NodeAction::Remove) return "removed " + nodes;
+  if (action == NodeAction::DeclareLost) return fmt::format("marked {} lost and out", nodes);
+  return fmt::format("marked the data of {} lost; restart on an empty directory to refill it",
+                     nodes);
+}
+
+Result<void> run_node_retirement(AdminConnection& admin, const RetireArguments& arguments) {
+  const Result<NodeListing> listing = fetch_selected_nodes(admin, arguments.nodes);
+  RECKON_RETURN_IF_ERROR(listing);
+  return print_change(
+      arguments, admin.call_leader(ChangeNodesRequest{arguments.action, listing->selected_ids}),
+      describe_retirement(arguments.action, format_node_ids(listing->selected_ids)));
+}
+
+void add_drain_command(Command node) {
+  const Command drain = node.add_subcommand(
+      "drain", "Move all data off nodes; the drain continues if this command is interrupted",
+      "reckon node drain --rack rack2 --dry-run\nreckon node drain 17\n"
+      "reckon node drain 17 --cancel");
+  DrainArguments& arguments = set_admin_action(drain, run_node_drain);
+  add_node_selection_options(drain, arguments.nodes);
+  add_placement_options(drain, arguments);
+  drain.add_flag("--no-wait", arguments.skips_wait, "Return without waiting for the data to move");
+  drain.add_flag("--cancel", arguments.is_cancellation, "Give the nodes their data back");
+}
+
+void add_reweight_command(Command node) {
+  const Command reweight = node.add_subcommand("reweight", "Change the nodes' share of the data",
+                                               "reckon node reweight 17 18 --weight 0.5");
+  ReweightArguments& arguments = set_admin_action(reweight, run_node_reweight);
+  add_node_selection_options(reweight, arguments.nodes);
+  add_placement_options(reweight, arguments);
+  reweight.add_option("--weight", arguments.weight, "Relative to the other nodes' weights")
+      .set_required()
+      .set_range(0, std::numeric_limits<uint16_t>::max());
+}
+
+void set_retirement_action(Command command, NodeAction action) {
+  RetireArguments& arguments = set_admin_action(command, run_node_retirement);
+  arguments.action = action;
+  add_node_selection_options(command, arguments.nodes);
+}
+
+}  // namespace
+
+void add_node_change_commands(Command root) {
+  const Command node = root.get_group("node");
+  add_drain_command(node);
+  add_reweight_command(node);
+  set_retirement_action(
+      node.add_subcommand("replace", "Give up a down node's disk, and keep its share for a new one",
+                          "reckon node replace 17"),
+      NodeAction::Replace);
+  set_retirement_action(
+      node.add_subcommand("lost", "Give up a down node's disk, and rebuild its data elsewhere now",
+                          "reckon node lost 17\nreckon node lost --rack rack2"),
+      NodeAction::DeclareLost);
+  set_retirement_action(node.add_subcommand("remove", "Remove drained or lost nodes from the map",
+                                            "reckon node remove 17"),
+                        NodeAction::Remove);
+}
+
+}  // namespace reckon

@@ -1,0 +1,127 @@
+#include "cli/placement_change.h"
+
+#include "cli/map_format.h"
+#include "map/balancer.h"
+#include "map/movement.h"
+
+namespace reckon {
+namespace {
+
+constexpr int kMaxFillPercent = 90;
+
+struct MovementPreview {
+  MovementEstimate estimate;
+  uint64_t moved_bytes = 0;
+  // The nodes that would exceed kMaxFillPercent before they release any data.
+  std::set<NodeId> overfull_nodes;
+  double max_load_before = 0;
+  double max_load_after = 0;
+  std::vector<std::string> warnings;
+};
+
+double compute_mean_replica_bytes(const NodeListing& listing) {
+  double live_bytes = 0;
+  uint64_t replica_count = 0;
+  for (const auto& [id, status] : listing.statuses) {
+    if (status.applied_epoch == Epoch{}) continue;
+    live_bytes += status.report.usage.live_bytes;
+    replica_count += status.held_pg_count;
+  }
+  return live_bytes / std::max<uint64_t>(replica_count, 1);
+}
+
+std::vector<std::string> list_rack_warnings(const ClusterMap& map) {
+  std::set<std::string_view> racks;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (map.get_liveness(node.id).is_in && node.weight > 0) racks.insert(node.rack);
+  }
+  std::vector<std::string> warnings;
+  for (const PoolInfo& pool : map.get_pools()) {
+    if (pool.failure_domain != FailureDomain::Rack || pool.replica_count <= racks.size()) continue;
+    warnings.push_back(fmt::format("pool \"{}\" has {} replicas in only {} racks", pool.name,
+                                   pool.replica_count, racks.size()));
+  }
+  return warnings;
+}
+
+MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& planned_map) {
+  MovementPreview preview{.estimate = estimate_movement(*listing.map, planned_map),
+                          .max_load_before = compute_max_load(*listing.map),
+                          .max_load_after = compute_max_load(planned_map),
+                          .warnings = list_rack_warnings(planned_map)};
+  const double replica_bytes = compute_mean_replica_bytes(listing);
+  preview.moved_bytes = replica_bytes * preview.estimate.moved_replica_count;
+  for (const auto& [id, movement] : preview.estimate.nodes) {
+    const NodeUsage& usage = listing.statuses.at(id).report.usage;
+    const double peak_bytes = usage.used_bytes + replica_bytes * movement.received_count;
+    if (movement.received_count > 0 && usage.capacity_bytes > 0 &&
+        100 * peak_bytes / usage.capacity_bytes > kMaxFillPercent) {
+      preview.overfull_nodes.insert(id);
+    }
+  }
+  return preview;
+}
+
+Result<void> check_preview(const PlacementArguments& arguments, const ClusterMap& current_map,
+                           const MovementPreview& preview) {
+  const MovementEstimate& estimate = preview.estimate;
+  if (estimate.undersized_pg_count > 0 &&
+      estimate.replica_count < estimate_movement(current_map, current_map).replica_count) {
+    return make_error(ErrorCode::Unsafe,
+                      "{} pgs would have fewer hosts than replicas; add nodes first",
+                      estimate.undersized_pg_count);
+  }
+  if (!preview.overfull_nodes.empty() && !arguments.ignores_capacity) {
+    return make_error(ErrorCode::Unsafe,
+                      "moving about {} would make {} more than {}% full; add nodes first, or pass "
+                      "--ignore-capacity",
+                      format_approximate_size(preview.moved_bytes),
+                      format_node_ids(preview.overfull_nodes), kMaxFillPercent);
+  }
+  return {};
+}
+
+void print_preview(const PlacementArguments& arguments, const MovementPreview& preview,
+                   std::string_view description, Epoch epoch) {
+  const MovementEstimate& estimate = preview.estimate;
+  if (arguments.prints_json) {
+    return print_json({{"epoch", epoch.value},
+                       {"dry_run", arguments.is_dry_run},
+                       {"replica_count", estimate.replica_count},
+                       {"moved_replica_count", estimate.moved_replica_count},
+                       {"moved_bytes", preview.moved_bytes},
+                       {"max_load_before", preview.max_load_before},
+                       {"max_load_after", preview.max_load_after},
+                       {"warnings", preview.warnings}});
+  }
+  print_table(
+      {{"change", fmt::format("{} ({})", description,
+                              arguments.is_dry_run ? "dry run" : fmt::format("epoch {}", epoch))},
+       {"data to move", fmt::format("about {}, in {} of {} pg replicas",
+                                    format_approximate_size(preview.moved_bytes),
+                                    estimate.moved_replica_count, estimate.replica_count)},
+       {"fullest node", fmt::format("{:.1f}% of its share, from {:.1f}%",
+                                    100 * preview.max_load_after, 100 * preview.max_load_before)}});
+  for (const std::string& warning : preview.warnings) fmt::print("warning: {}\n", warning);
+}
+
+}  // namespace
+
+void add_placement_options(Command command, PlacementArguments& arguments) {
+  command.add_flag("--dry-run", arguments.is_dry_run, "Show how much data would move, and stop");
+  command.add_flag("--ignore-capacity", arguments.ignores_capacity,
+                   fmt::format("Proceed even if a node would be over {}% full", kMaxFillPercent));
+}
+
+Result<void> change_placement(const PlacementArguments& arguments, const NodeListing& listing,
+                              const ClusterMap& planned_map, std::string_view description,
+                              const std::function<Result<Epoch>()>& commit_change) {
+  const MovementPreview preview = preview_movement(listing, planned_map);
+  RECKON_RETURN_IF_ERROR(check_preview(arguments, *listing.map, preview));
+  const Result<Epoch> epoch = arguments.is_dry_run ? listing.map->get_epoch() : commit_change();
+  RECKON_RETURN_IF_ERROR(epoch);
+  print_preview(arguments, preview, description, *epoch);
+  return {};
+}
+
+}  // namespace reckon
