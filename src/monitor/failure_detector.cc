@@ -168,8 +168,8 @@ void FailureDetector::implicate_node(const FaultyNode& node) {
   }
   observation.reported_fault =
       node.neighbors.empty() ? DownReason::DiskStalled : DownReason::PeerReports;
-  if (node.is_corroborated) return;
-  // Distrusting both ends keeps the outcome of this tie-break stable until the node is down.
+  // Distrusting both ends, or neither, keeps the outcome of this tie-break stable.
+  if (node.is_corroborated || now_ < observation.distrusted_until) return;
   observation.distrusted_until = now_ + options_.max_hold_down;
   for (const NodeId neighbor : node.neighbors) {
     observations_.at(neighbor).distrusted_until = observation.distrusted_until;

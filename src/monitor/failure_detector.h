@@ -45,7 +45,7 @@ class FailureDetector {
     // The node counts as a sign of overload for a while after a late heartbeat.
     Duration late_until{};
     Duration reports_ignored_until{};
-    // The node has won a tie-break, and loses the next one.
+    // The node was one end of a tie-break, and loses the next one against any other node.
     Duration distrusted_until{};
   };
 

@@ -1,0 +1,1 @@
+reckon_add_unit_test(monitor reckon_monitor reckon_simulation_runtime)

@@ -1,0 +1,159 @@
+#include "unit/monitor/monitor_fixture.h"
+
+namespace reckon {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+using testing::UnorderedElementsAreArray;
+
+class AdminTest : public MonitorFixture {
+ protected:
+  ClusterStatus get_status() { return call_leader(GetStatusRequest{}).value(); }
+
+  Result<Epoch> change_nodes(NodeAction action, const std::vector<NodeId>& ids) {
+    return call_leader(ChangeNodesRequest{action, {ids.begin(), ids.end()}});
+  }
+
+  // Reports that every member of kPg has copied the whole history.
+  void complete_recovery() {
+    const Activation activation = call_leader(ReadPgRecordRequest{kPg}, Role::Node)->writable;
+    for (const Member& member : activation.members) {
+      const RangeSet history{{{0, activation.start_after}}};
+      ASSERT_TRUE(call_leader(UpdateHolderRequest{kPg, activation.id, member.store_id, history},
+                              Role::Node));
+    }
+  }
+};
+
+TEST_F(AdminTest, HealthIsOkOnlyWhileThePgServes) {
+  EXPECT_EQ(get_status().health, Health::Unavailable);
+  const NodeId primary = activate_pg().front();
+  EXPECT_EQ(get_status().health, Health::Ok);
+
+  get_node(primary).report.peering_pgs = {kPg};
+  simulation_.run_for(200ms);
+  EXPECT_THAT(get_status().pgs.counts, ElementsAre(Pair(PgState::Peering, 1)));
+}
+
+TEST_F(AdminTest, PgIsDegradedUntilTheSubstituteHasTheHistory) {
+  const NodeId failed_node = activate_pg().back();
+  kill_nodes_until_down({failed_node});
+  activate_pg(10);
+  ClusterStatus status = get_status();
+  EXPECT_EQ(status.health, Health::Degraded);
+  EXPECT_EQ(status.pgs.min_copy_count, 2);
+  EXPECT_THAT(status.warnings, Contains(HasSubstr(fmt::format("node {} is down", failed_node))));
+
+  ASSERT_TRUE(change_nodes(NodeAction::DeclareLost, {failed_node}));
+  complete_recovery();
+  status = get_status();
+  EXPECT_EQ(status.health, Health::Ok);
+  EXPECT_EQ(status.pgs.min_copy_count, 3);
+}
+
+TEST_F(AdminTest, BlockedPgNamesTheNodesThatPeeringNeeds) {
+  const std::vector<NodeId> members = activate_pg();
+  kill_nodes_until_down(members);
+  restart_node(members[0]);
+  const ClusterStatus status = get_status();
+  EXPECT_THAT(status.pgs.counts, ElementsAre(Pair(PgState::Blocked, 1)));
+  EXPECT_THAT(status.pgs.needed_nodes, UnorderedElementsAreArray({members[1], members[2]}));
+}
+
+TEST_F(AdminTest, RefusesToDeclareARunningNodeOrTheLastCopyLost) {
+  const std::vector<NodeId> members = activate_pg();
+  EXPECT_THAT(change_nodes(NodeAction::DeclareLost, {members[0]}), FailsWith(ErrorCode::Unsafe));
+  kill_nodes_until_down(members);
+  EXPECT_THAT(change_nodes(NodeAction::DeclareLost, {members[0]}), FailsWith(ErrorCode::Unsafe));
+  EXPECT_THAT(change_nodes(NodeAction::Replace, members), FailsWith(ErrorCode::Unsafe));
+
+  restart_node(members[2]);
+  EXPECT_TRUE(change_nodes(NodeAction::DeclareLost, {members[0]}));
+  EXPECT_TRUE(change_nodes(NodeAction::Replace, {members[1]}));
+  EXPECT_FALSE(get_map()->get_liveness(members[0]).is_in);
+  EXPECT_TRUE(get_map()->get_liveness(members[1]).is_in);
+  EXPECT_EQ(get_status().pgs.get_count(PgState::Blocked), 0);
+}
+
+TEST_F(AdminTest, RemovesANodeOnlyAfterItsDataHasMoved) {
+  const NodeId node = activate_pg().back();
+  EXPECT_THAT(change_nodes(NodeAction::Remove, {node}), FailsWith(ErrorCode::Unsafe));
+  ASSERT_TRUE(change_nodes(NodeAction::Drain, {node}));
+  activate_pg(10);
+  EXPECT_THAT(get_status().pgs.counts, ElementsAre(Pair(PgState::Recovering, 1)));
+  EXPECT_THAT(change_nodes(NodeAction::Remove, {node}), FailsWith(ErrorCode::Unsafe));
+
+  complete_recovery();
+  EXPECT_TRUE(change_nodes(NodeAction::Remove, {node}));
+  EXPECT_EQ(get_map()->find_node(node), nullptr);
+  EXPECT_EQ(get_status().health, Health::Ok);
+}
+
+TEST_F(AdminTest, PreviewsTheEffectOfStoppingNodes) {
+  const std::vector<NodeId> members = activate_pg();
+  const PgSummary summary = call_leader(PreviewStopRequest{{members[0], members[1]}}).value();
+  EXPECT_EQ(summary.get_unavailable_count(), 0);
+  EXPECT_EQ(summary.min_copy_count, 1);
+  EXPECT_THAT(call_leader(PreviewStopRequest{{members.begin(), members.end()}}).value().counts,
+              ElementsAre(Pair(PgState::Blocked, 1)));
+}
+
+TEST_F(AdminTest, RequestWithAnUnknownNodeChangesNothing) {
+  const Epoch epoch = get_map()->get_epoch();
+  EXPECT_THAT(change_nodes(NodeAction::Drain, {NodeId{0}, NodeId{99}}),
+              FailsWith(ErrorCode::NotFound));
+  EXPECT_THAT(call_leader(SetWeightsRequest{.weights = {{NodeId{0}, 5}, {NodeId{99}, 5}}}),
+              FailsWith(ErrorCode::NotFound));
+  EXPECT_EQ(get_map()->get_epoch(), epoch);
+}
+
+TEST_F(AdminTest, PoolCreationIsIdempotentAndDeletionDropsTheRecords) {
+  EXPECT_EQ(call_leader(CreatePoolRequest{.name = "default"}).value().id, kPg.pool);
+  EXPECT_THAT(call_leader(CreatePoolRequest{.name = "default", .pg_count = 2}),
+              FailsWith(ErrorCode::AlreadyExists));
+  EXPECT_THAT(call_leader(CreatePoolRequest{.name = "other", .pg_count = 3}),
+              FailsWith(ErrorCode::InvalidArgument));
+  ASSERT_TRUE(call_leader(DeletePoolRequest{kPg.pool}));
+  EXPECT_THAT(call_leader(ReadPgRecordRequest{kPg}, Role::Node),
+              FailsWith(ErrorCode::PoolNotFound));
+}
+
+TEST_F(AdminTest, ClientAndNodeKeysCannotActInOtherRoles) {
+  for (const Role role : {Role::Client, Role::Node}) {
+    EXPECT_THAT(call_leader(DeletePoolRequest{kPg.pool}, role), FailsWith(ErrorCode::AccessDenied));
+  }
+  EXPECT_THAT(call_leader(make_activation(), Role::Client), FailsWith(ErrorCode::AccessDenied));
+  EXPECT_THAT(simulation_.wait_for(callers_[Role::Client]->get_messenger().call(
+                  monitor_addresses_[0], HeartbeatRequest{}, {})),
+              FailsWith(ErrorCode::AccessDenied));
+}
+
+TEST_F(AdminTest, KeyChangesReachNodesAndCloseConnections) {
+  const AccessKey key{.name = "transcoder", .secret = std::string(AccessKey::kSecretSize, 's')};
+  Messenger& messenger = simulation_.add_machine("transcoder").start_process(key).get_messenger();
+  const auto request_addresses = [&] {
+    return simulation_.wait_for(messenger.call(monitor_addresses_[1], BootstrapRequest{}, {}));
+  };
+  ASSERT_TRUE(call_leader(CreateKeyRequest{key}));
+  for (const FakeNode* node : nodes_) EXPECT_THAT(node->get_access_keys().keys, Contains(key));
+  EXPECT_TRUE(request_addresses());
+
+  ASSERT_TRUE(call_leader(RevokeKeyRequest{key.name}));
+  for (const FakeNode* node : nodes_)
+    EXPECT_THAT(node->get_access_keys().keys, testing::Not(Contains(key)));
+  EXPECT_THAT(request_addresses(), FailsWith(ErrorCode::AccessDenied));
+}
+
+TEST_F(AdminTest, ProtectsSecretsAndTheLastKeyOfARole) {
+  EXPECT_THAT(call_leader(ListKeysRequest{}).value(), Each(testing::Field(&AccessKey::secret, "")));
+  for (const Role role : {Role::Node, Role::Monitor, Role::Admin}) {
+    EXPECT_THAT(call_leader(RevokeKeyRequest{make_test_key(role).name}),
+                FailsWith(ErrorCode::Unsafe));
+  }
+}
+
+}  // namespace
+}  // namespace reckon

@@ -1,0 +1,179 @@
+#include "unit/monitor/monitor_fixture.h"
+
+namespace reckon {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr NodeId kNode{0};
+
+class LivenessTest : public MonitorFixture {
+ protected:
+  // Runs for `duration`, and returns the ids of the nodes that were down at any time.
+  std::set<uint32_t> collect_down_nodes(Duration duration) {
+    std::set<uint32_t> ids;
+    const auto record_down_nodes = [&] {
+      for (uint32_t id = 0; id < kNodeCount; ++id) {
+        if (!is_up(NodeId{id})) ids.insert(id);
+      }
+      return false;
+    };
+    std::ignore = simulation_.run_until(record_down_nodes, duration);
+    return ids;
+  }
+
+  // Kills and restarts the node, and returns how long it was held down.
+  Duration flap_node(NodeId id) {
+    kill_nodes_until_down({id});
+    restart_node(id);
+    return wait_until([&] { return is_up(id); }, 2min);
+  }
+};
+
+TEST_F(LivenessTest, KilledNodeIsDownAsItsLeaseExpires) {
+  get_machine(kNode).crash();
+  const Duration delay = wait_until([&] { return !is_up(kNode); });
+  EXPECT_GT(delay, options_.lease_duration - 100ms);
+  EXPECT_LT(delay, options_.lease_duration + 100ms);
+}
+
+TEST_F(LivenessTest, SilentNodeIsDownAfterTheTimeoutAndReturnsWithItsBootId) {
+  get_machine(kNode).get_process().pause();
+  const Duration delay = wait_until([&] { return !is_up(kNode); });
+  EXPECT_GT(delay, 550ms);
+  EXPECT_LT(delay, 800ms);
+  get_machine(kNode).get_process().resume();
+  EXPECT_LT(wait_until([&] { return get_node(kNode).has_lease(); }), 300ms);
+  EXPECT_EQ(get_map()->get_liveness(kNode).boot_id, BootId{1});
+}
+
+TEST_F(LivenessTest, MonitorFailuresCauseNoFalseFailure) {
+  const size_t leader = wait_for_leader();
+  for (const size_t index : {(leader + 1) % 3, leader}) {
+    monitor_machines_[index]->get_process().pause();
+    EXPECT_THAT(collect_down_nodes(3s), IsEmpty());
+    monitor_machines_[index]->get_process().resume();
+    EXPECT_THAT(collect_down_nodes(3s), IsEmpty());
+  }
+  monitor_machines_[wait_for_leader()]->crash();
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+}
+
+TEST_F(LivenessTest, PauseOfEveryMonitorCausesNoFalseFailure) {
+  for (SimulatedMachine* machine : monitor_machines_) machine->get_process().pause();
+  simulation_.run_for(10s);
+  for (SimulatedMachine* machine : monitor_machines_) machine->get_process().resume();
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+}
+
+TEST_F(LivenessTest, LateHeartbeatsInEveryRackWidenTheTimeout) {
+  for (SimulatedMachine* machine : node_machines_) machine->get_process().pause();
+  EXPECT_THAT(collect_down_nodes(2s), IsEmpty());
+  EXPECT_EQ(collect_down_nodes(2s).size(), kNodeCount);
+}
+
+TEST_F(LivenessTest, ReportsFromTwoRacksMarkTheNodeDownAfterItsLeaseEnds) {
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  EXPECT_LT(wait_until([&] { return !is_up(kNode); }), 1s);
+  EXPECT_FALSE(get_node(kNode).has_lease());
+  EXPECT_THAT(collect_down_nodes(10s), ElementsAre(0));
+}
+
+TEST_F(LivenessTest, BrokenLinkMarksOnlyOneEndDown) {
+  nodes_[1]->report.failing_peers = {NodeId{2}};
+  nodes_[2]->report.failing_peers = {NodeId{1}};
+  EXPECT_THAT(collect_down_nodes(30s), ElementsAre(2));
+}
+
+TEST_F(LivenessTest, NodeThatReportsManyPeersIsItselfMarkedDown) {
+  get_node(kNode).report.failing_peers = {NodeId{1}, NodeId{2}, NodeId{4}, NodeId{5}};
+  EXPECT_THAT(collect_down_nodes(30s), ElementsAre(0));
+}
+
+TEST_F(LivenessTest, ReporterLosesItsSecondTieBreak) {
+  get_node(kNode).report.failing_peers = {NodeId{1}};
+  wait_until([&] { return !is_up(NodeId{1}); });
+  get_node(kNode).report.failing_peers = {NodeId{2}};
+  EXPECT_THAT(collect_down_nodes(10s), ElementsAre(0, 1));
+}
+
+TEST_F(LivenessTest, BriefOrInvalidReportsAreIgnored) {
+  get_node(kNode).report.failing_peers = {NodeId{1}};
+  simulation_.run_for(500ms);
+  get_node(kNode).report.failing_peers = {kNode, NodeId{999}};
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+}
+
+TEST_F(LivenessTest, NodeIsDownWhileItsDiskIsStalled) {
+  get_node(kNode).report.is_disk_stalled = true;
+  EXPECT_LT(wait_until([&] { return !is_up(kNode); }), 1s);
+  EXPECT_FALSE(simulation_.run_until([&] { return is_up(kNode); }, 20s));
+  get_node(kNode).report.is_disk_stalled = false;
+  EXPECT_LT(wait_until([&] { return is_up(kNode); }), 3s);
+}
+
+TEST_F(LivenessTest, ReportsThroughoutTheClusterMarkNoNodeDown) {
+  for (FakeNode* node : nodes_) node->report.is_disk_stalled = true;
+  EXPECT_THAT(collect_down_nodes(10s), IsEmpty());
+  for (FakeNode* node : nodes_) {
+    node->report = {};
+    for (uint32_t id = 0; id < kNodeCount; ++id) node->report.failing_peers.push_back(NodeId{id});
+  }
+  EXPECT_THAT(collect_down_nodes(10s), IsEmpty());
+}
+
+TEST_F(LivenessTest, SlowNodeStaysUpIfWritesNeedItsHost) {
+  kill_nodes_until_down({NodeId{3}, NodeId{4}, NodeId{5}});
+  get_node(kNode).report.is_disk_stalled = true;
+  EXPECT_THAT(collect_down_nodes(10s), ElementsAre(3, 4, 5));
+}
+
+TEST_F(LivenessTest, HoldDownDoublesAndIsForgottenAfterAStablePeriod) {
+  EXPECT_EQ(flap_node(kNode), 0s);
+  for (const Duration expected : {1s, 2s, 4s}) {
+    EXPECT_NEAR(flap_node(kNode) / 1ms, expected / 1ms, 100);
+  }
+  simulation_.run_for(3 * options_.failure_detector.max_hold_down);
+  EXPECT_EQ(flap_node(kNode), 0s);
+}
+
+TEST_F(LivenessTest, NoHoldDownWithDampingOff) {
+  ASSERT_TRUE(call_leader(UpdateSettingsRequest{.is_damping_enabled = false}));
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(flap_node(kNode), 0s);
+}
+
+TEST_F(LivenessTest, HoldDownEndsWhenAPgNeedsTheNode) {
+  const std::vector<NodeId> members = activate_pg();
+  for (int round = 0; round < 5; ++round) flap_node(members[0]);
+  restart_node(members[0]);
+  ASSERT_FALSE(simulation_.run_until([&] { return is_up(members[0]); }, 3s));
+
+  kill_nodes_until_down({members[1], members[2]});
+  EXPECT_LT(wait_until([&] { return is_up(members[0]); }), 500ms);
+}
+
+TEST_F(LivenessTest, AbsentNodeIsMarkedOutAndReturnsIn) {
+  kill_nodes_until_down({kNode});
+  const Duration delay = wait_until([&] { return !get_map()->get_liveness(kNode).is_in; }, 2min);
+  EXPECT_NEAR(delay / 1ms, options_.failure_detector.out_timeout / 1ms, 100);
+  restart_node(kNode);
+  EXPECT_TRUE(get_map()->get_liveness(kNode).is_in);
+}
+
+TEST_F(LivenessTest, WholeRackIsNeverMarkedOut) {
+  kill_nodes_until_down({NodeId{0}, NodeId{3}});
+  simulation_.run_for(2 * options_.failure_detector.out_timeout);
+  EXPECT_TRUE(get_map()->get_liveness(NodeId{0}).is_in);
+  EXPECT_TRUE(get_map()->get_liveness(NodeId{3}).is_in);
+}
+
+TEST_F(LivenessTest, MaintenanceModeSuppressesOut) {
+  ASSERT_TRUE(call_leader(UpdateSettingsRequest{.is_in_maintenance = true}));
+  kill_nodes_until_down({kNode});
+  simulation_.run_for(2 * options_.failure_detector.out_timeout);
+  EXPECT_TRUE(get_map()->get_liveness(kNode).is_in);
+}
+
+}  // namespace
+}  // namespace reckon
