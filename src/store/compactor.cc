@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kCheckInterval = 50ms;
 // Unless the store is full, garbage may reach this fraction of the live bytes plus this many of the
 // smallest segments.
-constexpr uint64_t kGarbageDivisor = 4;
+constexpr uint64_t kGarbageDivisor = 5;
 constexpr uint64_t kToleratedSegmentCount = 2;
 // A step scans this many bytes for each byte that other callers appended during the preceding step,
 // so compaction keeps up with any write rate and is unobtrusive at a low one.

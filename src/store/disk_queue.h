@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/descriptor_poller.h"
-#include "store/descriptor.h"
+#include "store/disk_descriptor.h"
 
 namespace reckon {
 

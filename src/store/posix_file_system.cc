@@ -7,7 +7,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include "store/descriptor.h"
+#include "store/disk_descriptor.h"
 #include "store/disk_queue.h"
 
 namespace reckon {

@@ -22,7 +22,7 @@ struct StoreOptions {
 
   // Segments grow with the store, between these sizes. The last record may extend past the size.
   uint64_t min_segment_bytes = 2 * kMiB;
-  uint64_t max_segment_bytes = kGiB;
+  uint64_t max_segment_bytes = 32 * kGiB;
   // The amount of log that starts a checkpoint, which bounds the replay time.
   uint64_t checkpoint_interval_bytes = 512 * kMiB;
   // The number of log records and index changes that does the same.

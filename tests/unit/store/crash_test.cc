@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "unit/store/model_driver.h"
+#include "unit/temporary_directory.h"
 
 namespace reckon {
 namespace {
@@ -21,6 +22,11 @@ class StoreCrashTest : public testing::TestWithParam<uint64_t> {
     harness_.options.min_segment_bytes = random_.draw_element({2, 8, 64}) * kKiB;
     harness_.options.checkpoint_interval_bytes = random_.draw_element({4, 32, 1024}) * kKiB;
     harness_.options.scrub_interval = random_.draw_element({50ms, 100'000ms});
+    if (GetParam() % 20 == 0) {
+      // RocksDB uses real files, which a simulated power loss leaves intact.
+      harness_.options.index_kind = IndexKind::RocksDb;
+      harness_.options.directory = directory_.get_path();
+    }
     ASSERT_TRUE(harness_.restart_store());
   }
 
@@ -38,6 +44,7 @@ class StoreCrashTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  TemporaryDirectory directory_;
   SimulatedStoreHarness harness_{get_seed()};
   SeededRandom& random_ = harness_.simulation.get_random();
   ModelDriver driver_{harness_, random_.draw_bits()};

@@ -45,7 +45,7 @@ class StoreHarness {
   Store* store_ = nullptr;
 };
 
-class SimulatedStoreHarness final : public StoreHarness {
+class SimulatedStoreHarness : public StoreHarness {
  public:
   explicit SimulatedStoreHarness(uint64_t seed = 1) : simulation(seed) {}
 

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "common/file_descriptor.h"
 #include "common/result.h"
 #include "reckon/bytes.h"
 
@@ -17,12 +18,9 @@ class DiskDescriptor {
   // `flags` are those of open(2). A created file is accessible to its owner alone.
   static Result<std::shared_ptr<DiskDescriptor>> open_path(std::string path, int flags);
 
-  DiskDescriptor(int number, std::string path) : number_(number), path_(std::move(path)) {}
-  DiskDescriptor(const DiskDescriptor&) = delete;
-  DiskDescriptor& operator=(const DiskDescriptor&) = delete;
-  ~DiskDescriptor();
+  DiskDescriptor(int number, std::string path) : descriptor_(number), path_(std::move(path)) {}
 
-  int get_number() const { return number_; }
+  int get_number() const { return descriptor_.get(); }
   const std::string& get_path() const { return path_; }
 
   // Returns the error in errno if `status`, the result of system call `operation`, is negative.
@@ -34,7 +32,7 @@ class DiskDescriptor {
   Result<void> write_range(uint64_t offset, std::string_view data, int flags) const;
 
  private:
-  int number_;
+  FileDescriptor descriptor_;
   std::string path_;
 };
 

@@ -1,4 +1,4 @@
-#include "store/descriptor.h"
+#include "store/disk_descriptor.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -24,8 +24,6 @@ Result<std::shared_ptr<DiskDescriptor>> DiskDescriptor::open_path(std::string pa
   return std::make_shared<DiskDescriptor>(number, std::move(path));
 }
 
-DiskDescriptor::~DiskDescriptor() { ::close(number_); }
-
 Result<void> DiskDescriptor::check_status(int64_t status, std::string_view operation) const {
   if (status < 0) return make_file_error(errno, operation, path_);
   return {};
@@ -36,7 +34,7 @@ Result<Bytes> DiskDescriptor::read_range(uint64_t offset, size_t size) const {
   ssize_t status = 0;
   const Bytes buffer = Bytes::create(size, [&](char* data) {
     while (read_size < size) {
-      status = ::pread(number_, data + read_size, size - read_size, offset + read_size);
+      status = ::pread(get_number(), data + read_size, size - read_size, offset + read_size);
       if (status <= 0) return;
       read_size += status;
     }
@@ -48,7 +46,7 @@ Result<Bytes> DiskDescriptor::read_range(uint64_t offset, size_t size) const {
 Result<void> DiskDescriptor::write_range(uint64_t offset, std::string_view data, int flags) const {
   while (!data.empty()) {
     const iovec vector{const_cast<char*>(data.data()), data.size()};
-    const ssize_t status = ::pwritev2(number_, &vector, 1, offset, flags);
+    const ssize_t status = ::pwritev2(get_number(), &vector, 1, offset, flags);
     RECKON_RETURN_IF_ERROR(check_status(status, "write"));
     offset += status;
     data.remove_prefix(status);

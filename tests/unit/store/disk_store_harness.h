@@ -1,0 +1,58 @@
+#pragma once
+
+#include "net/event_loop.h"
+#include "store/posix_file_system.h"
+#include "unit/store/store_harness.h"
+#include "unit/temporary_directory.h"
+
+namespace reckon {
+
+// A store on real files, with the production event loop.
+class DiskStoreHarness final : public StoreHarness {
+ public:
+  explicit DiskStoreHarness(DiskBackend backend) : backend_(backend) {
+    options.index_kind = IndexKind::RocksDb;
+    options.directory = directory_.get_path();
+  }
+
+  void close_store() { process_.reset(); }
+
+  Result<void> restart_store() override {
+    process_.emplace();
+    auto file_system = open_posix_file_system(process_->loop, options.directory, {backend_});
+    RECKON_RETURN_IF_ERROR(file_system);
+    process_->file_system = std::move(*file_system);
+    auto store = open_store(process_->loop, *process_->file_system, options);
+    RECKON_RETURN_IF_ERROR(store);
+    process_->store = std::move(*store);
+    store_ = process_->store.get();
+    return {};
+  }
+
+  bool run_until(const std::function<bool()>& predicate, Duration timeout) override {
+    EventLoop& loop = process_->loop;
+    const MonotonicTime deadline = loop.get_time() + timeout;
+    while (!predicate()) {
+      if (loop.get_time() > deadline) return false;
+      loop.start_timer(20us, [&] { loop.stop(); });
+      loop_status = loop.run();
+      if (!loop_status) return false;
+    }
+    return true;
+  }
+
+  Result<void> loop_status;
+
+ private:
+  struct Process {
+    EventLoop loop;
+    std::unique_ptr<FileSystem> file_system;
+    std::unique_ptr<Store> store;
+  };
+
+  DiskBackend backend_;
+  TemporaryDirectory directory_;
+  std::optional<Process> process_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,62 @@
+#include "store/posix_file_system.h"
+
+#include <gmock/gmock.h>
+
+#include "common/result.h"
+#include "net/event_loop.h"
+#include "unit/temporary_directory.h"
+
+namespace reckon {
+namespace {
+
+class PosixFileSystemTest : public testing::TestWithParam<DiskBackend> {
+ protected:
+  Result<std::unique_ptr<FileSystem>> open_directory() {
+    return open_posix_file_system(loop_, path_, {GetParam()});
+  }
+
+  TemporaryDirectory parent_;
+  std::filesystem::path path_ = parent_.get_path() / "nested/data/";
+  EventLoop loop_;
+  std::unique_ptr<FileSystem> file_system_ = open_directory().value();
+};
+
+TEST_P(PosixFileSystemTest, LocksTheDirectoryUntilItIsDestroyed) {
+  EXPECT_EQ(status(path_).permissions(), std::filesystem::perms::owner_all);
+  EXPECT_TRUE(has_error_code(open_directory(), ErrorCode::AlreadyExists));
+  file_system_.reset();
+  EXPECT_TRUE(open_directory());
+}
+
+TEST_P(PosixFileSystemTest, ReplacesListsAndRemovesFiles) {
+  ASSERT_TRUE(replace_file(*file_system_, "b", "first contents"));
+  ASSERT_TRUE(replace_file(*file_system_, "b", "second"));
+  ASSERT_TRUE(replace_file(*file_system_, "a", ""));
+  EXPECT_THAT(file_system_->list_files().value(), testing::ElementsAre("a", "b"));
+  EXPECT_EQ(read_file(*file_system_, "b").value().view(), "second");
+  ASSERT_TRUE(file_system_->remove_file("b"));
+  EXPECT_TRUE(has_error_code(read_file(*file_system_, "b"), ErrorCode::NotFound));
+}
+
+TEST_P(PosixFileSystemTest, CompletesManyReadsThatCrossTheEndOfTheFile) {
+  const auto file = file_system_->open_file("file", OpenMode::CreateIfAbsent).value();
+  ASSERT_TRUE(file->resize(2));
+  constexpr int kReadCount = 1000;
+  int completed_count = 0;
+  file->write_durably_async(2, Bytes::copy_from("end"), [&](Result<void> written) {
+    EXPECT_TRUE(written);
+    for (int count = 0; count < kReadCount; ++count) {
+      file->read_async(1, 100, [&](Result<Bytes> data) {
+        EXPECT_EQ(data.value().view(), std::string_view("\0end", 4));
+        if (++completed_count == kReadCount) loop_.stop();
+      });
+    }
+  });
+  EXPECT_TRUE(loop_.run());
+}
+
+INSTANTIATE_TEST_SUITE_P(Backends, PosixFileSystemTest,
+                         testing::Values(DiskBackend::IoUring, DiskBackend::Threads));
+
+}  // namespace
+}  // namespace reckon

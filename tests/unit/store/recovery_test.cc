@@ -1,0 +1,136 @@
+#include "store/store_files.h"
+#include "unit/store/simulated_store_test.h"
+
+namespace reckon {
+namespace {
+
+using StoreRecoveryTest = SimulatedStoreTest;
+using testing::HasSubstr;
+
+TEST_F(StoreRecoveryTest, KeepsItsIdUntilTheDiskIsWiped) {
+  const StoreId id = get_store().get_store_id();
+  machine.crash(CrashMode::PowerLoss);
+  ASSERT_TRUE(restart_store());
+  EXPECT_EQ(get_store().get_store_id(), id);
+  machine.crash();
+  disk.wipe();
+  ASSERT_TRUE(restart_store());
+  EXPECT_NE(get_store().get_store_id(), id);
+}
+
+TEST_F(StoreRecoveryTest, RefusesAnotherClusterNodeOrIndex) {
+  options.index_kind = IndexKind::RocksDb;
+  EXPECT_THAT(restart_store().error().message, HasSubstr("created with index \"memory\""));
+  options.index_kind = IndexKind::Memory;
+  options.node_id = {4};
+  EXPECT_THAT(restart_store().error().message, HasSubstr("belongs to node 3"));
+  options.node_id = {3};
+  options.cluster_id = {8};
+  EXPECT_TRUE(has_error_code(restart_store(), ErrorCode::InvalidArgument));
+}
+
+TEST_F(StoreRecoveryTest, RefusesAnotherFormatVersion) {
+  ASSERT_TRUE(
+      write_checksummed_file(machine.get_process().get_file_system(), "store-identity", "\x02"));
+  EXPECT_THAT(restart_store().error().message, HasSubstr("format version 2"));
+}
+
+TEST_F(StoreRecoveryTest, RefusesALogWithoutAnIdentity) {
+  put_object("a", 100);
+  sync_changes();
+  disk.change_directory("store-identity", "", nullptr);
+  EXPECT_TRUE(has_error_code(restart_store(), ErrorCode::Corrupt));
+}
+
+TEST_F(StoreRecoveryTest, MakesChangesDurableWithoutASync) {
+  const StoredObject object = make_test_object("a", 1, 100);
+  get_store().insert_copy(kTestPg, object);
+  run_for(1s);
+  machine.crash(CrashMode::PowerLoss);
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_object(object));
+}
+
+TEST_F(StoreRecoveryTest, CommitsAndRequestFloorsStartNoWrite) {
+  get_store().append_entry(kTestPg, make_test_entry(make_test_object("a", 1, 100)));
+  sync_changes();
+  const DiskSnapshot before = disk.take_snapshot();
+  get_store().commit_entries(kTestPg, 1);
+  get_store().raise_request_floor(ClusterTime(ClusterTime::duration(5)));
+  run_for(1h);
+  EXPECT_TRUE(disk.take_snapshot() == before);
+  EXPECT_FALSE(get_store().find_request(kTestPg, {1, 1}));
+}
+
+// Safety rule S13.
+TEST_F(StoreRecoveryTest, TruncatesAtAnInvalidRecordAndNeverReplaysWhatFollowedIt) {
+  std::vector<StoredObject> objects;
+  for (int index = 0; index < 30; ++index) {
+    objects.push_back(put_object(fmt::format("old{:02}", index), 700));
+    sync_changes();
+  }
+  corrupt_data(objects[1]);
+  ASSERT_TRUE(restart_store());
+  EXPECT_THAT(get_store().get_replica(kTestPg).claims.ranges,
+              testing::ElementsAre(SequenceRange{0, 1}));
+
+  // Each new batch ends exactly where a discarded one began.
+  for (Sequence sequence = 2; sequence < 30; ++sequence) {
+    put_object(fmt::format("new{:02}", sequence), 700);
+    sync_changes();
+    machine.crash(CrashMode::PowerLoss);
+    ASSERT_TRUE(restart_store());
+    ASSERT_EQ(get_store().get_replica(kTestPg).get_end(), sequence);
+  }
+}
+
+TEST_F(StoreRecoveryTest, RollsBackOnlyThePgWithAnUnreadablePendingEntry) {
+  std::vector<LogEntry> entries;
+  for (Sequence sequence = 1; sequence <= 3; ++sequence) {
+    entries.push_back(make_test_entry(make_test_object("a", sequence, 100)));
+    get_store().append_entry(kTestPg, entries.back());
+  }
+  force_checkpoint();
+  get_store().commit_entries(kTestPg, 3);
+  const PgId other_pg{PoolId{1}, 1};
+  const StoredObject other_object = make_test_object("b", 7, 100);
+  get_store().insert_copy(other_pg, other_object);
+  sync_changes();
+  corrupt_data(entries[1].object);
+
+  ASSERT_TRUE(restart_store());
+  EXPECT_THAT(get_store().get_replica(kTestPg).pending, testing::ElementsAre(entries[0]));
+  EXPECT_TRUE(get_store().get_replica(kTestPg).claims.is_empty());
+  EXPECT_FALSE(get_store().find_request(kTestPg, entries[1].request_id));
+  EXPECT_TRUE(has_object(other_object, other_pg));
+
+  const StoredObject later_object = put_object("c", 100);
+  sync_changes();
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_object(later_object));
+}
+
+TEST_F(StoreRecoveryTest, DropsAStageWithAnUnreadableEntry) {
+  const Stage intact{{Epoch{1}, 1}, 0, {make_test_entry(make_test_object("a", 1, 100))}};
+  const Stage damaged{{Epoch{2}, 1}, 1, {make_test_entry(make_test_object("b", 2, 100))}};
+  get_store().add_stage(kTestPg, intact);
+  get_store().add_stage(kTestPg, damaged);
+  force_checkpoint();
+  corrupt_data(damaged.tail[0].object);
+  ASSERT_TRUE(restart_store());
+  EXPECT_THAT(get_store().get_replica(kTestPg).stages,
+              testing::ElementsAre(testing::Key(intact.activation)));
+}
+
+TEST_F(StoreRecoveryTest, StopsTheProcessAfterAFailedSync) {
+  put_object("a", 100);
+  sync_changes();
+  disk.get_options().sync_failure_probability = 1;
+  put_object("b", 100);
+  get_store().sync_changes([] { ADD_FAILURE() << "a failed write was reported as durable"; });
+  run_for(10s);
+  EXPECT_EQ(machine.get_process().get_stop_error().value().code, ErrorCode::IoError);
+}
+
+}  // namespace
+}  // namespace reckon
