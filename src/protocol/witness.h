@@ -69,7 +69,7 @@ struct WitnessReport {
 // From a primary to the other members of an activation that has just been committed. The reply
 // means that `stamp` is durable. R witnesses cannot all be absent from a cold start.
 struct PersistCommitStampRequest {
-  static constexpr MessageType kType{290};
+  static constexpr MessageType kType{280};
   struct Reply {
     bool is_admitted = false;
   };
