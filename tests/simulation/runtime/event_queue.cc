@@ -45,7 +45,6 @@ void configure_logging() {
 EventQueue::EventQueue(uint64_t seed) : random_(seed) {
   static std::once_flag logging_flag;
   std::call_once(logging_flag, configure_logging);
-  log_time = {};
 }
 
 void EventQueue::schedule_event(Duration delay, Callback<> callback) {
@@ -83,8 +82,9 @@ bool EventQueue::run_next_event(Duration deadline) {
 }
 
 void EventQueue::advance_time(Duration time) {
+  log_time = time;
   if (time <= time_) return;
-  log_time = time_ = time;
+  time_ = time;
   event_count_at_time_ = 0;
 }
 

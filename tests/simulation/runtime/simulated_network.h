@@ -33,6 +33,8 @@ struct SentFrame {
   SimulatedMachine* source;
   // Null if no process has ever listened on the address.
   SimulatedMachine* destination;
+  // Unique in the simulation, and the same in both directions.
+  uint64_t connection_number;
   Frame frame;
 };
 
@@ -62,6 +64,10 @@ class SimulatedNetwork {
 
   // Observers and then the filter see each frame inside Transport::send().
   void add_frame_observer(FrameObserver observer) { observers_.push_back(std::move(observer)); }
+  // `observer` sees each frame directly before its receiver does.
+  void add_delivery_observer(FrameObserver observer) {
+    delivery_observers_.push_back(std::move(observer));
+  }
   // A null `filter` delivers every frame.
   void set_frame_filter(FrameFilter filter) { filter_ = std::move(filter); }
   size_t get_held_frame_count() const { return held_frames_.size(); }
@@ -84,10 +90,12 @@ class SimulatedNetwork {
 
   EventQueue& events_;
   SimulatedNetworkOptions options_;
+  uint64_t last_connection_number_ = 0;
   absl::flat_hash_map<Address, SimulatedTransport*> listeners_;
   absl::flat_hash_set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> blocked_links_;
   absl::flat_hash_set<const SimulatedMachine*> isolated_machines_;
   std::vector<FrameObserver> observers_;
+  std::vector<FrameObserver> delivery_observers_;
   FrameFilter filter_;
   std::vector<HeldFrame> held_frames_;
 };

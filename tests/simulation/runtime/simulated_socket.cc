@@ -8,13 +8,15 @@ SimulatedSocket::SimulatedSocket(SimulatedTransport& transport, ConnectionId id)
     : transport_(transport), network_(transport.network_), events_(network_.events_), id_(id) {}
 
 void SimulatedSocket::start_handshake(Address address) {
+  connection_number_ = ++network_.last_connection_number_;
   peer_address_ = std::move(address);
   connect_deadline_ = events_.get_time() + network_.options_.connect_timeout;
   schedule_call(2 * network_.draw_latency(), &SimulatedSocket::attempt_handshake);
 }
 
 void SimulatedSocket::send_frame(Frame frame) {
-  SentFrame sent{&transport_.get_machine(), find_peer_machine(), std::move(frame)};
+  SentFrame sent{&transport_.get_machine(), find_peer_machine(), connection_number_,
+                 std::move(frame)};
   const FrameAction action = network_.inspect_frame(sent);
   if (action == FrameAction::Drop) return;
   if (action == FrameAction::Hold) {
@@ -81,6 +83,7 @@ void SimulatedSocket::attempt_handshake() {
     return fail_handshake(ErrorCode::AccessDenied, "the key was rejected");
   }
   const std::shared_ptr<SimulatedSocket> peer = listener->create_socket();
+  peer->connection_number_ = connection_number_;
   peer->peer_key_ = std::move(key);
   peer->peer_transport_ = &transport_;
   peer->peer_ = weak_from_this();
@@ -129,15 +132,19 @@ void SimulatedSocket::deliver_packets() {
     } else {
       std::optional<Frame> frame = std::move(packets_.front().frame);
       packets_.pop_front();
-      if (frame) {
-        peer_transport_->receive_frame(*peer, std::move(*frame));
-      } else {
-        peer->close_with_error(ErrorCode::ConnectionLost, "connection closed by the peer");
-      }
+      peer->receive_packet(std::move(frame));
     }
   }
   is_delivery_scheduled_ = false;
   schedule_delivery();
+}
+
+void SimulatedSocket::receive_packet(std::optional<Frame> frame) {
+  if (!frame) return close_with_error(ErrorCode::ConnectionLost, "connection closed by the peer");
+  SentFrame sent{find_peer_machine(), &transport_.get_machine(), connection_number_,
+                 std::move(*frame)};
+  for (const auto& observer : network_.delivery_observers_) observer(sent);
+  transport_.receive_frame(*this, std::move(sent.frame));
 }
 
 void SimulatedSocket::lose_packets() {

@@ -39,6 +39,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   void transmit_packet(std::optional<Frame> frame);
   void schedule_delivery();
   void deliver_packets();
+  void receive_packet(std::optional<Frame> frame);
   void lose_packets();
   void close_with_error(ErrorCode code, std::string message);
   SimulatedMachine* find_peer_machine() const;
@@ -47,6 +48,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   SimulatedNetwork& network_;
   EventQueue& events_;
   ConnectionId id_;
+  uint64_t connection_number_ = 0;
   Address peer_address_;
   Duration connect_deadline_{};
   // Null until the handshake completes.

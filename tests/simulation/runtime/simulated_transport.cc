@@ -66,7 +66,7 @@ SimulatedSocket* SimulatedTransport::find_open_socket(ConnectionId connection) c
 }
 
 void SimulatedTransport::receive_frame(const SimulatedSocket& socket, Frame frame) {
-  if (handler_ == nullptr) return;
+  if (handler_ == nullptr || !process_.is_running()) return;
   EventQueue::set_log_source(get_machine().get_name());
   handler_->handle_frame(socket.get_id(), socket.get_peer_key(), std::move(frame));
 }

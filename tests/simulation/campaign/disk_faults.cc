@@ -1,0 +1,99 @@
+// Slow, full, failing, empty, old and corrupt disks.
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/campaign/fault_context.h"
+
+namespace reckon::simulation {
+namespace {
+
+template <typename Server>
+Server& draw_target(FaultContext& context) {
+  if constexpr (std::is_same_v<Server, SimulatedNode>) {
+    return context.draw_node();
+  } else {
+    return context.draw_monitor();
+  }
+}
+
+Task<void> apply_disk_options(FaultContext& context, SimulatedServer& server,
+                              SimulatedDiskOptions options) {
+  spdlog::info("degrade the disk of {}", server.get_name());
+  server.get_disk().get_options() = options;
+  co_await context.sleep_for_fault_duration();
+  spdlog::info("repair the disk of {}", server.get_name());
+  server.get_disk().get_options() = {};
+}
+
+Task<void> slow_disk(FaultContext& context) {
+  const Duration latency = context.random.draw_log_uniform_duration(10ms, 4s);
+  return apply_disk_options(context, context.draw_server(), {.max_latency = latency});
+}
+
+Task<void> fill_disk(FaultContext& context) {
+  SimulatedServer& server = context.draw_server();
+  const uint64_t free_bytes = context.random.draw_element({0 * kKiB, 16 * kKiB, 64 * kKiB});
+  return apply_disk_options(context, server,
+                            {.capacity_bytes = server.get_disk().get_used_bytes() + free_bytes});
+}
+
+Task<void> fail_syncs(FaultContext& context) {
+  return apply_disk_options(context, context.draw_server(), {.sync_failure_probability = 0.2});
+}
+
+template <typename Server>
+Task<void> wipe_disk(FaultContext& context) {
+  auto& server = draw_target<Server>(context);
+  if (!context.budget.reserve_damage(server)) co_return;
+  spdlog::info("wipe {}", server.get_name());
+  server.crash(context.draw_crash_mode());
+  server.wipe_disk();
+  co_await context.keep_stopped(&server);
+}
+
+template <typename Server>
+Task<void> roll_back_disk(FaultContext& context) {
+  auto& server = draw_target<Server>(context);
+  const Duration snapshot_time = context.cluster.get_time();
+  DiskSnapshot snapshot = server.get_disk().take_snapshot();
+  co_await context.sleep_for(context.random.draw_log_uniform_duration(50ms, 10s));
+  if (!context.budget.reserve_damage(server)) co_return;
+  spdlog::info("roll {} back to {:.6f}", server.get_name(), snapshot_time / 1.0s);
+  server.crash(context.draw_crash_mode());
+  server.restore_disk(std::move(snapshot));
+  co_await context.keep_stopped(&server);
+}
+
+template <typename Server>
+Task<void> corrupt_disk(FaultContext& context) {
+  auto& server = draw_target<Server>(context);
+  const DiskSnapshot files = server.get_disk().take_snapshot();
+  if (files.empty() || !context.budget.reserve_damage(server)) co_return;
+  for (int count = context.random.draw_element({1, 1, 5}); count > 0; --count) {
+    const auto [name, contents] = context.random.draw_element(files);
+    // Preallocated space at the end of a file holds nothing to corrupt.
+    const size_t last_offset = contents.find_last_not_of('\0');
+    if (last_offset == std::string::npos) continue;
+    const uint64_t offset = context.random.draw_integer(0, last_offset);
+    spdlog::info("corrupt offset {} of file {} on {}", offset, name, server.get_name());
+    server.corrupt_disk(name, offset);
+  }
+  // A monitor reads its disk only when it starts.
+  if (std::is_same_v<Server, SimulatedMonitor> || context.random.draw_bool(0.3)) server.crash();
+}
+
+}  // namespace
+
+std::vector<Fault> list_disk_faults() {
+  return {{"slow_disk", slow_disk},
+          {"full_disk", fill_disk},
+          {"sync_failure", fail_syncs},
+          {"node_wipe", wipe_disk<SimulatedNode>},
+          {"monitor_wipe", wipe_disk<SimulatedMonitor>},
+          {"node_rollback", roll_back_disk<SimulatedNode>},
+          {"monitor_rollback", roll_back_disk<SimulatedMonitor>},
+          {"node_corruption", corrupt_disk<SimulatedNode>},
+          {"monitor_corruption", corrupt_disk<SimulatedMonitor>}};
+}
+
+}  // namespace reckon::simulation

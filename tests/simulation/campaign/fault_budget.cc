@@ -1,0 +1,70 @@
+#include "simulation/campaign/fault_budget.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "simulation/checks/convergence.h"
+#include "simulation/checks/store_inspection.h"
+
+namespace reckon::simulation {
+
+bool FaultBudget::reserve_damage(SimulatedNode& node) {
+  const size_t damaged_count = damaged_stores_.size() + !damaged_stores_.contains(node.get_id());
+  if (damaged_count >= cluster_.get_options().pool.replica_count) return false;
+  damaged_stores_[node.get_id()] = {};
+  return true;
+}
+
+bool FaultBudget::reserve_damage(const SimulatedMonitor& monitor) {
+  const auto& monitors = cluster_.get_monitors();
+  return 2 * std::ranges::count_if(monitors,
+                                   [&](const SimulatedMonitor& other) {
+                                     return &other == &monitor || other.is_damaged();
+                                   }) <
+         std::ssize(monitors);
+}
+
+bool FaultBudget::reserve_removal(const SimulatedNode& node) {
+  std::set<std::pair<std::string, std::string>> remaining_hosts;
+  for (SimulatedNode& other : cluster_.get_nodes()) {
+    if (&other == &node || removed_nodes_.contains(other.get_id())) continue;
+    remaining_hosts.emplace(other.get_options().rack, other.get_options().host);
+  }
+  if (remaining_hosts.size() < cluster_.get_options().pool.replica_count) return false;
+  return removed_nodes_.insert(node.get_id()).second;
+}
+
+void FaultBudget::release_repaired_damage() {
+  for (SimulatedMonitor& monitor : cluster_.get_monitors()) {
+    if (monitor.is_damaged() && monitor.is_voting()) monitor.clear_damage();
+  }
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    const auto damage = damaged_stores_.find(node.get_id());
+    if (damage == damaged_stores_.end() || !is_repaired(node, damage->second)) continue;
+    RECKON_COUNT_EVENT("simulator_store_damage_repaired");
+    spdlog::info("the damage to {} is repaired", node.get_name());
+    node.clear_damage();
+    damaged_stores_.erase(damage);
+  }
+}
+
+bool FaultBudget::is_repaired(SimulatedNode& node, std::set<PgId>& verified_pgs) {
+  // Without a leader, the records of the running monitors may be stale.
+  const MapPointer map = cluster_.get_latest_map();
+  if (!map || !cluster_.find_leader()) return false;
+  std::set<PgId> replicated_pgs;
+  const std::vector<PgId> pgs = list_all_pgs(*map);
+  for (const PgId pg : pgs) {
+    if (!verified_pgs.contains(pg) && check_pg_replication(cluster_, pg)) replicated_pgs.insert(pg);
+  }
+  // A running store may count as a replica only because it has not yet noticed its corruption.
+  if (replicated_pgs.empty() || (node.is_running() && !check_disk_integrity(node))) return false;
+  verified_pgs.merge(replicated_pgs);
+  if (!std::ranges::includes(verified_pgs, pgs)) return false;
+  // A stopped node that can return still has its damaged disk.
+  if (node.is_running() || node.get_disk().list_files().empty()) return true;
+  verified_pgs.clear();
+  return false;
+}
+
+}  // namespace reckon::simulation

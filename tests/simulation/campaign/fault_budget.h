@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace reckon::simulation {
+
+// Keeps data loss within what P1 allows: R - 1 stores and a minority of the monitors. A store that
+// was wiped, rolled back, corrupted or declared lost counts until every pg has since had R complete
+// replicas and its own disk is intact. A monitor counts until it votes again.
+class FaultBudget {
+ public:
+  explicit FaultBudget(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  // Each returns whether the budget allows the damage, which the caller then causes at once.
+  [[nodiscard]] bool reserve_damage(SimulatedNode& node);
+  [[nodiscard]] bool reserve_damage(const SimulatedMonitor& monitor);
+  // Returns whether R hosts remain if `node` is never again in a replica set. Succeeds at most once
+  // for a node.
+  [[nodiscard]] bool reserve_removal(const SimulatedNode& node);
+
+  void release_repaired_damage();
+
+ private:
+  // Updates `verified_pgs` too.
+  bool is_repaired(SimulatedNode& node, std::set<PgId>& verified_pgs);
+
+  SimulatedCluster& cluster_;
+  // For each damaged store, the pgs that have had R complete replicas since the damage.
+  std::map<NodeId, std::set<PgId>> damaged_stores_;
+  std::set<NodeId> removed_nodes_;
+};
+
+}  // namespace reckon::simulation

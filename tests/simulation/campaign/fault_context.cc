@@ -1,0 +1,67 @@
+#include "simulation/campaign/fault_context.h"
+
+namespace reckon::simulation {
+
+FaultContext::FaultContext(SimulatedCluster& target)
+    : cluster(target),
+      network(target.get_network()),
+      random(target.get_random()),
+      budget(target),
+      supervisor(target),
+      max_fault_duration(random.draw_element<Duration>({1s, 3s, 3s, 12s})) {
+  network.add_frame_observer(guard.bind([this](const SentFrame& sent) {
+    message_types.insert(sent.frame.type);
+    if (!step_waiters.contains(sent.frame.type) || random.draw_bool()) return;
+    SimulatedServer* const server =
+        cluster.find_server(random.draw_element({sent.source, sent.destination}));
+    if (!server) return;
+    cluster.schedule_event(random.draw_element<Duration>({0ms, 0ms, 500us, 2ms}),
+                           std::bind_front(step_waiters.extract(sent.frame.type).mapped(), server));
+  }));
+}
+
+Task<void> FaultContext::sleep_for(Duration duration) {
+  return reckon::sleep_for(cluster.get_admin_process(), duration);
+}
+
+Task<void> FaultContext::sleep_for_fault_duration() {
+  return sleep_for(random.draw_bool(0.3)
+                       ? random.draw_log_uniform_duration(1ms, 300ms)
+                       : random.draw_log_uniform_duration(300ms, max_fault_duration));
+}
+
+Task<SimulatedServer*> FaultContext::wait_for_protocol_step() {
+  const Future<SimulatedServer*> server;
+  step_waiters.emplace(draw_message_type(), server.get_callback());
+  cluster.schedule_event(2s, std::bind_front(server.get_callback(), &draw_server()));
+  co_return co_await server;
+}
+
+Task<void> FaultContext::keep_stopped(SimulatedServer* server) {
+  supervisor.prevent_restart(*server);
+  co_await sleep_for_fault_duration();
+  supervisor.allow_restart(*server);
+}
+
+SimulatedNode& FaultContext::draw_node() {
+  return cluster.get_nodes()[random.draw_integer(0, cluster.get_nodes().size() - 1)];
+}
+
+SimulatedMonitor& FaultContext::draw_monitor() {
+  SimulatedMonitor* const leader = cluster.find_leader();
+  if (leader && random.draw_bool(0.4)) return *leader;
+  return cluster.get_monitors()[random.draw_integer(0, cluster.get_monitors().size() - 1)];
+}
+
+SimulatedServer& FaultContext::draw_server() {
+  if (random.draw_bool(0.25)) return draw_monitor();
+  return draw_node();
+}
+
+SimulatedMachine& FaultContext::draw_machine() {
+  if (random.draw_bool(0.85)) return draw_server().get_machine();
+  return cluster.get_clients()[random.draw_integer(0, cluster.get_clients().size() - 1)]
+      .get_machine();
+}
+
+}  // namespace reckon::simulation

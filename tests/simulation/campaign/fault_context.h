@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "simulation/campaign/fault_budget.h"
+#include "simulation/campaign/supervisor.h"
+
+namespace reckon::simulation {
+
+// What the faults of one run share.
+struct FaultContext {
+  explicit FaultContext(SimulatedCluster& target);
+
+  Task<void> sleep_for(Duration duration);
+  // Sleeps for a random time, from far below to well above the protocol's timeouts.
+  Task<void> sleep_for_fault_duration();
+  // Completes directly after the next frame, of a random type, is sent between two servers, and
+  // returns one of them. Returns a random server if no such frame is sent soon.
+  Task<SimulatedServer*> wait_for_protocol_step();
+
+  // Keeps `server` from restarting for a fault duration.
+  Task<void> keep_stopped(SimulatedServer* server);
+
+  SimulatedNode& draw_node();
+  // Prefers the leader.
+  SimulatedMonitor& draw_monitor();
+  SimulatedServer& draw_server();
+  SimulatedMachine& draw_machine();
+  CrashMode draw_crash_mode() {
+    return random.draw_element({CrashMode::Kill, CrashMode::PowerLoss});
+  }
+  // Each type that has been sent so far is equally likely, however rare it is.
+  MessageType draw_message_type() { return random.draw_element(message_types); }
+
+  SimulatedCluster& cluster;
+  SimulatedNetwork& network;
+  SeededRandom& random;
+  FaultBudget budget;
+  Supervisor supervisor;
+  Duration max_fault_duration;
+  absl::btree_set<MessageType> message_types;
+  std::multimap<MessageType, std::function<void(SimulatedServer*)>> step_waiters;
+  // The processes that have begun a handover.
+  absl::flat_hash_set<const SimulatedProcess*> stopping_processes;
+  bool has_created_pool = false;
+  bool has_replaced_monitor = false;
+  std::string last_admin_error;
+  LifetimeGuard guard;
+  TaskScope tasks;
+};
+
+struct Fault {
+  std::string_view name;
+  // Injects the fault, and completes after it has undone it.
+  Task<void> (*inject)(FaultContext& context);
+};
+
+std::vector<Fault> list_process_faults();
+std::vector<Fault> list_network_faults();
+std::vector<Fault> list_disk_faults();
+std::vector<Fault> list_admin_operations();
+
+}  // namespace reckon::simulation

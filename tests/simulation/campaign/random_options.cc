@@ -1,0 +1,70 @@
+#include "simulation/campaign/random_options.h"
+
+namespace reckon::simulation {
+namespace {
+
+// Keeps the default of `option` in about a third of the runs.
+template <typename T>
+void vary_option(SeededRandom& random, T& option,
+                 std::initializer_list<std::type_identity_t<T>> values) {
+  if (random.draw_bool(0.7)) option = random.draw_element(values);
+}
+
+void draw_topology(SeededRandom& random, ClusterOptions& options) {
+  options.monitor_count = random.draw_element({3, 3, 5});
+  options.pool.replica_count = random.draw_element({2, 3, 3, 3, 3, 4});
+  options.pool.pg_count = random.draw_element({1, 2, 4, 8});
+  options.pool.failure_domain = random.draw_element({FailureDomain::Rack, FailureDomain::Host});
+  options.rack_count = options.pool.replica_count + random.draw_integer(0, 1);
+  options.node_count = options.rack_count + random.draw_integer(0, 5);
+  options.nodes_per_host = random.draw_element({1, 1, 1, 2});
+}
+
+void draw_monitor_options(SeededRandom& random, MonitorOptions& options) {
+  vary_option(random, options.failure_detector.out_timeout, {500ms, 2s, 6s});
+  vary_option(random, options.failure_detector.max_hold_down, {2s, 4s});
+  vary_option(random, options.map_history.max_delta_count, {2, 8, 32});
+  vary_option(random, options.paxos.snapshot_threshold_bytes, {256, 4 * kKiB});
+  vary_option(random, options.paxos.max_batch_bytes, {128, kKiB});
+  vary_option(random, options.paxos.max_pipeline_depth, {2, 16});
+}
+
+void draw_pg_options(SeededRandom& random, PgOptions& options) {
+  vary_option(random, options.maintenance_interval, {100ms, 300ms});
+  vary_option(random, options.purge_interval, {300ms, 2s});
+  vary_option(random, options.commit_notice_delay, {5ms, 200ms});
+  vary_option(random, options.max_pending_count, {2, 16});
+  vary_option(random, options.request_page_row_count, {16, 256});
+  vary_option(random, options.recovery_concurrency, {1, 2});
+  vary_option(random, options.idle_copy_page_bytes, {kKiB, 8 * kKiB});
+  vary_option(random, options.busy_copy_page_bytes, {1, 4 * kKiB});
+  vary_option(random, options.max_range_count, {1, 3});
+  vary_option(random, options.max_scan_row_count, {4, 32});
+  options.chunk_grace_period = random.draw_element<Duration>({0s, 1s});
+  options.upload_scan_interval = 3s;
+}
+
+void draw_store_options(SeededRandom& random, StoreOptions& options) {
+  vary_option(random, options.max_segment_bytes, {8 * kKiB, 64 * kKiB});
+  vary_option(random, options.checkpoint_interval_bytes, {4 * kKiB, 32 * kKiB});
+  vary_option(random, options.checkpoint_interval_changes, {50, 500});
+  options.scrub_interval = random.draw_element<Duration>({2s, 10s});
+}
+
+}  // namespace
+
+ClusterOptions draw_cluster_options(SeededRandom& random) {
+  ClusterOptions options{.is_damping_enabled = random.draw_bool()};
+  draw_topology(random, options);
+  draw_monitor_options(random, options.monitor);
+  options.node.map_history = options.monitor.map_history;
+  draw_pg_options(random, options.node.pg);
+  draw_store_options(random, options.store);
+  options.client.chunk_size = random.draw_element({300, 1500});
+  options.client.stream_upload_lifetime = 6s;
+  vary_option(random, options.client.hedge_delay, {1ms, 25ms});
+  vary_option(random, options.client.send_timeout, {200ms, 2s});
+  return options;
+}
+
+}  // namespace reckon::simulation

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace reckon::simulation {
+
+// Draws a topology, and sizes and intervals so small that a run of seconds reaches the paths that
+// take a production cluster days.
+ClusterOptions draw_cluster_options(SeededRandom& random);
+
+}  // namespace reckon::simulation

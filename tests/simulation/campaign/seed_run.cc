@@ -1,0 +1,102 @@
+#include "simulation/campaign/seed_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "simulation/campaign/fault_context.h"
+#include "simulation/campaign/random_options.h"
+#include "simulation/campaign/workload.h"
+
+namespace reckon::simulation {
+namespace {
+
+// A run with few kinds of fault repeats each often enough to reach deep states, which a run with
+// all kinds rarely does. Each fault appears in proportion to its probability.
+std::vector<Fault> draw_enabled_faults(SeededRandom& random) {
+  const double fraction = random.draw_element({0.1, 0.25, 0.25, 0.5, 1.0});
+  std::vector<Fault> enabled;
+  while (enabled.empty()) {
+    for (const auto& list_faults :
+         {list_process_faults, list_network_faults, list_disk_faults, list_admin_operations}) {
+      for (const Fault& fault : list_faults()) {
+        if (random.draw_bool(fraction))
+          enabled.insert(enabled.end(), random.draw_element({1, 1, 4}), fault);
+      }
+    }
+  }
+  return enabled;
+}
+
+Task<void> inject_faults(FaultContext& context, Duration duration) {
+  const std::vector<Fault> faults = draw_enabled_faults(context.random);
+  const Duration mean_interval = duration / context.random.draw_element({8, 20, 20, 50});
+  const Duration end_time = context.cluster.get_time() + duration;
+  while (true) {
+    co_await context.sleep_for(context.random.draw_duration(100ms, 2 * mean_interval));
+    if (context.cluster.get_time() >= end_time) co_return;
+    do {
+      const Fault fault = context.random.draw_element(faults);
+      ++get_event_counter(fmt::format("simulator_fault_{}", fault.name));
+      spdlog::info("fault {}", fault.name);
+      context.tasks.spawn(fault.inject(context));
+      // A second fault often strikes while the cluster reacts to the first.
+      co_await context.sleep_for(context.random.draw_log_uniform_duration(100us, 50ms));
+    } while (context.random.draw_bool(0.3));
+  }
+}
+
+Task<void> supervise_cluster(FaultContext& context) {
+  while (true) {
+    co_await context.sleep_for(200ms);
+    context.budget.release_repaired_damage();
+    context.supervisor.restart_stopped_servers();
+  }
+}
+
+void count_totals(CheckedCluster& cluster) {
+  const History& history = cluster.get_history();
+  get_event_counter("simulator_operation_ok") += history.count_operations(Outcome::Ok);
+  get_event_counter("simulator_operation_not_found") += history.count_operations(Outcome::NotFound);
+  get_event_counter("simulator_operation_condition_failed") +=
+      history.count_operations(Outcome::ConditionFailed);
+  get_event_counter("simulator_operation_refused") += history.count_operations(Outcome::Refused);
+  get_event_counter("simulator_operation_unknown") += history.count_operations(Outcome::Unknown);
+  get_event_counter("simulator_epoch") += cluster.get_latest_map()->get_epoch().value;
+  get_event_counter("simulator_virtual_second") += cluster.get_time() / 1s;
+}
+
+}  // namespace
+
+uint64_t run_seed(uint64_t seed) {
+  SeededRandom random(seed);
+  // Only a long run lets requests expire.
+  const Duration duration = random.draw_bool(0.05) ? 80s : random.draw_duration(5s, 20s);
+  const double durability_check_fraction = random.draw_element({0.01, 0.01, 0.1});
+  const ClusterOptions options = draw_cluster_options(random);
+  CheckedCluster cluster(random.draw_bits(), options, durability_check_fraction);
+  spdlog::info("monitors={} nodes={} racks={} replicas={} pgs={}", options.monitor_count,
+               options.node_count, options.rack_count, options.pool.replica_count,
+               options.pool.pg_count);
+  cluster.get_network().get_options().max_latency =
+      random.draw_element<Duration>({200us, 1ms, 10ms});
+
+  const Workload workload(cluster, duration);
+  FaultContext context(cluster);
+  TaskScope supervision;
+  supervision.spawn(supervise_cluster(context));
+  context.tasks.spawn(inject_faults(context, duration));
+  cluster.wait_until([&](SimulatedCluster&) -> Result<void> {
+    if (!workload.is_finished())
+      return make_error(ErrorCode::Timeout, "a client operation did not end");
+    if (context.tasks.get_task_count() == 0) return {};
+    return make_error(ErrorCode::Timeout, "a fault did not end; last admin error: {}",
+                      context.last_admin_error);
+  });
+  spdlog::info("all faults have ended");
+  cluster.check_final_state();
+  cluster.wait_until(check_chunk_collection);
+  count_totals(cluster);
+  return cluster.get_fingerprint();
+}
+
+}  // namespace reckon::simulation

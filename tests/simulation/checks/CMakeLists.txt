@@ -1,0 +1,1 @@
+reckon_add_module(simulation_checks reckon_simulation_cluster)

@@ -1,0 +1,80 @@
+#include "simulation/checks/checked_cluster.h"
+
+namespace reckon::simulation {
+namespace {
+
+constexpr Duration kCheckInterval = 200ms;
+constexpr uint64_t kRoundsPerClaimCheck = 5;
+
+Result<void> check_reported_health(SimulatedCluster& cluster) {
+  const Result<ClusterStatus> status = cluster.wait_for(cluster.call_admin(GetStatusRequest{}));
+  RECKON_RETURN_IF_ERROR(status);
+  if (status->health == Health::Ok) return {};
+  return make_error(ErrorCode::Unavailable, "the monitors report health {}: {}",
+                    get_health_name(status->health), fmt::join(status->warnings, "; "));
+}
+
+}  // namespace
+
+CheckedCluster::CheckedCluster(uint64_t seed, ClusterOptions options,
+                               double durability_check_fraction)
+    : SimulatedCluster(seed, std::move(options)),
+      map_checker_(*this),
+      quorum_checker_(*this),
+      log_checker_(*this, durability_check_fraction),
+      history_(*this) {
+  start();
+  run_periodic_checks(0);
+  wait_until(check_convergence);
+}
+
+void CheckedCluster::wait_until(const std::function<Result<void>(SimulatedCluster&)>& condition) {
+  const Duration deadline = get_time() + kLivenessTimeout;
+  for (Result<void> result = condition(*this); !result; result = condition(*this)) {
+    RECKON_ASSERT(get_time() < deadline, "liveness: {}", result.error().message);
+    run_for(kCheckInterval);
+  }
+}
+
+void CheckedCluster::check_final_state() {
+  history_.check_operations();
+  wait_until(check_convergence);
+  wait_until(check_reported_health);
+  wait_until(check_all_disks);
+  SimulatedClient& client = add_client();
+  read_all_keys(client);
+  write_all_pgs(client);
+  log_checker_.check_claims();
+  history_.check_operations();
+}
+
+void CheckedCluster::run_periodic_checks(uint64_t round_number) {
+  log_checker_.collect_commits();
+  if (round_number % kRoundsPerClaimCheck == 0) log_checker_.check_claims();
+  schedule_event(kCheckInterval, [=, this] { run_periodic_checks(round_number + 1); });
+}
+
+void CheckedCluster::read_all_keys(SimulatedClient& client) {
+  for (const ObjectName& name : history_.list_names()) {
+    if (!get_latest_map()->find_pool(name.pool)) continue;
+    const Result<Object> object = wait_for(history_.get_object(client, name));
+    RECKON_ASSERT(object || object.error().code == ErrorCode::NotFound,
+                  "liveness: the final read of key {} failed: {}", name.key,
+                  object.error().message);
+  }
+  const Result<ListPage> page = wait_for(history_.list_objects(client, get_options().pool.name));
+  RECKON_ASSERT(page, "liveness: the final listing failed: {}", page.error().message);
+}
+
+void CheckedCluster::write_all_pgs(SimulatedClient& client) {
+  std::set<PgId> written_pgs;
+  for (int number = 0; written_pgs.size() < get_options().pool.pg_count; ++number) {
+    const ObjectName name{fmt::format("final/{}", number), get_options().pool.name};
+    if (!written_pgs.insert(locate_key(name.key)).second) continue;
+    const Result<Version> version = wait_for(history_.put_object(client, name));
+    RECKON_ASSERT(version, "liveness: the final put to pg {} failed: {}", locate_key(name.key),
+                  version.error().message);
+  }
+}
+
+}  // namespace reckon::simulation

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "simulation/checks/convergence.h"
+#include "simulation/checks/history.h"
+#include "simulation/checks/log_checker.h"
+#include "simulation/checks/map_checker.h"
+#include "simulation/checks/quorum_checker.h"
+
+namespace reckon::simulation {
+
+// A simulated cluster that aborts, with a message that names the promise, when one is broken.
+//
+//   CheckedCluster cluster(seed, {});
+//   SimulatedClient& client = cluster.add_client();
+//   cluster.wait_for(cluster.get_history().put_object(client, {"key"}));
+//   SimulatedNode& primary =
+//   cluster.get_node(cluster.get_replica_set(cluster.locate_key("key"))[0]);
+//   primary.crash(CrashMode::PowerLoss);
+//   cluster.wait_for(cluster.get_history().get_object(client, {"key"}));
+//   primary.start();
+//   cluster.check_final_state();
+class CheckedCluster : public SimulatedCluster {
+ public:
+  static constexpr Duration kLivenessTimeout = 10min;
+
+  // Returns once every pg serves. See LogChecker for `durability_check_fraction`.
+  CheckedCluster(uint64_t seed, ClusterOptions options, double durability_check_fraction = 1);
+
+  History& get_history() { return history_; }
+
+  // Runs until `condition` holds. Aborts with its error after kLivenessTimeout.
+  void wait_until(const std::function<Result<void>(SimulatedCluster&)>& condition);
+
+  // Requires that all faults have ended. Waits for convergence, writes to every pg, reads every key
+  // through a new client, and checks the history.
+  void check_final_state();
+
+ private:
+  void run_periodic_checks(uint64_t round_number);
+  void read_all_keys(SimulatedClient& client);
+  void write_all_pgs(SimulatedClient& client);
+
+  MapChecker map_checker_;
+  QuorumChecker quorum_checker_;
+  LogChecker log_checker_;
+  History history_;
+};
+
+}  // namespace reckon::simulation

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "simulation/checks/linearizability.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace reckon::simulation {
+
+struct ObjectName {
+  std::string key;
+  std::string pool = "default";
+
+  friend auto operator<=>(const ObjectName&, const ObjectName&) = default;
+};
+
+// Starts client operations, verifies the content that they return, and records them for the check
+// of P4. Each put writes a new value, whose id is the object's tag.
+class History {
+ public:
+  explicit History(const EventQueue& events) : events_(events) {}
+
+  Future<Result<Version>> put_object(SimulatedClient& client, const ObjectName& name,
+                                     size_t size_bytes = 100, PutOptions options = {});
+  Future<Result<Version>> remove_object(SimulatedClient& client, const ObjectName& name,
+                                        const RemoveOptions& options = {});
+  Future<Result<Object>> get_object(SimulatedClient& client, const ObjectName& name,
+                                    const GetOptions& options = {});
+  Future<Result<ObjectStat>> stat_object(SimulatedClient& client, const ObjectName& name,
+                                         const StatOptions& options = {});
+  // Counts as one read of each key that the page covers.
+  Future<Result<ListPage>> list_objects(SimulatedClient& client, const std::string& pool,
+                                        const ListOptions& options = {});
+
+  std::vector<ObjectName> list_names() const;
+  size_t count_operations(Outcome outcome) const;
+  // Aborts, and prints the key's operations, unless each key's history is linearizable.
+  void check_operations() const;
+
+ private:
+  Operation& begin_operation(const ObjectName& name, Operation operation);
+  Callback<Result<Version>> begin_mutation(const ObjectName& name, const Operation& operation,
+                                           const Future<Result<Version>>& result);
+  template <typename T>
+  void finish_operation(const ObjectName& name, Operation& operation, const Result<T>& result);
+  void record_stat(Operation& read, const ObjectStat& stat) const;
+  void record_page(const std::string& pool, const ListOptions& options, const ListPage& page,
+                   Duration start_time);
+
+  const EventQueue& events_;
+  std::map<ObjectName, std::deque<Operation>> operations_;
+  // By value id, from 1.
+  std::vector<Bytes> values_{1};
+};
+
+}  // namespace reckon::simulation

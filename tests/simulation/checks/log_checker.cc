@@ -1,0 +1,118 @@
+#include "simulation/checks/log_checker.h"
+
+#include <absl/strings/escaping.h>
+
+#include "protocol/peer_messages.h"
+#include "simulation/checks/store_inspection.h"
+
+namespace reckon::simulation {
+
+LogChecker::LogChecker(SimulatedCluster& cluster, double durability_check_fraction)
+    : cluster_(cluster), durability_check_fraction_(durability_check_fraction) {
+  cluster.get_network().add_frame_observer([this](const SentFrame& sent) {
+    if (const auto append = decode_message<AppendRequest>(sent)) record_proposals(append->entries);
+    if (const auto stage = decode_message<StageRequest>(sent)) record_proposals(stage->tail);
+  });
+  observe_calls<MutateRequest>(cluster, [this](const auto& call) { check_acknowledgement(call); });
+}
+
+void LogChecker::collect_commits() {
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    const Store* const store = node.get_store();
+    if (!store) continue;
+    for (const PgId pg : store->list_pgs()) {
+      const ReplicaState& replica = store->get_replica(pg);
+      Sequence& collected = collected_through_[{node.get_id(), pg, replica.activation}];
+      const SequenceRange range{std::exchange(collected, replica.committed), replica.committed};
+      if (range.is_empty()) continue;
+      for (const RequestRow& row : store->list_requests(pg, range, kUnlimitedCount)) {
+        record_commit(node, pg, row);
+      }
+    }
+  }
+}
+
+void LogChecker::check_claims() {
+  collect_commits();
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (!node.is_running()) continue;
+    for (const PgId pg : node.get_store()->list_pgs()) check_replica_claims(node, pg);
+  }
+}
+
+void LogChecker::record_proposals(const std::vector<LogEntry>& entries) {
+  for (const LogEntry& entry : entries) {
+    proposals_.try_emplace(entry.request_id, entry.object.key, entry.object.info.kind);
+  }
+}
+
+void LogChecker::record_commit(const SimulatedNode& node, PgId pg, const RequestRow& row) {
+  PgLog& log = logs_[pg];
+  const auto [first_row, is_new] = log.rows.try_emplace(row.sequence, row);
+  RECKON_ASSERT(first_row->second == row, "P1: {} committed a second entry at sequence {} of pg {}",
+                node.get_name(), row.sequence, pg);
+  if (!is_new) return;
+  const Sequence first_sequence =
+      log.sequences.try_emplace(row.request_id, row.sequence).first->second;
+  RECKON_ASSERT(first_sequence == row.sequence,
+                "P3: one request was committed at sequences {} and {} of pg {}", first_sequence,
+                row.sequence, pg);
+  const auto proposal = proposals_.find(row.request_id);
+  if (row.outcome == MutationOutcome::Applied && proposal != proposals_.end()) {
+    const auto& [key, kind] = proposal->second;
+    log.versions[key][row.sequence] = kind;
+  }
+}
+
+void LogChecker::check_acknowledgement(const ObservedCall<MutateRequest>& call) {
+  if (call.reply.header.error) return;
+  SimulatedNode& primary = *cluster_.find_node(call.server);
+  const Mutation& mutation = call.request.mutation;
+  const PgId pg =
+      get_pg(*primary.get_map()->find_pool(call.request.pool), get_key_hash(mutation.object.key));
+  const RequestRow row{mutation.request_id, call.reply.body.sequence, call.reply.body.outcome};
+  record_commit(primary, pg, row);
+  if (sampling_random_.draw_bool(durability_check_fraction_)) check_durability(primary, pg, row);
+}
+
+void LogChecker::check_durability(SimulatedNode& primary, PgId pg, const RequestRow& row) {
+  const PgRecord* const record = cluster_.find_pg_record(pg);
+  // The members of an earlier activation may have been released.
+  if (!record || record->writable.id != primary.get_store()->get_replica(pg).activation ||
+      row.sequence <= record->writable.start_after) {
+    return;
+  }
+  RECKON_ASSERT(
+      record->writable.members.size() == primary.get_map()->find_pool(pg.pool)->replica_count,
+      "P1: pg {} acknowledged a write with {} members", pg, record->writable.members.size());
+  for (const Member& member : record->writable.members) {
+    SimulatedNode& node = cluster_.get_node(member.node_id);
+    if (node.is_damaged()) continue;
+    const StoreCopy copy(node.get_disk().take_durable_snapshot(), node.get_store_options());
+    RECKON_ASSERT(copy.get_store(), "P1: {} could not open its store after a power loss",
+                  node.get_name());
+    const ReplicaState& replica = copy.get_store()->get_replica(pg);
+    RECKON_ASSERT(replica.activation >= record->writable.id && replica.get_end() >= row.sequence,
+                  "P1: sequence {} of pg {} was acknowledged before it was durable on {}",
+                  row.sequence, pg, node.get_name());
+  }
+}
+
+void LogChecker::check_replica_claims(const SimulatedNode& node, PgId pg) {
+  Store& store = *node.get_store();
+  const ReplicaState& replica = store.get_replica(pg);
+  for (const auto& [key, versions] : logs_[pg].versions) {
+    const Sequence stored = store.find_object(pg, key).sequence;
+    for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
+      const auto [sequence, kind] = *version;
+      const bool is_purged =
+          stored == 0 && kind == ObjectKind::Tombstone && sequence <= replica.purge_floor;
+      if (stored >= sequence || is_purged) break;
+      RECKON_ASSERT(!replica.claims.contains(SequenceRange{sequence - 1, sequence}),
+                    "P8: {} claims sequence {} of pg {}, but has version {} of its key {}",
+                    node.get_name(), sequence, pg, stored, absl::CHexEscape(key));
+    }
+  }
+}
+
+}  // namespace reckon::simulation

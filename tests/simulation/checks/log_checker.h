@@ -1,0 +1,46 @@
+#pragma once
+
+#include "simulation/checks/call_observer.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace reckon::simulation {
+
+// Reconstructs each pg's committed log from the replies to clients and from all stores, and checks:
+//   P1  at the moment of an acknowledgement, the entry would survive a power loss on all R members;
+//   P3  each request has one sequence number and one outcome, and each sequence number one request;
+//   P8  a store has every write that it claims, or a later version of the key.
+// It so detects divergence when it happens, even if no client ever reads the result.
+class LogChecker {
+ public:
+  // The P1 check replays R stores, so it applies to a random `durability_check_fraction` of writes.
+  LogChecker(SimulatedCluster& cluster, double durability_check_fraction);
+
+  // Adds the entries that the running stores have committed since the last call.
+  void collect_commits();
+  void check_claims();
+
+ private:
+  struct PgLog {
+    std::map<Sequence, RequestRow> rows;
+    absl::flat_hash_map<RequestId, Sequence> sequences;
+    // The kind of each applied version, by key.
+    std::map<std::string, std::map<Sequence, ObjectKind>> versions;
+  };
+
+  void record_proposals(const std::vector<LogEntry>& entries);
+  void record_commit(const SimulatedNode& node, PgId pg, const RequestRow& row);
+  void check_acknowledgement(const ObservedCall<MutateRequest>& call);
+  void check_durability(SimulatedNode& primary, PgId pg, const RequestRow& row);
+  void check_replica_claims(const SimulatedNode& node, PgId pg);
+
+  SimulatedCluster& cluster_;
+  double durability_check_fraction_;
+  // Separate from the simulation's, so that the fraction does not change the run.
+  SeededRandom sampling_random_{1};
+  absl::flat_hash_map<RequestId, std::pair<std::string, ObjectKind>> proposals_;
+  std::map<PgId, PgLog> logs_;
+  // How far collect_commits() has read each replica in each of its activations.
+  std::map<std::tuple<NodeId, PgId, ActivationId>, Sequence> collected_through_;
+};
+
+}  // namespace reckon::simulation

@@ -1,0 +1,107 @@
+#include "simulation/checks/map_checker.h"
+
+#include <absl/strings/escaping.h>
+
+#include "map/map_update.h"
+
+namespace reckon::simulation {
+namespace {
+
+bool have_equal_topology(const ClusterMap& left, const ClusterMap& right) {
+  return left.get_settings() == right.get_settings() &&
+         std::ranges::equal(left.get_nodes(), right.get_nodes());
+}
+
+bool are_maps_equal(const ClusterMap& left, const ClusterMap& right) {
+  return left.get_stamp() == right.get_stamp() && have_equal_topology(left, right) &&
+         std::ranges::all_of(left.get_nodes(), [&](const NodeInfo& node) {
+           return left.get_liveness(node.id) == right.get_liveness(node.id);
+         });
+}
+
+ReplicaSet find_owners(const ClusterMap& map, PoolId pool_id, std::string_view key) {
+  const PoolInfo* const pool = map.find_pool(pool_id);
+  return pool ? compute_replica_set(map, get_pg(*pool, get_key_hash(key))) : ReplicaSet();
+}
+
+}  // namespace
+
+MapChecker::MapChecker(SimulatedCluster& cluster) : cluster_(cluster) {
+  cluster.get_network().add_frame_observer(
+      [this](const SentFrame& sent) { check_participant(*sent.source); });
+  cluster.get_network().add_delivery_observer(
+      [this](const SentFrame& sent) { check_participant(*sent.destination); });
+  observe_calls<ReadRequest>(cluster, std::bind_front(&MapChecker::check_read, this));
+  observe_calls<MutateRequest>(cluster, std::bind_front(&MapChecker::check_mutation, this));
+}
+
+void MapChecker::check_participant(const SimulatedMachine& machine) {
+  if (!machine.is_running()) return;
+  Participant& participant = participants_[&machine];
+  if (!participant.get_map) participant.get_map = make_map_getter(machine);
+  const MapPointer map = participant.get_map();
+  if (!map || map == participant.last_map) return;
+  const auto* const monitor = dynamic_cast<SimulatedMonitor*>(cluster_.find_server(&machine));
+  if (monitor && !monitor->is_voting()) return;
+  const Epoch epoch = map->get_epoch();
+  const MapPointer last_map = std::exchange(participant.last_map, map);
+  RECKON_ASSERT(!last_map || epoch >= last_map->get_epoch(), "P2: {} moved from epoch {} to {}",
+                machine.get_name(), last_map->get_epoch(), epoch);
+  if (last_map) participant.end_times[last_map->get_epoch()] = cluster_.get_time();
+  const MapPointer& first_map = maps_.try_emplace(epoch, map).first->second;
+  RECKON_ASSERT(are_maps_equal(*first_map, *map), "P2: {} has a second map for epoch {}",
+                machine.get_name(), epoch);
+}
+
+std::function<MapPointer()> MapChecker::make_map_getter(const SimulatedMachine& machine) {
+  if (const SimulatedServer* server = cluster_.find_server(&machine)) {
+    return [server] { return server->get_map(); };
+  }
+  for (const SimulatedClient& client : cluster_.get_clients()) {
+    if (&client.get_machine() == &machine) return [&client] { return client.get_core().get_map(); };
+  }
+  return [] { return nullptr; };
+}
+
+void MapChecker::check_map_update(const SimulatedNode& node, Epoch request_epoch,
+                                  const MapUpdate& update) {
+  if (!is_full_map(update) || !maps_.contains(request_epoch)) return;
+  RECKON_ASSERT(!have_equal_topology(*maps_[request_epoch], *node.get_map()),
+                "P6: {} at epoch {} sent a full map to a client at epoch {}", node.get_name(),
+                node.get_map()->get_epoch(), request_epoch);
+}
+
+// A read may finish after the epoch in which the node accepted it, as when it waits for the disk.
+void MapChecker::check_read(const ObservedCall<ReadRequest>& call) {
+  const SimulatedNode& node = *cluster_.find_node(call.server);
+  const Epoch request_epoch = call.request.header.map_stamp.epoch;
+  check_map_update(node, request_epoch, call.reply.header.map_update);
+  const auto permits_read = [&](const MapPointer& map) {
+    return map && map->get_epoch() >= request_epoch &&
+           std::ranges::count(find_owners(*map, call.request.pool, call.request.key),
+                              node.get_id()) > 0;
+  };
+  if (call.reply.header.error || permits_read(node.get_map())) return;
+  const bool was_owner =
+      std::ranges::any_of(participants_[call.server].end_times, [&](const auto& entry) {
+        return entry.second >= call.delivery_time && permits_read(maps_[entry.first]);
+      });
+  RECKON_ASSERT(was_owner, "P3: {} served a read of key {}, which it does not own", node.get_name(),
+                absl::CHexEscape(call.request.key));
+}
+
+void MapChecker::check_mutation(const ObservedCall<MutateRequest>& call) {
+  const SimulatedNode& node = *cluster_.find_node(call.server);
+  const Epoch request_epoch = call.request.header.map_stamp.epoch;
+  check_map_update(node, request_epoch, call.reply.header.map_update);
+  if (call.reply.header.error) return;
+  const MapPointer map = node.get_map();
+  const std::string& key = call.request.mutation.object.key;
+  const ReplicaSet owners = map ? find_owners(*map, call.request.pool, key) : ReplicaSet();
+  RECKON_ASSERT(
+      !owners.empty() && owners.front() == node.get_id() && map->get_epoch() >= request_epoch,
+      "P3: {} served a write of key {}, which it does not own", node.get_name(),
+      absl::CHexEscape(key));
+}
+
+}  // namespace reckon::simulation

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "simulation/checks/call_observer.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace reckon::simulation {
+
+// Checks, on every frame:
+//   P2  each epoch has one map, and no participant's epoch decreases, even across a restart (a
+//   monitor is a participant while it votes, since it publishes no map before); P3  a node answers
+//   a client only for a pg that it owns at its own epoch; P6  a client that has the current
+//   topology gets a delta, not a full map.
+class MapChecker {
+ public:
+  explicit MapChecker(SimulatedCluster& cluster);
+
+ private:
+  struct Participant {
+    std::function<MapPointer()> get_map;
+    MapPointer last_map;
+    // When each epoch was first seen to be replaced by a later one.
+    std::map<Epoch, Duration> end_times;
+  };
+
+  void check_participant(const SimulatedMachine& machine);
+  std::function<MapPointer()> make_map_getter(const SimulatedMachine& machine);
+  void check_map_update(const SimulatedNode& node, Epoch request_epoch, const MapUpdate& update);
+  void check_read(const ObservedCall<ReadRequest>& call);
+  void check_mutation(const ObservedCall<MutateRequest>& call);
+
+  SimulatedCluster& cluster_;
+  absl::flat_hash_map<Epoch, MapPointer> maps_;
+  absl::flat_hash_map<const SimulatedMachine*, Participant> participants_;
+};
+
+}  // namespace reckon::simulation

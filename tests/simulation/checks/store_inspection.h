@@ -1,0 +1,30 @@
+#pragma once
+
+#include "simulation/cluster/simulated_server.h"
+
+namespace reckon::simulation {
+
+inline constexpr size_t kUnlimitedCount = 1'000'000;
+
+// Returns the current versions of `pg`, tombstones included, by descending sequence number.
+std::vector<IndexedObject> list_all_objects(Store& store, PgId pg);
+
+// A store opened on a copy of a disk. It shows what a restart would find, without disturbing the
+// simulation that the disk belongs to.
+class StoreCopy {
+ public:
+  StoreCopy(DiskSnapshot snapshot, const StoreOptions& options);
+
+  // Null if the store cannot be opened.
+  Store* get_store() const { return store_; }
+  Result<StoredObject> read_object(PgId pg, std::string_view key);
+
+ private:
+  Simulation simulation_;
+  Store* store_ = nullptr;
+};
+
+// Checks that a restart of the running `node` would recover all that it claims, without corruption.
+Result<void> check_disk_integrity(SimulatedNode& node);
+
+}  // namespace reckon::simulation

@@ -1,0 +1,145 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace reckon::simulation {
+namespace {
+
+std::vector<Address> make_monitor_addresses(uint32_t monitor_count) {
+  std::vector<Address> addresses(monitor_count);
+  for (uint32_t id = 0; id < monitor_count; ++id) addresses[id] = fmt::format("monitor{}:7000", id);
+  return addresses;
+}
+
+}  // namespace
+
+SimulatedClient::SimulatedClient(SimulatedMachine& machine, const ClientCoreOptions& options)
+    : process_(machine.start_process(make_test_key(Role::Client))),
+      context_(process_.create_object<ClientContext>(process_, process_.get_messenger(), options)),
+      core_(process_.create_object<ClientCore>(context_)),
+      tasks_(process_.create_object<TaskScope>()) {}
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
+    : Simulation(seed),
+      options_(std::move(options)),
+      cluster_id_{get_random().draw_bits()},
+      admin_process_(add_machine("admin").start_process(make_test_key(Role::Admin))),
+      leader_connection_(admin_process_.create_object<LeaderConnection>(
+          admin_process_, admin_process_.get_messenger(),
+          make_monitor_addresses(options_.monitor_count))) {
+  options_.node.monitor_addresses = make_monitor_addresses(options_.monitor_count);
+  options_.client.monitor_addresses = options_.node.monitor_addresses;
+}
+
+void SimulatedCluster::start() {
+  start_monitors();
+  while (nodes_.size() < options_.node_count) add_node();
+  const bool have_nodes_joined = run_until([&] {
+    return std::ranges::all_of(nodes_, [](const auto& node) { return node.get_map() != nullptr; });
+  });
+  RECKON_ASSERT(have_nodes_joined, "the storage nodes did not join the new cluster");
+  const auto settings = wait_for(call_admin(UpdateSettingsRequest{options_.is_damping_enabled}));
+  RECKON_ASSERT(settings, "cannot change the settings: {}", settings.error().message);
+  const auto pool = wait_for(call_admin(options_.pool));
+  RECKON_ASSERT(pool, "cannot create the pool: {}", pool.error().message);
+}
+
+void SimulatedCluster::start_monitors() {
+  ClusterSeed seed{.cluster_id = cluster_id_};
+  for (uint32_t id = 0; id < options_.monitor_count; ++id) {
+    seed.monitors.push_back({MonitorId{id}, options_.node.monitor_addresses[id]});
+  }
+  for (const Role role : {Role::Client, Role::Node, Role::Monitor, Role::Admin}) {
+    seed.access_keys.push_back(make_test_key(role));
+  }
+  for (const MonitorInfo& info : seed.monitors) {
+    SimulatedMachine& machine = add_machine(fmt::format("monitor{}", info.id));
+    const auto created =
+        create_monitor_state(machine.start_process().get_file_system(), info.id, seed);
+    RECKON_ASSERT(created, "cannot create monitor {}: {}", info.id, created.error().message);
+    machine.crash();
+    MonitorOptions options = options_.monitor;
+    options.id = info.id;
+    options.listen_address = info.address;
+    options.monitors = seed.monitors;
+    options.monitor_key = make_test_key(Role::Monitor);
+    servers_.push_back(&monitors_.emplace_back(machine, std::move(options)));
+    monitors_.back().start();
+  }
+}
+
+SimulatedNode& SimulatedCluster::add_node() {
+  const auto id = static_cast<uint32_t>(nodes_.size());
+  SimulatedMachine& machine = add_machine(fmt::format("node{}", id));
+  NodeOptions options = options_.node;
+  StoreOptions store_options = options_.store;
+  store_options.cluster_id = options.cluster_id = cluster_id_;
+  store_options.node_id = options.node_id = NodeId{id};
+  options.listen_address = options.advertised_address = machine.get_address();
+  options.rack = fmt::format("rack{}", id % options_.rack_count);
+  options.host = fmt::format("host{}", id / options_.rack_count / options_.nodes_per_host);
+  SimulatedNode& node = nodes_.emplace_back(machine, std::move(options), std::move(store_options));
+  servers_.push_back(&node);
+  node.start();
+  return node;
+}
+
+SimulatedClient& SimulatedCluster::add_client() {
+  return clients_.emplace_back(add_machine(fmt::format("client{}", clients_.size())),
+                               options_.client);
+}
+
+SimulatedServer* SimulatedCluster::find_server(const SimulatedMachine* machine) {
+  for (SimulatedServer* server : servers_) {
+    if (&server->get_machine() == machine) return server;
+  }
+  return nullptr;
+}
+
+SimulatedNode* SimulatedCluster::find_node(const SimulatedMachine* machine) {
+  return dynamic_cast<SimulatedNode*>(find_server(machine));
+}
+
+SimulatedMonitor* SimulatedCluster::find_leader() {
+  SimulatedMonitor* leader = nullptr;
+  Ballot highest_ballot;
+  for (SimulatedMonitor& monitor : monitors_) {
+    if (!monitor.get_monitor() || !monitor.get_monitor()->is_leader()) continue;
+    const Ballot ballot = monitor.get_monitor()->get_paxos_status().promised_ballot;
+    if (ballot < highest_ballot) continue;
+    leader = &monitor;
+    highest_ballot = ballot;
+  }
+  return leader;
+}
+
+MapPointer SimulatedCluster::get_latest_map() const {
+  MapPointer latest;
+  for (const SimulatedMonitor& monitor : monitors_) {
+    MapPointer map = monitor.get_map();
+    if (map && (!latest || map->get_epoch() > latest->get_epoch())) latest = std::move(map);
+  }
+  return latest;
+}
+
+const PgRecord* SimulatedCluster::find_pg_record(PgId pg) const {
+  const PgRecord* latest = nullptr;
+  for (const SimulatedMonitor& monitor : monitors_) {
+    const PgRecord* record =
+        monitor.get_map() ? monitor.get_monitor()->find_pg_record(pg) : nullptr;
+    if (record && (!latest || record->version > latest->version)) latest = record;
+  }
+  return latest;
+}
+
+PgId SimulatedCluster::locate_key(std::string_view key) const {
+  return get_pg(*get_latest_map()->find_pool(options_.pool.name), hash_object_name(key));
+}
+
+std::vector<PgId> list_all_pgs(const ClusterMap& map) {
+  std::vector<PgId> pgs;
+  for (const PoolInfo& pool : map.get_pools()) {
+    for (uint32_t index = 0; index < pool.pg_count; ++index) pgs.push_back({pool.id, index});
+  }
+  return pgs;
+}
+
+}  // namespace reckon::simulation

@@ -1,0 +1,46 @@
+#include "simulation/cluster/simulated_server.h"
+
+namespace reckon::simulation {
+
+void SimulatedServer::restore_disk(DiskSnapshot snapshot) {
+  crash();
+  get_disk().restore_snapshot(std::move(snapshot));
+  is_damaged_ = true;
+}
+
+void SimulatedServer::corrupt_disk(const std::string& file_name, uint64_t offset) {
+  get_disk().corrupt_byte(file_name, offset);
+  is_damaged_ = true;
+}
+
+void SimulatedMonitor::start() {
+  SimulatedProcess& process = get_machine().start_process(options_.monitor_key);
+  monitor_ = nullptr;
+  auto monitor =
+      Monitor::start(options_, process, process.get_transport(), process.get_file_system());
+  if (!monitor) return process.stop_with_error(monitor.error());
+  monitor_ = &process.adopt_object(std::move(*monitor));
+}
+
+bool SimulatedMonitor::is_voting() const {
+  return get_monitor() && monitor_->get_paxos_status().role != paxos::ReplicaRole::Learner;
+}
+
+void SimulatedNode::start() {
+  SimulatedProcess& process = get_machine().start_process(make_test_key(Role::Node));
+  node_ = nullptr;
+  auto store = open_store(process, process.get_file_system(), store_options_);
+  if (!store) return process.stop_with_error(store.error());
+  store_ = &process.adopt_object(std::move(*store));
+  node_ = &process.create_object<StorageNode>(options_, process, process.get_transport(),
+                                              process.get_file_system(), *store_);
+  if (const Result<void> result = node_->start(); !result) process.stop_with_error(result.error());
+}
+
+bool SimulatedNode::is_running_as(const Member& member) const {
+  const MapPointer map = get_map();
+  return map && map->get_liveness(get_id()).boot_id == member.boot_id &&
+         store_->get_store_id() == member.store_id;
+}
+
+}  // namespace reckon::simulation
