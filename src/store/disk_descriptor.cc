@@ -43,6 +43,16 @@ Result<Bytes> DiskDescriptor::read_range(uint64_t offset, size_t size) const {
   return buffer.slice(0, read_size);
 }
 
+std::optional<Bytes> DiskDescriptor::read_cached_range(uint64_t offset, size_t size) const {
+  ssize_t read_size = 0;
+  Bytes buffer = Bytes::create(size, [&](char* data) {
+    const iovec vector{data, size};
+    read_size = ::preadv2(get_number(), &vector, 1, offset, RWF_NOWAIT);
+  });
+  if (std::cmp_not_equal(read_size, size)) return std::nullopt;
+  return buffer;
+}
+
 Result<void> DiskDescriptor::write_range(uint64_t offset, std::string_view data, int flags) const {
   while (!data.empty()) {
     const iovec vector{const_cast<char*>(data.data()), data.size()};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/file_descriptor.h"
@@ -28,6 +29,8 @@ class DiskDescriptor {
 
   // Returns fewer than `size` bytes only at the end of the file.
   Result<Bytes> read_range(uint64_t offset, size_t size) const;
+  // Does not block. Returns nothing unless the whole range is in the page cache.
+  std::optional<Bytes> read_cached_range(uint64_t offset, size_t size) const;
   // `flags` are those of pwritev2(2).
   Result<void> write_range(uint64_t offset, std::string_view data, int flags) const;
 

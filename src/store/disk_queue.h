@@ -5,7 +5,8 @@
 
 namespace reckon {
 
-// Performs disk I/O without blocking the loop. Callbacks run on the loop, never inside the call.
+// Performs disk I/O without blocking the loop. See File::read_async() and
+// File::write_durably_async().
 class DiskQueue {
  public:
   virtual ~DiskQueue() = default;

@@ -31,7 +31,8 @@ class Index {
 
   virtual ~Index() = default;
 
-  // Returns an empty value if `key` is absent. The value is valid until the next call.
+  // Returns an empty value if `key` is absent. The value is valid until the next call. Requires
+  // supports_lookup(key).
   virtual std::string_view find_value(std::string_view key) = 0;
   // Returns whether find_value() will not wait for the disk.
   virtual bool is_value_cached(std::string_view key) = 0;

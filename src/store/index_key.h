@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
+#include <boost/container/small_vector.hpp>
 #include <boost/endian/conversion.hpp>
 #include <concepts>
 #include <string_view>
@@ -17,11 +16,18 @@ enum class IndexTable : char {
   Tombstones = 't',
 };
 
+// The other tables are read only through cursors.
+inline bool supports_lookup(std::string_view key) {
+  const auto table = static_cast<IndexTable>(key.front());
+  return table == IndexTable::Objects || table == IndexTable::Checkpoint;
+}
+
 // A table byte followed by strings and big-endian integers, so that keys sort by their fields.
 class IndexKey {
  public:
   template <typename... Fields>
-  explicit IndexKey(IndexTable table, const Fields&... fields) : bytes_{static_cast<char>(table)} {
+  explicit IndexKey(IndexTable table, const Fields&... fields) {
+    append_field(static_cast<uint8_t>(table));
     (append_field(fields), ...);
   }
 
@@ -29,7 +35,9 @@ class IndexKey {
 
  private:
   void append_field(std::string_view text) {
-    bytes_.insert(bytes_.end(), text.begin(), text.end());
+    const size_t offset = bytes_.size();
+    bytes_.resize(offset + text.size(), boost::container::default_init);
+    text.copy(bytes_.data() + offset, text.size());
   }
 
   void append_field(std::unsigned_integral auto number) {
@@ -37,7 +45,7 @@ class IndexKey {
     append_field({reinterpret_cast<const char*>(&number), sizeof(number)});
   }
 
-  absl::InlinedVector<char, 128> bytes_;
+  boost::container::small_vector<char, 128> bytes_;
 };
 
 }  // namespace reckon

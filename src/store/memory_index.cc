@@ -1,14 +1,23 @@
 #include "store/memory_index.h"
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 
 #include "store/index_row.h"
+#include "store/row_cursor.h"
 #include "store/store_files.h"
 
 namespace reckon {
 namespace {
 
 constexpr std::string_view kFilePrefix = "index-";
+
+struct KeyOrder : std::less<std::string_view> {
+  using is_transparent = void;
+};
+
+using Rows = absl::btree_set<IndexRow, KeyOrder>;
 
 // Holds the changes since the preceding file and the next part of a rolling snapshot. Once a
 // snapshot has covered all keys, the files before its start are obsolete.
@@ -53,15 +62,15 @@ class MemoryIndex final : public Index {
   }
 
   std::string_view find_value(std::string_view key) override {
-    const IndexRow* const row = rows_.find_row(key);
-    return row == nullptr ? std::string_view() : row->get_value();
+    const auto row = rows_.find(key);
+    return row == rows_.end() ? std::string_view() : row->get_value();
   }
 
   bool is_value_cached(std::string_view /*key*/) override { return true; }
   void prefetch_value(std::string_view /*key*/, Callback<> on_ready) override { on_ready(); }
 
   std::unique_ptr<IndexCursor> open_cursor(std::string prefix) override {
-    return rows_.open_cursor(std::move(prefix));
+    return std::make_unique<RowCursor<Rows>>(rows_, std::move(prefix));
   }
 
   Result<void> get_status() const override { return {}; }
@@ -108,25 +117,25 @@ class MemoryIndex final : public Index {
   }
 
   void apply_change(std::string_view key, std::string_view value) {
-    if (value.empty()) return rows_.erase_row(key);
-    rows_.put_row(key, value);
+    auto position = rows_.lower_bound(key);
+    if (position != rows_.end() && position->get_key() == key) position = rows_.erase(position);
+    if (!value.empty()) rows_.insert(position, IndexRow(key, value));
   }
 
   void add_snapshot_rows(size_t row_count) {
-    const auto cursor = rows_.open_cursor("");
-    for (cursor->seek_key(snapshot_key_); cursor->has_row(); cursor->advance_key()) {
+    for (auto row = rows_.lower_bound(snapshot_key_); row != rows_.end(); ++row) {
       if (row_count-- == 0) {
-        snapshot_key_ = cursor->get_key();
+        snapshot_key_ = row->get_key();
         return;
       }
-      next_file_.rows.emplace_back(cursor->get_key(), cursor->get_value());
+      next_file_.rows.emplace_back(row->get_key(), row->get_value());
     }
     snapshot_key_.clear();
     next_file_.first_required_number = std::exchange(snapshot_start_number_, last_number_ + 1);
   }
 
   FileSystem& file_system_;
-  SortedRows rows_;
+  Rows rows_;
   CheckpointFile next_file_;
   uint64_t last_number_ = 0;
   // The file in which the current snapshot starts, and the key at which it continues.

@@ -1,57 +1,38 @@
 #pragma once
 
+#include <queue>
 #include <vector>
 
 #include "store/index.h"
 
 namespace reckon {
 
-// Merges cursors. For each key the earliest source wins, and an empty value hides the key.
+// Merges cursors. For each key the earliest source wins. An empty value marks an erased key.
 class MergingCursor final : public IndexCursor {
  public:
-  explicit MergingCursor(std::vector<std::unique_ptr<IndexCursor>> sources)
-      : sources_(std::move(sources)) {}
+  enum class ErasedKeys : uint8_t { Include, Skip };
 
-  void seek_key(std::string_view key) override {
-    for (const auto& source : sources_) source->seek_key(key);
-    select_visible_row();
-  }
+  MergingCursor(std::vector<std::unique_ptr<IndexCursor>> sources, ErasedKeys erased_keys)
+      : sources_(std::move(sources)), erased_keys_(erased_keys) {}
 
-  bool has_row() const override { return current_ != nullptr; }
-
-  void advance_key() override {
-    skip_current_key();
-    select_visible_row();
-  }
-
-  std::string_view get_key() const override { return current_->get_key(); }
-  std::string_view get_value() const override { return current_->get_value(); }
+  void seek_key(std::string_view key) override;
+  bool has_row() const override { return !heap_.empty(); }
+  void advance_key() override;
+  std::string_view get_key() const override { return heap_.top().first; }
+  std::string_view get_value() const override { return sources_[heap_.top().second]->get_value(); }
 
  private:
-  void select_visible_row() {
-    while (true) {
-      current_ = nullptr;
-      for (const auto& source : sources_) {
-        if (source->has_row() && (!has_row() || source->get_key() < get_key())) {
-          current_ = source.get();
-        }
-      }
-      if (!has_row() || !get_value().empty()) return;
-      skip_current_key();
-    }
-  }
+  // The current key of a source, and the index of that source.
+  using HeapItem = std::pair<std::string_view, size_t>;
 
-  void skip_current_key() {
-    for (const auto& source : sources_) {
-      if (source.get() != current_ && source->has_row() && source->get_key() == get_key()) {
-        source->advance_key();
-      }
-    }
-    current_->advance_key();
-  }
+  void push_source(size_t index);
+  void skip_current_key();
+  void skip_erased_keys();
 
   std::vector<std::unique_ptr<IndexCursor>> sources_;
-  IndexCursor* current_ = nullptr;
+  ErasedKeys erased_keys_;
+  std::priority_queue<HeapItem, std::vector<HeapItem>, std::greater<>> heap_;
+  std::string skipped_key_;
 };
 
 }  // namespace reckon

@@ -4,7 +4,6 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include "store/disk_descriptor.h"
@@ -48,12 +47,6 @@ class PosixFile final : public File {
   }
 
   void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
-    ssize_t cached_size = 0;
-    Bytes data = Bytes::create(size, [&](char* buffer) {
-      const iovec vector{buffer, size};
-      cached_size = ::preadv2(descriptor_->get_number(), &vector, 1, offset, RWF_NOWAIT);
-    });
-    if (std::cmp_equal(cached_size, size)) return on_done(std::move(data));
     queue_.start_read(descriptor_, offset, size, std::move(on_done));
   }
 

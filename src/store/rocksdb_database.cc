@@ -71,7 +71,7 @@ Result<void> RocksDbDatabase::open_handle() {
   return file_system_.sync_directory();
 }
 
-Result<void> RocksDbDatabase::ingest_rows(const SortedRows& rows) {
+Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
   if (!handle_) RECKON_RETURN_IF_ERROR(open_handle());
   const std::string path = directory_ / "checkpoint.tmp";
   RECKON_RETURN_IF_ERROR(write_table_file(path, rows));
@@ -83,7 +83,7 @@ Result<void> RocksDbDatabase::ingest_rows(const SortedRows& rows) {
   return {};
 }
 
-Result<void> RocksDbDatabase::write_table_file(const std::string& path, const SortedRows& rows) {
+Result<void> RocksDbDatabase::write_table_file(const std::string& path, IndexCursor& rows) {
   // After a crash, `path` may be a hard link to a file that the database uses.
   if (const auto removed = handle_->GetEnv()->DeleteFile(path); !removed.IsPathNotFound()) {
     RECKON_RETURN_IF_ERROR(convert_status(removed));
@@ -91,10 +91,10 @@ Result<void> RocksDbDatabase::write_table_file(const std::string& path, const So
   rocksdb::SstFileWriter writer({}, handle_->GetOptions(), /*column_family=*/nullptr,
                                 /*invalidate_page_cache=*/false);
   RECKON_RETURN_IF_ERROR(convert_status(writer.Open(path)));
-  for (const IndexRow& row : rows.get_rows()) {
-    RECKON_RETURN_IF_ERROR(convert_status(row.get_value().empty()
-                                              ? writer.Delete(row.get_key())
-                                              : writer.Put(row.get_key(), row.get_value())));
+  for (rows.seek_key(""); rows.has_row(); rows.advance_key()) {
+    RECKON_RETURN_IF_ERROR(convert_status(rows.get_value().empty()
+                                              ? writer.Delete(rows.get_key())
+                                              : writer.Put(rows.get_key(), rows.get_value())));
   }
   return convert_status(writer.Finish());
 }

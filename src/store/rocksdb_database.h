@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "runtime/file_system.h"
-#include "store/index_row.h"
+#include "store/index.h"
 
 namespace reckon {
 
@@ -21,7 +21,7 @@ class RocksDbDatabase {
   Result<void> open_if_present();
   // Applies `rows` atomically and durably, creating the database if necessary. An empty value
   // erases its key.
-  Result<void> ingest_rows(const SortedRows& rows);
+  Result<void> ingest_rows(IndexCursor& rows);
 
   // Null until the database exists. These two must not run concurrently with ingest_rows().
   rocksdb::DB* get_handle() const { return handle_.get(); }
@@ -29,7 +29,7 @@ class RocksDbDatabase {
 
  private:
   Result<void> open_handle();
-  Result<void> write_table_file(const std::string& path, const SortedRows& rows);
+  Result<void> write_table_file(const std::string& path, IndexCursor& rows);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;

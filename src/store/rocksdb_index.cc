@@ -2,6 +2,8 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "store/change_buffer.h"
+#include "store/index_key.h"
 #include "store/merging_cursor.h"
 #include "store/rocksdb_database.h"
 #include "store/row_cache.h"
@@ -62,12 +64,11 @@ class RocksDbIndex final : public Index {
   }
 
   std::string_view find_value(std::string_view key) override {
-    const IndexRow* const row = load_row(key, rocksdb::kReadAllTier);
-    return row == nullptr ? std::string_view() : row->get_value();
+    return load_value(key, rocksdb::kReadAllTier).value_or("");
   }
 
   bool is_value_cached(std::string_view key) override {
-    return load_row(key, rocksdb::kBlockCacheTier) != nullptr;
+    return load_value(key, rocksdb::kBlockCacheTier).has_value();
   }
 
   void prefetch_value(std::string_view key, Callback<> on_ready) override {
@@ -83,30 +84,31 @@ class RocksDbIndex final : public Index {
 
   std::unique_ptr<IndexCursor> open_cursor(std::string prefix) override {
     std::vector<std::unique_ptr<IndexCursor>> sources;
-    sources.push_back(changes_.open_cursor(prefix));
+    changes_->sort_last_run();
+    sources.push_back(changes_->open_cursor(prefix));
     if (checkpoint_changes_) sources.push_back(checkpoint_changes_->open_cursor(prefix));
     if (handle_ != nullptr) {
       sources.push_back(std::make_unique<DatabaseCursor>(
           *handle_, prefix, [this](const rocksdb::Status& status) { check_status(status); }));
     }
-    return std::make_unique<MergingCursor>(std::move(sources));
+    return std::make_unique<MergingCursor>(std::move(sources), MergingCursor::ErasedKeys::Skip);
   }
 
   Result<void> get_status() const override { return status_; }
 
   void put_value(std::string_view key, std::string_view value) override {
-    ++change_count_;
-    changes_.put_row(key, value);
-    if (cache_.find_row(key) != nullptr) cache_.put_row(key, value);
+    changes_->add_change(key, value);
+    if (supports_lookup(key)) cache_.put_value(HashedKey::from_text(key), value);
   }
 
-  uint64_t get_change_count() const override { return change_count_; }
+  uint64_t get_change_count() const override { return changes_->get_change_count(); }
 
   CheckpointWriter begin_checkpoint() override {
-    change_count_ = 0;
-    checkpoint_changes_ = std::make_shared<const SortedRows>(std::exchange(changes_, {}));
-    return
-        [database = database_, rows = checkpoint_changes_] { return database->ingest_rows(*rows); };
+    changes_->sort_last_run();
+    checkpoint_changes_ = std::exchange(changes_, std::make_shared<ChangeBuffer>());
+    return [database = database_, changes = checkpoint_changes_] {
+      return database->ingest_rows(*changes->open_cursor(""));
+    };
   }
 
   void finish_checkpoint() override {
@@ -118,24 +120,23 @@ class RocksDbIndex final : public Index {
   uint64_t get_disk_bytes() const override { return disk_bytes_; }
 
  private:
-  // Returns the row of `key`, with an empty value if it is absent. Returns null if `tier` does not
-  // have the answer or the read fails.
-  const IndexRow* load_row(std::string_view key, rocksdb::ReadTier tier) {
-    if (const IndexRow* const cached = cache_.find_row(key)) return cached;
-    const IndexRow* changed = changes_.find_row(key);
-    if (changed == nullptr && checkpoint_changes_) changed = checkpoint_changes_->find_row(key);
-    if (changed != nullptr) return &cache_.put_row(key, changed->get_value());
-    if (handle_ == nullptr) return &cache_.put_row(key, {});
+  // Returns nothing if `tier` does not have the answer or the read fails.
+  std::optional<std::string_view> load_value(std::string_view key_text, rocksdb::ReadTier tier) {
+    const HashedKey key = HashedKey::from_text(key_text);
+    if (const auto cached = cache_.find_value(key)) return cached;
+    auto changed = changes_->find_value(key);
+    if (!changed && checkpoint_changes_) changed = checkpoint_changes_->find_value(key);
+    if (changed || handle_ == nullptr) return cache_.put_value(key, changed.value_or(""));
 
     rocksdb::ReadOptions options;
     options.read_tier = tier;
     rocksdb::PinnableSlice value;
-    const auto status = handle_->Get(options, handle_->DefaultColumnFamily(), key, &value);
-    if (status.IsNotFound()) return &cache_.put_row(key, {});
+    const auto status = handle_->Get(options, handle_->DefaultColumnFamily(), key_text, &value);
+    if (status.IsNotFound()) return cache_.put_value(key, {});
     // For a block that is not cached, RocksDB 7 returns either Incomplete or OK with no value.
-    if (status.ok() && !value.empty()) return &cache_.put_row(key, value.ToStringView());
+    if (status.ok() && !value.empty()) return cache_.put_value(key, value.ToStringView());
     if (!status.IsIncomplete()) check_status(status);
-    return nullptr;
+    return std::nullopt;
   }
 
   void check_status(const rocksdb::Status& status) {
@@ -149,10 +150,8 @@ class RocksDbIndex final : public Index {
   // Copied from `database_` while no checkpoint is being written.
   rocksdb::DB* handle_ = nullptr;
   uint64_t disk_bytes_ = 0;
-  // An empty value marks an erased key.
-  SortedRows changes_;
-  std::shared_ptr<const SortedRows> checkpoint_changes_;
-  uint64_t change_count_ = 0;
+  std::shared_ptr<ChangeBuffer> changes_ = std::make_shared<ChangeBuffer>();
+  std::shared_ptr<const ChangeBuffer> checkpoint_changes_;
   RowCache cache_{kRowCacheBytes};
   Result<void> status_;
   LifetimeGuard lifetime_;

@@ -1,44 +1,37 @@
 #include "store/row_cache.h"
 
-#include <xxhash.h>
-
 namespace reckon {
 namespace {
 
 size_t estimate_memory(const IndexRow& row) {
-  constexpr size_t kSlotAndAllocatorOverhead = 48;
+  constexpr size_t kSlotAndAllocatorOverhead = 56;
   return row.get_key().size() + row.get_value().size() + kSlotAndAllocatorOverhead;
 }
 
 }  // namespace
 
-size_t RowCache::ByKey::operator()(std::string_view key) const {
-  return XXH3_64bits(key.data(), key.size());
+std::optional<std::string_view> RowCache::find_value(const HashedKey& key) const {
+  const auto& slots = shards_[get_shard_index(key)].slots;
+  const auto slot = slots.find(key);
+  if (slot == slots.end()) return std::nullopt;
+  return slot->row.get_value();
 }
 
-const IndexRow* RowCache::find_row(std::string_view key) {
-  const size_t hash = ByKey()(key);
-  const auto& rows = get_shard(hash).rows;
-  const auto position = rows.find(key, hash);
-  return position == rows.end() ? nullptr : &*position;
-}
-
-const IndexRow& RowCache::put_row(std::string_view key, std::string_view value) {
-  const size_t hash = ByKey()(key);
-  auto& [rows, size_bytes] = get_shard(hash);
-  const auto erase_row = [&](auto position) {
-    size_bytes -= estimate_memory(*position);
-    rows.erase(position);
+std::string_view RowCache::put_value(const HashedKey& key, std::string_view value) {
+  auto& [slots, size_bytes] = shards_[get_shard_index(key)];
+  const auto erase_slot = [&](auto slot) {
+    size_bytes -= estimate_memory(slot->row);
+    slots.erase(slot);
   };
-  if (const auto old_row = rows.find(key, hash); old_row != rows.end()) erase_row(old_row);
-  const auto row = rows.insert(IndexRow(key, value)).first;
-  size_bytes += estimate_memory(*row);
+  if (const auto old_slot = slots.find(key); old_slot != slots.end()) erase_slot(old_slot);
+  const auto slot = slots.insert(Slot{key.hash, IndexRow(key.text, value)}).first;
+  size_bytes += estimate_memory(slot->row);
   // The successor in a hash table is a random row.
-  while (size_bytes > shard_capacity_ && rows.size() > 1) {
-    const auto next = std::next(row);
-    erase_row(next == rows.end() ? rows.begin() : next);
+  while (size_bytes > shard_capacity_ && slots.size() > 1) {
+    const auto next = std::next(slot);
+    erase_slot(next == slots.end() ? slots.begin() : next);
   }
-  return *row;
+  return slot->row.get_value();
 }
 
 }  // namespace reckon

@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <optional>
 
+#include "store/hashed_key.h"
 #include "store/index_row.h"
 
 namespace reckon {
@@ -13,25 +15,31 @@ class RowCache {
  public:
   explicit RowCache(size_t capacity_bytes) : shard_capacity_(capacity_bytes / kShardCount) {}
 
-  // A returned row is valid until the cache is next changed.
-  const IndexRow* find_row(std::string_view key);
-  const IndexRow& put_row(std::string_view key, std::string_view value);
+  // A returned value is valid until the cache is next changed.
+  std::optional<std::string_view> find_value(const HashedKey& key) const;
+  std::string_view put_value(const HashedKey& key, std::string_view value);
 
  private:
   static constexpr size_t kShardCount = 256;
 
-  struct ByKey {
+  struct Slot {
+    operator HashedKey() const { return {hash, row.get_key()}; }
+
+    size_t hash;
+    IndexRow row;
+  };
+
+  struct KeyEquality : std::equal_to<HashedKey> {
     using is_transparent = void;
-    size_t operator()(std::string_view key) const;
-    bool operator()(std::string_view left, std::string_view right) const { return left == right; }
   };
 
   struct Shard {
-    absl::flat_hash_set<IndexRow, ByKey, ByKey> rows;
+    absl::flat_hash_set<Slot, HashedKey::Hash, KeyEquality> slots;
     size_t size_bytes = 0;
   };
 
-  Shard& get_shard(size_t hash) { return shards_[(hash >> 48) % kShardCount]; }
+  // Uses bits of the hash that the tables do not.
+  static size_t get_shard_index(const HashedKey& key) { return (key.hash >> 48) % kShardCount; }
 
   size_t shard_capacity_;
   std::array<Shard, kShardCount> shards_;

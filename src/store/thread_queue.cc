@@ -12,6 +12,7 @@ class ThreadQueue final : public DiskQueue {
 
   void start_read(std::shared_ptr<DiskDescriptor> file, uint64_t offset, size_t size,
                   Callback<Result<Bytes>> on_done) override {
+    if (auto data = file->read_cached_range(offset, size)) return on_done(std::move(*data));
     compute_in_background(
         scheduler_,
         [file = std::move(file), offset, size] { return file->read_range(offset, size); },

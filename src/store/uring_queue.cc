@@ -11,6 +11,7 @@ namespace {
 // The most operations in the kernel. Further ones wait in the backlog, which the callers' admission
 // control bounds.
 constexpr unsigned kRingSize = 256;
+constexpr size_t kMaxQueueDepthForProbe = 8;
 
 // A read or write, which is resubmitted until all of `buffer` has been transferred.
 struct Operation {
@@ -42,6 +43,11 @@ class UringQueue final : public DiskQueue {
 
   void start_read(std::shared_ptr<DiskDescriptor> file, uint64_t offset, size_t size,
                   Callback<Result<Bytes>> on_done) override {
+    // A probe that misses sends its own request to the device. While many reads miss, the ring
+    // sends them in batches instead.
+    if (active_count_ + backlog_.size() < kMaxQueueDepthForProbe) {
+      if (auto data = file->read_cached_range(offset, size)) return on_done(std::move(*data));
+    }
     start_operation({.file = std::move(file),
                      .offset = offset,
                      .buffer = Bytes::create(size, [](char* /*filled_by_kernel*/) {}),
@@ -65,7 +71,13 @@ class UringQueue final : public DiskQueue {
   };
 
   void start_operation(Operation operation) {
-    if (backlog_.empty()) scheduler_.defer(lifetime_.bind([this] { submit_backlog(); }));
+    if (backlog_.empty()) {
+      scheduler_.defer(lifetime_.bind([this] {
+        submit_backlog();
+        // Cached reads complete during submission.
+        handle_completions();
+      }));
+    }
     backlog_.push_back(std::make_unique<Operation>(std::move(operation)));
   }
 
