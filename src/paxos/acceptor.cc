@@ -39,6 +39,7 @@ void Acceptor::register_handlers() {
 void Acceptor::handle_tick() {
   // A candidate that waits for this monitor's disk is not silent.
   if (unsynced_promise_count_ == 0) ++silent_tick_count_;
+  finish_cold_start_if_committed();
 }
 
 void Acceptor::handle_request(const PreVoteRequest& request, Callback<StateReply> on_reply) {
@@ -140,7 +141,8 @@ void Acceptor::start_voting(const Incarnation& incarnation) {
 
 void Acceptor::finish_cold_start_if_committed() {
   const uint64_t commit_index = context_.storage.get_state().commit_index;
-  if (cold_start_ballot_ == context_.get_log().get_position(commit_index).ballot) {
+  if (cold_start_ballot_ == context_.get_log().get_position(commit_index).ballot &&
+      cold_start_ballot_ == context_.storage.get_durable_position().ballot) {
     start_voting({cold_start_ballot_->generation});
   }
 }

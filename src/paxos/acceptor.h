@@ -25,8 +25,6 @@ class Acceptor {
   bool is_countable(const Vote& vote) const;
   bool is_voter() const { return is_current(context_.options.id, incarnation_); }
   void start_voting(const Incarnation& incarnation);
-  // Starts voting if the first entry of the cold start that this process joined is committed.
-  void finish_cold_start_if_committed();
 
   void raise_promise(const Ballot& ballot);
   // Notes that the proposer of the promised ballot is leading.
@@ -46,6 +44,7 @@ class Acceptor {
   bool is_proposer_active() const;
   Vote make_vote() const;
   StateReply make_state_reply(bool is_granted) const;
+  void finish_cold_start_if_committed();
   Task<void> catch_up(Address leader_address, Ballot ballot);
 
   Context& context_;
@@ -53,7 +52,7 @@ class Acceptor {
   const uint64_t run_id_;
   std::optional<Incarnation> incarnation_;
   // The cold start that this process joined as a learner. It votes in phase 2 of that ballot only,
-  // until the ballot's first entry is committed.
+  // until the ballot's first entry is committed and on its disk.
   std::optional<Ballot> cold_start_ballot_;
   std::set<MonitorId> lost_members_;
   bool is_proposer_leading_ = false;

@@ -187,7 +187,7 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
   const StateReply& coordinator = find_most_recent(pre_votes);
   RECKON_RETURN_IF_ERROR(witnesses_.check_no_later_commit(coordinator.last_position));
   if (plan->needs_witnesses && context_.get_log().get_last_index() > 0) {
-    RECKON_RETURN_IF_ERROR(witnesses_.check_enough_reports(0));
+    RECKON_RETURN_IF_ERROR(witnesses_.check_enough_reports());
   }
   if (coordinator.vote.id != context_.options.id) {
     return make_error(ErrorCode::Unavailable, "waiting for monitor {} to lead the cold start",
@@ -200,8 +200,9 @@ Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
   const Result<ColdStartPlan> plan = check_cold_start(pre_votes);
   if (!plan) co_return forward_error(plan);
 
-  const uint64_t generation =
-      std::max(find_highest_promise(pre_votes).generation, witnesses_.get_highest_generation()) + 1;
+  const uint64_t generation = choose_generation(
+      context_.applier.get_members(), context_.options.id,
+      std::max(find_highest_promise(pre_votes).generation, witnesses_.get_highest_generation()));
   PrepareRequest request{{generation, 0, context_.options.id}};
   for (const StateReply& reply : pre_votes) request.cold_start_run_ids.insert(reply.run_id);
   const auto is_complete = [count = pre_votes.size()](const Replies& replies) {

@@ -56,6 +56,13 @@ Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const St
   return ColdStartPlan{state_count < members.size(), !absent_ids.empty()};
 }
 
+uint64_t choose_generation(const Members& members, MonitorId id, uint64_t highest_generation) {
+  const size_t rank = std::distance(members.begin(), members.find(id));
+  uint64_t generation = highest_generation + 1;
+  while ((generation - 1) % members.size() != rank) ++generation;
+  return generation;
+}
+
 void WitnessRegistry::register_handler() {
   context_.messenger.register_handler<WitnessReport>(
       {Role::Node}, [this](const WitnessReport& report, Responder<WitnessReply> responder) {
@@ -93,19 +100,19 @@ Result<void> WitnessRegistry::check_no_later_commit(const PaxosPosition& last_po
   return {};
 }
 
-Result<void> WitnessRegistry::check_enough_reports(uint64_t min_generation) const {
+Result<void> WitnessRegistry::check_enough_reports(std::optional<uint64_t> min_generation) const {
   const WitnessSet witnesses = context_.state_machine.get_witnesses();
   std::vector<NodeId> absent_ids;
   size_t absent_up_count = 0;
   for (const Witness& witness : witnesses.nodes) {
     const auto received = reports_.find(witness.node_id);
     if (received == reports_.end() || received->second.report.store_id != witness.store_id ||
-        received->second.report.state.min_generation < min_generation) {
+        (min_generation && received->second.report.state.min_generation != min_generation)) {
       absent_ids.push_back(witness.node_id);
       absent_up_count += witness.is_up;
     }
   }
-  // With a majority, any two cold starts share a witness and so get different generations.
+  // With a majority, any two cold starts share a witness, which orders their generations.
   const bool has_majority = 2 * absent_ids.size() < witnesses.nodes.size();
   if (has_majority && absent_up_count <= witnesses.max_absent_count) return {};
   return make_error(ErrorCode::Unavailable,

@@ -20,6 +20,10 @@ struct ColdStartPlan {
 // Decides whether the senders of `replies` suffice for a cold start.
 Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const StateReply> replies);
 
+// Returns the lowest generation above `highest_generation` that belongs to monitor `id`. No two
+// monitors share one, because a rolled-back monitor can join two concurrent cold starts.
+uint64_t choose_generation(const Members& members, MonitorId id, uint64_t highest_generation);
+
 // Collects the storage nodes' recent witness reports.
 class WitnessRegistry {
  public:
@@ -35,8 +39,9 @@ class WitnessRegistry {
 
   // Fails if any node has seen a commit that a log ending at `last_position` lacks.
   Result<void> check_no_later_commit(const PaxosPosition& last_position) const;
-  // Fails unless enough nodes of the applied map have reported at least `min_generation`.
-  Result<void> check_enough_reports(uint64_t min_generation) const;
+  // Fails unless enough nodes of the applied map have reported, with exactly `min_generation` if
+  // that is given.
+  Result<void> check_enough_reports(std::optional<uint64_t> min_generation = std::nullopt) const;
 
  private:
   struct ReceivedReport {

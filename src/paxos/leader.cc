@@ -183,7 +183,6 @@ void Leader::finish_proposal(uint64_t index, Bytes result) {
     RECKON_COUNT_EVENT("paxos_leader_elected");
     spdlog::info("monitor {} leads in ballot {}.{} from index {}", context_.options.id,
                  ballot_.generation, ballot_.round, index);
-    acceptor_.finish_cold_start_if_committed();
     phase_ = Phase::Ready;
     return context_.state_machine.start_leading();
   }

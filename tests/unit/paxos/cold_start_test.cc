@@ -1,6 +1,7 @@
+#include "paxos/cold_start.h"
+
 #include <gmock/gmock.h>
 
-#include "paxos/applier.h"
 #include "unit/paxos/test_cluster.h"
 
 namespace reckon::paxos {
@@ -109,9 +110,34 @@ TEST_F(PaxosColdStart, EmptyMajorityWaitsUntilDeclaredLost) {
   EXPECT_TRUE(cluster_.collect_hashes(cluster_.wait_for_convergence()[0]).contains(map.hash));
 }
 
+// An operator who sees a monitor vote may erase the next monitor's disk.
+TEST_F(PaxosColdStart, EmptyMonitorVotesOnlyOnceItsStateIsOnDisk) {
+  const TestMap map = cluster_.commit_command();
+  cluster_.get_machine(0).get_disk().get_options() = {.min_latency = 400ms, .max_latency = 400ms};
+  cluster_.restart_monitor(0, DiskSnapshot{});
+  cluster_.restart_monitor(1);
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return cluster_.get_status(0).role != ReplicaRole::Learner; }));
+  cluster_.get_machine(0).crash(CrashMode::PowerLoss);
+  cluster_.start_monitor(0);
+  EXPECT_TRUE(cluster_.collect_hashes(0).contains(map.hash));
+}
+
 TEST_F(PaxosColdStart, EmptyDirectoriesNeverFormANewCluster) {
   for (const uint32_t id : ids_) cluster_.restart_monitor(id, DiskSnapshot{});
   expect_waiting_for("reckon cluster init");
+}
+
+TEST(PaxosGeneration, NoTwoMonitorsChooseTheSame) {
+  const Members members = {{MonitorId{0}, "a:1"}, {MonitorId{3}, "b:1"}, {MonitorId{4}, "c:1"}};
+  std::map<uint64_t, MonitorId> owners;
+  for (uint64_t highest_generation = 0; highest_generation < 10; ++highest_generation) {
+    for (const auto& [id, address] : members) {
+      const uint64_t generation = choose_generation(members, id, highest_generation);
+      EXPECT_GT(generation, highest_generation);
+      EXPECT_EQ(owners.emplace(generation, id).first->second, id);
+    }
+  }
 }
 
 }  // namespace
