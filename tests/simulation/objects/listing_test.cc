@@ -1,0 +1,162 @@
+#include <numeric>
+
+#include "client/key_lister.h"
+#include "common/event_counter.h"
+#include "simulation/objects/object_cluster.h"
+
+namespace reckon::simulation {
+namespace {
+
+// Names in order, each with its version, or with 0 for a common prefix.
+using Listing = std::vector<std::pair<std::string, Version>>;
+
+class ListingTest : public ObjectClusterTest {
+ protected:
+  std::string draw_text(size_t min_size, size_t max_size) {
+    std::string text(cluster.get_random().draw_integer(min_size, max_size), '\0');
+    for (char& byte : text) byte = cluster.get_random().draw_element({'\0', '/', '0', 'a', '\xff'});
+    return text;
+  }
+
+  void put_key(const std::string& key) { versions[key] = put_data(key, key, {.tag = key}).value(); }
+
+  void change_random_keys(size_t change_count) {
+    for (size_t index = 0; index < change_count; ++index) {
+      const auto existing = versions.lower_bound(draw_text(1, 6));
+      if (existing == versions.end() || cluster.get_random().draw_bool(0.7)) {
+        put_key(draw_text(1, 6));
+      } else {
+        ASSERT_TRUE(remove_key(existing->first));
+        versions.erase(existing);
+      }
+    }
+  }
+
+  Listing compute_expected_listing(const ListOptions& options) const {
+    std::map<std::string, Version> entries;
+    for (const auto& [key, version] : versions) {
+      if (!key.starts_with(options.prefix)) continue;
+      const size_t offset = key.find(options.delimiter, options.prefix.size());
+      if (options.delimiter.empty() || offset == std::string::npos) {
+        entries[key] = version;
+      } else {
+        entries[key.substr(0, offset + options.delimiter.size())] = 0;
+      }
+    }
+    return {entries.upper_bound(options.start_after), entries.end()};
+  }
+
+  Listing list_all_pages(ListOptions options) {
+    Listing listing;
+    while (true) {
+      const ListPage page = cluster.wait_for(list_objects(router, kPool, options)).value();
+      std::map<std::string, Version> entries;
+      for (const auto& [key, stat] : page.objects) {
+        entries[key] = stat.version;
+        EXPECT_EQ(stat.tag, key);
+        EXPECT_EQ(stat.size_bytes, key.size());
+      }
+      for (const std::string& prefix : page.common_prefixes) entries[prefix] = 0;
+      EXPECT_TRUE(std::ranges::is_sorted(page.objects, {}, &ListedObject::key));
+      EXPECT_EQ(entries.size(), page.objects.size() + page.common_prefixes.size());
+      listing.insert(listing.end(), entries.begin(), entries.end());
+      if (!page.next_start_after) return listing;
+      EXPECT_EQ(entries.size(), options.limit);
+      options.start_after = *page.next_start_after;
+    }
+  }
+
+  void check_random_listings(size_t listing_count) {
+    ASSERT_EQ(list_all_pages({}), compute_expected_listing({}));
+    for (size_t index = 0; index < listing_count; ++index) {
+      const ListOptions options{draw_text(0, 2), draw_text(0, 2), draw_text(0, 3),
+                                cluster.get_random().draw_element<size_t>({1, 7, 100})};
+      ASSERT_EQ(list_all_pages(options), compute_expected_listing(options));
+    }
+  }
+
+  void drop_requests(std::set<MessageType> types) {
+    cluster.get_network().set_frame_filter([types = std::move(types)](const SentFrame& sent) {
+      return types.contains(sent.frame.type) ? FrameAction::Drop : FrameAction::Deliver;
+    });
+  }
+
+  // Leaves every node without the writes that were made while it was down.
+  void restart_nodes_without_recovery() {
+    drop_requests({CopyRequest::kType});
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      node.crash();
+      change_random_keys(100);
+      node.start();
+      ASSERT_TRUE(cluster.run_until(
+          [&] { return cluster.get_latest_map()->get_liveness(node.get_id()).is_up; }));
+      cluster.run_for(1s);
+    }
+  }
+
+  std::map<std::string, Version> versions;
+};
+
+TEST_F(ListingTest, MatchesAnOrderedMap) {
+  check_random_listings(5);
+  change_random_keys(1000);
+  check_random_listings(200);
+}
+
+TEST_F(ListingTest, ShowsALargeObjectButNotItsChunks) {
+  ASSERT_TRUE(put_data(kKey, generate_data(1000)));
+  const ListPage page = cluster.wait_for(list_objects(router, kPool, {})).value();
+  ASSERT_EQ(page.objects.size(), 1);
+  EXPECT_EQ(page.objects[0].stat.size_bytes, 1000);
+  EXPECT_EQ(page.objects[0].stat.modified_time, get_object(kKey)->stat.modified_time);
+}
+
+TEST_F(ListingTest, PageCostsOneRequestPerNodeAndFewExtraRows) {
+  for (int index = 0; index < 3000; ++index) put_key(fmt::format("{}/{:04}", index % 3, index));
+  const auto row_counts = std::make_shared<std::vector<size_t>>();
+  cluster.get_network().add_frame_observer([row_counts](const SentFrame& sent) {
+    if (sent.frame.kind != FrameKind::Reply || sent.frame.type != ListRequest::kType) return;
+    row_counts->push_back(decode<ListRequest::Reply>(sent.frame.body)->body.batch.entries.size());
+  });
+  for (const char* delimiter : {"", "/"}) {
+    row_counts->clear();
+    ASSERT_TRUE(
+        cluster.wait_for(list_objects(router, kPool, {.delimiter = delimiter, .limit = 100})));
+    EXPECT_EQ(row_counts->size(), cluster.get_nodes().size());
+    EXPECT_LE(std::reduce(row_counts->begin(), row_counts->end()), 200);
+  }
+}
+
+TEST_F(ListingTest, ContinuesWhenANodeIsKilledOrPaused) {
+  change_random_keys(300);
+  cluster.get_node(NodeId{0}).crash();
+  check_random_listings(10);
+  cluster.get_node(NodeId{1}).get_process().pause();
+  check_random_listings(10);
+}
+
+TEST_F(ListingTest, IsExactWhileNoMemberHasTheWholeHistory) {
+  change_random_keys(500);
+  restart_nodes_without_recovery();
+  const uint64_t merge_count = get_event_counter("pg_list_through_holders");
+  check_random_listings(100);
+  EXPECT_GT(get_event_counter("pg_list_through_holders"), merge_count + 100);
+}
+
+TEST_F(ListingTest, FailsRatherThanOmitKeysWithoutAReachableHolder) {
+  restart_nodes_without_recovery();
+  drop_requests({CopyRequest::kType, ScanStoreRequest::kType});
+  EXPECT_EQ(get_outcome(cluster.wait_for(list_objects(router, kPool, {}))), "unavailable");
+}
+
+TEST_F(ListingTest, RefusesInvalidArguments) {
+  for (const ListOptions& options : {ListOptions{.limit = 0}, ListOptions{.limit = 10'001},
+                                     ListOptions{.prefix = std::string(1025, 'p')}}) {
+    EXPECT_EQ(get_outcome(cluster.wait_for(list_objects(router, kPool, options))),
+              "invalid_argument");
+  }
+  EXPECT_EQ(get_outcome(cluster.wait_for(list_objects(router, "absent", {}))), "pool_not_found");
+}
+
+}  // namespace
+}  // namespace reckon::simulation
