@@ -5,7 +5,7 @@
 
 namespace reckon {
 
-Index::CheckpointWriter begin_checkpoint(StoreState& state, LogPosition position) {
+Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
   Checkpoint checkpoint{.position = position,
                         .objects = state.objects.get_state(),
                         .replicas = state.replicas.save_state(),
@@ -62,7 +62,7 @@ Task<void> Checkpointer::write_checkpoint() {
   }
   checkpoint_length_ = log_.get_length();
   const auto write_index =
-      std::make_shared<Index::CheckpointWriter>(begin_checkpoint(state_, log_.end_batch()));
+      std::make_shared<Index::BlockingWork>(begin_checkpoint(state_, log_.end_batch()));
   co_await log_.sync_records();
 
   is_writing_index_ = true;

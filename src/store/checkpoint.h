@@ -17,7 +17,7 @@ struct Checkpoint {
 
 // Captures `state`, which reflects the log up to `position`. The log must be durable up to there
 // before the returned function is called. See Index::begin_checkpoint().
-Index::CheckpointWriter begin_checkpoint(StoreState& state, LogPosition position);
+Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position);
 
 // Writes checkpoints, and removes the segments that a checkpoint has made unnecessary.
 class Checkpointer {

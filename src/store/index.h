@@ -27,7 +27,7 @@ class IndexCursor {
 class Index {
  public:
   // Blocks, and may run on any thread. It may be called again after NoSpace.
-  using CheckpointWriter = absl::AnyInvocable<Result<void>()>;
+  using BlockingWork = absl::AnyInvocable<Result<void>()>;
 
   virtual ~Index() = default;
 
@@ -50,8 +50,11 @@ class Index {
 
   // Returns a function that atomically makes the present contents durable. Once it has succeeded,
   // call finish_checkpoint(). Changes may continue meanwhile.
-  virtual CheckpointWriter begin_checkpoint() = 0;
+  virtual BlockingWork begin_checkpoint() = 0;
   virtual void finish_checkpoint() = 0;
+  // Returns a function that verifies the files. It fails unless the next checkpoint will repair
+  // any damage.
+  virtual BlockingWork begin_scrub() = 0;
   virtual uint64_t get_disk_bytes() const = 0;
 };
 

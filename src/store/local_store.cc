@@ -28,7 +28,7 @@ class LocalStore final : public Store {
     schedule_maintenance();
   }
 
-  StoreId get_store_id() const override { return state_->store_id; }
+  StoreId get_store_id() const override { return state_->identity.store_id; }
 
   StoreUsage get_usage() const override {
     StoreUsage usage = state_->segments.get_usage();

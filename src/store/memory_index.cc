@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <atomic>
 #include <map>
 
 #include "store/index_row.h"
@@ -82,9 +83,15 @@ class MemoryIndex final : public Index {
 
   uint64_t get_change_count() const override { return next_file_.rows.size(); }
 
-  CheckpointWriter begin_checkpoint() override {
+  BlockingWork begin_checkpoint() override {
     ++last_number_;
-    add_snapshot_rows(next_file_.rows.size());
+    if (has_damaged_file_->exchange(false)) {
+      snapshot_key_.clear();
+      snapshot_start_number_ = last_number_;
+      add_snapshot_rows(rows_.size());
+    } else {
+      add_snapshot_rows(next_file_.rows.size());
+    }
     set_file_size(last_number_, get_encoded_size(next_file_));
     CheckpointFile file{next_file_.first_required_number, std::exchange(next_file_.rows, {})};
     return [&file_system = file_system_, number = last_number_, file = std::move(file)] {
@@ -96,6 +103,20 @@ class MemoryIndex final : public Index {
     while (file_sizes_.begin()->first < next_file_.first_required_number) {
       disk_bytes_ -= file_sizes_.extract(file_sizes_.begin()).mapped();
     }
+  }
+
+  BlockingWork begin_scrub() override {
+    return
+        [&file_system = file_system_, files = file_sizes_, has_damaged_file = has_damaged_file_] {
+          for (const auto& [number, size] : files) {
+            const auto contents =
+                read_checksummed_file(file_system, make_numbered_name(kFilePrefix, number));
+            // A concurrent checkpoint creates and removes files.
+            if (!contents && !has_error_code(contents, ErrorCode::NotFound))
+              *has_damaged_file = true;
+          }
+          return Result<void>();
+        };
   }
 
   uint64_t get_disk_bytes() const override { return disk_bytes_; }
@@ -143,6 +164,7 @@ class MemoryIndex final : public Index {
   std::string snapshot_key_;
   std::map<uint64_t, uint64_t> file_sizes_;
   uint64_t disk_bytes_ = 0;
+  std::shared_ptr<std::atomic<bool>> has_damaged_file_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace

@@ -103,7 +103,7 @@ class RocksDbIndex final : public Index {
 
   uint64_t get_change_count() const override { return changes_->get_change_count(); }
 
-  CheckpointWriter begin_checkpoint() override {
+  BlockingWork begin_checkpoint() override {
     changes_->sort_last_run();
     checkpoint_changes_ = std::exchange(changes_, std::make_shared<ChangeBuffer>());
     return [database = database_, changes = checkpoint_changes_] {
@@ -115,6 +115,12 @@ class RocksDbIndex final : public Index {
     handle_ = database_->get_handle();
     disk_bytes_ = database_->get_disk_bytes();
     checkpoint_changes_.reset();
+  }
+
+  BlockingWork begin_scrub() override {
+    return [owner = database_, handle = handle_] {
+      return handle == nullptr ? Result<void>() : convert_status(handle->VerifyChecksum());
+    };
   }
 
   uint64_t get_disk_bytes() const override { return disk_bytes_; }

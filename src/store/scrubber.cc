@@ -1,6 +1,7 @@
 #include "store/scrubber.h"
 
 #include "common/event_counter.h"
+#include "common/result.h"
 
 namespace reckon {
 namespace {
@@ -19,7 +20,7 @@ Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader
       reader_(reader),
       checkpointer_(checkpointer),
       timer_(scheduler),
-      task_(scheduler, [this] { return scrub_objects(); }) {
+      task_(scheduler, [this] { return run_scrub(); }) {
   schedule_scrub();
 }
 
@@ -32,8 +33,18 @@ void Scrubber::schedule_scrub() {
   timer_.start(interval - std::min(interval, get_scrub_age()), [this] { request_scrub(); });
 }
 
-Task<void> Scrubber::scrub_objects() {
+Task<void> Scrubber::run_scrub() {
   timer_.cancel();
+  co_await scrub_objects();
+  co_await scrub_other_files();
+  RECKON_COUNT_EVENT("store_scrub_completed");
+  state_.scrub = {.completion_time = scheduler_.get_wall_time()};
+  // Also moves the start of replay past any corrupt record.
+  checkpointer_.request_checkpoint();
+  schedule_scrub();
+}
+
+Task<void> Scrubber::scrub_objects() {
   for (auto objects = take_next_objects(); !objects.empty(); objects = take_next_objects()) {
     uint64_t byte_count = 0;
     for (const IndexedObject& object : objects) {
@@ -45,10 +56,20 @@ Task<void> Scrubber::scrub_objects() {
     co_await sleep_for(scheduler_, std::max<Duration>(kDelayPerObject * objects.size(),
                                                       kDelayPerMebibyte * byte_count / kMiB));
   }
-  RECKON_COUNT_EVENT("store_scrub_completed");
-  state_.scrub = {.completion_time = scheduler_.get_wall_time()};
-  checkpointer_.request_checkpoint();
-  schedule_scrub();
+}
+
+// Otherwise damage to these could accumulate on many nodes, unnoticed until all of them restart.
+Task<void> Scrubber::scrub_other_files() {
+  const Result<void> scrubbed = co_await compute_in_background(
+      scheduler_,
+      [&file_system = state_.file_system, identity = state_.identity,
+       scrub_index = state_.index->begin_scrub()]() mutable -> Result<void> {
+        RECKON_RETURN_IF_ERROR(scrub_index());
+        return save_identity(file_system, identity);
+      });
+  if (!scrubbed && !has_error_code(scrubbed, ErrorCode::NoSpace)) {
+    scheduler_.stop_with_error(scrubbed.error());
+  }
 }
 
 std::vector<IndexedObject> Scrubber::take_next_objects() {

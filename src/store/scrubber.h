@@ -5,8 +5,8 @@
 
 namespace reckon {
 
-// Reads every object once per scrub interval, at a limited rate, so that corruption is found while
-// other holders still have intact copies. Checkpoints save its progress.
+// Reads every object and the index once per scrub interval, at a limited rate, so that corruption
+// is found while other holders still have intact copies. Checkpoints save its progress.
 class Scrubber {
  public:
   Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader,
@@ -17,7 +17,9 @@ class Scrubber {
 
  private:
   void schedule_scrub();
+  Task<void> run_scrub();
   Task<void> scrub_objects();
+  Task<void> scrub_other_files();
   // Returns the next keys and advances the progress past them. Empty at the end of the store.
   std::vector<IndexedObject> take_next_objects();
 

@@ -6,6 +6,8 @@ namespace reckon {
 namespace {
 
 constexpr size_t kMaxBatchSize = 8 * kMiB;
+constexpr size_t kMaxSpareBufferCount = 4;
+constexpr Duration kSpareBufferLifetime = 2s;
 // A batch with an object of this size bypasses the page cache. See journal/disk-io.md.
 constexpr size_t kLargeObjectSize = 256 * kKiB;
 // The first write to a preallocated block also updates the file's metadata, which doubles the
@@ -25,6 +27,7 @@ SegmentLog::SegmentLog(Scheduler& scheduler, SegmentTable& segments, const Recor
       codec_(codec),
       statistics_(statistics),
       buffer_position_(end.position),
+      spare_buffer_timer_(scheduler),
       length_(end.length),
       durable_record_count_(end.length.record_count),
       file_creator_(scheduler, [this] { return create_files(); }),
@@ -48,6 +51,10 @@ RecordLocation SegmentLog::append_record(LogRecord& record) {
 }
 
 RecordLocation SegmentLog::encode_record(const LogRecord& record, std::string_view data) {
+  if (buffer_.empty() && !spare_buffers_.empty()) {
+    buffer_ = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
   const size_t start = buffer_.size();
   const RecordLocation location = RecordCodec::compute_location(
       record, data.size(), {buffer_position_.segment, buffer_position_.offset + start});
@@ -72,9 +79,8 @@ LogPosition SegmentLog::end_batch() {
   average_batch_size_ =
       (average_batch_size_ * (kAverageWindow - 1) + buffer_.size()) / kAverageWindow;
 
-  const auto owner = std::make_shared<const Buffer>(std::exchange(buffer_, {}));
-  batches_.push_back({buffer_position_, Bytes(owner, *owner), length_.record_count,
-                      std::exchange(has_large_object_, false)});
+  batches_.push_back({buffer_position_, std::make_shared<Buffer>(std::exchange(buffer_, {})),
+                      length_.record_count, std::exchange(has_large_object_, false)});
   buffer_position_ = end.get_next_position();
   return buffer_position_;
 }
@@ -118,13 +124,14 @@ Task<void> SegmentLog::write_next_batch() {
   co_await write_batch(batches_.front());
   write_start_time_.reset();
   durable_record_count_ = batches_.front().record_count;
+  recycle_buffer(std::move(*batches_.front().buffer));
   batches_.pop_front();
   if (durable_record_count_ < requested_record_count_) writer_.request_run();
   segments_.request_space_measurement();
   notify_waiters();
 }
 
-Task<void> SegmentLog::write_batch(Batch batch) {
+Task<void> SegmentLog::write_batch(const Batch& batch) {
   const auto [segment, offset] = batch.position;
   const bool is_half_full = offset >= segments_.reserve_segment(segment) / 2;
   if (const SegmentNumber last = is_half_full ? segment + 1 : segment;
@@ -165,15 +172,23 @@ Task<void> SegmentLog::create_files() {
 }
 
 Bytes SegmentLog::add_zero_fill(const Batch& batch) {
-  const LogPosition end{batch.position.segment, batch.position.offset + batch.contents.size()};
+  const LogPosition end{batch.position.segment, batch.position.offset + batch.buffer->size()};
   if (end <= initialized_end_ || batch.has_large_object || average_batch_size_ >= kSmallBatchSize) {
-    return batch.contents;
+    return {batch.buffer, *batch.buffer};
   }
   const uint64_t fill_end = (end.offset + kZeroFillSize) / File::kPageSize * File::kPageSize;
   initialized_end_ = {end.segment, std::min(fill_end, segments_.reserve_segment(end.segment))};
   std::string contents(initialized_end_.offset - batch.position.offset, '\0');
-  batch.contents.view().copy(contents.data(), contents.size());
+  batch.buffer->copy(contents.data(), contents.size());
   return Bytes::from_string(std::move(contents));
+}
+
+void SegmentLog::recycle_buffer(Buffer buffer) {
+  buffer.clear();
+  if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(std::move(buffer));
+  if (!spare_buffer_timer_.is_running()) {
+    spare_buffer_timer_.start(kSpareBufferLifetime, [this] { spare_buffers_.clear(); });
+  }
 }
 
 void SegmentLog::notify_waiters() {
@@ -194,7 +209,8 @@ std::optional<Bytes> SegmentLog::find_buffered_range(LogPosition position, size_
   const auto next = std::ranges::upper_bound(batches_, position, {}, &Batch::position);
   if (next == batches_.begin()) return std::nullopt;
   const Batch& batch = *std::prev(next);
-  return batch.contents.slice(position.offset - batch.position.offset, size);
+  return Bytes::copy_from(
+      std::string_view(*batch.buffer).substr(position.offset - batch.position.offset, size));
 }
 
 void SegmentLog::read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done) {

@@ -54,7 +54,7 @@ class SegmentLog {
 
   struct Batch {
     LogPosition position;
-    Bytes contents;
+    std::shared_ptr<Buffer> buffer;
     // The record count of the log after its last record.
     uint64_t record_count = 0;
     bool has_large_object = false;
@@ -68,9 +68,10 @@ class SegmentLog {
   RecordLocation encode_record(const LogRecord& record, std::string_view data);
   std::optional<Bytes> find_buffered_range(LogPosition position, size_t size) const;
   Task<void> write_next_batch();
-  Task<void> write_batch(Batch batch);
+  Task<void> write_batch(const Batch& batch);
   Task<void> create_files();
   Bytes add_zero_fill(const Batch& batch);
+  void recycle_buffer(Buffer buffer);
   void notify_waiters();
 
   Scheduler& scheduler_;
@@ -85,6 +86,9 @@ class SegmentLog {
   uint64_t average_batch_size_ = 0;
   // Ended and not yet durable, in log order.
   std::deque<Batch> batches_;
+  // Reused, because page faults on a new buffer cost more than filling it.
+  std::vector<Buffer> spare_buffers_;
+  Timer spare_buffer_timer_;
 
   LogLength length_;
   uint64_t requested_record_count_ = 0;

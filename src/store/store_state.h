@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/replica_table.h"
+#include "store/store_identity.h"
 
 namespace reckon {
 
@@ -14,24 +15,26 @@ struct ScrubProgress {
 
 // Everything that is recovered when a store is opened.
 struct StoreState {
-  StoreState(Scheduler& scheduler, FileSystem& file_system, StoreOptions store_options, StoreId id,
-             std::unique_ptr<Index> opened_index)
-      : options(std::move(store_options)),
-        store_id(id),
-        codec(id),
+  StoreState(Scheduler& scheduler, FileSystem& directory, StoreOptions store_options,
+             const StoreIdentity& store_identity, std::unique_ptr<Index> opened_index)
+      : file_system(directory),
+        options(std::move(store_options)),
+        identity(store_identity),
+        codec(identity.store_id),
         index(std::move(opened_index)),
         segments(scheduler, file_system, *index, options),
         objects(*index, segments),
         replicas(*index, objects) {}
 
+  FileSystem& file_system;
   const StoreOptions options;
-  const StoreId store_id;
+  const StoreIdentity identity;
   const RecordCodec codec;
   const std::unique_ptr<Index> index;
   SegmentTable segments;
   ObjectIndex objects;
   ReplicaTable replicas;
-  ScrubProgress scrub;
+  ScrubProgress scrub{.completion_time = identity.creation_time};
   StoreStatistics statistics;
 };
 

@@ -127,6 +127,16 @@ TEST_F(StoreMaintenanceTest, ScrubFindsCorruptionAndACopyRepairsIt) {
   EXPECT_TRUE(has_object(objects[40]));
 }
 
+TEST_F(StoreMaintenanceTest, ScrubRepairsTheIdentityAndTheIndexFiles) {
+  const std::vector<StoredObject> objects = put_objects(500);
+  for (const std::string& name : disk.list_files()) {
+    if (!name.starts_with("segment-")) disk.corrupt_byte(name, 20);
+  }
+  run_for(options.scrub_interval + 1min);
+  ASSERT_TRUE(restart_store());
+  for (const StoredObject& object : objects) ASSERT_TRUE(has_object(object));
+}
+
 TEST_F(StoreMaintenanceTest, CompactionReportsCorruptRecordsAndMovesThoseAfterThem) {
   const std::vector<StoredObject> objects = put_objects(200);
   corrupt_text(objects[0].key);

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "runtime/file_system.h"
+#include "runtime/scheduler.h"
+#include "store/store_options.h"
+
+namespace reckon {
+
+// Covers the identity file, the log and the index. It is the first byte of the identity.
+inline constexpr uint8_t kStoreFormatVersion = 1;
+
+struct StoreIdentity {
+  uint8_t format_version = kStoreFormatVersion;
+  ClusterId cluster_id;
+  NodeId node_id;
+  StoreId store_id;
+  IndexKind index_kind{};
+  WallTime creation_time;
+};
+
+// Reads the identity and checks it against `options`, or creates one if there is no store. Blocks.
+Result<StoreIdentity> load_identity(Scheduler& scheduler, FileSystem& file_system,
+                                    const StoreOptions& options);
+// Durably replaces the identity file. Blocks.
+Result<void> save_identity(FileSystem& file_system, const StoreIdentity& identity);
+
+}  // namespace reckon
