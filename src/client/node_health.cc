@@ -2,6 +2,12 @@
 
 namespace reckon {
 
+void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
+  State& state = get_state(node);
+  state.last_reply_time = time;
+  state.is_suspect = false;
+}
+
 void NodeHealth::mark_suspect(NodeId node, MonotonicTime time) {
   State& state = get_state(node);
   state.is_suspect = true;

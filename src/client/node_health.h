@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "client/send_window.h"
 #include "common/ids.h"
-#include "common/units.h"
 
 namespace reckon {
 
@@ -13,7 +13,7 @@ class NodeHealth {
   // A suspect node gets one request in each such interval, to find out whether it has recovered.
   static constexpr Duration kProbeInterval = 500ms;
 
-  void record_reply(NodeId node, MonotonicTime time) { get_state(node) = {time}; }
+  void record_reply(NodeId node, MonotonicTime time);
   // Records that `node` is silent or unreachable. Its next reply clears the mark.
   void mark_suspect(NodeId node, MonotonicTime time);
 
@@ -25,11 +25,15 @@ class NodeHealth {
   // uses up the probe of this interval.
   bool try_select_node(NodeId node, MonotonicTime time);
 
+  // Applies to Channel::Data.
+  SendWindow& get_send_window(NodeId node) { return get_state(node).send_window; }
+
  private:
   struct State {
     MonotonicTime last_reply_time = MonotonicTime::min();
     bool is_suspect = false;
     MonotonicTime next_probe_time;
+    SendWindow send_window;
   };
 
   State& get_state(NodeId node);

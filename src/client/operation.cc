@@ -68,8 +68,10 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
   if (session_ == nullptr) return false;
   MapTracker& map_tracker = session_->map_tracker;
   const MonotonicTime time = session_->context.scheduler.get_time();
-  const NodeId node = remove_send(send_number);
+  const Send send = remove_send(send_number);
+  const NodeId node = send.node;
   session_->context.node_health.record_reply(node, time);
+  session_->context.node_health.get_send_window(node).record_reply(send.window_entry, time);
 
   // The map update must not make this operation send again before its reply is evaluated.
   boost::intrusive_ptr<Operation> self = std::exchange(self_, nullptr);
@@ -89,18 +91,20 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
 void Operation::handle_call_error(uint32_t send_number, const Error& error) {
   if (!self_) return;
   const MonotonicTime time = session_->context.scheduler.get_time();
-  const NodeId node = remove_send(send_number);
+  const Send send = remove_send(send_number);
+  const NodeId node = send.node;
+  session_->context.node_health.get_send_window(node).record_failure(send.window_entry);
   session_->context.node_health.mark_suspect(node, time);
   if (error.code == ErrorCode::Timeout) send_options_.timeout *= 2;
   record_failure(node, {error.code, fmt::format("storage node {}: {}", node, error.message)});
   if (!fail_if_final(time)) ensure_send(time);
 }
 
-NodeId Operation::remove_send(uint32_t send_number) {
+Operation::Send Operation::remove_send(uint32_t send_number) {
   auto* const send = std::ranges::find(sends_in_flight_, send_number, &Send::number);
-  const NodeId node = send->node;
+  const Send removed_send = *send;
   sends_in_flight_.erase(send);
-  return node;
+  return removed_send;
 }
 
 void Operation::record_failure(NodeId node, const Error& error) {
@@ -220,7 +224,11 @@ void Operation::ensure_send(MonotonicTime time) {
   if (targets.empty()) {
     last_error_ = {ErrorCode::Unavailable, fmt::format("no storage node is up for pg {}", pg_)};
   }
-  if (!was_shed) session_->map_tracker.poll_map();
+  const bool are_windows_closed = !targets.empty() && failed_nodes_.empty();
+  if (are_windows_closed && !last_error_) {
+    last_error_ = {ErrorCode::Overloaded, fmt::format("storage node {} is overloaded", targets[0])};
+  }
+  if (!was_shed && !are_windows_closed) session_->map_tracker.poll_map();
   start_timer(schedule_.get_next_delay());
 }
 
@@ -231,6 +239,7 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
     // Successive sends start from successive targets, so that retries do not dwell on one.
     const NodeId node = targets[(send_count_ + index) % targets.size()];
     if (absl::c_linear_search(failed_nodes_, node) || find_useful_send({node}) != nullptr) continue;
+    if (!session_->context.node_health.get_send_window(node).is_open(time)) continue;
     if (session_->context.node_health.try_select_node(node, time)) return node;
     if (!suspect_target) suspect_target = node;
   }
@@ -240,6 +249,10 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
 void Operation::send_to_node(NodeId node, MonotonicTime time) {
   const ClusterMap& map = *session_->map_tracker.get_routing_map()->get_map();
   sends_in_flight_.push_back({++send_count_, node, map.get_liveness(node).boot_id});
+  if (send_options_.channel == Channel::Data) {
+    sends_in_flight_.back().window_entry =
+        session_->context.node_health.get_send_window(node).record_send(time);
+  }
   send_request(map.find_node(node)->address, time);
   ++unrefused_send_count_;
   start_timer(std::min(reply_delay_, schedule_.get_deadline() - time));

@@ -77,6 +77,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
     uint32_t number = 0;
     NodeId node;
     BootId boot_id;
+    SendWindow::Send window_entry;
   };
 
   // Returns whether the reply is the result of the operation.
@@ -85,7 +86,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_timer();
   void handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time);
 
-  NodeId remove_send(uint32_t send_number);
+  Send remove_send(uint32_t send_number);
   void record_failure(NodeId node, const Error& error);
   bool is_last_error_final(MonotonicTime time) const;
   // Returns whether the operation has failed for good.

@@ -35,8 +35,9 @@ void read_positive_size(ConfigReader& reader, std::string_view key, uint64_t& si
   if (size_bytes == 0) reader.reject(key, "must be greater than 0");
 }
 
-DaemonConfig read_daemon_config(ConfigReader& reader) {
+DaemonConfig read_daemon_config(ConfigReader& reader, Role role) {
   DaemonConfig config{.connection = read_client_config(reader)};
+  config.connection.key.role = role;
   read_choice(reader, "log.level", config.log.level,
               {{"debug", spdlog::level::debug},
                {"info", spdlog::level::info},
@@ -87,7 +88,7 @@ Result<NodeConfig> load_node_config(const std::string& path,
                                     const std::vector<std::string>& overrides) {
   Result<ConfigReader> reader = ConfigReader::open(path, overrides);
   RECKON_RETURN_IF_ERROR(reader);
-  NodeConfig config{.daemon = read_daemon_config(*reader)};
+  NodeConfig config{.daemon = read_daemon_config(*reader, Role::Node)};
   read_node_options(*reader, config.node);
   read_store_options(*reader, config.store);
   RECKON_RETURN_IF_ERROR(reader->finish());
@@ -101,14 +102,13 @@ Result<MonitorConfig> load_monitor_config(const std::string& path,
                                           const std::vector<std::string>& overrides) {
   Result<ConfigReader> reader = ConfigReader::open(path, overrides);
   RECKON_RETURN_IF_ERROR(reader);
-  MonitorConfig config{.daemon = read_daemon_config(*reader)};
+  MonitorConfig config{.daemon = read_daemon_config(*reader, Role::Monitor)};
   MonitorOptions& options = config.monitor;
   read_failure_detector_options(*reader, options.lease_duration, options.failure_detector);
   RECKON_RETURN_IF_ERROR(reader->finish());
 
   options.monitors = assign_monitor_ids(config.daemon.connection.monitor_addresses);
   options.monitor_key = config.daemon.connection.key;
-  options.monitor_key.role = Role::Monitor;
   return config;
 }
 

@@ -156,7 +156,12 @@ void TlsTransport::finish_handshake(Connection& connection) {
   ++handshake_count_;
   connection.handshake_timer.cancel();
   connections_.mark_established(connection);
-  if (connection.is_control()) {
+  // Replication completes requests that were already admitted, so it precedes new client requests.
+  const Role role =
+      connection.is_inbound() ? connection.stream.get_session().get_peer_key()->role : key_.role;
+  const bool is_replication =
+      role == Role::Node && connection.stream.get_session().get_channel() == Channel::Data;
+  if (connection.is_control() || is_replication) {
     loop_.set_watch_priority(connection.stream.get_socket().get(), EventLoop::Priority::High);
   }
 }
