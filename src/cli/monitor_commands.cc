@@ -51,8 +51,9 @@ Result<void> run_monitor_lost(AdminConnection& admin, const MonitorArguments& ar
   const MonitorId id{arguments.id};
   std::vector<Address> addresses;
   for (const auto& [monitor, status, epoch] : survey->entries) {
-    if (status && monitor.id == id) {
-      return make_error(ErrorCode::Unsafe, "monitor {} is running at {}", id, monitor.address);
+    if (monitor.id == id && epoch != Epoch{}) {
+      return make_error(ErrorCode::Unsafe, "monitor {} is running with its state at {}", id,
+                        monitor.address);
     }
     if (status) addresses.push_back(monitor.address);
   }

@@ -6,6 +6,9 @@ namespace {
 constexpr size_t kBootstrapAddressCount = 8;
 // A watch ends after one to two of these.
 constexpr Duration kWatchInterval = WatchMapRequest::kMaxWait / 2;
+// A reply and the next watch cost about a tenth of this, which bounds the share of the loop that
+// publication takes at any epoch rate (journal/monitor-load.md).
+constexpr Duration kPauseAfterEachReply = 300us;
 
 }  // namespace
 
@@ -22,35 +25,32 @@ MapPublisher::MapPublisher(const MonitorContext& context)
 }
 
 void MapPublisher::schedule_publication() {
-  timer_.start(0s, [this] { answer_watches(); });
+  const MonotonicTime now = context_.scheduler.get_time();
+  timer_.start(std::max(now, earliest_publication_time_) - now, [this] { answer_watches(); });
 }
 
 void MapPublisher::handle_watch(WatchMapRequest request,
                                 Responder<WatchMapRequest::Reply> responder) {
-  if (const Result<void> recovered = context_.check_recovered(); !recovered) {
-    return responder.send_result(forward_error(recovered));
-  }
-  const MonotonicTime now = context_.scheduler.get_time();
-  const Watch watch{request.map_stamp.epoch, now + kWatchInterval, responder};
-  if (!answer_watch(watch, now)) watches_.insert_or_assign(responder.get_connection(), watch);
-}
-
-bool MapPublisher::answer_watch(const Watch& watch, MonotonicTime now) const {
-  const MapHistory& history = context_.state.get_history();
-  if (history.get_stamp().epoch <= watch.epoch && now < watch.deadline) return false;
-  watch.responder.send_reply(
-      {context_.replica.get_commit_stamp(), history.make_node_update(watch.epoch)});
-  return true;
+  const Watch watch{request.map_stamp.epoch, context_.scheduler.get_time() + kWatchInterval,
+                    responder};
+  watches_.insert_or_assign(responder.get_connection(), watch);
+  if (watch.epoch < context_.state.get_history().get_stamp().epoch) schedule_publication();
 }
 
 void MapPublisher::answer_watches() {
+  const MapHistory& history = context_.state.get_history();
   const Result<void> recovered = context_.check_recovered();
   const MonotonicTime now = context_.scheduler.get_time();
-  std::erase_if(watches_, [&](const auto& entry) {
-    if (recovered) return answer_watch(entry.second, now);
-    entry.second.responder.send_result(forward_error(recovered));
+  const size_t reply_count = std::erase_if(watches_, [&](const auto& entry) {
+    const Watch& watch = entry.second;
+    if (history.get_stamp().epoch <= watch.epoch && now < watch.deadline) return false;
+    watch.responder.send_result(recovered.map([&] {
+      return WatchMapRequest::Reply{context_.replica.get_commit_stamp(),
+                                    history.make_node_update(watch.epoch)};
+    }));
     return true;
   });
+  earliest_publication_time_ = now + reply_count * kPauseAfterEachReply;
   timer_.start(kWatchInterval, [this] { answer_watches(); });
 }
 

@@ -10,7 +10,8 @@ class MapPublisher {
  public:
   explicit MapPublisher(const MonitorContext& context);
 
-  // Answers the waiting nodes after the current batch of committed entries.
+  // Answers the waiting nodes after the current batch of committed entries, or after a pause
+  // if it has just answered many.
   void schedule_publication();
 
  private:
@@ -21,14 +22,14 @@ class MapPublisher {
   };
 
   void handle_watch(WatchMapRequest request, Responder<WatchMapRequest::Reply> responder);
-  // Replies and returns true if there is a newer epoch or the deadline has passed.
-  bool answer_watch(const Watch& watch, MonotonicTime now) const;
+  // Replies to each watch that has a newer epoch or has reached its deadline.
   void answer_watches();
   Result<BootstrapRequest::Reply> make_bootstrap_reply() const;
 
   const MonitorContext& context_;
   // A later watch replaces an earlier one on the same connection.
   std::map<ConnectionId, Watch> watches_;
+  MonotonicTime earliest_publication_time_ = MonotonicTime::min();
   Timer timer_;
 };
 

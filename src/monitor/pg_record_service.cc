@@ -19,6 +19,8 @@ Task<Result<PgRecord>> PgRecordService::handle_request(ActivatePgRequest request
     RECKON_COUNT_EVENT("monitor_activation_waited_for_lease");
     co_await sleep_for(context_.scheduler, fence_time - now);
   }
+  // Only the wait needs them, so they stay out of the log.
+  request.sealed_members.clear();
   co_return co_await change_record(pg, std::move(request));
 }
 

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+
+add_executable(monitor_benchmark monitor_benchmark.cc)
+target_link_libraries(monitor_benchmark PRIVATE CLI11::CLI11 reckon_config reckon_monitor reckon_net
+                                                reckon_store)
