@@ -6,6 +6,16 @@
 #include "monitor/pg_health.h"
 
 namespace reckon {
+namespace {
+
+// Only a heartbeat from the epoch that marked the node down proves that it is still alive. A
+// delayed earlier one would bring a dead node back, and undo `reckon node lost`.
+bool can_return(const NodeRecord& record, const FailureDetector::Heartbeat& heartbeat) {
+  return !record.is_stopped &&
+         (!record.last_down_event || heartbeat.applied_epoch >= record.last_down_event->epoch);
+}
+
+}  // namespace
 
 LivenessService::LivenessService(const MonitorContext& context, EditQueue& edits,
                                  LeaseTable& leases)
@@ -99,7 +109,7 @@ void LivenessService::evaluate_node(const ClusterMap& map, NodeId id, Duration e
     if (reason && leases_.get_expiry(id, liveness.boot_id) <= context_.scheduler.get_time()) {
       mark_node_down(id, *reason);
     }
-  } else if (heartbeat != nullptr && !context_.state.get_node_record(id).is_stopped) {
+  } else if (heartbeat != nullptr && can_return(context_.state.get_node_record(id), *heartbeat)) {
     if (is_responsive && !is_holding_down(id)) {
       mark_node_up(id, options_.single_report_delay);
     } else {

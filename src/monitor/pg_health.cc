@@ -118,11 +118,12 @@ bool has_enough_hosts(const ClusterMap& map, const std::set<NodeId>& excluded_no
 }
 
 bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const Holder& holder) {
-  // One sequence number stands for all entries of the writable activation.
+  // A member holds all entries of the writable activation, however few of them it has reported.
   const auto get_ranges = [&](const Holder& owner) {
     RangeSet ranges = owner.ranges;
-    const Sequence first = record.writable.start_after + 1;
-    if (holds_sequence(record, owner, first)) ranges.add({first - 1, first});
+    if (record.writable.find_member(owner.store_id) != nullptr) {
+      ranges.add({record.writable.start_after, std::numeric_limits<Sequence>::max()});
+    }
     return ranges;
   };
   RangeSet unreachable = get_ranges(holder);

@@ -53,8 +53,17 @@ Task<void> drain_node(FaultContext& context) {
   if (!is_in_map(context, node) || !context.budget.reserve_removal(node)) co_return;
   co_await change_node(context, NodeAction::Drain, node);
   co_await context.sleep_for_fault_duration();
-  co_await change_node(
-      context, context.random.draw_element({NodeAction::CancelDrain, NodeAction::Remove}), node);
+  if (context.random.draw_bool())
+    co_return co_await change_node(context, NodeAction::CancelDrain, node);
+  // The attempts are limited, because the reply may be lost and the node may then have joined
+  // again.
+  spdlog::info("remove {}", node.get_name());
+  for (int attempt_count = 0; attempt_count < 20; ++attempt_count) {
+    if (co_await context.cluster.call_admin(
+            ChangeNodesRequest{NodeAction::Remove, {node.get_id()}}))
+      co_return;
+    co_await context.sleep_for(300ms);
+  }
 }
 
 Task<void> destroy_node(FaultContext& context) {
@@ -117,7 +126,13 @@ Task<void> replace_monitor(FaultContext& context) {
   monitor.crash(context.draw_crash_mode());
   monitor.wipe_disk();
   const MonitorInfo info{monitor.get_options().id, monitor.get_name() + ":7001"};
-  co_await repeat_until_success(context, ReplaceMonitorRequest{info});
+  while (!co_await context.cluster.call_admin(ReplaceMonitorRequest{info})) {
+    // The other monitors may have restarted, and wait for this one because witnesses are missing.
+    const Address address = context.draw_monitor().get_options().listen_address;
+    std::ignore = co_await context.cluster.get_admin_process().get_messenger().call(
+        address, DeclareMonitorLostRequest{info.id}, {});
+    co_await context.sleep_for(500ms);
+  }
   update_configured_monitor(context.cluster, info);
   context.supervisor.allow_restart(monitor);
 }

@@ -1,5 +1,7 @@
 #include "simulation/checks/checked_cluster.h"
 
+#include "simulation/checks/state_dump.h"
+
 namespace reckon::simulation {
 namespace {
 
@@ -31,6 +33,7 @@ CheckedCluster::CheckedCluster(uint64_t seed, ClusterOptions options,
 void CheckedCluster::wait_until(const std::function<Result<void>(SimulatedCluster&)>& condition) {
   const Duration deadline = get_time() + kLivenessTimeout;
   for (Result<void> result = condition(*this); !result; result = condition(*this)) {
+    if (get_time() >= deadline) log_cluster_state(*this);
     RECKON_ASSERT(get_time() < deadline, "liveness: {}", result.error().message);
     run_for(kCheckInterval);
   }
@@ -43,7 +46,7 @@ void CheckedCluster::check_final_state() {
   wait_until(check_all_disks);
   SimulatedClient& client = add_client();
   read_all_keys(client);
-  write_all_pgs(client);
+  wait_until([&](SimulatedCluster&) { return write_all_pgs(client); });
   log_checker_.check_claims();
   history_.check_operations();
 }
@@ -66,15 +69,18 @@ void CheckedCluster::read_all_keys(SimulatedClient& client) {
   RECKON_ASSERT(page, "liveness: the final listing failed: {}", page.error().message);
 }
 
-void CheckedCluster::write_all_pgs(SimulatedClient& client) {
+// A primary may still consider a member full that has recently regained space.
+Result<void> CheckedCluster::write_all_pgs(SimulatedClient& client) {
   std::set<PgId> written_pgs;
   for (int number = 0; written_pgs.size() < get_options().pool.pg_count; ++number) {
     const ObjectName name{fmt::format("final/{}", number), get_options().pool.name};
     if (!written_pgs.insert(locate_key(name.key)).second) continue;
     const Result<Version> version = wait_for(history_.put_object(client, name));
+    if (has_error_code(version, ErrorCode::NoSpace)) return forward_error(version);
     RECKON_ASSERT(version, "liveness: the final put to pg {} failed: {}", locate_key(name.key),
                   version.error().message);
   }
+  return {};
 }
 
 }  // namespace reckon::simulation

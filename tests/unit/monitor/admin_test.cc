@@ -78,6 +78,28 @@ TEST_F(AdminTest, RefusesToDeclareARunningNodeOrTheLastCopyLost) {
   EXPECT_EQ(get_status().pgs.get_count(PgState::Blocked), 0);
 }
 
+TEST_F(AdminTest, DeclaresAMemberLostThatHasReportedMoreThanTheOthers) {
+  const NodeId node = activate_pg().front();
+  const Activation activation = monitors_[wait_for_leader()]->find_pg_record(kPg)->writable;
+  const UpdateHolderRequest report{kPg, activation.id, activation.members[0].store_id, {{{0, 28}}}};
+  ASSERT_TRUE(call_leader(report, Role::Node));
+  kill_nodes_until_down({node});
+  EXPECT_TRUE(change_nodes(NodeAction::DeclareLost, {node}));
+}
+
+TEST_F(AdminTest, DelayedHeartbeatDoesNotBringALostNodeBack) {
+  const NodeId node{0};
+  simulation_.get_network().set_frame_filter([&](const SentFrame& sent) {
+    return sent.source == &get_machine(node) ? FrameAction::Hold : FrameAction::Deliver;
+  });
+  wait_until([&] { return !is_up(node); });
+  ASSERT_TRUE(change_nodes(NodeAction::DeclareLost, {node}));
+  get_machine(node).crash(CrashMode::PowerLoss);
+  simulation_.get_network().release_held_frames();
+  simulation_.run_for(2s);
+  EXPECT_TRUE(get_map()->get_liveness(node).is_lost);
+}
+
 TEST_F(AdminTest, RemovesANodeOnlyAfterItsDataHasMoved) {
   const NodeId node = activate_pg().back();
   EXPECT_THAT(change_nodes(NodeAction::Remove, {node}), FailsWith(ErrorCode::Unsafe));
