@@ -1,5 +1,7 @@
 #include "monitor/map_publisher.h"
 
+#include <spdlog/spdlog.h>
+
 namespace reckon {
 namespace {
 
@@ -41,6 +43,9 @@ void MapPublisher::answer_watches() {
   const MapHistory& history = context_.state.get_history();
   const Result<void> recovered = context_.check_recovered();
   const MonotonicTime now = context_.scheduler.get_time();
+  if (recovered && std::exchange(logged_stamp_, history.get_stamp()) != history.get_stamp()) {
+    spdlog::info("applied map epoch={} hash={:016x}", logged_stamp_.epoch, logged_stamp_.hash);
+  }
   const size_t reply_count = std::erase_if(watches_, [&](const auto& entry) {
     const Watch& watch = entry.second;
     if (history.get_stamp().epoch <= watch.epoch && now < watch.deadline) return false;

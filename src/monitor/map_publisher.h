@@ -30,6 +30,7 @@ class MapPublisher {
   // A later watch replaces an earlier one on the same connection.
   std::map<ConnectionId, Watch> watches_;
   MonotonicTime earliest_publication_time_ = MonotonicTime::min();
+  MapStamp logged_stamp_;
   Timer timer_;
 };
 
