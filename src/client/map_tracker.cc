@@ -2,7 +2,6 @@
 
 #include "common/event_counter.h"
 #include "map/map_update.h"
-#include "protocol/monitor_messages.h"
 
 namespace reckon {
 namespace {
@@ -114,17 +113,27 @@ void MapTracker::request_addresses() {
   }
   const Address& address = addresses[++monitor_cursor_ % addresses.size()];
   ++context_.counters.monitor_request_count;
-  context_.messenger.call(address, BootstrapRequest{},
-                          {.timeout = kBootstrapTimeoutFactor * context_.options.poll_timeout},
-                          guard_.bind([this, address](Result<BootstrapRequest::Reply> reply) {
-                            if (reply && reply->node_addresses.empty()) {
-                              reply = make_error(ErrorCode::Unavailable,
-                                                 "the cluster has no storage nodes");
-                            }
-                            if (!reply) return record_poll_error(address, reply.error());
-                            seed_addresses_ = std::move(reply->node_addresses);
-                            request_map_from_seed();
-                          }));
+  context_.messenger.call(
+      address, BootstrapRequest{},
+      {.timeout = kBootstrapTimeoutFactor * context_.options.poll_timeout},
+      guard_.bind(std::bind_front(&MapTracker::handle_addresses, this, address)));
+}
+
+void MapTracker::handle_addresses(const Address& monitor, Result<BootstrapRequest::Reply> reply) {
+  if (has_error_code(reply, ErrorCode::AccessDenied)) {
+    // A monitor that restarted with an old or empty disk does not know every valid key.
+    denying_monitors_.insert(monitor);
+    if (2 * denying_monitors_.size() <= context_.options.monitor_addresses.size()) {
+      reply.error().code = ErrorCode::Unavailable;
+    }
+  }
+  if (!reply) return record_poll_error(monitor, reply.error());
+  denying_monitors_.clear();
+  seed_addresses_ = std::move(reply->node_addresses);
+  if (seed_addresses_.empty()) {
+    return record_poll_error(monitor, {ErrorCode::Unavailable, "the cluster has no storage nodes"});
+  }
+  request_map_from_seed();
 }
 
 void MapTracker::request_map_from_seed() {

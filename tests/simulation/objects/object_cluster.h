@@ -4,6 +4,7 @@
 
 #include "client/stream_writer.h"
 #include "simulation/checks/checked_cluster.h"
+#include "simulation/runtime/outcome_name.h"
 
 namespace reckon::simulation {
 
@@ -37,11 +38,6 @@ class ObjectClusterTest : public testing::Test {
   }
   // Counts the chunks and part records of kKey's pg on its primary.
   size_t count_chunks();
-
-  template <typename T>
-  static std::string_view get_outcome(const Result<T>& result) {
-    return result ? "ok" : get_error_name(result.error().code);
-  }
 
   CheckedCluster cluster;
   ClientCore& client = cluster.add_client().get_core();

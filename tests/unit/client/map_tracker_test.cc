@@ -41,6 +41,22 @@ TEST_F(MapTrackerTest, StartsAlthoughTheFirstNodesAreDeadOrPaused) {
   EXPECT_TRUE(simulation.wait_for(refresh));
 }
 
+TEST_F(MapTrackerTest, KeyIsDeniedOnlyIfAMajorityOfMonitorsRefuseIt) {
+  SimulatedProcess& other_process =
+      simulation.add_machine("other").start_process(make_test_key(Role::Client));
+  ClientContext other_context(other_process, other_process.get_messenger(),
+                              {{"a:1", "b:1", "c:1"}});
+  for (const auto& [address, expected_outcome] :
+       {std::pair{"a:1", "unavailable"}, std::pair{"b:1", "access_denied"}}) {
+    ASSERT_TRUE(simulation.add_machine(address).start_process().get_transport().listen(
+        address, [](std::string_view) { return nullptr; }));
+    ClientCore other_client(other_context);
+    const Future<Result<void>> refresh;
+    other_client.refresh_map(5s, refresh.get_callback());
+    EXPECT_EQ(get_outcome(simulation.wait_for(refresh)), expected_outcome);
+  }
+}
+
 TEST_F(MapTrackerTest, DoesNotAskAMonitorWhileOneNodeAnswers) {
   ASSERT_TRUE(put_key());
   const uint64_t request_count = context.counters.monitor_request_count;

@@ -4,6 +4,7 @@
 
 #include "client/client_core.h"
 #include "map/map_history.h"
+#include "simulation/runtime/outcome_name.h"
 #include "simulation/runtime/simulation.h"
 
 namespace reckon {
@@ -46,11 +47,6 @@ class ScriptedClusterTest : public testing::Test {
   // Each advances the epoch on every node.
   void set_node_up(NodeId node, bool is_up);
   void restart_node_at(NodeId node, const Address& address);
-
-  template <typename T>
-  static std::string_view get_outcome(const Result<T>& result) {
-    return result ? "ok" : get_error_name(result.error().code);
-  }
 
   Simulation simulation;
   MapHistory history;
