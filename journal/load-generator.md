@@ -21,3 +21,27 @@ and objects that another process wrote.
   processes merge without averaging percentiles.
 
 The alternatives were rejected on these arguments, without being built.
+
+## The first open loop collapsed under its own backlog
+
+It sent every operation that was due before reading any reply. Above one thread's capacity each
+loop iteration was longer than the last, replies stayed unread, and the clients hedged and timed
+out. That would have looked like an overloaded cluster.
+
+Correct replies per second from one thread, with 6 local nodes on a machine that other jobs kept
+fully loaded, so indicative:
+
+| Sends in one loop iteration | 400,000 gets/s offered | 60,000 `video` ops/s offered, 1,000 connection pools |
+|---|---|---|
+| Everything due | 154 | 93 |
+| At most 128 | 39,000 | 1,600 |
+| One per reply; 256 if no reply arrived or few are in flight | 31,000 to 128,000 (5 runs) | 14,800 |
+| The same with one per two replies (chosen) | 114,000 to 118,000 (3 runs) | 18,800 |
+
+A fixed limit failed because the event loop bounds how much it reads per iteration. One send per
+reply kept whatever backlog a short stall of a node had created. A slow cluster leaves the thread
+with iterations without replies, so it still receives the full rate; and a delayed send keeps its
+scheduled time.
+
+In a closed loop on that machine, a verified 4 KiB get cost 6.7 to 10.6 us of generator CPU. In a
+profile, `src/bench` had 10% of it, TLS 26% and the kernel 25%.

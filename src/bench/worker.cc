@@ -120,8 +120,19 @@ Result<void> Worker::run_phase(Phase& phase) {
   return loop_result ? status_ : loop_result;
 }
 
+// While replies keep a thread busy, it sends fewer operations than complete. If it sent its whole
+// backlog, unread replies would accumulate until every operation timed out
+// (journal/load-generator.md).
+size_t Worker::take_send_budget() {
+  constexpr size_t kBurstSize = 256;
+  const size_t reply_count = std::exchange(recent_reply_count_, 0);
+  return reply_count == 0 || in_flight_count_ < kBurstSize ? kBurstSize : (reply_count + 1) / 2;
+}
+
 void Worker::send_operations(MonotonicTime now) {
-  while (status_) {
+  const size_t send_budget = take_send_budget();
+  size_t sent_count = 0;
+  for (; status_ && sent_count < send_budget; ++sent_count) {
     std::optional<Operation> next = phase_->take_operation(now, in_flight_count_);
     if (!next) break;
     auto owner = std::make_unique<Operation>(std::move(*next));
@@ -135,12 +146,12 @@ void Worker::send_operations(MonotonicTime now) {
                             });
   }
 
-  const std::optional<MonotonicTime> wakeup_time =
-      status_ ? phase_->get_wakeup_time() : std::nullopt;
+  std::optional<MonotonicTime> wakeup_time = status_ ? phase_->get_wakeup_time() : std::nullopt;
+  if (sent_count == send_budget) wakeup_time = now;
   if (!wakeup_time && in_flight_count_ == 0) loop_.stop();
   // Wakeup times never decrease, so a running timer is never late.
   if (wakeup_time && !wakeup_timer_.is_running()) {
-    wakeup_timer_.start(*wakeup_time - loop_.get_time(),
+    wakeup_timer_.start(std::max<Duration>(*wakeup_time - loop_.get_time(), 0s),
                         [this] { send_operations(loop_.get_time()); });
   }
 }
@@ -162,7 +173,8 @@ void Worker::handle_reply(size_t client_index, const Operation& operation, const
   phase_->handle_completion(completion);
   completed_count_.store(get_completed_count() + 1, std::memory_order_relaxed);
   --in_flight_count_;
-  send_operations(completion.end_time);
+  ++recent_reply_count_;
+  if (!wakeup_timer_.is_running()) send_operations(completion.end_time);
 }
 
 }  // namespace reckon::bench

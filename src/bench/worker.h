@@ -35,6 +35,7 @@ class Worker {
   KeySequence get_key_share(KeyClass key_class, uint64_t key_count) const;
   size_t limit_concurrency(size_t process_limit) const;
   Result<void> run_phase(Phase& phase);
+  size_t take_send_budget();
   void send_operations(MonotonicTime now);
   void handle_reply(size_t client_index, const Operation& operation, const Reply& reply);
 
@@ -53,6 +54,8 @@ class Worker {
   // Null between phases.
   Phase* phase_ = nullptr;
   size_t in_flight_count_ = 0;
+  // Since the last call to send_operations().
+  size_t recent_reply_count_ = 0;
   size_t next_client_index_ = 0;
   std::atomic<uint64_t> completed_count_ = 0;
   // No operation is sent once this holds an error.

@@ -90,11 +90,15 @@ Result<void> print_report(const BenchResult& result, const ReportArguments& argu
 }
 
 uint32_t choose_thread_count(const BenchArguments& arguments) {
-  constexpr double kOpsPerThread = 50'000;
+  constexpr double kOpsPerThread = 25'000;
+  constexpr double kClientsPerThread = 5000;
+  constexpr double kPoolsPerThread = 250;
   constexpr double kConcurrencyPerThread = 64;
   const BenchOptions& options = arguments.options;
-  const double needed_count = options.ops_per_s ? *options.ops_per_s / kOpsPerThread
-                                                : options.concurrency / kConcurrencyPerThread;
+  const double needed_count = std::max(
+      {options.ops_per_s ? *options.ops_per_s / kOpsPerThread
+                         : options.concurrency / kConcurrencyPerThread,
+       options.client_count / kClientsPerThread, options.connection_pool_count / kPoolsPerThread});
   const double available_count = std::max(std::thread::hardware_concurrency() / 2, 1U);
   const uint32_t default_count = std::ceil(std::min(needed_count, available_count));
   return std::min(arguments.thread_count.value_or(default_count), options.client_count);
