@@ -119,7 +119,10 @@ TEST(PaxosLeaseSafety, NewLeaderIsReadyOnlyAfterApplyingEarlierBallots) {
   cluster.get_network().isolate_machine(cluster.get_machine(ids[0]));
   cluster.get_simulation().run_for(100ms);
   for (const uint32_t id : {ids[1], ids[2]}) ASSERT_NE(cluster.get_monitor(id).get_map(), map);
-  EXPECT_EQ(cluster.get_monitor(cluster.wait_for_leader()).get_map(), map);
+  const auto is_leader = [&](uint32_t id) { return cluster.get_replica(id).is_leader(); };
+  ASSERT_TRUE(
+      cluster.get_simulation().run_until([&] { return is_leader(ids[1]) || is_leader(ids[2]); }));
+  EXPECT_EQ(cluster.get_monitor(is_leader(ids[1]) ? ids[1] : ids[2]).get_map(), map);
 }
 
 }  // namespace

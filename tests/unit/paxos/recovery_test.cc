@@ -77,6 +77,20 @@ TEST(PaxosRecovery, MonitorWithAnOldOrEmptyDiskDoesNotVote) {
   }
 }
 
+TEST(PaxosRecovery, LearnerVotesOnlyAfterItHasTheLog) {
+  TestCluster cluster;
+  const uint32_t follower = cluster.wait_for_convergence()[1];
+  cluster.get_network().set_frame_filter([](const SentFrame& sent) {
+    return sent.frame.type == FetchRequest::kType ? FrameAction::Drop : FrameAction::Deliver;
+  });
+  cluster.restart_monitor(follower, DiskSnapshot{});
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(cluster.get_status(follower).role, ReplicaRole::Learner);
+  EXPECT_THAT(cluster.get_status(follower).waiting_for, testing::HasSubstr("the leader's log"));
+  cluster.get_network().set_frame_filter(nullptr);
+  cluster.wait_for_convergence();
+}
+
 TEST(PaxosRecovery, RepairsACorruptFileFromTheLeader) {
   for (const char* name : {kSnapshotFileName, kLogFileName}) {
     TestCluster cluster;

@@ -1,0 +1,39 @@
+# Further arguments are the model's bounds and switches.
+function(reckon_add_model_test model name expected_outcome)
+  add_test(NAME spec_${model}_${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-model.sh ${expected_outcome}
+                   ${CMAKE_CURRENT_SOURCE_DIR}/${model}.pml ${ARGN})
+  set_tests_properties(spec_${model}_${name} PROPERTIES LABELS spec)
+endfunction()
+
+# Checks that Spin finds a violation without each of the rules given as further arguments.
+function(reckon_add_rule_tests model bounds)
+  foreach(rule IN LISTS ARGN)
+    string(TOLOWER without_${rule} name)
+    reckon_add_model_test(${model} ${name} violated ${bounds} WITHOUT_${rule})
+  endforeach()
+endfunction()
+
+set(two_elections MONITORS=3 ELECTIONS=2 RESTARTS=1 COLD_STARTS=1)
+set(two_restarts MONITORS=3 ELECTIONS=1 RESTARTS=2 COLD_STARTS=1)
+set(five_monitors MONITORS=5 ELECTIONS=1 RESTARTS=1 COLD_STARTS=0)
+foreach(bounds two_elections two_restarts five_monitors)
+  reckon_add_model_test(monitor_recovery ${bounds} holds ${${bounds}})
+endforeach()
+reckon_add_rule_tests(monitor_recovery "${five_monitors}" INCARNATIONS)
+reckon_add_rule_tests(monitor_recovery "${two_elections}" LEARNER_PHASE PROMISE_RECOVERY CATCH_UP
+                      WITNESS_CHECK WITNESS_FENCE EPOCH_SKIP COMMIT_BEFORE_VOTING)
+
+set(two_replicas NODES=3 FAULTY_NODES=3 REPLICAS=2 MAP_CHANGES=2 ATTEMPTS=2 WRITES=1 RESTARTS=1
+                 DISK_FAULTS=1 BACKUPS=0)
+set(three_replicas NODES=4 FAULTY_NODES=4 REPLICAS=3 MAP_CHANGES=2 ATTEMPTS=1 WRITES=1 RESTARTS=2
+                   DISK_FAULTS=2 BACKUPS=0)
+set(restored_backup NODES=3 FAULTY_NODES=1 REPLICAS=2 MAP_CHANGES=2 ATTEMPTS=2 WRITES=2 RESTARTS=2
+                    DISK_FAULTS=1 BACKUPS=1)
+foreach(bounds two_replicas three_replicas)
+  reckon_add_model_test(peering ${bounds} holds ${${bounds}})
+endforeach()
+reckon_add_rule_tests(peering "${two_replicas}" LEASE_WAIT SEAL_ON_SKIPPED_EPOCH PENDING_CHECK
+                      UNDECIDED_KEYS SEAL_CHECK_IN_APPEND BOOT_CHECK_IN_SEAL
+                      BOOT_CHECK_IN_CONFIRMATION)
+reckon_add_rule_tests(peering "${restored_backup}" STATE_CHECK ACTIVATION_CHECK)
