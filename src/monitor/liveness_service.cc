@@ -8,11 +8,14 @@
 namespace reckon {
 namespace {
 
-// Only a heartbeat from the epoch that marked the node down proves that it is still alive. A
-// delayed earlier one would bring a dead node back, and undo `reckon node lost`.
-bool can_return(const NodeRecord& record, const FailureDetector::Heartbeat& heartbeat) {
-  return !record.is_stopped &&
-         (!record.last_down_event || heartbeat.applied_epoch >= record.last_down_event->epoch);
+// A heartbeat proves that a node is still alive only if it follows the epoch that marked the node
+// down or lost. A delayed earlier one would bring a dead node back, and undo `reckon node lost`.
+bool can_return(const ReplicatedState& state, NodeId id, Epoch heartbeat_epoch) {
+  const NodeRecord& record = state.get_node_record(id);
+  if (record.is_stopped) return false;
+  const ClusterMap& map = *state.get_map();
+  if (map.get_liveness(id).is_lost) return heartbeat_epoch == map.get_epoch();
+  return !record.last_down_event || heartbeat_epoch >= record.last_down_event->epoch;
 }
 
 }  // namespace
@@ -109,7 +112,7 @@ void LivenessService::evaluate_node(const ClusterMap& map, NodeId id, Duration e
     if (reason && leases_.get_expiry(id, liveness.boot_id) <= context_.scheduler.get_time()) {
       mark_node_down(id, *reason);
     }
-  } else if (heartbeat != nullptr && can_return(context_.state.get_node_record(id), *heartbeat)) {
+  } else if (heartbeat != nullptr && can_return(context_.state, id, heartbeat->applied_epoch)) {
     if (is_responsive && !is_holding_down(id)) {
       mark_node_up(id, options_.single_report_delay);
     } else {

@@ -159,7 +159,10 @@ Task<Result<void>> Candidate::run_recovery() {
 
   const PaxosPosition target = find_most_recent(replies).last_position;
   waiting_reason_ = fmt::format("waiting for the leader's log through index {}", target.index);
-  while (context_.storage.get_durable_position() < target) {
+  // The commit index is not durable. Without the wait for it, this process could publish an older
+  // state than its predecessor did.
+  while (context_.storage.get_durable_position() < target ||
+         context_.get_log().get_position(context_.storage.get_state().commit_index) < target) {
     if (!acceptor_.get_leader())
       co_return make_error(ErrorCode::Unavailable, "{}", waiting_reason_);
     co_await sleep_for(context_.scheduler, options.tick_interval);

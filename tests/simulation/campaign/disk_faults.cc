@@ -22,7 +22,7 @@ Task<void> apply_disk_options(FaultContext& context, SimulatedServer& server,
   server.get_disk().get_options() = options;
   co_await context.sleep_for_fault_duration();
   spdlog::info("repair the disk of {}", server.get_name());
-  server.get_disk().get_options() = {};
+  server.get_disk().get_options() = context.cluster.get_options().disk;
 }
 
 Task<void> slow_disk(FaultContext& context) {
@@ -51,17 +51,39 @@ Task<void> wipe_disk(FaultContext& context) {
   co_await context.keep_stopped(&server);
 }
 
+// Takes a snapshot now, and restores it after `delay`.
+template <typename Server>
+Task<void> restore_snapshot_later(FaultContext& context, Server* server, Duration delay) {
+  const Duration snapshot_time = context.cluster.get_time();
+  DiskSnapshot snapshot = server->get_disk().take_snapshot();
+  co_await context.sleep_for(delay);
+  server->crash(context.draw_crash_mode());
+  if (context.budget.reserve_damage(*server)) {
+    spdlog::info("roll {} back to {:.6f}", server->get_name(), snapshot_time / 1.0s);
+    server->restore_disk(std::move(snapshot));
+  }
+  co_await context.keep_stopped(server);
+}
+
 template <typename Server>
 Task<void> roll_back_disk(FaultContext& context) {
-  auto& server = draw_target<Server>(context);
-  const Duration snapshot_time = context.cluster.get_time();
-  DiskSnapshot snapshot = server.get_disk().take_snapshot();
-  co_await context.sleep_for(context.random.draw_log_uniform_duration(50ms, 10s));
-  if (!context.budget.reserve_damage(server)) co_return;
-  spdlog::info("roll {} back to {:.6f}", server.get_name(), snapshot_time / 1.0s);
-  server.crash(context.draw_crash_mode());
-  server.restore_disk(std::move(snapshot));
-  co_await context.keep_stopped(&server);
+  const Duration delay = context.random.draw_log_uniform_duration(50ms, 10s);
+  return restore_snapshot_later(context, &draw_target<Server>(context), delay);
+}
+
+// Every server restarts, as many as the budget allows from snapshots of one moment. The old disks
+// then agree with each other, and no running process contradicts them.
+Task<void> roll_back_cluster(FaultContext& context) {
+  const Duration delay = context.random.draw_log_uniform_duration(200ms, 6s);
+  const auto draw_delay = [&] { return delay + context.random.draw_duration(1us, 100us); };
+  context.tasks.spawn(restore_snapshot_later(context, &context.draw_node(), delay));
+  for (SimulatedNode& node : context.cluster.get_nodes()) {
+    context.tasks.spawn(restore_snapshot_later(context, &node, draw_delay()));
+  }
+  for (SimulatedMonitor& monitor : context.cluster.get_monitors()) {
+    context.tasks.spawn(restore_snapshot_later(context, &monitor, draw_delay()));
+  }
+  co_return;
 }
 
 template <typename Server>
@@ -92,6 +114,7 @@ std::vector<Fault> list_disk_faults() {
           {"monitor_wipe", wipe_disk<SimulatedMonitor>},
           {"node_rollback", roll_back_disk<SimulatedNode>},
           {"monitor_rollback", roll_back_disk<SimulatedMonitor>},
+          {"cluster_rollback", roll_back_cluster},
           {"node_corruption", corrupt_disk<SimulatedNode>},
           {"monitor_corruption", corrupt_disk<SimulatedMonitor>}};
 }

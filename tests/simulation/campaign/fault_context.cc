@@ -2,12 +2,13 @@
 
 namespace reckon::simulation {
 
-FaultContext::FaultContext(SimulatedCluster& target)
+FaultContext::FaultContext(SimulatedCluster& target, Duration duration)
     : cluster(target),
       network(target.get_network()),
       random(target.get_random()),
       budget(target),
       supervisor(target),
+      end_time(target.get_time() + duration),
       max_fault_duration(random.draw_element<Duration>({1s, 3s, 3s, 12s})) {
   network.add_frame_observer(guard.bind([this](const SentFrame& sent) {
     message_types.insert(sent.frame.type);
@@ -44,6 +45,10 @@ Task<void> FaultContext::keep_stopped(SimulatedServer* server) {
 }
 
 SimulatedNode& FaultContext::draw_node() {
+  const PgRecord* const record = cluster.find_pg_record({PoolId{1}, 0});
+  if (record && !record->holders.empty() && random.draw_bool(0.6)) {
+    return cluster.get_node(random.draw_element(record->holders).node_id);
+  }
   return cluster.get_nodes()[random.draw_integer(0, cluster.get_nodes().size() - 1)];
 }
 

@@ -9,7 +9,7 @@ namespace reckon::simulation {
 
 // What the faults of one run share.
 struct FaultContext {
-  explicit FaultContext(SimulatedCluster& target);
+  FaultContext(SimulatedCluster& target, Duration duration);
 
   Task<void> sleep_for(Duration duration);
   // Sleeps for a random time, from far below to well above the protocol's timeouts.
@@ -21,6 +21,7 @@ struct FaultContext {
   // Keeps `server` from restarting for a fault duration.
   Task<void> keep_stopped(SimulatedServer* server);
 
+  // Prefers the holders of the first pg, so that successive faults strike the same data.
   SimulatedNode& draw_node();
   // Prefers the leader.
   SimulatedMonitor& draw_monitor();
@@ -37,7 +38,11 @@ struct FaultContext {
   SeededRandom& random;
   FaultBudget budget;
   Supervisor supervisor;
+  // No fault begins after this time.
+  Duration end_time;
   Duration max_fault_duration;
+  // Held frames of this type are not released.
+  std::optional<MessageType> retained_type;
   absl::btree_set<MessageType> message_types;
   std::multimap<MessageType, std::function<void(SimulatedServer*)>> step_waiters;
   // The processes that have begun a handover.

@@ -88,6 +88,24 @@ Task<void> filter_frames(FaultContext& context) {
   context.network.set_frame_filter(nullptr);
   co_await context.sleep_for_fault_duration();
   spdlog::info("release {} held frames", context.network.get_held_frame_count());
+  context.network.release_held_frames(
+      [&](const SentFrame& sent) { return sent.frame.type != context.retained_type; });
+}
+
+// Delivers frames after the request table has forgotten the retries that overtook them.
+Task<void> delay_beyond_request_lifetime(FaultContext& context) {
+  if (context.retained_type || context.end_time - context.cluster.get_time() < kRequestLifetime / 2)
+    co_return;
+  const MessageType type =
+      context.random.draw_bool() ? MutateRequest::kType : context.draw_message_type();
+  context.retained_type = type;
+  context.network.set_frame_filter([type, &random = context.random](const SentFrame& sent) {
+    return sent.frame.type == type && random.draw_bool() ? FrameAction::Hold : FrameAction::Deliver;
+  });
+  co_await context.sleep_for(5s);
+  context.network.set_frame_filter(nullptr);
+  co_await context.sleep_for(kRequestLifetime + context.random.draw_duration(-3s, 3s));
+  context.retained_type.reset();
   context.network.release_held_frames();
 }
 
@@ -101,6 +119,7 @@ std::vector<Fault> list_network_faults() {
           {"random_stalls", degrade_network<&SimulatedNetworkOptions::stall_probability>},
           {"random_resets", degrade_network<&SimulatedNetworkOptions::reset_probability>},
           {"frame_duplication", degrade_network<&SimulatedNetworkOptions::duplicate_probability>},
+          {"long_frame_delay", delay_beyond_request_lifetime},
           {"frame_loss", filter_frames<FrameAction::Drop>},
           {"frame_reordering", filter_frames<FrameAction::Hold>}};
 }

@@ -56,6 +56,10 @@ void draw_store_options(SeededRandom& random, StoreOptions& options) {
 ClusterOptions draw_cluster_options(SeededRandom& random) {
   ClusterOptions options{.is_damping_enabled = random.draw_bool()};
   draw_topology(random, options);
+  vary_option(random, options.network.max_latency, {200us, 2ms, 15ms});
+  // Slow transfers keep recovery in progress, as real object sizes do.
+  vary_option(random, options.network.bulk_latency, {20ms, 100ms, 300ms});
+  vary_option(random, options.disk.max_latency, {200us, 5ms, 20ms});
   draw_monitor_options(random, options.monitor);
   options.node.map_history = options.monitor.map_history;
   draw_pg_options(random, options.node.pg);

@@ -30,10 +30,9 @@ std::vector<Fault> draw_enabled_faults(SeededRandom& random) {
 Task<void> inject_faults(FaultContext& context, Duration duration) {
   const std::vector<Fault> faults = draw_enabled_faults(context.random);
   const Duration mean_interval = duration / context.random.draw_element({8, 20, 20, 50});
-  const Duration end_time = context.cluster.get_time() + duration;
   while (true) {
     co_await context.sleep_for(context.random.draw_duration(100ms, 2 * mean_interval));
-    if (context.cluster.get_time() >= end_time) co_return;
+    if (context.cluster.get_time() >= context.end_time) co_return;
     do {
       const Fault fault = context.random.draw_element(faults);
       ++get_event_counter(fmt::format("simulator_fault_{}", fault.name));
@@ -61,7 +60,6 @@ void count_totals(CheckedCluster& cluster) {
       history.count_operations(Outcome::ConditionFailed);
   get_event_counter("simulator_operation_refused") += history.count_operations(Outcome::Refused);
   get_event_counter("simulator_operation_unknown") += history.count_operations(Outcome::Unknown);
-  get_event_counter("simulator_epoch") += cluster.get_latest_map()->get_epoch().value;
   get_event_counter("simulator_virtual_second") += cluster.get_time() / 1s;
 }
 
@@ -77,11 +75,9 @@ uint64_t run_seed(uint64_t seed) {
   spdlog::info("monitors={} nodes={} racks={} replicas={} pgs={}", options.monitor_count,
                options.node_count, options.rack_count, options.pool.replica_count,
                options.pool.pg_count);
-  cluster.get_network().get_options().max_latency =
-      random.draw_element<Duration>({200us, 1ms, 10ms});
 
   const Workload workload(cluster, duration);
-  FaultContext context(cluster);
+  FaultContext context(cluster, duration);
   TaskScope supervision;
   supervision.spawn(supervise_cluster(context));
   context.tasks.spawn(inject_faults(context, duration));

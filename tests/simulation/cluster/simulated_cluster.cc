@@ -25,6 +25,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
       leader_connection_(admin_process_.create_object<LeaderConnection>(
           admin_process_, admin_process_.get_messenger(),
           make_monitor_addresses(options_.monitor_count))) {
+  get_network().get_options() = options_.network;
   options_.node.monitor_addresses = make_monitor_addresses(options_.monitor_count);
   options_.client.monitor_addresses = options_.node.monitor_addresses;
 }
@@ -52,6 +53,7 @@ void SimulatedCluster::start_monitors() {
   }
   for (const MonitorInfo& info : seed.monitors) {
     SimulatedMachine& machine = add_machine(fmt::format("monitor{}", info.id));
+    machine.get_disk().get_options() = options_.disk;
     const auto created =
         create_monitor_state(machine.start_process().get_file_system(), info.id, seed);
     RECKON_ASSERT(created, "cannot create monitor {}: {}", info.id, created.error().message);
@@ -69,6 +71,7 @@ void SimulatedCluster::start_monitors() {
 SimulatedNode& SimulatedCluster::add_node() {
   const auto id = static_cast<uint32_t>(nodes_.size());
   SimulatedMachine& machine = add_machine(fmt::format("node{}", id));
+  machine.get_disk().get_options() = options_.disk;
   NodeOptions options = options_.node;
   StoreOptions store_options = options_.store;
   store_options.cluster_id = options.cluster_id = cluster_id_;

@@ -18,6 +18,8 @@ struct ClusterOptions {
   uint32_t nodes_per_host = 1;
   CreatePoolRequest pool{.name = "default", .pg_count = 4};
   bool is_damping_enabled = true;
+  SimulatedNetworkOptions network;
+  SimulatedDiskOptions disk;
 
   // The cluster fills in the ids, addresses and keys.
   MonitorOptions monitor;

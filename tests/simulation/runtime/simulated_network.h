@@ -15,6 +15,8 @@ class SimulatedTransport;
 struct SimulatedNetworkOptions {
   Duration min_latency = 50us;
   Duration max_latency = 500us;
+  // Added to the latency of each frame on Channel::Bulk.
+  Duration bulk_latency{};
   // A stall, as after packet loss, delays a frame and those behind it on its connection.
   double stall_probability = 0;
   Duration max_stall = 300ms;

@@ -7,7 +7,8 @@ namespace reckon {
 SimulatedSocket::SimulatedSocket(SimulatedTransport& transport, ConnectionId id)
     : transport_(transport), network_(transport.network_), events_(network_.events_), id_(id) {}
 
-void SimulatedSocket::start_handshake(Address address) {
+void SimulatedSocket::start_handshake(Address address, Channel channel) {
+  channel_ = channel;
   connection_number_ = ++network_.last_connection_number_;
   peer_address_ = std::move(address);
   connect_deadline_ = events_.get_time() + network_.options_.connect_timeout;
@@ -84,6 +85,7 @@ void SimulatedSocket::attempt_handshake() {
   }
   const std::shared_ptr<SimulatedSocket> peer = listener->create_socket();
   peer->connection_number_ = connection_number_;
+  peer->channel_ = channel_;
   peer->peer_key_ = std::move(key);
   peer->peer_transport_ = &transport_;
   peer->peer_ = weak_from_this();
@@ -93,7 +95,9 @@ void SimulatedSocket::attempt_handshake() {
 }
 
 void SimulatedSocket::transmit_packet(std::optional<Frame> frame) {
-  packets_.push_back({events_.get_time() + network_.draw_latency(), std::move(frame)});
+  const Duration transfer_time = channel_ == Channel::Bulk ? network_.options_.bulk_latency : 0s;
+  packets_.push_back(
+      {events_.get_time() + network_.draw_latency() + transfer_time, std::move(frame)});
   schedule_delivery();
 }
 

@@ -17,7 +17,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   // Null on an outbound connection.
   const std::shared_ptr<const AccessKey>& get_peer_key() const { return peer_key_; }
 
-  void start_handshake(Address address);
+  void start_handshake(Address address, Channel channel);
   void send_frame(Frame frame);
 
   // The peer sees the disconnect after the frames in flight.
@@ -49,6 +49,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   EventQueue& events_;
   ConnectionId id_;
   uint64_t connection_number_ = 0;
+  Channel channel_ = Channel::Data;
   Address peer_address_;
   Duration connect_deadline_{};
   // Null until the handshake completes.

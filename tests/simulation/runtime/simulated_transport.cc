@@ -19,7 +19,7 @@ ConnectionId SimulatedTransport::connect(const Address& address, Channel channel
   if (find_open_socket(connection) == nullptr) {
     const std::shared_ptr<SimulatedSocket> socket = create_socket();
     connection = socket->get_id();
-    if (process_.is_running()) socket->start_handshake(address);
+    if (process_.is_running()) socket->start_handshake(address, channel);
   }
   return connection;
 }
