@@ -233,8 +233,9 @@ class Benchmark {
   Task<void> commit_epochs_in_background() {
     const auto run_loop = [this] {
       EventLoop loop;
+      Caller admin(loop, admin_key_, addresses_);
       TaskScope tasks;
-      tasks.spawn(commit_epochs(loop));
+      tasks.spawn(commit_epochs(loop, admin));
       RECKON_ASSERT(loop.run());
     };
     const Future<> completion;
@@ -244,8 +245,7 @@ class Benchmark {
 
   // Alternately marks node 0 out and in. Each change waits for the previous one, so none are
   // batched.
-  Task<void> commit_epochs(EventLoop& loop) {
-    Caller admin(loop, admin_key_, addresses_);
+  Task<void> commit_epochs(EventLoop& loop, Caller& admin) {
     for (const auto end = loop_.get_time() + kPhaseDuration; loop_.get_time() < end;) {
       const NodeAction action =
           operation_count_++ % 2 == 0 ? NodeAction::Drain : NodeAction::CancelDrain;
