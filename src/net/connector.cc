@@ -8,11 +8,11 @@ Connector::Connector(EventLoop& loop, ThreadPool& resolver_threads,
                      const TlsTransportOptions& options, const Address& address,
                      Callback<Result<FileDescriptor>> on_done)
     : loop_(loop), options_(options), on_done_(std::move(on_done)), timer_(loop) {
-  auto on_resolved = guard_.bind(std::bind_front(&Connector::handle_resolution, this));
   if (auto endpoints = resolve_address(address, ResolveMode::NumericOnly)) {
-    loop.defer(std::bind_front(on_resolved, std::move(endpoints)));
+    handle_resolution(std::move(endpoints));
     return;
   }
+  auto on_resolved = guard_.bind(std::bind_front(&Connector::handle_resolution, this));
   resolver_threads.submit(guard_.bind([&loop, address, on_resolved] {
     loop.post(std::bind_front(on_resolved, resolve_address(address, ResolveMode::Blocking)));
   }));
@@ -27,11 +27,14 @@ void Connector::handle_resolution(Result<std::vector<Endpoint>> endpoints) {
 void Connector::start_attempt() {
   Result<FileDescriptor> socket =
       open_connecting_socket(endpoints_[attempt_count_++], options_.dead_peer_timeout);
-  if (!socket) return finish_attempt(forward_error(socket));
+  if (!socket) {
+    return timer_.start(0s, [this, error = forward_error(socket)] { finish_attempt(error); });
+  }
   socket_ = std::move(*socket);
   loop_.watch_descriptor(socket_.get(), EPOLLOUT,
                          [this](uint32_t) { finish_attempt(get_connect_result(socket_)); });
-  timer_.start(options_.connect_timeout, [this] { finish_attempt(make_socket_error(ETIMEDOUT)); });
+  // On an overloaded loop the timer can fire before the event of an attempt that has succeeded.
+  timer_.start(options_.connect_timeout, [this] { finish_attempt(get_connect_result(socket_)); });
 }
 
 void Connector::finish_attempt(const Result<void>& outcome) {

@@ -44,9 +44,7 @@ EventLoop::EventLoop(size_t max_background_thread_count)
   // Edge triggering reports each expiry and each write, so neither descriptor needs a read.
   watch_descriptor(timer_descriptor_.get(), EPOLLIN | EPOLLET,
                    [this](uint32_t) { armed_deadline_ = MonotonicTime::max(); });
-  watch_descriptor(wakeup_descriptor_.get(), EPOLLIN | EPOLLET,
-                   [this](uint32_t) { run_posted_callbacks(); });
-  set_watch_priority(wakeup_descriptor_.get(), Priority::High);
+  watch_descriptor(wakeup_descriptor_.get(), EPOLLIN | EPOLLET, [](uint32_t) {});
 }
 
 Result<void> EventLoop::run() {
@@ -60,11 +58,17 @@ Result<void> EventLoop::run() {
   return {};
 }
 
+void EventLoop::run_until(absl::FunctionRef<bool()> is_done) {
+  run_callbacks(output_callbacks_);
+  while (!has_failed() && !is_done()) run_iteration();
+}
+
 void EventLoop::run_iteration() {
   const bool may_block = deferred_callbacks_.empty() && output_callbacks_.empty() &&
                          !is_stop_requested_ && !has_failed();
   if (may_block) arm_timer_descriptor();
   poller_.poll(may_block);
+  run_posted_callbacks();
   dispatch_descriptors();
   run_expired_timers();
   for (int round = 0; round < kMaxDeferredRoundCount && !deferred_callbacks_.empty(); ++round) {
@@ -102,6 +106,7 @@ void EventLoop::run_expired_timers() {
 }
 
 void EventLoop::run_callbacks(std::vector<Callback<>>& callbacks) {
+  if (callbacks.empty()) return;
   running_callbacks_.swap(callbacks);
   for (Callback<>& callback : running_callbacks_) {
     if (!has_failed()) std::exchange(callback, nullptr)();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <mutex>
 #include <random>
@@ -13,9 +15,9 @@
 
 namespace reckon {
 
-// The production Scheduler, over epoll. One iteration runs descriptor callbacks (posted callbacks
-// among them), then due timers, then deferred callbacks. Any number of transports may share a loop;
-// it must outlive them.
+// The production Scheduler, over epoll. One iteration runs posted callbacks, descriptor
+// callbacks, due timers and deferred callbacks, in that order. Any number of transports may share a
+// loop; it must outlive them.
 //
 // Only post() and stop() are thread-safe. Call the other methods from a callback, or while run() is
 // not executing.
@@ -32,6 +34,10 @@ class EventLoop final : public PollingScheduler {
   // After stop() it may be called again.
   Result<void> run();
 
+  // Runs callbacks until `is_done` returns true at the end of an iteration, or until has_failed().
+  // For blocking calls: it needs fewer system calls than run() with stop().
+  void run_until(absl::FunctionRef<bool()> is_done);
+
   // Makes the current or next run() return at the end of its iteration.
   void stop();
 
@@ -47,6 +53,7 @@ class EventLoop final : public PollingScheduler {
   void watch_descriptor(int descriptor, uint32_t events, Callback<uint32_t> callback);
   void set_watched_events(int descriptor, uint32_t events);
   // High-priority descriptors are served first in each iteration, however many others are ready.
+  // They must be level-triggered.
   void set_watch_priority(int descriptor, Priority priority);
   void unwatch_descriptor(int descriptor) override;
   // Watches for EPOLLIN with high priority, so that disk completions precede new requests.

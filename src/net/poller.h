@@ -22,6 +22,9 @@ class Poller {
  public:
   enum class Priority : uint8_t { Normal, High };
 
+  // The most events that one poll collects.
+  static constexpr size_t kBatchSize = 256;
+
   Poller();
 
   // The contracts are those of EventLoop::watch_descriptor() and its related methods.
@@ -47,7 +50,7 @@ class Poller {
 
   struct EpollSet {
     FileDescriptor descriptor;
-    std::array<epoll_event, 256> buffer;
+    std::array<epoll_event, kBatchSize> buffer;
     // The events in `buffer` that have not been dispatched.
     std::span<epoll_event> ready_events;
 

@@ -96,7 +96,9 @@ Result<void> get_connect_result(const FileDescriptor& socket) {
   socklen_t size = sizeof error_number;
   ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
   if (error_number != 0) return make_socket_error(error_number);
-  return {};
+  Endpoint peer;
+  if (::getpeername(socket.get(), peer.get_sockaddr(), &peer.size) == 0) return {};
+  return make_socket_error(ETIMEDOUT);
 }
 
 }  // namespace reckon::net

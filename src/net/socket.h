@@ -28,8 +28,9 @@ Address format_endpoint(Endpoint endpoint);
 // The kernel closes a connection whose peer accepts no data for `dead_peer_timeout`. Accepted
 // sockets inherit that from the listening socket.
 Result<FileDescriptor> open_listening_socket(Endpoint endpoint, Duration dead_peer_timeout);
-// The socket becomes writable when get_connect_result() has the outcome.
+// The socket becomes writable when the attempt ends.
 Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout);
+// Reports a timeout if the attempt has not ended.
 Result<void> get_connect_result(const FileDescriptor& socket);
 
 tl::unexpected<Error> make_socket_error(int error_number);

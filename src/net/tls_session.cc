@@ -12,6 +12,8 @@ namespace {
 
 constexpr const char* kCipherSuiteName = "TLS_AES_128_GCM_SHA256";
 constexpr uint8_t kCipherSuiteId[] = {0x13, 0x01};
+// RFC 8446 section 5.5 limits one AES-GCM key to about 360 GiB.
+constexpr uint64_t kKeyUpdateInterval = 64 * kGiB;
 
 const uint8_t* get_bytes(const std::string& text) {
   return reinterpret_cast<const uint8_t*>(text.data());
@@ -170,7 +172,13 @@ Result<size_t> TlsSession::decrypt(std::string_view ciphertext, std::span<char> 
 Result<void> TlsSession::encrypt(std::string_view plaintext, std::string& output) {
   output_ = &output;
   if (SSL_write(ssl_, plaintext.data(), plaintext.size()) <= 0) return tl::unexpected(take_error());
+  size_since_key_update_ += plaintext.size();
+  if (size_since_key_update_ >= kKeyUpdateInterval) schedule_key_update();
   return {};
+}
+
+void TlsSession::schedule_key_update() {
+  if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) size_since_key_update_ = 0;
 }
 
 Result<void> TlsSession::check_handshake() {

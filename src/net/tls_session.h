@@ -30,6 +30,9 @@ class TlsSession {
   // Appends records to `output`. Requires is_established().
   Result<void> encrypt(std::string_view plaintext, std::string& output);
 
+  // Makes the next encrypt() switch to a new traffic key. encrypt() calls this periodically.
+  void schedule_key_update();
+
   // Whether the peer has proved that it has the key.
   bool is_established() const { return is_established_; }
   bool has_started() const;
@@ -53,6 +56,7 @@ class TlsSession {
   std::shared_ptr<const AccessKey> peer_key_;
   Channel channel_ = Channel::Data;
   bool is_established_ = false;
+  uint64_t size_since_key_update_ = 0;
 
   // What OpenSSL reads and writes during the current call.
   std::string_view input_;

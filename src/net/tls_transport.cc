@@ -50,15 +50,19 @@ ConnectionId TlsTransport::connect(const Address& address, Channel channel) {
   if (connections_.get_count() >= options_.max_connection_count) evict_connection();
   Connection& connection =
       connections_.add(std::make_unique<Connection>(loop_, address, counters_, key_, channel));
+  schedule_handshake_step(connection);
+  return connection.id;
+}
+
+void TlsTransport::start_connector(Connection& connection) {
   connection.connector =
-      std::make_unique<net::Connector>(loop_, resolver_threads_, options_, address,
+      std::make_unique<net::Connector>(loop_, resolver_threads_, options_, connection.peer_address,
                                        [this, &connection](Result<FileDescriptor> socket) {
                                          if (!socket)
                                            return close_connection(connection, socket.error());
                                          connection.connector.reset();
                                          start_handshake(connection, std::move(*socket));
                                        });
-  return connection.id;
 }
 
 void TlsTransport::send(ConnectionId id, Frame frame) {
@@ -132,7 +136,9 @@ void TlsTransport::start_handshake(Connection& connection, FileDescriptor socket
 
 // Started handshakes go first, so that under overload some finish instead of all timing out.
 void TlsTransport::schedule_handshake_step(Connection& connection) {
-  const bool is_urgent = connection.is_control() || connection.stream.get_session().has_started();
+  const bool has_started = connection.is_inbound() ? connection.stream.get_session().has_started()
+                                                   : connection.stream.get_socket().is_open();
+  const bool is_urgent = has_started || connection.is_control();
   is_urgent ? handshake_queue_.push_front(connection.id)
             : handshake_queue_.push_back(connection.id);
   schedule_output();
@@ -143,13 +149,18 @@ void TlsTransport::run_handshake_steps() {
   do {
     Connection* connection = connections_.find(handshake_queue_.front());
     handshake_queue_.pop_front();
-    if (connection == nullptr) continue;
-    receive_frames(*connection);
-    if (connection->state == State::Opening && connection->stream.get_session().is_established()) {
-      finish_handshake(*connection);
-    }
-    flush_connection(*connection);
+    if (connection != nullptr) run_handshake_step(*connection);
   } while (!handshake_queue_.empty() && loop_.get_time() < deadline);
+}
+
+// Opening the socket is paced too: connect() takes milliseconds when local ports are scarce.
+void TlsTransport::run_handshake_step(Connection& connection) {
+  if (!connection.stream.get_socket().is_open()) return start_connector(connection);
+  receive_frames(connection);
+  if (connection.state == State::Opening && connection.stream.get_session().is_established()) {
+    finish_handshake(connection);
+  }
+  flush_connection(connection);
 }
 
 void TlsTransport::finish_handshake(Connection& connection) {

@@ -42,9 +42,11 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void handle_accept(FileDescriptor socket, Address peer_address) override;
   bool evict_connection() override;
 
+  void start_connector(Connection& connection);
   void start_handshake(Connection& connection, FileDescriptor socket);
   void schedule_handshake_step(Connection& connection);
   void run_handshake_steps();
+  void run_handshake_step(Connection& connection);
   void finish_handshake(Connection& connection);
 
   void handle_events(Connection& connection, uint32_t events);

@@ -43,6 +43,15 @@ TEST(EventLoop, RunsOutputAfterNestedDeferredCallbacks) {
   EXPECT_THAT(order, ElementsAre("deferred", "output"));
 }
 
+TEST(EventLoop, RunUntilSendsQueuedOutputBeforeItPolls) {
+  EventLoop loop;
+  std::vector<std::string> order;
+  loop.post([&] { order.emplace_back("posted"); });
+  loop.defer_output([&] { order.emplace_back("output"); });
+  loop.run_until([&] { return order.size() == 2; });
+  EXPECT_THAT(order, ElementsAre("output", "posted"));
+}
+
 TEST(EventLoop, EndlessDeferralDoesNotStarveTimers) {
   EventLoop loop;
   const std::function<void()> defer_again = [&] { loop.defer(defer_again); };
@@ -117,6 +126,27 @@ TEST(EventLoop, DiscardsTheEventsOfADescriptorWhoseNumberIsReused) {
   });
   loop.watch_descriptor(second.get(), EPOLLIN, [](uint32_t) { FAIL(); });
   EXPECT_TRUE(loop.run());
+}
+
+TEST(EventLoop, RunsACallbackPostedDuringAFullBatchOfHighPriorityEvents) {
+  EventLoop loop;
+  std::vector<FileDescriptor> descriptors(net::Poller::kBatchSize);
+  for (FileDescriptor& descriptor : descriptors) {
+    descriptor = create_readable_descriptor();
+    loop.watch_descriptor(descriptor.get(), [&] {
+      eventfd_t value = 0;
+      ::eventfd_read(descriptor.get(), &value);
+    });
+    bool has_iterated = false;
+    loop.defer([&] { has_iterated = true; });
+    loop.run_until([&] { return has_iterated; });
+  }
+  bool has_run = false;
+  loop.post([&] { has_run = true; });
+  for (const FileDescriptor& descriptor : descriptors) ::eventfd_write(descriptor.get(), 1);
+  loop.start_timer(5s, [&] { loop.stop_with_error({}); });
+  loop.run_until([&] { return has_run; });
+  EXPECT_TRUE(has_run);
 }
 
 TEST(EventLoop, ServesBusyDescriptorsRoundRobinWithoutDelayingHighPriorityOnes) {
