@@ -1,21 +1,48 @@
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
-CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+PYTEST_OPTIONS ?=
+SEED_COUNT ?= 1000
+JOB_COUNT ?= $(shell nproc)
 
-.PHONY: build build-tests test format clean
+# Debian's interpreter, which sees the python3-* packages.
+PYTHON = /usr/bin/python3
+CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+
+.PHONY: build build-tests demo test test-unit test-simulation test-cluster lint format clean
 
 build:
 	scripts/install-packages.sh build
 	$(CONFIGURE)
-	cmake --build $(BUILD_DIRECTORY) --target reckon
+	$(BUILD) --target reckon
 
 build-tests:
 	scripts/install-packages.sh build test
 	$(CONFIGURE) -DRECKON_BUILD_TESTS=ON
-	cmake --build $(BUILD_DIRECTORY)
+	$(BUILD)
 
-test: build-tests
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(nproc)
+demo: build
+	scripts/demo.sh $(BUILD_DIRECTORY)/reckon
+
+test: test-unit test-simulation test-cluster
+
+test-unit: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(JOB_COUNT) --timeout 1200
+
+test-simulation: build-tests
+	$(BUILD_DIRECTORY)/reckon_simulator --seed 1 --count $(SEED_COUNT) --jobs $(JOB_COUNT)
+
+# Each test runs a whole cluster, so it gets four cores.
+test-cluster: build-tests
+	RECKON_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest tests \
+	    --numprocesses $$((($(JOB_COUNT) + 3) / 4)) $(PYTEST_OPTIONS)
+
+lint: build-tests
+	git ls-files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
+	$(PYTHON) -m flake8
+	git ls-files '*.py' '*.pyi' ':!tests' | xargs --no-run-if-empty $(PYTHON) -m mypy --strict
+	git ls-files '*.sh' .ci/run | xargs shellcheck
+	run-clang-tidy-19 -p $(BUILD_DIRECTORY) -quiet -j $(JOB_COUNT)
 
 format:
 	git ls-files '*.cc' '*.h' | xargs clang-format-19 -i

@@ -1,0 +1,4 @@
+find_package(nlohmann_json REQUIRED)
+
+add_executable(interactive_client interactive_client.cc)
+target_link_libraries(interactive_client PRIVATE reckon_sdk nlohmann_json::nlohmann_json)

@@ -1,0 +1,44 @@
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from harness.local_cluster import LocalCluster
+from harness.network import can_create_namespaces
+from harness.routed_cluster import RoutedCluster
+
+
+@pytest.fixture
+def start_cluster(request, tmp_path):
+    """Yields a function that starts a cluster. Only a failed test keeps its files."""
+    initial_failure_count = request.session.testsfailed
+    clusters = []
+
+    def start_cluster(*arguments, cluster_type=LocalCluster, monitor_count=3, node_count=6):
+        cluster = cluster_type(tmp_path / f"cluster-{len(clusters)}", monitor_count, node_count)
+        clusters.append(stack.enter_context(cluster))
+        print("cluster directory:", cluster.directory)
+        cluster.create(*arguments)
+        return cluster
+
+    with ExitStack() as stack:
+        yield start_cluster
+        has_failed = request.session.testsfailed > initial_failure_count
+        for cluster in clusters:
+            cluster.check_no_crash()
+            if has_failed:
+                print(cluster.run_cli("status", expected_exit_code=None).stdout.decode())
+    if not has_failed:
+        shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster()
+
+
+@pytest.fixture
+def start_routed_cluster(start_cluster):
+    if not can_create_namespaces():
+        pytest.skip("partitions need permission to create user and network namespaces")
+    return lambda **options: start_cluster(cluster_type=RoutedCluster, **options)

@@ -1,0 +1,59 @@
+"""Background load whose history is checked."""
+
+import json
+import subprocess
+import time
+
+from harness.processes import (
+    CHECK_HISTORY, RECKON, TIMEOUT_S, run_command, start_process, wait_until,
+)
+
+
+class Load:
+    """Runs `reckon bench` in an open loop, so that stalled pgs do not stop traffic to others."""
+
+    def __init__(self, cluster, *bench_arguments, rate=1000):
+        self.cluster = cluster
+        self.history_path = cluster.directory / "history.jsonl"
+        ready_path = cluster.directory / "load-ready"
+        self.process = cluster.enter_context(start_process(
+            *cluster.get_command_prefix("load"), RECKON, "bench", "--config", cluster.config_path,
+            "--workload=contended", "--objects=200", "--clients=32", "--rate", rate,
+            "--duration=1d", "--final-read", "--history", self.history_path,
+            "--ready-file", ready_path, "--json", *bench_arguments, stdout=subprocess.PIPE,
+        ))
+        self.wait_while_running(ready_path.exists, "the preload")
+        self.wait_for_writes()
+
+    def wait_while_running(self, predicate, description):
+        wait_until(lambda: self.process.poll() is not None or predicate(), description)
+        assert self.process.poll() is None, "reckon bench exited early"
+
+    def wait_for_writes(self, write_count=200):
+        """Waits until `write_count` puts that start after this call are acknowledged."""
+        start_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        offset = self.history_path.stat().st_size
+
+        def has_enough_writes():
+            with self.history_path.open("rb") as history:
+                history.seek(offset)
+                # The first and last lines may be incomplete.
+                records = map(json.loads, history.read().split(b"\n")[1:-1])
+            return write_count <= sum(
+                (record["op"], record["result"]) == ("put", "ok") and record["start_ns"] > start_ns
+                for record in records
+            )
+
+        self.wait_while_running(has_enough_writes, f"{write_count} acknowledged puts")
+
+    def stop_and_check(self):
+        """Reads back every written key, checks the history and the logs, and returns the report."""
+        stop_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        self.process.terminate()
+        report = self.process.communicate(timeout=TIMEOUT_S)[0]
+        log_paths = map(self.cluster.get_log_path, self.cluster.daemons)
+        print(run_command(
+            CHECK_HISTORY, self.history_path, "--final-read-after-ns", stop_ns, "--logs", *log_paths
+        ).stdout.decode())
+        assert self.process.returncode == 0
+        return json.loads(report)

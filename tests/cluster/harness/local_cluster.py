@@ -1,0 +1,57 @@
+"""A cluster on loopback, controlled through `reckon cluster`."""
+
+import socket
+
+from harness.cluster import Cluster, Daemon
+from harness.processes import RECKON, run_command
+
+PORTS_PER_CLUSTER = 32
+# Below the kernel's ephemeral ports, and below those of the unit tests.
+BASE_PORTS = range(20000, 31000 - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER)
+
+
+def reserve_ports():
+    """Returns a socket that listens on the last port of a free range, to keep other tests out."""
+    for base_port in BASE_PORTS:
+        *ports, lock_port = range(base_port, base_port + PORTS_PER_CLUSTER)
+        try:
+            with socket.create_server(("127.0.0.1", lock_port)) as lock:
+                for port in ports:
+                    socket.create_server(("127.0.0.1", port)).close()
+                return lock.dup()
+        except OSError:
+            continue
+    raise OSError(f"no {PORTS_PER_CLUSTER} consecutive free ports in {BASE_PORTS}")
+
+
+class LocalCluster(Cluster):
+    def create(self, *start_arguments):
+        lock_port = self.enter_context(reserve_ports()).getsockname()[1]
+        self.spare_address = f"127.0.0.1:{lock_port - 1}"
+        self.callback(lambda: self.kill_daemons(self.daemons))
+        self.run_launcher(
+            "start", "--monitors", len(self.monitors), "--nodes", len(self.nodes), "--pgs", 64,
+            "--base-port", lock_port + 1 - PORTS_PER_CLUSTER, *start_arguments,
+        )
+
+    def run_launcher(self, subcommand, *arguments):
+        run_command(RECKON, "cluster", subcommand, "--dir", self.directory, *arguments)
+
+    def control_daemons(self, subcommand, daemons):
+        for role in ("monitor", "node"):
+            if ids := [daemon.id for daemon in daemons if daemon.role == role]:
+                self.run_launcher(subcommand, f"--{role}", *ids)
+
+    def kill_daemons(self, daemons):
+        self.control_daemons("kill", daemons)
+
+    def start_daemons(self, daemons):
+        self.control_daemons("restart", daemons)
+
+    def get_pid(self, daemon):
+        return int((self.get_data_directory(daemon) / "pid").read_text())
+
+    def add_node(self, rack):
+        self.nodes.append(Daemon("node", len(self.nodes)))
+        self.run_launcher("add-node", "--rack", rack)
+        return self.nodes[-1]

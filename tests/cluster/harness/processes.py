@@ -1,0 +1,47 @@
+"""Running the programs under test."""
+
+import os
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+BUILD_DIRECTORY = Path(__file__).parents[3] / os.environ.get("RECKON_BUILD_DIRECTORY", "build")
+RECKON = BUILD_DIRECTORY / "reckon"
+CHECK_HISTORY = BUILD_DIRECTORY / "tests/checker/check_history"
+INTERACTIVE_CLIENT = BUILD_DIRECTORY / "tests/cluster/interactive_client"
+
+# Detects hangs. No test asserts speed.
+TIMEOUT_S = 120
+
+
+def run_command(*arguments, expected_exit_code=0, stdin=b""):
+    """Returns the CompletedProcess. With `expected_exit_code=None`, accepts any exit code."""
+    result = subprocess.run(
+        list(map(str, arguments)), input=stdin, capture_output=True, timeout=TIMEOUT_S
+    )
+    assert expected_exit_code in (None, result.returncode), (
+        result.stderr.decode(errors="replace")
+        + f"exit code {result.returncode}, expected {expected_exit_code}: {' '.join(result.args)}"
+    )
+    return result
+
+
+@contextmanager
+def start_process(*arguments, **popen_options):
+    """Yields a process that is killed when the context exits, or if pytest dies."""
+    command = ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)]
+    with subprocess.Popen(command, **popen_options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_until(get_value, description):
+    """Returns the first true result of `get_value`."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"timed out waiting for {description}"
+        time.sleep(0.05)
+    return value

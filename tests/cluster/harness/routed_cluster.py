@@ -1,0 +1,69 @@
+"""A cluster deployed as on many machines, with one network namespace for each process."""
+
+import signal
+
+from harness.cluster import Cluster
+from harness.network import Network
+from harness.processes import RECKON, TIMEOUT_S, run_command, start_process
+
+CLIENT_HOSTS = ["admin", "load", "interactive"]
+RACK_COUNT = 3
+
+
+class RoutedCluster(Cluster):
+    def create(self):
+        self.processes = {}
+        self.network = self.enter_context(Network())
+        for host in self.daemons + CLIENT_HOSTS:
+            self.network.add_host(host)
+        addresses = map(self.get_address, self.monitors)
+        run_command(RECKON, "cluster", "init", "--dir", self.directory, "--monitor", *addresses)
+        (self.directory / "logs").mkdir()
+        self.start_daemons(self.daemons)
+        self.wait_until_healthy()
+        self.run_cli("pool", "create", "default", "--pgs", 64)
+        self.wait_until_healthy()
+
+    def get_command_prefix(self, host):
+        return self.network.get_command_prefix(host)
+
+    def get_address(self, daemon):
+        return f"{self.network.ips[daemon]}:7100"
+
+    def get_process(self, daemon):
+        process = self.processes[daemon]
+        assert process.poll() is None, f"{daemon} exited; see {self.get_log_path(daemon)}"
+        return process
+
+    def get_pid(self, daemon):
+        return self.get_process(daemon).pid
+
+    def start_daemons(self, daemons):
+        """Starts those of `daemons` that are not running."""
+        for daemon in daemons:
+            if daemon in self.processes:
+                continue
+            arguments = [
+                daemon.role, "run", "--id", daemon.id, "--dir", self.get_data_directory(daemon),
+                "--config", self.directory / f"{daemon.role}.toml",
+            ]
+            if daemon.role == "node":
+                arguments += ["--advertise", self.get_address(daemon), "--host", daemon,
+                              "--rack", f"rack{daemon.id % RACK_COUNT}"]
+            else:
+                # With the default, each round of faults would be followed by an idle minute.
+                arguments += ["--set", "monitor.max_hold_down=3s"]
+            with self.get_log_path(daemon).open("a") as log:
+                self.processes[daemon] = self.enter_context(start_process(
+                    *self.get_command_prefix(daemon), RECKON, *arguments, stdout=log, stderr=log
+                ))
+
+    def signal_daemons(self, daemons, signal_number):
+        """Signals those of `daemons` that are running."""
+        for daemon in self.processes.keys() & daemons:
+            self.get_process(daemon).send_signal(signal_number)
+
+    def kill_daemons(self, daemons):
+        self.signal_daemons(daemons, signal.SIGKILL)
+        for daemon in self.processes.keys() & daemons:
+            self.processes.pop(daemon).wait(TIMEOUT_S)
