@@ -10,13 +10,13 @@ constexpr Duration kCheckInterval = 50ms;
 // smallest segments.
 constexpr uint64_t kGarbageDivisor = 5;
 constexpr uint64_t kToleratedSegmentCount = 2;
-// A step scans this many bytes for each byte that other callers appended during the preceding step,
-// so compaction keeps up with any write rate and is unobtrusive at a low one.
+// Each byte that other callers append allows this many bytes to be scanned at full speed, so that
+// compaction keeps up with any write rate. Without credit, each step waits for the disk.
 constexpr uint64_t kScanRatio = 6;
-constexpr uint64_t kMinStepSize = 256 * kKiB;
-constexpr uint64_t kMaxStepSize = 32 * kMiB;
-// Bounds the time for which one step occupies the loop.
-constexpr size_t kMaxStepRecordCount = 2048;
+constexpr uint64_t kMaxCreditBytes = 256 * kMiB;
+// These bound the time for which one step occupies the loop.
+constexpr uint64_t kStepSize = kMiB;
+constexpr size_t kMaxStepRecordCount = 256;
 
 // The gain must exceed the padding that the copies add, or compaction would never end.
 bool is_worth_compacting(const Segment& segment) {
@@ -35,6 +35,8 @@ Compactor::Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log,
       task_(scheduler, [this] { return compact_segments(); }) {}
 
 Task<void> Compactor::compact_segments() {
+  credit_bytes_ = 0;
+  credited_log_bytes_ = count_foreground_bytes();
   while (const auto number = choose_segment()) co_await compact_segment(*number);
   const SegmentNumber active_segment = log_.get_active_segment();
   co_await sleep_for(scheduler_, kCheckInterval);
@@ -73,26 +75,20 @@ std::optional<SegmentNumber> Compactor::choose_segment() {
 Task<void> Compactor::compact_segment(SegmentNumber number) {
   const uint64_t segment_size = state_.segments.get_segments().at(number).size_bytes;
   LogPosition position{number, 0};
-  uint64_t step_size = kMinStepSize;
+  uint64_t step_size = kStepSize;
   while (position.offset + kRecordPrefixSize < segment_size && get_live_bytes(number) > 0) {
-    const uint64_t initial_log_bytes = log_.get_length().byte_count;
-    const Future<> preceding_step = log_.sync_records();
     const uint64_t read_size = std::min(step_size, segment_size - position.offset);
     const Result<Bytes> contents = co_await log_.read_range(position, read_size);
     if (!contents || contents->size() < read_size) break;
     ScanResult scan = scan_records(*contents, position, segment_size);
     co_await prefetch_rows(scan.records);
-    co_await preceding_step;
-
-    const uint64_t appended_bytes = log_.get_length().byte_count - initial_log_bytes;
-    step_size = std::max(scan.required_size,
-                         std::clamp(kScanRatio * appended_bytes, kMinStepSize, kMaxStepSize));
     for (LocatedRecord& record : scan.records) {
       relocate_if_live(record, contents->slice(record.location.position.offset - position.offset));
     }
+    co_await pace_step(scan.end_offset - position.offset);
     position.offset = scan.end_offset;
+    step_size = std::max(scan.required_size + kRecordPrefixSize, kStepSize);
   }
-  log_.request_write();
 
   ++state_.statistics.compacted_segment_count;
   RECKON_COUNT_EVENT("store_segment_compacted");
@@ -104,6 +100,22 @@ Task<void> Compactor::compact_segment(SegmentNumber number) {
   }
   // The reserve has room for the copies of one segment.
   if (state_.segments.get_usage().is_full) co_await checkpointer_.wait_for_checkpoint();
+}
+
+Task<void> Compactor::pace_step(uint64_t scanned_bytes) {
+  const uint64_t log_bytes = count_foreground_bytes();
+  credit_bytes_ += kScanRatio * (log_bytes - std::exchange(credited_log_bytes_, log_bytes));
+  credit_bytes_ = std::min(credit_bytes_ - std::min(credit_bytes_, scanned_bytes), kMaxCreditBytes);
+  if (credit_bytes_ == 0) {
+    co_await log_.sync_records();
+  } else {
+    log_.request_write();
+    co_await sleep_for(scheduler_, 0s);
+  }
+}
+
+uint64_t Compactor::count_foreground_bytes() const {
+  return log_.get_length().byte_count - state_.statistics.relocated_bytes;
 }
 
 Compactor::ScanResult Compactor::scan_records(const Bytes& contents, LogPosition start,

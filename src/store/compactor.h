@@ -27,6 +27,8 @@ class Compactor {
   Task<void> compact_segments();
   std::optional<SegmentNumber> choose_segment();
   Task<void> compact_segment(SegmentNumber number);
+  Task<void> pace_step(uint64_t scanned_bytes);
+  uint64_t count_foreground_bytes() const;
   ScanResult scan_records(const Bytes& contents, LogPosition start, uint64_t segment_size) const;
   Future<> prefetch_rows(std::vector<LocatedRecord>& records);
   // `contents` starts with the encoded `record`.
@@ -40,6 +42,9 @@ class Compactor {
   Scrubber& scrubber_;
   // Their live records are all corrupt, and stay until they are replaced.
   std::set<SegmentNumber> damaged_segments_;
+  // The bytes that may be scanned without waiting, and the log bytes that have earned credit.
+  uint64_t credit_bytes_ = 0;
+  uint64_t credited_log_bytes_ = 0;
   OnDemandTask task_;
 };
 

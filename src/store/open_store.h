@@ -9,7 +9,7 @@ namespace reckon {
 
 // Opens the store in `file_system` and replays its log, or creates one with a random store id if
 // there is none. Returns InvalidArgument if the store belongs to another cluster or node, or has
-// another format version, and Corrupt, changing nothing, if its identity or index is damaged.
+// another format version, and Corrupt, leaving the log intact, if its identity or index is damaged.
 // Blocks. The arguments must outlive the store, which uses only files whose names start with
 // "store-", "segment-" or "index".
 Result<std::unique_ptr<Store>> open_store(Scheduler& scheduler, FileSystem& file_system,

@@ -36,6 +36,8 @@ rocksdb::Options make_database_options() {
   options.stats_persist_period_sec = 0;
   // Releasing an iterator on the loop must not delete files.
   options.avoid_unnecessary_blocking_io = true;
+  // Memtables are unused. After NoSpace, RocksDB resumes once this many bytes are free.
+  options.write_buffer_size = kMiB;
   options.allow_fallocate = false;
   options.bytes_per_sync = kMiB;
   options.max_manifest_file_size = 4 * kMiB;
