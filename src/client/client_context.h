@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/bootstrap_caller.h"
 #include "client/client_options.h"
 #include "client/hedge_budget.h"
 #include "client/hot_key_detector.h"
@@ -35,6 +36,7 @@ struct ClientContext {
   Messenger& messenger;
   const ClientCoreOptions options;
 
+  BootstrapCaller bootstrap_caller{messenger};
   RoutingMapCache maps;
   NodeHealth node_health;
   HotKeyDetector hot_keys;

@@ -10,8 +10,8 @@ namespace {
 constexpr uint64_t kNodeStride = 2'654'435'761;
 // In a larger cluster, this many silent nodes count as "no known node answers".
 constexpr size_t kMaxUnansweredPollCount = 16;
-// A starting client waits longer than a running one, because thousands may start at once.
-constexpr int kBootstrapTimeoutFactor = 5;
+// Extends `poll_timeout` when a backlog is likely, as when thousands of clients start at once.
+constexpr int kBusyTimeoutFactor = 5;
 
 }  // namespace
 
@@ -86,8 +86,13 @@ void MapTracker::poll_map() {
 
 bool MapTracker::are_all_nodes_silent(MonotonicTime time) const {
   const size_t node_count = routing_map_->get_map()->get_nodes().size();
+  // If other clients of the context get replies, this one's are more likely late than lost.
+  const bool are_others_served =
+      context_.node_health.has_any_replied_since(first_unanswered_poll_time_);
+  const Duration timeout =
+      (are_others_served ? kBusyTimeoutFactor : 1) * context_.options.poll_timeout;
   return unanswered_poll_count_ >= std::min(node_count, kMaxUnansweredPollCount) &&
-         time - first_unanswered_poll_time_ >= context_.options.poll_timeout;
+         time - first_unanswered_poll_time_ >= timeout;
 }
 
 const NodeInfo& MapTracker::select_node(MonotonicTime time) {
@@ -113,9 +118,8 @@ void MapTracker::request_addresses() {
   }
   const Address& address = addresses[++monitor_cursor_ % addresses.size()];
   ++context_.counters.monitor_request_count;
-  context_.messenger.call(
-      address, BootstrapRequest{},
-      {.timeout = kBootstrapTimeoutFactor * context_.options.poll_timeout},
+  context_.bootstrap_caller.call_monitor(
+      address, kBusyTimeoutFactor * context_.options.poll_timeout,
       guard_.bind(std::bind_front(&MapTracker::handle_addresses, this, address)));
 }
 
@@ -158,7 +162,7 @@ void MapTracker::request_map(const Address& address, std::optional<NodeId> node)
     refresh_time_ = std::max(refresh_time_, send_time);
     for (const Future<>& waiter : std::exchange(poll_waiters_, {})) waiter.get_callback()();
   };
-  const Duration timeout = (node ? 1 : kBootstrapTimeoutFactor) * context_.options.poll_timeout;
+  const Duration timeout = (node ? 1 : kBusyTimeoutFactor) * context_.options.poll_timeout;
   context_.messenger.call(address, GetMapRequest{stamp_}, {.timeout = timeout},
                           guard_.bind(handle_reply));
 }

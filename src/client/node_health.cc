@@ -4,7 +4,7 @@ namespace reckon {
 
 void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
   State& state = get_state(node);
-  state.last_reply_time = time;
+  state.last_reply_time = last_reply_time_ = time;
   state.is_suspect = false;
 }
 

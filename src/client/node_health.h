@@ -17,6 +17,7 @@ class NodeHealth {
   // Records that `node` is silent or unreachable. Its next reply clears the mark.
   void mark_suspect(NodeId node, MonotonicTime time);
 
+  bool has_any_replied_since(MonotonicTime time) const { return last_reply_time_ >= time; }
   bool has_replied_since(NodeId node, MonotonicTime time) {
     return get_state(node).last_reply_time >= time;
   }
@@ -38,6 +39,7 @@ class NodeHealth {
 
   State& get_state(NodeId node);
 
+  MonotonicTime last_reply_time_ = MonotonicTime::min();
   // Indexed by node id.
   std::vector<State> states_;
 };

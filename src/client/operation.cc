@@ -189,8 +189,11 @@ void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, Monoto
       time - get_start_time() >= context.options.poll_timeout / 2) {
     session_->map_tracker.poll_map();
   }
-  start_timer(std::min(std::max(schedule_.get_next_delay(), reply_delay_),
-                       schedule_.get_deadline() - time));
+  Duration delay = std::max(schedule_.get_next_delay(), reply_delay_);
+  // Thousands of operations may wait for a busy node, and their timers must not saturate the loop.
+  if (!is_silent)
+    delay = std::max(delay, std::min(time - get_start_time(), context.options.max_retry_delay));
+  start_timer(std::min(delay, schedule_.get_deadline() - time));
 }
 
 ReplicaSet Operation::get_current_targets() const {

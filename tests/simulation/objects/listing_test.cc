@@ -18,7 +18,11 @@ class ListingTest : public ObjectClusterTest {
     return text;
   }
 
-  void put_key(const std::string& key) { versions[key] = put_data(key, key, {.tag = key}).value(); }
+  void put_key(const std::string& key) {
+    const Result<Version> version = put_data(key, key, {.tag = key});
+    ASSERT_TRUE(version) << version.error().message;
+    versions[key] = *version;
+  }
 
   void change_random_keys(size_t change_count) {
     for (size_t index = 0; index < change_count; ++index) {

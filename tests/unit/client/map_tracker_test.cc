@@ -19,6 +19,7 @@ TEST_F(MapTrackerTest, TwentyThousandClientsStartWithOneFullMapEach) {
   }
   EXPECT_TRUE(simulation.run_until([&] { return success_count == kClientCount; }, 200ms));
   EXPECT_EQ(context.counters.map_poll_count, kClientCount);
+  EXPECT_GE(closed_monitor_connection_count, 1);
   EXPECT_EQ(clients.front().get_map(), clients.back().get_map());
 }
 

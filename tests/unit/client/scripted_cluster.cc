@@ -19,6 +19,8 @@ ScriptedClusterTest::ScriptedClusterTest() {
 void ScriptedClusterTest::start_monitor() {
   SimulatedProcess& monitor = simulation.add_machine("monitor").start_process();
   EXPECT_TRUE(monitor.get_transport().listen("monitor:7000", find_test_key));
+  monitor.get_messenger().add_disconnect_listener(
+      [this](ConnectionId) { ++closed_monitor_connection_count; });
   monitor.get_messenger().register_handler<BootstrapRequest>(
       {Role::Client}, [this](BootstrapRequest, const auto& responder) {
         BootstrapRequest::Reply reply;

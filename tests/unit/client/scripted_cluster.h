@@ -51,6 +51,7 @@ class ScriptedClusterTest : public testing::Test {
   Simulation simulation;
   MapHistory history;
   ClusterTime cluster_time{1000s};
+  size_t closed_monitor_connection_count = 0;
   std::vector<ScriptedNode> nodes{6};
   SimulatedProcess& process =
       simulation.add_machine("client").start_process(make_test_key(Role::Client));
