@@ -13,8 +13,8 @@ struct SealResponse {
 
 // Returns whether the longest log among `responses` is sure to contain every entry that the
 // writable `activation` committed. It is if one member has run continuously since the activation.
-// A restarted member may have an old disk, so otherwise every member that is not lost must respond;
-// once a majority has responded with state, members that are down and out need not.
+// A restarted member may have an old disk, so otherwise every member that is not lost must respond,
+// even one that is out. See journal/seal-quorum-out-members.md.
 bool is_seal_quorum(const ClusterMap& map, const Activation& activation,
                     std::span<const SealResponse> responses);
 

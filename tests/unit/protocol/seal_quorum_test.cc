@@ -24,7 +24,7 @@ class SealQuorumTest : public testing::Test {
     return is_seal_quorum(*editor.build_map(), activation_, responses);
   }
 
-  MapPointer map_ = make_synthetic_map({.node_count = 3, .rack_count = 3, .pg_count = 1});
+  MapPointer map_ = make_synthetic_map({.node_count = 3, .rack_count = 3, .pg_count = 1}).value();
   Activation activation_{.members =
                              get_members(*map_, std::array{NodeId{0}, NodeId{1}, NodeId{2}})};
 };
