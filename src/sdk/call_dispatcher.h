@@ -41,11 +41,8 @@ class CallDispatcher {
       });
     }
     std::optional<Result<T>> result;
-    start(loop->core, [&](Result<T> value) {
-      result = std::move(value);
-      loop->event_loop.stop();
-    });
-    RECKON_RETURN_IF_ERROR(loop->event_loop.run());
+    start(loop->core, [&](Result<T> value) { result = std::move(value); });
+    loop->event_loop.run_until([&] { return result.has_value(); });
     release_idle_loop(std::move(loop));
     return std::move(*result);
   }

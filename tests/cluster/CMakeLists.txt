@@ -2,3 +2,7 @@ find_package(nlohmann_json REQUIRED)
 
 add_executable(interactive_client interactive_client.cc)
 target_link_libraries(interactive_client PRIVATE reckon_sdk nlohmann_json::nlohmann_json)
+
+add_executable(client_library_test client_library_test.cc)
+target_include_directories(client_library_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(client_library_test PRIVATE reckon_sdk GTest::gtest_main)
