@@ -17,20 +17,24 @@ void Supervisor::restart_stopped_servers() {
 }
 
 void Supervisor::restart_if_stopped(SimulatedServer& server) {
+  handle_stop_error(server);
   if (server.is_running() || prevention_counts_[&server] > 0) return;
-  if (const std::optional<Error>& error = server.get_process().get_stop_error()) {
-    if (error->code == ErrorCode::Corrupt && server.is_damaged()) {
-      RECKON_COUNT_EVENT("simulator_corrupt_disk_replaced");
-      server.wipe_disk();
-    } else {
-      RECKON_ASSERT(absl::StrContains(error->message, "injected sync failure") ||
-                        absl::StrContains(error->message, "removed from the cluster") ||
-                        error->code == ErrorCode::NoSpace,
-                    "{} stopped: {}", server.get_name(), error->message);
-    }
-  }
   spdlog::info("start {}", server.get_name());
   server.start();
+  handle_stop_error(server);
+}
+
+void Supervisor::handle_stop_error(SimulatedServer& server) {
+  const std::optional<Error>& error = server.get_process().get_stop_error();
+  if (!error || !failed_processes_.insert(&server.get_process()).second) return;
+  if (error->code == ErrorCode::Corrupt && server.is_damaged()) {
+    RECKON_COUNT_EVENT("simulator_corrupt_disk_replaced");
+    return server.wipe_disk();
+  }
+  const bool is_expected = error->code == ErrorCode::NoSpace ||
+                           absl::StrContains(error->message, "injected sync failure") ||
+                           absl::StrContains(error->message, "removed from the cluster");
+  RECKON_ASSERT(is_expected, "{} stopped: {}", server.get_name(), error->message);
 }
 
 }  // namespace reckon::simulation

@@ -18,8 +18,10 @@ class Supervisor {
 
  private:
   void restart_if_stopped(SimulatedServer& server);
+  void handle_stop_error(SimulatedServer& server);
 
   SimulatedCluster& cluster_;
+  absl::flat_hash_set<const SimulatedProcess*> failed_processes_;
   absl::flat_hash_map<const SimulatedServer*, int> prevention_counts_;
 };
 
