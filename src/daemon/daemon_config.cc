@@ -67,6 +67,7 @@ void read_store_options(ConfigReader& reader, StoreOptions& options) {
               {{"rocksdb", IndexKind::RocksDb}, {"memory", IndexKind::Memory}});
   reader.read_size("store.capacity", options.capacity_bytes);
   read_positive_size(reader, "store.checkpoint_interval", options.checkpoint_interval_bytes);
+  read_positive_size(reader, "store.direct_write_size", options.direct_write_bytes);
   read_positive(reader, "store.scrub_interval", options.scrub_interval);
 }
 

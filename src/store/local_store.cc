@@ -18,7 +18,7 @@ class LocalStore final : public Store {
         state_(std::move(state)),
         objects_(state_->objects),
         replicas_(state_->replicas),
-        log_(scheduler, state_->segments, state_->codec, log_end, state_->statistics),
+        log_(scheduler, *state_, log_end),
         logged_request_floor_(replicas_.get_request_floor()),
         reader_(*state_, log_),
         checkpointer_(scheduler, *state_, log_),

@@ -9,8 +9,9 @@ namespace reckon {
 
 enum class DiskBackend : uint8_t {
   IoUring,
-  // Blocking calls on the scheduler's background threads. Slower, so it is not the default; select
-  // it where a seccomp policy forbids io_uring. See journal/disk-io.md.
+  // Blocking calls on the scheduler's background threads. Not the default, because the thread count
+  // limits the queue depth of reads. Select it where a seccomp policy forbids io_uring. See
+  // journal/disk-io.md.
   Threads,
 };
 

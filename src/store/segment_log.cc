@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kMaxBatchSize = 8 * kMiB;
 constexpr size_t kMaxSpareBufferCount = 4;
 constexpr Duration kSpareBufferLifetime = 2s;
-// A batch with an object of this size bypasses the page cache. See journal/disk-io.md.
-constexpr size_t kLargeObjectSize = 256 * kKiB;
 // The first write to a preallocated block also updates the file's metadata, which doubles the
 // latency of a small write. While batches average less than kSmallBatchSize, zeros are therefore
 // written ahead of the log, kZeroFillSize at a time.
@@ -20,12 +18,12 @@ constexpr size_t kAverageWindow = 16;
 
 }  // namespace
 
-SegmentLog::SegmentLog(Scheduler& scheduler, SegmentTable& segments, const RecordCodec& codec,
-                       const LogEnd& end, StoreStatistics& statistics)
+SegmentLog::SegmentLog(Scheduler& scheduler, StoreState& state, const LogEnd& end)
     : scheduler_(scheduler),
-      segments_(segments),
-      codec_(codec),
-      statistics_(statistics),
+      options_(state.options),
+      segments_(state.segments),
+      codec_(state.codec),
+      statistics_(state.statistics),
       buffer_position_(end.position),
       spare_buffer_timer_(scheduler),
       length_(end.length),
@@ -41,7 +39,7 @@ RecordLocation SegmentLog::append_record(LogRecord& record) {
 
   ++length_.record_count;
   length_.byte_count += location.get_size();
-  has_large_object_ |= location.data_size >= kLargeObjectSize;
+  has_large_object_ |= location.data_size >= options_.direct_write_bytes;
   const auto [segment, offset] = buffer_position_;
   if (buffer_.size() >= kMaxBatchSize ||
       offset + buffer_.size() >= segments_.reserve_segment(segment)) {
@@ -173,14 +171,15 @@ Task<void> SegmentLog::create_files() {
 
 Bytes SegmentLog::add_zero_fill(const Batch& batch) {
   const LogPosition end{batch.position.segment, batch.position.offset + batch.buffer->size()};
-  if (end <= initialized_end_ || batch.has_large_object || average_batch_size_ >= kSmallBatchSize) {
+  if (end <= initialized_end_ || average_batch_size_ >= kSmallBatchSize) {
     return {batch.buffer, *batch.buffer};
   }
   const uint64_t fill_end = (end.offset + kZeroFillSize) / File::kPageSize * File::kPageSize;
   initialized_end_ = {end.segment, std::min(fill_end, segments_.reserve_segment(end.segment))};
-  std::string contents(initialized_end_.offset - batch.position.offset, '\0');
-  batch.buffer->copy(contents.data(), contents.size());
-  return Bytes::from_string(std::move(contents));
+  const auto contents =
+      std::make_shared<Buffer>(initialized_end_.offset - batch.position.offset, '\0');
+  batch.buffer->copy(contents->data(), contents->size());
+  return {contents, *contents};
 }
 
 void SegmentLog::recycle_buffer(Buffer buffer) {

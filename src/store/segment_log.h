@@ -3,7 +3,7 @@
 #include <boost/align/aligned_allocator.hpp>
 #include <deque>
 
-#include "store/segment_table.h"
+#include "store/store_state.h"
 
 namespace reckon {
 
@@ -23,8 +23,7 @@ struct LogEnd {
 class SegmentLog {
  public:
   // `end` is where replay ended.
-  SegmentLog(Scheduler& scheduler, SegmentTable& segments, const RecordCodec& codec,
-             const LogEnd& end, StoreStatistics& statistics);
+  SegmentLog(Scheduler& scheduler, StoreState& state, const LogEnd& end);
 
   // Buffers `record`, which is unchanged on return. Starts no disk write.
   RecordLocation append_record(LogRecord& record);
@@ -75,6 +74,7 @@ class SegmentLog {
   void notify_waiters();
 
   Scheduler& scheduler_;
+  const StoreOptions& options_;
   SegmentTable& segments_;
   const RecordCodec& codec_;
   StoreStatistics& statistics_;

@@ -7,7 +7,13 @@
 
 namespace reckon {
 
-enum class IndexKind : uint8_t { RocksDb = 0, Memory = 1 };
+enum class IndexKind : uint8_t {
+  RocksDb = 0,
+  // Never reads the disk for a lookup or listing, and is deterministic. Not the default, because
+  // its memory use and start-up time grow with the object count; it suits stores below about half
+  // a million objects. See journal/store-index.md.
+  Memory = 1,
+};
 
 struct StoreOptions {
   // Recorded when the store is created, and checked when it is opened.
@@ -23,6 +29,10 @@ struct StoreOptions {
   // Segments grow with the store, between these sizes. The last record may extend past the size.
   uint64_t min_segment_bytes = 2 * kMiB;
   uint64_t max_segment_bytes = 32 * kGiB;
+  // A write with an object of this size bypasses the page cache. A value of 1 saves about a sixth
+  // of a node's CPU on 4 KiB puts, but then the first read of every object goes to the disk. Lower
+  // it where new objects are rarely read. See journal/disk-io.md.
+  uint64_t direct_write_bytes = 256 * kKiB;
   // The amount of log that starts a checkpoint, which bounds the replay time.
   uint64_t checkpoint_interval_bytes = 512 * kMiB;
   // The number of log records and index changes that does the same.

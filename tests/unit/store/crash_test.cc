@@ -21,6 +21,7 @@ class StoreCrashTest : public testing::TestWithParam<uint64_t> {
   void SetUp() override {
     harness_.options.min_segment_bytes = random_.draw_element({2, 8, 64}) * kKiB;
     harness_.options.checkpoint_interval_bytes = random_.draw_element({4, 32, 1024}) * kKiB;
+    harness_.options.direct_write_bytes = 32 * kKiB;
     harness_.options.scrub_interval = random_.draw_element({50ms, 100'000ms});
     if (GetParam() % 20 == 0) {
       // RocksDB uses real files, which a simulated power loss leaves intact.
