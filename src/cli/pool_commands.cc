@@ -71,7 +71,7 @@ void add_create_command(Command pool) {
       "create", "Create a pool, unless it exists with the same settings",
       "reckon pool create videos\nreckon pool create scratch --pgs 64 --replicas 2");
   CreateArguments& arguments = set_admin_action(create, run_pool_create);
-  create.add_option("NAME", arguments.name, "Name of the pool").set_required();
+  create.add_option("NAME", arguments.name, "Letters, digits, '-', '_' and '.'").set_required();
   create
       .add_option("--pgs", arguments.pg_count,
                   "Placement group count, a power of two; by default 32 to 64 for each node")

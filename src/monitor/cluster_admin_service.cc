@@ -9,10 +9,25 @@ namespace {
 
 // Every storage node receives all keys in one frame.
 constexpr size_t kMaxKeySetBytes = kMiB;
-constexpr size_t kMaxKeyNameSize = 64;
+constexpr size_t kMaxPoolOrKeyNameSize = 64;
 constexpr size_t kMinPgsPerNode = 32;
 
+// Excludes '/', which ends the pool in POOL/KEY, and '*', which means every pool in a key's rights.
+Result<void> validate_name(std::string_view kind, std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  if (!name.empty() && name.size() <= kMaxPoolOrKeyNameSize &&
+      std::ranges::all_of(name, is_allowed))
+    return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "a {} name must have 1 to {} letters, digits, '-', '_' or '.'", kind,
+                    kMaxPoolOrKeyNameSize);
+}
+
 Result<PoolInfo> create_pool(MapEditor& map, const CreatePoolRequest& request, size_t node_count) {
+  RECKON_RETURN_IF_ERROR(validate_name("pool", request.name));
   for (const PoolInfo& pool : map.get_settings().pools) {
     if (pool.name == request.name && (request.pg_count == 0 || pool.pg_count == request.pg_count) &&
         pool.replica_count == request.replica_count &&
@@ -32,16 +47,7 @@ Result<PoolInfo> create_pool(MapEditor& map, const CreatePoolRequest& request, s
 }
 
 Result<void> validate_key(const AccessKey& key) {
-  const auto is_name_character = [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
-           character == '.';
-  };
-  if (key.name.empty() || key.name.size() > kMaxKeyNameSize ||
-      !std::ranges::all_of(key.name, is_name_character)) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "a key name must have 1 to {} letters, digits, '-', '_' or '.'",
-                      kMaxKeyNameSize);
-  }
+  RECKON_RETURN_IF_ERROR(validate_name("key", key.name));
   if (key.secret.size() != AccessKey::kSecretSize) {
     return make_error(ErrorCode::InvalidArgument, "a secret must have {} bytes, not {}",
                       AccessKey::kSecretSize, key.secret.size());

@@ -16,18 +16,17 @@ void LeaderConnection::set_monitor_addresses(std::vector<Address> monitor_addres
   monitor_addresses_ = std::move(monitor_addresses);
 }
 
-bool LeaderConnection::is_final_error(const Error& error, size_t denying_monitor_count) const {
-  switch (error.code) {
-    case ErrorCode::Timeout:
-    case ErrorCode::ConnectFailed:
-    case ErrorCode::ConnectionLost:
-      return false;
-    case ErrorCode::AccessDenied:
-      // A monitor with an empty or old disk does not know the key until it has recovered.
-      return 2 * denying_monitor_count > monitor_addresses_.size();
-    default:
-      return true;
-  }
+bool LeaderConnection::is_connection_error(ErrorCode code) {
+  return code == ErrorCode::Timeout || code == ErrorCode::ConnectFailed ||
+         code == ErrorCode::ConnectionLost;
+}
+
+bool LeaderConnection::is_key_refused(const MonitorErrors& errors) const {
+  const auto count_errors = [&](ErrorCode code) -> size_t {
+    return std::ranges::count(errors, code, &MonitorErrors::value_type::second);
+  };
+  return errors.size() >= monitor_addresses_.size() && count_errors(ErrorCode::NotLeader) == 0 &&
+         2 * count_errors(ErrorCode::AccessDenied) > monitor_addresses_.size();
 }
 
 void LeaderConnection::switch_monitor(const Address& failed_address,

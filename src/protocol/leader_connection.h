@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "protocol/messenger.h"
 #include "protocol/monitor_messages.h"
@@ -31,16 +31,20 @@ class LeaderConnection {
     const LeaderRequest<Request> message{std::move(request)};
     const MonotonicTime deadline = scheduler_.get_time() + options.total_timeout;
     Backoff backoff(2ms, 100ms);
-    std::set<Address> denying_monitors;
+    MonitorErrors errors;
     while (true) {
       const Address address = presumed_leader_;
       auto reply =
           co_await messenger_.call(address, message, {options.attempt_timeout, Channel::Control});
       if (!reply) {
-        if (has_error_code(reply, ErrorCode::AccessDenied)) denying_monitors.insert(address);
-        if (is_final_error(reply.error(), denying_monitors.size())) co_return forward_error(reply);
+        errors[address] = reply.error().code;
+        const bool is_final = has_error_code(reply, ErrorCode::AccessDenied)
+                                  ? is_key_refused(errors)
+                                  : !is_connection_error(reply.error().code);
+        if (is_final) co_return forward_error(reply);
         switch_monitor(address, {});
       } else if (const auto* redirect = std::get_if<LeaderRedirect>(&*reply)) {
+        errors[address] = ErrorCode::NotLeader;
         switch_monitor(address, redirect->leader_address);
       } else {
         co_return std::get<1>(std::move(*reply));
@@ -54,7 +58,12 @@ class LeaderConnection {
   }
 
  private:
-  bool is_final_error(const Error& error, size_t denying_monitor_count) const;
+  // The last error from each monitor in one call.
+  using MonitorErrors = std::map<Address, ErrorCode>;
+
+  static bool is_connection_error(ErrorCode code);
+  // A monitor with an empty or old disk refuses a valid key, so one refusal proves nothing.
+  bool is_key_refused(const MonitorErrors& errors) const;
 
   // Moves to `leader_address` or, if that is empty, to the next monitor. Has no effect if another
   // call has already moved away from `failed_address`.

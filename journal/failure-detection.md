@@ -1,0 +1,48 @@
+# Failure detection and damping in the monitors
+
+## Problem
+
+A dead or paused node must be down within a second, and so must a slow disk or one end of a broken
+link. But overload, an election or one faulty reporter produce the same symptoms in healthy nodes,
+and marking those down adds peering and recovery to a cluster that is already struggling. The rules
+were chosen by reasoning, and each has a case in `tests/unit/monitor/liveness_test.cc`. The
+thresholds are not tuned by measurement.
+
+## Rules, and the alternatives that were rejected
+
+**The detector has its own clock**, which advances by at most two ticks per tick. With real time, a
+leader that resumes from a pause would find every node silent.
+
+**Reports are edges of a graph, not votes.** Counting reporters cannot resolve a single broken link,
+and accepting one report lets a node with a bad interface remove all its peers. The detector takes a
+greedy vertex cover instead. A node reported by many and a node that reports many both have the
+highest degree, so one rule covers both cases, and a partition between two racks removes only one.
+Evidence from two racks must last 200 ms, and from one rack 1 s.
+
+**A tie goes against the reported node, once.** Both ends then lose their next tie against any other
+node, so a reporter that accuses peers one at a time removes at most one. The first version renewed
+that mark on both ends at every tie-break. In the second tie this marked the healthy peer too, and
+the decision flipped to it while the lease ran out; a test caught it.
+
+**Symptoms beyond one rack plus max(2, 5%) of the nodes mean overload.** Late heartbeats on that
+scale quadruple the timeout. Reports on that scale are ignored for 5 s. Nodes that are already down
+because of reports count, so a cascade cannot proceed one node at a time. A refused probe is never
+ignored. The cost: three unrelated slow disks in a small cluster all stay up.
+
+**A slow node stays up if writes need its host.** Slow writes are better than none.
+
+**The hold-down counts stable time, not time since the failure.** With the latter, a node that flaps
+for ever returns once in each period. With the former it stays down once the hold-down exceeds its
+time between failures, so the limit can be a minute instead of the five first planned. The first
+crash and graceful restarts cost nothing. A slow disk or link counts as three failures, because it
+shows no symptom while the node is idle; it keeps a 2 s hold-down even with damping off.
+
+**A needed node is released by a scan of the pg records**, every 350 ms while any node is held down.
+Using the primaries' lists of peering pgs would be cheaper, but misses an active pg that has a range
+with no holder up.
+
+## State
+
+Suspicions, penalties and the time spent down are not replicated. A new leader starts every timeout
+afresh, which also prevents false failures after an election. The cost is that an election restarts
+the 10 minutes before `out`, and releases held-down nodes.
