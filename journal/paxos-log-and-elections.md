@@ -42,3 +42,19 @@ there is no joint consensus. The cost: the number of monitors is fixed when the 
   was on disk. No quorum depended on it, but it reported itself recovered, so the fault test erased
   another disk; a crash then left a majority empty. 300 seeds passed; five of six longer runs failed,
   each after 800 to 4,000 seeds (first: 12754). It now waits for its disk.
+
+## Measured
+
+`paxos_benchmark` (three replicas on one thread and one disk, TLS, 100-byte commands), three runs at a
+load average of 47 on 32 cores, so only indicative:
+
+| Commands in flight | Time until all commit | Commands per second |
+|---|---|---|
+| 1 | 1.7 to 2.1 ms, of which 0.3 ms is CPU | 480 to 600 |
+| 100 | 3.0 to 3.2 ms | 31,000 to 33,000 |
+| 30,000 | 93 to 104 ms | 288,000 to 322,000 |
+
+Seeds 10000 to 59999 of the fault test pass. The first 10,000 of them contain 96,000 elections,
+73,000 cold starts (8,000 fenced witnesses), 67,000 recoveries and 37,000 snapshot installations. The
+default 300 seeds do not catch the removal of the incarnation check, the epoch jump or the learner's
+catch-up; deterministic tests and the model do.

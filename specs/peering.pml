@@ -388,10 +388,8 @@ end:
 #ifdef WITHOUT_BOOT_CHECK_IN_SEAL
 #define IS_SEAL_QUORUM(a) (attempt[a].state_count > 0)
 #else
-/* Any node that is down may also be out. */
-#define IS_SEAL_QUORUM(a) (attempt[a].has_continuous_member || \
-  (!(ABSENT(a) & map[attempt[a].epoch].up_nodes) && \
-   attempt[a].state_count > (ABSENT(a) -> REPLICAS / 2 : 0)))
+#define IS_SEAL_QUORUM(a) \
+  (attempt[a].has_continuous_member || (!ABSENT(a) && attempt[a].state_count > 0))
 #endif
 
 proctype run_attempt(byte a) {
