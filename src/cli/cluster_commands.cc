@@ -197,7 +197,7 @@ void add_start_command(Command cluster) {
       .set_range(1, kMaxNodeId.value);
   start.add_option("--racks", shape.rack_count, "Racks of a new cluster; node N is in N % racks")
       .set_range(1, kMaxNodeId.value);
-  start.add_option("--pgs", shape.pg_count, "Pgs of pool \"default\" (default: about 32 per node)")
+  start.add_option("--pgs", shape.pg_count, "Pgs of pool \"default\" (default: 32 to 64 per node)")
       .set_range(1, kMaxPgCount);
   start.add_option("--base-port", shape.base_port, "First port of a new cluster; one per process")
       .set_range(1, 65535);

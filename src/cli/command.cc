@@ -40,12 +40,13 @@ template <typename T, typename Parsed>
 CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, T& value,
                                const std::string& description,
                                Result<Parsed> (*parse_text)(std::string_view)) {
-  const auto store_value = [name, &value, parse_text](const std::string& text) {
-    const Result<Parsed> parsed = parse_text(text);
+  const CLI::callback_t store_value = [name, &value, parse_text](const CLI::results_t& texts) {
+    const Result<Parsed> parsed = parse_text(texts.front());
     if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
     value = *parsed;
+    return true;
   };
-  return app.add_option_function<std::string>(name, store_value, description);
+  return app.add_option(name, store_value, description);
 }
 
 }  // namespace

@@ -26,23 +26,22 @@ Result<FileDescriptor> lock_directory(const fs::path& directory) {
 }
 
 Result<LocalLayout> create_cluster(const fs::path& directory, const LocalClusterShape& shape) {
-  const uint32_t default_pg_count = std::clamp(std::bit_ceil(32 * shape.node_count), 64U, 32768U);
   LocalLayout layout{.directory = directory,
                      .monitor_count = shape.monitor_count,
                      .base_port = shape.base_port,
-                     .pending_pg_count = shape.pg_count.value_or(default_pg_count)};
-  if (!std::has_single_bit(layout.pending_pg_count)) {
+                     .pg_count = shape.pg_count.value_or(0)};
+  if (shape.pg_count && !std::has_single_bit(layout.pg_count)) {
     return make_error(ErrorCode::InvalidArgument, "--pgs must be a power of two, not {}",
-                      layout.pending_pg_count);
-  }
-  for (uint32_t id = 0; id < shape.node_count; ++id) {
-    RECKON_RETURN_IF_ERROR(check_port_is_free(layout, {Role::Node, id}));
-    layout.node_racks.push_back(fmt::format("rack{}", id % shape.rack_count));
+                      layout.pg_count);
   }
   std::vector<Address> monitor_addresses;
   for (const LocalDaemon monitor : layout.list_daemons(Role::Monitor)) {
     RECKON_RETURN_IF_ERROR(check_port_is_free(layout, monitor));
     monitor_addresses.push_back(layout.get_address(monitor));
+  }
+  for (uint32_t id = 0; id < shape.node_count; ++id) {
+    RECKON_RETURN_IF_ERROR(check_port_is_free(layout, {Role::Node, id}));
+    layout.node_racks.push_back(fmt::format("rack{}", id % shape.rack_count));
   }
   RECKON_RETURN_IF_ERROR(create_cluster_files(directory, monitor_addresses));
   RECKON_RETURN_IF_ERROR(layout.save());
@@ -66,7 +65,7 @@ Result<void> check_nodes_joined(AdminConnection& admin, const std::vector<LocalD
 }
 
 Result<void> create_default_pool(AdminConnection& admin, const LocalLayout& layout) {
-  CreatePoolRequest request{.name = "default", .pg_count = layout.pending_pg_count};
+  CreatePoolRequest request{.name = "default", .pg_count = layout.pg_count};
   request.replica_count = std::min<size_t>(request.replica_count, layout.node_racks.size());
   const std::set racks(layout.node_racks.begin(), layout.node_racks.end());
   if (racks.size() < request.replica_count) request.failure_domain = FailureDomain::Host;
@@ -104,10 +103,10 @@ Result<LocalLayout> start_local_cluster(const fs::path& directory, const LocalCl
   RECKON_RETURN_IF_ERROR(admin);
   // With every node in the map before the pool exists, each pg peers once.
   RECKON_RETURN_IF_ERROR(launcher.wait_until([&] { return check_nodes_joined(**admin, nodes); }));
-  if (layout->pending_pg_count > 0) {
+  if (!layout->has_created_pool) {
     RECKON_RETURN_IF_ERROR(
         launcher.wait_until([&] { return create_default_pool(**admin, *layout); }));
-    layout->pending_pg_count = 0;
+    layout->has_created_pool = true;
     RECKON_RETURN_IF_ERROR(layout->save());
   }
   RECKON_RETURN_IF_ERROR(launcher.wait_until([&] { return check_pgs_serving(**admin); }));

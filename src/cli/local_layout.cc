@@ -40,7 +40,8 @@ Result<LocalLayout> LocalLayout::load(const std::filesystem::path& directory) {
   layout.node_racks = read_strings(*reader, "node_racks");
   reader->require("base_port");
   reader->read("base_port", layout.base_port);
-  reader->read("pending_pg_count", layout.pending_pg_count);
+  reader->read("pg_count", layout.pg_count);
+  reader->read("has_created_pool", layout.has_created_pool);
   layout.overrides = read_strings(*reader, "overrides");
   RECKON_RETURN_IF_ERROR(reader->finish());
   return layout;
@@ -52,7 +53,8 @@ Result<void> LocalLayout::save() const {
   writer.add_integer("monitor_count", monitor_count);
   writer.add_strings("node_racks", node_racks);
   writer.add_integer("base_port", base_port);
-  writer.add_integer("pending_pg_count", pending_pg_count);
+  writer.add_integer("pg_count", pg_count);
+  writer.add_boolean("has_created_pool", has_created_pool);
   writer.add_strings("overrides", overrides);
   return writer.write_file(directory / kLayoutFileName);
 }

@@ -28,8 +28,9 @@ struct LocalLayout {
   std::vector<std::string> node_racks;
   // The monitors, and then the nodes, listen on consecutive loopback ports.
   uint32_t base_port = 0;
-  // The pg count of pool "default" until the pool has been created, and 0 afterwards.
-  uint32_t pending_pg_count = 0;
+  // These describe pool "default". With a pg count of 0, the monitors choose it.
+  uint32_t pg_count = 0;
+  bool has_created_pool = false;
   // Each is "TABLE.KEY=VALUE", and goes to the daemons whose configuration has that table.
   std::vector<std::string> overrides;
 

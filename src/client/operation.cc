@@ -71,7 +71,7 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
   const Send send = remove_send(send_number);
   const NodeId node = send.node;
   session_->context.node_health.record_reply(node, time);
-  session_->context.node_health.get_send_window(node).record_reply(send.window_entry, time);
+  get_send_window(node).record_reply(send.window_entry, time);
 
   // The map update must not make this operation send again before its reply is evaluated.
   boost::intrusive_ptr<Operation> self = std::exchange(self_, nullptr);
@@ -93,7 +93,12 @@ void Operation::handle_call_error(uint32_t send_number, const Error& error) {
   const MonotonicTime time = session_->context.scheduler.get_time();
   const Send send = remove_send(send_number);
   const NodeId node = send.node;
-  session_->context.node_health.get_send_window(node).record_failure(send.window_entry);
+  // Only a queue delays a read for this long. A mutation may be waiting for a failed replica.
+  if (error.code == ErrorCode::Timeout && kind_ == Kind::Read) {
+    get_send_window(node).record_reply(send.window_entry, time);
+  } else {
+    get_send_window(node).record_failure(send.window_entry);
+  }
   session_->context.node_health.mark_suspect(node, time);
   if (error.code == ErrorCode::Timeout) send_options_.timeout *= 2;
   record_failure(node, {error.code, fmt::format("storage node {}: {}", node, error.message)});
@@ -185,8 +190,10 @@ void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, Monoto
   }
   // A node that answers other requests is probably busy. For a read, an early poll would add the
   // load that the budget has just refused.
-  if ((is_silent && kind_ == Kind::Mutation) ||
-      time - get_start_time() >= context.options.poll_timeout / 2) {
+  const bool should_poll = (is_silent && kind_ == Kind::Mutation) ||
+                           time - get_start_time() >= context.options.poll_timeout / 2;
+  if (should_poll && (!get_send_window(node).is_limited(time) ||
+                      context.slow_node_budget.try_spend_credit(time))) {
     session_->map_tracker.poll_map();
   }
   Duration delay = std::max(schedule_.get_next_delay(), reply_delay_);
@@ -242,7 +249,7 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
     // Successive sends start from successive targets, so that retries do not dwell on one.
     const NodeId node = targets[(send_count_ + index) % targets.size()];
     if (absl::c_linear_search(failed_nodes_, node) || find_useful_send({node}) != nullptr) continue;
-    if (!session_->context.node_health.get_send_window(node).is_open(time)) continue;
+    if (!get_send_window(node).is_open(time, time - get_start_time())) continue;
     if (session_->context.node_health.try_select_node(node, time)) return node;
     if (!suspect_target) suspect_target = node;
   }
@@ -253,8 +260,7 @@ void Operation::send_to_node(NodeId node, MonotonicTime time) {
   const ClusterMap& map = *session_->map_tracker.get_routing_map()->get_map();
   sends_in_flight_.push_back({++send_count_, node, map.get_liveness(node).boot_id});
   if (send_options_.channel == Channel::Data) {
-    sends_in_flight_.back().window_entry =
-        session_->context.node_health.get_send_window(node).record_send(time);
+    sends_in_flight_.back().window_entry = get_send_window(node).record_send(time);
   }
   send_request(map.find_node(node)->address, time);
   ++unrefused_send_count_;

@@ -86,6 +86,9 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_timer();
   void handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time);
 
+  SendWindow& get_send_window(NodeId node) const {
+    return session_->context.node_health.get_send_window(node);
+  }
   Send remove_send(uint32_t send_number);
   void record_failure(NodeId node, const Error& error);
   bool is_last_error_final(MonotonicTime time) const;

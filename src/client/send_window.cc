@@ -5,8 +5,10 @@
 namespace reckon {
 namespace {
 
-// The limit ends when no reply has been late for this long.
-constexpr Duration kLimitDuration = 1s;
+// A late reply limits the window for this many times its latency, which leaves time for the next
+// reply to renew the limit.
+constexpr int kLimitDurationFactor = 4;
+constexpr Duration kMaxLimitDuration = 4s;
 
 }  // namespace
 
@@ -21,10 +23,10 @@ void SendWindow::record_reply(const Send& send, MonotonicTime time) {
     ++limit_;
     return;
   }
-  if (time >= limit_expiry_time_) RECKON_COUNT_EVENT("client_send_window_limited");
+  if (!is_limited(time)) RECKON_COUNT_EVENT("client_send_window_limited");
   // The latency is proportional to the length of the queue.
   limit_ = std::max<uint64_t>(kMinLimit, send.queued_count * target_latency / latency);
-  limit_expiry_time_ = time + kLimitDuration;
+  limit_expiry_time_ = time + std::min(kLimitDurationFactor * latency, kMaxLimitDuration);
 }
 
 }  // namespace reckon

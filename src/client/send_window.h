@@ -15,6 +15,9 @@ class SendWindow {
   static constexpr Duration kMaxQueueDelay = 200ms;
   // More than one, so that a request that is slow to execute does not block the others.
   static constexpr uint64_t kMinLimit = 2;
+  // An older operation may exceed the limit by half. Otherwise it would starve in a closed loop,
+  // where each reply starts a new operation at once.
+  static constexpr Duration kPriorityAge = 1s;
 
   struct Send {
     uint64_t number = 0;
@@ -23,8 +26,12 @@ class SendWindow {
     MonotonicTime time;
   };
 
-  bool is_open(MonotonicTime time) const {
-    return time >= limit_expiry_time_ || sent_count_ - dequeued_count_ < limit_;
+  bool is_limited(MonotonicTime time) const { return time < limit_expiry_time_; }
+
+  // Returns whether an operation that started `age` ago may send.
+  bool is_open(MonotonicTime time, Duration age) const {
+    const uint64_t reserve = age >= kPriorityAge ? limit_ / 2 : 0;
+    return !is_limited(time) || sent_count_ - dequeued_count_ < limit_ + reserve;
   }
 
   Send record_send(MonotonicTime time) {

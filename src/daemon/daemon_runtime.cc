@@ -27,8 +27,8 @@ Result<void> DaemonRuntime::run_loop(MetricsSource source) {
       std::move(source));
   RECKON_RETURN_IF_ERROR(server);
   const Address metrics_address = (*server)->get_address();
-  RECKON_RETURN_IF_ERROR(write_status_file("metrics-address", metrics_address));
-  RECKON_RETURN_IF_ERROR(write_status_file("pid", std::to_string(getpid())));
+  write_status_file("metrics-address", metrics_address);
+  write_status_file("pid", std::to_string(getpid()));
   spdlog::info("started pid={} metrics_address={}", getpid(), metrics_address);
   RECKON_RETURN_IF_ERROR(loop_.run());
   spdlog::info("stopped");
@@ -43,14 +43,15 @@ void DaemonRuntime::add_transport_metrics(MetricSet& metrics) const {
   metrics.add_counter("reckon_sent_bytes_total", "Bytes sent.", statistics.sent_bytes);
 }
 
-// The file describes a running process, so it is replaced atomically but need not be durable.
-Result<void> DaemonRuntime::write_status_file(const std::string& name, const std::string& line) {
-  const std::string temporary_name = name + ".new";
-  const std::string path = std::filesystem::path(arguments_.directory) / temporary_name;
-  if (!(std::ofstream(path) << line << '\n').flush()) {
-    return make_error(ErrorCode::IoError, "cannot write {}: {}", path, std::strerror(errno));
+// The file describes a running process, so it is replaced atomically but need not be durable. A
+// failure is not fatal, because a node on a full disk must still start, serve reads and delete.
+void DaemonRuntime::write_status_file(const std::string& name, const std::string& line) const {
+  const std::string path = std::filesystem::path(arguments_.directory) / name;
+  const std::string temporary_path = path + ".new";
+  if (!(std::ofstream(temporary_path) << line << '\n').flush() ||
+      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    spdlog::warn("cannot write {}: {}", path, std::strerror(errno));
   }
-  return file_system_->rename_file(temporary_name, name);
 }
 
 }  // namespace reckon

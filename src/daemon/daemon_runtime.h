@@ -27,7 +27,7 @@ class DaemonRuntime {
       : arguments_(std::move(arguments)), transport_(loop_, key) {}
 
   void add_transport_metrics(MetricSet& metrics) const;
-  Result<void> write_status_file(const std::string& name, const std::string& line);
+  void write_status_file(const std::string& name, const std::string& line) const;
 
   DaemonArguments arguments_;
   EventLoop loop_;

@@ -5,8 +5,8 @@
 namespace reckon {
 namespace {
 
-// No node is this far behind, although each monitor cold start may skip a few million epochs.
-constexpr uint64_t kMaxEpochLead = 100'000'000;
+// No node is this far behind, although a monitor cold start skips millions of epochs.
+constexpr uint64_t kMaxEpochLead = 1'000'000'000'000;
 
 size_t get_request_size(const ReadRequest& request) { return request.key.size(); }
 

@@ -48,6 +48,7 @@ void HeartbeatSender::send_heartbeat() {
   messenger_.call(address, handler_.build_heartbeat(), {options_.leader_timeout, Channel::Control},
                   [this, address, send_time](const Result<HeartbeatReply>& reply) {
                     if (!reply) return handle_failure(address, reply.error());
+                    denying_monitors_.clear();
                     has_received_lease_ |= reply->lease && address == get_monitor_address();
                     handler_.handle_heartbeat_reply(*reply, send_time);
                     watch_map();
@@ -55,7 +56,11 @@ void HeartbeatSender::send_heartbeat() {
 }
 
 void HeartbeatSender::handle_failure(const Address& address, const Error& error) {
-  if (error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::MapConflict) {
+  // A monitor with an empty disk denies a valid key too, but a majority is never empty. A node that
+  // has joined keeps serving, as it does whenever the monitors are unavailable.
+  if (error.code == ErrorCode::AccessDenied && !maps_.get_map()) denying_monitors_.insert(address);
+  if (error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::MapConflict ||
+      2 * denying_monitors_.size() > monitors_.get_addresses().size()) {
     return scheduler_.stop_with_error(
         {error.code, fmt::format("monitor {} refused a heartbeat: {}", address, error.message)});
   }

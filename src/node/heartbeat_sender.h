@@ -45,6 +45,8 @@ class HeartbeatSender {
   MonotonicTime next_warning_time_;
   // The monitors with a WatchMapRequest in flight.
   std::set<Address> watched_monitors_;
+  // The monitors that have rejected the key since any monitor last accepted it.
+  std::set<Address> denying_monitors_;
   Timer timer_;
 };
 

@@ -1,5 +1,7 @@
 #include "node/peer_health.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/event_counter.h"
 
 namespace reckon {
@@ -19,6 +21,7 @@ void PeerHealth::record_response(NodeId peer_id, Duration latency, bool has_answ
     peer.last_answer_time = now;
     peer.failure_time.reset();
   } else if (peer.last_answer_time <= start_time) {
+    if (!peer.failure_time) spdlog::info("no answer from peer={}", peer_id);
     peer.failure_time = now;
   }
 }
@@ -53,6 +56,7 @@ std::vector<NodeId> PeerHealth::list_failing_peers(MonotonicTime now) {
 void PeerHealth::detect_own_stall(MonotonicTime now) {
   if (now - last_poll_time_ <= options_.max_poll_interval) return;
   RECKON_COUNT_EVENT("node_event_loop_stalled");
+  spdlog::warn("the event loop was stalled duration_ms={}", (now - last_poll_time_) / 1ms);
   last_poll_time_ = stall_end_time_ = now;
 }
 
@@ -68,7 +72,11 @@ void PeerHealth::close_window() {
   for (auto& [peer_id, peer] : peers_) {
     const bool is_slow = peer.total_latency > limit * peer.response_count;
     peer.slow_window_count = is_slow ? peer.slow_window_count + 1 : 0;
-    if (peer.slow_window_count == options_.slow_window_count) RECKON_COUNT_EVENT("node_slow_peer");
+    if (peer.slow_window_count == options_.slow_window_count) {
+      RECKON_COUNT_EVENT("node_slow_peer");
+      spdlog::warn("reporting slow peer={} mean_latency_ms={} median_of_peers_ms={}", peer_id,
+                   peer.total_latency / peer.response_count / 1ms, median / 1ms);
+    }
     peer.total_latency = {};
     peer.response_count = 0;
   }

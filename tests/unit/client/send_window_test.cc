@@ -11,7 +11,7 @@ constexpr MonotonicTime kStart(100s);
 std::vector<SendWindow::Send> fill_window(SendWindow& window, MonotonicTime time,
                                           size_t max_count) {
   std::vector<SendWindow::Send> sends;
-  while (sends.size() < max_count && window.is_open(time))
+  while (sends.size() < max_count && window.is_open(time, /*age=*/0s))
     sends.push_back(window.record_send(time));
   return sends;
 }
@@ -26,7 +26,8 @@ TEST(SendWindow, ScalesTheQueueToTheTargetDelayUntilTheLimitExpires) {
   SendWindow window = make_window(0s);
   window.record_reply(fill_window(window, kStart, 1000).at(999), kStart + 800ms);
   EXPECT_EQ(fill_window(window, kStart + 800ms, 1000).size(), 250);
-  EXPECT_EQ(fill_window(window, kStart + 2s, 1000).size(), 1000);
+  EXPECT_TRUE(window.is_open(kStart + 800ms, SendWindow::kPriorityAge));
+  EXPECT_EQ(fill_window(window, kStart + 4s, 1000).size(), 1000);
 }
 
 TEST(SendWindow, IgnoresALateReplyThatWasOvertaken) {

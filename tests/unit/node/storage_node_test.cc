@@ -13,6 +13,22 @@ TEST_F(StorageNodeTest, RefusesConnectionsUntilItHasTheAccessKeys) {
   EXPECT_TRUE(has_error_code(call_node(GetMapRequest{}), ErrorCode::ConnectFailed));
 }
 
+TEST_F(StorageNodeTest, StopsWhenAMajorityOfMonitorsRejectsItsKey) {
+  const auto reject_all_keys = [](SimulatedMachine* monitor) {
+    ASSERT_TRUE(monitor->start_process().get_transport().listen(
+        monitor->get_address(), [](std::string_view) { return nullptr; }));
+  };
+  for (SimulatedMachine* monitor : monitors_) monitor->crash();
+  reject_all_keys(monitors_[0]);
+  start_node();
+  simulation_.run_for(1s);
+  EXPECT_TRUE(machine_.is_running());
+
+  reject_all_keys(monitors_[1]);
+  simulation_.run_for(1s);
+  EXPECT_EQ(machine_.get_process().get_stop_error().value().code, ErrorCode::AccessDenied);
+}
+
 TEST_F(StorageNodeTest, ServesNoMapBeforeTheOneWithItsBootId) {
   start_node_and_wait_for_lease();
   machine_.crash();

@@ -1,0 +1,58 @@
+# Starting and stopping a storage node
+
+Timings are single runs on a 32-core machine that was also compiling.
+
+## Listen only after the first heartbeat
+
+A node keeps the access keys in memory only, so a restored disk cannot revive a revoked key. If it
+listened at once, a valid client would get AccessDenied, which is final, for as long as no monitor
+answered. So the node fetches the keys with a heartbeat, then listens, then registers. Until then
+clients get a refused connection and use another replica. Listening before registering keeps a
+process with a port conflict from taking a boot id.
+
+## Changing monitors
+
+The lease lasts 400 ms and heartbeats are 100 ms apart. A timeout long enough for a busy monitor
+would let the lease lapse when a monitor pauses. So there is no failover timeout: after any interval
+without a lease the node sends its next heartbeat to the next monitor, and a late reply from the
+previous one still counts. An unnecessary move then costs nothing. The unit test pauses one monitor
+and crashes another, and the lease never lapses.
+
+## Witness writes
+
+The first plan persisted the commit stamp before applying each epoch. At 1,000 nodes and 7 epochs a
+second that is 7,000 syncs a second, on the failover path, and a stalled disk would freeze the node's
+map. The epoch jump after a cold start (monitor-cold-start.md) makes it unnecessary. Only replies
+from the leader wait for the write; heartbeat stamps are written within 2 s. The file has two slots,
+so an update is one write, not a rename with two syncs.
+
+## Handover
+
+After SIGTERM the node gives up its lease and has the monitors mark it down. It must then stay to
+answer seals, or each new primary waits for the lease to expire. The options for deciding when to
+exit were a fixed delay, which is too long or too short; counting seal requests, which misses a
+second peering attempt; and reading its pg records until none names this process, which is exact.
+The last one was chosen.
+
+A rolling restart of 6 nodes with 256 pgs, under `video` at 5,000 ops/s, failed no request. The
+longest stall was 29 ms, and each handover took 29 to 40 ms. After SIGKILL, a put took 0.4 s.
+
+## The launcher finds processes by command line
+
+A pid file can name a reused pid, and tests delete or restore directories while processes run. A
+lock on the pid file solves only the first problem. The launcher reads `/proc` for the `--dir`
+argument that it gave each daemon, and signals through a pidfd. It also waits on the pidfd, because a
+process's command line disappears before its sockets and directory lock are released.
+
+## Start-up time and idle cost
+
+`reckon --version` took 16.5 ms, against 2.9 ms for `/bin/true`, with 86% of the samples in the
+kernel and the dynamic loader. `-no-pie` and `--gc-sections` changed nothing (16.4 to 16.5 ms).
+Static Abseil gave 13.3 ms, but Debian's CMake package exports only shared libraries, so it was not
+adopted. CLI11 is included by one file, behind `cli/command.h`, because a precompiled header would
+not have shortened clang-tidy runs.
+
+With 200 idle nodes, each had 4 threads, 0.24% of a core, and 24.3 MiB resident, of which 6.1 MiB
+was its proportional share; the rest is code shared by all the processes. The metrics endpoint uses
+Beast on one sleeping thread and prometheus-cpp's serializer, because that library's own server
+cannot add a `/health` path.

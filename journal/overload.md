@@ -1,0 +1,70 @@
+# Goodput under overload
+
+Goal: at twice the sustainable load, goodput stays above 80% of the peak and no healthy node is
+marked down.
+
+All figures are single runs on a 32-core machine that was also compiling (load average 20 to 127),
+so they show collapse or no collapse and nothing finer. Six nodes were pinned to one core, so that
+`reckon bench` (1,000 clients, workload `video`, 5,000 cached objects) could offer twice the
+closed-loop peak. "36" and "3,000" are client connections in total. Goodput can exceed that peak,
+because deeper queues batch better.
+
+## Wrong guess: limits on requests in flight are enough
+
+The node first had only what it still has: separate limits, by count and bytes, on reads, on
+mutations and on requests that wait for a map. They bound its memory. They do almost nothing for CPU
+overload, because a cached read completes inside the call that receives it. The queue is in the
+socket buffers, where the node cannot count it.
+
+| Change | Connections | Run, timeout | Peak ops/s | Goodput at 2x | Last seconds | Marked down |
+|---|---|---|---|---|---|---|
+| Limits only | 36 | 15 s, 3 s | 26,700 | 7,200 | 0 | no |
+| Limits only | 3,000 | 15 s, 3 s | 11,800 | 9,200 | 8,000 | yes |
+| + replication first | 36 | 15 s, 3 s | 25,900 | 4,500 | 0 | no |
+| + replication first | 3,000 | 15 s, 3 s | 9,000 | 17,600 | 16,000 | no |
+| + send window, first version | 36 | 60 s, 10 s | 28,800 | 34,500 | 30,000 | no |
+| + send window, first version | 3,000 | 60 s, 10 s | 18,400 | 4,600 | 2,000 | yes |
+| + send window, final | 3,000 | 60 s, 10 s | 10,000 | 14,200 | 15,000 | no |
+
+There were two separate failures.
+
+1. **The queue outlives the timeout.** Once a request waits longer than the client does, the node
+   works at full speed for nobody, and each timeout adds a retry.
+2. **Replication queues behind clients.** With 500 ready client sockets, an append waited for a
+   whole round of them. Appends timed out, pgs peered again, and the monitors marked a node down.
+
+## Replication first
+
+Data connections between nodes are served before client connections. They finish work that has
+already been admitted, and a node that falls behind reads fewer new requests as a result. This fixed
+the second failure and did nothing for the first.
+
+## A send window in the client
+
+Refusing requests by queueing delay on the node was considered and not built. If a refusal costs a
+fraction r of an operation, and each excess operation is refused k times, goodput g at twice the load
+satisfies g + rk(2 - g) = 1. For g = 0.8, rk must be below 0.17. But a refusal needs the same system
+calls and TLS records as a cached read. The excess has to stay in the client.
+
+`SendWindow` has no limit until a reply is 200 ms slower than the fastest seen. It then scales the
+number of requests queued at that node to give a 200 ms delay. The first version had three faults
+that 15 s runs did not show:
+
+- The limit lasted 1 s after a late reply, and timeouts did not renew it. When the delay once passed
+  the 2 s send timeout, no reply was seen, every window opened, and the cluster never recovered. A
+  read timeout now counts as a late reply. A mutation timeout does not, because two writes to a pg
+  that waits for a quorum would then hold up the node's intact pgs.
+- Each late request made its client poll for a newer map, outside the window. Those polls now spend
+  hedge credit while the window is limited.
+- In a closed loop each reply starts a new operation, which took the free slot. With 6,000 puts in
+  flight, 1,464 starved until their 3 s timeout. An operation older than 1 s may now exceed the limit
+  by half; with a 10 s timeout none failed, and p99 was 3.1 s at a mean of about 1.2 s.
+
+## What remains
+
+- An operation that waits for a window retries on a timer. That costs client CPU: the load generator
+  used 4 cores for 20,000 offered ops/s.
+- After the overload ends, the clients' backlog lasts for up to their timeout. With the default 10 s
+  that can exceed the 5 s recovery target. This was not measured.
+- One put-only run at twice the peak, at a load average of 127, marked a node down for 0.4 s on peer
+  reports. The cause was not identified; nodes now log their own stalls and each report.

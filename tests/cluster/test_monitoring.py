@@ -1,0 +1,101 @@
+"""Metrics, health endpoints, alert rules and logs."""
+
+import json
+import re
+import shutil
+import socket
+from contextlib import closing
+from http.client import HTTPConnection
+from pathlib import Path
+
+import pytest
+
+from harness.processes import TIMEOUT_S, run_command, wait_until
+
+REPOSITORY = Path(__file__).parents[2]
+
+needs_promtool = pytest.mark.skipif(
+    not shutil.which("promtool"), reason="run `scripts/install-packages.sh ci` to install promtool"
+)
+
+
+def get_metrics_address(cluster, daemon):
+    return (cluster.get_data_directory(daemon) / "metrics-address").read_text().strip()
+
+
+def fetch_path(cluster, daemon, path, method="GET"):
+    """Returns the status and the body."""
+    with closing(HTTPConnection(get_metrics_address(cluster, daemon), timeout=TIMEOUT_S)) as http:
+        http.request(method, path)
+        response = http.getresponse()
+        return response.status, response.read().decode()
+
+
+@needs_promtool
+def test_alert_rules_fire_as_documented():
+    run_command("promtool", "test", "rules", Path(__file__).with_name("alert_rules_test.yml"))
+
+
+@needs_promtool
+def test_promtool_accepts_the_metrics_of_every_daemon(cluster):
+    for daemon in cluster.daemons:
+        status, text = fetch_path(cluster, daemon, "/metrics")
+        assert status == 200
+        run_command("promtool", "check", "metrics", stdin=text.encode())
+
+
+def test_exported_metrics_are_those_in_the_manual_and_cover_the_alert_rules(cluster):
+    def find_names(text):
+        return set(re.findall(r"\breckon_\w*[a-z]\b", text))
+
+    def find_exported_names():
+        scrapes = (fetch_path(cluster, daemon, "/metrics")[1] for daemon in cluster.daemons)
+        names = set(re.findall(r"# TYPE (reckon_\w+)", "".join(scrapes)))
+        return "reckon_cluster_fewest_copies" in names and names
+
+    exported_names = wait_until(find_exported_names, "the leader's pg statistics")
+    assert exported_names >= find_names((REPOSITORY / "deploy/prometheus/alerts.yml").read_text())
+    # This family has no sample before the first error.
+    exported_names.add("reckon_node_request_errors_total")
+    assert exported_names == find_names((REPOSITORY / "docs/monitoring.md").read_text())
+
+
+def test_metrics_count_client_requests(cluster):
+    cluster.put_object("clip", b"frames")
+    primary = cluster.locate_replicas("clip")[0]
+    assert cluster.read_metric(primary, 'duration_seconds_count{operation="mutate"}') >= 1
+    assert cluster.read_metric(primary, 'object_bytes_total{operation="mutate"}') >= len(b"frames")
+
+
+def test_health_without_a_quorum_fails_for_the_monitor_but_not_for_a_running_node(cluster):
+    cluster.wait_until_healthy()
+    for daemon in cluster.daemons:
+        assert fetch_path(cluster, daemon, "/health") == (200, "ok\n")
+
+    cluster.kill_daemons(cluster.monitors[1:] + cluster.nodes[:1])
+    cluster.start_daemons(cluster.nodes[:1])
+
+    wait_until(lambda: fetch_path(cluster, cluster.monitors[0], "/health")[0] == 503, "status 503")
+    status, reason = fetch_path(cluster, cluster.nodes[0], "/health")
+    assert status == 503 and "registered" in reason
+    assert fetch_path(cluster, cluster.nodes[1], "/health")[0] == 200
+
+
+def test_endpoint_is_on_loopback_and_survives_idle_and_malformed_requests(cluster):
+    node = cluster.nodes[0]
+    address = tuple(get_metrics_address(cluster, node).split(":"))
+    assert address[0] == "127.0.0.1"
+    with socket.create_connection(address), socket.create_connection(address) as malformed:
+        malformed.sendall(b"\x00\xff" * 100)
+        assert fetch_path(cluster, node, "/absent")[0] == 404
+        assert fetch_path(cluster, node, "/metrics", method="DELETE")[0] == 405
+        assert fetch_path(cluster, node, "/health?source=test")[0] == 200
+
+
+def test_json_log_has_one_object_on_each_line(start_cluster):
+    cluster = start_cluster("--set", "log.format=json")
+    cluster.run_launcher("stop")
+    for daemon in cluster.daemons:
+        records = list(map(json.loads, cluster.get_log_path(daemon).read_text().splitlines()))
+        assert {record["process"] for record in records} == {str(daemon)}
+        assert records[-1]["message"] == "stopped"
