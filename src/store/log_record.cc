@@ -23,9 +23,9 @@ struct RecordPrefix {
 static_assert(sizeof(RecordPrefix) == kRecordPrefixSize);
 
 template <typename T>
-T load_value(const char* source) {
+T load_value(std::string_view source) {
   T value;
-  std::memcpy(&value, source, sizeof(value));
+  source.copy(reinterpret_cast<char*>(&value), sizeof(value));
   return value;
 }
 
@@ -101,7 +101,7 @@ void RecordCodec::encode_header(const LogRecord& record, std::string_view data,
 std::optional<RecordLocation> RecordCodec::decode_location(std::string_view input,
                                                            LogPosition position) {
   if (input.size() < kRecordPrefixSize) return std::nullopt;
-  const auto prefix = load_value<RecordPrefix>(input.data());
+  const auto prefix = load_value<RecordPrefix>(input);
   if (prefix.data_size > kMaxInlineSize || prefix.header_size > kMaxHeaderSize ||
       prefix.header_size <= get_body_offset(prefix.data_size)) {
     return std::nullopt;
@@ -114,7 +114,7 @@ std::optional<LocatedRecord> RecordCodec::decode_header(const Bytes& input,
   const auto location = decode_location(input.view(), position);
   if (!location || location->header_size > input.size()) return std::nullopt;
   const std::string_view header = input.view().substr(0, location->header_size);
-  if (load_value<Checksum>(header.data()) != compute_header_checksum(header, position)) {
+  if (load_value<Checksum>(header) != compute_header_checksum(header, position)) {
     return std::nullopt;
   }
   const size_t body_offset = get_body_offset(location->data_size);
@@ -137,7 +137,8 @@ std::optional<LocatedRecord> RecordCodec::decode_record(const Bytes& input,
 bool RecordCodec::verify_blocks(std::string_view header, uint64_t data_offset,
                                 std::string_view blocks) {
   for (size_t offset = 0; offset < blocks.size(); offset += kDataBlockSize) {
-    const auto expected = load_value<Checksum>(&header[get_checksum_offset(data_offset + offset)]);
+    const auto expected =
+        load_value<Checksum>(header.substr(get_checksum_offset(data_offset + offset)));
     if (compute_block_checksum(blocks, offset) != expected) return false;
   }
   return true;

@@ -73,7 +73,7 @@ TEST_P(IndexTest, MatchesAnOrderedMapAndReopensAtTheLastCheckpoint) {
     const auto checkpoint_contents = expected_;
     apply_changes(1000);
     check_lookups();
-    ASSERT_TRUE(write_checkpoint());
+    ASSERT_TRUE(std::exchange(write_checkpoint, nullptr)());
     index_->finish_checkpoint();
     ASSERT_TRUE(index_->begin_scrub()());
     if (round % 5 == 0) {
