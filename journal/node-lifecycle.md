@@ -37,12 +37,21 @@ The last one was chosen.
 A rolling restart of 6 nodes with 256 pgs, under `video` at 5,000 ops/s, failed no request. The
 longest stall was 29 ms, and each handover took 29 to 40 ms. After SIGKILL, a put took 0.4 s.
 
+Three later runs also failed no request, but missed the 100 ms target with stalls of 119, 110 and
+145 ms. Two things differed: about 70 other threads were runnable on the 32 cores, and peering had
+gained a round trip and a sync (activation-witnesses.md). Their shares were not separated.
+
 ## The launcher finds processes by command line
 
 A pid file can name a reused pid, and tests delete or restore directories while processes run. A
 lock on the pid file solves only the first problem. The launcher reads `/proc` for the `--dir`
 argument that it gave each daemon, and signals through a pidfd. It also waits on the pidfd, because a
 process's command line disappears before its sockets and directory lock are released.
+
+Starting 997 nodes with 32,768 pgs took 22.6 s, at a lower priority than a load average of 75 from
+other work. Every node had registered after 7.2 s; the rest was peering. In that phase every node had
+a heartbeat time out and the monitor leader changed, although no node was marked down. Heartbeats
+share a connection with pg record requests, which is the first suspect.
 
 ## Start-up time and idle cost
 
