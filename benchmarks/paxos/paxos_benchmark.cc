@@ -70,7 +70,7 @@ void commit_burst(benchmark::State& state) {
                     })->get_replica();
 
   const Bytes command = Bytes::from_string(std::string(kCommandSize, 'c'));
-  for (auto iteration : state) {
+  while (state.KeepRunning()) {
     int64_t pending_count = state.range(0);
     for (int64_t count = 0; count < state.range(0); ++count) {
       leader.propose(command, [&](const Result<Bytes>& result) {
