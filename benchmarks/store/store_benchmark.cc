@@ -147,7 +147,6 @@ void evict_page_cache(const std::filesystem::path& directory) {
 }
 
 Result<void> run_benchmark(const BenchmarkOptions& options) {
-  if (options.evicts_page_cache) evict_page_cache(options.store.directory);
   EventLoop loop;
   const MonotonicTime start = loop.get_time();
   const auto file_system =
@@ -156,6 +155,8 @@ Result<void> run_benchmark(const BenchmarkOptions& options) {
   const auto store = open_store(loop, **file_system, options.store);
   RECKON_RETURN_IF_ERROR(store);
   fmt::print("open_ms={} ", (loop.get_time() - start) / 1ms);
+  // After opening, because replay fills the page cache.
+  if (options.evicts_page_cache) evict_page_cache(options.store.directory);
 
   const ResourceUsage initial = measure_resources(RUSAGE_SELF);
   const Duration initial_loop_time = measure_resources(RUSAGE_THREAD).cpu_time;

@@ -1,0 +1,44 @@
+# The store's index: RocksDB against memory
+
+A node must hold 15 million objects in 1.5 GiB and serve within 5 s of a kill. Both indexes are
+built; `store.index` selects one.
+
+`store_benchmark load|read|overwrite DIR --size 64 --objects N --index KIND`, with `--depth 4096`
+for writes. These are single runs at a load average of 30 to 145 on 32 cores, so times are inflated.
+
+| | RocksDB, 1.5 million | Memory, 1.5 million | RocksDB, 15 million | Memory, 15 million |
+|---|---|---|---|---|
+| Peak resident while loading | 353 MiB | 609 MiB | 1,237 MiB | 3,213 MiB |
+| Open after loading | 1.0 s | 11.3 s | 1.7 s | over 90 s; stopped |
+| Open after a million overwrites | 1.0 s | 16.7 s | 6.4 s; 3.2 s when repeated | |
+| Loop CPU per new object | 13 us | 16 us | 17 us | 25 us |
+| Loop CPU per uniform read, cold index cache | 10 us | 9 us | 22 us | |
+
+RocksDB is the default. The in-memory index is not even faster for writes, because a B-tree of that
+size misses the CPU cache and the TLB at every level. It remains for the simulator, which needs
+determinism. Sorted checkpoint files would load much faster, but would not fix the memory use.
+
+## No memtable
+
+The design had the loop write to RocksDB with its log off. Then a write stall blocks the loop, and
+RocksDB may flush a row whose log record is not yet durable. So changes collect in our own buffer,
+and a checkpoint ingests them as one sorted file on a background thread, after the log has synced.
+The database is created by the first checkpoint, which spares a small node two threads and several
+syncs. If a checkpoint is still being written when the next is due, log writes pause.
+
+The first buffer was a B-tree (commit "Add the storage engine"), with key comparisons that missed
+the cache at the top of the profile. Runs of 4,096 changes, sorted while still cached, with a hash
+table for lookups and hashes stored in the row cache, cut the loop's CPU per 4 KiB append from 21.4
+us to 11.6 us (32,300/s to 52,300/s). Preloading mimalloc saved about another 1.5 us in one run.
+Huge pages for malloc saved nothing.
+
+## Request rows
+
+A checkpoint adds one index row per pg with the requests since the last one, and erases the rows
+that have expired, so its cost does not depend on the size of the table. The hash table over request
+ids is built by the first lookup, so replicas and start-up do not pay for it.
+
+## What can still block the loop
+
+Cursors and `list_by_sequence` are synchronous and read uncached index blocks. A commit looks up the
+old version; the append prefetches it, but the commit does not wait for that prefetch.
