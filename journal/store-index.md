@@ -9,7 +9,7 @@ for writes. These are single runs at a load average of 30 to 145 on 32 cores, so
 | | RocksDB, 1.5 million | Memory, 1.5 million | RocksDB, 15 million | Memory, 15 million |
 |---|---|---|---|---|
 | Peak resident while loading | 353 MiB | 609 MiB | 1,237 MiB | 3,213 MiB |
-| Open after loading | 1.0 s | 11.3 s | 1.7 s | over 90 s; stopped |
+| Open after loading | 1.0 s | 11.3 s | 1.7 s | 90-120 s, inferred from its memory growth |
 | Open after a million overwrites | 1.0 s | 16.7 s | 6.4 s; 3.2 s when repeated | |
 | Loop CPU per new object | 13 us | 16 us | 17 us | 25 us |
 | Loop CPU per uniform read, cold index cache | 10 us | 9 us | 22 us | |
