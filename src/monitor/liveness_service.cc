@@ -18,6 +18,12 @@ bool can_return(const ReplicatedState& state, NodeId id, Epoch heartbeat_epoch) 
   return !record.last_down_event || heartbeat_epoch >= record.last_down_event->epoch;
 }
 
+bool is_rack_down(const ClusterMap& map, std::string_view rack) {
+  return std::ranges::none_of(map.get_nodes(), [&](const NodeInfo& node) {
+    return node.rack == rack && map.get_liveness(node.id).is_up;
+  });
+}
+
 }  // namespace
 
 LivenessService::LivenessService(const MonitorContext& context, EditQueue& edits,
@@ -128,10 +134,7 @@ void LivenessService::mark_absent_nodes_out(const ClusterMap& map, Duration elap
     if (liveness.is_in && !liveness.is_up) absent_nodes_by_rack[node.rack].push_back(node.id);
   }
   for (const auto& [rack, absent_nodes] : absent_nodes_by_rack) {
-    const bool is_rack_down = std::ranges::none_of(map.get_nodes(), [&](const NodeInfo& node) {
-      return node.rack == rack && map.get_liveness(node.id).is_up;
-    });
-    if (is_rack_down) continue;
+    if (is_rack_down(map, rack)) continue;
     for (const NodeId id : absent_nodes) {
       NodeState& state = get_node_state(id);
       state.down_duration += elapsed;

@@ -65,10 +65,10 @@ TEST_F(AdminTest, BlockedPgNamesTheNodesThatPeeringNeeds) {
 
 TEST_F(AdminTest, RefusesToDeclareARunningNodeOrTheLastCopyLost) {
   const std::vector<NodeId> members = activate_pg();
-  EXPECT_THAT(change_nodes(NodeAction::DeclareLost, {members[0]}), FailsWith(ErrorCode::Unsafe));
+  EXPECT_THAT(change_nodes(NodeAction::DeclareLost, {members[0]}), fails_with(ErrorCode::Unsafe));
   kill_nodes_until_down(members);
-  EXPECT_THAT(change_nodes(NodeAction::DeclareLost, {members[0]}), FailsWith(ErrorCode::Unsafe));
-  EXPECT_THAT(change_nodes(NodeAction::Replace, members), FailsWith(ErrorCode::Unsafe));
+  EXPECT_THAT(change_nodes(NodeAction::DeclareLost, {members[0]}), fails_with(ErrorCode::Unsafe));
+  EXPECT_THAT(change_nodes(NodeAction::Replace, members), fails_with(ErrorCode::Unsafe));
 
   restart_node(members[2]);
   EXPECT_TRUE(change_nodes(NodeAction::DeclareLost, {members[0]}));
@@ -102,11 +102,11 @@ TEST_F(AdminTest, DelayedHeartbeatDoesNotBringALostNodeBack) {
 
 TEST_F(AdminTest, RemovesANodeOnlyAfterItsDataHasMoved) {
   const NodeId node = activate_pg().back();
-  EXPECT_THAT(change_nodes(NodeAction::Remove, {node}), FailsWith(ErrorCode::Unsafe));
+  EXPECT_THAT(change_nodes(NodeAction::Remove, {node}), fails_with(ErrorCode::Unsafe));
   ASSERT_TRUE(change_nodes(NodeAction::Drain, {node}));
   activate_pg(10);
   EXPECT_THAT(get_status().pgs.counts, ElementsAre(Pair(PgState::Recovering, 1)));
-  EXPECT_THAT(change_nodes(NodeAction::Remove, {node}), FailsWith(ErrorCode::Unsafe));
+  EXPECT_THAT(change_nodes(NodeAction::Remove, {node}), fails_with(ErrorCode::Unsafe));
 
   complete_recovery();
   EXPECT_TRUE(change_nodes(NodeAction::Remove, {node}));
@@ -126,31 +126,32 @@ TEST_F(AdminTest, PreviewsTheEffectOfStoppingNodes) {
 TEST_F(AdminTest, RequestWithAnUnknownNodeChangesNothing) {
   const Epoch epoch = get_map()->get_epoch();
   EXPECT_THAT(change_nodes(NodeAction::Drain, {NodeId{0}, NodeId{99}}),
-              FailsWith(ErrorCode::NotFound));
+              fails_with(ErrorCode::NotFound));
   EXPECT_THAT(call_leader(SetWeightsRequest{.weights = {{NodeId{0}, 5}, {NodeId{99}, 5}}}),
-              FailsWith(ErrorCode::NotFound));
+              fails_with(ErrorCode::NotFound));
   EXPECT_EQ(get_map()->get_epoch(), epoch);
 }
 
 TEST_F(AdminTest, PoolCreationIsIdempotentAndDeletionDropsTheRecords) {
   EXPECT_EQ(call_leader(CreatePoolRequest{.name = "default"}).value().id, kPg.pool);
   EXPECT_THAT(call_leader(CreatePoolRequest{.name = "default", .pg_count = 2}),
-              FailsWith(ErrorCode::AlreadyExists));
+              fails_with(ErrorCode::AlreadyExists));
   EXPECT_THAT(call_leader(CreatePoolRequest{.name = "other", .pg_count = 3}),
-              FailsWith(ErrorCode::InvalidArgument));
+              fails_with(ErrorCode::InvalidArgument));
   ASSERT_TRUE(call_leader(DeletePoolRequest{kPg.pool}));
   EXPECT_THAT(call_leader(ReadPgRecordRequest{kPg}, Role::Node),
-              FailsWith(ErrorCode::PoolNotFound));
+              fails_with(ErrorCode::PoolNotFound));
 }
 
 TEST_F(AdminTest, ClientAndNodeKeysCannotActInOtherRoles) {
   for (const Role role : {Role::Client, Role::Node}) {
-    EXPECT_THAT(call_leader(DeletePoolRequest{kPg.pool}, role), FailsWith(ErrorCode::AccessDenied));
+    EXPECT_THAT(call_leader(DeletePoolRequest{kPg.pool}, role),
+                fails_with(ErrorCode::AccessDenied));
   }
-  EXPECT_THAT(call_leader(make_activation(), Role::Client), FailsWith(ErrorCode::AccessDenied));
+  EXPECT_THAT(call_leader(make_activation(), Role::Client), fails_with(ErrorCode::AccessDenied));
   EXPECT_THAT(simulation_.wait_for(callers_[Role::Client]->get_messenger().call(
                   monitor_addresses_[0], HeartbeatRequest{}, {})),
-              FailsWith(ErrorCode::AccessDenied));
+              fails_with(ErrorCode::AccessDenied));
 }
 
 TEST_F(AdminTest, KeyChangesReachNodesAndCloseConnections) {
@@ -166,14 +167,14 @@ TEST_F(AdminTest, KeyChangesReachNodesAndCloseConnections) {
   ASSERT_TRUE(call_leader(RevokeKeyRequest{key.name}));
   for (const FakeNode* node : nodes_)
     EXPECT_THAT(node->get_access_keys().keys, testing::Not(Contains(key)));
-  EXPECT_THAT(request_addresses(), FailsWith(ErrorCode::AccessDenied));
+  EXPECT_THAT(request_addresses(), fails_with(ErrorCode::AccessDenied));
 }
 
 TEST_F(AdminTest, ProtectsSecretsAndTheLastKeyOfARole) {
   EXPECT_THAT(call_leader(ListKeysRequest{}).value(), Each(testing::Field(&AccessKey::secret, "")));
   for (const Role role : {Role::Node, Role::Monitor, Role::Admin}) {
     EXPECT_THAT(call_leader(RevokeKeyRequest{make_test_key(role).name}),
-                FailsWith(ErrorCode::Unsafe));
+                fails_with(ErrorCode::Unsafe));
   }
 }
 

@@ -9,7 +9,7 @@
 
 namespace reckon {
 
-MATCHER_P(FailsWith, code, "") {
+MATCHER_P(fails_with, code, "") {
   *result_listener << (arg ? "succeeded" : arg.error().message);
   return has_error_code(arg, code);
 }

@@ -43,10 +43,10 @@ TEST_F(RegistrationTest, SupersededProcessGetsNoLease) {
 TEST_F(RegistrationTest, RefusesAStoreOfAnotherClusterOrNode) {
   RegisterNodeRequest request = make_registration(kNode);
   request.cluster_id = ClusterId{8};
-  EXPECT_THAT(call_leader(request, Role::Node), FailsWith(ErrorCode::InvalidArgument));
+  EXPECT_THAT(call_leader(request, Role::Node), fails_with(ErrorCode::InvalidArgument));
   request = make_registration(kNode);
   request.node.id = NodeId{40};
-  EXPECT_THAT(call_leader(request, Role::Node), FailsWith(ErrorCode::InvalidArgument));
+  EXPECT_THAT(call_leader(request, Role::Node), fails_with(ErrorCode::InvalidArgument));
 }
 
 TEST_F(RegistrationTest, RestartKeepsTheWeightAndTheDrain) {
