@@ -35,3 +35,17 @@ A stopping node promises not to use its lease again, so it is marked down at onc
   each node: that of the latest lease, and that of the latest one with an earlier epoch.
 - All leader state is one object, destroyed when the leadership ends. A swap that finished its wait
   under one ballot can then never be proposed under a later one.
+
+## Measured
+
+The longest operation in `reckon bench --rate 1000 --duration 4s --objects 500` on a local cluster of
+6 nodes, three runs each, on a machine busy with other work:
+
+| Fault | Read, ms | Write, ms |
+|---|---|---|
+| SIGKILL of a node | 22, 394, 25 | 430, 419, 422 |
+| SIGSTOP of a node | 31, 25, 26 | 688, 721, 696 |
+| SIGKILL of a node and the monitor leader | 20, 16, 175 | 1,020, 1,043, 1,156 |
+
+The 394 ms read was not traced. The likely cause is a key with a pending write whose primary had
+died: its outcome is unknown until peering, under any of the safe options.

@@ -1,0 +1,40 @@
+# Keeping the monitors' work independent of pgs and epochs
+
+All figures are single runs of `build/benchmarks/monitor/monitor_benchmark --dir DIR --nodes N`
+(3 monitors, 32,768 pgs, TLS, one disk) on a 32-core machine with a load average of 20 to 80 from
+other work. They are indicative only.
+
+## Problem
+
+One leader thread must handle 10,000 heartbeats a second, hundreds of epochs a minute, and three pg
+record requests for each pg that each epoch affects.
+
+## Decisions
+
+**Pg states are computed on demand.** The leader does no per-pg work when the epoch changes. A status
+scans the records in slices of 512, and takes 60 to 110 ms, during which the slowest heartbeat took
+33 ms. Incremental counters would make the status cheap, but would put placement on every epoch.
+
+**Heartbeats are relayed in 10 ms batches**, and each batch needs one confirmation round.
+
+**Epochs are pushed, with a pause.** Waiting for the next heartbeat would add up to 100 ms to every
+failover, so each node keeps a watch open. The first version answered every watch at every epoch,
+and managed 19 epochs/s with 1,000 nodes. Pausing 300 us for each reply sent gave 41 to 54. The rest
+was a wrong guess about the monitors: the benchmark's admin calls shared a loop with its 1,000 nodes.
+On their own loop they reach the rates below.
+
+| Nodes | Idle CPU, busiest monitor | Pg requests/s | Slowest heartbeat meanwhile | Unbatched epochs/s |
+|---|---|---|---|---|
+| 100 | 4% | 58,000 | 281 ms | 475 |
+| 300 | 7% | 65,000 | 193 ms | 907 |
+| 600 | 13% | 54,000 | 252 ms | 833 |
+| 1,000 | 21% | 40,000 (an earlier run: 28,000) | 310 ms (580 ms) | 300 (202) |
+
+## What falls short
+
+- The goal of 70,000 pg requests/s is missed, and the leader's CPU is the limit. In a profile of the
+  whole benchmark, glibc's allocator took about a fifth of the samples. With mimalloc preloaded, the
+  28,000 run gave 44,000, but that is one noisy pair.
+- Heartbeats queue behind pg requests, which share their connection. With all 32,768 pgs peering at
+  once instead of 4,096, the slowest heartbeat took about 1 s, longer than a lease.
+- A snapshot encodes every record on the loop: 3% of the samples, in a few long pauses.
