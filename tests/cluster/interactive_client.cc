@@ -23,6 +23,8 @@ nlohmann::json put_object(ClientLoop& client, const std::string& key, const std:
           {"epoch", client.core.get_map_stamp().epoch.value},
           {"retry_count", counters.retry_count},
           {"rejection_count", counters.rejection_count},
+          {"map_poll_count", counters.map_poll_count},
+          {"map_update_bytes", counters.map_update_bytes},
           {"full_map_fetch_count", counters.full_map_fetch_count},
           {"monitor_request_count", counters.monitor_request_count}};
 }

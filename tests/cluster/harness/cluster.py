@@ -5,8 +5,11 @@ import re
 import shutil
 import subprocess
 from collections import namedtuple
+from collections.abc import Callable
 from contextlib import ExitStack
 from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
 
 from harness.processes import (
     INTERACTIVE_CLIENT, RECKON, TIMEOUT_S, run_command, start_process, wait_until,
@@ -26,7 +29,7 @@ class Cluster(ExitStack):
     Subclasses define create(), start_daemons(), kill_daemons() and get_pid().
     """
 
-    def __init__(self, directory, monitor_count, node_count):
+    def __init__(self, directory: Path, monitor_count: int, node_count: int) -> None:
         super().__init__()
         self.directory = directory
         self.config_path = directory / "admin.toml"
@@ -41,13 +44,14 @@ class Cluster(ExitStack):
         """Returns the arguments that run a command on `host`."""
         return []
 
-    def run_cli(self, *arguments, config_path=None, **options):
+    def run_cli(self, *arguments: object, config_path: Path | None = None,
+                **options: Any) -> subprocess.CompletedProcess[bytes]:
         return run_command(
             *self.get_command_prefix("admin"), RECKON, *arguments,
             "--config", config_path or self.config_path, **options,
         )
 
-    def query_json(self, *arguments, **options):
+    def query_json(self, *arguments: object, **options: Any) -> Any:
         return json.loads(self.run_cli(*arguments, "--json", **options).stdout)
 
     def put_object(self, key, content):
@@ -66,7 +70,7 @@ class Cluster(ExitStack):
         location = self.query_json("locate", f"default/{key}")
         return [self.nodes[node_id] for node_id in location["replicas"]]
 
-    def start_interactive_client(self):
+    def start_interactive_client(self) -> Callable[[str, str], dict[str, int]]:
         """Returns put_object(key, value) of a client on host "interactive"."""
         process = self.enter_context(start_process(
             *self.get_command_prefix("interactive"), INTERACTIVE_CLIENT, self.config_path,
@@ -79,10 +83,10 @@ class Cluster(ExitStack):
 
         return put_object
 
-    def get_data_directory(self, daemon):
+    def get_data_directory(self, daemon: Daemon) -> Path:
         return self.directory / str(daemon)
 
-    def get_log_path(self, daemon):
+    def get_log_path(self, daemon: Daemon) -> Path:
         return self.directory / "logs" / f"{daemon}.log"
 
     def wipe_directories(self, daemons):
@@ -106,7 +110,7 @@ class Cluster(ExitStack):
 
         return wait_until(get_matching_status, description)
 
-    def wait_for_up_count(self, up_count):
+    def wait_for_up_count(self, up_count: int) -> Any:
         return self.wait_for_status(
             lambda status: status["nodes"]["up"] == up_count and not status["pgs"]["unavailable"],
             f"every pg to serve with {up_count} nodes up",
@@ -118,11 +122,11 @@ class Cluster(ExitStack):
         current_log = self.get_log_path(daemon).read_text().partition(f"started pid={pid} ")[2]
         return ("applied map" if daemon.role == "node" else "recovered and votes") in current_log
 
-    def wait_until_joined(self, daemons):
+    def wait_until_joined(self, daemons: list[Daemon]) -> None:
         for daemon in daemons:
             wait_until(lambda: self.has_joined(daemon), f"{daemon} to join")
 
-    def wait_until_healthy(self):
+    def wait_until_healthy(self) -> Any:
         self.wait_until_joined(self.daemons)
         return self.wait_for_status(
             lambda status: status["health"] == "ok"
@@ -131,6 +135,6 @@ class Cluster(ExitStack):
             "full health",
         )
 
-    def check_no_crash(self):
+    def check_no_crash(self) -> None:
         for path in (self.directory / "logs").iterdir():
             assert not CRASH_PATTERN.findall(path.read_text()), path

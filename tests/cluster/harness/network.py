@@ -1,6 +1,7 @@
 """Hosts in private network namespaces, joined by a router that can drop their packets."""
 
 import subprocess
+from collections.abc import Hashable, Iterable
 from contextlib import ExitStack
 
 from harness.processes import run_command, start_process
@@ -15,7 +16,7 @@ def can_create_namespaces():
 
 
 class Network(ExitStack):
-    def __init__(self):
+    def __init__(self) -> None:
         super().__init__()
         self.holder_pids = {}
         self.ips = {}
@@ -35,7 +36,7 @@ class Network(ExitStack):
         assert holder.stdout.readline(), f"cannot create the namespace of {host}"
         self.holder_pids[host] = holder.pid
 
-    def get_command_prefix(self, host):
+    def get_command_prefix(self, host: Hashable) -> list[object]:
         pid = self.holder_pids[host]
         return ["nsenter", "--preserve-credentials", "--user", "--net", "--target", pid]
 
@@ -43,7 +44,7 @@ class Network(ExitStack):
         script = "".join(f"{command}\n" for command in commands)
         run_command(*self.get_command_prefix(host), "ip", "-batch", "-", stdin=script.encode())
 
-    def add_host(self, host):
+    def add_host(self, host: Hashable) -> None:
         self.ips[host] = f"10.0.0.{len(self.ips) + 1}"
         self.create_namespace(host, [*self.get_command_prefix("router"), "unshare", "--net"])
         self.run_ip_commands("router", [
@@ -64,13 +65,13 @@ class Network(ExitStack):
             for source, destination in links
         ])
 
-    def block_links(self, links):
+    def block_links(self, links: Iterable[tuple[Hashable, Hashable]]) -> None:
         """Silently drops the packets of each (source host, destination host) in `links`."""
         new_links = set(links) - self.blocked_links
         self.edit_rules("add", new_links)
         self.blocked_links |= new_links
 
-    def unblock_links(self, links):
+    def unblock_links(self, links: Iterable[tuple[Hashable, Hashable]]) -> None:
         removed_links = set(links)
         self.edit_rules("delete", removed_links)
         self.blocked_links -= removed_links

@@ -3,8 +3,10 @@
 import os
 import subprocess
 import time
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 BUILD_DIRECTORY = Path(__file__).parents[3] / os.environ.get("RECKON_BUILD_DIRECTORY", "build")
 RECKON = BUILD_DIRECTORY / "reckon"
@@ -15,7 +17,9 @@ INTERACTIVE_CLIENT = BUILD_DIRECTORY / "tests/cluster/interactive_client"
 TIMEOUT_S = 120
 
 
-def run_command(*arguments, expected_exit_code=0, stdin=b""):
+def run_command(
+    *arguments: object, expected_exit_code: int | None = 0, stdin: bytes = b""
+) -> subprocess.CompletedProcess[bytes]:
     """Returns the CompletedProcess. With `expected_exit_code=None`, accepts any exit code."""
     result = subprocess.run(
         list(map(str, arguments)), input=stdin, capture_output=True, timeout=TIMEOUT_S
@@ -28,7 +32,7 @@ def run_command(*arguments, expected_exit_code=0, stdin=b""):
 
 
 @contextmanager
-def start_process(*arguments, **popen_options):
+def start_process(*arguments: object, **popen_options: Any) -> Iterator[subprocess.Popen[Any]]:
     """Yields a process that is killed when the context exits, or if pytest dies."""
     command = ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)]
     with subprocess.Popen(command, **popen_options) as process:
@@ -38,7 +42,7 @@ def start_process(*arguments, **popen_options):
             process.kill()
 
 
-def wait_until(get_value, description):
+def wait_until(get_value: Callable[[], Any], description: str) -> Any:
     """Returns the first true result of `get_value`."""
     deadline = time.monotonic() + TIMEOUT_S
     while not (value := get_value()):

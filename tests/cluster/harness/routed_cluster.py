@@ -2,7 +2,7 @@
 
 import signal
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Daemon
 from harness.network import Network
 from harness.processes import RECKON, TIMEOUT_S, run_command, start_process
 
@@ -35,10 +35,17 @@ class RoutedCluster(Cluster):
         assert process.poll() is None, f"{daemon} exited; see {self.get_log_path(daemon)}"
         return process
 
-    def get_pid(self, daemon):
+    def get_pid(self, daemon: Daemon) -> int:
         return self.get_process(daemon).pid
 
-    def start_daemons(self, daemons):
+    def get_rack(self, node):
+        return f"rack{node.id % RACK_COUNT}"
+
+    def get_extra_arguments(self, daemon):
+        # With the default, each round of faults would be followed by an idle minute.
+        return ["--set", "monitor.max_hold_down=3s"] if daemon.role == "monitor" else []
+
+    def start_daemons(self, daemons: list[Daemon]) -> None:
         """Starts those of `daemons` that are not running."""
         for daemon in daemons:
             if daemon in self.processes:
@@ -46,24 +53,22 @@ class RoutedCluster(Cluster):
             arguments = [
                 daemon.role, "run", "--id", daemon.id, "--dir", self.get_data_directory(daemon),
                 "--config", self.directory / f"{daemon.role}.toml",
+                *self.get_extra_arguments(daemon),
             ]
             if daemon.role == "node":
                 arguments += ["--advertise", self.get_address(daemon), "--host", daemon,
-                              "--rack", f"rack{daemon.id % RACK_COUNT}"]
-            else:
-                # With the default, each round of faults would be followed by an idle minute.
-                arguments += ["--set", "monitor.max_hold_down=3s"]
+                              "--rack", self.get_rack(daemon)]
             with self.get_log_path(daemon).open("a") as log:
                 self.processes[daemon] = self.enter_context(start_process(
                     *self.get_command_prefix(daemon), RECKON, *arguments, stdout=log, stderr=log
                 ))
 
-    def signal_daemons(self, daemons, signal_number):
+    def signal_daemons(self, daemons: list[Daemon], signal_number: int) -> None:
         """Signals those of `daemons` that are running."""
         for daemon in self.processes.keys() & daemons:
             self.get_process(daemon).send_signal(signal_number)
 
-    def kill_daemons(self, daemons):
+    def kill_daemons(self, daemons: list[Daemon]) -> None:
         self.signal_daemons(daemons, signal.SIGKILL)
         for daemon in self.processes.keys() & daemons:
             self.processes.pop(daemon).wait(TIMEOUT_S)

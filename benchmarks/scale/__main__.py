@@ -1,0 +1,101 @@
+"""Runs one scenario of docs/scale.md and prints its result as JSON."""
+
+import argparse
+import dataclasses
+import json
+import os
+import random
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+from scale import costs, flap, overload, stalls
+from scale.options import Options, Report
+
+
+def add_common_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--dir", dest="directory", type=Path,
+                        default=Path(tempfile.gettempdir(), f"reckon-scale-{os.getpid()}"),
+                        help="created, and deleted unless the run fails")
+    for flag, destination, default, description in [
+        ("--nodes", "node_count", 600, "storage nodes, in racks of about 40"),
+        ("--pgs", "pg_count", 32768, "placement groups"),
+        ("--clients", "client_count", 20_000, "clients, each with its own epoch"),
+        ("--objects", "object_count", 50_000, "preloaded objects"),
+        ("--rate", "rate", 10_000, "operations per second"),
+        ("--duration", "duration_s", 30, "seconds in the measured window"),
+        ("--node-cores", "node_core_count", None, "cores for all nodes; None is 13 in 16"),
+    ]:
+        parser.add_argument(flag, dest=destination, type=int, default=default, help=description)
+    parser.add_argument("--set", dest="overrides", action="append", default=[],
+                        metavar="TABLE.KEY=VALUE", help="overrides a configuration key")
+
+
+def create_parser() -> argparse.ArgumentParser:
+    root = argparse.ArgumentParser(prog="benchmarks/scale/run.sh", description=__doc__)
+    subparsers = root.add_subparsers(required=True, metavar="SCENARIO")
+
+    def add_scenario(name: str, measure: Callable[..., Report],
+                     **defaults: int) -> argparse.ArgumentParser:
+        parser = subparsers.add_parser(name, help=measure.__doc__, description=measure.__doc__,
+                                       formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        add_common_options(parser)
+        parser.set_defaults(measure=measure, **defaults)
+        return parser
+
+    def add_period(parser: argparse.ArgumentParser, default: float) -> None:
+        parser.add_argument("--period", dest="period_s", type=float, default=default,
+                            help="mean seconds between two failures of a node")
+
+    add_scenario("startup", costs.measure_startup, node_count=1000)
+    add_scenario("idle", costs.measure_idle, duration_s=10)
+    add_scenario("steady", costs.measure_steady)
+    add_scenario("hot-key", costs.measure_hot_key, node_count=12, pg_count=512, rate=0,
+                 duration_s=3, node_core_count=12)
+
+    parser = add_scenario("flap", flap.measure_flap, duration_s=600)
+    parser.add_argument("fault", choices=flap.FAULTS)
+    parser.add_argument("--independent", dest="is_independent", action="store_true",
+                        help="each node of the rack flaps on its own schedule")
+    parser.add_argument("--damping", choices=["on", "off"], default="on", help="flap damping")
+    add_period(parser, default=10)
+
+    parser = add_scenario("churn", flap.measure_churn, rate=200, duration_s=60)
+    parser.add_argument("--epochs", dest="epoch_count", type=int, default=10_000,
+                        help="epochs to run for, with one sample after each --duration")
+    add_period(parser, default=2)
+
+    parser = add_scenario("stall", stalls.measure_stall)
+    parser.add_argument("fault", choices=["kill", "pause"])
+    parser.add_argument("--leader", dest="includes_leader", action="store_true",
+                        help="the monitor leader fails together with the node")
+    add_scenario("election", stalls.measure_election).add_argument(
+        "fault", choices=["kill", "pause"])
+    add_scenario("rolling-restart", stalls.measure_rolling_restart)
+    add_scenario("degraded-node", stalls.measure_degraded_node, node_count=24, pg_count=1024,
+                 duration_s=60).add_argument("fault", choices=["slow-disk", "packet-loss"])
+
+    parser = add_scenario("overload", overload.measure_overload, node_count=6, pg_count=256,
+                          object_count=5000, duration_s=60, node_core_count=1)
+    parser.add_argument("--connection-pools", dest="pool_count", type=int, default=500,
+                        help="sets of connections that the clients share")
+    parser.add_argument("--workload", default="video", help="as for `reckon bench`")
+    add_scenario("reconnect", overload.measure_reconnect, node_count=1, pg_count=64,
+                 client_count=19_000, object_count=1000, rate=19_000, node_core_count=2)
+    add_scenario("cold-connection", overload.measure_cold_connection, node_count=100,
+                 client_count=4000, object_count=5000, rate=300, duration_s=10)
+    return root
+
+
+def main() -> None:
+    parser = create_parser()
+    arguments = vars(parser.parse_args())
+    options = Options(**{field.name: arguments.pop(field.name)
+                         for field in dataclasses.fields(Options)})
+    if options.directory.exists():
+        parser.error(f"--dir {options.directory} already exists")
+    random.seed(0)
+    print(json.dumps(arguments.pop("measure")(options, **arguments)))
+
+
+main()

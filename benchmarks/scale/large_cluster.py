@@ -1,0 +1,113 @@
+"""Up to 1,000 node processes on one machine, in private network namespaces."""
+
+import os
+import shutil
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from harness.cluster import Daemon
+from harness.network import Network
+from harness.processes import RECKON, run_command
+from harness.routed_cluster import RoutedCluster
+from scale.options import REPLICA_COUNT, Options
+
+MONITOR_COUNT = 3
+BASE_PORTS = {"monitor": 2000, "node": 2010}
+METRICS_PORT_OFFSET = 2000
+SHARED_HOST = "shared"
+ANY_HOST = "any"
+
+
+def pin_to_cores(cores: list[int]) -> list[str]:
+    """Returns the arguments that run a command on `cores`."""
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
+class LargeCluster(RoutedCluster):
+    """Each node of `faulty_rack` has its own namespace, and all other processes share one.
+
+    Monitors, clients and nodes run on disjoint cores, as they would on separate machines.
+    """
+
+    def __init__(self, options: Options) -> None:
+        super().__init__(options.directory, MONITOR_COUNT, options.node_count)
+        self.options = options
+        self.processes = {}
+        self.faulty_rack: list[Daemon] = self.nodes[::options.rack_count]
+        cores = sorted(os.sched_getaffinity(0))
+        node_core_count = options.node_core_count or len(cores) * 13 // 16
+        self.node_cores = cores[:node_core_count]
+        self.client_cores = cores[node_core_count:-MONITOR_COUNT] or cores
+        self.monitor_cores = cores[-MONITOR_COUNT:]
+
+    def create(self) -> None:
+        self.create_network()
+        addresses = map(self.get_address, self.monitors)
+        run_command(RECKON, "cluster", "init", "--dir", self.directory, "--monitor", *addresses)
+        (self.directory / "logs").mkdir()
+        self.start_daemons(self.daemons)
+        self.wait_until_healthy()
+        self.run_cli("pool", "create", "default", "--pgs", self.options.pg_count,
+                     "--replicas", min(REPLICA_COUNT, len(self.nodes)))
+        self.wait_until_healthy()
+
+    def create_network(self) -> None:
+        self.network = self.enter_context(Network())
+        for host in [SHARED_HOST, *self.faulty_rack]:
+            self.network.add_host(host)
+        self.network.ips[ANY_HOST] = "0.0.0.0/0"
+        run_command(*self.get_command_prefix(SHARED_HOST), "tee",
+                    "/proc/sys/net/ipv4/ip_local_port_range", stdin=b"8000 65000")
+
+    def get_host(self, process: Daemon | str) -> Daemon | str:
+        return process if process in self.network.ips else SHARED_HOST
+
+    def get_command_prefix(self, process: Daemon | str) -> list[object]:
+        cores = self.client_cores
+        if isinstance(process, Daemon):
+            cores = self.node_cores if process.role == "node" else self.monitor_cores
+        return [*self.network.get_command_prefix(self.get_host(process)), *pin_to_cores(cores)]
+
+    def get_address(self, daemon: Daemon, port_offset: int = 0) -> str:
+        port = BASE_PORTS[daemon.role] + daemon.id + port_offset
+        return f"{self.network.ips[self.get_host(daemon)]}:{port}"
+
+    def get_rack(self, node: Daemon) -> str:
+        return f"rack{node.id % self.options.rack_count}"
+
+    def get_extra_arguments(self, daemon: Daemon) -> list[str]:
+        return [
+            f"--metrics-listen={self.get_address(daemon, METRICS_PORT_OFFSET)}",
+            *(f"--set={override}" for override in self.options.overrides
+              if override.startswith("monitor.") == (daemon.role == "monitor")),
+        ]
+
+    def sum_metrics(self, daemons: list[Daemon]) -> Counter[str]:
+        """Returns each sample's total over `daemons`. An event counter's key is the event name."""
+        urls = (f"http://{self.get_address(daemon, METRICS_PORT_OFFSET)}/metrics"
+                for daemon in daemons)
+        output = run_command(*self.get_command_prefix(SHARED_HOST), "curl", "--noproxy", "*",
+                             "--silent", "--show-error", "--fail", "--fail-early", *urls).stdout
+        totals: Counter[str] = Counter()
+        for line in output.decode().splitlines():
+            if not line.startswith("#"):
+                name, value = line.rsplit(" ", 1)
+                if name.startswith("reckon_events_total"):
+                    name = name.split('"')[1]
+                totals[name] += round(float(value))
+        return totals
+
+    def find_leader(self) -> Daemon:
+        return Daemon("monitor", self.query_json("status")["monitors"]["leader"])
+
+
+@contextmanager
+def start_cluster(options: Options) -> Iterator[LargeCluster]:
+    """Yields a healthy cluster. Its directory remains only after an exception."""
+    with LargeCluster(options) as cluster:
+        cluster.create()
+        yield cluster
+        cluster.kill_daemons(cluster.daemons)
+        cluster.check_no_crash()
+    shutil.rmtree(options.directory)

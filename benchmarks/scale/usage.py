@@ -1,0 +1,67 @@
+"""The resources that a cluster uses, from /proc, and the failures that its monitors log."""
+
+import os
+import re
+import time
+from collections import Counter
+from pathlib import Path
+from statistics import mean
+
+from harness.cluster import Daemon
+from scale.large_cluster import LargeCluster
+from scale.options import Report
+
+
+def read_cpu_seconds(pid: int) -> float:
+    user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
+    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def read_process_field(pid: int, file_name: str, field: str) -> int:
+    return int(Path(f"/proc/{pid}/{file_name}").read_text().split(f"\n{field}:")[1].split()[0])
+
+
+def measure_footprint(cluster: LargeCluster, daemons: list[Daemon]) -> Report:
+    """Returns means over `daemons`. Proportional memory divides each shared page by its users."""
+    def get_mean(file_name: str, field: str) -> float:
+        return mean(read_process_field(cluster.get_pid(daemon), file_name, field)
+                    for daemon in daemons)
+
+    return {
+        "resident_mib": round(get_mean("smaps_rollup", "Rss") / 1024, 1),
+        "proportional_mib": round(get_mean("smaps_rollup", "Pss") / 1024, 1),
+        "thread_count": round(get_mean("status", "Threads"), 1),
+    }
+
+
+def count_down_reasons(cluster: LargeCluster) -> Counter[str]:
+    logs = "".join(cluster.get_log_path(monitor).read_text() for monitor in cluster.monitors)
+    faulty_ids = {node.id for node in cluster.faulty_rack}
+    return Counter(f"{'rack0' if int(node_id) in faulty_ids else 'other racks'}: {reason}"
+                   for node_id, reason in re.findall(r"marking node (\d+) down: (.*)", logs))
+
+
+class UsageMeter:
+    """Measures from its construction. Omits the CPU time of processes that have exited."""
+
+    def __init__(self, cluster: LargeCluster) -> None:
+        self.cluster = cluster
+        self.start_time = time.monotonic()
+        self.initial_cpu_seconds = {process.pid: read_cpu_seconds(process.pid)
+                                    for process in cluster.processes.values()}
+        self.initial_down_reasons = count_down_reasons(cluster)
+
+    def get_cpu_percent(self, daemon: Daemon) -> float:
+        if daemon not in self.cluster.processes:
+            return 0
+        pid = self.cluster.get_pid(daemon)
+        cpu_seconds = read_cpu_seconds(pid) - self.initial_cpu_seconds.get(pid, 0)
+        return 100 * cpu_seconds / (time.monotonic() - self.start_time)
+
+    def get_report(self) -> Report:
+        return {
+            "monitor_cpu_percent": [round(self.get_cpu_percent(monitor), 1)
+                                    for monitor in self.cluster.monitors],
+            "node_cpu_percent": round(mean(map(self.get_cpu_percent, self.cluster.nodes)), 2),
+            "marked_down": count_down_reasons(self.cluster) - self.initial_down_reasons,
+        }
