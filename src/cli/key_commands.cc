@@ -5,12 +5,13 @@
 #include "cli/command_groups.h"
 #include "cli/output.h"
 #include "config/secret.h"
+#include "protocol/gateway_messages.h"
 
 namespace reckon {
 namespace {
 
 // Indexed by Role.
-const std::vector<std::string> kRoleNames{"client", "node", "monitor", "admin"};
+const std::vector<std::string> kRoleNames{"client", "node", "monitor", "admin", "gateway"};
 
 struct CreateArguments : AdminArguments {
   std::string name;
@@ -28,7 +29,7 @@ const std::string& get_role_name(Role role) { return kRoleNames.at(static_cast<s
 
 std::vector<std::string> list_pools_with_right(const AccessKey& key, bool PoolRights::* right) {
   std::vector<std::string> pool_names;
-  if (key.role == Role::Admin) pool_names.emplace_back("*");
+  if (key.role == Role::Admin || key.role == Role::Gateway) pool_names.emplace_back("*");
   for (const PoolRights& rights : key.pool_rights) {
     if (rights.*right) pool_names.push_back(rights.pool_name);
   }
@@ -85,21 +86,25 @@ Result<void> create_key_with_config(AdminConnection& admin, const AccessKey& key
 Result<void> run_key_create(AdminConnection& admin, const CreateArguments& arguments) {
   const Result<AccessKey> key = generate_key(arguments);
   RECKON_RETURN_IF_ERROR(key);
-  TableRow credential;
+  std::vector<TableRow> rows{{"name", key->name}, {"role", arguments.role}};
   if (arguments.output_path) {
     RECKON_RETURN_IF_ERROR(create_key_with_config(admin, *key, *arguments.output_path));
-    credential = {"config", *arguments.output_path};
+    rows.push_back({"config", *arguments.output_path});
   } else {
     RECKON_RETURN_IF_ERROR(admin.call_leader(CreateKeyRequest{*key}));
-    credential = {"secret", format_secret(key->secret)};
+    rows.push_back({"secret", format_secret(key->secret)});
+  }
+  if (const std::optional<std::string> s3_secret = derive_s3_secret(*key)) {
+    rows.push_back({"access_key_id", key->name});
+    rows.push_back({"secret_access_key", *s3_secret});
   }
 
   if (arguments.prints_json) {
     Json json = make_key_json(*key);
-    json[credential.front()] = credential.back();
+    for (const TableRow& row : rows) json[row.front()] = row.back();
     print_json(json);
   } else {
-    print_table({{"name", key->name}, {"role", arguments.role}, credential});
+    print_table(rows);
   }
   return {};
 }
@@ -139,7 +144,7 @@ Result<void> run_key_revoke(AdminConnection& admin, const RevokeArguments& argum
 
 void add_create_command(Command key) {
   const Command create = key.add_subcommand(
-      "create", "Create a key, and print its secret once or write it to a configuration file",
+      "create", "Create a key, and print its secret and its S3 credentials once",
       "reckon key create transcoder --read '*' --write videos --output transcoder.toml\n"
       "reckon key create admin-2 --role admin --output admin-2.toml");
   CreateArguments& arguments = set_admin_action(create, run_key_create);
@@ -149,7 +154,9 @@ void add_create_command(Command key) {
       .set_value_name("POOL");
   create.add_option("--write", arguments.writable_pools, "Pools that a client may write; * is all")
       .set_value_name("POOL");
-  create.add_option("--output", arguments.output_path, "Write a new file for --config")
+  create
+      .add_option("--output", arguments.output_path,
+                  "Write the secret to a new file for --config instead")
       .set_value_name("FILE");
 }
 

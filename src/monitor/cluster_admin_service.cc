@@ -75,7 +75,7 @@ Result<void> add_key(AccessKeySet& key_set, const AccessKey& key) {
 Result<void> remove_key(AccessKeySet& key_set, const std::string& name) {
   const auto key = std::ranges::find(key_set.keys, name, &AccessKey::name);
   if (key == key_set.keys.end()) return {};
-  if (key->role != Role::Client &&
+  if (key->role != Role::Client && key->role != Role::Gateway &&
       std::ranges::count(key_set.keys, key->role, &AccessKey::role) == 1) {
     return make_error(ErrorCode::Unsafe,
                       "key \"{}\" is the last one with its role; create its replacement first",

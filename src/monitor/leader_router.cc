@@ -29,7 +29,7 @@ void LeaderRouter::start_request(Request request, Service Leadership::* service,
 }
 
 template <typename Request, typename Service>
-void LeaderRouter::add_route(Role role, Service Leadership::* service) {
+void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* service) {
   using Message = LeaderRequest<Request>;
   using Body = typename Request::Reply;
   const auto send_result = [this](const Responder<typename Message::Reply>& responder,
@@ -44,7 +44,7 @@ void LeaderRouter::add_route(Role role, Service Leadership::* service) {
     }
   };
   context_.messenger.register_handler<Message>(
-      {role}, [=, this](Message message, Responder<typename Message::Reply> responder) {
+      std::move(roles), [=, this](Message message, Responder<typename Message::Reply> responder) {
         const size_t max_count = context_.options.max_pending_request_count;
         if (leadership_ && leadership_->requests.get_task_count() >= max_count) {
           return responder.send_result(
@@ -56,25 +56,28 @@ void LeaderRouter::add_route(Role role, Service Leadership::* service) {
 }
 
 LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
-  add_route<RegisterNodeRequest>(Role::Node, &Leadership::registration);
-  add_route<StopNodeRequest>(Role::Node, &Leadership::registration);
-  add_route<ReadPgRecordRequest>(Role::Node, &Leadership::pg_records);
-  add_route<ActivatePgRequest>(Role::Node, &Leadership::pg_records);
-  add_route<UpdateHolderRequest>(Role::Node, &Leadership::pg_records);
+  add_route<RegisterNodeRequest>({Role::Node}, &Leadership::registration);
+  add_route<StopNodeRequest>({Role::Node}, &Leadership::registration);
+  add_route<ReadPgRecordRequest>({Role::Node}, &Leadership::pg_records);
+  add_route<ActivatePgRequest>({Role::Node}, &Leadership::pg_records);
+  add_route<UpdateHolderRequest>({Role::Node}, &Leadership::pg_records);
 
-  add_route<GetStatusRequest>(Role::Admin, &Leadership::status);
-  add_route<ReadMapRequest>(Role::Admin, &Leadership::status);
-  add_route<ListNodesRequest>(Role::Admin, &Leadership::status);
-  add_route<PreviewStopRequest>(Role::Admin, &Leadership::status);
-  add_route<ChangeNodesRequest>(Role::Admin, &Leadership::node_admin);
-  add_route<SetWeightsRequest>(Role::Admin, &Leadership::node_admin);
-  add_route<CreatePoolRequest>(Role::Admin, &Leadership::cluster_admin);
-  add_route<DeletePoolRequest>(Role::Admin, &Leadership::cluster_admin);
-  add_route<UpdateSettingsRequest>(Role::Admin, &Leadership::cluster_admin);
-  add_route<CreateKeyRequest>(Role::Admin, &Leadership::cluster_admin);
-  add_route<ListKeysRequest>(Role::Admin, &Leadership::cluster_admin);
-  add_route<RevokeKeyRequest>(Role::Admin, &Leadership::cluster_admin);
-  add_route<ReplaceMonitorRequest>(Role::Admin, &Leadership::cluster_admin);
+  add_route<GetStatusRequest>({Role::Admin}, &Leadership::status);
+  add_route<ReadMapRequest>({Role::Admin}, &Leadership::status);
+  add_route<ListNodesRequest>({Role::Admin}, &Leadership::status);
+  add_route<PreviewStopRequest>({Role::Admin}, &Leadership::status);
+  add_route<ChangeNodesRequest>({Role::Admin}, &Leadership::node_admin);
+  add_route<SetWeightsRequest>({Role::Admin}, &Leadership::node_admin);
+  add_route<CreatePoolRequest>({Role::Admin, Role::Gateway}, &Leadership::cluster_admin);
+  add_route<DeletePoolRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<UpdateSettingsRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<CreateKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<ListKeysRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<RevokeKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<ReplaceMonitorRequest>({Role::Admin}, &Leadership::cluster_admin);
+
+  add_route<GetDirectoryRequest>({Role::Admin, Role::Gateway}, &Leadership::gateways);
+  add_route<UpdateBucketRequest>({Role::Admin, Role::Gateway}, &Leadership::gateways);
 }
 
 void LeaderRouter::route_relay(RelayRequest request,

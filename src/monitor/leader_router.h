@@ -22,7 +22,7 @@ class LeaderRouter {
 
  private:
   template <typename Request, typename Service>
-  void add_route(Role role, Service Leadership::* service);
+  void add_route(std::vector<Role> roles, Service Leadership::* service);
 
   template <typename Request, typename Service, typename Function>
   void start_request(Request request, Service Leadership::* service, Function on_done);

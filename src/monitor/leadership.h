@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/cluster_admin_service.h"
+#include "monitor/gateway_service.h"
 #include "monitor/node_admin_service.h"
 #include "monitor/pg_record_service.h"
 #include "monitor/registration_service.h"
@@ -19,7 +20,8 @@ struct Leadership {
         pg_records(context, leases),
         status(context, liveness),
         node_admin(context, edits, liveness),
-        cluster_admin(context, edits) {}
+        cluster_admin(context, edits),
+        gateways(context, edits) {}
 
   EditQueue edits;
   LeaseTable leases;
@@ -29,6 +31,7 @@ struct Leadership {
   StatusService status;
   NodeAdminService node_admin;
   ClusterAdminService cluster_admin;
+  GatewayService gateways;
   TaskScope requests;
 };
 

@@ -19,7 +19,7 @@ MapPublisher::MapPublisher(const MonitorContext& context)
   context.messenger.register_handler<WatchMapRequest>(
       {Role::Node}, std::bind_front(&MapPublisher::handle_watch, this));
   context.messenger.register_handler<BootstrapRequest>(
-      {Role::Client, Role::Admin},
+      {Role::Client, Role::Admin, Role::Gateway},
       [this](BootstrapRequest /*request*/, const Responder<BootstrapRequest::Reply>& responder) {
         responder.send_result(make_bootstrap_reply());
       });

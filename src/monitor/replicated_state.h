@@ -4,6 +4,7 @@
 #include "monitor/map_archive.h"
 #include "monitor/pg_record_table.h"
 #include "protocol/cluster_status.h"
+#include "protocol/gateway_messages.h"
 
 namespace reckon {
 
@@ -23,6 +24,7 @@ struct ClusterRecord {
   bool is_damping_enabled = true;
   // Every new boot id is higher, so that none is reused after a node's removal or a cold start.
   BootId boot_id_floor;
+  BucketTable buckets;
 };
 
 // The new values of everything that a batch of edits has changed.

@@ -101,7 +101,7 @@ Task<void> ClientService::serve_after_catch_up(RequestClass& request_class, Requ
 template <typename Request>
 void ClientService::register_request(Messenger& messenger, RequestClass& request_class) {
   messenger.register_handler<Request>(
-      {Role::Client, Role::Admin},
+      {Role::Client, Role::Admin, Role::Gateway},
       [this, &request_class](Request&& request, ResponderOf<Request>&& responder) {
         if (pg_host_ != nullptr && request.header.map_stamp.epoch <= maps_.get_epoch()) {
           return serve_request(request_class, request, responder);
@@ -123,7 +123,7 @@ ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, M
   register_request<ReadRequest>(messenger, reads_);
   register_request<ListRequest>(messenger, reads_);
   register_request<MutateRequest>(messenger, mutations_);
-  messenger.register_handler<GetMapRequest>({Role::Client, Role::Node, Role::Admin},
+  messenger.register_handler<GetMapRequest>({Role::Client, Role::Node, Role::Admin, Role::Gateway},
                                             std::bind_front(&ClientService::handle_get_map, this));
 }
 

@@ -7,7 +7,7 @@
 
 namespace reckon {
 
-enum class Role : uint8_t { Client = 0, Node = 1, Monitor = 2, Admin = 3 };
+enum class Role : uint8_t { Client = 0, Node = 1, Monitor = 2, Admin = 3, Gateway = 4 };
 
 enum class PoolAccess : uint8_t { Read = 0, Write = 1 };
 
@@ -29,11 +29,11 @@ struct AccessKey {
   // kSecretSize random bytes.
   std::string secret;
   Role role = Role::Client;
-  // Applies to Role::Client. Role::Admin may read and write every pool.
+  // Applies to Role::Client. Role::Admin and Role::Gateway may read and write every pool.
   std::vector<PoolRights> pool_rights;
 
   bool has_pool_access(std::string_view pool_name, PoolAccess access) const;
-  bool is_valid() const { return role <= Role::Admin; }
+  bool is_valid() const { return role <= Role::Gateway; }
 
   friend bool operator==(const AccessKey&, const AccessKey&) = default;
 };

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "monitor/edit_queue.h"
+#include "protocol/gateway_messages.h"
+
+namespace reckon {
+
+// Serves the keys and buckets to S3 gateways, on the leader.
+class GatewayService {
+ public:
+  GatewayService(const MonitorContext& context, EditQueue& edits)
+      : context_(context), edits_(edits) {}
+
+  Task<Result<GetDirectoryRequest::Reply>> handle_request(GetDirectoryRequest request);
+  Task<Result<Epoch>> handle_request(UpdateBucketRequest request);
+
+ private:
+  const MonitorContext& context_;
+  EditQueue& edits_;
+};
+
+}  // namespace reckon

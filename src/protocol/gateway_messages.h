@@ -1,0 +1,63 @@
+#pragma once
+
+// Requests from an S3 gateway to the monitor leader, sent through LeaderConnection.
+
+#include "protocol/monitor_messages.h"
+
+namespace reckon {
+
+// What S3 adds to a pool. journal/s3-buckets.md explains the fields.
+struct BucketSettings {
+  WallTime creation_time;
+  // Anonymous users may read and list.
+  bool is_public = false;
+  // The gateways hide the bucket for as long as its pool is empty.
+  bool is_deleted = false;
+};
+
+struct BucketTable {
+  // Increases with every change.
+  uint64_t version = 0;
+  // A pool without an entry has the default settings.
+  std::map<PoolId, BucketSettings> settings;
+};
+
+struct BucketInfo {
+  PoolId pool;
+  BucketSettings settings;
+};
+
+// Everything that a gateway needs to authorize a request.
+struct GatewayDirectory {
+  // Increases with every change, from 1.
+  uint64_t version = 0;
+  // The client and admin keys by name. Each `secret` is the S3 secret, not the TLS key.
+  std::map<std::string, AccessKey> keys;
+  // Every pool by name.
+  std::map<std::string, BucketInfo> buckets;
+};
+
+struct GetDirectoryRequest {
+  static constexpr MessageType kType{480};
+  // Absent unless it is newer than `known_version`.
+  using Reply = std::optional<GatewayDirectory>;
+
+  uint64_t known_version = 0;
+};
+
+// Changes the settings that are present.
+struct UpdateBucketRequest {
+  static constexpr MessageType kType{481};
+  using Reply = Epoch;
+
+  PoolId pool;
+  std::optional<WallTime> creation_time;
+  std::optional<bool> is_public;
+  std::optional<bool> is_deleted;
+};
+
+// Returns the S3 secret access key, from which the TLS key cannot be computed. Only client and
+// admin keys have one.
+std::optional<std::string> derive_s3_secret(const AccessKey& key);
+
+}  // namespace reckon
