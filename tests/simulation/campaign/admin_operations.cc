@@ -47,6 +47,18 @@ Task<void> reweight_node(FaultContext& context) {
   co_await context.cluster.call_admin(SetWeightsRequest{.weights = {{id, weight}}}, 2s);
 }
 
+// Moves pgs off a node that is up and holds a lease, but cannot learn of the change.
+Task<void> reweight_isolated_node(FaultContext& context) {
+  const SimulatedNode& node = context.draw_node();
+  context.network.isolate_machine(node.get_machine());
+  for (const uint32_t weight : {kUnitWeight / 256, kUnitWeight}) {
+    co_await context.cluster.call_admin(SetWeightsRequest{.weights = {{node.get_id(), weight}}},
+                                        2s);
+    co_await context.sleep_for_fault_duration();
+  }
+  context.network.rejoin_machine(node.get_machine());
+}
+
 // The supervisor restarts a removed node, which then joins again with its old store.
 Task<void> drain_node(FaultContext& context) {
   const SimulatedNode& node = context.draw_node();
@@ -66,6 +78,18 @@ Task<void> drain_node(FaultContext& context) {
   }
 }
 
+// A registration that a node sent just before its destruction can still undo the declaration.
+Task<void> keep_node_lost(FaultContext& context, const SimulatedNode* node) {
+  while (true) {
+    co_await context.sleep_for(2s);
+    if (is_in_map(context, *node) &&
+        !context.cluster.get_latest_map()->get_liveness(node->get_id()).is_lost) {
+      co_await context.cluster.call_admin(
+          ChangeNodesRequest{NodeAction::DeclareLost, {node->get_id()}});
+    }
+  }
+}
+
 Task<void> destroy_node(FaultContext& context) {
   SimulatedNode& node = context.draw_node();
   if (!is_in_map(context, node) || !context.budget.reserve_damage(node) ||
@@ -77,6 +101,7 @@ Task<void> destroy_node(FaultContext& context) {
   node.wipe_disk();
   co_await context.sleep_for_fault_duration();
   co_await change_node(context, NodeAction::DeclareLost, node);
+  context.background_tasks.spawn(keep_node_lost(context, &node));
   if (context.random.draw_bool()) co_await change_node(context, NodeAction::Remove, node);
 }
 
@@ -142,6 +167,7 @@ Task<void> replace_monitor(FaultContext& context) {
 std::vector<Fault> list_admin_operations() {
   return {{"node_addition", add_node},
           {"node_reweight", reweight_node},
+          {"isolated_node_reweight", reweight_isolated_node},
           {"node_drain", drain_node},
           {"node_destruction", destroy_node},
           {"wrong_node_lost", declare_node_lost_wrongly},

@@ -56,7 +56,8 @@ template <typename Server>
 Task<void> restore_snapshot_later(FaultContext& context, Server* server, Duration delay) {
   const Duration snapshot_time = context.cluster.get_time();
   DiskSnapshot snapshot = server->get_disk().take_snapshot();
-  co_await context.sleep_for(delay);
+  // Among simultaneous rollbacks, the jitter decides which get the budget.
+  co_await context.sleep_for(delay + context.random.draw_duration(0us, 100us));
   server->crash(context.draw_crash_mode());
   if (context.budget.reserve_damage(*server)) {
     spdlog::info("roll {} back to {:.6f}", server->get_name(), snapshot_time / 1.0s);
@@ -71,17 +72,42 @@ Task<void> roll_back_disk(FaultContext& context) {
   return restore_snapshot_later(context, &draw_target<Server>(context), delay);
 }
 
-// Every server restarts, as many as the budget allows from snapshots of one moment. The old disks
+// The snapshot has entries that the node could not replicate, and that its peers then supersede.
+Task<void> roll_back_to_divergent_log(FaultContext& context) {
+  SimulatedNode& node = context.draw_node();
+  for (const SimulatedServer* peer : context.cluster.get_servers()) {
+    context.network.block_link(node.get_machine(), peer->get_machine());
+  }
+  co_await context.sleep_for(500ms);
+  context.tasks.spawn(restore_snapshot_later(context, &node, context.random.draw_duration(2s, 6s)));
+  co_await context.sleep_for(context.random.draw_duration(100ms, 1s));
+  node.crash(context.draw_crash_mode());
+  for (const SimulatedServer* peer : context.cluster.get_servers()) {
+    context.network.unblock_link(node.get_machine(), peer->get_machine());
+  }
+}
+
+// All `servers` restart, as many as the budget allows from snapshots of one moment. The old disks
 // then agree with each other, and no running process contradicts them.
+template <typename Server>
+void roll_back_together(FaultContext& context, std::deque<Server>& servers, Duration delay) {
+  for (Server& server : servers) {
+    context.tasks.spawn(restore_snapshot_later(context, &server, delay));
+  }
+}
+
 Task<void> roll_back_cluster(FaultContext& context) {
   const Duration delay = context.random.draw_log_uniform_duration(200ms, 6s);
-  const auto draw_delay = [&] { return delay + context.random.draw_duration(1us, 100us); };
-  context.tasks.spawn(restore_snapshot_later(context, &context.draw_node(), delay));
-  for (SimulatedNode& node : context.cluster.get_nodes()) {
-    context.tasks.spawn(restore_snapshot_later(context, &node, draw_delay()));
-  }
-  for (SimulatedMonitor& monitor : context.cluster.get_monitors()) {
-    context.tasks.spawn(restore_snapshot_later(context, &monitor, draw_delay()));
+  roll_back_together(context, context.cluster.get_monitors(), delay);
+  if (context.random.draw_bool()) roll_back_together(context, context.cluster.get_nodes(), delay);
+  co_return;
+}
+
+// As above for the holders of one pg, while the monitors and the substitutes keep running.
+Task<void> roll_back_holders(FaultContext& context) {
+  const Duration delay = context.random.draw_log_uniform_duration(100ms, 3s);
+  for (SimulatedNode* node : context.list_target_holders()) {
+    context.tasks.spawn(restore_snapshot_later(context, node, delay));
   }
   co_return;
 }
@@ -114,6 +140,8 @@ std::vector<Fault> list_disk_faults() {
           {"monitor_wipe", wipe_disk<SimulatedMonitor>},
           {"node_rollback", roll_back_disk<SimulatedNode>},
           {"monitor_rollback", roll_back_disk<SimulatedMonitor>},
+          {"divergent_rollback", roll_back_to_divergent_log},
+          {"holder_rollback", roll_back_holders},
           {"cluster_rollback", roll_back_cluster},
           {"node_corruption", corrupt_disk<SimulatedNode>},
           {"monitor_corruption", corrupt_disk<SimulatedMonitor>}};

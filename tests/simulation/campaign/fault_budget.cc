@@ -7,11 +7,19 @@
 #include "simulation/checks/store_inspection.h"
 
 namespace reckon::simulation {
+namespace {
+
+uint64_t count_checkpoints(const SimulatedNode& node) {
+  return node.is_running() ? node.get_store()->get_statistics().checkpoint_count : 0;
+}
+
+}  // namespace
 
 bool FaultBudget::reserve_damage(SimulatedNode& node) {
   const size_t damaged_count = damaged_stores_.size() + !damaged_stores_.contains(node.get_id());
   if (damaged_count >= cluster_.get_options().pool.replica_count) return false;
-  damaged_stores_[node.get_id()] = {};
+  // The next checkpoint may have begun before the damage.
+  damaged_stores_[node.get_id()] = {&node.get_process(), count_checkpoints(node) + 2};
   return true;
 }
 
@@ -48,7 +56,10 @@ void FaultBudget::release_repaired_damage() {
   }
 }
 
-bool FaultBudget::is_repaired(SimulatedNode& node, std::set<PgId>& verified_pgs) {
+bool FaultBudget::is_repaired(SimulatedNode& node, StoreDamage& damage) {
+  if (damage.process->is_running() && count_checkpoints(node) < damage.safe_checkpoint_count)
+    return false;
+  std::set<PgId>& verified_pgs = damage.verified_pgs;
   // Without a leader, the records of the running monitors may be stale.
   const MapPointer map = cluster_.get_latest_map();
   if (!map || !cluster_.find_leader()) return false;

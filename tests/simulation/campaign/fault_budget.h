@@ -23,12 +23,20 @@ class FaultBudget {
   void release_repaired_damage();
 
  private:
-  // Updates `verified_pgs` too.
-  bool is_repaired(SimulatedNode& node, std::set<PgId>& verified_pgs);
+  struct StoreDamage {
+    // A corrupt log record hides all later ones from a replay, even those not yet written. That
+    // ends when `process` stops or has completed `safe_checkpoint_count` checkpoints.
+    const SimulatedProcess* process = nullptr;
+    uint64_t safe_checkpoint_count = 0;
+    // The pgs that have had R complete replicas since the damage.
+    std::set<PgId> verified_pgs;
+  };
+
+  // Updates `damage.verified_pgs` too.
+  bool is_repaired(SimulatedNode& node, StoreDamage& damage);
 
   SimulatedCluster& cluster_;
-  // For each damaged store, the pgs that have had R complete replicas since the damage.
-  std::map<NodeId, std::set<PgId>> damaged_stores_;
+  std::map<NodeId, StoreDamage> damaged_stores_;
   std::set<NodeId> removed_nodes_;
 };
 

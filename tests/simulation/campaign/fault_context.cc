@@ -44,11 +44,17 @@ Task<void> FaultContext::keep_stopped(SimulatedServer* server) {
   supervisor.allow_restart(*server);
 }
 
-SimulatedNode& FaultContext::draw_node() {
-  const PgRecord* const record = cluster.find_pg_record({PoolId{1}, 0});
-  if (record && !record->holders.empty() && random.draw_bool(0.6)) {
-    return cluster.get_node(random.draw_element(record->holders).node_id);
+std::vector<SimulatedNode*> FaultContext::list_target_holders() {
+  std::vector<SimulatedNode*> nodes;
+  if (const PgRecord* const record = cluster.find_pg_record({PoolId{1}, 0})) {
+    for (const Holder& holder : record->holders) nodes.push_back(&cluster.get_node(holder.node_id));
   }
+  return nodes;
+}
+
+SimulatedNode& FaultContext::draw_node() {
+  const std::vector<SimulatedNode*> holders = list_target_holders();
+  if (!holders.empty() && random.draw_bool(0.6)) return *random.draw_element(holders);
   return cluster.get_nodes()[random.draw_integer(0, cluster.get_nodes().size() - 1)];
 }
 

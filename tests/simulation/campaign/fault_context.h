@@ -21,7 +21,9 @@ struct FaultContext {
   // Keeps `server` from restarting for a fault duration.
   Task<void> keep_stopped(SimulatedServer* server);
 
-  // Prefers the holders of the first pg, so that successive faults strike the same data.
+  // Returns the holders of the first pg.
+  std::vector<SimulatedNode*> list_target_holders();
+  // Prefers those, so that successive faults strike the same data.
   SimulatedNode& draw_node();
   // Prefers the leader.
   SimulatedMonitor& draw_monitor();
@@ -51,7 +53,10 @@ struct FaultContext {
   bool has_replaced_monitor = false;
   std::string last_admin_error;
   LifetimeGuard guard;
+  // The faults in progress.
   TaskScope tasks;
+  // These continue until the end of the run.
+  TaskScope background_tasks;
 };
 
 struct Fault {

@@ -119,6 +119,14 @@ Task<void> change_clocks(FaultContext& context) {
   co_return;
 }
 
+// The cluster time follows, so the requests in flight expire. The leases of a monitor would not
+// survive such a step.
+Task<void> advance_node_clock(FaultContext& context) {
+  const Duration step = context.random.draw_duration(1s, 2 * kRequestLifetime);
+  context.draw_node().get_machine().get_clock().advance_time(step);
+  co_return;
+}
+
 }  // namespace
 
 std::vector<Fault> list_process_faults() {
@@ -133,6 +141,7 @@ std::vector<Fault> list_process_faults() {
           {"rack_flap", flap_rack},
           {"handover", hand_over_node},
           {"client_pause", pause_client},
+          {"monotonic_clock_step", advance_node_clock},
           {"clock_change", change_clocks}};
 }
 

@@ -78,8 +78,7 @@ uint64_t run_seed(uint64_t seed) {
 
   const Workload workload(cluster, duration);
   FaultContext context(cluster, duration);
-  TaskScope supervision;
-  supervision.spawn(supervise_cluster(context));
+  context.background_tasks.spawn(supervise_cluster(context));
   context.tasks.spawn(inject_faults(context, duration));
   cluster.wait_until([&](SimulatedCluster&) -> Result<void> {
     if (!workload.is_finished())

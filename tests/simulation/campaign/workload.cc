@@ -8,7 +8,10 @@ Workload::Workload(CheckedCluster& cluster, Duration duration)
       end_time_(cluster.get_time() + duration),
       key_count_(random_.draw_element({1, 3, 10, 10, 40, 150})),
       large_object_probability_(random_.draw_element({0.0, 0.0, 0.05, 0.3})),
-      actions_{Action::Put, Action::Get} {
+      actions_{Action::Put, Action::Put, Action::Get},
+      probe_process_(cluster.add_machine("probe").start_process(make_test_key(Role::Client))),
+      probe_map_(cluster.get_latest_map()) {
+  cluster.get_network().exempt_machine(probe_process_.get_machine());
   for (int action = 0; action <= static_cast<int>(Action::List); ++action) {
     actions_.insert(actions_.end(), random_.draw_element({0, 1, 1, 4}),
                     static_cast<Action>(action));
@@ -65,10 +68,12 @@ Task<void> Workload::run_action(SimulatedClient& client, Action action, ObjectNa
                                   {.if_absent = action == Action::PutIfAbsent,
                                    .if_version = if_version,
                                    .timeout = timeout});
+      probe_replicas(name);
       break;
     case Action::Remove:
     case Action::RemoveIfVersion:
       co_await history.remove_object(client, name, {if_version, timeout});
+      probe_replicas(name);
       break;
     case Action::Get:
       co_await history.get_object(client, name, {.timeout = timeout});
@@ -81,6 +86,25 @@ Task<void> Workload::run_action(SimulatedClient& client, Action action, ObjectNa
       break;
     case Action::Stat:
       break;
+  }
+}
+
+// Reads a key, directly after a write to it, from every node that has a copy of its pg. The real
+// clients soon avoid a node that is cut off, so they would rarely see it serve a stale version.
+void Workload::probe_replicas(const ObjectName& name) {
+  const PoolInfo* const pool = probe_map_->find_pool(name.pool);
+  if (!pool) return;
+  const PgId pg = get_pg(*pool, hash_object_name(name.key));
+  const PgRecord* const record = cluster_.find_pg_record(pg);
+  const bool is_new_activation =
+      record && std::exchange(probed_activations_[pg], record->writable.id) != record->writable.id;
+  const bool has_former_holder = record && record->holders.size() > pool->replica_count;
+  if (!is_new_activation && !random_.draw_bool(has_former_holder ? 0.5 : 0.1)) return;
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.is_running() && node.get_store()->get_replica(pg).activation != ActivationId{}) {
+      std::ignore =
+          cluster_.get_history().stat_object_at_node(probe_process_, *probe_map_, node, name);
+    }
   }
 }
 

@@ -31,6 +31,7 @@ class Workload {
 
   Task<void> run_session(SimulatedClient* client, Duration mean_interval);
   Task<void> run_action(SimulatedClient& client, Action action, ObjectName name);
+  void probe_replicas(const ObjectName& name);
   ObjectName draw_name();
   size_t draw_size();
   ListOptions draw_list_options(Duration timeout);
@@ -42,6 +43,10 @@ class Workload {
   double large_object_probability_;
   // Each action appears in proportion to its probability.
   std::vector<Action> actions_;
+  // Reaches every node despite partitions, and never updates its map.
+  SimulatedProcess& probe_process_;
+  MapPointer probe_map_;
+  std::map<PgId, ActivationId> probed_activations_;
   TaskScope tasks_;
 };
 

@@ -34,6 +34,16 @@ Outcome get_outcome(const Error& error) {
   }
 }
 
+Result<ObjectStat> convert_read_reply(const Result<ReadRequest::Reply>& reply) {
+  if (!reply || reply->header.error) {
+    return make_error(ErrorCode::Unavailable, "{}",
+                      (reply ? *reply->header.error : reply.error()).message);
+  }
+  const ObjectInfo& info = reply->body.info;
+  if (!info.exists()) return make_error(ErrorCode::NotFound, "the node has no such key");
+  return ObjectStat{.version = info.sequence, .size_bytes = info.size_bytes, .tag = info.tag};
+}
+
 bool is_covered(std::string_view key, const ListOptions& options, const ListPage& page) {
   return key.starts_with(options.prefix) && key > options.start_after &&
          (!page.next_start_after || key <= *page.next_start_after) &&
@@ -85,13 +95,22 @@ Future<Result<Object>> History::get_object(SimulatedClient& client, const Object
 
 Future<Result<ObjectStat>> History::stat_object(SimulatedClient& client, const ObjectName& name,
                                                 const StatOptions& options) {
-  Operation& read = begin_operation(name, {});
   Future<Result<ObjectStat>> result;
-  client.get_core().stat(name.pool, name.key, options, [=, this, &read](Result<ObjectStat> stat) {
-    if (stat) record_stat(read, *stat);
-    finish_operation(name, read, stat);
-    result.get_callback()(std::move(stat));
-  });
+  client.get_core().stat(name.pool, name.key, options, begin_stat(name, result));
+  return result;
+}
+
+Future<Result<ObjectStat>> History::stat_object_at_node(SimulatedProcess& sender,
+                                                        const ClusterMap& map,
+                                                        const SimulatedNode& node,
+                                                        const ObjectName& name) {
+  const ReadRequest request{
+      {map.get_stamp()}, map.find_pool(name.pool)->id, make_object_key(name.key), {.length = 0}};
+  Future<Result<ObjectStat>> result;
+  sender.get_messenger().call(node.get_machine().get_address(), request, {},
+                              [on_done = begin_stat(name, result)](const auto& reply) mutable {
+                                on_done(convert_read_reply(reply));
+                              });
   return result;
 }
 
@@ -152,6 +171,15 @@ Callback<Result<Version>> History::begin_mutation(const ObjectName& name,
         finish_operation(name, mutation, version);
         result.get_callback()(std::move(version));
       };
+}
+
+Callback<Result<ObjectStat>> History::begin_stat(const ObjectName& name,
+                                                 const Future<Result<ObjectStat>>& result) {
+  return [this, name, result, &read = begin_operation(name, {})](Result<ObjectStat> stat) {
+    if (stat) record_stat(read, *stat);
+    finish_operation(name, read, stat);
+    result.get_callback()(std::move(stat));
+  };
 }
 
 template <typename T>

@@ -26,6 +26,9 @@ class History {
                                     const GetOptions& options = {});
   Future<Result<ObjectStat>> stat_object(SimulatedClient& client, const ObjectName& name,
                                          const StatOptions& options = {});
+  // Sends one request to `node`, as a client would whose map is frozen at `map`.
+  Future<Result<ObjectStat>> stat_object_at_node(SimulatedProcess& sender, const ClusterMap& map,
+                                                 const SimulatedNode& node, const ObjectName& name);
   // Counts as one read of each key that the page covers.
   Future<Result<ListPage>> list_objects(SimulatedClient& client, const std::string& pool,
                                         const ListOptions& options = {});
@@ -39,6 +42,8 @@ class History {
   Operation& begin_operation(const ObjectName& name, Operation operation);
   Callback<Result<Version>> begin_mutation(const ObjectName& name, const Operation& operation,
                                            const Future<Result<Version>>& result);
+  Callback<Result<ObjectStat>> begin_stat(const ObjectName& name,
+                                          const Future<Result<ObjectStat>>& result);
   template <typename T>
   void finish_operation(const ObjectName& name, Operation& operation, const Result<T>& result);
   void record_stat(Operation& read, const ObjectStat& stat) const;

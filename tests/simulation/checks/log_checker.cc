@@ -9,10 +9,7 @@ namespace reckon::simulation {
 
 LogChecker::LogChecker(SimulatedCluster& cluster, double durability_check_fraction)
     : cluster_(cluster), durability_check_fraction_(durability_check_fraction) {
-  cluster.get_network().add_frame_observer([this](const SentFrame& sent) {
-    if (const auto append = decode_message<AppendRequest>(sent)) record_proposals(append->entries);
-    if (const auto stage = decode_message<StageRequest>(sent)) record_proposals(stage->tail);
-  });
+  cluster.get_network().add_frame_observer(std::bind_front(&LogChecker::observe_frame, this));
   observe_calls<MutateRequest>(cluster, [this](const auto& call) { check_acknowledgement(call); });
 }
 
@@ -22,6 +19,7 @@ void LogChecker::collect_commits() {
     if (!store) continue;
     for (const PgId pg : store->list_pgs()) {
       const ReplicaState& replica = store->get_replica(pg);
+      commit_proposals(node, pg, replica.activation, replica.committed);
       Sequence& collected = collected_through_[{node.get_id(), pg, replica.activation}];
       const SequenceRange range{std::exchange(collected, replica.committed), replica.committed};
       if (range.is_empty()) continue;
@@ -40,9 +38,32 @@ void LogChecker::check_claims() {
   }
 }
 
-void LogChecker::record_proposals(const std::vector<LogEntry>& entries) {
+void LogChecker::observe_frame(const SentFrame& sent) {
+  if (const auto append = decode_message<AppendRequest>(sent)) {
+    record_proposals(append->pg, append->activation, append->entries);
+  } else if (const auto stage = decode_message<StageRequest>(sent)) {
+    record_proposals(stage->pg, stage->activation.id, stage->tail);
+    commit_proposals(*cluster_.find_node(sent.source), stage->pg, stage->record.writable.id,
+                     stage->committed);
+  }
+}
+
+void LogChecker::record_proposals(PgId pg, ActivationId activation,
+                                  const std::vector<LogEntry>& entries) {
   for (const LogEntry& entry : entries) {
-    proposals_.try_emplace(entry.request_id, entry.object.key, entry.object.info.kind);
+    const RequestRow row{entry.request_id, entry.get_sequence(), entry.outcome};
+    logs_[pg].proposals[activation][row.sequence] = {row, entry.object.key, entry.object.info.kind};
+  }
+}
+
+void LogChecker::commit_proposals(const SimulatedNode& node, PgId pg, ActivationId activation,
+                                  Sequence through) {
+  PgLog& log = logs_[pg];
+  std::map<Sequence, Proposal>& proposals = log.proposals[activation];
+  while (!proposals.empty() && proposals.begin()->first <= through) {
+    const auto [row, key, kind] = std::move(proposals.extract(proposals.begin()).mapped());
+    record_commit(node, pg, row);
+    if (row.outcome == MutationOutcome::Applied) log.versions[key][row.sequence] = kind;
   }
 }
 
@@ -57,11 +78,6 @@ void LogChecker::record_commit(const SimulatedNode& node, PgId pg, const Request
   RECKON_ASSERT(first_sequence == row.sequence,
                 "P3: one request was committed at sequences {} and {} of pg {}", first_sequence,
                 row.sequence, pg);
-  const auto proposal = proposals_.find(row.request_id);
-  if (row.outcome == MutationOutcome::Applied && proposal != proposals_.end()) {
-    const auto& [key, kind] = proposal->second;
-    log.versions[key][row.sequence] = kind;
-  }
 }
 
 void LogChecker::check_acknowledgement(const ObservedCall<MutateRequest>& call) {

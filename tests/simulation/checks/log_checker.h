@@ -5,7 +5,7 @@
 
 namespace reckon::simulation {
 
-// Reconstructs each pg's committed log from the replies to clients and from all stores, and checks:
+// Reconstructs each pg's committed log from the frames and from all stores, and checks:
 //   P1  at the moment of an acknowledgement, the entry would survive a power loss on all R members;
 //   P3  each request has one sequence number and one outcome, and each sequence number one request;
 //   P8  a store has every write that it claims, or a later version of the key.
@@ -20,14 +20,25 @@ class LogChecker {
   void check_claims();
 
  private:
+  struct Proposal {
+    RequestRow row;
+    std::string key;
+    ObjectKind kind;
+  };
+
   struct PgLog {
+    // The entries that were sent in each activation and are not known to be committed.
+    std::map<ActivationId, std::map<Sequence, Proposal>> proposals;
     std::map<Sequence, RequestRow> rows;
     absl::flat_hash_map<RequestId, Sequence> sequences;
     // The kind of each applied version, by key.
     std::map<std::string, std::map<Sequence, ObjectKind>> versions;
   };
 
-  void record_proposals(const std::vector<LogEntry>& entries);
+  void observe_frame(const SentFrame& sent);
+  void record_proposals(PgId pg, ActivationId activation, const std::vector<LogEntry>& entries);
+  void commit_proposals(const SimulatedNode& node, PgId pg, ActivationId activation,
+                        Sequence through);
   void record_commit(const SimulatedNode& node, PgId pg, const RequestRow& row);
   void check_acknowledgement(const ObservedCall<MutateRequest>& call);
   void check_durability(SimulatedNode& primary, PgId pg, const RequestRow& row);
@@ -37,7 +48,6 @@ class LogChecker {
   double durability_check_fraction_;
   // Separate from the simulation's, so that the fraction does not change the run.
   SeededRandom sampling_random_{1};
-  absl::flat_hash_map<RequestId, std::pair<std::string, ObjectKind>> proposals_;
   std::map<PgId, PgLog> logs_;
   // How far collect_commits() has read each replica in each of its activations.
   std::map<std::tuple<NodeId, PgId, ActivationId>, Sequence> collected_through_;

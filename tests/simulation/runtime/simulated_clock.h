@@ -27,6 +27,8 @@ class SimulatedClock {
     drift_ = drift;
   }
 
+  // Advances the monotonic clock, as after a suspended machine resumes.
+  void advance_time(Duration step) { base_time_ += step; }
   void step_wall_time(Duration step) { initial_wall_time_ += step; }
 
   // Restarts the monotonic clock from an unrelated value.

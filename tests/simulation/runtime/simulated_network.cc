@@ -33,6 +33,7 @@ void SimulatedNetwork::heal_partitions() {
 bool SimulatedNetwork::is_reachable(const SimulatedMachine& source,
                                     const SimulatedMachine& destination) const {
   if (&source == &destination) return true;
+  if (&source == exempt_machine_ || &destination == exempt_machine_) return destination.has_power();
   return destination.has_power() && !isolated_machines_.contains(&source) &&
          !isolated_machines_.contains(&destination) &&
          !blocked_links_.contains(std::pair(&source, &destination));

@@ -62,6 +62,8 @@ class SimulatedNetwork {
   void isolate_machine(const SimulatedMachine& machine) { isolated_machines_.insert(&machine); }
   void rejoin_machine(const SimulatedMachine& machine) { isolated_machines_.erase(&machine); }
   void heal_partitions();
+  // No partition affects the links of `machine`.
+  void exempt_machine(const SimulatedMachine& machine) { exempt_machine_ = &machine; }
   bool is_reachable(const SimulatedMachine& source, const SimulatedMachine& destination) const;
 
   // Observers and then the filter see each frame inside Transport::send().
@@ -96,6 +98,7 @@ class SimulatedNetwork {
   absl::flat_hash_map<Address, SimulatedTransport*> listeners_;
   absl::flat_hash_set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> blocked_links_;
   absl::flat_hash_set<const SimulatedMachine*> isolated_machines_;
+  const SimulatedMachine* exempt_machine_ = nullptr;
   std::vector<FrameObserver> observers_;
   std::vector<FrameObserver> delivery_observers_;
   FrameFilter filter_;
