@@ -1,0 +1,6 @@
+"""Benchmark scripts. They share the package `harness` with the cluster tests."""
+
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[1] / "tests/cluster"))

@@ -1,0 +1,51 @@
+"""Measures the limits of the disk under TMPDIR and of loopback TCP. Prints CSV."""
+
+import json
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from benchmarks.data_path.measurement import CsvPrinter, Row
+from harness.processes import BUILD_DIRECTORY, run_command
+
+# In this order, on one file for each of six jobs. The first writes into preallocated extents, as a
+# log does.
+FIO_OPTIONS = {
+    "append-1m": "--rw=write --bs=1M --iodepth=16 --end_fsync=1 --time_based=0 --runtime=0",
+    "overwrite-1m": "--rw=write --bs=1M --iodepth=16 --end_fsync=1",
+    "read-1m": "--rw=randread --bs=1M --iodepth=16",
+    "read-4k": "--rw=randread --bs=4k --iodepth=128 --iodepth_batch=16",
+    "read-8k": "--rw=randread --bs=8k --iodepth=128 --iodepth_batch=16",
+    "durable-4k-1-writer": "--rw=write --bs=4k --sync=dsync --ioengine=psync --numjobs=1",
+    "durable-4k-3-writers": "--rw=write --bs=4k --sync=dsync --ioengine=psync --numjobs=3",
+}
+
+# Server threads, client threads, connections, requests in flight.
+TCP_ARGUMENTS = {
+    "tcp-depth-1": (1, 1, 1, 1),
+    "tcp-3000": (6, 16, 3000, 256),
+    "tcp-9000": (6, 16, 9000, 256),
+}
+
+
+def measure_disk(directory: Path, options: str) -> Row:
+    job = json.loads(run_command(
+        "fio", "--output-format=json", "--name=limit", f"--directory={directory}", "--size=768M",
+        "--numjobs=6", "--group_reporting", "--ioengine=io_uring", "--direct=1", "--time_based",
+        "--runtime=2", *options.split(),
+    ).stdout)["jobs"][0]
+    result = max(job["read"], job["write"], key=lambda direction: float(direction["iops"]))
+    return {"ops_per_s": result["iops"], "mean_ms": result["lat_ns"]["mean"] / 1e6}
+
+
+def main() -> None:
+    printer = CsvPrinter()
+    with TemporaryDirectory() as directory:
+        for name, options in FIO_OPTIONS.items():
+            printer.print_row(measure_disk(Path(directory), options), limit=name)
+    for name, arguments in TCP_ARGUMENTS.items():
+        output = run_command(BUILD_DIRECTORY / "benchmarks/echo/tcp_limit", *arguments).stdout
+        printer.print_row(json.loads(output), limit=name)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,134 @@
+// The limit of unbatched loopback TCP: 64-byte requests and 4 KiB replies, with one system call for
+// each and no encryption, framing or storage.
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <atomic>
+#include <deque>
+#include <thread>
+
+#include "common/assertion.h"
+#include "common/units.h"
+#include "net/poller.h"
+
+namespace reckon {
+namespace {
+
+constexpr ssize_t kRequestSize = 64;
+constexpr ssize_t kReplySize = 4096;
+constexpr Duration kDuration = 2s;
+
+void send_message(int socket, ssize_t size) {
+  static constexpr std::array<char, kReplySize> kContent{};
+  RECKON_ASSERT(::send(socket, kContent.data(), size, 0) == size);
+}
+
+void receive_message(int socket, ssize_t size) {
+  std::array<char, kReplySize> buffer;
+  RECKON_ASSERT(::recv(socket, buffer.data(), size, MSG_WAITALL) == size);
+}
+
+// Returns the client end and the server end. Both stay open until the process exits.
+std::pair<int, int> open_connection(int listener) {
+  sockaddr address{};
+  socklen_t address_size = sizeof address;
+  ::getsockname(listener, &address, &address_size);
+  const int client = ::socket(AF_INET, SOCK_STREAM, 0);
+  RECKON_ASSERT(::connect(client, &address, address_size) == 0, "connect: {}", strerror(errno));
+  const int server = ::accept(listener, nullptr, nullptr);
+  const int enabled = 1;
+  for (const int socket : {client, server}) {
+    RECKON_ASSERT(::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled) == 0);
+  }
+  return {client, server};
+}
+
+struct Loop {
+  net::Poller poller;
+  std::deque<int> idle_sockets;
+  std::atomic<uint64_t> reply_count = 0;
+  clockid_t cpu_clock = 0;
+
+  void add_server_socket(int socket) {
+    poller.add(socket, EPOLLIN, [this, socket](uint32_t) {
+      receive_message(socket, kRequestSize);
+      send_message(socket, kReplySize);
+      ++reply_count;
+    });
+  }
+
+  void add_client_socket(int socket) {
+    idle_sockets.push_back(socket);
+    poller.add(socket, EPOLLIN, [this, socket](uint32_t) {
+      receive_message(socket, kReplySize);
+      idle_sockets.push_back(socket);
+      send_request();
+    });
+  }
+
+  void send_request() {
+    send_message(idle_sockets.front(), kRequestSize);
+    idle_sockets.pop_front();
+  }
+
+  void start_thread() {
+    std::thread thread([this] {
+      while (true) {
+        if (!poller.dispatch_next(net::Poller::Priority::Normal)) poller.poll(true);
+      }
+    });
+    ::pthread_getcpuclockid(thread.native_handle(), &cpu_clock);
+    thread.detach();
+  }
+
+  double get_cpu_us() const {
+    timespec time{};
+    ::clock_gettime(cpu_clock, &time);
+    return time.tv_sec * 1e6 + time.tv_nsec / 1e3;
+  }
+};
+
+[[noreturn]] void measure_and_exit(size_t server_count, size_t client_count,
+                                   size_t connection_count, size_t concurrency) {
+  const int listener = ::socket(AF_INET, SOCK_STREAM, 0);
+  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  RECKON_ASSERT(::bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
+  RECKON_ASSERT(::listen(listener, 1) == 0);
+
+  std::vector<Loop> servers(server_count);
+  std::vector<Loop> clients(client_count);
+  for (size_t index = 0; index < connection_count; ++index) {
+    const auto [client_socket, server_socket] = open_connection(listener);
+    clients[index / server_count % client_count].add_client_socket(client_socket);
+    servers[index % server_count].add_server_socket(server_socket);
+  }
+  for (size_t index = 0; index < concurrency; ++index) clients[index % client_count].send_request();
+  std::ranges::for_each(servers, &Loop::start_thread);
+  std::ranges::for_each(clients, &Loop::start_thread);
+  std::this_thread::sleep_for(kDuration);
+
+  double reply_count = 0;
+  double cpu_us = 0;
+  for (const Loop& server : servers) {
+    reply_count += server.reply_count;
+    cpu_us += server.get_cpu_us();
+  }
+  fmt::print("{{\"ops_per_s\": {}, \"server_cpu_us\": {}}}\n", reply_count / (kDuration / 1s),
+             cpu_us / reply_count);
+  // Unlike a return, this does not destroy the loops that the threads still use.
+  std::exit(0);
+}
+
+}  // namespace
+}  // namespace reckon
+
+int main(int argc, char** argv) {
+  if (argc != 5) {
+    fmt::print(stderr, "usage: tcp_limit SERVER_THREADS CLIENT_THREADS CONNECTIONS CONCURRENCY\n");
+    return 2;
+  }
+  reckon::measure_and_exit(std::stoul(argv[1]), std::stoul(argv[2]), std::stoul(argv[3]),
+                           std::stoul(argv[4]));
+}
