@@ -9,8 +9,8 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from scale import costs, flap, overload, stalls
-from scale.options import Options, Report
+from . import costs, flap, overload, stalls
+from .options import Options, Report
 
 
 def add_common_options(parser: argparse.ArgumentParser) -> None:

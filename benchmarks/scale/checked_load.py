@@ -8,8 +8,8 @@ from pathlib import Path
 
 from harness.cluster import Daemon
 from harness.processes import CHECK_HISTORY, RECKON, run_command, start_process, wait_until
-from scale.large_cluster import SHARED_HOST, LargeCluster, pin_to_cores
-from scale.options import Options, Report
+from .large_cluster import SHARED_HOST, LargeCluster, pin_to_cores
+from .options import Options, Report
 
 # Clients open their connections before the measured window.
 WARM_UP_S = 3

@@ -4,12 +4,11 @@ import shutil
 import time
 from dataclasses import replace
 
-from harness.network import Network
 from harness.processes import RECKON, run_command
-from scale.checked_load import CheckedLoad
-from scale.large_cluster import SHARED_HOST, LargeCluster, start_cluster
-from scale.options import Options, Report
-from scale.usage import UsageMeter, measure_footprint
+from .checked_load import CheckedLoad
+from .large_cluster import SHARED_HOST, LargeCluster, create_network, start_cluster
+from .options import Options, Report
+from .usage import UsageMeter, measure_footprint
 
 # Longer than the kernel keeps an idle io_uring worker thread.
 SETTLE_S = 6
@@ -17,7 +16,7 @@ SETTLE_S = 6
 
 def measure_startup(options: Options) -> Report:
     """The time that `reckon cluster start` takes until every pg serves, on all cores."""
-    with Network() as network:
+    with create_network() as network:
         network.add_host(SHARED_HOST)
         launcher = [*network.get_command_prefix(SHARED_HOST), RECKON, "cluster"]
         start_time = time.monotonic()

@@ -5,10 +5,10 @@ import signal
 from dataclasses import replace
 
 from harness.cluster import Daemon
-from scale.checked_load import CheckedLoad
-from scale.large_cluster import ANY_HOST, LargeCluster, start_cluster
-from scale.options import Options, Report
-from scale.usage import UsageMeter, measure_footprint
+from .checked_load import CheckedLoad
+from .large_cluster import ANY_HOST, LargeCluster, start_cluster
+from .options import Options, Report
+from .usage import UsageMeter, measure_footprint
 
 FAULTS = ["kill", "pause", "link"]
 

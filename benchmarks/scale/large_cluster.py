@@ -10,13 +10,18 @@ from harness.cluster import Daemon
 from harness.network import Network
 from harness.processes import RECKON, run_command
 from harness.routed_cluster import RoutedCluster
-from scale.options import REPLICA_COUNT, Options
+from .options import REPLICA_COUNT, Options
 
 MONITOR_COUNT = 3
 BASE_PORTS = {"monitor": 2000, "node": 2010}
 METRICS_PORT_OFFSET = 2000
 SHARED_HOST = "shared"
 ANY_HOST = "any"
+
+
+def create_network() -> Network:
+    # In a user namespace, root's io_uring queues would count toward `ulimit -l` like any user's.
+    return Network(has_user_namespace=os.geteuid() != 0)
 
 
 def pin_to_cores(cores: list[int]) -> list[str]:
@@ -42,7 +47,7 @@ class LargeCluster(RoutedCluster):
         self.monitor_cores = cores[-MONITOR_COUNT:]
 
     def create(self) -> None:
-        self.create_network()
+        self.add_hosts()
         addresses = map(self.get_address, self.monitors)
         run_command(RECKON, "cluster", "init", "--dir", self.directory, "--monitor", *addresses)
         (self.directory / "logs").mkdir()
@@ -52,8 +57,8 @@ class LargeCluster(RoutedCluster):
                      "--replicas", min(REPLICA_COUNT, len(self.nodes)))
         self.wait_until_healthy()
 
-    def create_network(self) -> None:
-        self.network = self.enter_context(Network())
+    def add_hosts(self) -> None:
+        self.network = self.enter_context(create_network())
         for host in [SHARED_HOST, *self.faulty_rack]:
             self.network.add_host(host)
         self.network.ips[ANY_HOST] = "0.0.0.0/0"

@@ -4,11 +4,11 @@ import time
 from dataclasses import replace
 
 from harness.processes import run_command, wait_until
-from scale.checked_load import WARM_UP_S, CheckedLoad
-from scale.costs import run_steady_load
-from scale.large_cluster import BASE_PORTS, start_cluster
-from scale.options import Options, Report
-from scale.usage import UsageMeter, measure_footprint
+from .checked_load import WARM_UP_S, CheckedLoad
+from .costs import run_steady_load
+from .large_cluster import BASE_PORTS, start_cluster
+from .options import Options, Report
+from .usage import UsageMeter, measure_footprint
 
 PEAK_DURATION_S = 7
 RECOVERY_DURATION_S = 20

@@ -9,11 +9,11 @@ from dataclasses import replace
 
 from harness.cluster import Daemon
 from harness.processes import TIMEOUT_S, run_command, start_process
-from scale.checked_load import CheckedLoad
-from scale.flap import set_fault
-from scale.large_cluster import LargeCluster, start_cluster
-from scale.options import Options, Report
-from scale.usage import UsageMeter
+from .checked_load import CheckedLoad
+from .flap import set_fault
+from .large_cluster import LargeCluster, start_cluster
+from .options import Options, Report
+from .usage import UsageMeter
 
 TRIAL_S = 6
 OUTAGE_S = 3

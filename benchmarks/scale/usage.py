@@ -8,8 +8,8 @@ from pathlib import Path
 from statistics import mean
 
 from harness.cluster import Daemon
-from scale.large_cluster import LargeCluster
-from scale.options import Report
+from .large_cluster import LargeCluster
+from .options import Report
 
 
 def read_cpu_seconds(pid: int) -> float:

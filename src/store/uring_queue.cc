@@ -152,10 +152,12 @@ class UringQueue final : public DiskQueue {
 Result<std::unique_ptr<DiskQueue>> create_uring_queue(PollingScheduler& scheduler) {
   io_uring ring{};
   if (const int status = io_uring_queue_init(kRingSize, &ring, 0); status < 0) {
-    return make_error(ErrorCode::IoError,
-                      "io_uring_setup failed: {}; if io_uring is forbidden here, set "
-                      "disk_backend = \"threads\" in the configuration",
-                      std::generic_category().message(-status));
+    return make_error(
+        ErrorCode::IoError,
+        "io_uring_setup failed: {}; {} set disk.backend = \"threads\" in the configuration",
+        std::generic_category().message(-status),
+        status == -ENOMEM ? "raise `ulimit -l` to 32 KiB for each of this user's processes, or"
+                          : "if io_uring is forbidden here,");
   }
   return std::make_unique<UringQueue>(scheduler, ring);
 }

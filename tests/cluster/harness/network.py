@@ -16,12 +16,14 @@ def can_create_namespaces():
 
 
 class Network(ExitStack):
-    def __init__(self) -> None:
+    def __init__(self, has_user_namespace: bool = True) -> None:
         super().__init__()
+        self.user_options = ["--preserve-credentials", "--user"] if has_user_namespace else []
         self.holder_pids = {}
         self.ips = {}
         self.blocked_links = set()
-        self.create_namespace("router", UNSHARE_ROUTER)
+        unshare_command = UNSHARE_ROUTER if has_user_namespace else ["unshare", "--net"]
+        self.create_namespace("router", unshare_command)
         # A reverse path filter would turn a one-way partition into a two-way one.
         run_command(
             *self.get_command_prefix("router"), "sh", "-ec",
@@ -38,7 +40,7 @@ class Network(ExitStack):
 
     def get_command_prefix(self, host: Hashable) -> list[object]:
         pid = self.holder_pids[host]
-        return ["nsenter", "--preserve-credentials", "--user", "--net", "--target", pid]
+        return ["nsenter", *self.user_options, "--net", "--target", pid]
 
     def run_ip_commands(self, host, commands):
         script = "".join(f"{command}\n" for command in commands)
