@@ -11,6 +11,7 @@ void add_all_commands(Command root) {
   add_bench_commands(root);
   add_cluster_commands(root);
   add_daemon_commands(root);
+  add_gateway_commands(root);
   add_key_commands(root);
   add_map_commands(root);
   add_map_simulate_commands(root);

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <thread>
+
 #include "runtime/address.h"
 
 namespace reckon {
@@ -35,16 +37,21 @@ void read_positive_size(ConfigReader& reader, std::string_view key, uint64_t& si
   if (size_bytes == 0) reader.reject(key, "must be greater than 0");
 }
 
-DaemonConfig read_daemon_config(ConfigReader& reader, Role role) {
-  DaemonConfig config{.connection = read_client_config(reader)};
-  config.connection.key.role = role;
-  read_choice(reader, "log.level", config.log.level,
+LogOptions read_log_options(ConfigReader& reader) {
+  LogOptions options;
+  read_choice(reader, "log.level", options.level,
               {{"debug", spdlog::level::debug},
                {"info", spdlog::level::info},
                {"warning", spdlog::level::warn},
                {"error", spdlog::level::err}});
-  read_choice(reader, "log.format", config.log.format,
+  read_choice(reader, "log.format", options.format,
               {{"text", LogFormat::Text}, {"json", LogFormat::Json}});
+  return options;
+}
+
+DaemonConfig read_daemon_config(ConfigReader& reader, Role role) {
+  DaemonConfig config{.connection = read_client_config(reader), .log = read_log_options(reader)};
+  config.connection.key.role = role;
   read_choice(reader, "disk.backend", config.disk.backend,
               {{"io_uring", DiskBackend::IoUring}, {"threads", DiskBackend::Threads}});
   return config;
@@ -83,7 +90,41 @@ void read_failure_detector_options(ConfigReader& reader, Duration lease_duration
   read_positive(reader, "monitor.max_hold_down", options.max_hold_down);
 }
 
+gateway::GatewayOptions read_gateway_options(ConfigReader& reader) {
+  constexpr uint32_t kMaxDefaultThreadCount = 8;
+  gateway::GatewayOptions options{
+      .thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount)};
+  if (reader.has_key("tls")) {
+    reader.require("tls.certificate");
+    reader.require("tls.private_key");
+  }
+  reader.read("tls.certificate", options.certificate_path);
+  reader.read("tls.private_key", options.private_key_path);
+  reader.read("gateway.domain", options.domain);
+  read_positive(reader, "gateway.thread_count", options.thread_count);
+  read_positive(reader, "gateway.max_connection_count", options.max_connection_count);
+  read_positive(reader, "gateway.client_timeout", options.client_timeout);
+  read_positive_size(reader, "gateway.memory_limit", options.memory_limit_bytes);
+  reader.read_size("gateway.cache_size", options.cache_size_bytes);
+  if (options.cache_size_bytes > options.memory_limit_bytes / 2) {
+    reader.reject("gateway.cache_size", "must be at most half of gateway.memory_limit");
+  }
+  reader.read_size("gateway.max_shared_size", options.max_shared_size_bytes);
+  reader.read("gateway.bucket_pg_count", options.bucket_pg_count);
+  return options;
+}
+
 }  // namespace
+
+Result<GatewayConfig> load_gateway_config(const std::string& path,
+                                          const std::vector<std::string>& overrides) {
+  Result<ConfigReader> reader = ConfigReader::open(path, overrides);
+  RECKON_RETURN_IF_ERROR(reader);
+  GatewayConfig config{read_client_config(*reader), read_log_options(*reader),
+                       read_gateway_options(*reader)};
+  RECKON_RETURN_IF_ERROR(reader->finish());
+  return config;
+}
 
 Result<NodeConfig> load_node_config(const std::string& path,
                                     const std::vector<std::string>& overrides) {

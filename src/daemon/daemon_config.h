@@ -5,6 +5,7 @@
 
 #include "config/client_config.h"
 #include "daemon/logging.h"
+#include "gateway/gateway_options.h"
 #include "monitor/monitor_options.h"
 #include "node/node_options.h"
 #include "store/posix_file_system.h"
@@ -31,7 +32,16 @@ struct MonitorConfig {
   MonitorOptions monitor;
 };
 
+// A client's file, with the optional tables that docs/s3.md lists.
+struct GatewayConfig {
+  ClientConfig connection;
+  LogOptions log;
+  gateway::GatewayOptions gateway;
+};
+
 // Each of `overrides` is "TABLE.KEY=VALUE".
+Result<GatewayConfig> load_gateway_config(const std::string& path,
+                                          const std::vector<std::string>& overrides);
 Result<NodeConfig> load_node_config(const std::string& path,
                                     const std::vector<std::string>& overrides);
 Result<MonitorConfig> load_monitor_config(const std::string& path,

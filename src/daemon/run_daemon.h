@@ -1,7 +1,7 @@
 #pragma once
 
-// The entry points of the monitor and storage node processes. Each returns after SIGTERM or SIGINT,
-// or with the error that stopped the process.
+// The entry points of the monitor, storage node and gateway processes. Each returns after SIGTERM
+// or SIGINT, or with the error that stopped the process.
 
 #include <optional>
 
@@ -31,6 +31,15 @@ struct NodeArguments {
   double weight = 1;
 };
 
+struct GatewayArguments {
+  std::string config_path;
+  std::vector<std::string> overrides;
+  Address listen_address;
+  std::optional<Address> metrics_address;
+  Duration cluster_timeout{};
+};
+
+Result<void> run_gateway_daemon(const GatewayArguments& arguments);
 Result<void> run_monitor_daemon(const DaemonArguments& arguments);
 
 // The first signal starts a handover, and a second one ends the process at once.

@@ -3,6 +3,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from harness.gateway import Gateway
 from harness.local_cluster import LocalCluster
 from harness.network import can_create_namespaces
 from harness.routed_cluster import RoutedCluster
@@ -42,3 +43,13 @@ def start_routed_cluster(start_cluster):
     if not can_create_namespaces():
         pytest.skip("partitions need permission to create user and network namespaces")
     return lambda **options: start_cluster(cluster_type=RoutedCluster, **options)
+
+
+@pytest.fixture
+def gateway(cluster):
+    return Gateway(cluster)
+
+
+@pytest.fixture
+def s3(gateway):
+    return gateway.create_client()

@@ -1,0 +1,140 @@
+#include "gateway/client_socket.h"
+
+#include <openssl/err.h>
+#include <sys/socket.h>
+
+#include "common/event_counter.h"
+#include "common/result.h"
+
+namespace reckon::gateway {
+namespace {
+
+constexpr uint64_t kMinSizePerTimeout = 64 * kKiB;
+
+}  // namespace
+
+Result<TlsContext> load_tls_context(const std::string& certificate_path,
+                                    const std::string& private_key_path) {
+  TlsContext context(SSL_CTX_new(TLS_server_method()));
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_path.c_str()) == 1 &&
+      SSL_CTX_use_PrivateKey_file(context.get(), private_key_path.c_str(), SSL_FILETYPE_PEM) == 1 &&
+      SSL_CTX_check_private_key(context.get()) == 1) {
+    return context;
+  }
+  std::array<char, 256> reason{};
+  ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());
+  return make_error(ErrorCode::InvalidArgument,
+                    "cannot load the certificate {:?} with the private key {:?}: {}",
+                    certificate_path, private_key_path, reason.data());
+}
+
+ClientSocket::ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_context,
+                           Duration timeout)
+    : loop_(loop), socket_(std::move(socket)), timeout_(timeout), remaining_time_(timeout) {
+  if (tls_context != nullptr) {
+    tls_.reset(SSL_new(tls_context));
+    SSL_set_fd(tls_.get(), socket_.get());
+    SSL_set_accept_state(tls_.get());
+  }
+  loop_.watch_descriptor(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                         [this](uint32_t events) { handle_events(events); });
+}
+
+Task<Result<size_t>> ClientSocket::read_some(std::span<char> buffer) {
+  if ((ready_events_ & EPOLLIN) != 0) {
+    // A client that always has more input must not starve the others.
+    const Future<> next_iteration;
+    loop_.defer(next_iteration.get_callback());
+    co_await next_iteration;
+  }
+  while (true) {
+    const Progress progress = try_read(buffer);
+    if (progress.size_bytes > 0) co_return progress.size_bytes;
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_event(progress.awaited_event));
+  }
+}
+
+Task<Result<void>> ClientSocket::write_all(std::string_view data) {
+  while (!data.empty()) {
+    const Progress progress = try_write(data);
+    data.remove_prefix(progress.size_bytes);
+    if (progress.size_bytes > 0) continue;
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_event(progress.awaited_event));
+  }
+  co_return {};
+}
+
+void ClientSocket::close_output() {
+  if (tls_) SSL_shutdown(tls_.get());
+  ERR_clear_error();
+  ::shutdown(socket_.get(), SHUT_WR);
+}
+
+void ClientSocket::restart_timeout() {
+  remaining_time_ = timeout_;
+  size_since_restart_ = 0;
+}
+
+ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
+  if ((ready_events_ & (EPOLLIN | EPOLLRDHUP)) == 0 &&
+      !(tls_ && SSL_has_pending(tls_.get()) == 1) && !(tls_ && SSL_want_write(tls_.get()))) {
+    return {.awaited_event = EPOLLIN};
+  }
+  if (tls_) return record_progress(SSL_read(tls_.get(), buffer.data(), buffer.size()), EPOLLIN);
+  const Progress progress =
+      record_progress(::recv(socket_.get(), buffer.data(), buffer.size(), 0), EPOLLIN);
+  // A short read has emptied the socket (epoll(7)), which saves a system call for each request.
+  if (progress.size_bytes < buffer.size()) ready_events_ &= ~EPOLLIN;
+  return progress;
+}
+
+ClientSocket::Progress ClientSocket::try_write(std::string_view data) {
+  return record_progress(tls_ ? SSL_write(tls_.get(), data.data(), data.size())
+                              : ::send(socket_.get(), data.data(), data.size(), 0),
+                         EPOLLOUT);
+}
+
+ClientSocket::Progress ClientSocket::record_progress(ssize_t result, uint32_t event) {
+  if (result > 0) {
+    size_since_restart_ += result;
+    if (size_since_restart_ >= kMinSizePerTimeout) restart_timeout();
+    return {.size_bytes = static_cast<size_t>(result)};
+  }
+  if (!tls_) return {.awaited_event = result < 0 && errno == EAGAIN ? event : 0};
+  const int error = SSL_get_error(tls_.get(), result);
+  if (error == SSL_ERROR_WANT_READ) return {.awaited_event = EPOLLIN};
+  if (error == SSL_ERROR_WANT_WRITE) return {.awaited_event = EPOLLOUT};
+  // The thread's other connections share the error queue.
+  ERR_clear_error();
+  return {};
+}
+
+Task<Result<void>> ClientSocket::wait_for_event(uint32_t event) {
+  if (event == 0) co_return make_error(ErrorCode::ConnectionLost, "the connection has ended");
+  ready_events_ &= ~event;
+  const Future<bool> is_ready;
+  awaited_event_ = event;
+  on_wait_done_ = is_ready.get_callback();
+  Timer timer(loop_);
+  timer.start(remaining_time_, [this] { std::exchange(on_wait_done_, nullptr)(false); });
+  const MonotonicTime start_time = loop_.get_time();
+  if (!co_await is_ready) {
+    RECKON_COUNT_EVENT("gateway_client_timeout");
+    co_return make_error(ErrorCode::Timeout, "the client transferred less than {} bytes in {} ms",
+                         kMinSizePerTimeout, timeout_ / 1ms);
+  }
+  remaining_time_ -= std::min(remaining_time_, loop_.get_time() - start_time);
+  co_return {};
+}
+
+void ClientSocket::handle_events(uint32_t events) {
+  if ((events & (EPOLLERR | EPOLLHUP)) != 0) events |= EPOLLIN | EPOLLOUT | EPOLLRDHUP;
+  ready_events_ |= events;
+  // The resumed task may destroy this socket.
+  if (on_wait_done_ && (events & awaited_event_) != 0) std::exchange(on_wait_done_, nullptr)(true);
+}
+
+}  // namespace reckon::gateway

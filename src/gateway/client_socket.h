@@ -1,0 +1,65 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <span>
+
+#include "gateway/openssl_pointer.h"
+#include "net/event_loop.h"
+#include "runtime/task.h"
+
+namespace reckon::gateway {
+
+using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
+
+// Reads a certificate chain and its key, both in PEM format, for TLS 1.2 and later.
+Result<TlsContext> load_tls_context(const std::string& certificate_path,
+                                    const std::string& private_key_path);
+
+// The TCP or TLS stream to one HTTP client, for one task. The process must ignore SIGPIPE.
+//
+// A call fails with Timeout once the socket has waited for `timeout` in total without transferring
+// 64 KiB, so a client cannot hold a connection by sending single bytes.
+class ClientSocket {
+ public:
+  // `tls_context` is null for plain TCP.
+  ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_context, Duration timeout);
+  ClientSocket(const ClientSocket&) = delete;
+  ~ClientSocket() { loop_.unwatch_descriptor(socket_.get()); }
+
+  // Reads at least one byte. Fails with ConnectionLost at the end of the stream.
+  Task<Result<size_t>> read_some(std::span<char> buffer);
+  Task<Result<void>> write_all(std::string_view data);
+  void close_output();
+
+  void restart_timeout();
+
+ private:
+  // The result of one non-blocking call: a size, or the epoll event to wait for. Neither is set
+  // if the stream has ended or failed.
+  struct Progress {
+    size_t size_bytes = 0;
+    uint32_t awaited_event = 0;
+  };
+
+  Progress try_read(std::span<char> buffer);
+  Progress try_write(std::string_view data);
+  Progress record_progress(ssize_t result, uint32_t event);
+  Task<Result<void>> wait_for_event(uint32_t event);
+  void handle_events(uint32_t events);
+
+  EventLoop& loop_;
+  FileDescriptor socket_;
+  OpenSslPointer<SSL, SSL_free> tls_;
+
+  // The events that epoll has reported since a call last exhausted them.
+  uint32_t ready_events_ = 0;
+  uint32_t awaited_event_ = 0;
+  Callback<bool> on_wait_done_;
+
+  const Duration timeout_;
+  Duration remaining_time_;
+  uint64_t size_since_restart_ = 0;
+};
+
+}  // namespace reckon::gateway

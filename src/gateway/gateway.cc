@@ -1,0 +1,135 @@
+#include "gateway/gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "gateway/worker.h"
+#include "net/listener.h"
+
+namespace reckon::gateway {
+namespace {
+
+constexpr size_t kAcceptBatchSize = 64;
+
+Result<FileDescriptor> listen_on_address(const GatewayOptions& options) {
+  const auto endpoints = net::resolve_address(options.listen_address, net::ResolveMode::Blocking);
+  RECKON_RETURN_IF_ERROR(endpoints);
+  Result<FileDescriptor> socket =
+      net::open_listening_socket(endpoints->front(), options.client_timeout);
+  if (socket) return socket;
+  return make_error(socket.error().code, "cannot listen on {}: {}", options.listen_address,
+                    socket.error().message);
+}
+
+class ThreadedGateway final : public Gateway, private net::Listener::Handler {
+ public:
+  ThreadedGateway(EventLoop& loop, const ClientConfig& config, const GatewayOptions& options)
+      : loop_(loop), config_(config), shared_{options} {}
+
+  ~ThreadedGateway() override {
+    listener_.reset();
+    for (Worker& worker : workers_) worker.request_stop(options_.client_timeout);
+    for (Worker& worker : workers_) worker.join_thread();
+  }
+
+  Result<void> start_serving() {
+    if (!options_.certificate_path.empty() || !options_.private_key_path.empty()) {
+      Result<TlsContext> context =
+          load_tls_context(options_.certificate_path, options_.private_key_path);
+      RECKON_RETURN_IF_ERROR(context);
+      tls_context_ = std::move(*context);
+    }
+    Result<FileDescriptor> socket = listen_on_address(options_);
+    RECKON_RETURN_IF_ERROR(socket);
+    tasks_.spawn(poll_directory());
+    loop_.run_until([&] { return last_poll_result_.has_value(); });
+    RECKON_RETURN_IF_ERROR(*last_poll_result_);
+
+    while (workers_.size() < options_.thread_count)
+      workers_.emplace_back(config_, shared_, tls_context_.get());
+    listener_.emplace(loop_, std::move(*socket), static_cast<Handler&>(*this));
+    return {};
+  }
+
+  void add_metrics(MetricSet& metrics) const override {
+    RequestStatistics total;
+    for (const Worker& worker : workers_) worker.get_statistics().add_to_total(total);
+    total.add_metrics(metrics);
+    metrics.add_gauge("reckon_gateway_connections", "Open HTTP connections.",
+                      shared_.connection_count);
+    metrics.add_gauge("reckon_gateway_reserved_bytes",
+                      "Memory reserved for transfers and the cache.", shared_.memory.used_bytes);
+    metrics.add_gauge("reckon_gateway_directory_age_seconds",
+                      "Time since the monitors confirmed the keys and buckets.",
+                      (loop_.get_time() - last_refresh_time_) / 1.0s);
+  }
+
+  // Without a monitor quorum the intact pgs still serve, so the gateway stays healthy.
+  Result<void> check_health() const override {
+    if (has_error_code(*last_poll_result_, ErrorCode::AccessDenied)) return *last_poll_result_;
+    return {};
+  }
+
+ private:
+  Task<void> poll_directory() {
+    while (true) {
+      const bool was_current = last_poll_result_ && *last_poll_result_;
+      last_poll_result_ =
+          co_await shared_.directory.refresh_directory(leader_, options_.cluster_timeout);
+      if (*last_poll_result_) {
+        last_refresh_time_ = loop_.get_time();
+      } else {
+        std::string& message = last_poll_result_->error().message;
+        message.insert(0,
+                       "cannot fetch the keys and buckets, which needs a gateway or admin key: ");
+        if (was_current) spdlog::warn(message);
+      }
+      co_await sleep_for(loop_, kDirectoryPollInterval);
+    }
+  }
+
+  size_t get_accept_limit() const override { return kAcceptBatchSize; }
+  bool evict_connection() override { return false; }
+
+  void handle_accept(FileDescriptor socket, Address peer_address) override {
+    if (shared_.connection_count >= options_.max_connection_count) return refuse_connection(socket);
+    ++shared_.connection_count;
+    workers_[accepted_count_++ % workers_.size()].add_connection(std::move(socket),
+                                                                 std::move(peer_address));
+  }
+
+  void refuse_connection(const FileDescriptor& socket) const {
+    RECKON_COUNT_EVENT("gateway_connection_refused");
+    constexpr std::string_view kResponse =
+        "HTTP/1.1 503 Too Many Connections\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+    if (!tls_context_) ::send(socket.get(), kResponse.data(), kResponse.size(), 0);
+  }
+
+  EventLoop& loop_;
+  const ClientConfig config_;
+  SharedState shared_;
+  const GatewayOptions& options_ = shared_.options;
+  TlsContext tls_context_;
+
+  TlsTransport transport_{loop_, config_.key};
+  Messenger messenger_{loop_, transport_};
+  LeaderConnection leader_{loop_, messenger_, config_.monitor_addresses};
+  std::optional<Result<void>> last_poll_result_;
+  MonotonicTime last_refresh_time_;
+
+  std::deque<Worker> workers_;
+  std::optional<net::Listener> listener_;
+  uint64_t accepted_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& loop, const ClientConfig& config,
+                                                const GatewayOptions& options) {
+  auto gateway = std::make_unique<ThreadedGateway>(loop, config, options);
+  RECKON_RETURN_IF_ERROR(gateway->start_serving());
+  return gateway;
+}
+
+}  // namespace reckon::gateway

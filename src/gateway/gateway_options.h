@@ -1,0 +1,32 @@
+#pragma once
+
+#include "common/units.h"
+#include "runtime/transport.h"
+
+namespace reckon::gateway {
+
+// docs/s3.md describes each field.
+struct GatewayOptions {
+  Address listen_address;
+  // PEM files. Without them the gateway serves plain HTTP.
+  std::string certificate_path;
+  std::string private_key_path;
+  // If not empty, the host BUCKET.`domain` selects a bucket.
+  std::string domain;
+
+  uint32_t thread_count = 1;
+  uint32_t max_connection_count = 10'000;
+  // The limit for an idle connection, for a request's headers and for each 64 KiB of a body.
+  Duration client_timeout = 60s;
+  Duration cluster_timeout = 10s;
+
+  // Covers the buffers of all transfers, and the cache.
+  uint64_t memory_limit_bytes = 2 * kGiB;
+  uint64_t cache_size_bytes = 256 * kMiB;
+  uint64_t max_shared_size_bytes = 32 * kMiB;
+
+  // 0 lets the monitors choose.
+  uint32_t bucket_pg_count = 0;
+};
+
+}  // namespace reckon::gateway

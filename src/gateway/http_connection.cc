@@ -1,0 +1,175 @@
+#include "gateway/http_connection.h"
+
+#include <boost/beast/core/flat_static_buffer.hpp>
+#include <boost/beast/http/buffer_body.hpp>
+#include <boost/beast/http/parser.hpp>
+
+#include "gateway/text_encoding.h"
+
+namespace reckon::gateway {
+namespace {
+
+namespace http = boost::beast::http;
+
+// Also the limit of a chunk header and of the trailers.
+constexpr size_t kMaxHeadSize = 32 * kKiB;
+constexpr size_t kMaxHeaderCount = 256;
+// The client's chunk size, so that it sends each piece without copying it.
+constexpr uint64_t kPieceSize = kMiB;
+// A body up to this size is copied behind the head, to be sent by the same system call.
+constexpr size_t kMaxCoalescedSize = 32 * kKiB;
+
+tl::unexpected<S3Error> make_head_size_error() {
+  return make_s3_error(kRequestHeaderSectionTooLarge,
+                       "a request may have {} headers of {} bytes in total", kMaxHeaderCount,
+                       kMaxHeadSize);
+}
+
+}  // namespace
+
+struct HttpConnection::Parser {
+  boost::beast::flat_static_buffer<kMaxHeadSize> input;
+  std::optional<http::request_parser<http::buffer_body>> request;
+};
+
+HttpConnection::HttpConnection(ClientSocket& socket)
+    : socket_(socket), parser_(std::make_unique_for_overwrite<Parser>()) {}
+
+HttpConnection::~HttpConnection() = default;
+
+Task<S3Result<void>> HttpConnection::receive_input() {
+  auto& input = parser_->input;
+  if (input.size() == kMaxHeadSize) co_return make_head_size_error();
+  const auto space = input.prepare(kMaxHeadSize - input.size());
+  const Result<size_t> size =
+      co_await socket_.read_some({static_cast<char*>(space.data()), space.size()});
+  if (!size) {
+    co_return make_s3_error(
+        size.error().code == ErrorCode::Timeout ? kRequestTimeout : kIncompleteBody, "{}",
+        size.error().message);
+  }
+  input.commit(*size);
+  co_return {};
+}
+
+Task<S3Result<void>> HttpConnection::advance_parser() {
+  auto& [input, request] = *parser_;
+  if (input.size() == 0) co_return co_await receive_input();
+  boost::beast::error_code error;
+  input.consume(request->put(input.data(), error));
+  if (!error || error == http::error::need_buffer) co_return {};
+  if (error == http::error::need_more) co_return co_await receive_input();
+  if (error == http::error::header_limit) co_return make_head_size_error();
+  co_return make_s3_error(kInvalidRequest, "invalid HTTP request: {}", error.message());
+}
+
+Task<bool> HttpConnection::wait_for_request() {
+  socket_.restart_timeout();
+  co_return is_reusable_ && (parser_->input.size() > 0 || (co_await receive_input()).has_value());
+}
+
+Task<S3Result<HttpRequest>> HttpConnection::read_request() {
+  socket_.restart_timeout();
+  is_reusable_ = false;
+  is_head_request_ = false;
+  body_bytes_ = 0;
+  auto& parser = parser_->request.emplace();
+  parser.header_limit(kMaxHeadSize);
+  // Each operation has its own limit.
+  parser.body_limit(std::numeric_limits<uint64_t>::max());
+  while (!parser.is_header_done()) RECKON_CO_RETURN_IF_ERROR(co_await advance_parser());
+
+  HttpRequest request{.method = parser.get().method_string()};
+  is_head_request_ = request.method == "HEAD";
+  for (const auto& header : parser.get()) {
+    if (request.headers.size() == kMaxHeaderCount) co_return make_head_size_error();
+    request.headers.merge_field(to_lower_case(header.name_string()), header.value());
+  }
+  S3Result<RequestTarget> target = parse_request_target(parser.get().target());
+  RECKON_CO_RETURN_IF_ERROR(target);
+  request.target = std::move(*target);
+
+  request.body_size = parser.content_length().value_or(0);
+  if (const auto encoding = request.headers.find_value("transfer-encoding")) {
+    if (to_lower_case(*encoding) != "chunked") {
+      co_return make_s3_error(kNotImplemented, "Transfer-Encoding {:?} is not supported",
+                              *encoding);
+    }
+    request.body_size.reset();
+  }
+  expects_continue_ = to_lower_case(request.headers.get_value("expect")) == "100-continue";
+  is_reusable_ = parser.keep_alive();
+  co_return request;
+}
+
+Task<S3Result<Bytes>> HttpConnection::read_piece() {
+  if (std::exchange(expects_continue_, false)) co_await write_data("HTTP/1.1 100 Continue\r\n\r\n");
+  auto& parser = *parser_->request;
+  if (parser.is_done()) co_return Bytes();
+
+  const size_t capacity =
+      std::min(parser.content_length_remaining().value_or(kPieceSize), kPieceSize);
+  const auto buffer = std::make_shared_for_overwrite<char[]>(capacity);
+  auto& free_space = parser.get().body();
+  free_space = {buffer.get(), capacity};
+  while (free_space.size > 0 && !parser.is_done()) {
+    RECKON_CO_RETURN_IF_ERROR(co_await advance_parser());
+  }
+  body_bytes_ += capacity - free_space.size;
+  co_return Bytes(buffer, {buffer.get(), capacity - free_space.size});
+}
+
+std::string HttpConnection::format_head(const HttpResponse& response) const {
+  const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+  std::string head = fmt::format("HTTP/1.1 {} {}\r\nConnection: {}\r\n", response.status, reason,
+                                 is_reusable_ ? "keep-alive" : "close");
+  for (const auto& [name, value] : response.headers) {
+    head.append(name).append(": ").append(value).append("\r\n");
+  }
+  if (response.status != 204 && response.status != 304) {
+    head += fmt::format("Content-Length: {}\r\n", response.text.size() + response.stream_size);
+  }
+  return head += "\r\n";
+}
+
+Task<S3Result<void>> HttpConnection::write_response(HttpResponse response) {
+  socket_.restart_timeout();
+  if (!parser_->request->is_done()) is_reusable_ = false;
+  std::string output = format_head(response);
+  if (is_head_request_) response = {};
+  output += response.text;
+  body_bytes_ += response.text.size();
+  for (uint64_t size = 0; size < response.stream_size;) {
+    const S3Result<Bytes> piece = co_await response.stream->read_piece();
+    if (!piece) is_reusable_ = false;
+    RECKON_CO_RETURN_IF_ERROR(piece);
+    size += piece->size();
+    body_bytes_ += piece->size();
+    if (response.stream_size <= kMaxCoalescedSize) {
+      output += piece->view();
+    } else if (!co_await write_data(std::exchange(output, {})) ||
+               !co_await write_data(piece->view())) {
+      co_return {};
+    }
+  }
+  co_await write_data(output);
+  co_return {};
+}
+
+Task<bool> HttpConnection::write_data(std::string_view data) {
+  const Result<void> result = co_await socket_.write_all(data);
+  // After a reset, the requests that have arrived are still executed: ffmpeg pipelines its last
+  // uploads and exits without reading the responses.
+  if (has_error_code(result, ErrorCode::Timeout)) is_reusable_ = false;
+  co_return result.has_value();
+}
+
+Task<void> HttpConnection::drain_input() {
+  socket_.close_output();
+  if (is_reusable_) co_return;
+  do {
+    parser_->input.clear();
+  } while (co_await receive_input());
+}
+
+}  // namespace reckon::gateway

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "gateway/client_socket.h"
+#include "gateway/http_message.h"
+
+namespace reckon::gateway {
+
+// The server side of HTTP/1.1 on one socket. Requests are answered one at a time, in order. As a
+// ByteSource it supplies the body of the current request.
+class HttpConnection final : public ByteSource {
+ public:
+  explicit HttpConnection(ClientSocket& socket);
+  ~HttpConnection() override;
+
+  // Returns false if the connection ends, times out or cannot be reused before another request
+  // starts.
+  Task<bool> wait_for_request();
+  Task<S3Result<HttpRequest>> read_request();
+  // The first call answers "Expect: 100-continue".
+  Task<S3Result<Bytes>> read_piece() override;
+
+  // Fails if `response.stream` fails. The client then sees a body shorter than Content-Length.
+  Task<S3Result<void>> write_response(HttpResponse response);
+  // Makes the next response the last.
+  void disable_reuse() { is_reusable_ = false; }
+
+  // Returns the bytes transferred for the bodies of the current request and its response.
+  uint64_t get_body_bytes() const { return body_bytes_; }
+
+  // After a final response, discards the input until the client closes. Closing with unread input
+  // would reset the connection, and the client could lose the response.
+  Task<void> drain_input();
+
+ private:
+  // Keeps Boost.Beast out of this header.
+  struct Parser;
+
+  Task<S3Result<void>> receive_input();
+  // Runs the parser once, and receives more input if it needs some.
+  Task<S3Result<void>> advance_parser();
+  std::string format_head(const HttpResponse& response) const;
+  // Returns whether the data was sent.
+  Task<bool> write_data(std::string_view data);
+
+  ClientSocket& socket_;
+  std::unique_ptr<Parser> parser_;
+  uint64_t body_bytes_ = 0;
+  bool is_head_request_ = false;
+  bool expects_continue_ = false;
+  bool is_reusable_ = true;
+};
+
+}  // namespace reckon::gateway

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gateway/s3_error.h"
+#include "reckon/bytes.h"
+#include "runtime/task.h"
+
+namespace reckon::gateway {
+
+// Headers or query parameters, in order.
+class FieldList {
+ public:
+  using Field = std::pair<std::string, std::string>;
+
+  // A repeated header is one field whose values are joined by commas (RFC 9110, section 5.3).
+  void merge_field(std::string name, std::string_view value);
+  void add_field(std::string name, std::string value) {
+    fields_.emplace_back(std::move(name), std::move(value));
+  }
+
+  std::optional<std::string_view> find_value(std::string_view name) const;
+  // Empty if the field is absent.
+  std::string_view get_value(std::string_view name) const { return find_value(name).value_or(""); }
+  bool contains(std::string_view name) const { return find_value(name).has_value(); }
+
+  size_t size() const { return fields_.size(); }
+  auto begin() const { return fields_.begin(); }
+  auto end() const { return fields_.end(); }
+
+ private:
+  std::vector<Field> fields_;
+};
+
+// A sequence of bytes that is read piece by piece.
+class ByteSource {
+ public:
+  virtual ~ByteSource() = default;
+
+  // Returns about 1 MiB at most, or no bytes at the end. Must not be called after the end or an
+  // error.
+  virtual Task<S3Result<Bytes>> read_piece() = 0;
+};
+
+// Without percent-encoding. Dot segments in `path` are ordinary text.
+struct RequestTarget {
+  std::string path;
+  FieldList query;
+};
+
+S3Result<RequestTarget> parse_request_target(std::string_view text);
+
+struct HttpRequest {
+  std::string method;
+  RequestTarget target;
+  // The names are in lower case.
+  FieldList headers;
+  // Absent for a chunked body.
+  std::optional<uint64_t> body_size = 0;
+};
+
+struct HttpResponse {
+  unsigned status = 200;
+  // No name or value may contain a line break.
+  FieldList headers;
+  // The body is `text`, unless there is a `stream`, which has `stream_size` bytes.
+  std::string text;
+  std::unique_ptr<ByteSource> stream;
+  uint64_t stream_size = 0;
+};
+
+}  // namespace reckon::gateway

@@ -1,0 +1,108 @@
+"""An S3 gateway process, and clients that can reach nothing but it."""
+
+import os
+import re
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+
+import boto3
+import pytest
+from botocore.auth import SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.config import Config
+from botocore.credentials import Credentials
+from botocore.exceptions import ClientError
+
+from harness.local_cluster import reserve_ports
+from harness.processes import RECKON, TIMEOUT_S, start_process, wait_until
+
+REGION = "us-east-1"
+ISOLATED_AWS_ENVIRONMENT = {
+    "AWS_EC2_METADATA_DISABLED": "true",
+    "AWS_CONFIG_FILE": os.devnull,
+    "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+    "AWS_DEFAULT_REGION": REGION,
+}
+os.environ.update(ISOLATED_AWS_ENVIRONMENT)
+
+
+def create_credentials(cluster, name, *options):
+    key = cluster.query_json("key", "create", name, *options)
+    return Credentials(key["access_key_id"], key["secret_access_key"])
+
+
+@contextmanager
+def expect_error(code):
+    with pytest.raises(ClientError) as caught:
+        yield
+    assert caught.value.response["Error"]["Code"] == code, caught.value
+
+
+class Gateway:
+    """Runs with its own gateway key until the cluster's context exits.
+
+    `credentials` may read and write every bucket.
+    """
+
+    def __init__(self, cluster, *settings, certificate_path=None):
+        self.port = cluster.enter_context(reserve_ports()).getsockname()[1] - 1
+        self.address = f"127.0.0.1:{self.port}"
+        self.url = f"{'https' if certificate_path else 'http'}://{self.address}"
+        self.certificate_path = certificate_path
+        name = f"gateway-{self.port}"
+        config_path = cluster.directory / f"{name}.toml"
+        cluster.run_cli("key", "create", name, "--role=gateway", "--output", config_path)
+        self.credentials = create_credentials(cluster, f"{name}-user", "--read=*", "--write=*")
+
+        self.log_path = cluster.directory / "logs" / f"{name}.log"
+        with self.log_path.open("w") as log:
+            self.process = cluster.enter_context(start_process(
+                RECKON, "gateway", "run", "--config", config_path, "--listen", self.address,
+                *(f"--set={setting}" for setting in settings), stderr=log,
+            ))
+        self.metrics_address = wait_until(self.find_metrics_address, "the gateway to start")
+
+    def find_metrics_address(self):
+        assert self.process.poll() is None, self.log_path.read_text()
+        match = re.search(r"metrics_address=(\S+)\n", self.log_path.read_text())
+        return match and match[1]
+
+    def create_client(self, credentials=None):
+        """Returns a boto3 client that never retries."""
+        credentials = credentials or self.credentials
+        return boto3.client(
+            "s3", endpoint_url=self.url, region_name=REGION,
+            aws_access_key_id=credentials.access_key, aws_secret_access_key=credentials.secret_key,
+            verify=self.certificate_path and str(self.certificate_path),
+            config=Config(signature_version="s3v4", retries={"max_attempts": 0}, proxies={},
+                          s3={"addressing_style": "path"}, max_pool_connections=32),
+        )
+
+    def sign_headers(self, method, target, headers=()):
+        """Returns `headers` with a signature that, by default, does not cover the payload."""
+        headers = {"x-amz-content-sha256": "UNSIGNED-PAYLOAD", **dict(headers)}
+        request = AWSRequest(method, self.url + target, headers)
+        SigV4Auth(self.credentials, "s3", REGION).add_auth(request)
+        return dict(request.headers)
+
+    def send_request(self, method, target, body=None, headers=(), address=None):
+        """Adds no signature. The response has its body in `content`."""
+        with closing(HTTPConnection(address or self.address, timeout=TIMEOUT_S)) as connection:
+            connection.request(method, target.removeprefix(self.url), body, dict(headers))
+            response = connection.getresponse()
+            response.content = response.read()
+            return response
+
+    def send_signed_request(self, method, target, body=None, headers=()):
+        return self.send_request(method, target, body, self.sign_headers(method, target, headers))
+
+    def read_metric(self, name):
+        """Returns the sum of the samples whose name and labels contain `name`."""
+        response = self.send_request("GET", "/metrics", address=self.metrics_address)
+        lines = response.content.decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if name in line and line[0] != "#")
+
+
+def get_error_code(response):
+    match = re.search(rb"<Code>(\w+)</Code>", response.content)
+    return match and match[1].decode()

@@ -1,0 +1,169 @@
+"""Invalid input, limits and process behavior of the S3 gateway."""
+
+import re
+import socket
+from base64 import b64encode
+from contextlib import suppress
+from hashlib import md5, sha256
+from http.client import HTTPResponse
+from pathlib import Path
+from select import select
+
+from harness.gateway import Gateway, get_error_code
+from harness.processes import TIMEOUT_S, wait_until
+
+MIB = 1 << 20
+TARGET = "/default/object"
+
+
+def connect_to(gateway):
+    return socket.create_connection(("127.0.0.1", gateway.port), TIMEOUT_S)
+
+
+def format_head(gateway, method, target, headers):
+    headers = {"Host": gateway.address, **gateway.sign_headers(method, target, headers)}
+    lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    return f"{method} {target} HTTP/1.1\r\n{lines}\r\n".encode()
+
+
+def start_put(gateway, size):
+    connection = connect_to(gateway)
+    connection.sendall(format_head(gateway, "PUT", TARGET, {"Content-Length": str(size)}))
+    return connection
+
+
+def read_response(connection):
+    response = HTTPResponse(connection)
+    response.begin()
+    response.content = response.read()
+    return response
+
+
+def test_unsupported_features_are_refused(gateway):
+    gateway.send_signed_request("PUT", TARGET, b"original")
+    for method, target, headers in (
+        ("PUT", TARGET + "?tagging", {}),
+        ("PUT", TARGET + "?acl", {}),
+        ("PUT", TARGET + "?partNumber=1", {}),
+        ("PUT", TARGET + "?x-amz-tagging=a", {}),
+        ("PUT", TARGET, {"x-amz-server-side-encryption": "AES256"}),
+        ("PUT", TARGET, {"x-amz-storage-class": "GLACIER"}),
+        ("PUT", TARGET, {"x-amz-acl": "public-read"}),
+        ("PUT", TARGET, {"Content-Range": "bytes 2-4/8"}),
+        ("PUT", TARGET, {"If-None-Match": '"etag"'}),
+        ("PUT", TARGET, {"If-Unmodified-Since": "Fri, 24 May 2013 00:00:00 GMT"}),
+        ("DELETE", TARGET + "?versionId=1", {}),
+        ("DELETE", "/default?policy", {}),
+        ("GET", TARGET + "?versionId=1", {}),
+        ("GET", TARGET, {"Range": "bytes=0-1,3-4"}),
+        ("GET", "/default?versioning", {}),
+        ("POST", "/default", {}),
+    ):
+        response = gateway.send_signed_request(method, target, b"new", headers)
+        assert (response.status, get_error_code(response)) == (501, "NotImplemented"), target
+    assert gateway.send_signed_request("GET", TARGET + "?cache-key=7").content == b"original"
+
+
+def test_damaged_uploads_store_nothing(gateway):
+    gateway.send_signed_request("PUT", TARGET, b"original")
+    for body in (b"new", bytes(3 * MIB)):
+        for code, headers in (
+            ("BadDigest", {"Content-MD5": b64encode(md5().digest()).decode()}),
+            ("InvalidDigest", {"Content-MD5": "short"}),
+            ("BadDigest", {"x-amz-checksum-crc32c": "AAAAAA=="}),
+            ("XAmzContentSHA256Mismatch", {"x-amz-content-sha256": sha256().hexdigest()}),
+        ):
+            assert get_error_code(gateway.send_signed_request("PUT", TARGET, body, headers)) == code
+        with start_put(gateway, len(body) + 1) as connection:
+            connection.sendall(body)
+            connection.shutdown(socket.SHUT_WR)
+            assert get_error_code(read_response(connection)) == "IncompleteBody"
+    assert gateway.send_signed_request("GET", TARGET).content == b"original"
+
+
+def test_malformed_and_oversized_requests_are_refused(gateway):
+    chunked_head = format_head(gateway, "PUT", TARGET, {"Transfer-Encoding": "chunked"})
+    for code, request in (
+        ("InvalidRequest", b"not http\r\n\r\n"),
+        ("InvalidURI", b"GET /default/%zz HTTP/1.1\r\n\r\n"),
+        ("InvalidRequest", chunked_head + b"not a size\r\n"),
+        ("InvalidRequest", chunked_head[:-2] + b"Content-Length: 5\r\n\r\n0\r\n\r\n"),
+        ("RequestHeaderSectionTooLarge", b"GET / HTTP/1.1\r\nName: " + b"x" * 100_000),
+        ("RequestHeaderSectionTooLarge", chunked_head + b"0\r\nName: " + b"x" * 100_000),
+        ("EntityTooLarge", format_head(gateway, "PUT", TARGET, {"Content-Length": str(6 << 30)})),
+        ("MaxMessageLengthExceeded",
+         format_head(gateway, "POST", "/default?delete", {"Content-Length": str(3 * MIB)})),
+    ):
+        with connect_to(gateway) as connection:
+            connection.sendall(request)
+            assert get_error_code(read_response(connection)) == code
+    assert gateway.send_signed_request("GET", TARGET).status == 404
+
+
+def test_slow_clients_time_out(cluster):
+    gateway = Gateway(cluster, "gateway.client_timeout=1s")
+    with connect_to(gateway) as idle, start_put(gateway, MIB) as slow:
+        while not select([slow], [], [], 0.1)[0]:
+            slow.sendall(b"x")
+        assert get_error_code(read_response(slow)) == "RequestTimeout"
+        assert idle.recv(1) == b""
+
+
+def test_memory_and_connections_are_limited(cluster):
+    gateway = Gateway(cluster, "gateway.memory_limit=12MiB", "gateway.cache_size=0",
+                      "gateway.max_connection_count=2")
+
+    def wait_for_metric(name, expected):
+        wait_until(lambda: gateway.read_metric(name) == expected, f"{name} to be {expected}")
+
+    with start_put(gateway, 100 * MIB):
+        wait_for_metric("gateway_reserved_bytes", 10 * MIB)
+        assert gateway.send_signed_request("PUT", TARGET, b"small").status == 200
+        wait_for_metric("gateway_connections", 1)
+        with start_put(gateway, 100 * MIB) as second, connect_to(gateway) as third:
+            assert get_error_code(read_response(second)) == "SlowDown"
+            assert read_response(third).status == 503
+    wait_for_metric("gateway_reserved_bytes", 0)
+
+
+def test_large_objects_are_streamed(gateway, s3):
+    piece_count = 200
+    response = gateway.send_signed_request("PUT", TARGET, (bytes(MIB) for _ in range(piece_count)))
+    digest = md5()
+    for piece in s3.get_object(Bucket="default", Key="object")["Body"].iter_chunks(MIB):
+        digest.update(piece)
+    assert response.headers["ETag"] == f'"{digest.hexdigest()}"'
+    status = Path(f"/proc/{gateway.process.pid}/status").read_text()
+    assert int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * 1024 < piece_count * MIB / 2
+
+
+def test_pipelined_uploads_survive_the_exit_of_the_client(cluster, gateway, s3):
+    with connect_to(gateway) as connection:
+        connection.sendall(b"".join(
+            format_head(gateway, "PUT", f"/default/{index}", {"Content-Length": "1"}) + b"x"
+            for index in range(10)
+        ))
+    wait_until(lambda: s3.list_objects_v2(Bucket="default")["KeyCount"] == 10, "every upload")
+
+
+def test_sigterm_finishes_requests_in_progress(cluster, gateway):
+    def is_listening():
+        with suppress(ConnectionError), connect_to(gateway):
+            return True
+
+    with start_put(gateway, MIB) as connection:
+        wait_until(lambda: gateway.read_metric("gateway_reserved_bytes"), "the put to start")
+        gateway.process.terminate()
+        wait_until(lambda: not is_listening(), "the listener to close")
+        connection.sendall(bytes(MIB))
+        assert read_response(connection).status == 200
+    assert gateway.process.wait(TIMEOUT_S) == 0
+    assert cluster.get_object("object") == bytes(MIB)
+
+
+def test_requests_are_counted_and_logged_as_text(cluster):
+    gateway = Gateway(cluster, "log.level=debug")
+    assert gateway.send_request("GET", "/default/a%0Ab%1B").status == 403
+    wait_until(lambda: r'path="/default/a\nb\x1b"' in gateway.log_path.read_text(), "the log line")
+    assert gateway.read_metric('requests_total{operation="GetObject",status="403"}') == 1
+    assert gateway.send_request("GET", "/health", address=gateway.metrics_address).status == 200
