@@ -35,5 +35,5 @@ foreach(bounds two_replicas three_replicas)
 endforeach()
 reckon_add_rule_tests(peering "${two_replicas}" LEASE_WAIT SEAL_ON_SKIPPED_EPOCH PENDING_CHECK
                       UNDECIDED_KEYS SEAL_CHECK_IN_APPEND BOOT_CHECK_IN_SEAL
-                      BOOT_CHECK_IN_CONFIRMATION)
+                      BOOT_CHECK_IN_CONFIRMATION STAGED_KEY_CHECK MEMBERSHIP_CHECK_IN_READ)
 reckon_add_rule_tests(peering "${restored_backup}" STATE_CHECK ACTIVATION_CHECK)

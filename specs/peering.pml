@@ -46,6 +46,7 @@ typedef Node {
   byte sealed_through;
   byte staged;
   byte serving;
+  bool is_retained;
   byte lease_epoch /* The node has a lease for every epoch from this one on. */
 }
 
@@ -144,6 +145,16 @@ inline check_reads() {
 #else
       assert(attempt[last].tail_end > START_AFTER(last) || START_AFTER(last) == highest_commit)
 #endif
+    :: node[i].is_retained && node[i].epoch >= node[i].lease_epoch ->
+      /* Membership::can_read_while_sealed() */
+      node_set = 0;
+#ifndef WITHOUT_STAGED_KEY_CHECK
+      for (j : 2 .. SLOTS - 1) {
+        node_set = node_set | (attempt[j].tail_end > attempt[j].tail_start) << j
+      }
+#endif
+      assert(store[i].stages & node_set || store[i].log_end > store[i].committed ||
+             store[i].committed == highest_commit)
     :: else
     fi
   }
@@ -154,6 +165,8 @@ inline check_reads() {
 inline seal_through(index, id) {
   node[index].sealed_through = MAX(node[index].sealed_through, id);
   node[index].staged = (ID(node[index].staged) > node[index].sealed_through -> node[index].staged : 0);
+  node[index].is_retained = node[index].is_retained || (node[index].serving != 0 &&
+    IS_WRITABLE(node[index].serving) && ID(node[index].serving) <= node[index].sealed_through);
   node[index].serving = (ID(node[index].serving) > node[index].sealed_through -> node[index].serving : 0)
 }
 
@@ -198,7 +211,7 @@ inline apply_record(n, r) {
   seal_through(n, ID(r) - 1);
   resolve_pending_entries(n, r);
   if
-  :: node[n].staged == r -> node[n].serving = r; node[n].staged = 0
+  :: node[n].staged == r -> node[n].serving = r; node[n].staged = 0; node[n].is_retained = false
   :: else
   fi
 }
@@ -222,7 +235,8 @@ inline restart(n) {
   node[n].boot_epoch = current_epoch;
   node[n].record = 0;
   node[n].lease_epoch = 0;
-  seal_through(n, current_epoch * 8)
+  seal_through(n, current_epoch * 8);
+  node[n].is_retained = false
 }
 
 inline copy_store(source, destination) {
@@ -252,6 +266,9 @@ end:
       :: map[node[n].epoch].changes_members -> seal_through(n, node[n].epoch * 8)
       :: else
       fi;
+#ifndef WITHOUT_MEMBERSHIP_CHECK_IN_READ
+      node[n].is_retained = node[n].is_retained && HAS(map[node[n].epoch].members, n);
+#endif
       check_reads()
     }
   /* A member skips epochs, and finds the replica set unchanged. */
@@ -260,6 +277,7 @@ end:
       map[node[n].epoch].members == map[current_epoch].members ->
 #ifndef WITHOUT_SEAL_ON_SKIPPED_EPOCH
       seal_through(n, current_epoch * 8);
+      node[n].is_retained = false;
 #endif
       node[n].epoch = current_epoch;
       check_reads()

@@ -15,6 +15,7 @@ class ActiveMember {
 
   const ActivationContext& get_context() const { return context_; }
   ReadBarrier& get_read_barrier() { return read_barrier_; }
+  bool is_writable() const { return is_writable_; }
 
   // Returns whether the local store alone can answer a read of `key` now.
   bool can_read_locally(std::string_view key) const;

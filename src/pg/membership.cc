@@ -23,8 +23,14 @@ Result<void> Membership::check_staged(ActivationId activation) const {
                     context_.self.node_id, activation, replica_.get_pg());
 }
 
+bool Membership::can_read_while_sealed(std::string_view key) const {
+  return is_retained_ && context_.services.has_read_lease() &&
+         replica_.find_pending_version(key) == nullptr && !replica_.has_staged_version(key);
+}
+
 void Membership::set_members(std::vector<Member> members) {
   members_ = std::move(members);
+  if (members_.empty()) is_retained_ = false;
   seal_through({context_.map->get_epoch(), 0});
 }
 
@@ -34,6 +40,7 @@ void Membership::seal_through(ActivationId activation) {
   if (!active_member_ || active_member_->get_context().activation.id > sealed_through_) return;
   spdlog::debug("pg {}: sealed activation {}", replica_.get_pg(),
                 active_member_->get_context().activation.id);
+  is_retained_ = active_member_->is_writable() && !members_.empty();
   std::exchange(active_member_, nullptr)->fail_requests();
   on_change_();
 }
@@ -51,6 +58,7 @@ void Membership::apply_record(const PgRecord& record) {
   active_member_ = std::make_unique<ActiveMember>(std::move(activation_context),
                                                   std::move(staged_->undecided_keys));
   staged_.reset();
+  is_retained_ = false;
   active_member_->run_maintenance();
   on_change_();
 }

@@ -21,6 +21,12 @@ class Membership {
   ActivationId get_sealed_through() const { return sealed_through_; }
   bool is_staged_read_only() const { return staged_ && staged_->undecided_keys; }
 
+  // Whether this store has sealed a writable activation that it served, and has been in the replica
+  // set at every epoch since. No successor can then commit an entry that it has not stored.
+  bool is_retained() const { return is_retained_; }
+  // Returns whether a read of `key` can pass during peering. See journal/reads-during-peering.md.
+  bool can_read_while_sealed(std::string_view key) const;
+
   void seal_through(ActivationId activation);
   // Also seals every activation and attempt from before the current epoch.
   void set_members(std::vector<Member> members);
@@ -48,6 +54,7 @@ class Membership {
   std::vector<Member> members_;
   // This store refuses every activation up to this one, for good.
   ActivationId sealed_through_;
+  bool is_retained_ = false;
   // At most one of these two is set.
   std::optional<StagedAttempt> staged_;
   std::unique_ptr<ActiveMember> active_member_;

@@ -38,10 +38,12 @@ void Pg::handle_membership_change() {
 void Pg::wait_for_change(Callback<Result<void>> on_done) {
   waiters_.push_back(std::move(on_done));
   if (waiter_timer_.is_running()) return;
-  waiter_timer_.start(context_.options.activation_timeout, [this] {
-    notify_waiters(
-        make_error(ErrorCode::Unavailable, "pg {} is peering; see `reckon status`", id_));
-  });
+  waiter_timer_.start(context_.options.activation_timeout,
+                      [this] { notify_waiters(make_peering_error()); });
+}
+
+tl::unexpected<Error> Pg::make_peering_error() const {
+  return make_error(ErrorCode::Unavailable, "pg {} is peering; see `reckon status`", id_);
 }
 
 void Pg::notify_waiters(const Result<void>& result) {

@@ -15,6 +15,8 @@ class Pg {
     return is_member() && membership_.get_members().front() == context_.self;
   }
   bool is_active() const { return membership_.get_active_member() != nullptr; }
+  bool is_joining() const { return is_member() && !is_active() && !membership_.is_retained(); }
+  tl::unexpected<Error> make_peering_error() const;
 
   // Ends any activation and starts peering. `members` is empty if this node is not among them.
   void set_members(std::vector<Member> members);

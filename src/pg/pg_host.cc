@@ -32,8 +32,11 @@ void PgHost::advance_map(const MapPointer& map) {
   std::map<PgId, std::vector<Member>> changes;
   if (!is_consecutive) {
     // A skipped epoch may have had another replica set, which may have acknowledged writes.
-    for (const PgId id : pgs_.list_pgs())
-      changes[id] = pgs_.find_pg(id)->get_membership().get_members();
+    for (const PgId id : pgs_.list_pgs()) {
+      Pg& pg = *pgs_.find_pg(id);
+      changes[id] = pg.get_membership().get_members();
+      pg.set_members({});
+    }
   }
   for (const PgAssignment& assignment : assignments_.advance_map(map)) {
     changes[assignment.pg] = get_members(*map, assignment.replica_set);
@@ -59,6 +62,11 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
   if (pg != nullptr && pg->is_active() &&
       pg->get_membership().get_active_member()->can_read_locally(key)) {
     return context_.store.read_object(id, key, range, std::move(on_done));
+  }
+  if (pg != nullptr && pg->is_joining()) {
+    // The client tries another member at once, which is faster than waiting for peering.
+    RECKON_COUNT_EVENT("pg_read_refused_while_joining");
+    return on_done(pg->make_peering_error());
   }
   pass_read_barrier(
       id, key, [this, key, range, on_done = std::move(on_done)](Result<PgView> view) mutable {
@@ -90,6 +98,11 @@ Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
 void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done) {
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_member()) return on_done(make_ownership_error(id, "a member"));
+  if (key != kAllKeys && pg->get_membership().can_read_while_sealed(key)) {
+    RECKON_COUNT_EVENT("pg_read_during_peering");
+    const Replica& replica = pg->get_membership().get_replica();
+    return on_done(PgView{id, replica.get_record(), replica.get_state().committed});
+  }
   if (!pg->is_active()) {
     return pg->wait_for_change([this, id, key = std::move(key),
                                 on_done = std::move(on_done)](const Result<void>& change) mutable {

@@ -62,6 +62,13 @@ const ObjectInfo* Replica::find_pending_version(std::string_view key) const {
   return nullptr;
 }
 
+bool Replica::has_staged_version(std::string_view key) const {
+  return std::ranges::any_of(std::views::values(get_state().stages), [&](const Stage& stage) {
+    return std::ranges::any_of(stage.tail,
+                               [&](const LogEntry& entry) { return entry.object.key == key; });
+  });
+}
+
 bool Replica::is_released() const {
   return record_.version > 0 && record_.find_holder(store_.get_store_id()) == nullptr &&
          get_state().stages.empty();

@@ -27,6 +27,8 @@ class Replica {
 
   // Returns the last pending version of `key`, or null. Valid until the store is next changed.
   const ObjectInfo* find_pending_version(std::string_view key) const;
+  // Returns whether the tail of an undecided stage has an entry for `key`.
+  bool has_staged_version(std::string_view key) const;
 
   // Returns whether the record no longer lists this store, and no staged attempt can add it again.
   bool is_released() const;
