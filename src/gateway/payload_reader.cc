@@ -55,6 +55,16 @@ Task<S3Result<Bytes>> PayloadReader::read_piece() {
   co_return Bytes();
 }
 
+Task<S3Result<std::string>> PayloadReader::read_to_end() {
+  std::string content;
+  while (true) {
+    const S3Result<Bytes> piece = co_await read_piece();
+    RECKON_CO_RETURN_IF_ERROR(piece);
+    if (piece->empty()) co_return content;
+    content += piece->view();
+  }
+}
+
 S3Result<Bytes> PayloadReader::decode_piece(Bytes piece) {
   if (decoder_) {
     S3Result<std::string> data = decoder_->decode_input(piece.view());

@@ -28,6 +28,7 @@ class PayloadReader final : public ByteSource {
   static S3Result<PayloadReader> open(const Input& input, PayloadLimit limit, MemoryBudget& memory);
 
   Task<S3Result<Bytes>> read_piece() override;
+  Task<S3Result<std::string>> read_to_end();
   // Valid after the end.
   const PayloadDigests& get_digests() const { return digests_; }
 

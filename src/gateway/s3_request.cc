@@ -25,13 +25,7 @@ S3Result<PayloadReader> S3Request::open_payload(PayloadLimit limit) const {
 Task<S3Result<std::string>> S3Request::read_document() const {
   S3Result<PayloadReader> payload = open_payload(kDocumentLimit);
   RECKON_CO_RETURN_IF_ERROR(payload);
-  std::string document;
-  while (true) {
-    const S3Result<Bytes> piece = co_await payload->read_piece();
-    RECKON_CO_RETURN_IF_ERROR(piece);
-    if (piece->empty()) co_return document;
-    document += piece->view();
-  }
+  co_return co_await payload->read_to_end();
 }
 
 }  // namespace reckon::gateway
