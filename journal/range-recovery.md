@@ -17,7 +17,8 @@ from a random holder; parallelism comes from many pgs. A substitute that must co
 copies the newer gaps first.
 
 This order also removes the delayed copy reply of S10. The floor cannot pass a gap that a member has
-not reported, and a seal cancels the copy in flight.
+not reported, and a seal cancels the copy in flight. (That missed one case:
+[lost-purge-floor.md](lost-purge-floor.md).)
 
 ## The purge floor can empty a member that has just staged
 

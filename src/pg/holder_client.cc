@@ -4,6 +4,10 @@
 
 namespace reckon {
 
+Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor) {
+  return std::max(purge_floor, claims.get_prefix_end());
+}
+
 std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const RangeSet& needed) {
   const Activation& writable = view.record.writable;
   std::map<std::pair<uint64_t, uint64_t>, NodeId> ranking;
@@ -34,7 +38,7 @@ Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view,
   const Sequence local_version = store.find_object(view.pg, key).sequence;
   const ReplicaState& state = store.get_replica(view.pg);
   RangeSet needed = state.claims.get_missing({local_version, view.committed});
-  const Sequence known_tombstones_end = std::max(state.purge_floor, state.claims.get_prefix_end());
+  const Sequence known_tombstones_end = get_known_tombstones_end(state.claims, state.purge_floor);
   const Future<Result<StoredObject>> local_read;
   store.read_object(view.pg, key, range, local_read.get_callback());
 

@@ -6,6 +6,10 @@
 
 namespace reckon {
 
+// A store with `claims` and `purge_floor` has no version that was deleted at or below the result.
+// It must not combine its versions with those of a holder whose purge floor is higher.
+Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor);
+
 // Returns the nodes of the other holders that are up. Those that the record credits with most of
 // `needed` come first, in random order.
 std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const RangeSet& needed);

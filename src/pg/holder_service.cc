@@ -68,7 +68,9 @@ Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest
 Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest request) {
   const PgId pg = request.view.pg;
   const ReplicaState& state = context.store.get_replica(pg);
-  CopyReply reply{.activation = state.activation, .committed = state.committed};
+  CopyReply reply{.activation = state.activation,
+                  .committed = state.committed,
+                  .purge_floor = state.purge_floor};
   SequenceRange range = request.range;
   if (const RangeSet missing = state.claims.get_missing(range); !missing.is_empty()) {
     range.after = missing.ranges.back().through;

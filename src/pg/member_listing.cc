@@ -11,7 +11,7 @@ namespace {
 
 // Returns whether `store` can have no version whose tombstone `other` has purged (safety rule S10).
 bool has_seen_purged_deletions(const PgClaims& store, const PgClaims& other) {
-  return other.purge_floor <= std::max(store.purge_floor, store.ranges.get_prefix_end());
+  return other.purge_floor <= get_known_tombstones_end(store.ranges, store.purge_floor);
 }
 
 // Merges scans of this store and of other holders, until they cover the history of each pg.

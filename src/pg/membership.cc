@@ -115,6 +115,7 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
 Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
   FetchRequestRowsRequest fetch{{request.pg, request.record, request.committed},
                                 replica_.get_state().committed};
+  const Sequence purge_floor = replica_.get_state().purge_floor;
   while (fetch.after < request.committed) {
     auto reply =
         co_await context_.call_peer(request.log_source, fetch, {context_.options.peering_timeout});
@@ -125,7 +126,7 @@ Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
                            reply.error().message);
     }
     // A higher floor may have emptied the store, and with it the rows below `fetch.after`.
-    if (replica_.get_state().purge_floor != request.record.purge_floor) {
+    if (replica_.get_state().purge_floor != purge_floor) {
       co_return make_error(ErrorCode::Unavailable, "the purge floor of pg {} rose", request.pg);
     }
     fetch.after =

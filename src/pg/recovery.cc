@@ -104,6 +104,9 @@ Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
     if (reply->activation > context_.activation.id) {
       co_return make_error(ErrorCode::Sealed, "pg {} has a later activation", pg);
     }
+    // A monitor cold start can leave a holder's purge floor above the record's.
+    const ReplicaState& state = context_.replica.get_state();
+    if (reply->purge_floor > get_known_tombstones_end(state.claims, state.purge_floor)) continue;
     co_await store_page(*reply, gap.through);
     co_return {};
   }

@@ -177,6 +177,7 @@ struct CopyReply {
   // A version is omitted if the holder has a later one, which is at most `committed`.
   ActivationId activation;
   Sequence committed = 0;
+  Sequence purge_floor = 0;
 };
 
 // Asks a holder for the newest part of `range`: at least one object, and about `max_bytes`.

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Fails if a mutation no longer applies. To update one, make its edit and run `git diff -U0`.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+
+status=0
+for patch_file in tests/mutations/patches/*.patch; do
+    if ! patch --strip 1 --silent --force --dry-run --input "$patch_file"; then
+        echo "$patch_file no longer applies"
+        status=1
+    fi
+done
+exit $status

@@ -1,0 +1,1 @@
+reckon_add_unit_test(scenario reckon_simulation_checks)

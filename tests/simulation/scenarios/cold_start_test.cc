@@ -1,0 +1,117 @@
+// Pg records across a monitor cold start with one monitor absent and another on an old disk.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+class ColdStart : public Scenario {
+ protected:
+  ColdStart()
+      : Scenario([](ClusterOptions& options) {
+          options.node.witness_write_delay = 1h;
+          options.node.pg.purge_interval = 20s;
+        }) {}
+
+  // After restart_followers(), only `leader` has the commits that follow this call.
+  void snapshot_followers() {
+    cluster.run_for(100ms);
+    stopped_follower.crash();
+    old_disk_ = restored_follower.get_disk().take_snapshot();
+  }
+
+  void restart_followers() {
+    leader.crash(CrashMode::PowerLoss);
+    restored_follower.restore_disk(old_disk_);
+    restored_follower.start();
+    stopped_follower.start();
+  }
+
+  // Deletes "key". Only `a` purges its tombstone, under a floor that the cold start then loses.
+  // Returns with `a` down.
+  void lose_purge_floor() {
+    FrameHold& last_update = holds.hold_messages<UpdateHolderRequest>({.source = &a});
+    ASSERT_EQ(run_mutation(a, make_delete("key")), "applied");
+    const uint64_t version = get_record().version;
+    wait_until([&] { return get_record().version == version + 2; });
+    snapshot_followers();
+    holds.hold_messages<UpdateHolderRequest>({.source = &b});
+    holds.hold_messages<UpdateHolderRequest>({.source = &c});
+    const size_t update_count = last_update.frame_count;
+    wait_until([&] { return last_update.frame_count > update_count; });
+    FrameHold& heartbeat_replies = holds.hold_replies<HeartbeatRequest>();
+    holds.hold_replies<WatchMapRequest>();
+    holds.release_frames(last_update);
+    wait_until([&] { return get_stored_version(a, "key") == 0; });
+    cluster.run_for(10ms);
+
+    a.crash(CrashMode::PowerLoss);
+    restart_followers();
+    heartbeat_replies.stop_holding();
+    wait_for_activation({b, c, d});
+    ASSERT_EQ(get_record().purge_floor, 0);
+  }
+
+  SimulatedMonitor& leader = *cluster.find_leader();
+  SimulatedMonitor& stopped_follower = get_follower(1);
+  SimulatedMonitor& restored_follower = get_follower(2);
+
+ private:
+  SimulatedMonitor& get_follower(uint32_t offset) {
+    return cluster.get_monitors()[(leader.get_options().id.value + offset) % 3];
+  }
+
+  DiskSnapshot old_disk_;
+};
+
+// See journal/activation-witnesses.md.
+TEST_F(ColdStart, MembersOtherThanThePrimaryWitnessAnActivation) {
+  snapshot_followers();
+  c.crash();
+  wait_for_activation({a, b, d});
+  put_value(a, "key", "acknowledged");
+
+  crash_nodes({a, b, d, e, f}, CrashMode::PowerLoss);
+  restart_followers();
+  start_nodes({b, c, d, e, f});
+  ASSERT_FALSE(cluster.run_until([&] { return cluster.find_leader() != nullptr; }, 30s));
+
+  leader.start();
+  a.start();
+  wait_for_activation({a, b, c});
+  EXPECT_EQ(read_value(c, "key"), "acknowledged");
+}
+
+// The next two are the cases of journal/lost-purge-floor.md.
+TEST_F(ColdStart, StoreWithALostPurgeFloorCanStage) {
+  put_value(a, "key", "deleted");
+  lose_purge_floor();
+  put_value(b, "other", "missed by a");
+
+  a.start();
+  ASSERT_EQ(get_replica(a).purge_floor, 2);
+  wait_for_activation({a, b, c});
+  EXPECT_EQ(read_value(a, "other"), "missed by a");
+}
+
+TEST_F(ColdStart, RangeIsNotCopiedFromAStoreWithALostPurgeFloor) {
+  put_value(a, "key", "deleted");
+  put_value(a, "other", "kept");
+  const DiskSnapshot snapshot = c.get_disk().take_snapshot();
+  lose_purge_floor();
+
+  holds.hold_messages<CopyRequest>({.destination = &b});
+  holds.hold_messages<CopyRequest>({.destination = &d});
+  FrameHold& pages = holds.hold_replies<CopyRequest>({.source = &a, .destination = &c});
+  c.restore_disk(snapshot);
+  start_nodes({a, c});
+  ASSERT_EQ(get_stored_version(c, "key"), 1);
+  wait_for_activation({a, b, c});
+  wait_for_frame(pages);
+  holds.release_frames(pages);
+  cluster.run_for(100ms);
+  EXPECT_EQ(read_value(c, "key"), "not_found");
+}
+
+}  // namespace
+}  // namespace reckon::simulation

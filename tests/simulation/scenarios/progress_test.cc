@@ -1,0 +1,105 @@
+// The pg keeps serving through lost messages and placement changes.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+class LostMessage : public Scenario, public testing::WithParamInterface<FrameHold> {
+ protected:
+  void expect_put() {
+    EXPECT_TRUE(cluster.wait_for(cluster.get_history().put_object(client_, {"key"})));
+  }
+
+  void wait_until_readable(SimulatedNode& node) {
+    int attempt_count = 0;
+    while (read_value(node, "key") == "unavailable") ASSERT_LT(++attempt_count, 30);
+  }
+
+ private:
+  SimulatedClient& client_ = cluster.add_client();
+};
+
+TEST_P(LostMessage, DelaysThePgButDoesNotBlockIt) {
+  const FrameHold& loss = holds.add_hold(GetParam());
+  expect_put();
+  wait_for_convergence();
+  holds.hold_messages<CommitNotice>();
+  expect_put();
+  wait_until_readable(b);
+
+  a.crash();
+  wait_for_activation({b, c, d});
+  wait_until_readable(d);
+  expect_put();
+
+  crash_nodes({d, e, f});
+  wait_for_activation({b, c});
+  wait_until_readable(c);
+
+  start_nodes({a, d, e, f});
+  wait_for_convergence();
+  expect_put();
+  EXPECT_EQ(loss.frame_count, 1);
+}
+
+template <typename... Messages>
+std::vector<FrameHold> list_single_losses() {
+  std::vector<FrameHold> losses;
+  const auto add_losses = [&](MessageType type, bool has_reply) {
+    losses.push_back({.type = type, .max_frame_count = 1});
+    if (has_reply) losses.push_back({.type = type, .is_for_replies = true, .max_frame_count = 1});
+  };
+  (add_losses(Messages::kType, requires { typename Messages::Reply; }), ...);
+  return losses;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    EachType, LostMessage,
+    testing::ValuesIn(
+        list_single_losses<
+            GetMapRequest, MutateRequest, AppendRequest, CommitNotice, ConfirmRequest, SealRequest,
+            StageRequest, FetchRequestRowsRequest, RecordNotice, LookupRequest, CopyRequest,
+            PersistCommitStampRequest, RegisterNodeRequest, HeartbeatRequest, WatchMapRequest,
+            ReadPgRecordRequest, ActivatePgRequest, UpdateHolderRequest, BootstrapRequest>()),
+    [](const auto& info) {
+      return fmt::format("{}{}", info.param.is_for_replies ? "Reply" : "Message", info.param.type);
+    });
+
+class Expansion : public Scenario {
+ protected:
+  static constexpr int kKeyCount = 32;
+
+  Expansion() : Scenario([](ClusterOptions& options) { options.pool.pg_count = 16; }) {}
+
+  void read_and_overwrite_keys() {
+    History& history = cluster.get_history();
+    for (int index = 0; index < kKeyCount; ++index) {
+      const ObjectName name{std::to_string(index)};
+      const Result<Object> object = cluster.wait_for(history.get_object(reader_, name));
+      EXPECT_TRUE(object || object.error().code == ErrorCode::NotFound);
+      EXPECT_TRUE(cluster.wait_for(history.put_object(writer_, name)));
+    }
+  }
+
+ private:
+  SimulatedClient& reader_ = cluster.add_client();
+  SimulatedClient& writer_ = cluster.add_client();
+};
+
+TEST_F(Expansion, OverlappingAdditionsAndPartitionsFailNoRequest) {
+  read_and_overwrite_keys();
+  const FrameHold& copies = holds.hold_messages<CopyRequest>();
+  for (const SimulatedNode& isolated : Nodes{a, b, c, d, e, f}) {
+    const SimulatedNode& added = cluster.add_node();
+    wait_until([&] { return added.get_map() != nullptr; });
+    isolate_from_servers(isolated);
+    read_and_overwrite_keys();
+    cluster.get_network().heal_partitions();
+  }
+  EXPECT_GT(copies.frame_count, 0);
+  EXPECT_GT(count_events("pg_read_through"), 0);
+}
+
+}  // namespace
+}  // namespace reckon::simulation

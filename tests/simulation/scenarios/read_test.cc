@@ -1,0 +1,123 @@
+// Which node may answer a request (P3), and that its answer is current (P4).
+
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+using Reads = Scenario;
+
+TEST_F(Reads, NodeRejectsRequestsThatItDoesNotOwn) {
+  put_value(a, "key", "old");
+  holds.hold_messages<CopyRequest>();
+  change_nodes(NodeAction::Drain, {a});
+  wait_for_activation({b, c, d});
+  put_value(b, "key", "new");
+  ASSERT_EQ(get_stored_version(a, "key"), 1);
+
+  EXPECT_EQ(read_value(a, "key"), "not_pg_owner");
+  EXPECT_EQ(read_value(f, "key"), "not_pg_owner");
+  for (SimulatedNode& node : Nodes{a, c, f}) {
+    EXPECT_EQ(run_mutation(node, make_put("key", "misdirected")), "not_pg_owner");
+  }
+}
+
+TEST_F(Reads, FollowerAsksThePrimaryAboutAPendingEntry) {
+  put_value(a, "key", "old");
+  holds.hold_messages<CommitNotice>();
+  put_value(a, "key", "new");
+  ASSERT_EQ(get_stored_version(b, "key"), 1);
+
+  EXPECT_EQ(read_value(b, "key"), "new");
+}
+
+TEST_F(Reads, PrimaryWithAGapReadsAndEvaluatesConditionsThroughAHolder) {
+  put_value(a, "overwritten", "old");
+  put_value(a, "other", "syncs the commit of the first put");
+  a.crash();
+  wait_for_activation({b, c, d});
+  put_value(b, "overwritten", "new");
+  put_value(b, "created", "new");
+  holds.hold_messages<CopyRequest>();
+  a.start();
+  wait_for_activation({a, b, c});
+  wait_until([&] { return a.get_storage_node()->has_read_lease(); });
+  ASSERT_EQ(get_stored_version(a, "overwritten"), 1);
+
+  EXPECT_EQ(read_value(a, "overwritten"), "new");
+  EXPECT_EQ(run_mutation(a, make_put_if_absent("created", "again")), "condition_failed");
+}
+
+TEST_F(Reads, S11RestartedMemberDoesNotConfirmItsOldActivation) {
+  put_value(a, "key", "old");
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+    cluster.get_network().partition_machines({&monitor.get_machine()},
+                                             {&a.get_machine(), &c.get_machine()});
+  }
+  holds.hold_messages<SealRequest>({.destination = &a});
+  holds.hold_messages<SealRequest>({.destination = &c});
+  wait_for_activation({b, d, e});
+  put_value(b, "key", "new");
+  b.crash();
+  b.start();
+  wait_for_activation({b, d, e});
+  const uint64_t round_count = count_events("pg_confirmation_round");
+
+  EXPECT_EQ(read_value(a, "key"), "unavailable");
+  EXPECT_GT(count_events("pg_confirmation_round"), round_count);
+}
+
+class LongLeases : public Scenario {
+ protected:
+  LongLeases()
+      : Scenario([](ClusterOptions& options) {
+          options.monitor.lease_duration = 5s;
+          options.monitor.failure_detector.heartbeat_timeout = 10s;
+        }) {}
+};
+
+TEST_F(LongLeases, S2SuccessorWaitsForTheLeaseOfAnIsolatedMember) {
+  put_value(a, "key", "old");
+  isolate_from_servers(a);
+  change_nodes(NodeAction::Drain, {a});
+  ASSERT_EQ(read_value(a, "key"), "old");
+  wait_for_activation({b, c, d});
+  put_value(b, "key", "new");
+
+  EXPECT_EQ(read_value(a, "key"), "unavailable");
+  EXPECT_GT(count_events("monitor_activation_waited_for_lease"), 0);
+}
+
+class ShortMapHistory : public Scenario {
+ protected:
+  ShortMapHistory()
+      : Scenario([](ClusterOptions& options) {
+          options.monitor.map_history = {.max_delta_count = 1, .snapshot_delta_count = 1};
+        }) {}
+};
+
+TEST_F(ShortMapHistory, S2MemberThatSkipsAnEpochStopsServing) {
+  put_value(a, "key", "old");
+  wait_for_convergence();
+  const Epoch old_epoch = c.get_map()->get_epoch();
+  FrameHold& map_updates = holds.hold_replies<HeartbeatRequest>({.destination = &c});
+  holds.hold_replies<WatchMapRequest>({.destination = &c});
+  holds.hold_messages<StageRequest>({.destination = &c});
+  holds.hold_messages<SealRequest>({.destination = &c});
+  change_nodes(NodeAction::Drain, {c});
+  wait_for_activation({a, b, d});
+  put_value(a, "key", "new");
+  change_nodes(NodeAction::CancelDrain, {c});
+  cluster.run_for(100ms);
+
+  // The next map of `c` has the same replica set and boot ids as its last one.
+  map_updates.stop_holding();
+  wait_until([&] { return c.get_map()->get_epoch() > old_epoch; });
+  ASSERT_EQ(c.get_map()->get_epoch().value, old_epoch.value + 2);
+  wait_until([&] { return c.get_storage_node()->has_read_lease(); });
+
+  EXPECT_EQ(read_value(c, "key"), "unavailable");
+}
+
+}  // namespace
+}  // namespace reckon::simulation

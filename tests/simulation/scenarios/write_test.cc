@@ -1,0 +1,137 @@
+// When a mutation is acknowledged (P1), and what its retries return (P3).
+
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+class Durability : public Scenario {
+ protected:
+  // Leaves only what `survivor`, which has the slowest disk, had synced at the acknowledgement.
+  void expect_put_survives_on(SimulatedNode& survivor, const Nodes& other_members) {
+    survivor.get_disk().get_options().min_latency = 100ms;
+    survivor.get_disk().get_options().max_latency = 100ms;
+    put_value(a, "key", "acknowledged");
+    survivor.crash(CrashMode::PowerLoss);
+    wipe_nodes(other_members);
+
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      if (!node.is_running()) node.start();
+    }
+    wait_for_activation({a, b, c});
+    wait_for_convergence();
+    EXPECT_EQ(read_value(a, "key"), "acknowledged");
+  }
+};
+
+TEST_F(Durability, PutSurvivesOnThePrimaryAlone) { expect_put_survives_on(a, {b, c}); }
+
+TEST_F(Durability, PutSurvivesOnOneFollowerAlone) { expect_put_survives_on(c, {a, b}); }
+
+TEST_F(Durability, DegradedPutSurvivesOnTheSubstituteAlone) {
+  c.crash();
+  wait_for_activation({a, b, d});
+  expect_put_survives_on(d, {a, b});
+}
+
+using Retries = Scenario;
+
+TEST_F(Retries, S4FailedConditionStaysFailedAfterTheKeyIsDeleted) {
+  put_value(a, "key", "first");
+  const Mutation put = make_put_if_absent("key", "second");
+  ASSERT_EQ(run_mutation(a, put), "condition_failed");
+  ASSERT_EQ(run_mutation(a, make_delete("key")), "applied");
+
+  EXPECT_EQ(run_mutation(a, put), "condition_failed");
+  EXPECT_EQ(read_value(a, "key"), "not_found");
+}
+
+TEST_F(Retries, S4DeleteOfAnAbsentKeySparesALaterPut) {
+  const Mutation deletion = make_delete("key");
+  ASSERT_EQ(run_mutation(a, deletion), "not_found");
+  put_value(a, "key", "later");
+
+  EXPECT_EQ(run_mutation(a, deletion), "not_found");
+  EXPECT_EQ(read_value(a, "key"), "later");
+}
+
+TEST_F(Retries, DuplicateOfAPendingPutWaitsForItsCommit) {
+  FrameHold& appends = holds.hold_messages<AppendRequest>({.destination = &c});
+  const Mutation put = make_put("key", "value");
+  std::ignore = start_mutation(a, put);
+  const MutateFuture duplicate = start_mutation(a, put);
+  wait_until([&] { return count_events("pg_duplicate_request") == 1; });
+  FrameHold& replies = holds.hold_replies<MutateRequest>();
+  cluster.run_for(100ms);
+  EXPECT_EQ(replies.frame_count, 0);
+
+  holds.release_frames(replies);
+  holds.release_frames(appends);
+  EXPECT_EQ(wait_for_outcome(duplicate), "applied");
+  EXPECT_EQ(get_replica(a).get_end(), 1);
+}
+
+TEST_F(Retries, PutIsAppliedOnceAfterEveryMemberIsReplaced) {
+  const Mutation put = make_put("key", "first");
+  ASSERT_EQ(run_mutation(a, put), "applied");
+  put_value(a, "key", "second");
+  change_nodes(NodeAction::Drain, {a, b, c});
+  wait_for_activation({d, e, f});
+  wait_for_convergence();
+  crash_nodes({d, e, f}, CrashMode::PowerLoss);
+  start_nodes({d, e, f});
+  wait_for_activation({d, e, f});
+
+  EXPECT_EQ(run_mutation(d, put), "applied");
+  EXPECT_EQ(read_value(d, "key"), "second");
+}
+
+TEST_F(Retries, PutIsRefusedOnceItsRequestRowHasExpired) {
+  const Mutation put = make_put("key", "first");
+  ASSERT_EQ(run_mutation(a, put), "applied");
+  put_value(a, "key", "second");
+  cluster.run_for(kRequestLifetime);
+  wait_until([&] { return !a.get_store()->find_request(pg, put.request_id); });
+
+  EXPECT_EQ(run_mutation(a, put), "request_expired");
+  EXPECT_EQ(read_value(a, "key"), "second");
+}
+
+TEST_F(Retries, RequestTableEmptiesAfterRepeatedDivergence) {
+  constexpr int kRoundCount = 10;
+  for (int round = 0; round < kRoundCount; ++round) {
+    put_unreplicated_value(a, "key", "divergent");
+    a.crash();
+    wait_for_activation({b, c, d});
+    put_value(b, "key", "acknowledged");
+    a.start();
+    wait_for_activation({a, b, c});
+  }
+  ASSERT_EQ(count_events("pg_pending_entries_discarded"), kRoundCount);
+  const auto count_rows = [&] { return a.get_store()->list_requests(pg, {0, 1000}, 1000).size(); };
+  EXPECT_EQ(count_rows(), kRoundCount);
+
+  cluster.run_for(kRequestLifetime + 2s);
+  EXPECT_EQ(count_rows(), 0);
+}
+
+TEST_F(Retries, WallClockStepsAffectNeitherRequestsNorTheMap) {
+  const Mutation put = make_put("key", "first");
+  ASSERT_EQ(run_mutation(a, put), "applied");
+  const Epoch epoch = cluster.get_latest_map()->get_epoch();
+  Duration step = 5h;
+  for (SimulatedServer* const server : cluster.get_servers()) {
+    server->get_machine().get_clock().step_wall_time(std::exchange(step, -step));
+  }
+  a.get_machine().get_clock().step_wall_time(std::chrono::years(1));
+  cluster.run_for(5s);
+
+  put_value(a, "key", "second");
+  EXPECT_EQ(run_mutation(a, put), "applied");
+  EXPECT_EQ(read_value(b, "key"), "second");
+  EXPECT_EQ(cluster.get_latest_map()->get_epoch(), epoch);
+  EXPECT_EQ(count_events("paxos_leader_elected"), 0);
+}
+
+}  // namespace
+}  // namespace reckon::simulation
