@@ -42,6 +42,15 @@ monotonic clock; otherwise a client idle for 59 s would have one second for its 
 
 ## Limits
 
+With one of six real nodes paused, the slowest read of a read-only load took 44, 26 and 25 ms in
+three runs. Under writes, two kinds of read miss 0.1 s, and no hedge can help either:
+
+- A key whose write was in flight at the paused primary is undecided on the other members until the
+  failover: 0.6 to 0.8 s.
+- Reads that began at the time of the failover took up to 0.18 s on a machine whose disk was busy
+  with builds. The probable cause is the wait for peering, which syncs to disk; the simulator does
+  not show it.
+
 A client spreads a key over its replicas only if the key is hot in its own process. A key that
 20,000 processes read once each goes to one member, until hedges and refusals move some of it.
 

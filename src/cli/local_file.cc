@@ -13,9 +13,10 @@ tl::unexpected<Error> make_file_error(std::string_view action, const std::string
   return make_error(ErrorCode::IoError, "cannot {} {:?}: {}", action, path, std::strerror(errno));
 }
 
-FilePointer open_file(const std::string& path, const char* mode, int standard_descriptor) {
-  return {path == "-" ? ::fdopen(::dup(standard_descriptor), mode) : std::fopen(path.c_str(), mode),
-          std::fclose};
+FilePointer open_file(const std::string& path, const char* mode, std::FILE* standard_stream) {
+  if (path != "-") return {std::fopen(path.c_str(), mode), std::fclose};
+  // A standard stream stays open.
+  return {standard_stream, std::fflush};
 }
 
 mode_t get_new_file_mode() {
@@ -27,7 +28,7 @@ mode_t get_new_file_mode() {
 }  // namespace
 
 Result<InputFile> InputFile::open(const std::string& path) {
-  FilePointer file = open_file(path, "rb", STDIN_FILENO);
+  FilePointer file = open_file(path, "rb", stdin);
   if (!file) return make_file_error("open", path);
   return InputFile(path, std::move(file));
 }
@@ -53,7 +54,7 @@ Result<void> OutputFile::open() {
   struct stat status = {};
   const bool exists = ::stat(path_.c_str(), &status) == 0;
   if (path_ == "-" || (exists && !S_ISREG(status.st_mode))) {
-    file_ = open_file(path_, "wb", STDOUT_FILENO);
+    file_ = open_file(path_, "wb", stdout);
     if (!file_) return make_file_error("open", path_);
     return {};
   }
@@ -78,7 +79,7 @@ Result<void> OutputFile::write(std::string_view data) {
 }
 
 Result<void> OutputFile::commit() {
-  if (std::fclose(file_.release()) != 0) return make_file_error("write", path_);
+  if (file_.get_deleter()(file_.release()) != 0) return make_file_error("write", path_);
   if (temporary_path_.empty()) return {};
   if (::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
     return make_file_error("replace", path_);

@@ -70,7 +70,7 @@ Result<RoutingMapPointer> RoutingMapCache::apply_update(const RoutingMap* base,
                       stamp.epoch);
   }
   const RoutingMap* const newest = maps_.empty() ? nullptr : maps_.rbegin()->second.get();
-  const auto routing_map = std::make_shared<const RoutingMap>(*map, newest);
+  auto routing_map = std::make_shared<const RoutingMap>(*map, newest);
   maps_.emplace(stamp.epoch, routing_map);
   if (maps_.size() > kMaxMapCount) maps_.erase(maps_.begin());
   return routing_map;
