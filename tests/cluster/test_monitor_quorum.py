@@ -3,9 +3,7 @@
 import itertools
 
 from harness.load import Load
-from harness.processes import wait_until
-
-EXIT_UNAVAILABLE = 5
+from harness.processes import ExitCode, wait_until
 
 
 def test_only_intact_pgs_serve_without_a_monitor_majority(cluster):
@@ -31,7 +29,7 @@ def test_only_intact_pgs_serve_without_a_monitor_majority(cluster):
     load.wait_for_writes()
     for command in ("get", "put"):
         cluster.run_cli(command, "default/affected", "-", "--timeout=2s", stdin=b"new",
-                        expected_exit_code=EXIT_UNAVAILABLE)
+                        expected_exit_code=ExitCode.UNAVAILABLE)
     assert max(read_node_metrics("reckon_node_epoch")) == epoch
 
     cluster.start_daemons([cluster.monitors[1]])

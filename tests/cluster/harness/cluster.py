@@ -44,10 +44,10 @@ class Cluster(ExitStack):
         """Returns the arguments that run a command on `host`."""
         return []
 
-    def run_cli(self, *arguments: object, config_path: Path | None = None,
+    def run_cli(self, *arguments: object, host: str = "admin", config_path: Path | None = None,
                 **options: Any) -> subprocess.CompletedProcess[bytes]:
         return run_command(
-            *self.get_command_prefix("admin"), RECKON, *arguments,
+            *self.get_command_prefix(host), RECKON, *arguments,
             "--config", config_path or self.config_path, **options,
         )
 

@@ -5,6 +5,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from enum import IntEnum
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,8 @@ BUILD_DIRECTORY = Path(__file__).parents[3] / os.environ.get("RECKON_BUILD_DIREC
 RECKON = BUILD_DIRECTORY / "reckon"
 CHECK_HISTORY = BUILD_DIRECTORY / "tests/checker/check_history"
 INTERACTIVE_CLIENT = BUILD_DIRECTORY / "tests/cluster/interactive_client"
+
+ExitCode = IntEnum("ExitCode", "ERROR USAGE NOT_FOUND CONDITION UNAVAILABLE DENIED")
 
 # Detects hangs. No test asserts speed.
 TIMEOUT_S = 120
