@@ -1,7 +1,8 @@
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
+CTEST_OPTIONS ?=
 PYTEST_OPTIONS ?=
-SEED_COUNT ?= 1000
+SEED_COUNT ?= 10000
 JOB_COUNT ?= $(shell nproc)
 
 # Debian's interpreter, which sees the python3-* packages.
@@ -24,10 +25,11 @@ build-tests:
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/reckon
 
-test: test-unit test-simulation test-cluster
+test: test-unit test-cluster
 
 test-unit: build-tests
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(JOB_COUNT) --timeout 1200
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(JOB_COUNT) \
+	    --timeout 1200 $(CTEST_OPTIONS)
 
 test-simulation: build-tests
 	$(BUILD_DIRECTORY)/reckon_simulator --seed 1 --count $(SEED_COUNT) --jobs $(JOB_COUNT)

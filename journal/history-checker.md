@@ -39,3 +39,4 @@ let one unknown delete excuse any number of lost writes.
 - With leases 1,000 times too long, the four seeds pass, presumably because busy clients learn the
   new map from other nodes before they read from the isolated one. `test_partitions.py` therefore
   confines a client to the isolated node, and fails on that bug.
+- A synthetic history of 5 million operations, half of them on 16 keys, takes 9.6 s on one core.
