@@ -168,10 +168,10 @@ void TlsTransport::finish_handshake(Connection& connection) {
   connection.handshake_timer.cancel();
   connections_.mark_established(connection);
   // Replication completes requests that were already admitted, so it precedes new client requests.
-  const Role role =
-      connection.is_inbound() ? connection.stream.get_session().get_peer_key()->role : key_.role;
+  const net::TlsSession& session = connection.stream.get_session();
   const bool is_replication =
-      role == Role::Node && connection.stream.get_session().get_channel() == Channel::Data;
+      key_.role == Role::Node && session.get_channel() == Channel::Data &&
+      (!connection.is_inbound() || session.get_peer_key()->role == Role::Node);
   if (connection.is_control() || is_replication) {
     loop_.set_watch_priority(connection.stream.get_socket().get(), EventLoop::Priority::High);
   }

@@ -34,8 +34,9 @@ class LeaderConnection {
     MonitorErrors errors;
     while (true) {
       const Address address = presumed_leader_;
+      // Not Channel::Control, where a burst of pg record requests would delay heartbeats and Paxos.
       auto reply =
-          co_await messenger_.call(address, message, {options.attempt_timeout, Channel::Control});
+          co_await messenger_.call(address, message, {options.attempt_timeout, Channel::Data});
       if (!reply) {
         errors[address] = reply.error().code;
         const bool is_final = has_error_code(reply, ErrorCode::AccessDenied)

@@ -1,6 +1,7 @@
 #pragma once
 
-// Messages between the monitors and storage nodes or clients. All use Channel::Control.
+// Messages between the monitors and storage nodes or clients. Heartbeats, map watches and probes
+// use Channel::Control.
 
 #include <optional>
 #include <variant>
