@@ -3,6 +3,7 @@
 #include "client/bootstrap_caller.h"
 #include "client/client_options.h"
 #include "client/hedge_budget.h"
+#include "client/hedge_delay.h"
 #include "client/hot_key_detector.h"
 #include "client/node_health.h"
 #include "client/routing_map.h"
@@ -40,6 +41,7 @@ struct ClientContext {
   RoutingMapCache maps;
   NodeHealth node_health;
   HotKeyDetector hot_keys;
+  HedgeDelay hedge_delay{options.hedge_delay, 2 * options.hedge_delay};
   // Separate, so that slow nodes cannot use up the credit for leaving one that has stopped.
   HedgeBudget slow_node_budget{scheduler.get_time()};
   HedgeBudget silent_node_budget{scheduler.get_time()};

@@ -9,7 +9,8 @@ namespace reckon {
 struct ClientCoreOptions {
   std::vector<Address> monitor_addresses;
 
-  // A read with no reply after this long is hedged.
+  // A read with no reply after this long is hedged. The delay grows, to at most twice this value,
+  // while more than 1% of reads are slower.
   Duration hedge_delay = 25ms;
   // The same for a mutation, which cannot be hedged: the client polls for a newer map instead.
   Duration mutation_poll_delay = 100ms;

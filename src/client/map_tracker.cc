@@ -67,6 +67,7 @@ Result<void> MapTracker::apply_update(const ReplyHeader& header) {
   if (!routing_map_) next_poll_time_ = MonotonicTime::min();
   routing_map_ = std::move(*routing_map);
   stamp_ = header.map_stamp;
+  context_.node_health.record_map(routing_map_->get_map(), last_reply_time_);
   on_map_change_();
   return {};
 }

@@ -14,8 +14,21 @@ void NodeHealth::mark_suspect(NodeId node, MonotonicTime time) {
   state.next_probe_time = time + kProbeInterval;
 }
 
+void NodeHealth::record_map(const MapPointer& map, MonotonicTime time) {
+  if (newest_map_ && map->get_epoch() <= newest_map_->get_epoch()) return;
+  const MapPointer previous_map = std::exchange(newest_map_, map);
+  if (!previous_map) return;
+  for (const NodeInfo& node : map->get_nodes()) {
+    const NodeLiveness liveness = map->get_liveness(node.id);
+    if (liveness.is_up && liveness != previous_map->get_liveness(node.id)) {
+      get_state(node.id).rejoin_end_time = time + kRejoinDuration;
+    }
+  }
+}
+
 bool NodeHealth::try_select_node(NodeId node, MonotonicTime time) {
   State& state = get_state(node);
+  if (time < state.rejoin_end_time) return false;
   if (!state.is_suspect) return true;
   if (time < state.next_probe_time) return false;
   state.next_probe_time = time + kProbeInterval;

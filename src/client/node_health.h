@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "client/send_window.h"
-#include "common/ids.h"
+#include "map/cluster_map.h"
 
 namespace reckon {
 
@@ -12,10 +12,16 @@ class NodeHealth {
  public:
   // A suspect node gets one request in each such interval, to find out whether it has recovered.
   static constexpr Duration kProbeInterval = 500ms;
+  // A node that has just come up is avoided for this long, because its pgs are still peering or
+  // reading through other members.
+  static constexpr Duration kRejoinDuration = 2s;
 
   void record_reply(NodeId node, MonotonicTime time);
   // Records that `node` is silent or unreachable. Its next reply clears the mark.
   void mark_suspect(NodeId node, MonotonicTime time);
+
+  // Records which nodes have come up since the newest map that was passed before.
+  void record_map(const MapPointer& map, MonotonicTime time);
 
   bool has_any_replied_since(MonotonicTime time) const { return last_reply_time_ >= time; }
   bool has_replied_since(NodeId node, MonotonicTime time) {
@@ -34,12 +40,14 @@ class NodeHealth {
     MonotonicTime last_reply_time = MonotonicTime::min();
     bool is_suspect = false;
     MonotonicTime next_probe_time;
+    MonotonicTime rejoin_end_time = MonotonicTime::min();
     SendWindow send_window;
   };
 
   State& get_state(NodeId node);
 
   MonotonicTime last_reply_time_ = MonotonicTime::min();
+  MapPointer newest_map_;
   // Indexed by node id.
   std::vector<State> states_;
 };

@@ -26,9 +26,9 @@ bool is_refusal(ErrorCode code) {
   }
 }
 
-Duration get_reply_delay(const ClientCoreOptions& options, bool is_read, Channel channel) {
-  if (channel == Channel::Bulk) return options.bulk_hedge_delay;
-  return is_read ? options.hedge_delay : options.mutation_poll_delay;
+Duration get_reply_delay(const ClientContext& context, bool is_read, Channel channel) {
+  if (channel == Channel::Bulk) return context.options.bulk_hedge_delay;
+  return is_read ? context.hedge_delay.get_delay() : context.options.mutation_poll_delay;
 }
 
 }  // namespace
@@ -38,7 +38,7 @@ Operation::Operation(ClientSession& session, Kind kind, PgId pg, CallOptions opt
       kind_(kind),
       pg_(pg),
       send_options_{session.context.options.send_timeout, options.channel},
-      reply_delay_(get_reply_delay(session.context.options, kind == Kind::Read, options.channel)),
+      reply_delay_(get_reply_delay(session.context, kind == Kind::Read, options.channel)),
       schedule_(session.context, options.timeout),
       timer_(session.context.scheduler) {}
 
@@ -80,6 +80,9 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
   if (!self_) return false;
 
   if (!header.error && !map_tracker.get_fatal_error()) {
+    if (kind_ == Kind::Read && send_options_.channel == Channel::Data) {
+      session_->context.hedge_delay.record_latency(time - get_start_time());
+    }
     mark_finished();
     return true;
   }

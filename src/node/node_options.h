@@ -33,6 +33,8 @@ struct NodeOptions {
   Duration map_resend_interval = 200ms;
   // The node reports its disk as stalled when a write has waited for this long.
   Duration disk_stall_timeout = 2s;
+  // How long a restarted node waits for connections to its peers before it registers.
+  Duration peer_connect_timeout = 2s;
   Duration handover_timeout = 3s;
 
   AdmissionLimits read_limits{.max_request_count = 8192, .max_bytes = 16 * kMiB};

@@ -15,6 +15,7 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
       messenger_(scheduler, transport),
       clock_(scheduler),
       peer_health_(options_.peer_health, scheduler.get_time()),
+      peer_connector_(options_, messenger_),
       witness_(scheduler, options_.witness_write_delay),
       monitors_(options_, store.get_store_id(), scheduler, messenger_, witness_),
       maps_(options_, scheduler, messenger_),
@@ -122,6 +123,9 @@ Task<void> StorageNode::join_cluster() {
   const Result<void> listening = messenger_.get_transport().listen(
       options_.listen_address, [this](std::string_view name) { return keys_.find_key(name); });
   if (!listening) co_return scheduler_.stop_with_error(listening.error());
+  if (const MapPointer map = maps_.get_history().get_map()) {
+    co_await peer_connector_.connect_to_peers(map, store_.list_pgs());
+  }
 
   // A monitor cold start can undo a registration before its map arrives.
   do {

@@ -4,6 +4,7 @@
 #include "node/client_service.h"
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
+#include "node/peer_connector.h"
 #include "pg/chunk_collector.h"
 
 namespace reckon {
@@ -11,8 +12,9 @@ namespace reckon {
 // One run of a storage node: it registers with the monitors, follows the map, and serves clients
 // and peers. A fatal condition calls Scheduler::stop_with_error(). Not thread-safe.
 //
-// Start-up has four steps: a heartbeat fetches the access keys; the node listens; it registers and
-// receives a boot id; and the map that contains the boot id creates the PgHost.
+// Start-up has four steps: a heartbeat fetches the access keys; the node listens and connects to
+// its peers; it registers and receives a boot id; and the map that contains the boot id creates the
+// PgHost.
 class StorageNode final : private NodeServices, private HeartbeatSender::Handler {
  public:
   // The referenced objects outlive the node. `file_system` is the node's directory, which the store
@@ -72,6 +74,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   AccessKeyTable keys_;
   LeaseTracker lease_;
   PeerHealth peer_health_;
+  PeerConnector peer_connector_;
   WitnessFile witness_;
   MonitorClient monitors_;
   MapFollower maps_;
