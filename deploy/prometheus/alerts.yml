@@ -68,3 +68,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Storage nodes fail repeatedly. Run `reckon node list`."
+
+      - alert: ReckonGatewayKeysStale
+        expr: reckon_gateway_directory_age_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the monitors, and may accept revoked keys."

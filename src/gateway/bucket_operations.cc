@@ -27,13 +27,6 @@ S3Result<void> validate_bucket_name(std::string_view name) {
       name);
 }
 
-Task<S3Result<void>> check_bucket_is_empty(const S3Request& request) {
-  const Result<bool> is_in_use = co_await has_objects(request.services, request.path.pool);
-  RECKON_CO_RETURN_IF_ERROR(is_in_use);
-  if (!*is_in_use) co_return {};
-  co_return make_s3_error(kBucketNotEmpty, "bucket {:?} has objects", request.path.pool);
-}
-
 Task<Result<void>> abort_all_uploads(Services& services, const std::string& pool) {
   RequestRouter& router = services.client.get_router();
   const auto uploads = co_await list_uploads(router, pool, "", services.get_timeout());
@@ -109,12 +102,25 @@ ResponseTask handle_create_bucket(const S3Request& request) {
 
 ResponseTask handle_head_bucket(const S3Request& /*request*/) { co_return HttpResponse(); }
 
-// A put that commits after the check is not lost: find_bucket() restores a bucket that has objects.
+// No concurrent put is lost, because find_bucket() restores a deleted bucket that has objects.
 ResponseTask handle_delete_bucket(const S3Request& request) {
-  RECKON_CO_RETURN_IF_ERROR(co_await check_bucket_is_empty(request));
-  RECKON_CO_RETURN_IF_ERROR(co_await abort_all_uploads(request.services, request.path.pool));
-  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(
-      request.services, {.pool = request.bucket.pool, .is_public = false, .is_deleted = true}));
+  Services& services = request.services;
+  const std::string& name = request.path.pool;
+  const auto& [pool, settings] = request.bucket;
+  const auto not_empty_error = make_s3_error(kBucketNotEmpty, "bucket {:?} has objects", name);
+  const Result<bool> is_in_use = co_await has_objects(services, name);
+  RECKON_CO_RETURN_IF_ERROR(is_in_use);
+  if (*is_in_use) co_return not_empty_error;
+
+  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(services, {.pool = pool, .is_deleted = true}));
+  const S3Result<BucketInfo> restored = co_await find_bucket(services, name);
+  if (restored) co_return not_empty_error;
+  if (restored.error().code != kNoSuchBucket) co_return forward_error(restored);
+
+  if (settings.is_public) {
+    RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(services, {.pool = pool, .is_public = false}));
+  }
+  RECKON_CO_RETURN_IF_ERROR(co_await abort_all_uploads(services, name));
   co_return HttpResponse{.status = 204};
 }
 

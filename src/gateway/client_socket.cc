@@ -79,10 +79,7 @@ void ClientSocket::restart_timeout() {
 }
 
 ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
-  if ((ready_events_ & (EPOLLIN | EPOLLRDHUP)) == 0 &&
-      !(tls_ && SSL_has_pending(tls_.get()) == 1) && !(tls_ && SSL_want_write(tls_.get()))) {
-    return {.awaited_event = EPOLLIN};
-  }
+  if ((ready_events_ & (EPOLLIN | EPOLLRDHUP)) == 0) return {.awaited_event = EPOLLIN};
   if (tls_) return record_progress(SSL_read(tls_.get(), buffer.data(), buffer.size()), EPOLLIN);
   const Progress progress =
       record_progress(::recv(socket_.get(), buffer.data(), buffer.size(), 0), EPOLLIN);

@@ -41,9 +41,12 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
     }
     Result<FileDescriptor> socket = listen_on_address(options_);
     RECKON_RETURN_IF_ERROR(socket);
+    std::optional<Result<void>> connected;
+    tasks_.spawn(forward_result(connect_to_cluster(),
+                                [&](Result<void> result) { connected = std::move(result); }));
+    loop_.run_until([&] { return connected.has_value(); });
+    RECKON_RETURN_IF_ERROR(*connected);
     tasks_.spawn(poll_directory());
-    loop_.run_until([&] { return last_poll_result_.has_value(); });
-    RECKON_RETURN_IF_ERROR(*last_poll_result_);
 
     while (workers_.size() < options_.thread_count)
       workers_.emplace_back(config_, shared_, tls_context_.get());
@@ -64,27 +67,41 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
                       (loop_.get_time() - last_refresh_time_) / 1.0s);
   }
 
-  // Without a monitor quorum the intact pgs still serve, so the gateway stays healthy.
-  Result<void> check_health() const override {
-    if (has_error_code(*last_poll_result_, ErrorCode::AccessDenied)) return *last_poll_result_;
-    return {};
-  }
+  Result<void> check_health() const override { return health_; }
 
  private:
+  Task<Result<void>> refresh_directory() {
+    const Result<void> result =
+        co_await shared_.directory.refresh_directory(leader_, options_.cluster_timeout);
+    if (!result) {
+      co_return make_error(result.error().code,
+                           "cannot fetch the keys and buckets, which needs a monitor quorum and a "
+                           "gateway or admin key: {}",
+                           result.error().message);
+    }
+    last_refresh_time_ = loop_.get_time();
+    co_return {};
+  }
+
+  Future<Result<void>> refresh_map() {
+    Future<Result<void>> result;
+    client_.refresh_map(options_.cluster_timeout, result.get_callback());
+    return result;
+  }
+
+  Task<Result<void>> connect_to_cluster() {
+    RECKON_CO_RETURN_IF_ERROR(co_await refresh_directory());
+    co_return co_await refresh_map();
+  }
+
   Task<void> poll_directory() {
-    while (true) {
-      const bool was_current = last_poll_result_ && *last_poll_result_;
-      last_poll_result_ =
-          co_await shared_.directory.refresh_directory(leader_, options_.cluster_timeout);
-      if (*last_poll_result_) {
-        last_refresh_time_ = loop_.get_time();
-      } else {
-        std::string& message = last_poll_result_->error().message;
-        message.insert(0,
-                       "cannot fetch the keys and buckets, which needs a gateway or admin key: ");
-        if (was_current) spdlog::warn(message);
-      }
+    for (bool was_current = true;;) {
       co_await sleep_for(loop_, kDirectoryPollInterval);
+      const Result<void> result = co_await refresh_directory();
+      if (std::exchange(was_current, result.has_value()) && !result)
+        spdlog::warn(result.error().message);
+      // Intact pgs serve without the monitors, so an answer from a storage node suffices.
+      health_ = result ? result : co_await refresh_map();
     }
   }
 
@@ -114,7 +131,9 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
   TlsTransport transport_{loop_, config_.key};
   Messenger messenger_{loop_, transport_};
   LeaderConnection leader_{loop_, messenger_, config_.monitor_addresses};
-  std::optional<Result<void>> last_poll_result_;
+  ClientContext client_context_{loop_, messenger_, {config_.monitor_addresses}};
+  ClientCore client_{client_context_};
+  Result<void> health_;
   MonotonicTime last_refresh_time_;
 
   std::deque<Worker> workers_;

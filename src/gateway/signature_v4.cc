@@ -1,5 +1,6 @@
 #include "gateway/signature_v4.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 
 #include "gateway/digest.h"
@@ -9,10 +10,23 @@ namespace {
 
 constexpr std::string_view kAlgorithm = "AWS4-HMAC-SHA256";
 constexpr std::chrono::seconds kMaxClockSkew = 15min;
+constexpr size_t kMaxScopeSize = 128;
+constexpr size_t kMaxCachedKeyCount = 1024;
 constexpr uint64_t kMaxExpirySeconds = 7 * 24 * 3600;
 
 std::string compute_sha256_hex(std::string_view data) {
   return encode_hex(compute_digest("sha256", data));
+}
+
+// A derivation costs four HMACs, and a client's scope changes once a day.
+std::string get_signing_key(std::string_view secret, std::string_view scope) {
+  static thread_local absl::flat_hash_map<std::string, std::string> signing_keys;
+  if (signing_keys.size() == kMaxCachedKeyCount) signing_keys.clear();
+  std::string& key = signing_keys[fmt::format("{}\n{}", secret, scope)];
+  if (!key.empty()) return key;
+  key = fmt::format("AWS4{}", secret);
+  while (!scope.empty()) key = compute_hmac_sha256(key, take_field(scope, '/'));
+  return key;
 }
 
 // Returns the time of the signature, or nothing if a field is missing or malformed.
@@ -21,7 +35,8 @@ std::optional<HttpTime> validate_claim(const SignatureClaim& claim) {
   const std::string_view date = take_field(scope, '/');
   take_field(scope, '/');
   if (date != claim.timestamp.substr(0, 8) || scope != "s3/aws4_request" ||
-      claim.signed_headers.empty() || claim.signature.empty()) {
+      claim.scope.size() > kMaxScopeSize || claim.signed_headers.empty() ||
+      claim.signature.empty()) {
     return std::nullopt;
   }
   return parse_amz_date(claim.timestamp);
@@ -60,8 +75,7 @@ S3Result<SignatureClaim> parse_header_signature(const FieldList& headers, HttpTi
 }
 
 S3Result<SignatureClaim> parse_query_signature(const FieldList& query, HttpTime current_time) {
-  SignatureClaim claim{.is_presigned = true,
-                       .scope = query.get_value("X-Amz-Credential"),
+  SignatureClaim claim{.scope = query.get_value("X-Amz-Credential"),
                        .timestamp = query.get_value("X-Amz-Date"),
                        .signed_headers = query.get_value("X-Amz-SignedHeaders"),
                        .signature = query.get_value("X-Amz-Signature")};
@@ -146,12 +160,8 @@ S3Result<SignatureClaim> parse_signature(const HttpRequest& request, HttpTime cu
 }
 
 SignatureVerifier::SignatureVerifier(const SignatureClaim& claim, std::string_view secret)
-    : signing_key_(fmt::format("AWS4{}", secret)),
-      timestamp_and_scope_(fmt::format("{}\n{}", claim.timestamp, claim.scope)) {
-  for (std::string_view scope = claim.scope; !scope.empty();) {
-    signing_key_ = compute_hmac_sha256(signing_key_, take_field(scope, '/'));
-  }
-}
+    : signing_key_(get_signing_key(secret, claim.scope)),
+      timestamp_and_scope_(fmt::format("{}\n{}", claim.timestamp, claim.scope)) {}
 
 S3Result<SignatureVerifier> SignatureVerifier::verify_request(const HttpRequest& request,
                                                               const SignatureClaim& claim,

@@ -11,7 +11,6 @@ inline constexpr std::string_view kUnsignedPayload = "UNSIGNED-PAYLOAD";
 
 // What a request claims, in its Authorization header or its query. The views refer to the request.
 struct SignatureClaim {
-  bool is_presigned = false;
   std::string_view access_key_id;
   // "DATE/REGION/s3/aws4_request".
   std::string_view scope;

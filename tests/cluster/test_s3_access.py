@@ -154,8 +154,20 @@ def test_tokens_are_limited_by_scope_expiry_and_key(cluster, gateway):
     assert send_with_token(token, "PUT", "/default/live/1.ts") == "InvalidAccessKeyId"
 
 
-def test_gateway_serves_without_monitors(cluster, s3):
+def test_gateway_serves_without_monitors_but_not_without_nodes(cluster, gateway, s3):
+    def get_health_status():
+        return gateway.send_request("GET", "/health", address=gateway.metrics_address).status
+
     s3.put_object(**OBJECT, Body=b"before")
     cluster.kill_daemons(cluster.monitors[1:])
+    wait_until(lambda: "cannot fetch the keys" in gateway.log_path.read_text(), "a failed poll")
     s3.put_object(**OBJECT, Body=b"after")
+    assert s3.get_object(**OBJECT)["Body"].read() == b"after"
+    assert get_health_status() == 200
+
+    cluster.kill_daemons(cluster.daemons)
+    wait_until(lambda: get_health_status() == 503, "the gateway to report the outage")
+    cluster.start_daemons(cluster.daemons)
+    cluster.wait_until_healthy()
+    wait_until(lambda: get_health_status() == 200, "the gateway to recover")
     assert s3.get_object(**OBJECT)["Body"].read() == b"after"

@@ -166,4 +166,10 @@ def test_requests_are_counted_and_logged_as_text(cluster):
     assert gateway.send_request("GET", "/default/a%0Ab%1B").status == 403
     wait_until(lambda: r'path="/default/a\nb\x1b"' in gateway.log_path.read_text(), "the log line")
     assert gateway.read_metric('requests_total{operation="GetObject",status="403"}') == 1
-    assert gateway.send_request("GET", "/health", address=gateway.metrics_address).status == 200
+
+
+def test_host_name_selects_the_bucket(cluster):
+    gateway = Gateway(cluster, "gateway.domain=s3.test")
+    headers = {"Host": "default.s3.test:9000"}
+    assert gateway.send_signed_request("PUT", "/a/b", b"data", headers).status == 200
+    assert gateway.send_signed_request("GET", "/default/a/b").content == b"data"

@@ -6,8 +6,6 @@ from datetime import timedelta
 from hashlib import md5
 from xml.etree import ElementTree
 
-from botocore.exceptions import ClientError
-
 from harness.gateway import Gateway, expect_error, get_error_code
 
 MIB = 1 << 20
@@ -154,6 +152,46 @@ def test_readers_share_one_transfer_and_never_see_a_stale_version(cluster, gatew
     writer.delete_object(**OBJECT)
     with expect_error("NoSuchKey"):
         read_object(s3)
+
+
+def test_hot_object_is_never_stale_while_it_is_rewritten_and_nodes_fail(cluster, gateway):
+    servers = [gateway, Gateway(cluster)]
+    # The values that any client has seen acknowledged or has read.
+    observed_values = {0}
+
+    def make_content(value):
+        return b"%010d" % value * 10_000
+
+    def restart_replicas():
+        for node in cluster.locate_replicas("object"):
+            cluster.kill_daemons([node])
+            cluster.wait_for_up_count(len(cluster.nodes) - 1)
+            cluster.start_daemons([node])
+            cluster.wait_until_healthy()
+
+    def write_value(value):
+        server = servers[value % 2]
+        response = server.send_signed_request("PUT", "/default/object", make_content(value))
+        assert response.status == 200, response.content
+        observed_values.add(value)
+
+    def read_values(server):
+        while not faults.done():
+            min_value = len(observed_values) - 1
+            content = server.send_signed_request("GET", "/default/object").content
+            value = int(content[:10])
+            assert value >= min_value and content == make_content(value)
+            observed_values.add(value)
+
+    write_value(0)
+    with ThreadPoolExecutor(9) as pool:
+        faults = pool.submit(restart_replicas)
+        reads = pool.map(read_values, servers * 4)
+        while not faults.done():
+            write_value(len(observed_values))
+        faults.result()
+        list(reads)
+    assert len(observed_values) > 1 and gateway.read_metric("gateway_transfer_shared") > 0
 
 
 def test_listings_paginate(s3):

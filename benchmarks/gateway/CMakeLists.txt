@@ -1,0 +1,4 @@
+find_package(CLI11 REQUIRED)
+
+add_executable(s3_load s3_load.cc)
+target_link_libraries(s3_load PRIVATE reckon_bench reckon_gateway CLI11::CLI11)

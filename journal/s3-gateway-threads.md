@@ -1,0 +1,38 @@
+# Threads and I/O of the S3 gateway
+
+## One loop for HTTP and the cluster
+
+Beast's streams need an Asio loop, and `reckon::Client` has its own. Together they would move each
+request between threads twice. Instead each worker runs a `ClientCore` and its HTTP sockets on one
+`EventLoop`. Beast supplies the parser, which does no I/O, and OpenSSL works on the socket. The cost is
+`ClientSocket`, about 200 lines. The Asio variant was not built, so the gain is not measured.
+
+## Profiles
+
+These were taken on a 32-core machine with a load average near 100 from other work. The shares of the
+gateway's CPU time repeated well; the throughputs are only indicative.
+
+| Load | Largest shares |
+|---|---|
+| 4 KiB get | kernel 44% (one `recv` and one `send` for each HTTP request, plus the cluster's), Reckon and Beast 22% (no function above 1%), libc 18% (mostly malloc), libcrypto 11% |
+| 1 MiB get | kernel 68%, libcrypto 14% |
+| 1 MiB put | libcrypto 52% (the ETag's MD5 and the cluster's TLS), kernel 32% |
+
+Caching the signing key, which saves four of five HMACs, reduced libcrypto in the 4 KiB get from 10.8,
+11.0 and 11.2% to 6.3, 6.2 and 6.3% in three alternating runs.
+
+One run of `benchmarks.gateway.compare` on 8 of those shared cores, before that change:
+
+| Load | radosgw, ops/s | Reckon, ops/s | radosgw, gateway CPU | Reckon, gateway CPU |
+|---|---|---|---|---|
+| 4 KiB get | 1,957 | 25,390 | 1,013 us | 61 us |
+| 4 KiB put | 893 | 11,705 | 1,172 us | 91 us |
+| 1 MiB get | 1,101 | 1,610 | 1,847 us | 878 us |
+| 1 MiB put | 208 | 319 | 4,712 us | 3,715 us |
+
+## What real clients needed
+
+- Answering `?tagging` with NotImplemented broke `aws s3 mv` above 8 MiB, because the CLI reads the tags
+  before a multipart copy. GetObjectTagging now returns the empty set, which is true.
+- ffmpeg does not wait for the response to a chunked PUT. So a connection executes pipelined requests
+  strictly in order, and finishes those that it has received even if the client has gone.
