@@ -9,6 +9,7 @@ JOB_COUNT ?= $(shell nproc)
 PYTHON = /usr/bin/python3
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 
 .PHONY: build build-tests demo test test-unit test-simulation test-cluster lint format clean
 

@@ -10,7 +10,7 @@ PORTS_PER_CLUSTER = 32
 BASE_PORTS = range(20000, 31000 - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER)
 
 
-def reserve_ports():
+def reserve_ports() -> socket.socket:
     """Returns a socket that listens on the last port of a free range, to keep other tests out."""
     for base_port in BASE_PORTS:
         *ports, lock_port = range(base_port, base_port + PORTS_PER_CLUSTER)
