@@ -16,6 +16,9 @@ struct ClientOptions {
   // With this many asynchronous calls in flight, the completion of another one runs
   // inside the call, with Unavailable.
   size_t max_pending_call_count = 65'536;
+  // If set, a blocking call runs this on the caller's thread every 100 ms. If it returns true, the
+  // call stops waiting and fails with OutcomeUnknown. An interrupted stream must be destroyed.
+  std::function<bool()> is_interrupted;
 };
 
 // A connection to a cluster. Thread-safe.
@@ -29,6 +32,10 @@ class Client {
                                               ClientOptions options = {});
   // Waits for the asynchronous calls in flight, so a completion must not destroy the client.
   ~Client();
+
+  // Fails the calls in flight without waiting for their timeouts, and returns when they have
+  // completed. Later calls fail with Unavailable. A completion must not call this.
+  void close();
 
   // Objects. A key has 1 to 1,024 bytes.
 

@@ -46,6 +46,8 @@ struct ClientContext {
   HedgeBudget slow_node_budget{scheduler.get_time()};
   HedgeBudget silent_node_budget{scheduler.get_time()};
   ClientCounters counters;
+  // Setting this makes every deadline expire.
+  bool is_closed = false;
 };
 
 }  // namespace reckon

@@ -15,8 +15,8 @@ class RetrySchedule {
         delay_(context.options.min_retry_delay) {}
 
   MonotonicTime get_start_time() const { return start_time_; }
-  MonotonicTime get_deadline() const { return deadline_; }
-  Duration get_remaining_time() const { return deadline_ - context_.scheduler.get_time(); }
+  MonotonicTime get_deadline() const { return context_.is_closed ? start_time_ : deadline_; }
+  Duration get_remaining_time() const { return get_deadline() - context_.scheduler.get_time(); }
   bool has_expired() const { return get_remaining_time() <= 0s; }
 
   // Short while a failover is likely to be in progress, and longer in an outage. Never ends after
@@ -46,6 +46,7 @@ class RetrySchedule {
 
   // Returns the error for an operation that has reached its deadline. `cause` is the last failure.
   Error make_timeout_error(const std::optional<Error>& cause) const {
+    if (context_.is_closed) return {ErrorCode::Unavailable, "the client is closed"};
     return {ErrorCode::Unavailable,
             fmt::format("timed out after {} ms: {}", (deadline_ - start_time_) / 1ms,
                         cause ? cause->message : "no reply from the cluster")};

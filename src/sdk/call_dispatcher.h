@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <future>
 #include <thread>
 
@@ -31,6 +32,9 @@ class CallDispatcher {
   // Waits for the asynchronous calls in flight.
   ~CallDispatcher();
 
+  // See Client::close().
+  void close();
+
   // Runs an idle loop on the caller's thread or, if there is none, waits for a background loop.
   template <typename T, typename Start>
   Result<T> run_call(Start start) {
@@ -42,8 +46,8 @@ class CallDispatcher {
     }
     std::optional<Result<T>> result;
     start(loop->core, [&](Result<T> value) { result = std::move(value); });
-    loop->event_loop.run_until([&] { return result.has_value(); });
-    release_idle_loop(std::move(loop));
+    RECKON_RETURN_IF_ERROR(
+        run_and_release_loop(std::move(loop), [&] { return result.has_value(); }));
     return std::move(*result);
   }
 
@@ -78,16 +82,21 @@ class CallDispatcher {
 
   // Calls `submit(Completion<T>)` and blocks until the completion runs.
   template <typename T, typename Submit>
-  static Result<T> wait_for_result(Submit submit) {
+  Result<T> wait_for_result(Submit submit) const {
     const auto promise = std::make_shared<std::promise<Result<T>>>();
     std::future<Result<T>> future = promise->get_future();
     submit([promise](Result<T> result) { promise->set_value(std::move(result)); });
+    while (future.wait_for(kInterruptCheckInterval) == std::future_status::timeout) {
+      RECKON_RETURN_IF_ERROR(check_not_interrupted());
+    }
     return future.get();
   }
 
   uint64_t get_epoch() const { return epoch_; }
 
  private:
+  static constexpr Duration kInterruptCheckInterval = 100ms;
+
   struct BackgroundThread {
     std::once_flag start_flag;
     std::unique_ptr<ClientLoop> loop;
@@ -96,7 +105,11 @@ class CallDispatcher {
 
   // Returns null if `max_direct_call_count` loops are in use.
   std::unique_ptr<ClientLoop> acquire_idle_loop();
-  void release_idle_loop(std::unique_ptr<ClientLoop> loop);
+  // An interruption destroys `loop`, which cancels its call.
+  Result<void> run_and_release_loop(std::unique_ptr<ClientLoop> loop,
+                                    absl::FunctionRef<bool()> is_done);
+  Result<void> check_not_interrupted() const;
+  void wait_for_pending_calls() const;
   std::unique_ptr<ClientLoop> create_loop(size_t loop_count) const;
   void publish_epoch(const ClientLoop& loop);
 
@@ -107,8 +120,11 @@ class CallDispatcher {
   const ClientConfig config_;
   const ClientOptions options_;
   std::atomic<uint64_t> epoch_ = 0;
+  std::atomic<bool> is_closed_ = false;
 
-  std::mutex idle_loops_mutex_;
+  // Guards the next three members, and the creation of background loops.
+  std::mutex loops_mutex_;
+  std::condition_variable direct_call_finished_;
   // A stack, so that sequential calls reuse one loop's connections.
   std::vector<std::unique_ptr<ClientLoop>> idle_loops_;
   size_t direct_call_count_ = 0;

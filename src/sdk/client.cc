@@ -65,6 +65,8 @@ Client::Client(std::unique_ptr<CallDispatcher> dispatcher) : dispatcher_(std::mo
 
 Client::~Client() = default;
 
+void Client::close() { dispatcher_->close(); }
+
 uint64_t Client::get_epoch() const { return dispatcher_->get_epoch(); }
 
 Result<Version> Client::put(std::string_view pool, std::string_view key, Bytes data,
@@ -206,7 +208,7 @@ std::unique_ptr<ObjectWriter> Client::open_part_writer(MultipartUpload upload, u
 Result<std::unique_ptr<ObjectReader>> Client::open_reader(std::string_view pool,
                                                           std::string_view key,
                                                           GetOptions options) {
-  return CallDispatcher::wait_for_result<std::unique_ptr<ObjectReader>>(
+  return dispatcher_->wait_for_result<std::unique_ptr<ObjectReader>>(
       [&](auto on_done) { open_reader_async(pool, key, options, std::move(on_done)); });
 }
 

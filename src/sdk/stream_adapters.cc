@@ -40,6 +40,13 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
         });
   }
 
+  template <typename T, typename... Arguments>
+  Result<T> run_call(Task<Result<T>> (Stream::*method)(Arguments...), Arguments... arguments) {
+    return dispatcher_.wait_for_result<T>([&](Completion<T> on_done) {
+      submit_call(std::move(on_done), method, std::move(arguments)...);
+    });
+  }
+
  private:
   static Task<Result<void>> discard_stream(std::unique_ptr<Stream> stream) {
     if constexpr (std::is_same_v<Stream, StreamWriter>) co_await stream->abort();
@@ -59,8 +66,7 @@ class WriterAdapter final : public ObjectWriter {
   }
 
   Result<void> write(Bytes data) override {
-    return CallDispatcher::wait_for_result<void>(
-        [&](Completion<void> on_done) { write_async(std::move(data), std::move(on_done)); });
+    return handle_->run_call(&StreamWriter::write, std::move(data));
   }
 
   void write_async(Bytes data, Completion<void> on_done) override {
@@ -68,8 +74,7 @@ class WriterAdapter final : public ObjectWriter {
   }
 
   Result<Version> finish(FinishOptions options) override {
-    return CallDispatcher::wait_for_result<Version>(
-        [&](Completion<Version> on_done) { finish_async(std::move(options), std::move(on_done)); });
+    return handle_->run_call(&StreamWriter::finish, std::move(options));
   }
 
   void finish_async(FinishOptions options, Completion<Version> on_done) override {
@@ -89,10 +94,7 @@ class ReaderAdapter final : public ObjectReader {
 
   const ObjectStat& get_stat() const override { return stat_; }
 
-  Result<Bytes> read() override {
-    return CallDispatcher::wait_for_result<Bytes>(
-        [&](Completion<Bytes> on_done) { read_async(std::move(on_done)); });
-  }
+  Result<Bytes> read() override { return handle_->run_call(&StreamReader::read); }
 
   void read_async(Completion<Bytes> on_done) override {
     handle_->submit_call(std::move(on_done), &StreamReader::read);

@@ -54,6 +54,20 @@ TEST(ClientLibrary, ThreadsIncrementACounterExactlyOnceEach) {
   EXPECT_GT(client->get_epoch(), 0);
 }
 
+TEST(ClientLibrary, CloseCompletesCallsInFlightAndRefusesLaterOnes) {
+  const auto client = open_client();
+  std::atomic<int> completed_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    client->put_async(kPool, "closed", generate_data(100), {.timeout = kTimeout},
+                      [&](const Result<Version>&) { ++completed_count; });
+  }
+  client->close();
+  EXPECT_EQ(completed_count, 100);
+  EXPECT_EQ(get_outcome(client->put(kPool, "after-close", {})), "unavailable");
+  EXPECT_EQ(get_outcome(client->open_writer(kPool, "after-close")->finish()), "unavailable");
+  EXPECT_EQ(get_outcome(open_client()->stat(kPool, "after-close", {kTimeout})), "not_found");
+}
+
 TEST(ClientLibrary, DestructorWaitsForChainedAsynchronousCalls) {
   std::atomic<int> verified_count = 0;
   auto owner = open_client({.thread_count = 3});

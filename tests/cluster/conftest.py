@@ -1,3 +1,4 @@
+import importlib
 import shutil
 from contextlib import ExitStack
 
@@ -6,6 +7,7 @@ import pytest
 from harness.gateway import Gateway
 from harness.local_cluster import LocalCluster
 from harness.network import can_create_namespaces
+from harness.processes import BUILD_DIRECTORY
 from harness.routed_cluster import RoutedCluster
 
 
@@ -53,3 +55,17 @@ def gateway(cluster):
 @pytest.fixture
 def s3(gateway):
     return gateway.create_client()
+
+
+@pytest.fixture
+def reckon(monkeypatch):
+    """Returns the Python package of the build tree, which child processes can import too."""
+    monkeypatch.syspath_prepend(BUILD_DIRECTORY / "python")
+    monkeypatch.setenv("PYTHONPATH", str(BUILD_DIRECTORY / "python"))
+    return importlib.import_module("reckon")
+
+
+@pytest.fixture
+def python_client(reckon, cluster):
+    with reckon.Client(cluster.config_path) as client:
+        yield client

@@ -1,0 +1,120 @@
+"""Signals, threads, fork and interpreter exit. Each script runs in its own interpreter.
+
+A call with `timeout=3600` to a paused cluster fails the test unless something else ends it.
+"""
+
+import sys
+import textwrap
+
+import pytest
+
+from harness.processes import run_command
+
+PROLOGUE = """
+import asyncio, os, signal, sys, threading
+import reckon
+
+client = reckon.Client(sys.argv[1])
+client.put("default", "key", b"original")
+
+def signal_cluster(signal_number):
+    for pid in sys.argv[2:]:
+        os.kill(int(pid), signal_number)
+
+def expect_error(error_type, function, *arguments, **options):
+    try:
+        function(*arguments, **options)
+    except error_type:
+        return
+    raise AssertionError(f"expected {error_type}")
+"""
+
+
+@pytest.fixture
+def run_script(reckon, cluster):
+    def run_script(script):
+        pids = map(cluster.get_pid, cluster.daemons)
+        source = PROLOGUE + textwrap.dedent(script)
+        assert run_command(sys.executable, "-c", source, cluster.config_path, *pids).stderr == b""
+
+    return run_script
+
+
+def test_sigint_interrupts_blocked_calls_and_the_client_stays_usable(run_script):
+    # The timer's thread can send the signal only if the blocked call has released the GIL.
+    run_script("""
+        def interrupt_call(*call, **options):
+            threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+            expect_error(KeyboardInterrupt, *call, **options)
+
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client.put("default", "large", bytes(30 << 20))
+        reader = client.open_reader("default", "large", timeout=3600)
+        signal_cluster(signal.SIGSTOP)
+        interrupt_call(client.get, "default", "key", timeout=3600)
+        interrupt_call(next, client.list("default", timeout=3600))
+        interrupt_call(client.put, "default", "key", bytes(30 << 20), timeout=3600)
+        interrupt_call(reader.read)
+        signal_cluster(signal.SIGCONT)
+        assert client.get("default", "key", timeout=60) == b"original"
+        expect_error(reckon.InvalidArgumentError, reader.read)
+    """)
+
+
+def test_close_from_a_thread_or_signal_handler_ends_a_blocked_call(run_script):
+    run_script("""
+        signal_cluster(signal.SIGSTOP)
+        threading.Timer(0.5, client.close).start()
+        expect_error(reckon.OutcomeUnknownError, client.put, "default", "key", b"", timeout=3600)
+
+        client = reckon.Client(sys.argv[1])
+        signal.signal(signal.SIGALRM, lambda *_: client.close())
+        signal.setitimer(signal.ITIMER_REAL, 0.5)
+        expect_error(reckon.UnavailableError, client.get, "default", "key", timeout=3600)
+    """)
+
+
+def test_parent_and_children_use_one_client_after_fork(run_script):
+    run_script("""
+        def check_round_trips():
+            for size in [100] * 30 + [2 << 20]:
+                key, data = str(os.getpid()), os.urandom(size)
+                client.put("default", key, data)
+                assert client.get("default", key) == data
+
+        writer = client.open_writer("default", "film")
+        writer.write(bytes(3 << 20))
+        for _ in range(3):
+            if os.fork() == 0:
+                expect_error(reckon.InvalidArgumentError, writer.finish)
+                check_round_trips()
+                sys.exit()
+        check_round_trips()
+        assert [os.wait()[1] for _ in range(3)] == [0, 0, 0]
+        writer.finish()
+        assert client.get("default", "film") == bytes(3 << 20)
+    """)
+
+
+@pytest.mark.parametrize("cluster_signal", ["SIGCONT", "SIGSTOP"])
+def test_the_interpreter_exits_with_calls_in_flight(run_script, cluster, cluster_signal):
+    run_script(f"""
+        def read_forever():
+            while True:
+                client.get("default", "key", timeout=3600)
+
+        async def abandon_calls():
+            client = reckon.AsyncClient(sys.argv[1])
+            for _ in range(100):
+                asyncio.create_task(client.open_reader("default", "key", timeout=3600))
+            await asyncio.sleep(0)
+
+        writer = client.open_writer("default", "key")
+        writer.write(bytes(3 << 20))
+        signal_cluster(signal.{cluster_signal})
+        for _ in range(40):
+            threading.Thread(target=read_forever, daemon=True).start()
+        asyncio.run(abandon_calls())
+    """)
+    cluster.control_daemons("resume", cluster.daemons)
+    assert cluster.get_object("key") == b"original"
