@@ -49,13 +49,14 @@ std::string format_latencies(const Json& latencies) {
 
 std::vector<TableRow> make_interval_rows(const Json& interval) {
   const auto get_verdict = [&](const char* field) { return interval[field] ? "met" : "missed"; };
+  const std::string verdicts = fmt::format(
+      "steady {}, flapping {}", get_verdict("meets_steady_slo"), get_verdict("meets_flapping_slo"));
   return {{"throughput",
            fmt::format("{:.0f} ops/s, {:.1f} MiB/s, for {} s", interval["ops_per_s"].get<double>(),
                        interval["mib_per_s"].get<double>(), interval["duration_s"].dump())},
           {"read", format_latencies(interval["read"])},
           {"write", format_latencies(interval["write"])},
-          {"SLO", fmt::format("steady {}, flapping {}", get_verdict("meets_steady_slo"),
-                              get_verdict("meets_flapping_slo"))},
+          {"SLO", interval["duration_s"] > 0 ? verdicts : "not evaluated"},
           {"errors", interval["error_count"].dump()}};
 }
 
@@ -245,7 +246,8 @@ void add_load_options(Command command, BenchArguments& arguments) {
                   "Closed loop: operations in flight, over all clients")
       .set_range(1, 1e6)
       .exclude_option(rate);
-  command.add_duration_option("--duration", options.duration, "Length of the timed phase");
+  command.add_duration_option("--duration", options.duration,
+                              "Length of the timed phase; 0s only preloads");
   command
       .add_option("--threads", arguments.thread_count, "Number of threads (default: from the load)")
       .set_range(1, 256);

@@ -11,6 +11,7 @@ namespace reckon {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+constexpr const char* kConfigVariable = "RECKON_CONFIG";
 
 int get_exit_code(ErrorCode code) {
   switch (code) {
@@ -47,6 +48,40 @@ CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, T& value,
     return true;
   };
   return app.add_option(name, store_value, description);
+}
+
+// CLI11 alone would read 010 as 8, and -1 as the largest value.
+template <typename Integer>
+std::string normalize_decimal(const std::string& text) {
+  Integer value = 0;
+  if (absl::SimpleAtoi(text, &value)) return std::to_string(value);
+  throw CLI::ValidationError(fmt::format("{:?} is not a decimal integer from 0 to {}", text,
+                                         std::numeric_limits<Integer>::max()));
+}
+
+template <typename T, typename Element>
+constexpr bool kHolds = std::is_same_v<T, Element> || std::is_same_v<T, std::optional<Element>> ||
+                        std::is_same_v<T, std::vector<Element>>;
+
+std::string describe_usage_error(const CLI::App* root, const CLI::Error& error) {
+  const CLI::App* app = root;
+  std::string path = app->get_name();
+  while (!app->get_subcommands().empty()) {
+    app = app->get_subcommands().front();
+    path += " " + app->get_name();
+  }
+  std::string message = error.what();
+  if (app->get_require_subcommand_min() > 0) {
+    if (app->remaining().empty()) return root->help();
+    message = fmt::format("{:?} is not a command of `{}`", app->remaining().front(), path);
+  } else if (!app->remaining().empty()) {
+    // A mistyped option is the cause if a required one is then missing.
+    message = fmt::format("unexpected argument {:?}", app->remaining().front());
+  } else if (message == "--config is required" &&
+             !app->get_option("--config")->get_envname().empty()) {
+    message = fmt::format("--config FILE or the variable {} is required", kConfigVariable);
+  }
+  return fmt::format("error: {}\nRun `{} --help` for usage and examples.\n", message, path);
 }
 
 }  // namespace
@@ -86,8 +121,9 @@ Command Command::get_group(const std::string& name) const {
 Command Command::add_subcommand(const std::string& name, const std::string& description,
                                 const std::string& examples) const {
   const std::string footer = "Examples:\n  " + absl::StrReplaceAll(examples, {{"\n", "\n  "}});
-  const bool is_first_in_group = app_->get_parent() != nullptr && app_->get_subcommands({}).empty();
-  if (is_first_in_group) app_->footer(footer);
+  // A group shows the examples of its first subcommand.
+  const bool is_group = app_->get_require_subcommand_min() > 0;
+  if (is_group && app_->get_subcommands({}).empty()) app_->footer(footer);
   // Selecting a subcommand cancels the action and the required options of its parent.
   const auto disable_parent = [parent = app_](size_t /*argument_count*/) {
     parent->final_callback(nullptr);
@@ -97,10 +133,20 @@ Command Command::add_subcommand(const std::string& name, const std::string& desc
       *app_->add_subcommand(name, description)->footer(footer)->preparse_callback(disable_parent));
 }
 
+void Command::end_section(const std::string& title) const {
+  for (CLI::App* subcommand : app_->get_subcommands({})) {
+    if (subcommand->get_group() == app_->get_group()) subcommand->group(title);
+  }
+}
+
 template <typename T>
 Option Command::add_option(const std::string& name, T& value,
                            const std::string& description) const {
-  return Option(*app_->add_option(name, value, description)->capture_default_str());
+  CLI::Option* const option = app_->add_option(name, value, description);
+  if (value != T{}) option->capture_default_str();
+  if constexpr (kHolds<T, uint32_t>) option->transform(normalize_decimal<uint32_t>);
+  if constexpr (kHolds<T, uint64_t>) option->transform(normalize_decimal<uint64_t>);
+  return Option(*option);
 }
 
 #define RECKON_INSTANTIATE_OPTION(T)                                                         \
@@ -138,7 +184,7 @@ Option Command::add_flag(const std::string& name, bool& is_set,
 
 void Command::add_connection_options(ConnectionArguments& connection) const {
   app_->add_option("--config", connection.config_path, "Monitor addresses and key, in TOML")
-      ->envname("RECKON_CONFIG")
+      ->envname(kConfigVariable)
       ->type_name("FILE")
       ->required();
   add_duration_option("--timeout", connection.timeout, "Timeout of each request");
@@ -146,6 +192,22 @@ void Command::add_connection_options(ConnectionArguments& connection) const {
 
 void Command::add_json_flag(bool& prints_json) const {
   add_flag("--json", prints_json, "Print the result as JSON");
+}
+
+std::string Command::get_name() const { return app_->get_name(); }
+
+std::vector<Command> Command::get_subcommands() const {
+  std::vector<Command> subcommands;
+  for (CLI::App* subcommand : app_->get_subcommands({})) subcommands.emplace_back(*subcommand);
+  return subcommands;
+}
+
+std::vector<std::string> Command::get_option_names() const {
+  std::vector<std::string> names;
+  for (const CLI::Option* option : app_->get_options()) {
+    if (option->nonpositional()) names.push_back(option->get_name());
+  }
+  return names;
 }
 
 void Command::set_callback(std::function<Result<void>()> callback) const {
@@ -165,6 +227,12 @@ int run_command_line(int argument_count, char** arguments, void (*add_commands)(
   CLI::App app("Reckon: an object storage cluster whose clients compute placement", "reckon");
   app.set_version_flag("--version", RECKON_VERSION);
   app.require_subcommand(1);
+  app.failure_message(describe_usage_error);
+  app.add_option_function<std::string>(
+         "--config", [](const std::string& path) { ::setenv(kConfigVariable, path.c_str(), 1); },
+         "Configuration of client and admin commands, instead of RECKON_CONFIG")
+      ->type_name("FILE")
+      ->trigger_on_parse();
   add_commands(Command(app));
   app.footer(
       "Examples:\n"

@@ -62,6 +62,9 @@ class Command {
   Command add_subcommand(const std::string& name, const std::string& description,
                          const std::string& examples) const;
 
+  // In --help, lists the subcommands added since the previous call under `title`.
+  void end_section(const std::string& title) const;
+
   // Makes this command call `run`. An error is printed, and its code selects the exit code.
   template <typename Arguments>
   Arguments& set_action(Result<void> (*run)(const Arguments&)) const {
@@ -84,6 +87,11 @@ class Command {
   // Adds --config and --timeout.
   void add_connection_options(ConnectionArguments& connection) const;
   void add_json_flag(bool& prints_json) const;
+
+  std::string get_name() const;
+  std::vector<Command> get_subcommands() const;
+  // Returns names such as "--json", without positional arguments.
+  std::vector<std::string> get_option_names() const;
 
  private:
   void set_callback(std::function<Result<void>()> callback) const;

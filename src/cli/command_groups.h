@@ -9,6 +9,7 @@ namespace reckon {
 
 void add_bench_commands(Command root);
 void add_cluster_commands(Command root);
+void add_completion_commands(Command root);
 void add_daemon_commands(Command root);
 void add_gateway_commands(Command root);
 void add_key_commands(Command root);

@@ -3,25 +3,32 @@
 namespace reckon {
 namespace {
 
+// The order is that of --help.
 void add_all_commands(Command root) {
+  add_object_commands(root);
+  add_prefix_commands(root);
+  root.end_section("Objects");
+
+  add_cluster_commands(root);
+  add_status_commands(root);
+  add_pool_commands(root);
+  add_key_commands(root);
   // Several files add subcommands to these groups.
   root.add_group("node", "Run and administer storage nodes");
   root.add_group("monitor", "Run and administer monitors");
   root.add_group("map", "Inspect, balance and simulate the cluster map");
-  add_bench_commands(root);
-  add_cluster_commands(root);
   add_daemon_commands(root);
   add_gateway_commands(root);
-  add_key_commands(root);
+  add_node_report_commands(root);
+  add_node_change_commands(root);
+  add_monitor_commands(root);
   add_map_commands(root);
   add_map_simulate_commands(root);
-  add_monitor_commands(root);
-  add_node_change_commands(root);
-  add_node_report_commands(root);
-  add_object_commands(root);
-  add_pool_commands(root);
-  add_prefix_commands(root);
-  add_status_commands(root);
+  root.end_section("Administration");
+
+  add_bench_commands(root);
+  add_completion_commands(root);
+  root.end_section("Tools");
 }
 
 }  // namespace
