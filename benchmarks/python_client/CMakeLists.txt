@@ -1,0 +1,2 @@
+add_executable(time_cpp_calls time_cpp_calls.cc)
+target_link_libraries(time_cpp_calls PRIVATE reckon_sdk)
