@@ -33,6 +33,7 @@ if(RECKON_BUILD_WHEEL)
 endif()
 
 reckon_add_subdirectories(src)
+add_subdirectory(deploy)
 if(RECKON_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -11,7 +11,7 @@ CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAK
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 
-.PHONY: build build-tests demo test test-unit test-simulation test-cluster lint format clean
+.PHONY: build build-tests package wheel demo test test-unit test-simulation test-cluster lint format clean
 
 build:
 	scripts/install-packages.sh build
@@ -22,6 +22,15 @@ build-tests:
 	scripts/install-packages.sh build test
 	$(CONFIGURE) -DRECKON_BUILD_TESTS=ON
 	$(BUILD)
+
+package: build
+	$(BUILD) --target reckon_shared reckon_completion
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
+	rm -r dist/_CPack_Packages
+
+wheel:
+	scripts/install-packages.sh build
+	$(PYTHON) -m pip wheel --no-index --wheel-dir dist .
 
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/reckon
@@ -44,7 +53,7 @@ lint: build-tests
 	git ls-files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
 	$(PYTHON) -m flake8
 	git ls-files '*.py' '*.pyi' ':!tests' | xargs --no-run-if-empty $(PYTHON) -m mypy --strict
-	git ls-files '*.sh' .ci/run | xargs shellcheck
+	git ls-files '*.sh' .ci/run 'deploy/debian/p*' | xargs shellcheck
 	run-clang-tidy-19 -p $(BUILD_DIRECTORY) -quiet -j $(JOB_COUNT)
 
 format:
