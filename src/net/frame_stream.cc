@@ -43,8 +43,7 @@ Result<void> FrameStream::flush() {
   const size_t size = encoder_.read(std::span(buffers.plaintext).first(kBatchSize));
   counters_.queued_bytes -= size;
   buffers.sent_ciphertext.clear();
-  RECKON_RETURN_IF_ERROR(
-      session_.encrypt({buffers.plaintext.data(), size}, buffers.sent_ciphertext));
+  session_.encrypt({buffers.plaintext.data(), size}, buffers.sent_ciphertext);
   return write_ciphertext(buffers.sent_ciphertext);
 }
 

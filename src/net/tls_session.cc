@@ -12,8 +12,6 @@ namespace {
 
 constexpr const char* kCipherSuiteName = "TLS_AES_128_GCM_SHA256";
 constexpr uint8_t kCipherSuiteId[] = {0x13, 0x01};
-// RFC 8446 section 5.5 limits one AES-GCM key to about 360 GiB.
-constexpr uint64_t kKeyUpdateInterval = 64 * kGiB;
 
 const uint8_t* get_bytes(const std::string& text) {
   return reinterpret_cast<const uint8_t*>(text.data());
@@ -61,6 +59,7 @@ struct TlsSession::Context {
     SSL_CTX_set_psk_use_session_callback(ssl_context, provide_client_key);
     SSL_CTX_set_psk_find_session_callback(ssl_context, find_server_key);
     SSL_CTX_set_alpn_select_cb(ssl_context, select_protocol, nullptr);
+    SSL_CTX_set_keylog_callback(ssl_context, store_traffic_secret);
     BIO_meth_set_read_ex(bio_method, read_input);
     BIO_meth_set_write_ex(bio_method, write_output);
     BIO_meth_set_ctrl(bio_method, [](BIO*, int command, long, void*) -> long {
@@ -69,7 +68,7 @@ struct TlsSession::Context {
   }
 
   static TlsSession& get_session(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
-  static TlsSession& get_session(SSL* ssl) { return get_session(SSL_get_rbio(ssl)); }
+  static TlsSession& get_session(const SSL* ssl) { return get_session(SSL_get_rbio(ssl)); }
 
   static int read_input(BIO* bio, char* buffer, size_t capacity, size_t* size) {
     std::string_view& input = get_session(bio).input_;
@@ -102,6 +101,21 @@ struct TlsSession::Context {
     session.peer_key_ = (*session.key_lookup_)(get_text(identity, identity_size));
     *psk_session = session.peer_key_ ? create_psk_session(ssl, *session.peer_key_) : nullptr;
     return 1;
+  }
+
+  // `line` is a label, the client's random value and a secret in hexadecimal, separated by spaces.
+  static void store_traffic_secret(const SSL* ssl, const char* line) {
+    const std::string_view text = line;
+    const bool is_from_server = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+    if (!is_from_server && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+    TrafficSecret secret;
+    size_t size = 0;
+    const int status = OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), &size,
+                                             line + text.rfind(' ') + 1, '\0');
+    RECKON_ASSERT(status == 1 && size == secret.bytes.size());
+    TlsSession& session = get_session(ssl);
+    (is_from_server == session.is_server() ? session.send_secret_ : session.receive_secret_) =
+        secret;
   }
 
   static int select_protocol(SSL* ssl, const uint8_t** selected, uint8_t* selected_size,
@@ -146,49 +160,39 @@ TlsSession::TlsSession(const KeyLookup& key_lookup) : TlsSession() {
 
 TlsSession::~TlsSession() { SSL_free(ssl_); }
 
-bool TlsSession::has_started() const { return SSL_in_before(ssl_) == 0; }
+bool TlsSession::has_started() const { return is_established() || SSL_in_before(ssl_) == 0; }
 
 Result<size_t> TlsSession::decrypt(std::string_view ciphertext, std::span<char> plaintext,
                                    std::string& output) {
-  input_ = ciphertext;
-  output_ = &output;
-  size_t total_size = 0;
-  // Each call returns one whole record and reads no further, so OpenSSL retains no plaintext.
-  do {
-    const int size = SSL_read(ssl_, plaintext.data() + total_size, plaintext.size() - total_size);
-    if (size > 0) {
-      total_size += size;
-    } else if (!BIO_should_retry(SSL_get_rbio(ssl_))) {
-      return tl::unexpected(take_error());
-    }
-  } while (!input_.empty());
-  if (!is_established_ && (total_size > 0 || SSL_is_init_finished(ssl_) == 1)) {
-    RECKON_RETURN_IF_ERROR(check_handshake());
-    is_established_ = true;
-  }
-  return total_size;
+  if (!records_) RECKON_RETURN_IF_ERROR(advance_handshake(ciphertext, output));
+  return records_ ? records_->decrypt(ciphertext, plaintext) : 0;
 }
 
-Result<void> TlsSession::encrypt(std::string_view plaintext, std::string& output) {
+// OpenSSL reads no further than the last handshake record, and the rest stays in `ciphertext`.
+Result<void> TlsSession::advance_handshake(std::string_view& ciphertext, std::string& output) {
+  input_ = ciphertext;
   output_ = &output;
-  if (SSL_write(ssl_, plaintext.data(), plaintext.size()) <= 0) return tl::unexpected(take_error());
-  size_since_key_update_ += plaintext.size();
-  if (size_since_key_update_ >= kKeyUpdateInterval) schedule_key_update();
+  const int status = SSL_do_handshake(ssl_);
+  ciphertext = input_;
+  if (status == 1) return finish_handshake();
+  if (!BIO_should_retry(SSL_get_rbio(ssl_))) return tl::unexpected(take_error());
   return {};
 }
 
-void TlsSession::schedule_key_update() {
-  if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) size_since_key_update_ = 0;
-}
-
-Result<void> TlsSession::check_handshake() {
+Result<void> TlsSession::finish_handshake() {
   const uint8_t* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(ssl_, &protocol, &protocol_size);
-  if (protocol_size > 0 && SSL_session_reused(ssl_) == 1) return {};
-  return make_error(ErrorCode::ProtocolError,
-                    "the peer did not negotiate a pre-shared key and wire version {}",
-                    kWireVersion);
+  if (protocol_size == 0 || SSL_session_reused(ssl_) != 1 || !send_secret_ || !receive_secret_) {
+    return make_error(ErrorCode::ProtocolError,
+                      "the peer did not negotiate a pre-shared key and wire version {}",
+                      kWireVersion);
+  }
+  // Session tickets are off, so OpenSSL has used neither secret.
+  records_.emplace(*send_secret_, *receive_secret_);
+  send_secret_ = receive_secret_ = std::nullopt;
+  SSL_free(std::exchange(ssl_, nullptr));
+  return {};
 }
 
 Error TlsSession::take_error() const {

@@ -2,17 +2,20 @@
 
 #include <openssl/types.h>
 
+#include <optional>
 #include <span>
 
+#include "net/tls_record_layer.h"
 #include "runtime/transport.h"
 
 namespace reckon::net {
 
 // One end of a TLS 1.3 connection with an external pre-shared key, X25519 and AES-128-GCM. The ALPN
-// protocol name carries the wire version and the channel. Performs no I/O.
+// protocol name carries the wire version and the channel. OpenSSL runs the handshake, and is then
+// replaced by a TlsRecordLayer. Performs no I/O.
 class TlsSession {
  public:
-  static constexpr size_t kMaxRecordSize = 16 * kKiB;
+  static constexpr size_t kMaxRecordSize = TlsRecordLayer::kMaxContentSize;
 
   // The client end and the server end. `key` or `key_lookup` must outlive the session.
   TlsSession(const AccessKey& key, Channel channel);
@@ -27,14 +30,14 @@ class TlsSession {
   Result<size_t> decrypt(std::string_view ciphertext, std::span<char> plaintext,
                          std::string& output);
 
-  // Appends records to `output`. Requires is_established().
-  Result<void> encrypt(std::string_view plaintext, std::string& output);
-
-  // Makes the next encrypt() switch to a new traffic key. encrypt() calls this periodically.
-  void schedule_key_update();
+  // See TlsRecordLayer. Both require is_established().
+  void encrypt(std::string_view plaintext, std::string& output) {
+    records_->encrypt(plaintext, output);
+  }
+  void schedule_key_update() { records_->schedule_key_update(); }
 
   // Whether the peer has proved that it has the key.
-  bool is_established() const { return is_established_; }
+  bool is_established() const { return records_.has_value(); }
   bool has_started() const;
   bool is_server() const { return key_lookup_ != nullptr; }
 
@@ -47,17 +50,20 @@ class TlsSession {
   struct Context;
 
   TlsSession();
-  Result<void> check_handshake();
+  Result<void> advance_handshake(std::string_view& ciphertext, std::string& output);
+  Result<void> finish_handshake();
   Error take_error() const;
 
-  SSL* ssl_;
+  std::optional<TlsRecordLayer> records_;
   const AccessKey* own_key_ = nullptr;
   const KeyLookup* key_lookup_ = nullptr;
   std::shared_ptr<const AccessKey> peer_key_;
   Channel channel_ = Channel::Data;
-  bool is_established_ = false;
-  uint64_t size_since_key_update_ = 0;
 
+  // The remaining members serve only the handshake.
+  SSL* ssl_;
+  std::optional<TrafficSecret> send_secret_;
+  std::optional<TrafficSecret> receive_secret_;
   // What OpenSSL reads and writes during the current call.
   std::string_view input_;
   std::string* output_ = nullptr;

@@ -48,7 +48,7 @@ TEST_F(FaultyPeer, OversizedFrameClosesOnlyItsOwnConnection) {
     return session_.is_established();
   });
   const std::string_view header = "\1\0\1\0\xff\xff\xff\xff\1\0\0\0\0\0\0\0"sv;
-  ASSERT_TRUE(session_.encrypt(header, output_));
+  session_.encrypt(header, output_);
   EXPECT_EQ(output_.find(header), std::string::npos) << "the frame was not encrypted";
   send_bytes(socket, output_);
 

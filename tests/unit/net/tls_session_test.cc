@@ -36,15 +36,15 @@ class TlsSessionTest : public testing::Test {
 };
 
 TEST_F(TlsSessionTest, DeliversDataAcrossAKeyUpdate) {
-  ASSERT_TRUE(client_.encrypt("before ", client_output_));
+  client_.encrypt("before ", client_output_);
   client_.schedule_key_update();
-  ASSERT_TRUE(client_.encrypt("after", client_output_));
+  client_.encrypt("after", client_output_);
   EXPECT_EQ(transfer_bytes(client_output_, server_, server_output_).value(), "before after");
   EXPECT_EQ(server_.get_channel(), Channel::Control);
 }
 
 TEST_F(TlsSessionTest, RefusesACorruptRecord) {
-  ASSERT_TRUE(client_.encrypt("data", client_output_));
+  client_.encrypt("data", client_output_);
   client_output_.back() ^= 1;
   EXPECT_FALSE(transfer_bytes(client_output_, server_, server_output_));
 }

@@ -1,0 +1,116 @@
+#include "net/aes_gcm.h"
+
+#include <openssl/crypto.h>
+
+#ifdef __x86_64__
+#include <intel-ipsec-mb.h>
+#else
+#include <openssl/evp.h>
+#endif
+
+#include "common/assertion.h"
+
+namespace reckon::net {
+namespace {
+
+uint8_t* get_bytes(char* text) { return reinterpret_cast<uint8_t*>(text); }
+const uint8_t* get_bytes(const char* text) { return reinterpret_cast<const uint8_t*>(text); }
+
+}  // namespace
+
+#ifdef __x86_64__
+
+struct AesGcm::KeySchedule {
+  // Returns the functions for this CPU. The GCM calls do not change it, so threads share it.
+  static const IMB_MGR* get_manager() {
+    static const IMB_MGR* const shared_manager = [] {
+      IMB_MGR* const manager = alloc_mb_mgr(0);
+      RECKON_ASSERT(manager != nullptr, "intel-ipsec-mb is out of memory");
+      init_mb_mgr_auto(manager, nullptr);
+      const int error = imb_get_errno(manager);
+      RECKON_ASSERT(error == 0, "intel-ipsec-mb: {}", imb_get_strerror(error));
+      return manager;
+    }();
+    return shared_manager;
+  }
+
+  ~KeySchedule() { OPENSSL_cleanse(&keys, sizeof keys); }
+
+  alignas(64) gcm_key_data keys;
+};
+
+AesGcm::AesGcm(const Key& key) : schedule_(new KeySchedule) {
+  IMB_AES128_GCM_PRE(KeySchedule::get_manager(), key.data(), &schedule_->keys);
+}
+
+void AesGcm::encrypt(const Nonce& nonce, std::string_view associated_data,
+                     std::span<char> message) {
+  uint8_t* const data = get_bytes(message.data());
+  const size_t size = message.size() - kTagSize;
+  gcm_context_data context;
+  IMB_AES128_GCM_ENC(KeySchedule::get_manager(), &schedule_->keys, &context, data, data, size,
+                     nonce.data(), get_bytes(associated_data.data()), associated_data.size(),
+                     data + size, kTagSize);
+}
+
+bool AesGcm::decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view message,
+                     char* output) {
+  const uint8_t* const data = get_bytes(message.data());
+  const size_t size = message.size() - kTagSize;
+  gcm_context_data context;
+  std::array<uint8_t, kTagSize> expected_tag;
+  IMB_AES128_GCM_DEC(KeySchedule::get_manager(), &schedule_->keys, &context, get_bytes(output),
+                     data, size, nonce.data(), get_bytes(associated_data.data()),
+                     associated_data.size(), expected_tag.data(), kTagSize);
+  return CRYPTO_memcmp(expected_tag.data(), data + size, kTagSize) == 0;
+}
+
+#else
+
+struct AesGcm::KeySchedule {
+  ~KeySchedule() { EVP_CIPHER_CTX_free(context); }
+
+  // Processes all of `message` but the tag.
+  bool transform_message(bool is_encryption, const Nonce& nonce, std::string_view associated_data,
+                         std::string_view message, char* output) {
+    return EVP_CipherInit_ex2(context, nullptr, nullptr, nonce.data(), is_encryption, nullptr) ==
+               1 &&
+           EVP_CipherUpdate(context, nullptr, &output_size, get_bytes(associated_data.data()),
+                            associated_data.size()) == 1 &&
+           EVP_CipherUpdate(context, get_bytes(output), &output_size, get_bytes(message.data()),
+                            message.size() - kTagSize) == 1;
+  }
+
+  EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
+  int output_size = 0;
+};
+
+AesGcm::AesGcm(const Key& key) : schedule_(new KeySchedule) {
+  RECKON_ASSERT(EVP_EncryptInit_ex2(schedule_->context, EVP_aes_128_gcm(), key.data(), nullptr,
+                                    nullptr) == 1);
+}
+
+void AesGcm::encrypt(const Nonce& nonce, std::string_view associated_data,
+                     std::span<char> message) {
+  EVP_CIPHER_CTX* const context = schedule_->context;
+  RECKON_ASSERT(schedule_->transform_message(true, nonce, associated_data,
+                                             {message.data(), message.size()}, message.data()) &&
+                EVP_CipherFinal_ex(context, nullptr, &schedule_->output_size) == 1 &&
+                EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagSize,
+                                    message.last(kTagSize).data()) == 1);
+}
+
+bool AesGcm::decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view message,
+                     char* output) {
+  EVP_CIPHER_CTX* const context = schedule_->context;
+  char* const tag = const_cast<char*>(&message[message.size() - kTagSize]);
+  return schedule_->transform_message(false, nonce, associated_data, message, output) &&
+         EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagSize, tag) == 1 &&
+         EVP_CipherFinal_ex(context, nullptr, &schedule_->output_size) == 1;
+}
+
+#endif
+
+void AesGcm::Deleter::operator()(KeySchedule* schedule) const { delete schedule; }
+
+}  // namespace reckon::net

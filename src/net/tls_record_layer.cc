@@ -1,0 +1,154 @@
+#include "net/tls_record_layer.h"
+
+#include <openssl/core_names.h>
+#include <openssl/crypto.h>
+#include <openssl/kdf.h>
+#include <openssl/params.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "common/assertion.h"
+
+namespace reckon::net {
+namespace {
+
+using namespace std::string_view_literals;
+
+// A header is this content type and legacy version, and then the 16-bit size of the payload.
+constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
+constexpr size_t kHeaderSize = kHeaderPrefix.size() + 2;
+// A payload is the content, its type, optional zeros and the tag.
+constexpr size_t kMinPayloadSize = 1 + AesGcm::kTagSize;
+
+// The two KeyUpdate messages. The second asks the receiver to send one too.
+constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
+constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
+// RFC 8446 section 5.5 limits one AES-GCM key to 2^24.5 records.
+constexpr uint64_t kMaxRecordsPerKey = 1 << 22;
+
+// HKDF-Expand-Label with an empty context. `Output` is an array of bytes.
+template <typename Output>
+Output expand_label(TrafficSecret secret, std::string label) {
+  static EVP_KDF* const algorithm = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
+  int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
+  std::string digest = "SHA256";
+  std::string prefix = "tls13 ";
+  const OSSL_PARAM parameters[] = {
+      OSSL_PARAM_int(OSSL_KDF_PARAM_MODE, &mode),
+      OSSL_PARAM_utf8_string(OSSL_KDF_PARAM_DIGEST, digest.data(), digest.size()),
+      OSSL_PARAM_octet_string(OSSL_KDF_PARAM_KEY, secret.bytes.data(), secret.bytes.size()),
+      OSSL_PARAM_octet_string(OSSL_KDF_PARAM_PREFIX, prefix.data(), prefix.size()),
+      OSSL_PARAM_octet_string(OSSL_KDF_PARAM_LABEL, label.data(), label.size()),
+      OSSL_PARAM_END};
+  EVP_KDF_CTX* const context = EVP_KDF_CTX_new(algorithm);
+  Output output{};
+  const int status = EVP_KDF_derive(context, output.data(), output.size(), parameters);
+  EVP_KDF_CTX_free(context);
+  RECKON_ASSERT(status == 1, "OpenSSL cannot derive a TLS 1.3 key");
+  return output;
+}
+
+// Returns the size of the record that `input` starts with, or kHeaderSize if that is not yet known.
+Result<size_t> get_record_size(std::string_view input) {
+  if (input.size() < kHeaderSize) return kHeaderSize;
+  const size_t payload_size =
+      boost::endian::load_big_u16(reinterpret_cast<const uint8_t*>(&input[kHeaderPrefix.size()]));
+  if (!input.starts_with(kHeaderPrefix) || payload_size < kMinPayloadSize ||
+      payload_size > kMinPayloadSize + TlsRecordLayer::kMaxContentSize) {
+    return make_error(ErrorCode::ProtocolError, "TLS error: invalid record header");
+  }
+  return kHeaderSize + payload_size;
+}
+
+}  // namespace
+
+TrafficSecret::~TrafficSecret() { OPENSSL_cleanse(bytes.data(), bytes.size()); }
+
+TlsRecordLayer::TrafficKey::TrafficKey(const TrafficSecret& traffic_secret)
+    : secret(traffic_secret),
+      cipher(expand_label<AesGcm::Key>(secret, "key")),
+      initialization_vector(expand_label<AesGcm::Nonce>(secret, "iv")) {}
+
+TlsRecordLayer::TrafficKey TlsRecordLayer::TrafficKey::derive_successor() const {
+  return TrafficKey(TrafficSecret{expand_label<decltype(secret.bytes)>(secret, "traffic upd")});
+}
+
+AesGcm::Nonce TlsRecordLayer::TrafficKey::take_nonce() {
+  AesGcm::Nonce nonce = initialization_vector;
+  uint8_t* const suffix = &nonce[nonce.size() - sizeof record_count];
+  boost::endian::store_big_u64(suffix, boost::endian::load_big_u64(suffix) ^ record_count++);
+  return nonce;
+}
+
+void TlsRecordLayer::encrypt(std::string_view plaintext, std::string& output) {
+  if (std::exchange(is_key_update_due_, false) || send_key_.record_count >= kMaxRecordsPerKey) {
+    append_record(ContentType::Handshake, kKeyUpdate, output);
+    send_key_ = send_key_.derive_successor();
+  }
+  for (size_t offset = 0; offset < plaintext.size(); offset += kMaxContentSize) {
+    append_record(ContentType::ApplicationData, plaintext.substr(offset, kMaxContentSize), output);
+  }
+}
+
+void TlsRecordLayer::append_record(ContentType type, std::string_view content,
+                                   std::string& output) {
+  const size_t payload_size = content.size() + kMinPayloadSize;
+  output += kHeaderPrefix;
+  output += {static_cast<char>(payload_size >> 8), static_cast<char>(payload_size)};
+  output += content;
+  output += static_cast<char>(type);
+  output.append(AesGcm::kTagSize, '\0');
+  const std::span record = std::span(output).last(kHeaderSize + payload_size);
+  send_key_.cipher.encrypt(send_key_.take_nonce(), {record.data(), kHeaderSize},
+                           record.subspan(kHeaderSize));
+}
+
+Result<size_t> TlsRecordLayer::decrypt(std::string_view ciphertext, std::span<char> plaintext) {
+  RECKON_ASSERT(plaintext.size() >= ciphertext.size() + kMaxContentSize);
+  size_t total_size = 0;
+  while (true) {
+    const Result<std::string_view> record = take_record(ciphertext);
+    RECKON_RETURN_IF_ERROR(record);
+    if (record->empty()) return total_size;
+    const Result<size_t> size = decrypt_record(*record, &plaintext[total_size]);
+    RECKON_RETURN_IF_ERROR(size);
+    total_size += *size;
+    std::string().swap(partial_record_);
+  }
+}
+
+Result<std::string_view> TlsRecordLayer::take_record(std::string_view& ciphertext) {
+  // At most three passes: for the rest of the header, for the payload, and to return the record.
+  while (true) {
+    const Result<size_t> size =
+        get_record_size(partial_record_.empty() ? ciphertext : partial_record_);
+    RECKON_RETURN_IF_ERROR(size);
+    if (partial_record_.size() == *size) return partial_record_;
+    const std::string_view part = ciphertext.substr(0, *size - partial_record_.size());
+    ciphertext.remove_prefix(part.size());
+    if (part.empty() || part.size() == *size) return part;
+    partial_record_.reserve(*size);
+    partial_record_ += part;
+  }
+}
+
+Result<size_t> TlsRecordLayer::decrypt_record(std::string_view record, char* output) {
+  if (!receive_key_.cipher.decrypt(receive_key_.take_nonce(), record.substr(0, kHeaderSize),
+                                   record.substr(kHeaderSize), output)) {
+    return make_error(ErrorCode::ProtocolError, "TLS error: a record failed authentication");
+  }
+  const std::string_view padded(output, record.size() - kHeaderSize - AesGcm::kTagSize);
+  const std::string_view content = padded.substr(0, padded.find_last_not_of('\0'));
+  const ContentType type{content.size() < padded.size() ? padded[content.size()] : '\0'};
+  if (type == ContentType::ApplicationData) return content.size();
+  if (type != ContentType::Handshake ||
+      (content != kKeyUpdate && content != kKeyUpdateWithRequest)) {
+    return make_error(ErrorCode::ProtocolError, "TLS error: unexpected record of content type {}",
+                      static_cast<uint8_t>(type));
+  }
+  receive_key_ = receive_key_.derive_successor();
+  is_key_update_due_ |= content == kKeyUpdateWithRequest;
+  return 0;
+}
+
+}  // namespace reckon::net

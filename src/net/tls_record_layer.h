@@ -1,0 +1,67 @@
+#pragma once
+
+#include <string>
+
+#include "common/result.h"
+#include "common/units.h"
+#include "net/aes_gcm.h"
+
+namespace reckon::net {
+
+// An application traffic secret of TLS_AES_128_GCM_SHA256. Erased from memory when destroyed.
+struct TrafficSecret {
+  ~TrafficSecret();
+
+  std::array<uint8_t, 32> bytes{};
+};
+
+// The records of a TLS 1.3 connection after its handshake (RFC 8446 sections 5.2 to 5.5, 4.6.3, 7.2
+// and 7.3). It replaces OpenSSL's record layer, which costs more time and memory
+// (journal/tls-record-layer.md). Performs no I/O.
+class TlsRecordLayer {
+ public:
+  static constexpr size_t kMaxContentSize = 16 * kKiB;
+
+  // No record may have been protected under either secret.
+  TlsRecordLayer(const TrafficSecret& send_secret, const TrafficSecret& receive_secret)
+      : send_key_(send_secret), receive_key_(receive_secret) {}
+
+  // Appends records to `output`.
+  void encrypt(std::string_view plaintext, std::string& output);
+
+  // Consumes all of `ciphertext`, which is untrusted, and returns the count of bytes decrypted into
+  // `plaintext`, which must be larger by kMaxContentSize. After an error the connection must close.
+  Result<size_t> decrypt(std::string_view ciphertext, std::span<char> plaintext);
+
+  // Makes the next encrypt() switch to a new key, which also happens periodically.
+  void schedule_key_update() { is_key_update_due_ = true; }
+
+ private:
+  enum class ContentType : char { Handshake = 22, ApplicationData = 23 };
+
+  struct TrafficKey {
+    explicit TrafficKey(const TrafficSecret& traffic_secret);
+    TrafficKey derive_successor() const;
+    // Returns a different nonce for each call.
+    AesGcm::Nonce take_nonce();
+
+    TrafficSecret secret;
+    AesGcm cipher;
+    AesGcm::Nonce initialization_vector;
+    uint64_t record_count = 0;
+  };
+
+  void append_record(ContentType type, std::string_view content, std::string& output);
+  // Returns the next whole record, or an empty one after buffering the rest of `ciphertext`.
+  Result<std::string_view> take_record(std::string_view& ciphertext);
+  // Returns the count of application bytes written to `output`.
+  Result<size_t> decrypt_record(std::string_view record, char* output);
+
+  TrafficKey send_key_;
+  TrafficKey receive_key_;
+  bool is_key_update_due_ = false;
+  // A record that arrives in several parts. Owns no memory otherwise.
+  std::string partial_record_;
+};
+
+}  // namespace reckon::net
