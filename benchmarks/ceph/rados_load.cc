@@ -4,14 +4,12 @@
 #include <fmt/format.h>
 #include <rados/librados.h>
 
-#include <CLI/CLI.hpp>
 #include <deque>
 #include <latch>
-#include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
 
-#include "bench/latency_histogram.h"
+#include "../data_path/load_program.h"
 #include "common/assertion.h"
 
 namespace reckon {
@@ -19,19 +17,10 @@ namespace {
 
 using Clock = std::chrono::system_clock;
 
-struct Options {
+struct Options : LoadOptions {
   std::string config_path;
   std::string pool = "default";
-  std::string workload;
-  std::string prefix;
-  uint64_t object_count = 0;
-  size_t size_bytes = 0;
-  size_t concurrency = 1;
   size_t handle_count = 1;
-  bool skips_preload = false;
-  double start_time_unix_s = 0;
-  double window_start_s = 0;
-  double duration_s = 0;
 };
 
 // What the workers do until `end_time`, or until they have written `put_count` objects.
@@ -154,37 +143,16 @@ bench::LatencyHistogram run_load(const Options& options) {
   return latencies;
 }
 
-void print_report(const Options& options, const bench::LatencyHistogram& latencies) {
-  const nlohmann::json window = {
-      {"ops_per_s", latencies.get_count() / (options.duration_s - options.window_start_s)},
-      {"error_count", 0},
-      {"p999_ms", latencies.get_quantile(0.999) / 1.0ms},
-      {options.workload == "put" ? "write" : "read",
-       {{"p50_ms", latencies.get_quantile(0.5) / 1.0ms},
-        {"p99_ms", latencies.get_quantile(0.99) / 1.0ms}}}};
-  fmt::print("{}\n", nlohmann::json{{"window", window}}.dump());
-}
-
 }  // namespace
 }  // namespace reckon
 
 int main(int argc, char** argv) {
   reckon::Options options;
-  const CLI::AsNumberWithUnit as_seconds(std::map<std::string, double>{{"s", 1}});
   CLI::App app("Generate load on a Ceph pool");
   app.add_option("--config", options.config_path)->required();
   app.add_option("--pool", options.pool);
-  app.add_option("--workload", options.workload)->required()->check(CLI::IsMember({"get", "put"}));
-  app.add_option("--prefix", options.prefix)->required();
-  app.add_option("--objects", options.object_count)->required();
-  app.add_option("--size", options.size_bytes)->required();
-  app.add_option("--concurrency", options.concurrency)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.handle_count, "Cluster handles")->check(CLI::PositiveNumber);
-  app.add_flag("--skip-preload", options.skips_preload);
-  app.add_option("--start-time", options.start_time_unix_s);
-  app.add_option("--window-start", options.window_start_s)->transform(as_seconds);
-  app.add_option("--duration", options.duration_s)->transform(as_seconds);
-  app.add_flag("--json")->description("The report is always JSON");
+  reckon::add_load_options(app, options);
   CLI11_PARSE(app, argc, argv);
   reckon::print_report(options, reckon::run_load(options));
 }

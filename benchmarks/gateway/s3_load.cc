@@ -1,17 +1,14 @@
 // A closed-loop load generator for an S3 server on loopback. It signs every request, and checks the
-// status of every reply and every byte read. It shares its load options and report fields with
-// `reckon bench`.
+// status of every reply and every byte read.
 
 #include <absl/time/clock.h>
 
-#include <CLI/CLI.hpp>
 #include <boost/asio.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <future>
-#include <nlohmann/json.hpp>
 
-#include "bench/latency_histogram.h"
+#include "../data_path/load_program.h"
 #include "bench/zipf_distribution.h"
 #include "common/assertion.h"
 #include "gateway/digest.h"
@@ -26,20 +23,11 @@ namespace http = boost::beast::http;
 constexpr double kZipfExponent = 0.8;
 constexpr size_t kContentOffsetCount = kMiB;
 
-struct Options {
+struct Options : LoadOptions {
   uint16_t port = 0;
   std::string access_key_id;
   std::string secret;
-  std::string workload;
-  std::string prefix;
-  uint64_t object_count = 0;
-  size_t size_bytes = 0;
-  size_t connection_count = 1;
   size_t thread_count = 1;
-  bool skips_preload = false;
-  double start_time_unix_s = 0;
-  std::string window_start = "0s";
-  std::string duration;
 };
 
 // What the connections do until `end_time`, or until they have written `put_count` objects.
@@ -144,7 +132,7 @@ bench::LatencyHistogram run_phase(const Options& options, Phase phase) {
   for (size_t index = 0; index < threads.size(); ++index) {
     threads[index] = std::async(std::launch::async, [&, index] {
       return LoadThread(options, phase)
-          .run_connections((options.connection_count + index) / options.thread_count);
+          .run_connections((options.concurrency + index) / options.thread_count);
     });
   }
   bench::LatencyHistogram latencies;
@@ -154,31 +142,15 @@ bench::LatencyHistogram run_phase(const Options& options, Phase phase) {
 
 void run_load(const Options& options) {
   if (!options.skips_preload) run_phase(options, {.put_count = options.object_count});
-  absl::Duration warm_up;
-  absl::Duration duration;
-  const bool are_valid = absl::ParseDuration(options.window_start, &warm_up) &&
-                         absl::ParseDuration(options.duration, &duration);
-  RECKON_ASSERT(are_valid, "--window-start and --duration take values such as 10s");
-  if (duration <= warm_up) return;
-
+  if (options.duration_s == 0) return;
   const absl::Time start_time =
       std::max(absl::Now(), absl::UnixEpoch() + absl::Seconds(options.start_time_unix_s));
   absl::SleepFor(start_time - absl::Now());
-  const bench::LatencyHistogram latencies =
+  print_report(
+      options,
       run_phase(options, {.is_put = options.workload == "put",
-                          .window_start = start_time + warm_up,
-                          .end_time = start_time + duration});
-  const auto get_quantile_ms = [&](double fraction) {
-    return latencies.get_quantile(fraction) / 1.0ms;
-  };
-  const nlohmann::json window{
-      {"ops_per_s", latencies.get_count() / absl::ToDoubleSeconds(duration - warm_up)},
-      // The first error ends the process.
-      {"error_count", 0},
-      {"p999_ms", get_quantile_ms(0.999)},
-      {options.workload == "put" ? "write" : "read",
-       {{"p50_ms", get_quantile_ms(0.5)}, {"p99_ms", get_quantile_ms(0.99)}}}};
-  fmt::print("{}\n", nlohmann::json{{"window", window}}.dump());
+                          .window_start = start_time + absl::Seconds(options.window_start_s),
+                          .end_time = start_time + absl::Seconds(options.duration_s)}));
 }
 
 }  // namespace
@@ -190,17 +162,8 @@ int main(int argc, char** argv) {
   app.add_option("--port", options.port)->required();
   app.add_option("--access-key-id", options.access_key_id)->required();
   app.add_option("--secret", options.secret)->required();
-  app.add_option("--workload", options.workload)->required()->check(CLI::IsMember({"get", "put"}));
-  app.add_option("--prefix", options.prefix)->required();
-  app.add_option("--objects", options.object_count)->required();
-  app.add_option("--size", options.size_bytes)->required();
-  app.add_option("--concurrency", options.connection_count)->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
-  app.add_flag("--skip-preload", options.skips_preload);
-  app.add_option("--start-time", options.start_time_unix_s);
-  app.add_option("--window-start", options.window_start);
-  app.add_option("--duration", options.duration)->required();
-  app.add_flag("--json")->description("The report is always JSON");
+  reckon::add_load_options(app, options);
   CLI11_PARSE(app, argc, argv);
   reckon::gateway::run_load(options);
 }

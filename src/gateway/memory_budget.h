@@ -33,7 +33,7 @@ class MemoryReservation {
   S3Result<void> grow_to(uint64_t size_bytes) {
     if (size_bytes <= std::max(size_bytes_, kMaxUncountedSize)) return {};
     const uint64_t increase = size_bytes - size_bytes_;
-    if ((budget_->used_bytes += increase) > budget_->limit_bytes) {
+    if (budget_->used_bytes.fetch_add(increase) + increase > budget_->limit_bytes) {
       budget_->used_bytes -= increase;
       return make_s3_error(kSlowDown,
                            "transfers occupy gateway.memory_limit, {} bytes; retry later",

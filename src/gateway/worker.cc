@@ -35,6 +35,9 @@ Worker::Worker(const ClientConfig& config, SharedState& shared, SSL_CTX* tls_con
       services_{shared, loop_, client_.core, leader_},
       tls_context_(tls_context),
       thread_([this] {
+        // With a map, the first request does not depend on the monitors. After a failure, that
+        // request fetches it.
+        client_.core.refresh_map(services_.get_timeout(), [](const Result<void>&) {});
         const Result<void> result = loop_.run();
         RECKON_ASSERT(result, "{}", result.error().message);
       }) {}

@@ -162,7 +162,9 @@ def test_gateway_serves_without_monitors_but_not_without_nodes(cluster, gateway,
     cluster.kill_daemons(cluster.monitors[1:])
     wait_until(lambda: "cannot fetch the keys" in gateway.log_path.read_text(), "a failed poll")
     s3.put_object(**OBJECT, Body=b"after")
-    assert s3.get_object(**OBJECT)["Body"].read() == b"after"
+    # Each connection goes to the next thread.
+    for _ in range(8):
+        assert gateway.send_signed_request("GET", "/default/object").content == b"after"
     assert get_health_status() == 200
 
     cluster.kill_daemons(cluster.daemons)
