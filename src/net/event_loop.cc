@@ -66,8 +66,11 @@ void EventLoop::run_until(absl::FunctionRef<bool()> is_done) {
 void EventLoop::run_iteration() {
   const bool may_block = deferred_callbacks_.empty() && output_callbacks_.empty() &&
                          !is_stop_requested_ && !has_failed();
-  if (may_block) arm_timer_descriptor();
-  poller_.poll(may_block);
+  if (may_block) {
+    wait_for_events();
+  } else {
+    poller_.poll(/*may_block=*/false);
+  }
   run_posted_callbacks();
   dispatch_descriptors();
   run_expired_timers();
@@ -75,6 +78,23 @@ void EventLoop::run_iteration() {
     run_callbacks(deferred_callbacks_);
   }
   run_callbacks(output_callbacks_);
+}
+
+void EventLoop::wait_for_events() {
+  arm_timer_descriptor();
+  if (!spin_policy_.should_spin() || !spin_for_events()) poller_.poll(/*may_block=*/true);
+}
+
+bool EventLoop::spin_for_events() {
+  const MonotonicTime deadline = get_time() + net::SpinPolicy::kMaxSpinDuration;
+  bool has_events = false;
+  while (!has_events && get_time() < deadline) {
+    has_events = poller_.poll(/*may_block=*/false);
+    // The thread that would cause the event may be waiting for this core.
+    if (!has_events) std::this_thread::yield();
+  }
+  spin_policy_.record_spin(has_events);
+  return has_events;
 }
 
 // Leaves an earlier deadline armed: a rare spurious wakeup costs less than a system call for each

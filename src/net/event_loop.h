@@ -9,6 +9,7 @@
 
 #include "common/file_descriptor.h"
 #include "net/poller.h"
+#include "net/spin_policy.h"
 #include "net/thread_pool.h"
 #include "net/timer_queue.h"
 #include "runtime/descriptor_poller.h"
@@ -81,9 +82,12 @@ class EventLoop final : public PollingScheduler {
   // Empties `callbacks` and runs them. Callbacks that they add stay in it.
   void run_callbacks(std::vector<Callback<>>& callbacks);
   void run_posted_callbacks();
+  void wait_for_events();
+  bool spin_for_events();
   void arm_timer_descriptor();
 
   net::Poller poller_;
+  net::SpinPolicy spin_policy_;
   net::TimerQueue timers_;
   FileDescriptor timer_descriptor_;
   MonotonicTime armed_deadline_ = MonotonicTime::max();

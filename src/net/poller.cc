@@ -66,16 +66,17 @@ void Poller::remove(int descriptor) {
   removed_watches_.push_back(std::move(watches_[descriptor]));
 }
 
-void Poller::poll(bool may_block) {
+bool Poller::poll(bool may_block) {
   removed_watches_.clear();
   if (all_.ready_events.empty()) {
     all_.wait(may_block ? -1 : 0);
     if (all_.ready_events.size() < all_.buffer.size()) {
       high_priority_.ready_events = all_.ready_events;
-      return;
+      return !all_.ready_events.empty();
     }
   }
   high_priority_.wait(0);
+  return true;
 }
 
 bool Poller::dispatch_next(Priority priority) {

@@ -34,7 +34,8 @@ class Poller {
   void remove(int descriptor);
 
   // Collects ready descriptors. Blocks only if `may_block` and none is left from an earlier poll.
-  void poll(bool may_block);
+  // Returns whether any is ready.
+  bool poll(bool may_block);
 
   // Runs the callback of the next ready descriptor with `priority`. Returns false if there is none.
   bool dispatch_next(Priority priority);
