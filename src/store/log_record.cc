@@ -1,6 +1,10 @@
 #include "store/log_record.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+// Redirects the XXH3 functions to the widest vector instructions of the CPU.
+#include <xxh_x86dispatch.h>
+#endif
 
 #include <boost/endian/arithmetic.hpp>
 
