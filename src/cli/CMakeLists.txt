@@ -1,3 +1,4 @@
+find_package(absl REQUIRED GLOBAL)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
@@ -5,7 +6,19 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(reckon ${sources})
 set_target_properties(reckon PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_compile_definitions(reckon PRIVATE RECKON_VERSION="${PROJECT_VERSION}")
-target_link_options(reckon PRIVATE LINKER:--as-needed)
+
+# Start-up time is mostly the dynamic loader's, and Abseil alone has over 20 shared libraries. These
+# archives come first, so that their shared equivalents are not needed (journal/data-path.md).
+get_target_property(abseil_library absl::base LOCATION)
+cmake_path(GET abseil_library PARENT_PATH abseil_directory)
+file(GLOB abseil_archives ${abseil_directory}/libabsl_*.a)
+target_link_libraries(reckon PRIVATE ${abseil_archives} bz2.a lz4.a snappy.a uring.a z.a zstd.a)
+target_link_options(reckon PRIVATE LINKER:--as-needed,--gc-sections,--exclude-libs=ALL)
+# Sanitizers have their own allocators.
+if(NOT RECKON_SANITIZERS)
+  target_link_libraries(reckon PRIVATE jemalloc)
+endif()
+
 target_link_libraries(reckon PRIVATE
   absl::time
   CLI11::CLI11
