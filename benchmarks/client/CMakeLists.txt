@@ -5,3 +5,6 @@ target_link_libraries(client_core_benchmark PRIVATE reckon_client reckon_net ben
 
 add_executable(client_library_benchmark client_library_benchmark.cc)
 target_link_libraries(client_library_benchmark PRIVATE reckon_sdk benchmark::benchmark_main)
+
+add_executable(operation_benchmark operation_benchmark.cc)
+target_link_libraries(operation_benchmark PRIVATE reckon_bench reckon_sdk)

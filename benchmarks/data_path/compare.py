@@ -4,10 +4,8 @@ import argparse
 import shlex
 from pathlib import Path
 
-from benchmarks.data_path.measurement import CsvPrinter, Load, measure_load
+from benchmarks.data_path.measurement import MIB, CsvPrinter, Load, measure_load
 from benchmarks.data_path.systems import Ceph, Reckon, System
-
-MIB = 2**20
 
 COMMON_LOADS = {
     "put-depth-1": Load("put", 1),

@@ -10,8 +10,8 @@ from harness.processes import BUILD_DIRECTORY, run_command
 # In this order, on one file for each of six jobs. The first writes into preallocated extents, as a
 # log does.
 FIO_OPTIONS = {
-    "append-1m": "--rw=write --bs=1M --iodepth=16 --end_fsync=1 --time_based=0 --runtime=0",
-    "overwrite-1m": "--rw=write --bs=1M --iodepth=16 --end_fsync=1",
+    "durable-append-8m": "--rw=write --bs=8M --sync=dsync --time_based=0 --runtime=0",
+    "durable-overwrite-8m": "--rw=write --bs=8M --sync=dsync",
     "read-1m": "--rw=randread --bs=1M --iodepth=16",
     "read-4k": "--rw=randread --bs=4k --iodepth=128 --iodepth_batch=16",
     "read-8k": "--rw=randread --bs=8k --iodepth=128 --iodepth_batch=16",

@@ -15,6 +15,7 @@ from harness.processes import start_process
 
 Row = dict[str, float]
 
+MIB = 2**20
 SECTOR_SIZE = 512
 
 

@@ -101,6 +101,7 @@ class LocalStore final : public Store {
 
   void insert_copy(PgId pg, StoredObject object) override {
     RECKON_ASSERT(object.is_valid() && object.info.is_valid());
+    state_->statistics.copied_bytes += object.data.size();
     const Sequence current = find_object(pg, object.key).sequence;
     if (current < object.info.sequence ||
         (current == object.info.sequence && objects_.is_corrupt(pg, object.key))) {

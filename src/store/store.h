@@ -60,6 +60,8 @@ struct StoreStatistics {
   uint64_t segment_count = 0;
   uint64_t compacted_segment_count = 0;
   uint64_t relocated_bytes = 0;
+  // Object data passed to insert_copy().
+  uint64_t copied_bytes = 0;
   uint64_t scrubbed_bytes = 0;
   // The time since the last complete scrub ended or the store was created.
   Duration scrub_age{};

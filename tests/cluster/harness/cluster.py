@@ -89,11 +89,11 @@ class Cluster(ExitStack):
     def get_log_path(self, daemon: Daemon) -> Path:
         return self.directory / "logs" / f"{daemon}.log"
 
-    def wipe_directories(self, daemons):
+    def wipe_directories(self, daemons: list[Daemon]) -> None:
         for daemon in daemons:
             shutil.rmtree(self.get_data_directory(daemon))
 
-    def read_metric(self, daemon, name):
+    def read_metric(self, daemon: Daemon, name: str) -> float:
         """Returns the sum of the samples whose name and labels contain `name`."""
         address = (self.get_data_directory(daemon) / "metrics-address").read_text().strip()
         connection = HTTPConnection(address, timeout=TIMEOUT_S)
@@ -102,8 +102,8 @@ class Cluster(ExitStack):
         connection.close()
         return sum(float(line.split()[-1]) for line in lines if name in line and line[0] != "#")
 
-    def wait_for_status(self, predicate, description):
-        def get_matching_status():
+    def wait_for_status(self, predicate: Callable[[Any], object], description: str) -> Any:
+        def get_matching_status() -> Any:
             output = self.run_cli("status", "--json", expected_exit_code=None).stdout
             status = json.loads(output or "{}")
             return status.get("pgs") and predicate(status) and status

@@ -34,21 +34,21 @@ class LocalCluster(Cluster):
             "--base-port", lock_port + 1 - PORTS_PER_CLUSTER, *start_arguments,
         )
 
-    def run_launcher(self, subcommand, *arguments):
+    def run_launcher(self, subcommand: str, *arguments: object) -> None:
         run_command(RECKON, "cluster", subcommand, "--dir", self.directory, *arguments)
 
-    def control_daemons(self, subcommand, daemons):
+    def control_daemons(self, subcommand: str, daemons: list[Daemon]) -> None:
         for role in ("monitor", "node"):
             if ids := [daemon.id for daemon in daemons if daemon.role == role]:
                 self.run_launcher(subcommand, f"--{role}", *ids)
 
-    def kill_daemons(self, daemons):
+    def kill_daemons(self, daemons: list[Daemon]) -> None:
         self.control_daemons("kill", daemons)
 
-    def start_daemons(self, daemons):
+    def start_daemons(self, daemons: list[Daemon]) -> None:
         self.control_daemons("restart", daemons)
 
-    def get_pid(self, daemon):
+    def get_pid(self, daemon: Daemon) -> int:
         return int((self.get_data_directory(daemon) / "pid").read_text())
 
     def add_node(self, rack):

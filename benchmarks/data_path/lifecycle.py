@@ -1,0 +1,133 @@
+"""Measures compaction, the restart of a large node and the rebuild of a lost one. Prints CSV."""
+
+import argparse
+import json
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Callable
+
+from benchmarks.data_path.measurement import (
+    MIB, CsvPrinter, Load, Row, preload_objects, run_timed_phase, summarize_interval,
+)
+from benchmarks.data_path.systems import Reckon, repeat_in_background
+from benchmarks.scale.usage import read_process_field
+from harness.local_cluster import LocalCluster
+from harness.processes import start_process
+
+OVERWRITE_WORKLOAD = str(Path(__file__).with_name("overwrite.toml"))
+REPLICA_COUNT = 3
+
+
+def count_allocated_bytes(directory: Path) -> int:
+    block_count = 0
+    for path in directory.glob("node-*/**/*"):
+        with suppress(FileNotFoundError):
+            block_count += path.stat().st_blocks
+    return 512 * block_count
+
+
+class Scenarios:
+    def __init__(self, system: Reckon, options: argparse.Namespace) -> None:
+        self.system = system
+        self.cluster = LocalCluster(system.directory, 3, options.nodes)
+        self.node = self.cluster.nodes[0]
+        self.load = Load(OVERWRITE_WORKLOAD, size_bytes=options.size, object_count=options.objects,
+                         ops_per_s=options.rate, duration_s=options.duration)
+        self.load_command = self.load.get_command(system)
+        self.live_bytes = REPLICA_COUNT * options.objects * options.size
+        self.printer = CsvPrinter()
+        preload_objects(self.load_command)
+
+    def measure_overwrite(self) -> None:
+        """Prints each second and then the whole run. `disk_ratio` is disk use over live data."""
+        ratios: list[float] = []
+        with repeat_in_background(
+            lambda: ratios.append(count_allocated_bytes(self.system.directory) / self.live_bytes), 1
+        ):
+            report, counters = run_timed_phase(self.system, self.load, self.load_command)
+        for interval, ratio in zip(report["series"], ratios):
+            row = summarize_interval(interval) | {"disk_ratio": ratio}
+            self.printer.print_row(row, second=interval["second"])
+        write_count = report["window"]["write"]["count"]
+        self.printer.print_row(summarize_interval(report["window"]) | {
+            "overwrites_per_object": write_count / self.load.object_count,
+            "max_disk_ratio": max(ratios),
+            "disk_bytes_per_write": counters["disk_written_bytes"] / write_count,
+            "checkpoints_per_node": self.cluster.read_metric(self.node, "store_checkpoints_total"),
+        })
+
+    def measure_restart(self) -> None:
+        """Loads the cluster, kills a node and times it until every pg serves with it again."""
+        for run in range(3):
+            report, _ = run_timed_phase(self.system, self.load, self.load_command)
+            peak_kib = read_process_field(self.cluster.get_pid(self.node), "status", "VmHWM")
+            self.stop_node()
+            start_time = time.monotonic()
+            self.cluster.start_daemons([self.node])
+            self.cluster.wait_for_up_count(len(self.cluster.nodes))
+            self.printer.print_row({
+                "restart_s": time.monotonic() - start_time,
+                "peak_resident_mib": peak_kib / 1024,
+                "object_count": self.cluster.read_metric(self.node, "reckon_store_objects"),
+            } | summarize_interval(report["window"]), run=run)
+            self.cluster.wait_until_healthy()
+
+    def measure_rebuild(self) -> None:
+        """Rebuilds a wiped node without and with load, and then returns one after 10 s."""
+        def wipe_node() -> None:
+            self.cluster.wipe_directories([self.node])
+
+        self.printer.print_row(self.measure_recovery(wipe_node), case="idle")
+        for case, on_stopped in {"loaded": wipe_node, "away": lambda: time.sleep(10)}.items():
+            with start_process(*self.load_command, "--skip-preload", "--duration=1h",
+                               stdout=subprocess.PIPE) as generator:
+                time.sleep(self.load.warm_up_s)
+                row = self.measure_recovery(on_stopped)
+                generator.terminate()
+                report = json.loads(generator.communicate()[0])
+            self.printer.print_row(row | summarize_interval(report), case=case)
+
+    def measure_recovery(self, on_stopped: Callable[[], None]) -> Row:
+        self.stop_node()
+        on_stopped()
+        start_time = time.monotonic()
+        self.cluster.start_daemons([self.node])
+        self.cluster.wait_until_healthy()
+        return {
+            "recovery_s": time.monotonic() - start_time,
+            "live_mib": self.cluster.read_metric(self.node, "store_live_bytes") / MIB,
+            "copied_mib": self.cluster.read_metric(self.node, "store_copied_bytes_total") / MIB,
+        }
+
+    def stop_node(self) -> None:
+        # Damping would hold the node down after its second failure.
+        self.cluster.run_cli("damping", "off")
+        self.cluster.kill_daemons([self.node])
+        self.cluster.wait_for_status(
+            lambda status: status["nodes"]["up"] < len(self.cluster.nodes), "the node to be down"
+        )
+
+
+def main() -> None:
+    scenarios = {
+        "overwrite": Scenarios.measure_overwrite,
+        "restart": Scenarios.measure_restart,
+        "rebuild": Scenarios.measure_rebuild,
+    }
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=scenarios)
+    parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--objects", type=int, default=100_000)
+    parser.add_argument("--size", type=int, default=4096, help="of each object, in bytes")
+    parser.add_argument("--rate", type=int, help="operations per second; by default a closed loop")
+    parser.add_argument("--duration", type=int, default=50, help="of each load, in seconds")
+    options = parser.parse_args()
+    with Reckon("--nodes", options.nodes) as system:
+        system.start_cluster()
+        scenarios[options.scenario](Scenarios(system, options))
+
+
+if __name__ == "__main__":
+    main()
