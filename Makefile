@@ -39,7 +39,7 @@ test: test-unit test-cluster
 
 test-unit: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(JOB_COUNT) \
-	    --timeout 1200 $(CTEST_OPTIONS)
+	    --timeout 1200 --exclude-regex simulation_seeds $(CTEST_OPTIONS)
 
 test-simulation: build-tests
 	$(BUILD_DIRECTORY)/reckon_simulator --seed 1 --count $(SEED_COUNT) --jobs $(JOB_COUNT)

@@ -131,6 +131,8 @@ void MapTracker::handle_addresses(const Address& monitor, Result<BootstrapReques
     if (2 * denying_monitors_.size() <= context_.options.monitor_addresses.size()) {
       reply.error().code = ErrorCode::Unavailable;
     }
+  } else {
+    denying_monitors_.erase(monitor);
   }
   if (!reply) return record_poll_error(monitor, reply.error());
   denying_monitors_.clear();

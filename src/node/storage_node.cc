@@ -129,6 +129,8 @@ Task<void> StorageNode::join_cluster() {
 
   // A monitor cold start can undo a registration before its map arrives.
   do {
+    // The map with the new boot id may precede the reply, and would look like another process's.
+    maps_.set_boot_id(BootId{});
     const Result<BootId> boot_id = co_await monitors_.register_node();
     if (!boot_id) co_return scheduler_.stop_with_error(boot_id.error());
     spdlog::info("registered node={} boot_id={} address={}", options_.node_id, *boot_id,

@@ -18,6 +18,10 @@ void draw_topology(SeededRandom& random, ClusterOptions& options) {
   options.rack_count = options.pool.replica_count + random.draw_integer(0, 1);
   options.node_count = options.rack_count + random.draw_integer(0, 5);
   options.nodes_per_host = random.draw_element({1, 1, 1, 2});
+  if (random.draw_bool(0.02)) {
+    options.node_count = 24;
+    options.pool.pg_count = 32;
+  }
 }
 
 void draw_monitor_options(SeededRandom& random, MonitorOptions& options) {

@@ -90,6 +90,8 @@ uint64_t run_seed(uint64_t seed) {
   spdlog::info("all faults have ended");
   cluster.check_final_state();
   cluster.wait_until(check_chunk_collection);
+  context.background_tasks.cancel_all();
+  if (random.draw_bool(0.3)) cluster.check_survival_of_maximum_loss();
   count_totals(cluster);
   return cluster.get_fingerprint();
 }

@@ -51,6 +51,34 @@ void CheckedCluster::check_final_state() {
   history_.check_operations();
 }
 
+void CheckedCluster::check_survival_of_maximum_loss() {
+  const PgId pg = locate_key("any");
+  const uint32_t replica_count = get_options().pool.replica_count;
+  wait_until(check_convergence);
+  ReplicaSet lost_nodes = get_replica_set(pg);
+  lost_nodes.erase(lost_nodes.begin() + get_random().draw_integer(0, replica_count - 1));
+  for (const NodeId id : lost_nodes) get_node(id).crash(CrashMode::PowerLoss);
+  const size_t monitor_count = get_monitors().size();
+  const size_t first_index = get_random().draw_integer(0, monitor_count - 1);
+  for (size_t index = first_index; index < first_index + monitor_count / 2; ++index) {
+    get_monitors()[index % monitor_count].crash(CrashMode::PowerLoss);
+  }
+  SimulatedClient& client = get_clients().front();
+  read_all_keys(client);
+  wait_until([&](SimulatedCluster&) -> Result<void> {
+    for (const NodeId id : lost_nodes) {
+      if (get_latest_map()->get_liveness(id).is_up)
+        return make_error(ErrorCode::Unavailable, "node{} is still up", id);
+    }
+    return {};
+  });
+  if (get_replica_set(pg).size() == replica_count) {
+    wait_until([&](SimulatedCluster&) { return write_all_pgs(client); });
+  }
+  read_all_keys(client);
+  history_.check_operations();
+}
+
 void CheckedCluster::run_periodic_checks(uint64_t round_number) {
   log_checker_.collect_commits();
   if (round_number % kRoundsPerClaimCheck == 0) log_checker_.check_claims();

@@ -35,6 +35,11 @@ class CheckedCluster : public SimulatedCluster {
   // through a new client, and checks the history.
   void check_final_state();
 
+  // Follows check_final_state(). Cuts the power of R - 1 nodes and a minority of the monitors for
+  // good. With no operator, every key must then read back, and every pg accept a write if R hosts
+  // remain.
+  void check_survival_of_maximum_loss();
+
  private:
   void run_periodic_checks(uint64_t round_number);
   void read_all_keys(SimulatedClient& client);

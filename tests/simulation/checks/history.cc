@@ -96,7 +96,10 @@ Future<Result<Object>> History::get_object(SimulatedClient& client, const Object
 Future<Result<ObjectStat>> History::stat_object(SimulatedClient& client, const ObjectName& name,
                                                 const StatOptions& options) {
   Future<Result<ObjectStat>> result;
-  client.get_core().stat(name.pool, name.key, options, begin_stat(name, result));
+  Operation& read = begin_operation(name, {});
+  client.get_core().stat(name.pool, name.key, options, [=, this, &read](Result<ObjectStat> stat) {
+    result.get_callback()(finish_stat(name, read, std::move(stat)));
+  });
   return result;
 }
 
@@ -107,10 +110,11 @@ Future<Result<ObjectStat>> History::stat_object_at_node(SimulatedProcess& sender
   const ReadRequest request{
       {map.get_stamp()}, map.find_pool(name.pool)->id, make_object_key(name.key), {.length = 0}};
   Future<Result<ObjectStat>> result;
-  sender.get_messenger().call(node.get_machine().get_address(), request, {},
-                              [on_done = begin_stat(name, result)](const auto& reply) mutable {
-                                on_done(convert_read_reply(reply));
-                              });
+  Operation& read = begin_operation(name, {});
+  sender.get_messenger().call(
+      node.get_machine().get_address(), request, {}, [=, this, &read](const auto& reply) {
+        result.get_callback()(finish_stat(name, read, convert_read_reply(reply)));
+      });
   return result;
 }
 
@@ -173,13 +177,11 @@ Callback<Result<Version>> History::begin_mutation(const ObjectName& name,
       };
 }
 
-Callback<Result<ObjectStat>> History::begin_stat(const ObjectName& name,
-                                                 const Future<Result<ObjectStat>>& result) {
-  return [this, name, result, &read = begin_operation(name, {})](Result<ObjectStat> stat) {
-    if (stat) record_stat(read, *stat);
-    finish_operation(name, read, stat);
-    result.get_callback()(std::move(stat));
-  };
+Result<ObjectStat> History::finish_stat(const ObjectName& name, Operation& read,
+                                        Result<ObjectStat> stat) {
+  if (stat) record_stat(read, *stat);
+  finish_operation(name, read, stat);
+  return stat;
 }
 
 template <typename T>

@@ -42,8 +42,7 @@ class History {
   Operation& begin_operation(const ObjectName& name, Operation operation);
   Callback<Result<Version>> begin_mutation(const ObjectName& name, const Operation& operation,
                                            const Future<Result<Version>>& result);
-  Callback<Result<ObjectStat>> begin_stat(const ObjectName& name,
-                                          const Future<Result<ObjectStat>>& result);
+  Result<ObjectStat> finish_stat(const ObjectName& name, Operation& read, Result<ObjectStat> stat);
   template <typename T>
   void finish_operation(const ObjectName& name, Operation& operation, const Result<T>& result);
   void record_stat(Operation& read, const ObjectStat& stat) const;

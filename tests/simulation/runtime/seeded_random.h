@@ -4,6 +4,7 @@
 #include <iterator>
 #include <random>
 
+#include "common/assertion.h"
 #include "common/units.h"
 
 namespace reckon {
@@ -17,7 +18,11 @@ class SeededRandom {
   uint64_t draw_bits() { return engine_(); }
 
   // All bounds are inclusive.
-  uint64_t draw_integer(uint64_t min, uint64_t max) { return min + engine_() % (max - min + 1); }
+  uint64_t draw_integer(uint64_t min, uint64_t max) {
+    const uint64_t value_count = max - min + 1;
+    RECKON_ASSERT(min <= max && value_count > 0, "min={} max={}", min, max);
+    return min + engine_() % value_count;
+  }
 
   Duration draw_duration(Duration min, Duration max) {
     return min + Duration(draw_integer(0, (max - min).count()));

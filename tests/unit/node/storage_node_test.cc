@@ -13,11 +13,46 @@ TEST_F(StorageNodeTest, RefusesConnectionsUntilItHasTheAccessKeys) {
   EXPECT_TRUE(has_error_code(call_node(GetMapRequest{}), ErrorCode::ConnectFailed));
 }
 
+void reject_all_keys(SimulatedMachine* monitor) {
+  ASSERT_TRUE(monitor->start_process().get_transport().listen(
+      monitor->get_address(), [](std::string_view) { return nullptr; }));
+}
+
+TEST_F(StorageNodeTest, ToleratesMonitorsThatRejectItsKeyAtDifferentTimes) {
+  for (SimulatedMachine* monitor : monitors_) monitor->crash();
+  start_node();
+  for (SimulatedMachine* monitor : monitors_) {
+    reject_all_keys(monitor);
+    simulation_.run_for(1s);
+    monitor->crash();
+    simulation_.run_for(1s);
+  }
+  EXPECT_TRUE(machine_.is_running());
+}
+
+TEST_F(StorageNodeTest, DoesNotMistakeItsSecondRegistrationForAnotherProcess) {
+  // After the first registration, the node gets no map until it has registered again, and it gets
+  // that map before the reply.
+  int registration_count = 0;
+  simulation_.get_network().set_frame_filter([&](const SentFrame& sent) {
+    if (sent.destination != &machine_) return FrameAction::Deliver;
+    if (sent.frame.type != RegisterNodeRequest::kType) {
+      return registration_count == 1 ? FrameAction::Drop : FrameAction::Deliver;
+    }
+    const auto reply = decode<LeaderRequest<RegisterNodeRequest>::Reply>(sent.frame.body);
+    registration_count += std::get<1>(reply.value()).body.is_registered;
+    return registration_count == 2 ? FrameAction::Hold : FrameAction::Deliver;
+  });
+  start_node();
+  ASSERT_TRUE(simulation_.run_until([&] { return registration_count == 2; }));
+  simulation_.run_for(500ms);
+  simulation_.get_network().set_frame_filter(nullptr);
+  simulation_.get_network().release_held_frames();
+  ASSERT_TRUE(machine_.is_running());
+  EXPECT_TRUE(wait_until_node_is_current());
+}
+
 TEST_F(StorageNodeTest, StopsWhenAMajorityOfMonitorsRejectsItsKey) {
-  const auto reject_all_keys = [](SimulatedMachine* monitor) {
-    ASSERT_TRUE(monitor->start_process().get_transport().listen(
-        monitor->get_address(), [](std::string_view) { return nullptr; }));
-  };
   for (SimulatedMachine* monitor : monitors_) monitor->crash();
   reject_all_keys(monitors_[0]);
   start_node();
