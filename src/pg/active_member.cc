@@ -26,42 +26,16 @@ void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completi
 void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> responder) {
   Store& store = context_.node.store;
   context_.replica.apply_watermark(request.activation, request.committed);
-  if (!request.chain.empty()) return forward_append(std::move(request), std::move(responder));
-  const Sequence end = append_entries(std::move(request.entries));
+  Sequence end = context_.replica.get_state().get_end();
+  for (LogEntry& entry : request.entries) {
+    if (entry.get_sequence() != end + 1) continue;
+    store.append_entry(request.pg, std::move(entry));
+    ++end;
+  }
   // The reply is safe even after a seal, because the seal reply includes every entry up to `end`.
   store.sync_changes([&store, end, responder = std::move(responder)] {
     responder.send_reply({end, store.get_usage().is_full});
   });
-}
-
-void ActiveMember::forward_append(AppendRequest request, Responder<AppendReply> responder) {
-  const Sequence end = append_entries(request.entries);
-  const Address successor = request.chain.front();
-  request.chain.erase(request.chain.begin());
-  // Receives the local result and the successor's, in either order.
-  const auto merge_reply = [first = std::make_shared<std::optional<AppendReply>>(),
-                            responder = std::move(responder)](const Result<AppendReply>& reply) {
-    if (!reply) return responder.send_result(reply);
-    if (const auto other = std::exchange(*first, *reply)) {
-      responder.send_reply({std::min(reply->durable_end, other->durable_end),
-                            reply->is_store_full || other->is_store_full});
-    }
-  };
-  context_.node.messenger.call(successor, request,
-                               {context_.node.options.peer_timeout, Channel::Bulk}, merge_reply);
-  Store& store = context_.node.store;
-  store.sync_changes(
-      [&store, end, merge_reply] { merge_reply(AppendReply{end, store.get_usage().is_full}); });
-}
-
-Sequence ActiveMember::append_entries(std::vector<LogEntry> entries) {
-  Sequence end = context_.replica.get_state().get_end();
-  for (LogEntry& entry : entries) {
-    if (entry.get_sequence() != end + 1) continue;
-    context_.node.store.append_entry(context_.get_pg(), std::move(entry));
-    ++end;
-  }
-  return end;
 }
 
 void ActiveMember::run_maintenance() {

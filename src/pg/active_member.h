@@ -32,10 +32,6 @@ class ActiveMember {
   void fail_requests();
 
  private:
-  void forward_append(AppendRequest request, Responder<AppendReply> responder);
-  // Skips entries that the log has and entries after a gap. Returns the end of the log.
-  Sequence append_entries(std::vector<LogEntry> entries);
-
   ActivationContext context_;
   bool is_writable_;
   ReadBarrier read_barrier_;

@@ -47,66 +47,26 @@ std::optional<NodeId> Replicator::find_full_member() {
 
 void Replicator::flush_entries() {
   is_flush_scheduled_ = false;
-  if (should_use_chain()) {
-    send_append_through_chain();
-  } else {
-    for (Follower& follower : followers_) send_append(follower);
-  }
+  for (Follower& follower : followers_) send_append(follower);
   node_.store.sync_changes(guard_.bind([this, end = context_.replica.get_state().get_end()] {
     local_durable_end_ = end;
     advance_watermark();
   }));
 }
 
-// A chain carries large objects, and only while every member needs the same entries.
-bool Replicator::should_use_chain() const {
-  const auto is_in_step = [&](const Follower& follower) {
-    return follower.has_replied && follower.sent_end == followers_.front().sent_end &&
-           (follower.in_flight_count == 0 || follower.channel == Channel::Bulk);
-  };
-  return followers_.size() > 1 && std::ranges::all_of(followers_, is_in_step) &&
-         choose_channel(make_append_request(followers_.front()).entries) == Channel::Bulk;
-}
-
-void Replicator::send_append_through_chain() {
-  RECKON_COUNT_EVENT("pg_append_chained");
-  AppendRequest request = make_append_request(followers_.front());
-  std::vector<std::pair<Follower*, SentAppend>> sends;
-  for (Follower& follower : followers_) {
-    if (!sends.empty()) request.chain.push_back(node_.get_address(follower.node_id));
-    sends.emplace_back(&follower, record_send(follower, request));
-  }
-  node_.messenger.call(
-      node_.get_address(followers_.front().node_id), request,
-      {node_.options.peer_timeout, Channel::Bulk},
-      guard_.bind([this, sends = std::move(sends)](const Result<AppendReply>& reply) {
-        if (has_error_code(reply, ErrorCode::Sealed)) return context_.seal_activation();
-        for (const auto& [follower, sent] : sends) handle_append_reply(*follower, sent, reply);
-      }));
-}
-
-AppendRequest Replicator::make_append_request(const Follower& follower) const {
+void Replicator::send_append(Follower& follower) {
   const ReplicaState& state = context_.replica.get_state();
   AppendRequest request{
       .pg = context_.get_pg(), .activation = context_.activation.id, .committed = state.committed};
   if (!follower.has_replied) request.record = context_.replica.get_record();
   request.entries.assign(state.pending.begin() + (follower.sent_end - state.committed),
                          state.pending.end());
-  return request;
-}
-
-Replicator::SentAppend Replicator::record_send(Follower& follower, const AppendRequest& request) {
-  const ReplicaState& state = context_.replica.get_state();
   follower.sent_end = state.get_end();
   follower.sent_watermark = state.committed;
   // Channels are not ordered with each other, so the channel changes only when it is idle.
   if (follower.in_flight_count++ == 0) follower.channel = choose_channel(request.entries);
-  return {follower.sent_end, follower.rewind_count, node_.scheduler.get_time()};
-}
 
-void Replicator::send_append(Follower& follower) {
-  const AppendRequest request = make_append_request(follower);
-  const SentAppend sent = record_send(follower, request);
+  const SentAppend sent{follower.sent_end, follower.rewind_count, node_.scheduler.get_time()};
   node_.messenger.call(node_.get_address(follower.node_id), request,
                        {node_.options.peer_timeout, follower.channel},
                        guard_.bind([this, &follower, sent](const Result<AppendReply>& reply) {

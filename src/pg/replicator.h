@@ -47,10 +47,6 @@ class Replicator {
   };
 
   void flush_entries();
-  bool should_use_chain() const;
-  void send_append_through_chain();
-  AppendRequest make_append_request(const Follower& follower) const;
-  SentAppend record_send(Follower& follower, const AppendRequest& request);
   void send_append(Follower& follower);
   void handle_append_reply(Follower& follower, const SentAppend& sent,
                            const Result<AppendReply>& reply);

@@ -53,8 +53,6 @@ struct AppendRequest {
   std::optional<PgRecord> record;
   Sequence committed = 0;
   std::vector<LogEntry> entries;
-  // The members to which the request is forwarded, in order. The reply covers them too.
-  std::vector<Address> chain;
 };
 
 // From an idle primary to a member.
