@@ -64,7 +64,7 @@ KeyHistory classify_operations(std::vector<Operation> operations) {
       history.unknown_writes.push_back(operation);
     }
     if (operation.outcome == Outcome::Unknown || operation.outcome == Outcome::Refused) continue;
-    if (operation.outcome == Outcome::Ok && is_write) {
+    if (operation.outcome == Outcome::Ok && is_write && !operation.is_unordered_write()) {
       history.write_indexes.push_back(history.definite_operations.size());
     }
     history.definite_operations.push_back(operation);

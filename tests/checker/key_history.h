@@ -11,7 +11,7 @@ struct KeyHistory {
   // Every operation that took effect, by start time. An unknown put whose value was read is here,
   // as a successful put that ends with the first such read.
   std::vector<Operation> definite_operations;
-  // The successful writes among them, by version.
+  // The successful writes among them, by version, except those with a placeholder.
   std::vector<size_t> write_indexes;
   // The other writes with an unknown outcome, by start time.
   std::vector<Operation> unknown_writes;

@@ -29,7 +29,8 @@ bool is_outcome_possible(const Operation& operation, const ObjectState& state) {
   if (operation.outcome == Outcome::NotFound) return !state.is_present;
   if (operation.outcome == Outcome::ConditionFailed) return !meets_condition(operation, state);
   if (operation.kind == Kind::Read) return state.version == operation.version;
-  return meets_condition(operation, state) && (operation.kind == Kind::Put || state.is_present);
+  return meets_condition(operation, state) &&
+         (operation.kind == Kind::Put || state.is_present || operation.is_unordered_write());
 }
 
 // Unknown writes without `if_version`. Those of one group are interchangeable once started.
@@ -74,16 +75,11 @@ class Search {
 
   void append_write(size_t write_index) {
     const Operation& write = operations_[write_index];
-    const ObjectState state =
-        write.kind == Kind::Put ? ObjectState{true, write.version} : ObjectState{};
     keep_prefixes([&](const Position& position) {
       return std::ranges::binary_search(position.candidate_indexes, write_index) &&
              is_outcome_possible(write, position.state);
     });
-    for (Prefix& prefix : prefixes_) {
-      std::erase(prefix.position.candidate_indexes, write_index);
-      prefix = change_state(std::move(prefix), state);
-    }
+    for (Prefix& prefix : prefixes_) prefix = apply_write(std::move(prefix), write_index);
     last_version_ = write.version;
     append_unknown_writes();
   }
@@ -93,6 +89,13 @@ class Search {
   }
 
  private:
+  Prefix apply_write(Prefix prefix, size_t write_index) const {
+    const Operation& write = operations_[write_index];
+    std::erase(prefix.position.candidate_indexes, write_index);
+    return change_state(std::move(prefix),
+                        write.kind == Kind::Put ? ObjectState{true, write.version} : ObjectState{});
+  }
+
   // Also appends every operation that only observes `state`: postponing one can never help.
   Prefix change_state(Prefix prefix, const ObjectState& state) const {
     Position& position = prefix.position;
@@ -113,7 +116,8 @@ class Search {
     return prefix;
   }
 
-  // Adds every extension by unknown writes, unless another prefix reaches its position with fewer.
+  // Adds every extension by unknown and unordered writes, unless another prefix reaches its
+  // position with fewer unknown writes.
   void append_unknown_writes() {
     std::map<Position, std::vector<Prefix>> best_prefixes;
     for (; !prefixes_.empty(); prefixes_.pop_front()) {
@@ -136,6 +140,12 @@ class Search {
 
   void enqueue_extensions(const Prefix& prefix) {
     const ObjectState& state = prefix.position.state;
+    for (const size_t index : prefix.position.candidate_indexes) {
+      const Operation& operation = operations_[index];
+      if (operation.is_unordered_write() && is_outcome_possible(operation, state)) {
+        prefixes_.push_back(apply_write(prefix, index));
+      }
+    }
     for (const Group group : {Put, state.is_present ? Delete : PutIfAbsent}) {
       const std::vector<uint64_t>& start_times = group_start_times_[group];
       const size_t used_count = prefix.used_counts[group];

@@ -15,6 +15,10 @@ enum class Kind : uint8_t { Read, Put, Delete };
 // A refused operation has no effect. An unknown one may take effect at any time after its start.
 enum class Outcome : uint8_t { Ok, NotFound, ConditionFailed, Refused, Unknown };
 
+// A history identifies a write whose version no reply showed, as through S3, by a placeholder from
+// this value up. Placeholders imply no order, and such a delete also succeeds on an absent key.
+inline constexpr uint64_t kFirstPlaceholderVersion = uint64_t{1} << 62;
+
 // One line of a history, without its key.
 struct Operation {
   Kind kind = Kind::Read;
@@ -29,6 +33,10 @@ struct Operation {
   uint64_t start_ns = 0;
   uint64_t end_ns = 0;
   uint64_t line_number = 0;
+
+  bool is_unordered_write() const {
+    return kind != Kind::Read && version >= kFirstPlaceholderVersion;
+  }
 };
 
 }  // namespace checker

@@ -31,6 +31,17 @@ def create_credentials(cluster, name, *options):
     return Credentials(key["access_key_id"], key["secret_access_key"])
 
 
+def create_s3_client(url, credentials, certificate_path=None):
+    """Returns a boto3 client that never retries."""
+    return boto3.client(
+        "s3", endpoint_url=url, region_name=REGION,
+        aws_access_key_id=credentials.access_key, aws_secret_access_key=credentials.secret_key,
+        verify=certificate_path and str(certificate_path),
+        config=Config(signature_version="s3v4", retries={"max_attempts": 0}, proxies={},
+                      s3={"addressing_style": "path"}, max_pool_connections=32),
+    )
+
+
 @contextmanager
 def expect_error(code):
     with pytest.raises(ClientError) as caught:
@@ -57,6 +68,7 @@ class Gateway:
         self.log_path = cluster.directory / "logs" / f"{name}.log"
         with self.log_path.open("w") as log:
             self.process = cluster.enter_context(start_process(
+                *cluster.get_command_prefix("load"),
                 RECKON, "gateway", "run", "--config", config_path, "--listen", self.address,
                 *(f"--set={setting}" for setting in settings), stderr=log,
             ))
@@ -68,15 +80,7 @@ class Gateway:
         return match and match[1]
 
     def create_client(self, credentials=None):
-        """Returns a boto3 client that never retries."""
-        credentials = credentials or self.credentials
-        return boto3.client(
-            "s3", endpoint_url=self.url, region_name=REGION,
-            aws_access_key_id=credentials.access_key, aws_secret_access_key=credentials.secret_key,
-            verify=self.certificate_path and str(self.certificate_path),
-            config=Config(signature_version="s3v4", retries={"max_attempts": 0}, proxies={},
-                          s3={"addressing_style": "path"}, max_pool_connections=32),
-        )
+        return create_s3_client(self.url, credentials or self.credentials, self.certificate_path)
 
     def sign_headers(self, method, target, headers=()):
         """Returns `headers` with a signature that, by default, does not cover the payload."""

@@ -1,0 +1,139 @@
+"""Records C++, Python and S3 clients on shared keys, and checks the record against the promises.
+
+Inject faults meanwhile by any means. After --duration or SIGTERM, every key is read back. Example:
+
+    reckon key create audit --read default --write default --json >audit-key.json
+    PYTHONPATH=tests:tests/cluster /usr/bin/python3 -m audit --config admin.toml \\
+        --gateway http://127.0.0.1:9000 --s3-key audit-key.json --output-directory /tmp/audit
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import signal
+import sys
+import time
+import uuid
+from pathlib import Path
+
+from audit import verification
+from audit.cpp_interface import CppInterface
+from audit.python_interface import PythonInterface
+from audit.recorder import Recorder, get_time_ns
+from audit.s3_interface import S3Interface
+from audit.workload import Workload
+from harness.processes import BUILD_DIRECTORY
+
+INTERFACES = {"cpp": CppInterface, "python": PythonInterface, "s3": S3Interface}
+READ_BACK_TIMEOUT_S = 300
+
+
+def read_s3_credentials(path):
+    key = json.loads(Path(path).read_text())
+    return key["access_key_id"], key["secret_access_key"]
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(
+        prog="audit", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--config", required=True, help="client configuration file")
+    parser.add_argument("--gateway", required=True, nargs="+", metavar="URL")
+    parser.add_argument("--s3-key", required=True, type=read_s3_credentials, dest="s3_credentials",
+                        metavar="FILE", help="output of `reckon key create --json`")
+    parser.add_argument("--output-directory", required=True, type=Path, help="must not exist")
+    parser.add_argument("--build-directory", type=Path, default=BUILD_DIRECTORY)
+    parser.add_argument("--pool", default="default")
+    parser.add_argument("--prefix", default=f"audit-{uuid.uuid4().hex[:8]}/", help="must be unused")
+    parser.add_argument("--clients", type=int, default=6, help="processes for each interface")
+    parser.add_argument("--duration", type=float, default=60, help="seconds of load")
+    parser.add_argument("--timeout", type=float, default=2, help="seconds for a C++ or Python call")
+    return parser.parse_args()
+
+
+def run_client(options, phase_name, index, run_phase):
+    interface_name = list(INTERFACES)[index % len(INTERFACES)]
+    name = f"client-{phase_name}-{index}-{interface_name}"
+    with (options.output_directory / f"{name}.jsonl").open("w") as history_file:
+        interface = INTERFACES[interface_name](options)
+        recorder = Recorder(interface, history_file, {"client": name, "interface": interface_name})
+        run_phase(Workload(recorder, options.prefix), index)
+
+
+def start_clients(options, phase_name, run_phase):
+    """Calls `run_phase(workload, index)` in a process for each client."""
+    processes = [
+        multiprocessing.get_context("fork").Process(
+            target=run_client, args=(options, phase_name, index, run_phase), daemon=True
+        )
+        for index in range(options.clients * len(INTERFACES))
+    ]
+    for process in processes:
+        process.start()
+    return processes
+
+
+def join_clients(processes, timeout_s):
+    for process in processes:
+        process.join(timeout_s + verification.MAX_CALL_DURATION_S)
+        if process.exitcode != 0:
+            sys.exit(f"violation: a client hung or crashed: {process}")
+
+
+def run_load(options):
+    stop_event = multiprocessing.Event()
+    parent_pid = os.getpid()
+
+    def run_phase(workload, index):
+        is_read_only = index // len(INTERFACES) % 3 == 2
+        while not stop_event.is_set() and os.getppid() == parent_pid:
+            workload.run_random_call(is_read_only)
+
+    processes = start_clients(options, "load", run_phase)
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    signal.sigtimedwait([signal.SIGTERM], options.duration)
+    signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+    stop_event.set()
+    join_clients(processes, timeout_s=0)
+
+
+def read_back_keys(options):
+    """Lists the prefix through each interface, and gets each key through one."""
+    keys = verification.list_written_keys(verification.read_records(options.output_directory))
+    deadline = time.monotonic() + READ_BACK_TIMEOUT_S
+
+    def retry_read(call, *arguments):
+        while time.monotonic() < deadline and call(*arguments)["result"] not in ("ok", "not_found"):
+            time.sleep(0.1)
+
+    def run_phase(workload, index):
+        if index < len(INTERFACES):
+            retry_read(workload.recorder.list_objects, options.prefix, 1000)
+        for key in keys[index::options.clients * len(INTERFACES)]:
+            retry_read(workload.recorder.get_object, key, "blocking")
+
+    join_clients(start_clients(options, "final", run_phase), READ_BACK_TIMEOUT_S)
+
+
+def main():
+    options = parse_options()
+    options.output_directory.mkdir(parents=True)
+    run_load(options)
+    load_end_ns = get_time_ns()
+    read_back_keys(options)
+
+    records = verification.read_records(options.output_directory)
+    violations = verification.find_violations(records, load_end_ns, options)
+    for (interface, op), counts in sorted(verification.count_results(records).items()):
+        print(f"{interface:7}{op:7}",
+              *(f"{name}={count}" for name, count in sorted(counts.items())))
+        if not counts["ok"]:
+            violations.append(f"no {op} succeeded through {interface}")
+    if violations:
+        sys.exit("\n".join(f"violation: {violation}" for violation in violations))
+    print(f"no violation in {len(records)} calls")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,104 @@
+"""The S3 gateways, through boto3. Each call goes to a random gateway and is never retried."""
+
+import random
+from contextlib import contextmanager
+
+from botocore import exceptions
+from botocore.credentials import Credentials
+
+from audit.values import CallError, Stat, WrongAnswer
+from harness.gateway import create_s3_client
+
+# A 503 promises that the request had no effect. A range past the end (416) shows no object.
+RESULTS = {404: "not_found", 409: "refused", 412: "condition_failed", 416: "refused",
+           500: "unknown", 503: "refused", 507: "refused"}
+
+
+@contextmanager
+def translate_errors():
+    try:
+        yield
+    except exceptions.ClientError as error:
+        status = error.response["ResponseMetadata"]["HTTPStatusCode"]
+        code = error.response["Error"]["Code"]
+        if status not in RESULTS or code in ("NoSuchBucket", "NoSuchUpload"):
+            raise WrongAnswer(str(error)) from error
+        raise CallError(RESULTS[status], str(error)) from error
+    except exceptions.ConnectionError as error:
+        raise CallError("refused", str(error)) from error
+    except (exceptions.HTTPClientError, exceptions.IncompleteReadError) as error:
+        raise CallError("unknown", str(error)) from error
+
+
+def parse_stat(response):
+    size = response.get("ContentRange", "").partition("/")[2] or response["ContentLength"]
+    return Stat(response["ETag"].strip('"'), int(size), response["Metadata"])
+
+
+@contextmanager
+def apply_condition(client, condition):
+    """Debian's boto3 predates the parameters for conditional writes."""
+    def add_headers(request, **_):
+        if condition.if_absent:
+            request.headers["If-None-Match"] = "*"
+        if condition.expected_stat:
+            request.headers["If-Match"] = f'"{condition.expected_stat.tag}"'
+
+    client.meta.events.register("before-sign.s3", add_headers)
+    try:
+        yield
+    finally:
+        client.meta.events.unregister("before-sign.s3", add_headers)
+
+
+class S3Interface:
+    GET_VARIANTS = ["blocking"]
+    PUT_VARIANTS = ["blocking", "s3_multipart"]
+    HAS_VERSIONS = False
+    epoch = 0
+
+    def __init__(self, options):
+        credentials = Credentials(*options.s3_credentials)
+        self.clients = [create_s3_client(url, credentials) for url in options.gateway]
+        self.bucket = options.pool
+
+    @translate_errors()
+    def put_object(self, key, value, condition):
+        client = random.choice(self.clients)
+        path = {"Bucket": self.bucket, "Key": key}
+        if value.variant == "blocking":
+            with apply_condition(client, condition):
+                client.put_object(**path, Body=value.content, Metadata=value.metadata)
+            return
+        upload = client.create_multipart_upload(**path, Metadata=value.metadata)
+        path["UploadId"] = upload["UploadId"]
+        part = random.choice(self.clients).upload_part(**path, PartNumber=1, Body=value.content)
+        with apply_condition(client, condition):
+            client.complete_multipart_upload(
+                **path, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+            )
+
+    @translate_errors()
+    def get_object(self, key, variant, offset, length):
+        options = {"Range": f"bytes={offset}-{offset + length - 1}"} if length else {}
+        response = random.choice(self.clients).get_object(Bucket=self.bucket, Key=key, **options)
+        return parse_stat(response), response["Body"].read()
+
+    @translate_errors()
+    def stat_object(self, key):
+        return parse_stat(random.choice(self.clients).head_object(Bucket=self.bucket, Key=key))
+
+    @translate_errors()
+    def delete_object(self, key, condition):
+        client = random.choice(self.clients)
+        with apply_condition(client, condition):
+            client.delete_object(Bucket=self.bucket, Key=key)
+
+    @translate_errors()
+    def list_objects(self, prefix, page_size):
+        operation = random.choice(["list_objects", "list_objects_v2"])
+        pages = random.choice(self.clients).get_paginator(operation).paginate(
+            Bucket=self.bucket, Prefix=prefix, MaxKeys=page_size
+        )
+        return [(entry["Key"], Stat(entry["ETag"].strip('"'), entry["Size"]))
+                for page in pages for entry in page.get("Contents", [])]
