@@ -12,36 +12,48 @@ namespace {
 
 constexpr size_t kReadSize = kMiB;
 
+struct Batch {
+  // Ends with the EndBatch record.
+  std::vector<LocatedRecord> records;
+  // The records whose data is invalid. It is left empty.
+  std::vector<size_t> corrupt_indexes;
+
+  LogPosition get_end() const { return records.back().get_next_position(); }
+};
+
 // Reads the log sequentially, with blocking calls.
 class BatchReader {
  public:
   explicit BatchReader(const StoreState& state) : state_(state) {}
 
-  // Returns the records of the batch at `position`, or none if any of them is invalid.
-  Result<std::vector<LocatedRecord>> read_batch(LogPosition position) {
-    std::vector<LocatedRecord> records;
+  // Returns no records if any header in the batch at `position` is invalid.
+  Result<Batch> read_batch(LogPosition position) {
+    Batch batch;
     do {
-      auto record = read_record(position);
-      RECKON_RETURN_IF_ERROR(record);
-      if (!*record) {
-        if (!records.empty()) RECKON_COUNT_EVENT("store_incomplete_batch_discarded");
-        return std::vector<LocatedRecord>();
+      const Result<Bytes> contents = read_record_contents(position);
+      RECKON_RETURN_IF_ERROR(contents);
+      auto record = state_.codec.decode_record(*contents, position);
+      if (!record) {
+        record = state_.codec.decode_header(*contents, position);
+        batch.corrupt_indexes.push_back(batch.records.size());
       }
-      position = records.emplace_back(std::move(**record)).get_next_position();
-    } while (!std::holds_alternative<log_record::EndBatch>(records.back().record));
-    return records;
+      if (!record) {
+        if (!batch.records.empty()) RECKON_COUNT_EVENT("store_incomplete_batch_discarded");
+        return Batch();
+      }
+      position = batch.records.emplace_back(std::move(*record)).get_next_position();
+    } while (!std::holds_alternative<log_record::EndBatch>(batch.records.back().record));
+    return batch;
   }
 
-  // Returns nothing if there is no valid record at `position`.
-  Result<std::optional<LocatedRecord>> read_record(LogPosition position) {
+  // Returns the unverified bytes of the record at `position`, or none if its sizes are invalid.
+  Result<Bytes> read_record_contents(LogPosition position) {
     const auto prefix = read_range(position, kRecordPrefixSize);
     RECKON_RETURN_IF_ERROR(prefix);
     const auto location = RecordCodec::decode_location(*prefix, position);
-    if (!location) return std::nullopt;
-    const auto contents = read_range(position, location->get_size());
-    RECKON_RETURN_IF_ERROR(contents);
+    if (!location) return Bytes();
     // A copy, because a pending entry would otherwise keep the whole window in memory.
-    return state_.codec.decode_record(Bytes::copy_from(*contents), position);
+    return read_range(position, location->get_size()).map(Bytes::copy_from);
   }
 
  private:
@@ -81,7 +93,8 @@ Result<ReplayStart> load_checkpoint(StoreState& state, BatchReader& reader) {
   state.objects.restore_state(std::move(checkpoint->objects));
   state.scrub = std::move(checkpoint->scrub);
   const auto read_entry = [&](const RecordLocation& location) -> std::optional<LogEntry> {
-    auto record = reader.read_record(location.position).value_or(std::nullopt);
+    const Bytes contents = reader.read_record_contents(location.position).value_or(Bytes());
+    auto record = state.codec.decode_record(contents, location.position);
     LogEntry* const entry = record ? find_record_entry(record->record) : nullptr;
     if (entry == nullptr) return std::nullopt;
     return std::move(*entry);
@@ -90,16 +103,71 @@ Result<ReplayStart> load_checkpoint(StoreState& state, BatchReader& reader) {
                      state.replicas.restore_state(checkpoint->replicas, read_entry)};
 }
 
+// Returns the sequence number through which `record` leaves its pg no pending entry.
+Sequence get_resolved_end(const LogRecord& record) {
+  if (const auto* commit = std::get_if<log_record::CommitEntries>(&record)) return commit->through;
+  const bool resolves_all = std::holds_alternative<log_record::DiscardPending>(record) ||
+                            std::holds_alternative<log_record::InstallStage>(record) ||
+                            std::holds_alternative<log_record::DropPg>(record);
+  return resolves_all ? std::numeric_limits<Sequence>::max() : 0;
+}
+
+// Returns how far replay may go from the batch at `start`, which has corrupt data. Such data is not
+// a torn write if another batch follows, because batches are written one at a time. It also must
+// not belong to an entry that is still pending or staged there, which peering would copy.
+Result<LogPosition> find_replay_limit(BatchReader& reader, LogPosition start) {
+  LogPosition limit = start;
+  std::map<PgId, Sequence> last_corrupt_entries;
+  for (LogPosition position = start;;) {
+    const Result<Batch> batch = reader.read_batch(position);
+    RECKON_RETURN_IF_ERROR(batch);
+    if (batch->records.empty()) return limit;
+    for (size_t index = 0; index < batch->records.size(); ++index) {
+      const LogRecord& record = batch->records[index].record;
+      std::erase_if(last_corrupt_entries, [&](const auto& entry) {
+        return find_record_pg(record) == entry.first && get_resolved_end(record) >= entry.second;
+      });
+      if (!std::ranges::binary_search(batch->corrupt_indexes, index)) continue;
+      if (std::holds_alternative<log_record::StageEntry>(record)) return limit;
+      if (const auto* append = std::get_if<log_record::AppendEntry>(&record)) {
+        last_corrupt_entries[append->pg] = append->entry.get_sequence();
+      }
+    }
+    position = batch->get_end();
+    if (batch->corrupt_indexes.empty() && last_corrupt_entries.empty()) limit = position;
+  }
+}
+
+// Schedules the repair of those of `records` that are still the current version of their key.
+void mark_corrupt_records(ObjectIndex& objects, std::vector<LocatedRecord> records) {
+  for (auto& [record, location] : records) {
+    RECKON_COUNT_EVENT("store_corrupt_data_replayed");
+    const PgId pg = *find_record_pg(record);
+    const std::string& key = find_record_object(record)->key;
+    const auto row = objects.find_row(pg, key);
+    if (row && row->location == location) objects.mark_corrupt(pg, key);
+  }
+}
+
 Result<LogEnd> replay_log(StoreState& state, BatchReader& reader, const ReplayStart& start) {
   LogEnd end{start.position};
+  std::optional<LogPosition> limit;
+  std::vector<LocatedRecord> corrupt_records;
   while (true) {
     RECKON_RETURN_IF_ERROR(state.index->get_status());
-    auto batch = reader.read_batch(end.position);
+    Result<Batch> batch = reader.read_batch(end.position);
     RECKON_RETURN_IF_ERROR(batch);
-    if (batch->empty()) return end;
-    end.position = batch->back().get_next_position();
-    batch->pop_back();
-    for (auto& [record, location] : *batch) {
+    if (!batch->corrupt_indexes.empty() && !limit) {
+      const Result<LogPosition> found_limit = find_replay_limit(reader, end.position);
+      RECKON_RETURN_IF_ERROR(found_limit);
+      limit = *found_limit;
+    }
+    if (batch->records.empty() || end.position == limit) break;
+    for (const size_t index : batch->corrupt_indexes)
+      corrupt_records.push_back(batch->records[index]);
+    end.position = batch->get_end();
+    batch->records.pop_back();
+    for (auto& [record, location] : batch->records) {
       ++end.length.record_count;
       end.length.byte_count += location.get_size();
       const auto pg = find_record_pg(record);
@@ -107,6 +175,8 @@ Result<LogEnd> replay_log(StoreState& state, BatchReader& reader, const ReplaySt
       state.replicas.apply_record(std::move(record), location);
     }
   }
+  mark_corrupt_records(state.objects, std::move(corrupt_records));
+  return end;
 }
 
 // Files are created in order, so a gap means that the index is older than the log or that a file

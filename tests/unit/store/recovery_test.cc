@@ -69,7 +69,7 @@ TEST_F(StoreRecoveryTest, TruncatesAtAnInvalidRecordAndNeverReplaysWhatFollowedI
     objects.push_back(put_object(fmt::format("old{:02}", index), 700));
     sync_changes();
   }
-  corrupt_data(objects[1]);
+  corrupt_text(objects[1].key);
   ASSERT_TRUE(restart_store());
   EXPECT_THAT(get_store().get_replica(kTestPg).claims.ranges,
               testing::ElementsAre(SequenceRange{0, 1}));
@@ -82,6 +82,43 @@ TEST_F(StoreRecoveryTest, TruncatesAtAnInvalidRecordAndNeverReplaysWhatFollowedI
     ASSERT_TRUE(restart_store());
     ASSERT_EQ(get_store().get_replica(kTestPg).get_end(), sequence);
   }
+}
+
+TEST_F(StoreRecoveryTest, KeepsTheLogAfterACommittedObjectWithCorruptData) {
+  const StoredObject corrupt_object = put_object("a", 700);
+  sync_changes();
+  const StoredObject later_object = put_object("b", 700);
+  sync_changes();
+  corrupt_data(corrupt_object);
+  ASSERT_TRUE(restart_store());
+  EXPECT_EQ(get_store().get_statistics().corrupt_object_count, 1);
+  EXPECT_TRUE(has_error_code(read_object(kTestPg, corrupt_object.key), ErrorCode::Corrupt));
+  EXPECT_TRUE(has_object(later_object));
+}
+
+TEST_F(StoreRecoveryTest, TruncatesAtAPendingEntryWithCorruptData) {
+  std::vector<LogEntry> entries;
+  for (Sequence sequence = 1; sequence <= 3; ++sequence) {
+    entries.push_back(make_test_entry(make_test_object("a", sequence, 100)));
+    get_store().append_entry(kTestPg, entries.back());
+    sync_changes();
+  }
+  get_store().commit_entries(kTestPg, 1);
+  sync_changes();
+  corrupt_data(entries[1].object);
+  ASSERT_TRUE(restart_store());
+  EXPECT_THAT(get_store().get_replica(kTestPg).pending, testing::ElementsAre(entries[0]));
+}
+
+TEST_F(StoreRecoveryTest, TruncatesAtACopyWithCorruptDataInTheLastBatch) {
+  const StoredObject object = make_test_object("a", 1, 100);
+  get_store().insert_copy(kTestPg, object);
+  get_store().add_claim(kTestPg, {0, 1});
+  sync_changes();
+  corrupt_data(object);
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(get_store().get_replica(kTestPg).claims.is_empty());
+  EXPECT_FALSE(get_store().find_object(kTestPg, object.key).exists());
 }
 
 TEST_F(StoreRecoveryTest, RollsBackOnlyThePgWithAnUnreadablePendingEntry) {
