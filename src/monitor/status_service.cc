@@ -200,6 +200,7 @@ std::vector<std::string> StatusService::list_node_warnings(const ClusterMap& map
     } else {
       const NodeReport& report = detector.find_heartbeat(node.id)->report;
       if (report.usage.is_full) add_condition("full and refusing puts");
+      if (report.has_corrupt_objects) add_condition("holding corrupt objects that await repair");
       if (report.is_disk_stalled) add_condition("reporting a stalled disk");
     }
   }

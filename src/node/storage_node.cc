@@ -81,6 +81,7 @@ HeartbeatRequest StorageNode::build_heartbeat() {
   NodeReport report{.usage = {usage.capacity_bytes, usage.used_bytes, usage.live_bytes,
                               usage.object_count, usage.is_full},
                     .is_disk_stalled = is_disk_stalled(),
+                    .has_corrupt_objects = store_.get_statistics().corrupt_object_count > 0,
                     .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time())};
   if (pg_host_) report.peering_pgs = pg_host_->list_peering_pgs();
   return {.cluster_id = options_.cluster_id,
