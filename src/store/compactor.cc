@@ -32,7 +32,8 @@ Compactor::Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log,
       log_(log),
       checkpointer_(checkpointer),
       scrubber_(scrubber),
-      task_(scheduler, [this] { return compact_segments(); }) {}
+      task_(scheduler, [this] { return compact_segments(); }),
+      removal_task_(scheduler, [this] { return remove_unused_segments(); }) {}
 
 Task<void> Compactor::compact_segments() {
   credit_bytes_ = 0;
@@ -42,6 +43,18 @@ Task<void> Compactor::compact_segments() {
   co_await sleep_for(scheduler_, kCheckInterval);
   // A segment becomes reclaimable only when its last write completes.
   if (log_.get_write_delay() > 0s || log_.get_active_segment() > active_segment) request_check();
+}
+
+Task<void> Compactor::remove_unused_segments() {
+  co_await checkpointer_.wait_for_checkpoint();
+  // A log that has shrunk would otherwise keep two large segments until writes fill them.
+  while (!state_.segments.get_usage().is_full &&
+         state_.segments.is_oversized(log_.get_active_segment())) {
+    RECKON_COUNT_EVENT("store_oversized_segment_ended");
+    log_.end_segment();
+    co_await log_.sync_records();
+    request_check();
+  }
 }
 
 std::optional<SegmentNumber> Compactor::choose_segment() {
@@ -68,7 +81,7 @@ std::optional<SegmentNumber> Compactor::choose_segment() {
       usage.is_full ? 0
                     : usage.live_bytes / kGarbageDivisor +
                           kToleratedSegmentCount * state_.options.min_segment_bytes;
-  if (unused_bytes > tolerated_bytes / kGarbageDivisor) checkpointer_.request_checkpoint();
+  if (unused_bytes > tolerated_bytes / kGarbageDivisor) removal_task_.request_run();
   return garbage_bytes > tolerated_bytes ? emptiest : std::nullopt;
 }
 

@@ -25,6 +25,7 @@ class Compactor {
   };
 
   Task<void> compact_segments();
+  Task<void> remove_unused_segments();
   std::optional<SegmentNumber> choose_segment();
   Task<void> compact_segment(SegmentNumber number);
   Task<void> pace_step(uint64_t scanned_bytes);
@@ -46,6 +47,7 @@ class Compactor {
   uint64_t credit_bytes_ = 0;
   uint64_t credited_log_bytes_ = 0;
   OnDemandTask task_;
+  OnDemandTask removal_task_;
 };
 
 }  // namespace reckon

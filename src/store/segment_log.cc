@@ -66,11 +66,22 @@ RecordLocation SegmentLog::encode_record(const LogRecord& record, std::string_vi
 }
 
 LogPosition SegmentLog::end_batch() {
-  if (buffer_.empty()) return buffer_position_;
+  if (!buffer_.empty()) enqueue_batch(/*must_end_segment=*/false);
+  return buffer_position_;
+}
+
+void SegmentLog::end_segment() {
+  // A batch is written only if it counts a record.
+  ++length_.record_count;
+  enqueue_batch(/*must_end_segment=*/true);
+}
+
+void SegmentLog::enqueue_batch(bool must_end_segment) {
   const auto [segment, offset] = buffer_position_;
   const uint16_t alignment = has_large_object_ ? File::kPageSize : kSectorSize;
   LocatedRecord end{log_record::EndBatch{
-      alignment, offset + buffer_.size() + alignment >= segments_.reserve_segment(segment)}};
+      alignment, must_end_segment ||
+                     offset + buffer_.size() + alignment >= segments_.reserve_segment(segment)}};
   end.location = encode_record(end.record, {});
   buffer_.append((alignment - (offset + buffer_.size()) % alignment) % alignment, '\0');
   segments_.extend_segment(segment, offset + buffer_.size());
@@ -80,7 +91,6 @@ LogPosition SegmentLog::end_batch() {
   batches_.push_back({buffer_position_, std::make_shared<Buffer>(std::exchange(buffer_, {})),
                       length_.record_count, std::exchange(has_large_object_, false)});
   buffer_position_ = end.get_next_position();
-  return buffer_position_;
 }
 
 void SegmentLog::request_write() {

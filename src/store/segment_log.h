@@ -38,6 +38,8 @@ class SegmentLog {
 
   // Ends the current batch, and returns the position of the next record.
   LogPosition end_batch();
+  // Continues the log in the next segment.
+  void end_segment();
   // The segments before this one are complete and durable.
   SegmentNumber get_active_segment() const;
   LogLength get_length() const { return length_; }
@@ -66,6 +68,7 @@ class SegmentLog {
 
   RecordLocation encode_record(const LogRecord& record, std::string_view data);
   std::optional<Bytes> find_buffered_range(LogPosition position, size_t size) const;
+  void enqueue_batch(bool must_end_segment);
   Task<void> write_next_batch();
   Task<void> write_batch(const Batch& batch);
   Task<void> create_files();

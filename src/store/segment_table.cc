@@ -10,6 +10,7 @@ namespace {
 
 // A new segment has this fraction of the size of the log.
 constexpr uint64_t kSegmentSizeDivisor = 32;
+constexpr uint64_t kOversizeFactor = 3;
 // One for accepted puts and deletes, one for the output of compaction, and one that is
 // preallocated.
 constexpr uint64_t kReservedSegmentCount = 3;
@@ -143,6 +144,12 @@ StoreUsage SegmentTable::get_usage() const {
           .used_bytes = used_bytes,
           .live_bytes = live_bytes_,
           .is_full = used_bytes + reserve_bytes > capacity_bytes_};
+}
+
+bool SegmentTable::is_oversized(SegmentNumber number) const {
+  const auto position = segments_.find(number);
+  return position != segments_.end() &&
+         position->second.size_bytes > kOversizeFactor * choose_segment_size();
 }
 
 uint64_t SegmentTable::choose_segment_size() const {

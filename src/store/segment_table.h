@@ -53,6 +53,8 @@ class SegmentTable {
   void add_live_bytes(SegmentNumber number, int64_t byte_count);
   // Leaves `object_count` at zero.
   StoreUsage get_usage() const;
+  // Returns whether the segment got its size when the log was several times larger.
+  bool is_oversized(SegmentNumber number) const;
   // Starts a measurement of the free disk space, unless one is recent.
   void request_space_measurement() { space_monitor_.request_run(); }
 

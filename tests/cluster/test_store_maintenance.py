@@ -1,0 +1,85 @@
+"""Repair and compaction with real files and the RocksDB index, which the simulator does not run."""
+
+import mmap
+import os
+
+from harness.processes import wait_until
+
+MIB = 1 << 20
+
+
+def put_objects(cluster, sizes):
+    contents = {f"key-{index}": os.urandom(size) for index, size in enumerate(sizes)}
+    for key, content in contents.items():
+        cluster.put_object(key, content)
+    return contents
+
+
+def check_objects(cluster, contents):
+    assert [key for key, content in contents.items() if cluster.get_object(key) != content] == []
+
+
+def list_segments(cluster, node):
+    return list(cluster.get_data_directory(node).glob("segment-*"))
+
+
+def corrupt_content(cluster, nodes, content):
+    """Changes one byte near the end of `content` on each of `nodes`."""
+    for node in nodes:
+        changed_count = 0
+        for path in list_segments(cluster, node):
+            with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as segment:
+                if (offset := segment.find(content[-16:])) >= 0:
+                    segment[offset] ^= 0xFF
+                    changed_count += 1
+        assert changed_count > 0
+
+
+def replace_disks(cluster, nodes):
+    cluster.kill_daemons(nodes)
+    cluster.wipe_directories(nodes)
+    cluster.start_daemons(nodes)
+
+
+def test_scrub_repairs_objects_that_no_client_reads(start_cluster):
+    cluster = start_cluster("--set", "store.scrub_interval=1s", node_count=3)
+    contents = put_objects(cluster, [100, 40_000, MIB, 3 * MIB])
+    for content in contents.values():
+        corrupt_content(cluster, cluster.nodes[:1], content)
+    wait_until(lambda: cluster.read_metric(cluster.nodes[0], "pg_object_repaired") >= len(contents),
+               "the repairs")
+    replace_disks(cluster, cluster.nodes[1:])
+    cluster.wait_until_healthy()
+    check_objects(cluster, contents)
+
+
+def test_object_that_is_corrupt_everywhere_is_reported_and_loses_no_other(start_cluster):
+    cluster = start_cluster(node_count=3)
+    contents = put_objects(cluster, [1000] * 20)
+    cluster.kill_daemons(cluster.nodes)
+    corrupt_content(cluster, cluster.nodes, contents.pop("key-5"))
+    cluster.start_daemons(cluster.nodes)
+
+    check_objects(cluster, contents)
+    failure = cluster.run_cli("get", "default/key-5", "-", "--timeout=60s", expected_exit_code=1)
+    assert b"corrupt" in failure.stderr
+    cluster.wait_for_status(lambda status: "corrupt objects" in str(status["warnings"]),
+                            "a warning about corrupt objects")
+    cluster.run_cli("delete", "default/key-5", "--timeout=60s")
+    cluster.wait_until_healthy()
+
+
+def test_disk_use_follows_the_live_data_after_ten_overwrites(start_cluster):
+    cluster = start_cluster(node_count=3)
+    sizes = [300_000, MIB, 9 * MIB] * 4
+    for _ in range(11):
+        contents = put_objects(cluster, sizes)
+    cluster.wait_for_status(
+        lambda status: status["usage"]["used_bytes"] <= 1.5 * sum(sizes) * len(cluster.nodes),
+        "compaction",
+    )
+    cluster.kill_daemons(cluster.nodes)
+    segment_bytes = sum(path.stat().st_size for path in list_segments(cluster, cluster.nodes[0]))
+    assert segment_bytes <= 1.5 * sum(sizes)
+    cluster.start_daemons(cluster.nodes)
+    check_objects(cluster, contents)
