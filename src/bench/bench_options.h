@@ -26,6 +26,9 @@ struct BenchOptions {
   Duration timeout = 10s;
 
   bool skips_preload = false;
+  // This process preloads the objects whose index modulo `preload_shard_count` is `preload_shard`.
+  size_t preload_shard = 0;
+  size_t preload_shard_count = 1;
   // The timed phase starts no earlier than this.
   WallTime start_time;
   std::optional<OutputFile> history_file;

@@ -46,9 +46,11 @@ Result<void> Worker::fetch_maps() {
 }
 
 Result<void> Worker::preload_objects() {
-  ScanPhase phase(generator_, OperationKind::Put,
-                  {get_key_share(KeyClass::Preloaded, key_states_.preloaded.size())},
-                  limit_concurrency(kScanConcurrency), options_.timeout);
+  KeySequence keys = get_key_share(KeyClass::Preloaded, key_states_.preloaded.size());
+  keys.next_index = keys.next_index * options_.preload_shard_count + options_.preload_shard;
+  keys.stride *= options_.preload_shard_count;
+  ScanPhase phase(generator_, OperationKind::Put, {keys}, limit_concurrency(kScanConcurrency),
+                  options_.timeout);
   RECKON_RETURN_IF_ERROR(run_phase(phase));
   return phase.get_result();
 }

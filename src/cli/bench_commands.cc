@@ -153,6 +153,13 @@ Result<BenchOptions> make_bench_options(const BenchArguments& arguments) {
                       "raise `ulimit -n`",
                       options.connection_pool_count, limit);
   }
+  const bool reads_objects = options.duration > 0s || arguments.has_final_read;
+  if (options.preload_shard >= options.preload_shard_count ||
+      (options.preload_shard_count > 1 && reads_objects)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "--preload-shard must be below --preload-shards, and a partial preload needs "
+                      "--duration 0s and no --final-read");
+  }
   const auto history_file = create_optional_file(arguments.history_path);
   RECKON_RETURN_IF_ERROR(history_file);
   options.history_file = *history_file;
@@ -227,6 +234,10 @@ void add_workload_options(Command command, BenchArguments& arguments) {
                      "Key prefix; processes with the same one share keys (default: random)");
   command.add_flag("--skip-preload", arguments.options.skips_preload,
                    "Use the objects of an earlier run with the same --prefix");
+  command.add_option("--preload-shards", arguments.options.preload_shard_count,
+                     "Number of processes that share the preload");
+  command.add_option("--preload-shard", arguments.options.preload_shard,
+                     "Index of this process among them; requires --duration 0s");
   command.add_flag("--final-read", arguments.has_final_read,
                    "Afterwards, read back every written key");
 }
