@@ -36,3 +36,9 @@ One run of `benchmarks.gateway.compare` on 8 of those shared cores, before that 
   before a multipart copy. GetObjectTagging now returns the empty set, which is true.
 - ffmpeg does not wait for the response to a chunked PUT. So a connection executes pipelined requests
   strictly in order, and finishes those that it has received even if the client has gone.
+
+## A thread without a map
+
+Each thread's client first fetched its map lazily. With every monitor down, a thread that had served no
+request then answered 503 while the others served. The test missed this twice: it used one connection,
+and it left one monitor alive, which still hands out maps. Threads now fetch the map when they start.

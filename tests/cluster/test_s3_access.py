@@ -159,7 +159,7 @@ def test_gateway_serves_without_monitors_but_not_without_nodes(cluster, gateway,
         return gateway.send_request("GET", "/health", address=gateway.metrics_address).status
 
     s3.put_object(**OBJECT, Body=b"before")
-    cluster.kill_daemons(cluster.monitors[1:])
+    cluster.kill_daemons(cluster.monitors)
     wait_until(lambda: "cannot fetch the keys" in gateway.log_path.read_text(), "a failed poll")
     s3.put_object(**OBJECT, Body=b"after")
     # Each connection goes to the next thread.
