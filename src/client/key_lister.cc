@@ -29,7 +29,11 @@ class PageBuilder {
       for (Request& request : send_requests()) handle_reply(request, co_await request.reply);
       if (const std::optional<Error> error = find_final_error()) co_return tl::unexpected(*error);
       prune_cursors();
-      if (!error_) continue;
+      if (!error_) {
+        // A page may have to pass millions of tombstones, and a new call would start again.
+        schedule_.restart_timeout();
+        continue;
+      }
       RECKON_COUNT_EVENT("client_list_retry");
       if (error_->code == ErrorCode::Timeout) request_timeout_ *= 2;
       session_.map_tracker.poll_map();

@@ -19,6 +19,12 @@ class RetrySchedule {
   Duration get_remaining_time() const { return get_deadline() - context_.scheduler.get_time(); }
   bool has_expired() const { return get_remaining_time() <= 0s; }
 
+  // Gives an operation that has made progress its whole timeout again.
+  void restart_timeout() {
+    const MonotonicTime time = context_.scheduler.get_time();
+    deadline_ += time - std::exchange(start_time_, time);
+  }
+
   // Short while a failover is likely to be in progress, and longer in an outage. Never ends after
   // the deadline.
   Duration get_next_delay() {

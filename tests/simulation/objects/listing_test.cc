@@ -131,6 +131,18 @@ TEST_F(ListingTest, PageCostsOneRequestPerNodeAndFewExtraRows) {
   }
 }
 
+TEST_F(ListingTest, ScanOfManyTombstonesMayTakeLongerThanTheTimeout) {
+  for (int index = 0; index < 8000; ++index) {
+    ASSERT_TRUE(put_data(std::to_string(index), ""));
+    ASSERT_TRUE(remove_key(std::to_string(index)));
+  }
+  put_key("last");
+  const MonotonicTime start_time = router.get_context().scheduler.get_time();
+  ASSERT_EQ(list_all_pages({}), compute_expected_listing({}));
+  const Duration scan_duration = router.get_context().scheduler.get_time() - start_time;
+  EXPECT_EQ(list_all_pages({.timeout = scan_duration / 2}), compute_expected_listing({}));
+}
+
 TEST_F(ListingTest, ContinuesWhenANodeIsKilledOrPaused) {
   change_random_keys(300);
   cluster.get_node(NodeId{0}).crash();
