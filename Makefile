@@ -3,6 +3,7 @@ CMAKE_OPTIONS ?=
 CTEST_OPTIONS ?=
 PYTEST_OPTIONS ?=
 SEED_COUNT ?= 10000
+FUZZ_RUN_COUNT ?= 200000
 JOB_COUNT ?= $(shell nproc)
 
 # Debian's interpreter, which sees the python3-* packages.
@@ -11,7 +12,8 @@ CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAK
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 
-.PHONY: build build-tests package wheel demo test test-unit test-simulation test-cluster lint format clean
+.PHONY: build build-tests package wheel demo test test-unit test-simulation test-cluster \
+    test-mutations fuzz lint format clean
 
 build:
 	scripts/install-packages.sh build
@@ -48,6 +50,22 @@ test-simulation: build-tests
 test-cluster: build-tests
 	RECKON_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest tests \
 	    --numprocesses $$((($(JOB_COUNT) + 3) / 4)) $(PYTEST_OPTIONS)
+
+test-mutations:
+	scripts/install-packages.sh build test
+	JOB_COUNT=$(JOB_COUNT) tests/mutations/run.sh
+
+# Each input of client_request_fuzzer runs a whole cluster, so it gets fewer.
+fuzz: BUILD_DIRECTORY = build-fuzz
+fuzz:
+	scripts/install-packages.sh build test
+	$(CONFIGURE) -DRECKON_BUILD_TESTS=ON -DRECKON_SANITIZERS=address,undefined,fuzzer-no-link
+	$(BUILD) --target fuzzers
+	cd $(BUILD_DIRECTORY)/tests/fuzz && \
+	    for name in frame message map store_log paxos_log; do \
+	        ./$${name}_fuzzer -seed=1 -verbosity=0 -runs=$(FUZZ_RUN_COUNT) || exit; \
+	    done && \
+	    ./client_request_fuzzer -seed=1 -verbosity=0 -len_control=0 -runs=$$(($(FUZZ_RUN_COUNT) / 200))
 
 lint: build-tests
 	git ls-files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror

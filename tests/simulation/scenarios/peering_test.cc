@@ -38,19 +38,22 @@ TEST_F(Failover, S5ReadOnlyActivationDoesNotHideAnAcknowledgedTail) {
 }
 
 TEST_F(Failover, S6LongerLogOfAnEarlierActivationLoses) {
-  put_unreplicated_value(a, "key", "discarded 1");
-  put_unreplicated_value(a, "key", "discarded 2");
-  a.crash();
-  const DiskSnapshot snapshot = a.get_disk().take_snapshot();
-  wait_for_activation({b, c, d});
-  a.start();
+  FrameHold& appends = holds.hold_messages<AppendRequest>({.destination = &b});
+  std::ignore = start_mutation(a, make_put("key", "discarded 1"));
+  std::ignore = start_mutation(a, make_put("key", "discarded 2"));
+  cluster.run_for(100ms);
+  crash_nodes({a, c});
+  appends.stop_holding();
+  const DiskSnapshot snapshot = c.get_disk().take_snapshot();
+  wait_for_activation({b, d, e});
+  start_nodes({a, c});
   wait_for_activation({a, b, c});
   put_value(a, "key", "acknowledged");
 
   crash_nodes({a, b, c});
-  a.restore_disk(snapshot);
+  c.restore_disk(snapshot);
   start_nodes({a, b, c});
-  ASSERT_GT(get_replica(a).get_end(), get_replica(b).get_end());
+  ASSERT_GT(get_replica(c).get_end(), get_replica(b).get_end());
   wait_for_activation({a, b, c});
   EXPECT_EQ(read_value(a, "key"), "acknowledged");
 }

@@ -67,6 +67,44 @@ TEST_F(Reads, S11RestartedMemberDoesNotConfirmItsOldActivation) {
   EXPECT_GT(count_events("pg_confirmation_round"), round_count);
 }
 
+// See journal/reads-during-peering.md.
+TEST_F(Reads, SealedMemberServesOnlyKeysWithoutAnUndecidedWrite) {
+  put_value(a, "unchanged", "old");
+  holds.hold_messages<CommitNotice>();
+  put_value(a, "pending", "acknowledged");
+  put_unreplicated_value(a, "staged", "unacknowledged");
+  holds.hold_messages<AppendRequest>();
+  FrameHold& stages = holds.hold_messages<StageRequest>();
+  change_nodes(NodeAction::Drain, {c});
+  wait_for_frame(stages);
+  EXPECT_EQ(read_value(b, "unchanged"), "old");
+  EXPECT_EQ(read_value(b, "pending"), "unavailable");
+
+  // The primary commits the tail, and the held append keeps `b` from learning that.
+  holds.release_frames(stages);
+  wait_until([&] { return get_stored_version(a, "staged") > 0; });
+  EXPECT_EQ(read_value(a, "staged"), "unacknowledged");
+  EXPECT_EQ(read_value(b, "staged"), "unavailable");
+}
+
+TEST_F(Reads, MemberThatLeftAndReturnedDoesNotServeDuringPeering) {
+  put_value(a, "key", "old");
+  wait_for_convergence();
+  FrameHold& swaps = holds.hold_messages<ActivatePgRequest>();
+  change_nodes(NodeAction::Drain, {c});
+  wait_for_frame(swaps);
+  ASSERT_EQ(read_value(b, "key"), "old");
+  swaps.stop_holding();
+  change_nodes(NodeAction::Drain, {b});
+  wait_for_activation({a, d, e});
+  put_value(a, "key", "new");
+
+  const FrameHold& stages = holds.hold_replies<StageRequest>({.source = &b});
+  change_nodes(NodeAction::CancelDrain, {b});
+  wait_for_frame(stages);
+  EXPECT_EQ(read_value(b, "key"), "unavailable");
+}
+
 class LongLeases : public Scenario {
  protected:
   LongLeases()

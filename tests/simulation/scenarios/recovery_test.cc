@@ -99,11 +99,15 @@ class RangeLimit : public Scenario {
 };
 
 TEST_F(RangeLimit, RecordStaysBoundedWhileAMemberFlaps) {
-  // The substitute does not poll for its release, so it gains one range in each round.
+  // Neither a release nor a purge floor empties `d`, so it gains one range in each round.
+  holds.hold_messages<UpdateHolderRequest>();
   holds.hold_messages<ReadPgRecordRequest>({.source = &d});
+  // The bound assumes that each activation lasts long enough to close one gap.
+  constexpr Duration kActivationDuration = 50ms;
   size_t highest_range_count = 0;
   for (size_t round = 0; round < 100; ++round) {
     put_value(a, "key", "with c");
+    cluster.run_for(kActivationDuration);
     c.crash();
     wait_for_activation({a, b, d});
     put_value(a, "key", "with d");
@@ -111,6 +115,7 @@ TEST_F(RangeLimit, RecordStaysBoundedWhileAMemberFlaps) {
     for (const Holder& holder : get_record().holders) {
       highest_range_count = std::max(highest_range_count, holder.ranges.ranges.size());
     }
+    cluster.run_for(kActivationDuration);
     c.start();
     wait_for_activation({a, b, c});
   }

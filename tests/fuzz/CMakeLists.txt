@@ -1,0 +1,10 @@
+# `make fuzz` builds these with coverage instrumentation and runs them.
+add_custom_target(fuzzers)
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source IN LISTS sources)
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(${name} EXCLUDE_FROM_ALL ${source} fuzz_target.cc)
+  target_link_libraries(${name} PRIVATE reckon_simulation_checks reckon_net)
+  target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${name})
+endforeach()
