@@ -34,6 +34,25 @@ TEST_F(Durability, DegradedPutSurvivesOnTheSubstituteAlone) {
   expect_put_survives_on(d, {a, b});
 }
 
+using Admission = Scenario;
+
+TEST_F(Admission, FullStoreRefusesPutsAndAcceptsOnlyDeletesWithoutData) {
+  a.crash();
+  a.get_store_options().capacity_bytes = kMiB;
+  a.start();
+  wait_for_activation({a, b, c});
+  const std::string value(16 * kKiB, 'x');
+  for (int index = 0; !a.get_store()->get_usage().is_full; ++index) {
+    ASSERT_EQ(run_mutation(a, make_put(std::to_string(index), value)), "applied");
+  }
+
+  Mutation mutation = make_put("0", value);
+  EXPECT_EQ(run_mutation(a, mutation), "no_space");
+  mutation.object.info.kind = ObjectKind::Tombstone;
+  EXPECT_FALSE(decode<Mutation>(encode(mutation)));
+  EXPECT_EQ(run_mutation(a, make_delete("0")), "applied");
+}
+
 using Retries = Scenario;
 
 TEST_F(Retries, S4FailedConditionStaysFailedAfterTheKeyIsDeleted) {

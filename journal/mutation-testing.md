@@ -1,0 +1,31 @@
+# Scripted interleavings and mutations
+
+A random campaign shows that nothing failed, not that a given rule was ever needed. Each rule
+therefore has a script that forces its interleaving, and a patch that removes it.
+
+| Option | Why not |
+|---|---|
+| Switches in the product that disable a rule | Unsafe code paths ship, and clutter the protocol code |
+| A mutation tool that flips operators | Thousands of rebuilds, and a rule is rarely one operator |
+| Patches without context lines (chosen) | A patch breaks when its own line changes; the `mutation_patches` test reports that |
+
+Scripts send requests to one chosen node. Through the client library, a retry or a hedge to another
+member would hide the stale answer that the script is looking for.
+
+## What the first run found
+
+41 of 42 mutations were detected. The survivor removed rule S6, and the script was at fault: it put
+the old disk on the primary, as the rule's own example does. A primary reads the record before it
+seals itself, which already discards its old entries. The rule matters only on another member. With
+that corrected, and three mutations added for reads during peering, all 45 are detected.
+
+Running each script under 64 seeds found two that passed by timing. One of them shows that
+`max_range_count` is a soft limit: a member that fails again within milliseconds of each activation
+gains ranges faster than it closes gaps (up to 9 with a limit of 3).
+
+## Fuzzing
+
+Two minutes for each target under ASan and UBSan found no fault in the product: 0.8 to 11 million
+inputs for each decoder, but only several thousand for `client_request_fuzzer`, which starts a cluster
+for each. Writing its generator did show that a delete could carry 1 MiB of data past the full-disk
+check. The decoder now rejects such a delete.
