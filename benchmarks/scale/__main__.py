@@ -21,7 +21,7 @@ def add_common_options(parser: argparse.ArgumentParser) -> None:
         ("--nodes", "node_count", 600, "storage nodes, in racks of about 40"),
         ("--pgs", "pg_count", 32768, "placement groups"),
         ("--clients", "client_count", 20_000, "clients, each with its own epoch"),
-        ("--objects", "object_count", 50_000, "preloaded objects"),
+        ("--objects", "object_count", 30_000, "preloaded objects"),
         ("--rate", "rate", 10_000, "operations per second"),
         ("--duration", "duration_s", 30, "seconds in the measured window"),
         ("--node-cores", "node_core_count", None, "cores for all nodes; None is 13 in 16"),
@@ -29,6 +29,8 @@ def add_common_options(parser: argparse.ArgumentParser) -> None:
         parser.add_argument(flag, dest=destination, type=int, default=default, help=description)
     parser.add_argument("--set", dest="overrides", action="append", default=[],
                         metavar="TABLE.KEY=VALUE", help="overrides a configuration key")
+    parser.add_argument("--bench", dest="bench_options", action="append", default=[],
+                        metavar="OPTION", help="for `reckon bench`, as in --bench=--threads=8")
 
 
 def create_parser() -> argparse.ArgumentParser:

@@ -37,7 +37,7 @@ class CheckedLoad:
             *(["--final-read"] if has_final_read else []),
             "--history", self.directory / "history.jsonl",
             "--ready-file", self.directory / "ready", "--json", *bench_arguments,
-            stdout=subprocess.PIPE,
+            *options.bench_options, stdout=subprocess.PIPE,
         ))
 
     def wait_for_offset(self, offset_s: float) -> None:

@@ -21,6 +21,7 @@ class Options:
     duration_s: int
     node_core_count: int | None
     overrides: list[str]
+    bench_options: list[str]
 
     @property
     def rack_count(self) -> int:

@@ -17,6 +17,13 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
+def count_disk_writes(path: Path) -> int:
+    """Returns the completed write requests of the device that holds `path`."""
+    device = path.stat().st_dev
+    statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    return int(statistics.read_text().split()[4]) if statistics.exists() else 0
+
+
 def read_process_field(pid: int, file_name: str, field: str) -> int:
     return int(Path(f"/proc/{pid}/{file_name}").read_text().split(f"\n{field}:")[1].split()[0])
 
@@ -49,6 +56,7 @@ class UsageMeter:
         self.start_time = time.monotonic()
         self.initial_cpu_seconds = {process.pid: read_cpu_seconds(process.pid)
                                     for process in cluster.processes.values()}
+        self.initial_write_count = count_disk_writes(cluster.directory)
         self.initial_down_reasons = count_down_reasons(cluster)
 
     def get_cpu_percent(self, daemon: Daemon) -> float:
@@ -59,7 +67,9 @@ class UsageMeter:
         return 100 * cpu_seconds / (time.monotonic() - self.start_time)
 
     def get_report(self) -> Report:
+        write_count = count_disk_writes(self.cluster.directory) - self.initial_write_count
         return {
+            "disk_writes_per_s": round(write_count / (time.monotonic() - self.start_time)),
             "monitor_cpu_percent": [round(self.get_cpu_percent(monitor), 1)
                                     for monitor in self.cluster.monitors],
             "node_cpu_percent": round(mean(map(self.get_cpu_percent, self.cluster.nodes)), 2),

@@ -24,6 +24,7 @@ struct BenchOptions {
   uint32_t concurrency = 64;
   Duration duration = 10s;
   Duration timeout = 10s;
+  bool reads_only_from_primary = false;
 
   bool skips_preload = false;
   // This process preloads the objects whose index modulo `preload_shard_count` is `preload_shard`.

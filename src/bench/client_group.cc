@@ -17,11 +17,13 @@ Callback<Result<T>> adapt_callback(Callback<Reply> on_reply) {
 
 }  // namespace
 
-ClientGroup::ConnectionPool::ConnectionPool(EventLoop& loop, const ClientConfig& cluster,
-                                            const TlsTransportOptions& options)
-    : transport(loop, cluster.key, options),
+ClientGroup::ConnectionPool::ConnectionPool(EventLoop& loop, const BenchOptions& options,
+                                            const TlsTransportOptions& transport_options)
+    : transport(loop, options.cluster.key, transport_options),
       messenger(loop, transport),
-      context(loop, messenger, {.monitor_addresses = cluster.monitor_addresses}) {}
+      context(loop, messenger,
+              {.monitor_addresses = options.cluster.monitor_addresses,
+               .reads_only_from_primary = options.reads_only_from_primary}) {}
 
 ClientGroup::ClientGroup(EventLoop& loop, const BenchOptions& options, uint32_t thread_index)
     : options_(options) {
@@ -29,7 +31,7 @@ ClientGroup::ClientGroup(EventLoop& loop, const BenchOptions& options, uint32_t 
   transport_options.max_connection_count /= options.connection_pool_count;
   while (connection_pools_.size() <
          options.get_thread_share(options.connection_pool_count, thread_index)) {
-    connection_pools_.emplace_back(loop, options.cluster, transport_options);
+    connection_pools_.emplace_back(loop, options, transport_options);
   }
   while (clients_.size() < options.get_thread_share(options.client_count, thread_index)) {
     clients_.emplace_back(connection_pools_[clients_.size() % connection_pools_.size()].context);

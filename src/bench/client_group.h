@@ -32,8 +32,8 @@ class ClientGroup {
 
  private:
   struct ConnectionPool {
-    ConnectionPool(EventLoop& loop, const ClientConfig& cluster,
-                   const TlsTransportOptions& options);
+    ConnectionPool(EventLoop& loop, const BenchOptions& options,
+                   const TlsTransportOptions& transport_options);
 
     TlsTransport transport;
     Messenger messenger;

@@ -238,6 +238,8 @@ void add_workload_options(Command command, BenchArguments& arguments) {
                      "Number of processes that share the preload");
   command.add_option("--preload-shard", arguments.options.preload_shard,
                      "Index of this process among them; requires --duration 0s");
+  command.add_flag("--primary-reads", arguments.options.reads_only_from_primary,
+                   "Read only from primaries, for comparison with the default");
   command.add_flag("--final-read", arguments.has_final_read,
                    "Afterwards, read back every written key");
 }

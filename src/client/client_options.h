@@ -8,6 +8,10 @@ namespace reckon {
 // journal/client-retries.md explains the values.
 struct ClientCoreOptions {
   std::vector<Address> monitor_addresses;
+  // Sends every read to the primary, which saves a replica's query when the key has a pending
+  // write. Off, because reads then stall with the primary and a hot key loads one node. Turn it on
+  // only to repeat the comparison in journal/read-paths.md.
+  bool reads_only_from_primary = false;
 
   // A read with no reply after this long is hedged. The delay grows, to at most twice this value,
   // while more than 1% of reads are slower.

@@ -6,6 +6,12 @@ namespace {
 // A larger mutation would noticeably delay the small requests behind it on Channel::Data.
 constexpr size_t kMaxDataChannelSize = 128 * kKiB;
 
+ReplicaSet select_primary(const RoutingMap& map, PgId pg) {
+  ReplicaSet members = map.get_replica_set(pg);
+  members.resize(std::min<size_t>(members.size(), 1));
+  return members;
+}
+
 class ReadOperation final : public Operation {
  public:
   ReadOperation(ClientSession& session, PgId pg, uint64_t key_hash, ReadRequest request,
@@ -26,6 +32,7 @@ class ReadOperation final : public Operation {
 
  private:
   ReplicaSet get_targets(const RoutingMap& map) const override {
+    if (get_session().context.options.reads_only_from_primary) return select_primary(map, get_pg());
     return map.get_read_order(get_pg(), member_selector_);
   }
 
@@ -54,9 +61,7 @@ class MutateOperation final : public Operation {
 
  private:
   ReplicaSet get_targets(const RoutingMap& map) const override {
-    ReplicaSet members = map.get_replica_set(get_pg());
-    members.resize(std::min<size_t>(members.size(), 1));
-    return members;
+    return select_primary(map, get_pg());
   }
 
   void send_request(const Address& address, MonotonicTime time) override {

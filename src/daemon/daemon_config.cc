@@ -60,6 +60,7 @@ DaemonConfig read_daemon_config(ConfigReader& reader, Role role) {
 void read_node_options(ConfigReader& reader, NodeOptions& options) {
   reader.require("cluster_id");
   reader.read("cluster_id", options.cluster_id.value);
+  reader.read("node.read_leases", options.uses_read_leases);
   reader.read("node.handover_timeout", options.handover_timeout);
   read_positive(reader, "node.disk_stall_timeout", options.disk_stall_timeout);
   read_positive(reader, "node.max_read_count", options.read_limits.max_request_count);

@@ -7,11 +7,16 @@ namespace reckon {
 namespace {
 
 constexpr int kOverloadTimeoutFactor = 4;
+// The share of the nodes, beyond one rack, whose symptoms indicate overload. It is lower for
+// reports, because a mistake removes a working node, and the peering that follows causes further
+// reports.
+constexpr size_t kWidespreadSilencePercent = 5;
+constexpr size_t kWidespreadReportPercent = 1;
 
 // Returns whether `node_ids` are more than one failed rack and a few failed nodes explain. The
 // likely cause is then overload or the monitors' own network, which marking nodes down would
 // worsen.
-bool is_widespread(const ClusterMap& map, const std::set<NodeId>& node_ids) {
+bool is_widespread(const ClusterMap& map, const std::set<NodeId>& node_ids, size_t percent) {
   std::map<std::string_view, size_t> rack_counts;
   size_t max_rack_count = 0;
   for (const NodeId id : node_ids) {
@@ -19,7 +24,7 @@ bool is_widespread(const ClusterMap& map, const std::set<NodeId>& node_ids) {
   }
   const size_t node_count = map.get_nodes().size();
   const size_t unexplained_count = node_ids.size() - std::min(max_rack_count, node_count / 2);
-  return unexplained_count >= std::max<size_t>(2, node_count / 20);
+  return unexplained_count >= std::max<size_t>(2, node_count * percent / 100);
 }
 
 }  // namespace
@@ -85,7 +90,7 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
     }
   }
 
-  const bool is_overloaded = is_widespread(map, late_nodes);
+  const bool is_overloaded = is_widespread(map, late_nodes, kWidespreadSilencePercent);
   const Duration timeout =
       options_.heartbeat_timeout * (is_overloaded ? kOverloadTimeoutFactor : 1);
   for (auto& [id, observation] : observations_) {
@@ -141,14 +146,19 @@ std::map<NodeId, FaultyNode> FailureDetector::find_implicated_nodes(const Cluste
 
 bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
                                         const std::map<NodeId, FaultyNode>& implicated) {
-  // Nodes that are already down because of reports count too, which stops a gradual cascade.
+  // Overload implicates a few nodes at a time, so recently implicated nodes count too, as do those
+  // that are already down because of reports.
   std::set<NodeId> excluded_nodes;
-  for (const auto& [id, observation] : observations_) {
-    if (implicated.contains(id) || (observation.reported_fault && !observation.process_fault)) {
+  std::set<NodeId> recent_nodes;
+  for (auto& [id, observation] : observations_) {
+    if (observation.process_fault) continue;
+    if (implicated.contains(id) || observation.reported_fault) {
       excluded_nodes.insert(id);
+      observation.recently_implicated_until = now_ + options_.overload_duration;
     }
+    if (now_ < observation.recently_implicated_until) recent_nodes.insert(id);
   }
-  if (is_widespread(map, excluded_nodes)) {
+  if (is_widespread(map, recent_nodes, kWidespreadReportPercent)) {
     if (now_ >= reports_suppressed_until_) RECKON_COUNT_EVENT("monitor_reports_suppressed");
     reports_suppressed_until_ = now_ + options_.overload_duration;
   }

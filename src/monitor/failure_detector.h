@@ -44,6 +44,7 @@ class FailureDetector {
     std::optional<Duration> implicated_since;
     // The node counts as a sign of overload for a while after a late heartbeat.
     Duration late_until{};
+    Duration recently_implicated_until{};
     Duration reports_ignored_until{};
     // The node was one end of a tie-break, and loses the next one against any other node.
     Duration distrusted_until{};

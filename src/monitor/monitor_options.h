@@ -12,7 +12,7 @@ struct FailureDetectorOptions {
   // A node is marked down after this long without a heartbeat.
   Duration heartbeat_timeout = 700ms;
   // How long a report of a stalled disk, or reports from two racks, must persist.
-  Duration corroborated_report_delay = 200ms;
+  Duration corroborated_report_delay = 400ms;
   // How long reports from only one rack must persist.
   Duration single_report_delay = 1s;
   // How long a sign of overload widens `heartbeat_timeout` or suppresses reports.

@@ -20,6 +20,10 @@ struct NodeOptions {
   // Used until the node has joined; the map then supplies them.
   std::vector<Address> monitor_addresses;
 
+  // Without leases every read asks all members, which needs no bound on clock drift but costs two
+  // round trips and stalls reads while a member is unreachable. See journal/read-paths.md.
+  bool uses_read_leases = true;
+
   Duration heartbeat_interval = 100ms;
   // Bounds one request to the monitor leader, including redirections.
   Duration leader_timeout = 3s;

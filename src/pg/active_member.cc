@@ -32,6 +32,9 @@ void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> r
     store.append_entry(request.pg, std::move(entry));
     ++end;
   }
+  // Committed entries are already durable, in the log or in a stage.
+  if (end == context_.replica.get_state().committed)
+    return responder.send_reply({end, store.get_usage().is_full});
   // The reply is safe even after a seal, because the seal reply includes every entry up to `end`.
   store.sync_changes([&store, end, responder = std::move(responder)] {
     responder.send_reply({end, store.get_usage().is_full});

@@ -81,6 +81,14 @@ Future<Result<typename Request::Reply>> Peering::call_member(TaskScope& scope, N
   return context_.call_peer(peer, request, {timeout});
 }
 
+// A late seal or stage is no evidence against `peer`, which may be waiting for the monitors or for
+// a third node. It answers this request from memory.
+Task<void> Peering::probe_peer(NodeId peer) {
+  const Duration timeout = context_.options.peer_timeout;
+  if (is_unanswered(co_await context_.call_peer(peer, ConfirmRequest{get_pg()}, {timeout})))
+    context_.services.record_peer_response(peer, timeout, false);
+}
+
 // Waits for every member that is up, because each seal saves the wait for that member's lease.
 Task<Result<std::vector<SealReply>>> Peering::seal_members(const PgRecord& record) {
   const SealRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
@@ -100,8 +108,7 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(const PgRecord& recor
   std::vector<SealResponse> responses;
   for (const auto& [node_id, call] : calls) {
     Result<SealReply> reply = co_await call;
-    if (is_unanswered(reply))
-      context_.services.record_peer_response(node_id, context_.options.peering_timeout, false);
+    if (is_unanswered(reply)) tasks_.spawn(probe_peer(node_id));
     if (!reply) continue;
     responses.push_back(reply->response);
     replies.push_back(std::move(*reply));
@@ -147,7 +154,7 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& r
   for (size_t index = 0; index < members.size(); ++index) {
     Result<StageReply> reply = co_await calls[index];
     for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); is_unanswered(reply);) {
-      context_.services.record_peer_response(members[index].node_id, timeout, false);
+      tasks_.spawn(probe_peer(members[index].node_id));
       co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
       reply = co_await call_member(scope, members[index].node_id, request,
                                    context_.options.transfer_timeout);

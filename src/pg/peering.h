@@ -18,6 +18,7 @@ class Peering {
  private:
   Task<void> run_attempts();
   Task<Result<void>> run_attempt(bool should_read_record);
+  Task<void> probe_peer(NodeId peer);
   Task<Result<std::vector<SealReply>>> seal_members(const PgRecord& record);
   StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies);
   Task<Result<std::vector<RangeSet>>> stage_members(const StageRequest& request);

@@ -6,6 +6,9 @@
 namespace reckon {
 namespace {
 
+// An install that a crash loses is repeated from the durable stage, so the installs of one map
+// change can wait to share a write.
+constexpr Duration kInstallWriteDelay = 1s;
 // The pace at which purged tombstones and the rows of dropped pgs are removed.
 constexpr size_t kRemovedKeysPerStep = 128;
 constexpr Duration kRemovalInterval = 1ms;
@@ -89,7 +92,9 @@ class LocalStore final : public Store {
   void install_stage(PgId pg, ActivationId activation) override {
     RECKON_ASSERT(get_replica(pg).stages.contains(activation), "pg={} activation={}", pg,
                   activation);
-    write_change(log_record::InstallStage{pg, activation});
+    buffer_change(log_record::InstallStage{pg, activation});
+    if (!install_write_timer_.is_running())
+      install_write_timer_.start(kInstallWriteDelay, [this] { log_.request_write(); });
   }
 
   void remove_stages(PgId pg, ActivationId through) override {
@@ -223,6 +228,7 @@ class LocalStore final : public Store {
   Scrubber scrubber_;
   Compactor compactor_;
   OnDemandTask row_remover_;
+  Timer install_write_timer_{scheduler_};
 };
 
 }  // namespace

@@ -124,7 +124,8 @@ class Store {
   virtual void add_stage(PgId pg, Stage stage) = 0;
   // Atomically, for the existing stage `activation`: commits the pending entries up to its end and
   // discards the others; commits its tail entries above the watermark; sets the watermark to its
-  // end and the activation to `activation`; and removes the stages up to `activation`.
+  // end and the activation to `activation`; and removes the stages up to `activation`. The write
+  // of this change alone is delayed.
   virtual void install_stage(PgId pg, ActivationId activation) = 0;
   virtual void remove_stages(PgId pg, ActivationId through) = 0;
 

@@ -126,6 +126,34 @@ TEST_F(LongLeases, S2SuccessorWaitsForTheLeaseOfAnIsolatedMember) {
   EXPECT_GT(count_events("monitor_activation_waited_for_lease"), 0);
 }
 
+TEST_F(Reads, OnlyRetainedMembersServeReadsDuringPeering) {
+  put_value(a, "key", "value");
+  wait_for_convergence();
+  FrameHold& swaps = holds.hold_messages<ActivatePgRequest>();
+  change_nodes(NodeAction::Drain, {a});
+  wait_for_frame(swaps);
+
+  EXPECT_EQ(read_value(a, "key"), "not_pg_owner");
+  EXPECT_EQ(read_value(b, "key"), "value");
+  EXPECT_EQ(read_value(c, "key"), "value");
+  EXPECT_EQ(read_value(d, "key"), "unavailable");
+}
+
+TEST_F(Reads, RetainedMemberDoesNotServeAKeyInItsStagedTail) {
+  put_value(a, "key", "old");
+  put_value(a, "other", "value");
+  wait_for_convergence();
+  put_unreplicated_value(a, "key", "new");
+  holds.hold_messages<AppendRequest>();
+  change_nodes(NodeAction::Drain, {c});
+  wait_until([&] { return is_recorded({a, b, d}) && get_replica(a).pending.empty(); });
+
+  // `b` never received the entry as pending, and has not learned that its stage won.
+  ASSERT_EQ(read_value(a, "key"), "new");
+  EXPECT_EQ(read_value(b, "other"), "value");
+  EXPECT_EQ(read_value(b, "key"), "unavailable");
+}
+
 class ShortMapHistory : public Scenario {
  protected:
   ShortMapHistory()

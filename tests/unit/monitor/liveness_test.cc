@@ -123,6 +123,17 @@ TEST_F(LivenessTest, ReportsThroughoutTheClusterMarkNoNodeDown) {
   EXPECT_THAT(collect_down_nodes(10s), IsEmpty());
 }
 
+TEST_F(LivenessTest, ReportsThatMoveThroughTheClusterMarkNoNodeDown) {
+  for (FakeNode* node : nodes_) {
+    node->report.is_disk_stalled = true;
+    simulation_.run_for(150ms);
+    node->report.is_disk_stalled = false;
+  }
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  EXPECT_THAT(collect_down_nodes(4s), IsEmpty());
+  EXPECT_THAT(collect_down_nodes(10s), ElementsAre(0));
+}
+
 TEST_F(LivenessTest, SlowNodeStaysUpIfWritesNeedItsHost) {
   kill_nodes_until_down({NodeId{3}, NodeId{4}, NodeId{5}});
   get_node(kNode).report.is_disk_stalled = true;
