@@ -11,7 +11,7 @@ COMMON_LOADS = {
     "put-depth-1": Load("put", 1),
     "get-depth-1": Load("get", 1, object_count=300),
     "get-cached": Load("get", object_count=6000),
-    "get-uncached": Load("get", object_count=100_000, is_cached=False),
+    "get-uncached": Load("get", object_count=300_000, is_cached=False),
     "put": Load("put", duration_s=5),
     "get-1m-cached": Load("get", 96, MIB, 600),
     "get-1m-uncached": Load("get", 96, MIB, 2000, is_cached=False),

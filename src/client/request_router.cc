@@ -20,7 +20,9 @@ class ReadOperation final : public Operation {
         request_(std::move(request)),
         on_done_(std::move(on_done)) {
     ClientContext& context = session.context;
-    // Chunks of one object have one key hash, so a long stream also uses every member.
+    // The chunks of an object share `key_hash`. Each has its own preferred member, so that a stream
+    // uses every member and each chunk is cached once.
+    if (options.channel == Channel::Bulk) key_hash = hash_object_name(request_.key);
     const bool is_hot = context.hot_keys.record_read(key_hash);
     member_selector_ = is_hot ? context.scheduler.generate_random() : key_hash;
     context.slow_node_budget.record_read(get_start_time());
