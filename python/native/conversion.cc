@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/huge_pages.h"
 #include "gil.h"
 
 namespace reckon::python {
@@ -104,6 +105,7 @@ py::object convert_object_data(const Object& object) {
   char* const destination = PyBytes_AS_STRING(bytes.ptr());
   std::optional<GilRelease> release;
   if (data.size() > kMaxCopySizeWithGil) release.emplace();
+  request_huge_pages({destination, data.size()});
   data.copy(destination, data.size());
   return bytes;
 }

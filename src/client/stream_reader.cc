@@ -2,6 +2,7 @@
 
 #include "client/object_requests.h"
 #include "common/event_counter.h"
+#include "common/huge_pages.h"
 
 namespace reckon {
 namespace {
@@ -18,6 +19,7 @@ Task<Result<Object>> read_to_end(Result<StreamReader> reader) {
   }
   std::string data;
   data.reserve(reader->get_range_size());
+  request_huge_pages({data.data(), data.capacity()});
   while (data.size() < reader->get_range_size()) {
     const Result<Bytes> piece = co_await reader->read();
     RECKON_CO_RETURN_IF_ERROR(piece);
