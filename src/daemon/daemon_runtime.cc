@@ -14,6 +14,7 @@ Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(std::string_view role
   auto file_system = open_posix_file_system(runtime->loop_, arguments.directory, config.disk);
   RECKON_RETURN_IF_ERROR(file_system);
   runtime->file_system_ = std::move(*file_system);
+  runtime->reserve_file_.emplace(runtime->loop_, *runtime->file_system_);
   return runtime;
 }
 

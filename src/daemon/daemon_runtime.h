@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/daemon_config.h"
+#include "daemon/reserve_file.h"
 #include "daemon/run_daemon.h"
 #include "metrics/metrics_server.h"
 #include "net/tls_transport.h"
@@ -33,6 +34,7 @@ class DaemonRuntime {
   EventLoop loop_;
   TlsTransport transport_;
   std::unique_ptr<FileSystem> file_system_;
+  std::optional<ReserveFile> reserve_file_;
 };
 
 }  // namespace reckon

@@ -82,7 +82,14 @@ std::optional<SegmentNumber> Compactor::choose_segment() {
                     : usage.live_bytes / kGarbageDivisor +
                           kToleratedSegmentCount * state_.options.min_segment_bytes;
   if (unused_bytes > tolerated_bytes / kGarbageDivisor) removal_task_.request_run();
-  return garbage_bytes > tolerated_bytes ? emptiest : std::nullopt;
+  if (garbage_bytes <= tolerated_bytes) return std::nullopt;
+  // Copies that do not fit would block the log, and with it the deletions that free space.
+  if (get_live_bytes(*emptiest) > state_.segments.get_available_disk_bytes()) {
+    RECKON_COUNT_EVENT("store_compaction_lacked_space");
+    request_check();
+    return std::nullopt;
+  }
+  return emptiest;
 }
 
 Task<void> Compactor::compact_segment(SegmentNumber number) {

@@ -4,6 +4,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
 
 #include "common/result.h"
 #include "common/units.h"
@@ -13,6 +14,21 @@ namespace {
 
 constexpr size_t kBlockCacheBytes = 640 * kMiB;
 constexpr double kFilterBitsPerKey = 12;
+
+// Replaces RocksDB's log file, whose writer fails an assertion after ENOSPC.
+class WarningLogger final : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    spdlog::warn("RocksDB index: {:?}", std::string_view(message.data()));
+  }
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+};
 
 rocksdb::Options make_database_options() {
   rocksdb::BlockBasedTableOptions table;
@@ -42,8 +58,7 @@ rocksdb::Options make_database_options() {
   options.bytes_per_sync = kMiB;
   options.max_manifest_file_size = 4 * kMiB;
   options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = kMiB;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<WarningLogger>();
   return options;
 }
 

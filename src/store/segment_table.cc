@@ -152,6 +152,10 @@ bool SegmentTable::is_oversized(SegmentNumber number) const {
          position->second.size_bytes > kOversizeFactor * choose_segment_size();
 }
 
+uint64_t SegmentTable::get_available_disk_bytes() const {
+  return disk_capacity_bytes_ - std::min(disk_capacity_bytes_, count_allocated_bytes());
+}
+
 uint64_t SegmentTable::choose_segment_size() const {
   const uint64_t page_count = total_bytes_ / kSegmentSizeDivisor / File::kPageSize;
   return std::clamp(page_count * File::kPageSize, options_.min_segment_bytes,
@@ -159,7 +163,7 @@ uint64_t SegmentTable::choose_segment_size() const {
 }
 
 void SegmentTable::set_disk_space(const DiskSpace& space, uint64_t used_bytes) {
-  capacity_bytes_ = used_bytes + space.available_bytes;
+  capacity_bytes_ = disk_capacity_bytes_ = used_bytes + space.available_bytes;
   if (options_.capacity_bytes > 0) {
     capacity_bytes_ = std::min(capacity_bytes_, options_.capacity_bytes);
   }

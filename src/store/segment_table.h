@@ -55,6 +55,8 @@ class SegmentTable {
   StoreUsage get_usage() const;
   // Returns whether the segment got its size when the log was several times larger.
   bool is_oversized(SegmentNumber number) const;
+  // The free space of the file system, whatever `capacity_bytes` is.
+  uint64_t get_available_disk_bytes() const;
   // Starts a measurement of the free disk space, unless one is recent.
   void request_space_measurement() { space_monitor_.request_run(); }
 
@@ -72,6 +74,7 @@ class SegmentTable {
   uint64_t total_bytes_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;
+  uint64_t disk_capacity_bytes_ = 0;
   OnDemandTask space_monitor_;
 };
 

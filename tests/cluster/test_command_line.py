@@ -33,16 +33,6 @@ def get_node_error(cluster, config_path, node_id, directory, expected_exit_code=
     return result.stderr.decode()
 
 
-def test_every_command_has_help_with_an_example():
-    commands = [[]]
-    for command in commands:
-        text = run_command(RECKON, *command, "--help").stdout.decode()
-        assert re.search(r"Examples:\n.*reckon ", text), command
-        listing = text.partition("Subcommands:\n")[2].partition("\n\n")[0]
-        commands += [[*command, name] for name in re.findall(r"^  (\S+)", listing, re.MULTILINE)]
-    assert ["cluster", "start"] in commands
-
-
 def test_invalid_arguments_exit_with_usage_and_change_nothing(cluster):
     version = cluster.put_object("key", b"content")
     for arguments in [

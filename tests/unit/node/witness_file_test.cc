@@ -1,7 +1,9 @@
 #include "node/witness_file.h"
 
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
+#include "common/codec.h"
 #include "simulation/runtime/simulation.h"
 
 namespace reckon {
@@ -59,6 +61,22 @@ TEST(WitnessFile, UsesTheOtherSlotWhenOneIsCorrupt) {
   machine.crash();
   machine.get_disk().corrupt_byte("witness", 5);
   EXPECT_EQ(start_witness(machine).get_state().highest_commit.index, 1);
+}
+
+TEST(WitnessFile, RefusesAnotherFormatVersion) {
+  struct SlotRecord {
+    uint32_t format_version;
+    uint64_t checksum;
+    std::string content;
+  };
+  const Bytes record = encode(SlotRecord{2, XXH3_64bits_withSeed("new", 3, 2), "new"});
+  Simulation simulation;
+  SimulatedProcess& process = simulation.add_machine("node").start_process();
+  ASSERT_TRUE(replace_file(process.get_file_system(), "witness", encode(record).view()));
+  const Result<void> loaded = WitnessFile(process, 2s).load_state(process.get_file_system());
+  ASSERT_FALSE(loaded);
+  EXPECT_EQ(loaded.error().message,
+            "file \"witness\" has format version 2, but this program reads version 1");
 }
 
 }  // namespace

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "runtime/file_system.h"
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+// Keeps a preallocated file in the data directory, and removes it while the disk is full. A daemon
+// thereby has room to start, and a node to log deletions and reclaim their space, even if another
+// program has filled the disk (journal/full-disk.md).
+class ReserveFile {
+ public:
+  // Updates the file now and periodically.
+  ReserveFile(Scheduler& scheduler, FileSystem& file_system);
+
+ private:
+  void handle_timer();
+  Result<void> update_file();
+
+  FileSystem& file_system_;
+  Timer timer_;
+  bool has_allocated_file_ = false;
+};
+
+}  // namespace reckon
