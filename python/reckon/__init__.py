@@ -26,3 +26,7 @@ __all__ = [
 # Tracebacks and pickles then use the public names.
 for _name in __all__:
     globals()[_name].__module__ = __name__
+
+# Freeing one large block raises glibc's dynamic trim threshold; see mallopt(3). Otherwise the heap
+# shrinks after every get of 1 MiB, and page faults triple its latency.
+bytes(8 << 20)
