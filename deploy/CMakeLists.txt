@@ -21,7 +21,8 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME reckon.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME reckon.conf)
 install(DIRECTORY prometheus DESTINATION share/reckon)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC
+        USE_SOURCE_PERMISSIONS)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Reckon maintainers")
