@@ -44,6 +44,7 @@ class CheckedLoad:
         """Returns `offset_s` after the start of the measured window."""
         ready_path = self.directory / "ready"
         wait_until(lambda: ready_path.exists() or self.process.poll() is not None, "the preload")
+        assert ready_path.exists(), "reckon bench exited before its timed phase"
         time.sleep(max(0, ready_path.stat().st_mtime + WARM_UP_S + offset_s - time.time()))
 
     def wait_and_check(self) -> Report:

@@ -24,7 +24,7 @@ def measure_overload(options: Options, pool_count: int, workload: str) -> Report
     arguments = [f"--connection-pools={pool_count}", f"--workload={workload}", "--threads=12"]
     with start_cluster(options) as cluster:
         peak = run_steady_load(cluster, replace(options, rate=0, duration_s=PEAK_DURATION_S),
-                               "--concurrency=1024", *arguments)["ops_per_s"]
+                               "--concurrency=8192", *arguments)["ops_per_s"]
         meter = UsageMeter(cluster)
         # A final read would load the cluster while the probe measures its recovery.
         load = CheckedLoad(cluster, replace(options, rate=round(2 * peak)), *arguments,
@@ -48,7 +48,7 @@ def measure_reconnect(options: Options) -> Report:
         share = replace(options, client_count=options.client_count // process_count,
                         rate=options.rate // process_count)
         loads = [CheckedLoad(cluster, share, f"--connection-pools={share.client_count}",
-                             "--threads=4") for _ in range(process_count)]
+                             "--threads=4", "--timeout=60s") for _ in range(process_count)]
         for load in loads:
             load.wait_for_offset(0)
         before = cluster.sum_metrics([node])
