@@ -82,6 +82,25 @@ class Expansion : public Scenario {
     }
   }
 
+  void write_unchanging_keys() {
+    for (int index = 0; index < kKeyCount; ++index) {
+      const ObjectName name{fmt::format("unchanging/{}", index)};
+      EXPECT_TRUE(cluster.wait_for(cluster.get_history().put_object(writer_, name)));
+    }
+  }
+
+  // A client may never choose the members that lack history.
+  void expect_same_values_on_all_members() {
+    for (const ObjectName& name : cluster.get_history().list_names()) {
+      const Result<Object> object =
+          cluster.wait_for(cluster.get_history().get_object(reader_, name));
+      ASSERT_TRUE(object);
+      for (const NodeId member : cluster.get_replica_set(cluster.locate_key(name.key))) {
+        EXPECT_EQ(read_value(cluster.get_node(member), name.key), object->data.view());
+      }
+    }
+  }
+
  private:
   SimulatedClient& reader_ = cluster.add_client();
   SimulatedClient& writer_ = cluster.add_client();
@@ -89,6 +108,7 @@ class Expansion : public Scenario {
 
 TEST_F(Expansion, OverlappingAdditionsAndPartitionsFailNoRequest) {
   read_and_overwrite_keys();
+  write_unchanging_keys();
   const FrameHold& copies = holds.hold_messages<CopyRequest>();
   for (const SimulatedNode& isolated : Nodes{a, b, c, d, e, f}) {
     const SimulatedNode& added = cluster.add_node();
@@ -97,6 +117,8 @@ TEST_F(Expansion, OverlappingAdditionsAndPartitionsFailNoRequest) {
     read_and_overwrite_keys();
     cluster.get_network().heal_partitions();
   }
+  cluster.run_for(5s);
+  expect_same_values_on_all_members();
   EXPECT_GT(copies.frame_count, 0);
   EXPECT_GT(count_events("pg_read_through"), 0);
 }
