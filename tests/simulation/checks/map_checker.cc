@@ -7,6 +7,10 @@
 namespace reckon::simulation {
 namespace {
 
+// Only a monitor cold start advances the epoch this far. It resends the whole map, because it
+// cannot know what the skipped epochs contained.
+constexpr uint64_t kMinEpochJump = 1'000'000;
+
 bool have_equal_topology(const ClusterMap& left, const ClusterMap& right) {
   return left.get_settings() == right.get_settings() &&
          std::ranges::equal(left.get_nodes(), right.get_nodes());
@@ -66,6 +70,7 @@ std::function<MapPointer()> MapChecker::make_map_getter(const SimulatedMachine& 
 void MapChecker::check_map_update(const SimulatedNode& node, Epoch request_epoch,
                                   const MapUpdate& update) {
   if (!is_full_map(update) || !maps_.contains(request_epoch)) return;
+  if (node.get_map()->get_epoch().value >= request_epoch.value + kMinEpochJump) return;
   RECKON_ASSERT(!have_equal_topology(*maps_[request_epoch], *node.get_map()),
                 "P6: {} at epoch {} sent a full map to a client at epoch {}", node.get_name(),
                 node.get_map()->get_epoch(), request_epoch);

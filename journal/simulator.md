@@ -1,0 +1,65 @@
+# The seeded simulator: what made it sensitive, and what it found
+
+## Problem
+
+A clean campaign proves little unless the same campaign fails when a safety rule is missing. The
+windows are narrow: a stale lease lasts 0.4 s, and with small objects a recovery takes milliseconds.
+
+## Sensitivity
+
+The first version drew independent faults and let only the real clients read. Twelve rules were
+removed, one at a time, for up to 800 seeds each. Six removals survived:
+
+| Removed rule | Likely reason that it survived | Change to the simulator |
+|---|---|---|
+| A restarted member is no seal quorum alone | Rollbacks of all members also restarted the monitors, so every member was back before peering | `holder_rollback` |
+| The request floor | Requests expire after 60 s, and most runs last 20 s | `monotonic_clock_step` |
+| The lease wait before an activation | A node is marked down only after its lease, which hides this wait | `isolated_node_reweight`, and the probe |
+| A returning store commits only its recorded activation | Few snapshots had entries that were later discarded | `divergent_rollback` |
+| A lease is usable only at its epoch | The reply that carries a lease also carries its epoch | None; needs a scripted test |
+| The purge floor check of a read through holders | The floor must rise during one lookup | None; needs a scripted test |
+
+The real clients are poor witnesses of stale reads, because they soon avoid a node that is cut off:
+reads with no lease check at all failed only 4 of 523 seeds. The probe, which has a frozen map and
+ignores partitions, was added for that reason.
+
+## Product defects found
+
+| Defect | Rate | Fix |
+|---|---|---|
+| Two old disks and an absent third member lost acknowledged writes | 2 of 2,000 seeds | `seal-quorum-out-members.md` |
+| `node lost` was refused for good if the lost member had reported more of the current activation than its peers, so the pg stayed blocked | 9 of 1,000 | Every member counts as holding the whole activation |
+| A restarted monitor voted and answered before it had applied the epoch that it had published | 1 of 2,000 | Recovery also waits for the commit index |
+| A delayed heartbeat marked a dead node up and undid `node lost` | 1 of 1,000 | Only a heartbeat from the epoch of the change counts |
+| Corruption of the store's identity file stayed hidden until the next restart | 46 of 1,000 | Each scrub rewrites the file |
+| A starting client got "access denied" from one monitor with an empty disk | 8 of 1,000 | Only a majority's denial is final |
+| Monitors that were empty at different times added up to such a majority, and a node stopped | 1 of 20,000 | Any other outcome withdraws a monitor's denial |
+| A node that registered twice saw its new boot id in the map before the reply, and stopped as superseded | 1 of 20,000 | It forgets its boot id before it registers again |
+
+One case remains: a registration that a node sent just before its destruction can commit after
+`node lost` and undo it. No data is at risk, and the operator repeats the command.
+
+## Checks that were wrong
+
+Each of these first failed on correct behavior and was changed.
+
+| First form | Why it was wrong | Current form |
+|---|---|---|
+| A node owns the pg when it replies to a read | A read may wait for a disk or a holder across an epoch | It owned the pg at some moment between delivery and reply; writes keep the first form |
+| A monitor's epoch never decreases | A learner replays its log, and publishes nothing to nodes meanwhile | It applies while the monitor votes |
+| A client with the current topology never gets a full map | A cold start skips a million epochs and must replace whatever they held | Such a jump is exempt |
+| The final put succeeds at once | A primary learns after a delay that a member has space again | `NoSpace` is retried until the liveness timeout |
+| The committed log is read from request tables | A clock step empties them between two polls, which hid deletions | It is also read from the frames |
+| A corrupt store is repaired once a replay recovers its claims | A corrupt unclaimed record hides entries written later | It also needs a later checkpoint or a restart |
+
+## Cost
+
+Each seed has its own process, so that an abort or a hang is attributed to it. System time is 8% of
+the total. Opening R stores costs too much to do at every acknowledgement, so P1 is sampled; the
+profile is otherwise flat.
+
+Seeds 1 to 20,000 passed in 5 minutes with 8 jobs on a shared machine, at 0.12 s of CPU each. They
+covered 129 virtual hours, 587,000 draws of 43 kinds of fault, and 17.6 million checked operations,
+where a listing counts once for each key. They reached 77 of the 84 event counters in the simulated
+modules. The others need malformed or conflicting maps, a duplicate process, overload, an oversized
+segment, or corruption of both slots of a witness file.
