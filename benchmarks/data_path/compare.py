@@ -22,12 +22,13 @@ COMMON_LOADS = {
 def make_unbatched_load(client_count: int) -> Load:
     """Each client has its own connection to each node. The warm-up opens them."""
     arguments = ("--clients", client_count, "--connection-pools", client_count)
-    return Load("get", 256, object_count=6000, warm_up_s=4, extra_arguments=arguments)
+    return Load("get", 256, object_count=6000, warm_up_s=4, thread_count=16,
+                extra_arguments=arguments)
 
 
 def make_video_load(ops_per_s: int) -> Load:
     return Load("video", size_bytes=None, object_count=200_000, ops_per_s=ops_per_s, warm_up_s=2,
-                duration_s=10, extra_arguments=("--clients", 20_000))
+                duration_s=10, thread_count=16, extra_arguments=("--clients", 20_000))
 
 
 RECKON_LOADS = {

@@ -1,15 +1,13 @@
 """Measures compaction, the restart of a large node and the rebuild of a lost one. Prints CSV."""
 
 import argparse
-import json
 import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import Callable
 
 from benchmarks.data_path.measurement import (
-    MIB, CsvPrinter, Load, Row, preload_objects, run_timed_phase, summarize_interval,
+    MIB, CsvPrinter, Load, Row, preload_objects, read_report, run_timed_phase, summarize_interval,
 )
 from benchmarks.data_path.systems import Reckon, repeat_in_background
 from benchmarks.scale.usage import read_process_field
@@ -75,23 +73,26 @@ class Scenarios:
             self.cluster.wait_until_healthy()
 
     def measure_rebuild(self) -> None:
-        """Rebuilds a wiped node without and with load, and then returns one after 10 s."""
-        def wipe_node() -> None:
-            self.cluster.wipe_directories([self.node])
-
-        self.printer.print_row(self.measure_recovery(wipe_node), case="idle")
-        for case, on_stopped in {"loaded": wipe_node, "away": lambda: time.sleep(10)}.items():
-            with start_process(*self.load_command, "--skip-preload", "--duration=1h",
-                               stdout=subprocess.PIPE) as generator:
-                time.sleep(self.load.warm_up_s)
-                row = self.measure_recovery(on_stopped)
-                generator.terminate()
-                report = json.loads(generator.communicate()[0])
-            self.printer.print_row(row | summarize_interval(report), case=case)
-
-    def measure_recovery(self, on_stopped: Callable[[], None]) -> Row:
+        """Rebuilds a wiped node without and with load, and then returns one after 10 s of load."""
         self.stop_node()
-        on_stopped()
+        self.cluster.wipe_directories([self.node])
+        self.printer.print_row(self.measure_recovery(), case="idle")
+        self.stop_node()
+        self.cluster.wipe_directories([self.node])
+        self.printer.print_row(self.measure_recovery_under_load(delay_s=0), case="loaded")
+        self.stop_node()
+        self.printer.print_row(self.measure_recovery_under_load(delay_s=10), case="away")
+
+    def measure_recovery_under_load(self, delay_s: int) -> Row:
+        with start_process(*self.load_command, "--skip-preload", "--duration=1h",
+                           f"--window-start={delay_s}s", stdout=subprocess.PIPE) as generator:
+            time.sleep(delay_s)
+            row = self.measure_recovery()
+            generator.terminate()
+            report = read_report(generator)
+        return row | summarize_interval(report.get("window", report))
+
+    def measure_recovery(self) -> Row:
         start_time = time.monotonic()
         self.cluster.start_daemons([self.node])
         self.cluster.wait_until_healthy()
@@ -108,6 +109,8 @@ class Scenarios:
         self.cluster.wait_for_status(
             lambda status: status["nodes"]["up"] < len(self.cluster.nodes), "the node to be down"
         )
+        # Lets the other nodes finish peering.
+        time.sleep(1)
 
 
 def main() -> None:

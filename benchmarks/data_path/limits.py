@@ -19,11 +19,12 @@ FIO_OPTIONS = {
     "durable-4k-3-writers": "--rw=write --bs=4k --sync=dsync --ioengine=psync --numjobs=3",
 }
 
-# Server threads, client threads, connections, requests in flight.
+# Server threads, client threads, connections, requests in flight, reply size.
 TCP_ARGUMENTS = {
-    "tcp-depth-1": (1, 1, 1, 1),
-    "tcp-3000": (6, 16, 3000, 256),
-    "tcp-9000": (6, 16, 9000, 256),
+    "tcp-depth-1": (1, 1, 1, 1, 4096),
+    "tcp-16-replies-batched": (6, 6, 72, 72, 16 * 4096),
+    "tcp-3000": (6, 16, 3000, 256, 4096),
+    "tcp-9000": (6, 16, 9000, 256, 4096),
 }
 
 

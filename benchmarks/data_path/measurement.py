@@ -31,13 +31,16 @@ class Load:
     is_cached: bool = True
     warm_up_s: int = 1
     duration_s: int = 3
+    # Each thread of the generator has its own connections.
+    thread_count: int = 6
     extra_arguments: tuple[object, ...] = ()
 
     def get_command(self, system: System) -> list[object]:
         """Each call chooses a new key prefix."""
         return [
-            *system.get_load_command(self.concurrency), "--json", "--workload", self.workload,
-            "--prefix", token_hex(4), "--objects", self.object_count, *self.extra_arguments,
+            *system.get_load_command(min(self.thread_count, self.concurrency)), "--json",
+            "--workload", self.workload, "--prefix", token_hex(4), "--objects", self.object_count,
+            *self.extra_arguments,
             *(("--size", self.size_bytes) if self.size_bytes is not None else ()),
             f"--rate={self.ops_per_s}" if self.ops_per_s else f"--concurrency={self.concurrency}",
         ]
@@ -64,6 +67,14 @@ def preload_objects(command: list[object]) -> None:
     subprocess.run([*map(str, command), "--duration=0s"], stdout=subprocess.DEVNULL, check=True)
 
 
+def read_report(generator: subprocess.Popen[bytes]) -> Any:
+    """Fails if the generator does, as after a wrong reply."""
+    output = generator.communicate()[0]
+    if generator.returncode != 0:
+        raise subprocess.CalledProcessError(generator.returncode, generator.args)
+    return json.loads(output)
+
+
 def run_timed_phase(system: System, load: Load, command: list[object]) -> tuple[Any, Row]:
     """Returns the generator's report, and the increase of each counter after the warm-up."""
     node_pids = system.get_node_pids()
@@ -83,10 +94,7 @@ def run_timed_phase(system: System, load: Load, command: list[object]) -> tuple[
             }
 
         before, after = read_counters_at(load.warm_up_s), read_counters_at(total_s)
-        output = generator.communicate()[0]
-    if generator.returncode != 0:
-        raise subprocess.CalledProcessError(generator.returncode, generator.args)
-    return json.loads(output), {name: after[name] - before[name] for name in after}
+        return read_report(generator), {name: after[name] - before[name] for name in after}
 
 
 def summarize_interval(interval: Any) -> Row:

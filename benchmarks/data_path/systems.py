@@ -48,7 +48,7 @@ class System(ExitStack):
     def get_node_pids(self) -> list[int]: ...
 
     @abstractmethod
-    def get_load_command(self, concurrency: int) -> list[object]:
+    def get_load_command(self, thread_count: int) -> list[object]:
         """Returns a command that takes the options of `reckon bench`."""
 
     @abstractmethod
@@ -80,9 +80,8 @@ class Reckon(System):
     def get_node_pids(self) -> list[int]:
         return [int(path.read_text()) for path in sorted(self.directory.glob("node-*/pid"))]
 
-    def get_load_command(self, concurrency: int) -> list[object]:
-        threads = min(concurrency, 16)
-        return [self.program, "bench", "--config", self.config_path, "--threads", threads]
+    def get_load_command(self, thread_count: int) -> list[object]:
+        return [self.program, "bench", "--config", self.config_path, "--threads", thread_count]
 
     def disable_data_cache(self) -> ContextManager[None]:
         return repeat_in_background(self._evict_segments, EVICTION_INTERVAL_S)
@@ -105,11 +104,11 @@ class Ceph(System):
     def get_node_pids(self) -> list[int]:
         return self.cluster.osd_pids
 
-    def get_load_command(self, concurrency: int) -> list[object]:
-        # Each of the six handles has three network threads.
+    def get_load_command(self, thread_count: int) -> list[object]:
+        # A librados handle, with its three network threads, stands for each thread.
         return [
             *TCMALLOC_PREFIX, BUILD_DIRECTORY / "benchmarks/ceph/rados_load",
-            "--config", self.cluster.config_path, "--threads", min(concurrency, 6),
+            "--config", self.cluster.config_path, "--threads", thread_count,
         ]
 
     @contextmanager

@@ -1,4 +1,4 @@
-// The limit of unbatched loopback TCP: 64-byte requests and 4 KiB replies, with one system call for
+// The limit of loopback TCP: 64-byte requests and replies of one size, with one system call for
 // each and no encryption, framing or storage.
 
 #include <netinet/in.h>
@@ -17,16 +17,16 @@ namespace reckon {
 namespace {
 
 constexpr ssize_t kRequestSize = 64;
-constexpr ssize_t kReplySize = 4096;
+constexpr ssize_t kMaxReplySize = 64 * kKiB;
 constexpr Duration kDuration = 2s;
 
 void send_message(int socket, ssize_t size) {
-  static constexpr std::array<char, kReplySize> kContent{};
+  static constexpr std::array<char, kMaxReplySize> kContent{};
   RECKON_ASSERT(::send(socket, kContent.data(), size, 0) == size);
 }
 
 void receive_message(int socket, ssize_t size) {
-  std::array<char, kReplySize> buffer;
+  std::array<char, kMaxReplySize> buffer;
   RECKON_ASSERT(::recv(socket, buffer.data(), size, MSG_WAITALL) == size);
 }
 
@@ -51,18 +51,18 @@ struct Loop {
   std::atomic<uint64_t> reply_count = 0;
   clockid_t cpu_clock = 0;
 
-  void add_server_socket(int socket) {
-    poller.add(socket, EPOLLIN, [this, socket](uint32_t) {
+  void add_server_socket(int socket, size_t reply_size) {
+    poller.add(socket, EPOLLIN, [=, this](uint32_t) {
       receive_message(socket, kRequestSize);
-      send_message(socket, kReplySize);
+      send_message(socket, reply_size);
       ++reply_count;
     });
   }
 
-  void add_client_socket(int socket) {
+  void add_client_socket(int socket, size_t reply_size) {
     idle_sockets.push_back(socket);
-    poller.add(socket, EPOLLIN, [this, socket](uint32_t) {
-      receive_message(socket, kReplySize);
+    poller.add(socket, EPOLLIN, [=, this](uint32_t) {
+      receive_message(socket, reply_size);
       idle_sockets.push_back(socket);
       send_request();
     });
@@ -91,7 +91,7 @@ struct Loop {
 };
 
 [[noreturn]] void measure_and_exit(size_t server_count, size_t client_count,
-                                   size_t connection_count, size_t concurrency) {
+                                   size_t connection_count, size_t concurrency, size_t reply_size) {
   const int listener = ::socket(AF_INET, SOCK_STREAM, 0);
   const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   RECKON_ASSERT(::bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
@@ -101,8 +101,8 @@ struct Loop {
   std::vector<Loop> clients(client_count);
   for (size_t index = 0; index < connection_count; ++index) {
     const auto [client_socket, server_socket] = open_connection(listener);
-    clients[index / server_count % client_count].add_client_socket(client_socket);
-    servers[index % server_count].add_server_socket(server_socket);
+    clients[index / server_count % client_count].add_client_socket(client_socket, reply_size);
+    servers[index % server_count].add_server_socket(server_socket, reply_size);
   }
   for (size_t index = 0; index < concurrency; ++index) clients[index % client_count].send_request();
   std::ranges::for_each(servers, &Loop::start_thread);
@@ -125,10 +125,12 @@ struct Loop {
 }  // namespace reckon
 
 int main(int argc, char** argv) {
-  if (argc != 5) {
-    fmt::print(stderr, "usage: tcp_limit SERVER_THREADS CLIENT_THREADS CONNECTIONS CONCURRENCY\n");
+  if (argc != 6 || std::stoul(argv[5]) > reckon::kMaxReplySize) {
+    fmt::print(
+        stderr,
+        "usage: tcp_limit SERVER_THREADS CLIENT_THREADS CONNECTIONS CONCURRENCY REPLY_BYTES\n");
     return 2;
   }
   reckon::measure_and_exit(std::stoul(argv[1]), std::stoul(argv[2]), std::stoul(argv[3]),
-                           std::stoul(argv[4]));
+                           std::stoul(argv[4]), std::stoul(argv[5]));
 }

@@ -48,7 +48,7 @@ class S3System(System):
     def get_node_pids(self) -> list[int]:
         return [self.gateway_pid]
 
-    def get_load_command(self, concurrency: int) -> list[object]:
+    def get_load_command(self, thread_count: int) -> list[object]:
         return [
             BUILD_DIRECTORY / "benchmarks/gateway/s3_load", "--threads", 8, "--port", self.port,
             "--access-key-id", self.access_key_id, "--secret", self.secret,

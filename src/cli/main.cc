@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include "cli/command_groups.h"
 
 namespace reckon {
@@ -35,5 +37,7 @@ void add_all_commands(Command root) {
 }  // namespace reckon
 
 int main(int argument_count, char** arguments) {
+  // Freeing OpenSSL's tables at exit would only lengthen each command.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   return reckon::run_command_line(argument_count, arguments, reckon::add_all_commands);
 }
