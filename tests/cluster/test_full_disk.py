@@ -19,7 +19,7 @@ exec "$@"
 
 
 @pytest.mark.parametrize("has_checkpoint, has_reserve", [(1, 1), (0, 1), (0, 0)])
-def test_node_starts_and_serves_reads_and_deletes(start_cluster, reckon, has_checkpoint, has_reserve):
+def test_node_serves_reads_and_deletes(start_cluster, reckon, has_checkpoint, has_reserve):
     if not can_create_namespaces():
         pytest.skip("mounting a tmpfs needs permission to create a user namespace")
     interval = "--set=store.checkpoint_interval=" + ("8MiB" if has_checkpoint else "1GiB")
