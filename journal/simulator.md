@@ -23,6 +23,14 @@ The real clients are poor witnesses of stale reads, because they soon avoid a no
 reads with no lease check at all failed only 4 of 523 seeds. The probe, which has a frozen map and
 ignores partitions, was added for that reason.
 
+| Removed rule | Failed seeds before the changes | After |
+|---|---|---|
+| A restarted member is no seal quorum alone | 0 of 800 | 4 of 131 |
+| The request floor | 0 of 800 | 4 of 184 |
+| A returning store commits only its recorded activation | 0 of 800 | 3 of 800 |
+| The lease check of a read | 4 of 523 | 4 of 25 |
+| The lease wait before an activation | 0 of 800 | 0 of 800; the cause is unknown |
+
 ## Product defects found
 
 | Defect | Rate | Fix |
