@@ -4,7 +4,7 @@ import argparse
 import json
 from pathlib import Path
 
-from matplotlib.figure import Figure  # type: ignore[import]
+from matplotlib.figure import Figure
 
 FLAPPING_SLO_MS = {"read": 100, "write": 500}
 
