@@ -103,10 +103,9 @@ Task<Result<Version>> Upload::write_manifest(Mutation mutation, std::vector<Exte
   if (!has_error_code(version, ErrorCode::ConditionFailed)) co_return version;
 
   // If the marker still exists, it existed then too, so the caller's condition is the failed one.
-  const Result<ReadResult> marker =
-      co_await router_->read_key(pool_, {.key = keys_.make_marker_key()}, {timeout_});
-  RECKON_CO_RETURN_IF_ERROR(marker);
-  co_return marker->info.exists() ? version : make_closed_error();
+  // The test is a write, because the access key may have no right to read.
+  RECKON_CO_RETURN_IF_ERROR(co_await write_marker(ConditionKind::Present));
+  co_return version;
 }
 
 Task<Result<void>> Upload::close() {

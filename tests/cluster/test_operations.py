@@ -9,7 +9,7 @@ import pytest
 from harness.load import Load
 from harness.processes import RECKON, TIMEOUT_S, start_process, wait_until
 
-EXIT_REFUSED, EXIT_USAGE, EXIT_NOT_FOUND, EXIT_ACCESS_DENIED = 1, 2, 3, 6
+EXIT_REFUSED, EXIT_USAGE, EXIT_NOT_FOUND, EXIT_CONDITION_FAILED, EXIT_ACCESS_DENIED = 1, 2, 3, 4, 6
 
 
 def get_error(cluster, *arguments, exit_code=EXIT_REFUSED, **options):
@@ -241,6 +241,8 @@ def test_client_key_has_only_its_rights(cluster):
 
     assert cluster.run_cli("get", "default/key", "-", config_path=config_path).stdout == b"value"
     cluster.run_cli("put", "uploads/key", "-", config_path=config_path)
+    cluster.run_cli("put", "uploads/key", "-", "--if-absent", stdin=bytes(2 << 20),
+                    config_path=config_path, expected_exit_code=EXIT_CONDITION_FAILED)
     for arguments in ["delete default/key", "get uploads/key -", "status", "key list"]:
         get_error(
             cluster, *arguments.split(), exit_code=EXIT_ACCESS_DENIED, config_path=config_path
