@@ -1,0 +1,85 @@
+# Independent audit of the promises
+
+A reviewer who wrote none of the product listed the promises, tried them as a user, and recorded
+client histories during faults. The same reviewer wrote the five fixes below.
+
+## Method
+
+`tests/audit` runs C++, Python and S3 clients at once on 256 shared keys, 8 of which get half of those
+calls, and on keys that are written once. It mixes blocking, asynchronous, streamed and multipart
+calls, ranges, conditions, deletes and paginated listings, with sizes from 0 to 3 MiB. Every byte read
+is verified. A listing counts as a read of each key that it could have shown.
+
+The history checker required a version for each write, and S3 shows none. Treating S3 writes as
+unknown outcomes would have hidden their loss, so the checker now accepts placeholder versions, which
+imply no order. It agrees with brute force on 100,000 such histories. `test_audit.py` shows that 13
+falsified records are rejected.
+
+## Runs
+
+| Run | Faults | Calls | Violations |
+|---|---|---|---|
+| 12 local seeds, 3648c19 | 96 rounds of kills, pauses, partitions, empty and old directories | 194,033 | 0 |
+| Local runbook, 3648c19 | Drain and remove a rack, add, reweight, balance, rolling restart | 19,323 | 0 |
+| Separate machines, 2a83a38 | Below | 417,494 | 0 |
+
+The last run took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
+with 18 clients and two gateways on a seventh machine. Checkpoints, scrubs and purges ran far more
+often than by default, and hold-downs were limited to 3 s. In order:
+
+1. Power loss, which drops unsynced writes, of one server, then two, then all at once.
+2. A 4 s pause of one server.
+3. Clocks stepped by +5 h or -3 h on every machine. Meanwhile: a partition, a one-way partition, a
+   three-way partition with no monitor majority, and a second power loss of all servers.
+4. Clocks stepped back. A one-way partition from two servers to the clients.
+5. Two servers, with their monitors, returned with two-minute-old disks.
+6. A third power loss of all servers. One returned with an old disk and one empty, both with
+   monitors. Health was `ok` within 10 s, with no command.
+7. Two servers, one with the monitor leader, were destroyed and their nodes declared lost. All 19,611
+   keys were read back from the other four.
+
+54,459 puts and 10,000 deletes were acknowledged, and 82 writes had an unknown outcome. The longest
+call took 4.0 s, with timeouts of 2 and 3 s. The daemons' logs have one hash for each of 47 epochs, and
+no epoch decreases.
+
+## Findings
+
+All came from reading the code and from directed tests, none from the recorded histories.
+
+| Finding | Fix | Test |
+|---|---|---|
+| One corrupt data byte in each replica of one object, and a restart, lost 21 of 40 objects with health `ok`. Replay took the record for a torn write and truncated the log. This exceeds the fault model, but the loss was silent and spread to other pgs. | Replay continues past corrupt data that was provably durable and is no longer pending, and schedules its repair. | `KeepsTheLogAfter*`, `test_store_maintenance.py` |
+| Health was `ok` while an object had no intact copy. | The status names nodes with unrepaired objects. | `test_store_maintenance.py` |
+| After ten rapid overwrites of 41 MiB, an idle store stayed at 1.67 times its live data. The active and the preallocated segment kept the size chosen at the peak. | Oversized segments end early. | `test_store_maintenance.py` |
+| A page took 1.6 s to pass 600,000 tombstones. By extrapolation, after 4 million deletions each listing of the range, and so a resumed deletion by prefix, would time out until the purge. | Progress restarts the timeout. The cost remains. | `ScanOfManyTombstones*` |
+| With a write-only key, a failed condition on an object over 1 MiB gave `access_denied`. | The client tests the upload marker with a write. | `test_client_key_has_only_its_rights` |
+
+Documented, not fixed:
+
+- A corrupt record header after the checkpoint still rolls that store back. On all R replicas at one
+  restart, that is a silent loss.
+- If the last copy of an object is corrupt, recovery of its pg copies nothing older until the object
+  is overwritten or deleted. The other objects stay readable.
+
+## Promises
+
+| Promise | Source | Checked by |
+|---|---|---|
+| P1: acknowledged writes survive power loss, R-1 servers and a monitor minority | requirements | Histories |
+| P2: one map per epoch; epochs never decrease | requirements | Logs and client epochs |
+| P3: a retried write applies at most once | requirements | Histories; rejections only by their effect |
+| P4, P8: linearizable during faults, across interfaces and gateways | requirements, s3.md | Histories |
+| P5: nothing is guessed without a monitor majority | requirements | Histories and logs |
+| `unavailable`, 503 and failed conditions have no effect | guarantees.md, s3.md | Histories |
+| Large puts are atomic; gets and ranges never mix versions; metadata, tags and ETags agree | client manuals | Histories |
+| Listings are ordered and include acknowledged writes, also during recovery | guarantees.md | Histories |
+| A page's cost is independent of the object count; deletion by prefix | feature list | 37 ms with 600,000 objects, all then deleted; finding 4 |
+| Compaction to 1.5 times the live data | feature list | Finding 3 |
+| Scrub and repair; a corrupt record never counts as absent | feature list, formats.md | Findings 1 and 2; corrupt index, witness and monitor files by hand |
+| A full store refuses puts, and still reads, deletes, restarts and resumes | operations.md | By hand with `store.capacity`, including one put larger than the cluster |
+| Drain, reweight, balance and rolling restart under load; unsafe commands refuse | operations.md | Local runbook; by hand |
+| Rights per pool; revocation ends open connections; a client key is no admin | operations.md | By hand; finding 5 |
+| Exit codes, size limits, bad input, CRLF and byte order marks, examples in `--help` | interface | About 80 commands and calls by hand |
+
+Not checked here, so these rest on their authors' tests: P6, P7, the SLO and all other speed and memory
+figures, a 5 GiB transfer, a file system filled by another program, packages, metrics and alerts.
