@@ -83,7 +83,8 @@ def create_parser() -> argparse.ArgumentParser:
                         help="sets of connections that the clients share")
     parser.add_argument("--workload", default="video", help="as for `reckon bench`")
     add_scenario("reconnect", overload.measure_reconnect, node_count=1, pg_count=64,
-                 client_count=19_000, object_count=1000, rate=19_000, node_core_count=2)
+                 client_count=19_000, object_count=1000, rate=19_000, duration_s=15,
+                 node_core_count=2)
     add_scenario("cold-connection", overload.measure_cold_connection, node_count=100,
                  client_count=4000, object_count=5000, rate=300, duration_s=10)
     return root

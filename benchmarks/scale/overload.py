@@ -14,6 +14,7 @@ PEAK_DURATION_S = 7
 RECOVERY_DURATION_S = 20
 # Keeps each bench process below the descriptor limit, with connections to the monitors too.
 POOLS_PER_PROCESS = 4750
+UNTIL_STOPPED_S = 3600
 PROBE_RATE = 1000
 # Leaves the probe time to preload its objects during the overload.
 PROBE_LEAD_S = 15
@@ -46,7 +47,7 @@ def measure_reconnect(options: Options) -> Report:
         node = cluster.nodes[0]
         process_count = -(-options.client_count // POOLS_PER_PROCESS)
         share = replace(options, client_count=options.client_count // process_count,
-                        rate=options.rate // process_count)
+                        rate=options.rate // process_count, duration_s=UNTIL_STOPPED_S)
         loads = [CheckedLoad(cluster, share, f"--connection-pools={share.client_count}",
                              "--threads=4", "--timeout=60s") for _ in range(process_count)]
         for load in loads:
@@ -55,8 +56,7 @@ def measure_reconnect(options: Options) -> Report:
         footprint = measure_footprint(cluster, [node])
 
         # The probe runs beside the node, so its connection is the only one that survives.
-        probe_options = replace(options, rate=PROBE_RATE, client_count=1,
-                                duration_s=options.duration_s // 2)
+        probe_options = replace(options, rate=PROBE_RATE, client_count=1)
         probe = CheckedLoad(cluster, probe_options, host=node)
         probe.wait_for_offset(0)
         start_time = time.monotonic()
@@ -66,6 +66,9 @@ def measure_reconnect(options: Options) -> Report:
         wait_until(lambda: cluster.sum_metrics([node])["reckon_handshakes_total"] >= expected_count,
                    "99% of the clients to reconnect")
         reconnect_s = time.monotonic() - start_time
+        probe_report = probe.wait_and_check()
+        for load in loads:
+            load.process.terminate()
         reports = [load.wait_and_check() for load in loads]
         return {
             "connection_count": before["reckon_connections"],
@@ -74,7 +77,7 @@ def measure_reconnect(options: Options) -> Report:
             "error_count": sum(report["error_count"] for report in reports),
             "longest_read_ms": max(report["read"]["max_ms"] for report in reports),
             "eviction_count": cluster.sum_metrics([node])["net_connection_evicted"],
-            "connected_client": probe.wait_and_check(),
+            "connected_client": probe_report,
         }
 
 

@@ -151,6 +151,12 @@ bool Operation::fail_if_final(MonotonicTime time) {
     error = *last_error_;
   } else if (time >= schedule_.get_deadline()) {
     error = schedule_.make_timeout_error(last_error_);
+  } else if (send_count_ == 0 && last_error_ && last_error_->code == ErrorCode::Overloaded &&
+             time >= schedule_.get_admission_deadline()) {
+    RECKON_COUNT_EVENT("client_operation_shed");
+    error = {ErrorCode::Unavailable,
+             fmt::format("not sent within {} ms: {}", (time - get_start_time()) / 1ms,
+                         last_error_->message)};
   } else {
     return false;
   }

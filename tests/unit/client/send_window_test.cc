@@ -56,5 +56,17 @@ TEST_F(ScriptedClusterTest, PutsForAnOverloadedNodeWaitInTheClient) {
   for (const auto& put : puts) EXPECT_EQ(get_outcome(simulation.wait_for(put)), "ok");
 }
 
+TEST_F(ScriptedClusterTest, UnsentPutFailsAfterAThirdOfItsTimeout) {
+  ASSERT_TRUE(put_key());
+  get_primary().reply_delay = 600ms;
+  ASSERT_TRUE(put_key());
+
+  const std::array puts = {start_put(), start_put()};
+  const MonotonicTime start_time = process.get_time();
+  EXPECT_EQ(get_outcome(put_key(/*timeout=*/900ms)), "unavailable");
+  EXPECT_GE(process.get_time() - start_time, 300ms);
+  EXPECT_LT(process.get_time() - start_time, 400ms);
+}
+
 }  // namespace
 }  // namespace reckon
