@@ -88,7 +88,8 @@ int main(int argc, char** argv) {
   RECKON_ASSERT(client, "{}", client.error().message);
   const Bytes data = bench::make_content(kKey, std::time(nullptr), std::stoul(argv[2]));
   Stopwatch stopwatch;
-  for (int count = std::stoi(argv[3]); count > 0; --count)
+  for (int count = std::stoi(argv[3]); count > 0; --count) {
     time_operations(**client, data, stopwatch);
+  }
   fmt::print("{}\n", stopwatch.get_medians().dump());
 }

@@ -31,28 +31,32 @@ void place_pg(benchmark::State& state) {
 void apply_rack_update(benchmark::State& state) {
   const MapPointer map = make_map(state);
   const MapUpdate update = encode_map_update({.deltas = {make_flap_delta(map, "rack1")}});
-  for ([[maybe_unused]] auto iteration : state)
+  for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(apply_map_update(map, update));
+  }
   state.counters["bytes"] = update.encoded.size();
 }
 
 void apply_full_map(benchmark::State& state) {
   const MapUpdate update = encode_full_map(*make_map(state));
-  for ([[maybe_unused]] auto iteration : state)
+  for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(apply_map_update(nullptr, update));
+  }
   state.counters["bytes"] = update.encoded.size();
 }
 
 void add_node(benchmark::State& state) {
   const MapPointer map = make_map(state);
-  for ([[maybe_unused]] auto iteration : state)
+  for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(add_synthetic_nodes(map, get_cluster(state), 1));
+  }
 }
 
 void track_first_map(benchmark::State& state) {
   const MapPointer map = make_map(state);
-  for ([[maybe_unused]] auto iteration : state)
+  for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(AssignmentTracker({0}).advance_map(map));
+  }
 }
 
 void track_rack_flap(benchmark::State& state) {

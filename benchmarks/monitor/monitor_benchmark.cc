@@ -119,8 +119,9 @@ class Benchmark {
     operation_count_ = 0;
     max_heartbeat_latency_ = {};
     running_task_count_ = task_count;
-    for (uint32_t index = 0; index < task_count; ++index)
+    for (uint32_t index = 0; index < task_count; ++index) {
       tasks_.spawn(track_task(make_task(index)));
+    }
     RECKON_ASSERT(loop_.run());
 
     const std::chrono::duration<double> elapsed = loop_.get_time() - start_time;

@@ -92,8 +92,9 @@ py::object convert_version(Version version) { return py::int_(version); }
 
 py::object convert_stat(const ObjectStat& stat) {
   const py::dict metadata;
-  for (const auto& [name, value] : stat.metadata)
+  for (const auto& [name, value] : stat.metadata) {
     metadata[convert_text(name)] = convert_text(value);
+  }
   const std::chrono::duration<double> modified_time = stat.modified_time.time_since_epoch();
   return import_type("ObjectStat")(stat.version, stat.size_bytes, modified_time.count(),
                                    convert_text(stat.tag), metadata);

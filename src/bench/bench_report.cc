@@ -59,8 +59,9 @@ Json describe_window(const BenchResult& result, ReportWindow window) {
                            : std::min<Duration>(std::chrono::ceil<std::chrono::seconds>(window.end),
                                                 result.duration);
   IntervalResult interval;
-  for (Duration offset = start; offset < end; offset += 1s)
+  for (Duration offset = start; offset < end; offset += 1s) {
     interval.merge_from(result.series[offset / 1s]);
+  }
   return describe_interval(interval, std::max<Duration>(end - start, 0s));
 }
 

@@ -14,8 +14,9 @@ BenchRunner::BenchRunner(BenchOptions options, ProgressHandler on_progress)
     : options_(std::move(options)),
       on_progress_(std::move(on_progress)),
       key_states_(options_.workload) {
-  for (uint32_t index = 0; index < options_.thread_count; ++index)
+  for (uint32_t index = 0; index < options_.thread_count; ++index) {
     workers_.emplace_back(options_, key_states_, index);
+  }
   loop_.handle_termination_signals([this] { handle_termination_signal(); });
 }
 
@@ -23,8 +24,9 @@ Result<void> BenchRunner::run_load() {
   const MonotonicTime launch_time = loop_.get_time();
   RECKON_RETURN_IF_ERROR(run_workers("start-up", &Worker::fetch_maps));
   startup_duration_ = loop_.get_time() - launch_time;
-  if (!options_.skips_preload)
+  if (!options_.skips_preload) {
     RECKON_RETURN_IF_ERROR(run_workers("preload", &Worker::preload_objects));
+  }
   return run_timed_phase();
 }
 
@@ -87,8 +89,9 @@ Result<void> BenchRunner::run_timed_phase() {
 }
 
 void BenchRunner::handle_termination_signal() {
-  if (!is_in_timed_phase_)
+  if (!is_in_timed_phase_) {
     return cancel_workers({ErrorCode::Unavailable, "interrupted by a signal"});
+  }
   end_time_ = std::clamp(loop_.get_time(), start_time_, end_time_.load());
   for (Worker& worker : workers_) worker.wake_up();
 }

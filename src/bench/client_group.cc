@@ -40,8 +40,9 @@ ClientGroup::ClientGroup(EventLoop& loop, const BenchOptions& options, uint32_t 
 
 Epoch ClientGroup::get_max_epoch() const {
   Epoch max_epoch;
-  for (const ClientCore& client : clients_)
+  for (const ClientCore& client : clients_) {
     max_epoch = std::max(max_epoch, client.get_map_stamp().epoch);
+  }
   return max_epoch;
 }
 
@@ -104,8 +105,9 @@ BenchCounters ClientGroup::get_counters() const {
 
 size_t ClientGroup::get_connection_count() const {
   size_t count = 0;
-  for (const ConnectionPool& pool : connection_pools_)
+  for (const ConnectionPool& pool : connection_pools_) {
     count += pool.transport.get_statistics().connection_count;
+  }
   return count;
 }
 

@@ -50,9 +50,10 @@ Result<void> HistoryWriter::append_record(const Completion& completion) {
       completion.map_stamp.epoch.value, completion.map_stamp.hash.value);
   if (operation.if_absent) fmt::format_to(output, R"(,"if_absent":true)");
   if (operation.if_version) fmt::format_to(output, R"(,"if_version":{})", *operation.if_version);
-  if (!completion.verdict)
+  if (!completion.verdict) {
     fmt::format_to(output, R"(,"wrong":{})",
                    nlohmann::json(completion.verdict.error().message).dump());
+  }
   buffer_.append(std::string_view("}\n"));
   return buffer_.size() >= kFlushSize ? flush_records() : Result<void>();
 }

@@ -36,8 +36,9 @@ void generate_content(std::string_view key, uint64_t value_id, uint64_t offset, 
   for (const uint64_t end = offset + size; offset < end;) {
     const uint64_t block_seed = mix_bits(seed + offset / sizeof(Block));
     Block block;
-    for (size_t index = 0; index < block.size(); ++index)
+    for (size_t index = 0; index < block.size(); ++index) {
       block[index] = kRandomBlock[index] + block_seed;
+    }
     const std::string_view part =
         std::string_view(reinterpret_cast<const char*>(&block), sizeof(Block))
             .substr(offset % sizeof(Block), end - offset);
@@ -64,8 +65,9 @@ std::string format_value_id(uint64_t value_id) {
 std::optional<uint64_t> parse_value_id(std::string_view tag) {
   uint64_t value_id = 0;
   if (tag.size() != kTagSize ||
-      std::from_chars(tag.begin(), tag.end(), value_id, 16).ptr != tag.end())
+      std::from_chars(tag.begin(), tag.end(), value_id, 16).ptr != tag.end()) {
     return std::nullopt;
+  }
   return value_id;
 }
 

@@ -56,16 +56,18 @@ Operation OperationGenerator::make_operation(OperationKind kind, KeyId key_id) {
 }
 
 KeyId OperationGenerator::draw_key(Action action) {
-  if (absl::Bernoulli(random_, workload_.contended_fraction))
+  if (absl::Bernoulli(random_, workload_.contended_fraction)) {
     return {KeyClass::Contended, draw_index(workload_.contended_key_count)};
+  }
   switch (action) {
     case Action::Create:
       return key_space_.add_created_key();
     case Action::Delete:
       return key_space_.take_key_to_delete();
     case Action::GetCreated:
-      if (const uint64_t count = key_space_.get_created_count())
+      if (const uint64_t count = key_space_.get_created_count()) {
         return {KeyClass::Created, draw_index(count)};
+      }
       [[fallthrough]];
     case Action::GetAbsent:
       return {KeyClass::Absent, draw_index(kMaxKeyCount)};

@@ -13,8 +13,9 @@ Result<OutputFile> OutputFile::create(const std::string& path) {
 Result<void> OutputFile::append_data(std::string_view data) const {
   // Each stdio call holds the stream's lock.
   if (std::fwrite(data.data(), 1, data.size(), file_.get()) == data.size() &&
-      std::fflush(file_.get()) == 0)
+      std::fflush(file_.get()) == 0) {
     return {};
+  }
   return make_error(ErrorCode::IoError, "cannot write {:?}: {}", path_, std::strerror(errno));
 }
 

@@ -37,8 +37,9 @@ Result<KeyState> verify_read(const Operation& operation, const Object& object) {
                       "no value with tag {:?} and size {} was written to this key", stat.tag,
                       stat.size_bytes);
   }
-  if (operation.kind == OperationKind::Get)
+  if (operation.kind == OperationKind::Get) {
     RECKON_RETURN_IF_ERROR(verify_content(operation, object, *value_id));
+  }
 
   const Version known_version = operation.state_at_start.version;
   if (stat.version < known_version) {
@@ -60,8 +61,9 @@ Result<void> verify_error(const Operation& operation, const Error& error,
   if (error.code == ErrorCode::ConditionFailed && !operation.if_absent && !operation.if_version) {
     return make_error(ErrorCode::Corrupt, "a condition failed, although the request had none");
   }
-  if (error.code == ErrorCode::MapConflict)
+  if (error.code == ErrorCode::MapConflict) {
     return make_error(ErrorCode::Corrupt, "{}", error.message);
+  }
   return {};
 }
 

@@ -19,8 +19,9 @@ std::optional<Operation> TimedPhase::take_operation(MonotonicTime now, size_t in
     arrival_time_ = std::max(arrival_time_, now);
   }
   is_saturated_ = in_flight_count >= schedule_.max_in_flight_count;
-  if (is_saturated_ || arrival_time_ > now || arrival_time_ >= schedule_.end_time.load())
+  if (is_saturated_ || arrival_time_ > now || arrival_time_ >= schedule_.end_time.load()) {
     return std::nullopt;
+  }
 
   Operation operation = generator_.draw_operation();
   operation.scheduled_time = arrival_time_;

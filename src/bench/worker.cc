@@ -169,8 +169,9 @@ void Worker::handle_reply(size_t client_index, const Operation& operation, const
     spdlog::error("wrong reply for key {}: {}", operation.key, completion.verdict.error().message);
   }
   if (history_) {
-    if (Result<void> appended = history_->append_record(completion); !appended)
+    if (Result<void> appended = history_->append_record(completion); !appended) {
       status_ = std::move(appended);
+    }
   }
   phase_->handle_completion(completion);
   completed_count_.store(get_completed_count() + 1, std::memory_order_relaxed);

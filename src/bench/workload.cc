@@ -20,8 +20,9 @@ auto make_weights(std::initializer_list<std::pair<Action, double>> mix) {
 
 void read_number(ConfigReader& reader, std::string_view key, double& value, double max_value) {
   reader.read(key, value);
-  if (!(value >= 0 && value <= max_value))
+  if (!(value >= 0 && value <= max_value)) {
     reader.reject(key, fmt::format("must be from 0 to {}", max_value));
+  }
 }
 
 void read_sizes(ConfigReader& reader, SizeDistribution& sizes) {
@@ -86,8 +87,9 @@ Result<Workload> find_workload(const std::string& name) {
                     .contended_fraction = 0.5};
   }
   if (lowercase_name == "get") return Workload{.action_weights = make_weights({{Get, 1}})};
-  if (lowercase_name == "put")
+  if (lowercase_name == "put") {
     return Workload{.action_weights = make_weights({{Create, 1}}), .object_count = 0};
+  }
   if (std::error_code error; std::filesystem::exists(name, error)) return read_workload_file(name);
   return make_error(ErrorCode::InvalidArgument,
                     "workload {:?} is not video, get, put, contended or an existing file", name);

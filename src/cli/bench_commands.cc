@@ -62,8 +62,9 @@ std::vector<TableRow> make_interval_rows(const Json& interval) {
 
 void print_summary(const Json& report) {
   std::vector<TableRow> rows = make_interval_rows(report);
-  for (const auto& [name, count] : report["errors"].items())
+  for (const auto& [name, count] : report["errors"].items()) {
     rows.push_back({"  " + name, count.dump()});
+  }
   rows.push_back({"wrong replies", report["wrong_count"].dump()});
   rows.push_back(
       {"clients", fmt::format("{} on {} connections, {} us of CPU per operation",
@@ -73,8 +74,9 @@ void print_summary(const Json& report) {
       {"map", fmt::format("{} epochs, {} bytes/s per client, {} full maps",
                           report["epoch_count"].dump(), report["map_bytes_per_client_per_s"].dump(),
                           report["full_map_fetch_count"].dump())});
-  if (report["final_read_count"] > 0)
+  if (report["final_read_count"] > 0) {
     rows.push_back({"final read", report["final_read_count"].dump() + " keys"});
+  }
   print_table(rows);
   if (report.contains("window")) {
     fmt::print("\nIn the window:\n");
@@ -108,8 +110,9 @@ uint32_t choose_thread_count(const BenchArguments& arguments) {
 Result<std::string> choose_key_prefix(const BenchArguments& arguments) {
   constexpr size_t kMaxPrefixSize = 900;
   if (!arguments.key_prefix) {
-    if (!arguments.options.skips_preload)
+    if (!arguments.options.skips_preload) {
       return fmt::format("bench-{:08x}", std::random_device()());
+    }
     return make_error(ErrorCode::InvalidArgument,
                       "--skip-preload needs the --prefix of the run that preloaded the objects");
   }
@@ -192,8 +195,9 @@ Result<void> run_bench(const BenchArguments& arguments) {
 
 Result<BenchResult> read_result_file(const std::string& path) {
   const std::ifstream file(path, std::ios::binary);
-  if (!file)
+  if (!file) {
     return make_error(ErrorCode::IoError, "cannot open {:?}: {}", path, std::strerror(errno));
+  }
   std::ostringstream content;
   content << file.rdbuf();
   Result<BenchResult> result = bench::decode_result(content.view());

@@ -100,8 +100,9 @@ CommandLine LocalLayout::build_arguments(LocalDaemon daemon) const {
     add_option("--rack", node_racks[daemon.id]);
     add_option("--host", fmt::format("host{}", daemon.id));
   }
-  for (const std::string& text : select_overrides(overrides, daemon.role))
+  for (const std::string& text : select_overrides(overrides, daemon.role)) {
     add_option("--set", text);
+  }
   return arguments;
 }
 

@@ -23,8 +23,9 @@ double measure_placement_ns(const ClusterMap& map) {
   constexpr uint32_t kPlacementCount = 1 << 17;
   const PoolInfo& pool = map.get_pools().front();
   const auto start_time = std::chrono::steady_clock::now();
-  for (uint32_t index = 0; index < kPlacementCount; ++index)
+  for (uint32_t index = 0; index < kPlacementCount; ++index) {
     compute_replica_set(map, {pool.id, index % pool.pg_count});
+  }
   return (std::chrono::steady_clock::now() - start_time) / 1.0ns / kPlacementCount;
 }
 

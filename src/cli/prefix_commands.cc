@@ -168,8 +168,9 @@ Result<void> run_delete(const DeleteArguments& arguments) {
   const Result<std::unique_ptr<Client>> client = Client::open(arguments.connection.config_path);
   RECKON_RETURN_IF_ERROR(client);
   if (arguments.is_prefix) return delete_prefix(**client, *object, arguments);
-  if (arguments.is_dry_run)
+  if (arguments.is_dry_run) {
     return make_error(ErrorCode::InvalidArgument, "--dry-run needs --prefix");
+  }
 
   const Result<Version> version = (*client)->remove(
       object->pool, object->key, {arguments.if_version, arguments.connection.timeout});

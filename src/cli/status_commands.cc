@@ -154,8 +154,9 @@ Result<void> run_status(AdminConnection& admin, const StatusArguments& arguments
   while (true) {
     const Result<StatusReport> report = fetch_report(admin);
     if (arguments.is_watching && isatty(STDOUT_FILENO) != 0) fmt::print("\x1b[H\x1b[2J");
-    if (report)
+    if (report) {
       arguments.prints_json ? print_json(make_report_json(*report)) : print_report(*report);
+    }
     if (!arguments.is_watching || has_error_code(report, ErrorCode::AccessDenied)) {
       RECKON_RETURN_IF_ERROR(report);
       return {};

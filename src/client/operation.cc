@@ -207,8 +207,9 @@ void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, Monoto
   }
   Duration delay = std::max(schedule_.get_next_delay(), reply_delay_);
   // Thousands of operations may wait for a busy node, and their timers must not saturate the loop.
-  if (!is_silent)
+  if (!is_silent) {
     delay = std::max(delay, std::min(time - get_start_time(), context.options.max_retry_delay));
+  }
   start_timer(std::min(delay, schedule_.get_deadline() - time));
 }
 

@@ -48,8 +48,9 @@ ReplicaSet RoutingMap::get_target_set(PgId pg) const {
     }
   }
   ReplicaSet nodes;
-  for (const uint16_t id : std::span(cached.node_ids).first(cached.node_count))
+  for (const uint16_t id : std::span(cached.node_ids).first(cached.node_count)) {
     nodes.push_back({id});
+  }
   return nodes;
 }
 

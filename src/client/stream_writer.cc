@@ -45,8 +45,9 @@ Task<Result<void>> StreamWriter::append_data(Bytes data) {
   }
   while (!data.empty()) {
     // A full buffer waits for more data, because the last chunk may also be the only one.
-    if (get_buffered_size() == extent_.chunk_size)
+    if (get_buffered_size() == extent_.chunk_size) {
       RECKON_CO_RETURN_IF_ERROR(co_await send_buffer());
+    }
     copied_data_ += last_piece_.view();
     last_piece_ = data.slice(0, extent_.chunk_size - copied_data_.size());
     data = data.slice(last_piece_.size());

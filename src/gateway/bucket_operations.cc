@@ -48,8 +48,9 @@ void add_owner(XmlWriter& xml, const S3Request& request) {
 }  // namespace
 
 ResponseTask handle_list_buckets(const S3Request& request) {
-  if (!request.identity.access_key)
+  if (!request.identity.access_key) {
     co_return make_s3_error(kAccessDenied, "the request has no credentials");
+  }
   XmlWriter xml("ListAllMyBucketsResult");
   add_owner(xml, request);
   xml.open_element("Buckets");

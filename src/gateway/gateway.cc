@@ -48,8 +48,9 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
     RECKON_RETURN_IF_ERROR(*connected);
     tasks_.spawn(poll_directory());
 
-    while (workers_.size() < options_.thread_count)
+    while (workers_.size() < options_.thread_count) {
       workers_.emplace_back(config_, shared_, tls_context_.get());
+    }
     listener_.emplace(loop_, std::move(*socket), static_cast<Handler&>(*this));
     return {};
   }
@@ -98,8 +99,9 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
     for (bool was_current = true;;) {
       co_await sleep_for(loop_, kDirectoryPollInterval);
       const Result<void> result = co_await refresh_directory();
-      if (std::exchange(was_current, result.has_value()) && !result)
+      if (std::exchange(was_current, result.has_value()) && !result) {
         spdlog::warn(result.error().message);
+      }
       // Intact pgs serve without the monitors, so an answer from a storage node suffices.
       health_ = result ? result : co_await refresh_map();
     }

@@ -39,8 +39,9 @@ S3Result<RequestTarget> parse_request_target(std::string_view text) {
     if (parameter.empty()) continue;
     std::optional<std::string> name = decode_query_component(take_field(parameter, '='));
     std::optional<std::string> value = decode_query_component(parameter);
-    if (!name || !value)
+    if (!name || !value) {
       return make_s3_error(kInvalidUri, "the query has invalid percent-encoding");
+    }
     if (target.query.size() == kMaxParameterCount) {
       return make_s3_error(kInvalidUri, "the query has over {} parameters", kMaxParameterCount);
     }

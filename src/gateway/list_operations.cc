@@ -143,23 +143,26 @@ ResponseTask handle_list_objects(const S3Request& request) {
 }
 
 ResponseTask handle_list_objects_v2(const S3Request& request) {
-  if (request.get_parameter("list-type") != "2")
+  if (request.get_parameter("list-type") != "2") {
     co_return make_s3_error(kInvalidArgument, "list-type must be 2");
+  }
   S3Result<Listing> listing = Listing::open(request, kObjectListNames);
   RECKON_CO_RETURN_IF_ERROR(listing);
   std::optional<std::string> start_after = request.get_parameter("start-after");
   if (!start_after->empty()) listing->add_key("StartAfter", *start_after);
   if (const std::string token = request.get_parameter("continuation-token"); !token.empty()) {
     start_after = decode_hex(token);
-    if (!start_after)
+    if (!start_after) {
       co_return make_s3_error(kInvalidArgument, "invalid continuation-token {:?}", token);
+    }
     listing->add_text("ContinuationToken", token);
   }
   const Result<ListPage> page = co_await add_object_page(request, *listing, *start_after);
   RECKON_CO_RETURN_IF_ERROR(page);
   listing->add_value("KeyCount", page->objects.size() + page->common_prefixes.size());
-  if (page->next_start_after)
+  if (page->next_start_after) {
     listing->add_text("NextContinuationToken", encode_hex(*page->next_start_after));
+  }
   co_return listing->finish_listing(page->next_start_after.has_value());
 }
 

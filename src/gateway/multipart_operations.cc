@@ -166,8 +166,9 @@ ResponseTask handle_complete_upload(const S3Request& request) {
   const Result<Version> version =
       co_await complete_upload(request.services.client.get_router(), get_upload(request),
                                std::move(selection->parts), *options);
-  if (has_error_code(version, ErrorCode::NotFound))
+  if (has_error_code(version, ErrorCode::NotFound)) {
     co_return forward_error(check_upload_result(version));
+  }
   RECKON_CO_RETURN_IF_ERROR(co_await check_mutation(
       request.services, request.path, request.http.headers.find_value("if-match"), version));
   XmlWriter xml = start_upload_document("CompleteMultipartUploadResult", request);

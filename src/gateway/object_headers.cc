@@ -108,8 +108,9 @@ void add_metadata_headers(FieldList& headers, const Metadata& metadata,
   };
   constexpr std::string_view kOverridePrefix = "response-";
   for (const auto& [name, value] : overrides) {
-    if (name.starts_with(kOverridePrefix))
+    if (name.starts_with(kOverridePrefix)) {
       add_standard_header(name.substr(kOverridePrefix.size()), value);
+    }
   }
   for (const auto& [name, value] : metadata) add_standard_header(to_lower_case(name), value);
   add_standard_header("content-type", "binary/octet-stream");

@@ -33,8 +33,9 @@ class ClusterSource final : public ByteSource {
     while (true) {
       const Result<Bytes> piece = co_await reader_.read();
       RECKON_CO_RETURN_IF_ERROR(piece);
-      if (piece->empty() || piece->size() > skipped_size_)
+      if (piece->empty() || piece->size() > skipped_size_) {
         co_return piece->slice(std::exchange(skipped_size_, 0));
+      }
       skipped_size_ -= piece->size();
     }
   }
@@ -70,8 +71,9 @@ Task<S3Result<ObjectStream>> open_suffix(Services& services, const ObjectPath& p
         services.client.get_router(), path, {.offset = offset, .timeout = services.get_timeout()});
     RECKON_CO_RETURN_IF_ERROR(reader);
     const uint64_t suffix_offset = range.resolve(reader->get_stat().size_bytes).offset;
-    if (suffix_offset >= offset)
+    if (suffix_offset >= offset) {
       co_return make_cluster_stream(services, std::move(*reader), suffix_offset - offset);
+    }
     offset = suffix_offset;
   }
 }

@@ -12,8 +12,9 @@ constexpr PayloadLimit kObjectLimit{kMaxPutSize, kEntityTooLarge};
 S3Result<ObjectPath> parse_copy_path(std::string_view header) {
   const S3Result<RequestTarget> target = parse_request_target(header);
   RECKON_RETURN_IF_ERROR(target);
-  if (target->query.size() > 0)
+  if (target->query.size() > 0) {
     return make_s3_error(kNotImplemented, "x-amz-copy-source cannot name a version");
+  }
   std::string_view key = target->path;
   if (key.starts_with('/')) key.remove_prefix(1);
   const std::string_view bucket = take_field(key, '/');
@@ -105,8 +106,9 @@ Task<S3Result<void>> write_payload(PayloadReader& payload, StreamWriter& writer)
 HttpResponse make_upload_response(const PayloadDigests& digests) {
   HttpResponse response;
   response.headers.add_field("ETag", quote_etag(digests.md5_hex));
-  if (digests.checksum)
+  if (digests.checksum) {
     response.headers.add_field(digests.checksum->first, digests.checksum->second);
+  }
   return response;
 }
 

@@ -15,8 +15,9 @@ S3Result<PayloadReader> PayloadReader::open(const Input& input, PayloadLimit lim
 S3Result<void> PayloadReader::select_decoder(const Input& input) {
   const std::string_view format = input.headers.get_value("x-amz-content-sha256");
   if (!format.starts_with("STREAMING-")) {
-    if (input.headers.get_value("content-encoding").find("aws-chunked") == std::string_view::npos)
+    if (input.headers.get_value("content-encoding").find("aws-chunked") == std::string_view::npos) {
       return {};
+    }
     return make_s3_error(kInvalidRequest, "aws-chunked needs a STREAMING-* x-amz-content-sha256");
   }
   if (format == "STREAMING-UNSIGNED-PAYLOAD-TRAILER") {

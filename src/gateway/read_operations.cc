@@ -55,8 +55,9 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
                                                             offset + length - 1, stat.size_bytes));
   } else {
     response.stream_size = stat.size_bytes;
-    if (headers.contains("x-amz-checksum-mode"))
+    if (headers.contains("x-amz-checksum-mode")) {
       add_checksum_headers(response.headers, stat.metadata);
+    }
   }
   return response;
 }

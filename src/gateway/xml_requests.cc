@@ -77,8 +77,9 @@ S3Result<DeleteDocument> parse_delete_document(std::string_view text) {
   for (const pugi::xml_node object : root.children("Object")) {
     RECKON_RETURN_IF_ERROR(check_child_names(object, {"Key", "ETag"}));
     request.entries.push_back({.key = get_text(object.child("Key"))});
-    if (const pugi::xml_node etag = object.child("ETag"))
+    if (const pugi::xml_node etag = object.child("ETag")) {
       request.entries.back().etag = get_text(etag);
+    }
   }
   if (request.entries.empty() || request.entries.size() > kMaxDeleteCount) {
     return make_s3_error(kMalformedXml, "Delete has {} objects; it must have 1 to {}",

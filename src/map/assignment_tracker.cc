@@ -60,8 +60,9 @@ std::vector<NodeId> AssignmentTracker::find_failed_witnesses(const ClusterMap& m
                                            *find_eligible_node(map, node_id_));
   for (const StrawNode& previous : witness_map_->get_straw_table().get_nodes()) {
     const StrawNode* current = find_eligible_node(map, previous.id);
-    if (has_improved || current == nullptr || !ranks_as_high(*current, previous))
+    if (has_improved || current == nullptr || !ranks_as_high(*current, previous)) {
       failed_witnesses.push_back(previous.id);
+    }
   }
   return failed_witnesses;
 }
@@ -71,8 +72,9 @@ void AssignmentTracker::drop_deleted_pools(const ClusterMap& map,
   std::erase_if(pools_, [&](const auto& entry) {
     const auto& [pool_id, state] = entry;
     if (map.find_pool(pool_id) != nullptr) return false;
-    for (const uint32_t pg_index : std::views::keys(state.memberships))
+    for (const uint32_t pg_index : std::views::keys(state.memberships)) {
       changes.push_back({{pool_id, pg_index}, {}});
+    }
     return true;
   });
 }
@@ -89,8 +91,9 @@ void AssignmentTracker::place_pg(const ClusterMap& map, PgId pg, PoolState& stat
   }
   Membership membership{replica_set, {}};
   for (const NodeId id : replica_set) membership.boot_ids.push_back(map.get_liveness(id).boot_id);
-  if (std::exchange(state.memberships[pg.index], membership) != membership)
+  if (std::exchange(state.memberships[pg.index], membership) != membership) {
     changes.push_back({pg, replica_set});
+  }
 }
 
 }  // namespace reckon

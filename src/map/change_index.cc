@@ -34,8 +34,9 @@ MapDelta ChangeIndex::make_merged_delta(const ClusterMap& map, Epoch base_epoch)
   for (const auto& [id, epochs] : nodes) {
     if (delta.retained_nodes) delta.retained_nodes->insert(delta.retained_nodes->end(), id);
     if (epochs.info > base_epoch) delta.nodes.push_back(*map.find_node(id));
-    if (epochs.liveness > base_epoch)
+    if (epochs.liveness > base_epoch) {
       delta.liveness.emplace_hint(delta.liveness.end(), id, map.get_liveness(id));
+    }
   }
   return delta;
 }

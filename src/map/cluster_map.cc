@@ -34,8 +34,9 @@ const NodeInfo* ClusterMap::find_node(NodeId id) const { return find_by_id(get_n
 uint32_t ClusterMap::count_racks(Eligibility eligibility) const {
   absl::InlinedVector<uint64_t, kMaxReplicaCount> rack_keys;
   for (const StrawNode& node : get_straw_table().get_nodes()) {
-    if (absl::c_linear_search(rack_keys, node.rack_key) || !is_eligible(node.id, eligibility))
+    if (absl::c_linear_search(rack_keys, node.rack_key) || !is_eligible(node.id, eligibility)) {
       continue;
+    }
     rack_keys.push_back(node.rack_key);
     if (rack_keys.size() == kMaxReplicaCount) break;
   }

@@ -34,8 +34,9 @@ Result<void> check_same_history(const ClusterMap& map, const MapDelta& delta) {
         "received a map of cluster {:016x} in cluster {:016x}; check the monitor addresses",
         delta.cluster_id, map.get_cluster_id());
   }
-  if (delta.base.hash != MapHash{})
+  if (delta.base.hash != MapHash{}) {
     RECKON_RETURN_IF_ERROR(check_stamps_agree(map.get_stamp(), delta.base));
+  }
   return check_stamps_agree(map.get_stamp(), delta.stamp);
 }
 
@@ -92,8 +93,9 @@ Result<MapPointer> build_map(const ClusterMap& base, const MapDelta& delta) {
 }  // namespace
 
 Result<MapPointer> apply_delta(const MapPointer& base, const MapDelta& delta) {
-  if (const auto valid = validate_delta(delta); !valid)
+  if (const auto valid = validate_delta(delta); !valid) {
     return make_malformed_error(delta, valid.error().message);
+  }
   if (base) {
     RECKON_RETURN_IF_ERROR(check_same_history(*base, delta));
     RECKON_RETURN_IF_ERROR(check_pools_unchanged(*base, delta));
@@ -113,8 +115,9 @@ MapDelta make_full_delta(const ClusterMap& map) {
                  .stamp = map.get_stamp(),
                  .settings = map.get_settings(),
                  .nodes = {map.get_nodes().begin(), map.get_nodes().end()}};
-  for (const NodeInfo& node : delta.nodes)
+  for (const NodeInfo& node : delta.nodes) {
     delta.liveness.emplace_hint(delta.liveness.end(), node.id, map.get_liveness(node.id));
+  }
   return delta;
 }
 

@@ -54,8 +54,9 @@ Result<std::vector<MapPointer>> MapHistory::apply_content(const MapUpdateContent
   const bool has_new_summary = content.history && !new_maps.empty();
   if (has_new_summary) {
     RECKON_RETURN_IF_ERROR(validate_summary(*content.history, *newest_map));
-    for (const MapDelta& delta : content.history->recent_deltas)
+    for (const MapDelta& delta : content.history->recent_deltas) {
       RECKON_RETURN_IF_ERROR(check_stamp(delta.base));
+    }
   }
 
   for (const MapDelta* delta : new_deltas) {
@@ -137,8 +138,9 @@ std::vector<MapDelta> MapHistory::get_newest_deltas(size_t count) const {
 MapUpdate MapHistory::get_cached_update(UpdateKind kind, Epoch base_epoch,
                                         absl::FunctionRef<MapUpdate()> build_update) const {
   const std::pair key(kind, base_epoch);
-  if (const auto cached = cached_updates_.find(key); cached != cached_updates_.end())
+  if (const auto cached = cached_updates_.find(key); cached != cached_updates_.end()) {
     return cached->second;
+  }
   MapUpdate update = build_update();
   if (cached_updates_.size() >= options_.max_cached_update_count) cached_updates_.clear();
   cached_updates_.emplace(key, update);

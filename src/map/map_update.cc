@@ -139,8 +139,9 @@ Result<MapUpdateContent> decode_map_update(const MapUpdate& update) {
   auto packed = decode_packed_content(update.encoded);
   RECKON_RETURN_IF_ERROR(packed);
   MapUpdateContent content{.history = std::move(packed->history)};
-  for (PackedDelta& delta : packed->deltas)
+  for (PackedDelta& delta : packed->deltas) {
     content.deltas.push_back(unpack_delta(std::move(delta)));
+  }
   return content;
 }
 

@@ -15,8 +15,9 @@ struct ReplicaSelector {
   bool select_nodes(const Ranking& ranking, Selection& selection) const {
     if (pool.failure_domain == FailureDomain::Rack) {
       add_distinct_nodes(ranking, &StrawNode::rack_key, selection);
-      if (selection.size() < std::min(pool.replica_count, map.get_rack_count(eligibility)))
+      if (selection.size() < std::min(pool.replica_count, map.get_rack_count(eligibility))) {
         return false;
+      }
     }
     add_distinct_nodes(ranking, &StrawNode::host_key, selection);
     return selection.size() == pool.replica_count ||
@@ -30,8 +31,9 @@ struct ReplicaSelector {
       const bool is_domain_used = std::ranges::any_of(selection, [&](const StrawNode* member) {
         return member->*domain_key == candidate.node->*domain_key;
       });
-      if (!is_domain_used && map.is_eligible(candidate.node->id, eligibility))
+      if (!is_domain_used && map.is_eligible(candidate.node->id, eligibility)) {
         selection.push_back(candidate.node);
+      }
     }
   }
 

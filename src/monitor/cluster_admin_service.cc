@@ -19,8 +19,9 @@ Result<void> validate_name(std::string_view kind, std::string_view name) {
            character == '.';
   };
   if (!name.empty() && name.size() <= kMaxPoolOrKeyNameSize &&
-      std::ranges::all_of(name, is_allowed))
+      std::ranges::all_of(name, is_allowed)) {
     return {};
+  }
   return make_error(ErrorCode::InvalidArgument,
                     "a {} name must have 1 to {} letters, digits, '-', '_' or '.'", kind,
                     kMaxPoolOrKeyNameSize);

@@ -109,8 +109,9 @@ void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeat
   for (auto& [id, observation] : observations_) {
     if (implicated.contains(id)) continue;
     observation.implicated_since.reset();
-    if (observation.reported_fault && map.get_liveness(id).is_up)
+    if (observation.reported_fault && map.get_liveness(id).is_up) {
       observation.reported_fault.reset();
+    }
   }
   for (const auto& [id, node] : implicated) implicate_node(node);
 }

@@ -58,8 +58,9 @@ void TlsTransport::start_connector(Connection& connection) {
   connection.connector =
       std::make_unique<net::Connector>(loop_, resolver_threads_, options_, connection.peer_address,
                                        [this, &connection](Result<FileDescriptor> socket) {
-                                         if (!socket)
+                                         if (!socket) {
                                            return close_connection(connection, socket.error());
+                                         }
                                          connection.connector.reset();
                                          start_handshake(connection, std::move(*socket));
                                        });

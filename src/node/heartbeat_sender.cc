@@ -48,8 +48,9 @@ void HeartbeatSender::send_heartbeat() {
   messenger_.call(address, handler_.build_heartbeat(), {options_.leader_timeout, Channel::Control},
                   [this, address, send_time](const Result<HeartbeatReply>& reply) {
                     // Monitors that were empty at different times must not add up to a majority.
-                    if (!has_error_code(reply, ErrorCode::AccessDenied))
+                    if (!has_error_code(reply, ErrorCode::AccessDenied)) {
                       denying_monitors_.erase(address);
+                    }
                     if (!reply) return handle_failure(address, reply.error());
                     denying_monitors_.clear();
                     has_received_lease_ |= reply->lease && address == get_monitor_address();

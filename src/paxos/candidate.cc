@@ -163,8 +163,9 @@ Task<Result<void>> Candidate::run_recovery() {
   // state than its predecessor did.
   while (context_.storage.get_durable_position() < target ||
          context_.get_log().get_position(context_.storage.get_state().commit_index) < target) {
-    if (!acceptor_.get_leader())
+    if (!acceptor_.get_leader()) {
       co_return make_error(ErrorCode::Unavailable, "{}", waiting_reason_);
+    }
     co_await sleep_for(context_.scheduler, options.tick_interval);
   }
   RECKON_COUNT_EVENT("paxos_recovered");

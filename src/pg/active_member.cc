@@ -7,8 +7,9 @@ ActiveMember::ActiveMember(ActivationContext context, std::optional<KeySet> unde
       is_writable_(!undecided_keys),
       read_barrier_(context_, std::move(undecided_keys)),
       recovery_(context_) {
-  if (context_.is_primary() && is_writable_)
+  if (context_.is_primary() && is_writable_) {
     executor_ = std::make_unique<MutationExecutor>(context_);
+  }
 }
 
 bool ActiveMember::can_read_locally(std::string_view key) const {
@@ -33,8 +34,9 @@ void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> r
     ++end;
   }
   // Committed entries are already durable, in the log or in a stage.
-  if (end == context_.replica.get_state().committed)
+  if (end == context_.replica.get_state().committed) {
     return responder.send_reply({end, store.get_usage().is_full});
+  }
   // The reply is safe even after a seal, because the seal reply includes every entry up to `end`.
   store.sync_changes([&store, end, responder = std::move(responder)] {
     responder.send_reply({end, store.get_usage().is_full});
@@ -46,8 +48,9 @@ void ActiveMember::run_maintenance() {
   const ReplicaState& state = context_.replica.get_state();
   const bool has_missed_watermark =
       state.committed < std::exchange(end_at_last_maintenance_, state.get_end());
-  if (has_missed_watermark && !context_.is_primary())
+  if (has_missed_watermark && !context_.is_primary()) {
     read_barrier_.confirm_activation([](const Result<void>&) {});
+  }
   recovery_.start_due_work();
 }
 

@@ -54,8 +54,9 @@ Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view,
     // Above `known_tombstones_end`, the holder may have purged a deletion of the local version.
     if (!reply || reply->purge_floor > known_tombstones_end) continue;
     const Sequence version = reply->object.info.sequence;
-    if (latest ? version > latest->info.sequence : version >= local_version)
+    if (latest ? version > latest->info.sequence : version >= local_version) {
       latest = std::move(reply->object);
+    }
     needed.remove(reply->claims);
     if (needed.is_empty()) co_return latest;
   }

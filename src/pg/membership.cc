@@ -10,8 +10,9 @@ Membership::Membership(PgContext& context, PgId pg, Callback<> on_change)
     : context_(context), replica_(context.store, pg), on_change_(std::move(on_change)) {}
 
 Result<ActiveMember*> Membership::find_active_member(ActivationId activation) const {
-  if (active_member_ && active_member_->get_context().activation.id == activation)
+  if (active_member_ && active_member_->get_context().activation.id == activation) {
     return active_member_.get();
+  }
   RECKON_RETURN_IF_ERROR(check_staged(activation));
   return make_error(ErrorCode::Unavailable, "node {} has not started activation {} of pg {}",
                     context_.self.node_id, activation, replica_.get_pg());

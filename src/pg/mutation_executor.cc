@@ -14,8 +14,9 @@ const std::string& get_condition_key(const Mutation& mutation, const Condition& 
 std::vector<std::string> list_input_keys(const Mutation& mutation) {
   std::vector<std::string> keys;
   if (!mutation.object.info.exists()) keys.push_back(mutation.object.key);
-  for (const Condition& condition : mutation.conditions)
+  for (const Condition& condition : mutation.conditions) {
     keys.push_back(get_condition_key(mutation, condition));
+  }
   return keys;
 }
 
@@ -87,8 +88,9 @@ void MutationExecutor::execute_submission(Submission submission) {
   const MutationResult result{decide_outcome(submission),
                               context_.replica.get_state().get_end() + 1};
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
-  if (result.outcome != MutationOutcome::Applied)
+  if (result.outcome != MutationOutcome::Applied) {
     entry.object = {.key = std::move(entry.object.key)};
+  }
   entry.object.info.sequence = result.sequence;
   entry.object.info.modified_time = node_.scheduler.get_wall_time();
 

@@ -55,8 +55,9 @@ void PeerDispatcher::register_replication_handlers() {
   Messenger& messenger = context_.messenger;
   messenger.register_handler<AppendRequest>(
       {Role::Node}, [this](AppendRequest request, Responder<AppendReply> responder) {
-        if (Pg* const pg = request.record ? pgs_.find_pg(request.pg) : nullptr)
+        if (Pg* const pg = request.record ? pgs_.find_pg(request.pg) : nullptr) {
           pg->get_membership().apply_record(*request.record);
+        }
         const Result<ActiveMember*> member = find_active_member(request.pg, request.activation);
         if (!member) return responder.send_result(forward_error(member));
         (*member)->handle_append(std::move(request), std::move(responder));

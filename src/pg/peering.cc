@@ -64,8 +64,9 @@ Task<Result<void>> Peering::run_attempt(bool should_read_record) {
   // Staging a successor seals its predecessor too.
   std::vector<Member> sealed_members = stage.activation.members;
   for (const SealReply& reply : *seal_replies) {
-    if (std::ranges::count(sealed_members, reply.response.member) == 0)
+    if (std::ranges::count(sealed_members, reply.response.member) == 0) {
       sealed_members.push_back(reply.response.member);
+    }
   }
   co_return co_await commit_activation({get_pg(), recorded_id, stage.activation,
                                         std::move(*member_ranges), std::move(sealed_members),
@@ -76,8 +77,9 @@ template <typename Request>
 Future<Result<typename Request::Reply>> Peering::call_member(TaskScope& scope, NodeId peer,
                                                              const Request& request,
                                                              Duration timeout) {
-  if (peer == context_.self.node_id)
+  if (peer == context_.self.node_id) {
     return start_task(scope, membership_.handle_peering_request(request));
+  }
   return context_.call_peer(peer, request, {timeout});
 }
 
@@ -85,8 +87,9 @@ Future<Result<typename Request::Reply>> Peering::call_member(TaskScope& scope, N
 // a third node. It answers this request from memory.
 Task<void> Peering::probe_peer(NodeId peer) {
   const Duration timeout = context_.options.peer_timeout;
-  if (is_unanswered(co_await context_.call_peer(peer, ConfirmRequest{get_pg()}, {timeout})))
+  if (is_unanswered(co_await context_.call_peer(peer, ConfirmRequest{get_pg()}, {timeout}))) {
     context_.services.record_peer_response(peer, timeout, false);
+  }
 }
 
 // Waits for every member that is up, because each seal saves the wait for that member's lease.
@@ -97,8 +100,9 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(const PgRecord& recor
   for (const Activation* const activation : {&record.writable, &record.get_latest_activation()}) {
     for (const Member& member : activation->members) {
       if (calls.contains(member.node_id) ||
-          !is_store_up(*context_.map, member.node_id, member.store_id))
+          !is_store_up(*context_.map, member.node_id, member.store_id)) {
         continue;
+      }
       calls.emplace(member.node_id,
                     call_member(scope, member.node_id, request, context_.options.peering_timeout));
     }
@@ -147,8 +151,9 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& r
   TaskScope scope;
   std::vector<Future<Result<StageReply>>> calls;
   calls.reserve(members.size());
-  for (const Member& member : members)
+  for (const Member& member : members) {
     calls.push_back(call_member(scope, member.node_id, request, timeout));
+  }
 
   std::vector<RangeSet> member_ranges;
   for (size_t index = 0; index < members.size(); ++index) {

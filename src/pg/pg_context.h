@@ -29,8 +29,9 @@ struct PgContext {
   template <typename Request>
   Future<Result<typename Request::Reply>> call_peer(NodeId peer, const Request& request,
                                                     CallOptions call_options) {
-    if (map->find_node(peer) != nullptr)
+    if (map->find_node(peer) != nullptr) {
       return messenger.call(get_address(peer), request, call_options);
+    }
     Future<Result<typename Request::Reply>> reply;
     reply.get_callback()(make_error(ErrorCode::Unavailable, "node {} is not in the map", peer));
     return reply;

@@ -9,8 +9,9 @@ ReadBarrier::ReadBarrier(ActivationContext& context, std::optional<KeySet> undec
 
 bool ReadBarrier::is_open(std::string_view key) const {
   if (!context_.node.services.has_read_lease()) return false;
-  if (undecided_keys_)
+  if (undecided_keys_) {
     return key == kAllKeys ? undecided_keys_->empty() : !undecided_keys_->contains(key);
+  }
   if (context_.is_primary()) return true;
   // The primary may already have acknowledged an entry that is pending here.
   return key == kAllKeys ? context_.replica.get_state().pending.empty()
@@ -54,8 +55,9 @@ Task<Result<void>> ReadBarrier::ask_members() {
   const ConfirmRequest request{context_.get_pg(), context_.activation.id};
   std::vector<Future<Result<ConfirmReply>>> calls;
   for (const Member& member : members) {
-    if (member != node.self)
+    if (member != node.self) {
       calls.push_back(node.call_peer(member.node_id, request, {node.options.peer_timeout}));
+    }
   }
   for (const auto& call : calls) {
     const Result<ConfirmReply> reply = co_await call;

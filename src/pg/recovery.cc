@@ -14,8 +14,9 @@ Recovery::Recovery(ActivationContext& context)
                               apply_jitter(node_.scheduler, node_.options.purge_interval)) {}
 
 void Recovery::start_due_work() {
-  if (tasks_.get_task_count() == 0 && (plan_copy() || is_report_due()))
+  if (tasks_.get_task_count() == 0 && (plan_copy() || is_report_due())) {
     tasks_.spawn(run_recovery());
+  }
 }
 
 std::optional<Recovery::CopyPlan> Recovery::plan_copy() const {
@@ -119,8 +120,9 @@ Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
   const PgId pg = context_.get_pg();
   std::vector<Future<>> prefetches;
   prefetches.reserve(page.objects.size());
-  for (const StoredObject& object : page.objects)
+  for (const StoredObject& object : page.objects) {
     prefetches.push_back(node_.prefetch_object(pg, object.key));
+  }
   for (const Future<>& prefetch : prefetches) co_await prefetch;
 
   // The versions that replaced omitted ones may still be pending here.
@@ -140,8 +142,9 @@ Task<void> Recovery::report_claims() {
 
 void Recovery::apply_record(const Result<PgRecord>& record) {
   if (!record) return;
-  if (record->get_latest_activation().id > context_.activation.id)
+  if (record->get_latest_activation().id > context_.activation.id) {
     return context_.seal_activation();
+  }
   context_.replica.apply_record(*record);
 }
 

@@ -50,14 +50,16 @@ void Replica::apply_purge_floor() {
 void Replica::apply_watermark(ActivationId activation, Sequence committed) {
   const ReplicaState& state = get_state();
   const Sequence through = std::min(committed, state.get_end());
-  if (state.activation == activation && through > state.committed)
+  if (state.activation == activation && through > state.committed) {
     store_.commit_entries(pg_, through);
+  }
 }
 
 const ObjectInfo* Replica::find_pending_version(std::string_view key) const {
   for (const LogEntry& entry : std::views::reverse(get_state().pending)) {
-    if (entry.outcome == MutationOutcome::Applied && entry.object.key == key)
+    if (entry.outcome == MutationOutcome::Applied && entry.object.key == key) {
       return &entry.object.info;
+    }
   }
   return nullptr;
 }

@@ -83,8 +83,9 @@ Task<void> Checkpointer::write_checkpoint() {
   // Freeing the captured rows takes milliseconds.
   scheduler_.run_in_background([write_index] { *write_index = nullptr; }, [] {});
 
-  for (const SegmentNumber number : unused_segments)
+  for (const SegmentNumber number : unused_segments) {
     co_await state_.segments.remove_segment(number);
+  }
   for (Callback<>& on_finished : waiters) on_finished();
 }
 

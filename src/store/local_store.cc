@@ -93,8 +93,9 @@ class LocalStore final : public Store {
     RECKON_ASSERT(get_replica(pg).stages.contains(activation), "pg={} activation={}", pg,
                   activation);
     buffer_change(log_record::InstallStage{pg, activation});
-    if (!install_write_timer_.is_running())
+    if (!install_write_timer_.is_running()) {
       install_write_timer_.start(kInstallWriteDelay, [this] { log_.request_write(); });
+    }
   }
 
   void remove_stages(PgId pg, ActivationId through) override {
@@ -139,8 +140,9 @@ class LocalStore final : public Store {
 
   // Logged before the next change or sync, so that an idle store accumulates no records.
   void raise_request_floor(ClusterTime floor) override {
-    if (floor > get_request_floor())
+    if (floor > get_request_floor()) {
       replicas_.apply_record(log_record::RaiseRequestFloor{floor}, {});
+    }
   }
 
   bool is_lookup_cached(PgId pg, std::string_view key) override {

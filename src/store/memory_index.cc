@@ -112,8 +112,9 @@ class MemoryIndex final : public Index {
             const auto contents =
                 read_checksummed_file(file_system, make_numbered_name(kFilePrefix, number));
             // A concurrent checkpoint creates and removes files.
-            if (!contents && !has_error_code(contents, ErrorCode::NotFound))
+            if (!contents && !has_error_code(contents, ErrorCode::NotFound)) {
               *has_damaged_file = true;
+            }
           }
           return Result<void>();
         };

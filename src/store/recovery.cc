@@ -163,8 +163,9 @@ Result<LogEnd> replay_log(StoreState& state, BatchReader& reader, const ReplaySt
       limit = *found_limit;
     }
     if (batch->records.empty() || end.position == limit) break;
-    for (const size_t index : batch->corrupt_indexes)
+    for (const size_t index : batch->corrupt_indexes) {
       corrupt_records.push_back(batch->records[index]);
+    }
     end.position = batch->get_end();
     batch->records.pop_back();
     for (auto& [record, location] : batch->records) {

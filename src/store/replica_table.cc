@@ -67,8 +67,9 @@ void ReplicaTable::commit_entry(PgId pg, ReplicaState& state, const LogEntry& en
                                 const RecordLocation& location) {
   state.committed = entry.get_sequence();
   state.claims.add({state.committed - 1, state.committed});
-  if (entry.outcome == MutationOutcome::Applied)
+  if (entry.outcome == MutationOutcome::Applied) {
     objects_.insert_version(pg, entry.object, location);
+  }
 }
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::DiscardPending& /*change*/) {

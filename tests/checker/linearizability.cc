@@ -123,8 +123,9 @@ class Search {
     for (; !prefixes_.empty(); prefixes_.pop_front()) {
       const Prefix& prefix = prefixes_.front();
       std::vector<Prefix>& best = best_prefixes[prefix.position];
-      if (std::ranges::any_of(best, [&](auto& other) { return dominates(other, prefix); }))
+      if (std::ranges::any_of(best, [&](auto& other) { return dominates(other, prefix); })) {
         continue;
+      }
       std::erase_if(best, [&](const Prefix& other) { return dominates(prefix, other); });
       best.push_back(prefix);
       enqueue_extensions(prefix);
@@ -149,8 +150,9 @@ class Search {
     for (const Group group : {Put, state.is_present ? Delete : PutIfAbsent}) {
       const std::vector<uint64_t>& start_times = group_start_times_[group];
       const size_t used_count = prefix.used_counts[group];
-      if (used_count == start_times.size() || start_times[used_count] > prefix.deadline_ns)
+      if (used_count == start_times.size() || start_times[used_count] > prefix.deadline_ns) {
         continue;
+      }
       prefixes_.push_back(change_state(prefix, {.is_present = group != Delete}));
       ++prefixes_.back().used_counts[group];
     }

@@ -76,8 +76,9 @@ TEST(ClientLibrary, DestructorWaitsForChainedAsynchronousCalls) {
     const std::string key = fmt::format("chained/{}", index);
     client.put_async(kPool, key, Bytes::copy_from(key), {}, [&, key](Result<Version> version) {
       client.get_async(kPool, key, {}, [&, key, version](Result<Object> object) {
-        if (object && object->stat.version == version && object->data.view() == key)
+        if (object && object->stat.version == version && object->data.view() == key) {
           ++verified_count;
+        }
       });
     });
   }

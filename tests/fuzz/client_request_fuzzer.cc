@@ -89,8 +89,9 @@ class RequestGenerator {
 
   Bytes make_data() {
     if (input_.ConsumeBool()) return Bytes::copy_from(make_text());
-    if (input_.ConsumeBool())
+    if (input_.ConsumeBool()) {
       return encode(UploadMarker{.object_name = make_text(), .expiry_time = make_time()});
+    }
     Manifest manifest{.upload_id = UploadId{make_integer<uint64_t>()}};
     while (input_.ConsumeBool()) {
       manifest.extents.push_back({ExtentId{make_integer<uint64_t>(1)},

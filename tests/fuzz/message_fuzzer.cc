@@ -27,8 +27,9 @@ void check_round_trip(const Bytes& body) {
 template <typename Message>
 void check_message(const Bytes& body) {
   check_round_trip<Message>(body);
-  if constexpr (requires { typename Message::Reply; })
+  if constexpr (requires { typename Message::Reply; }) {
     check_round_trip<typename Message::Reply>(body);
+  }
 }
 
 template <typename... Messages>

@@ -35,8 +35,9 @@ bool is_in_map(FaultContext& context, const SimulatedNode& node) {
 
 Task<void> add_node(FaultContext& context) {
   SimulatedCluster& cluster = context.cluster;
-  if (cluster.get_nodes().size() < cluster.get_options().node_count + kMaxAddedNodeCount)
+  if (cluster.get_nodes().size() < cluster.get_options().node_count + kMaxAddedNodeCount) {
     cluster.add_node();
+  }
   co_return;
 }
 
@@ -65,15 +66,17 @@ Task<void> drain_node(FaultContext& context) {
   if (!is_in_map(context, node) || !context.budget.reserve_removal(node)) co_return;
   co_await change_node(context, NodeAction::Drain, node);
   co_await context.sleep_for_fault_duration();
-  if (context.random.draw_bool())
+  if (context.random.draw_bool()) {
     co_return co_await change_node(context, NodeAction::CancelDrain, node);
+  }
   // The attempts are limited, because the reply may be lost and the node may then have joined
   // again.
   spdlog::info("remove {}", node.get_name());
   for (int attempt_count = 0; attempt_count < 20; ++attempt_count) {
     if (co_await context.cluster.call_admin(
-            ChangeNodesRequest{NodeAction::Remove, {node.get_id()}}))
+            ChangeNodesRequest{NodeAction::Remove, {node.get_id()}})) {
       co_return;
+    }
     co_await context.sleep_for(300ms);
   }
 }
@@ -93,8 +96,9 @@ Task<void> keep_node_lost(FaultContext& context, const SimulatedNode* node) {
 Task<void> destroy_node(FaultContext& context) {
   SimulatedNode& node = context.draw_node();
   if (!is_in_map(context, node) || !context.budget.reserve_damage(node) ||
-      !context.budget.reserve_removal(node))
+      !context.budget.reserve_removal(node)) {
     co_return;
+  }
   spdlog::info("destroy {}", node.get_name());
   context.supervisor.prevent_restart(node);
   node.crash(CrashMode::PowerLoss);
@@ -133,8 +137,9 @@ Task<void> create_and_delete_pool(FaultContext& context) {
 }
 
 void update_configured_monitor(SimulatedCluster& cluster, const MonitorInfo& info) {
-  for (SimulatedMonitor& monitor : cluster.get_monitors())
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
     monitor.get_options().monitors.at(info.id.value) = info;
+  }
   for (SimulatedNode& node : cluster.get_nodes()) {
     node.get_options().monitor_addresses.at(info.id.value) = info.address;
   }
@@ -144,8 +149,10 @@ void update_configured_monitor(SimulatedCluster& cluster, const MonitorInfo& inf
 // Only the last monitor moves, so that clients with the first configuration still find the others.
 Task<void> replace_monitor(FaultContext& context) {
   SimulatedMonitor& monitor = context.cluster.get_monitors().back();
-  if (!context.budget.reserve_damage(monitor) || std::exchange(context.has_replaced_monitor, true))
+  if (!context.budget.reserve_damage(monitor) ||
+      std::exchange(context.has_replaced_monitor, true)) {
     co_return;
+  }
   spdlog::info("replace {}", monitor.get_name());
   context.supervisor.prevent_restart(monitor);
   monitor.crash(context.draw_crash_mode());

@@ -57,8 +57,9 @@ void FaultBudget::release_repaired_damage() {
 }
 
 bool FaultBudget::is_repaired(SimulatedNode& node, StoreDamage& damage) {
-  if (damage.process->is_running() && count_checkpoints(node) < damage.safe_checkpoint_count)
+  if (damage.process->is_running() && count_checkpoints(node) < damage.safe_checkpoint_count) {
     return false;
+  }
   std::set<PgId>& verified_pgs = damage.verified_pgs;
   // Without a leader, the records of the running monitors may be stale.
   const MapPointer map = cluster_.get_latest_map();

@@ -19,8 +19,9 @@ Task<void> block_links(FaultContext& context, std::vector<Link> links, bool is_o
   }
   co_await context.sleep_for_fault_duration();
   spdlog::info("unblock {} links", links.size());
-  for (const auto& [source, destination] : links)
+  for (const auto& [source, destination] : links) {
     context.network.unblock_link(*source, *destination);
+  }
 }
 
 // Clients are on both sides, so that a minority side has requests to answer wrongly.
@@ -94,8 +95,10 @@ Task<void> filter_frames(FaultContext& context) {
 
 // Delivers frames after the request table has forgotten the retries that overtook them.
 Task<void> delay_beyond_request_lifetime(FaultContext& context) {
-  if (context.retained_type || context.end_time - context.cluster.get_time() < kRequestLifetime / 2)
+  if (context.retained_type ||
+      context.end_time - context.cluster.get_time() < kRequestLifetime / 2) {
     co_return;
+  }
   const MessageType type =
       context.random.draw_bool() ? MutateRequest::kType : context.draw_message_type();
   context.retained_type = type;

@@ -66,8 +66,9 @@ Task<void> cut_all_power(FaultContext& context) {
 
 Task<void> fail_most_monitors(FaultContext& context) {
   for (SimulatedMonitor& monitor : context.cluster.get_monitors()) {
-    if (context.random.draw_bool(0.75))
+    if (context.random.draw_bool(0.75)) {
       context.tasks.spawn(run_outage(context, &monitor, draw_outage(context)));
+    }
   }
   co_return;
 }

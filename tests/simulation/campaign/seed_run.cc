@@ -19,8 +19,9 @@ std::vector<Fault> draw_enabled_faults(SeededRandom& random) {
     for (const auto& list_faults :
          {list_process_faults, list_network_faults, list_disk_faults, list_admin_operations}) {
       for (const Fault& fault : list_faults()) {
-        if (random.draw_bool(fraction))
+        if (random.draw_bool(fraction)) {
           enabled.insert(enabled.end(), random.draw_element({1, 1, 4}), fault);
+        }
       }
     }
   }
@@ -81,8 +82,9 @@ uint64_t run_seed(uint64_t seed) {
   context.background_tasks.spawn(supervise_cluster(context));
   context.tasks.spawn(inject_faults(context, duration));
   cluster.wait_until([&](SimulatedCluster&) -> Result<void> {
-    if (!workload.is_finished())
+    if (!workload.is_finished()) {
       return make_error(ErrorCode::Timeout, "a client operation did not end");
+    }
     if (context.tasks.get_task_count() == 0) return {};
     return make_error(ErrorCode::Timeout, "a fault did not end; last admin error: {}",
                       context.last_admin_error);

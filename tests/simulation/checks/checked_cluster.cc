@@ -67,8 +67,9 @@ void CheckedCluster::check_survival_of_maximum_loss() {
   read_all_keys(client);
   wait_until([&](SimulatedCluster&) -> Result<void> {
     for (const NodeId id : lost_nodes) {
-      if (get_latest_map()->get_liveness(id).is_up)
+      if (get_latest_map()->get_liveness(id).is_up) {
         return make_error(ErrorCode::Unavailable, "node{} is still up", id);
+      }
     }
     return {};
   });

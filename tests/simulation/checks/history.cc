@@ -155,8 +155,9 @@ void History::check_operations() const {
     const Result<void> result =
         check_linearizability(std::vector(operations.begin(), operations.end()));
     if (result) continue;
-    for (const Operation& operation : operations)
+    for (const Operation& operation : operations) {
       spdlog::error("{}", describe_operation(operation));
+    }
     RECKON_ASSERT(result, "P4: key {}/{}: {}", name.pool, name.key, result.error().message);
   }
 }

@@ -7,15 +7,17 @@ namespace {
 
 std::string format_ranges(const RangeSet& set) {
   std::string text;
-  for (const SequenceRange range : set.ranges)
+  for (const SequenceRange range : set.ranges) {
     text += fmt::format("({},{}]", range.after, range.through);
+  }
   return text;
 }
 
 void log_activation(PgId pg, std::string_view kind, const Activation& activation) {
   std::string members;
-  for (const Member& member : activation.members)
+  for (const Member& member : activation.members) {
     members += fmt::format(" node{}/boot{}", member.node_id, member.boot_id);
+  }
   spdlog::info("pg {}: {} activation {} after {}:{}", pg, kind, activation.id,
                activation.start_after, members);
 }

@@ -12,8 +12,9 @@ BenchResult make_result(Duration start_time, const std::vector<Duration>& latenc
                      .counters = {.client_count = 10, .map_update_bytes = 600}};
   for (const Duration latency : latencies) {
     IntervalResult& second = result.series.emplace_back();
-    for (; second.completed_count < 1000; ++second.completed_count)
+    for (; second.completed_count < 1000; ++second.completed_count) {
       second.read_latencies.record_latency(latency);
+    }
   }
   return decode_result(encode_result(result)).value();
 }

@@ -125,8 +125,9 @@ TEST_F(ReplyVerifierTest, DistinguishesFailuresFromImpossibleErrors) {
 
 TEST(ObjectValue, ManyValuesTogetherAreIncompressible) {
   std::string values;
-  for (uint64_t value_id = 0; value_id < 100; ++value_id)
+  for (uint64_t value_id = 0; value_id < 100; ++value_id) {
     values += make_content("key", value_id, 10'000).view();
+  }
   std::string compressed(ZSTD_compressBound(values.size()), '\0');
   EXPECT_GT(ZSTD_compress(compressed.data(), compressed.size(), values.data(), values.size(), 9),
             values.size() * 0.999);

@@ -77,8 +77,9 @@ bool search_permutations(const std::vector<Operation>& operations, const Registe
     const auto precedes_next = [&](const Operation& other) {
       return is_answered(other) && other.end_ns < next.start_ns;
     };
-    if (next.outcome == Outcome::Refused || std::ranges::any_of(operations, precedes_next))
+    if (next.outcome == Outcome::Refused || std::ranges::any_of(operations, precedes_next)) {
       continue;
+    }
     std::vector<Operation> remaining = operations;
     remaining.erase(remaining.begin() + index);
     for (const uint64_t version : list_versions(next, remaining, state)) {

@@ -72,8 +72,9 @@ void ScriptedClusterTest::start_node(NodeId id) {
         const RequestId& request_id = request.mutation.request_id;
         nodes[id.value].request_ids.push_back(request_id);
         std::optional<ErrorCode> code;
-        if (request_id.creation_time + kRequestLifetime < cluster_time)
+        if (request_id.creation_time + kRequestLifetime < cluster_time) {
           code = ErrorCode::RequestExpired;
+        }
         if (get_members().front() != id) code = ErrorCode::NotPgOwner;
         send_reply(id, request.header.map_stamp, code, MutationResult{.sequence = 1}, responder);
       });

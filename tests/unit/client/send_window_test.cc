@@ -11,8 +11,9 @@ constexpr MonotonicTime kStart(100s);
 std::vector<SendWindow::Send> fill_window(SendWindow& window, MonotonicTime time,
                                           size_t max_count) {
   std::vector<SendWindow::Send> sends;
-  while (sends.size() < max_count && window.is_open(time, /*age=*/0s))
+  while (sends.size() < max_count && window.is_open(time, /*age=*/0s)) {
     sends.push_back(window.record_send(time));
+  }
   return sends;
 }
 

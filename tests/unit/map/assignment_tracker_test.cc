@@ -13,8 +13,9 @@ std::map<PgId, Members> find_memberships(const ClusterMap& map, NodeId node_id) 
     for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
       const ReplicaSet members = compute_replica_set(map, pg);
       if (std::ranges::count(members, node_id) == 0) continue;
-      for (const NodeId id : members)
+      for (const NodeId id : members) {
         memberships[pg].emplace_back(id, map.get_liveness(id).boot_id);
+      }
     }
   }
   return memberships;
@@ -40,12 +41,14 @@ RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgAtEveryEpoch, ()) {
       const std::vector<PgAssignment> changes = tracker.advance_map(map);
       RC_ASSERT(std::ranges::equal(changes, find_changed_pgs(*previous_map, *map, id), {},
                                    &PgAssignment::pg));
-      for (const PgAssignment& change : changes)
+      for (const PgAssignment& change : changes) {
         RC_ASSERT(change.replica_set == compute_replica_set(*map, change.pg));
+      }
     }
     previous_map = map;
-    for (uint32_t count = 1 + generate_index(2); count > 0; --count)
+    for (uint32_t count = 1 + generate_index(2); count > 0; --count) {
       map = apply_delta(map, generate_delta(map)).value();
+    }
   }
 }
 

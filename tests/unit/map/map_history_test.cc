@@ -22,8 +22,9 @@ std::vector<MapPointer> append_random_deltas(MapHistory& history, uint32_t count
 }
 
 void flap_rack(MapHistory& history, int epoch_count) {
-  for (; epoch_count > 0; --epoch_count)
+  for (; epoch_count > 0; --epoch_count) {
     ASSERT_TRUE(history.append_delta(make_flap_delta(history.get_map(), "rack3")));
+  }
 }
 
 RC_GTEST_PROP(MapHistory, MergedDeltaUpdatesItsBaseAndEveryLaterEpoch, (bool is_restarted)) {

@@ -17,8 +17,9 @@ ReplicaSet place_by_definition(const ClusterMap& map, const PoolInfo& pool, PgId
   std::set<std::pair<uint64_t, NodeId>> ranking;
   for (const StrawNode& node : map.get_straw_table().get_nodes()) {
     const uint32_t hash = draw_straw_hash(make_pg_seed(pg), make_node_seed(node.id));
-    if (map.is_eligible(node.id, eligibility))
+    if (map.is_eligible(node.id, eligibility)) {
       ranking.emplace(compute_straw_score(hash, node.weight), node.id);
+    }
   }
   ReplicaSet members;
   for (const bool needs_distinct_racks : {pool.failure_domain == FailureDomain::Rack, false}) {
@@ -36,8 +37,9 @@ ReplicaSet place_by_definition(const ClusterMap& map, const PoolInfo& pool, PgId
 
 std::vector<uint32_t> get_member_ids(const ClusterMap& map, uint32_t pg_index) {
   std::vector<uint32_t> ids;
-  for (const NodeId id : compute_replica_set(map, {kDefaultPool, pg_index}))
+  for (const NodeId id : compute_replica_set(map, {kDefaultPool, pg_index})) {
     ids.push_back(id.value);
+  }
   return ids;
 }
 
@@ -58,8 +60,9 @@ RC_GTEST_PROP(Placement, RankingAtEachDepthIsAPrefixOfTheFullRanking, (uint32_t 
   RC_ASSERT(full.size() == table.get_nodes().size());
   for (int depth = 0; depth < StrawTable::kMaxDepth; ++depth) {
     const Ranking prefix = table.rank_nodes({kDefaultPool, pg_index}, depth);
-    for (size_t rank = 0; rank < prefix.size(); ++rank)
+    for (size_t rank = 0; rank < prefix.size(); ++rank) {
       RC_ASSERT(prefix[rank].node->id == full[rank].node->id);
+    }
   }
 }
 
@@ -73,10 +76,12 @@ RC_GTEST_PROP(Placement, FailureOfANodeKeepsEveryOtherMember, ()) {
   for (uint32_t pg_index = 0; pg_index < before->get_pools().front().pg_count; ++pg_index) {
     const std::vector<uint32_t> old_members = get_member_ids(*before, pg_index);
     const std::vector<uint32_t> new_members = get_member_ids(*after, pg_index);
-    if (std::ranges::count(old_members, failed_id.value) == 0)
+    if (std::ranges::count(old_members, failed_id.value) == 0) {
       RC_ASSERT(new_members == old_members);
-    for (const uint32_t id : old_members)
+    }
+    for (const uint32_t id : old_members) {
       RC_ASSERT(std::ranges::count(new_members, id) == (id == failed_id.value ? 0 : 1));
+    }
   }
 }
 

@@ -165,8 +165,9 @@ TEST_F(AdminTest, KeyChangesReachNodesAndCloseConnections) {
   EXPECT_TRUE(request_addresses());
 
   ASSERT_TRUE(call_leader(RevokeKeyRequest{key.name}));
-  for (const FakeNode* node : nodes_)
+  for (const FakeNode* node : nodes_) {
     EXPECT_THAT(node->get_access_keys().keys, testing::Not(Contains(key)));
+  }
   EXPECT_THAT(request_addresses(), fails_with(ErrorCode::AccessDenied));
 }
 

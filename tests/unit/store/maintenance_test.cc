@@ -31,8 +31,9 @@ class StoreMaintenanceTest : public SimulatedStoreTest {
       sync_changes();
       ASSERT_LE(disk.get_used_bytes(), kMiB);
     }
-    for (size_t index = 1; index < objects.size(); index += 2)
+    for (size_t index = 1; index < objects.size(); index += 2) {
       ASSERT_TRUE(has_object(objects[index]));
+    }
   }
 };
 
