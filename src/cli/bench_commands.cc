@@ -87,7 +87,11 @@ void print_summary(const Json& report) {
 // Fails if the result has a wrong reply.
 Result<void> print_report(const BenchResult& result, const ReportArguments& arguments) {
   const Json report = bench::build_report(result, arguments.window);
-  arguments.prints_json ? print_json(report) : print_summary(report);
+  if (arguments.prints_json) {
+    print_json(report);
+  } else {
+    print_summary(report);
+  }
   if (result.counters.wrong_count == 0) return {};
   return make_error(ErrorCode::Corrupt, "{} replies were wrong", result.counters.wrong_count);
 }

@@ -123,7 +123,11 @@ Result<void> run_key_list(AdminConnection& admin, const AdminArguments& argument
     rows.push_back({key.name, get_role_name(key.role), format_pools(&PoolRights::can_read),
                     format_pools(&PoolRights::can_write)});
   }
-  arguments.prints_json ? print_json(array) : print_table(rows);
+  if (arguments.prints_json) {
+    print_json(array);
+  } else {
+    print_table(rows);
+  }
   return {};
 }
 
@@ -131,8 +135,7 @@ Result<void> run_key_revoke(AdminConnection& admin, const RevokeArguments& argum
   const Result<std::vector<AccessKey>> keys = admin.call_leader(ListKeysRequest{});
   RECKON_RETURN_IF_ERROR(keys);
   if (std::ranges::count(*keys, arguments.name, &AccessKey::name) == 0) {
-    return make_error(ErrorCode::NotFound, "key \"{}\" does not exist",
-                      escape_control_characters(arguments.name));
+    return make_error(ErrorCode::NotFound, "key {:?} does not exist", arguments.name);
   }
   if (arguments.name == admin.get_key_name()) {
     return make_error(ErrorCode::Unsafe, "key \"{}\" cannot revoke itself; use another admin key",

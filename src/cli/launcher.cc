@@ -125,13 +125,11 @@ bool Launcher::has_written_pid_file(LocalDaemon daemon) const {
 }
 
 Result<void> check_port_is_free(const LocalLayout& layout, LocalDaemon daemon) {
-  const Address address = layout.get_address(daemon);
-  const auto endpoints = net::resolve_address(address, net::ResolveMode::NumericOnly);
-  RECKON_RETURN_IF_ERROR(endpoints);
-  const auto socket = net::open_listening_socket(endpoints->front(), /*dead_peer_timeout=*/1s);
+  const auto socket =
+      net::open_listening_socket(layout.get_address(daemon), /*dead_peer_timeout=*/1s);
   if (socket) return {};
-  return make_error(socket.error().code, "{} cannot listen on {} (from --base-port {}): {}",
-                    daemon.get_name(), address, layout.base_port, socket.error().message);
+  return make_error(socket.error().code, "{} (from --base-port {}) {}", daemon.get_name(),
+                    layout.base_port, socket.error().message);
 }
 
 }  // namespace reckon

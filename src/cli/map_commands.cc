@@ -116,7 +116,11 @@ std::string describe_change(const Json& before, const Json& after) {
 Result<void> run_map_show(AdminConnection& admin, const ShowArguments& arguments) {
   const Result<MapPointer> map = fetch_map(admin, arguments.epoch);
   RECKON_RETURN_IF_ERROR(map);
-  arguments.prints_json ? print_json(make_map_json(**map)) : print_map(**map);
+  if (arguments.prints_json) {
+    print_json(make_map_json(**map));
+  } else {
+    print_map(**map);
+  }
   return {};
 }
 

@@ -67,8 +67,7 @@ void print_pool_table(const ClusterMap& map) {
 
 Json make_pg_summary_json(const PgSummary& summary) {
   Json json{{"total", summary.get_total_count()}, {"unavailable", summary.get_unavailable_count()}};
-  for (const PgState state : {PgState::Healthy, PgState::Recovering, PgState::Degraded,
-                              PgState::Peering, PgState::ReadOnly, PgState::Blocked}) {
+  for (const PgState state : kPgStates) {
     json[std::string(get_pg_state_name(state))] = summary.get_count(state);
   }
   json["min_copy_count"] = summary.min_copy_count ? Json(*summary.min_copy_count) : Json();

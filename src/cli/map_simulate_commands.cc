@@ -67,7 +67,11 @@ Result<void> run_map_simulate(const SimulateArguments& arguments) {
       {"placement_ns", measure_placement_ns(*map)},
       {"full_map_bytes", encode_full_map(*map).encoded.size()},
   };
-  arguments.prints_json ? print_json(report) : print_fields(report);
+  if (arguments.prints_json) {
+    print_json(report);
+  } else {
+    print_fields(report);
+  }
   return {};
 }
 

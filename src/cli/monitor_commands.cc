@@ -32,7 +32,11 @@ Result<void> run_monitor_list(AdminConnection& admin, const AdminArguments& argu
                     status ? fmt::to_string(epoch.value) : "-",
                     status ? fmt::to_string(status->applied_index) : "-", detail});
   }
-  arguments.prints_json ? print_json(monitors) : print_table(rows);
+  if (arguments.prints_json) {
+    print_json(monitors);
+  } else {
+    print_table(rows);
+  }
   return {};
 }
 

@@ -36,8 +36,7 @@ Result<NodeListing> fetch_selected_nodes(AdminConnection& admin, const NodeSelec
     listing->selected_ids.insert(NodeId{id});
   }
   if (listing->selected_ids.empty()) {
-    return make_error(ErrorCode::NotFound, "rack \"{}\" has no nodes",
-                      escape_control_characters(*selection.rack));
+    return make_error(ErrorCode::NotFound, "rack {:?} has no nodes", *selection.rack);
   }
   return listing;
 }

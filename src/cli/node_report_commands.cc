@@ -104,7 +104,11 @@ Result<void> run_node_list(AdminConnection& admin, const ReportArguments& argume
                                           ? fetch_all_nodes(admin)
                                           : fetch_selected_nodes(admin, arguments.nodes);
   RECKON_RETURN_IF_ERROR(listing);
-  arguments.prints_json ? print_json(make_status_array(*listing)) : print_node_table(*listing);
+  if (arguments.prints_json) {
+    print_json(make_status_array(*listing));
+  } else {
+    print_node_table(*listing);
+  }
   return {};
 }
 

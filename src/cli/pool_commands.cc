@@ -38,7 +38,11 @@ Result<void> run_pool_create(AdminConnection& admin, const CreateArguments& argu
 Result<void> run_pool_list(AdminConnection& admin, const AdminArguments& arguments) {
   const Result<MapPointer> map = admin.read_map();
   RECKON_RETURN_IF_ERROR(map);
-  arguments.prints_json ? print_json(make_pool_array(**map)) : print_pool_table(**map);
+  if (arguments.prints_json) {
+    print_json(make_pool_array(**map));
+  } else {
+    print_pool_table(**map);
+  }
   return {};
 }
 
@@ -59,7 +63,7 @@ Result<void> run_pool_delete(AdminConnection& admin, const DeleteArguments& argu
   RECKON_RETURN_IF_ERROR(map);
   const PoolInfo* const pool = (*map)->find_pool(arguments.name);
   if (pool == nullptr) {
-    return make_error(ErrorCode::PoolNotFound, "pool \"{}\" does not exist", arguments.name);
+    return make_error(ErrorCode::PoolNotFound, "pool {:?} does not exist", arguments.name);
   }
   if (!arguments.deletes_objects) RECKON_RETURN_IF_ERROR(check_pool_is_empty(arguments));
   return print_change(arguments, admin.call_leader(DeletePoolRequest{pool->id}),

@@ -155,7 +155,11 @@ Result<void> run_status(AdminConnection& admin, const StatusArguments& arguments
     const Result<StatusReport> report = fetch_report(admin);
     if (arguments.is_watching && isatty(STDOUT_FILENO) != 0) fmt::print("\x1b[H\x1b[2J");
     if (report) {
-      arguments.prints_json ? print_json(make_report_json(*report)) : print_report(*report);
+      if (arguments.prints_json) {
+        print_json(make_report_json(*report));
+      } else {
+        print_report(*report);
+      }
     }
     if (!arguments.is_watching || has_error_code(report, ErrorCode::AccessDenied)) {
       RECKON_RETURN_IF_ERROR(report);

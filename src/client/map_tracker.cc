@@ -208,8 +208,7 @@ Task<Result<PoolInfo>> MapTracker::wait_for_pool(std::string name, RetrySchedule
     if (is_refreshed_since(schedule.get_start_time())) {
       co_await sleep_for(context_.scheduler, schedule.get_next_delay());
     }
-    const Result<void> refreshed = co_await refresh_map(context_.scheduler.get_time(), schedule);
-    if (!refreshed) co_return forward_error(refreshed);
+    RECKON_CO_RETURN_IF_ERROR(co_await refresh_map(context_.scheduler.get_time(), schedule));
   }
   co_return *find_pool(name);
 }

@@ -37,8 +37,6 @@ class MapTracker {
   // Returns the pool `name`, polling if it is not in the map.
   Task<Result<PoolInfo>> wait_for_pool(std::string name, RetrySchedule schedule);
 
-  // The failure of the last poll, if no node has answered since.
-  const std::optional<Error>& get_poll_error() const { return poll_error_; }
   // Set for good once the client has seen two hashes for one epoch.
   const std::optional<Error>& get_fatal_error() const { return fatal_error_; }
   Error make_pool_not_found_error(std::string_view name) const;
@@ -73,6 +71,7 @@ class MapTracker {
   Backoff bootstrap_backoff_;
   // Node addresses from a monitor that have not been tried.
   std::vector<Address> seed_addresses_;
+  // The failure of the last poll, if no node has answered since.
   std::optional<Error> poll_error_;
   std::vector<Future<>> poll_waiters_;
   LifetimeGuard guard_;

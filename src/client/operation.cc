@@ -256,7 +256,7 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
                                                MonotonicTime time) const {
   std::optional<NodeId> suspect_target;
   for (size_t index = 0; index < targets.size(); ++index) {
-    // Successive sends start from successive targets, so that retries do not dwell on one.
+    // Successive sends start from successive targets, so that retries reach each of them.
     const NodeId node = targets[(send_count_ + index) % targets.size()];
     if (absl::c_linear_search(failed_nodes_, node) || find_useful_send({node}) != nullptr) continue;
     if (!get_send_window(node).is_open(time, time - get_start_time())) continue;

@@ -67,7 +67,8 @@ class MutateOperation final : public Operation {
   }
 
   void send_request(const Address& address, MonotonicTime time) override {
-    // Safety rule S4: the id may change only while no send can have been executed.
+    // Safety rule S4 in docs/guarantees.md: the id may change only while no send can have been
+    // executed.
     if (!may_have_executed()) {
       ClientSession& session = get_session();
       RequestId& id = request_.mutation.request_id;

@@ -39,9 +39,7 @@ class RequestRouter {
  private:
   template <typename T>
   Task<void> await_task(Task<T> task, Callback<T> on_done) {
-    const Future<> deferred;
-    get_context().scheduler.defer(deferred.get_callback());
-    co_await deferred;
+    co_await wait_for_iteration_end(get_context().scheduler);
     on_done(co_await task);
   }
 

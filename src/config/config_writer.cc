@@ -43,10 +43,6 @@ void ConfigWriter::add_comment(std::string_view line) { text_ += fmt::format("# 
 
 void ConfigWriter::start_table(std::string_view name) { text_ += fmt::format("\n[{}]\n", name); }
 
-void ConfigWriter::start_array_element(std::string_view name) {
-  text_ += fmt::format("\n[[{}]]\n", name);
-}
-
 void ConfigWriter::add_string(std::string_view key, std::string_view value) {
   text_ += fmt::format("{} = {}\n", key, quote_string(value));
 }
@@ -59,10 +55,6 @@ void ConfigWriter::add_strings(std::string_view key, const std::vector<std::stri
 
 void ConfigWriter::add_integer(std::string_view key, uint64_t value) {
   if (!std::in_range<int64_t>(value)) return add_string(key, std::to_string(value));
-  text_ += fmt::format("{} = {}\n", key, value);
-}
-
-void ConfigWriter::add_float(std::string_view key, double value) {
   text_ += fmt::format("{} = {}\n", key, value);
 }
 

@@ -14,14 +14,12 @@ class ConfigWriter {
  public:
   void add_comment(std::string_view line);
 
-  // Later keys belong to the table [name], or to a new element of the array [[name]].
+  // Later keys belong to the table [name].
   void start_table(std::string_view name);
-  void start_array_element(std::string_view name);
 
   void add_string(std::string_view key, std::string_view value);
   void add_strings(std::string_view key, const std::vector<std::string>& values);
   void add_integer(std::string_view key, uint64_t value);
-  void add_float(std::string_view key, double value);
   void add_boolean(std::string_view key, bool value);
   // Adds `name` and `secret` to the current table.
   void add_access_key(const AccessKey& access_key);

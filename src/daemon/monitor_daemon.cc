@@ -23,8 +23,7 @@ void add_node_counts(MetricSet& metrics, const ClusterMap& map) {
 }
 
 void add_pg_metrics(MetricSet& metrics, const PgSummary& pgs) {
-  for (const PgState state : {PgState::Healthy, PgState::Recovering, PgState::Degraded,
-                              PgState::Peering, PgState::ReadOnly, PgState::Blocked}) {
+  for (const PgState state : kPgStates) {
     metrics.add_gauge("reckon_cluster_pgs", "Placement groups, by state.", pgs.get_count(state),
                       {{"state", std::string(get_pg_state_name(state))}});
   }

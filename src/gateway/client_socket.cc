@@ -46,9 +46,7 @@ ClientSocket::ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_
 Task<Result<size_t>> ClientSocket::read_some(std::span<char> buffer) {
   if ((ready_events_ & EPOLLIN) != 0) {
     // A client that always has more input must not starve the others.
-    const Future<> next_iteration;
-    loop_.defer(next_iteration.get_callback());
-    co_await next_iteration;
+    co_await wait_for_iteration_end(loop_);
   }
   while (true) {
     const Progress progress = try_read(buffer);

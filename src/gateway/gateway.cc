@@ -11,16 +11,6 @@ namespace {
 
 constexpr size_t kAcceptBatchSize = 64;
 
-Result<FileDescriptor> listen_on_address(const GatewayOptions& options) {
-  const auto endpoints = net::resolve_address(options.listen_address, net::ResolveMode::Blocking);
-  RECKON_RETURN_IF_ERROR(endpoints);
-  Result<FileDescriptor> socket =
-      net::open_listening_socket(endpoints->front(), options.client_timeout);
-  if (socket) return socket;
-  return make_error(socket.error().code, "cannot listen on {}: {}", options.listen_address,
-                    socket.error().message);
-}
-
 class ThreadedGateway final : public Gateway, private net::Listener::Handler {
  public:
   ThreadedGateway(EventLoop& loop, const ClientConfig& config, const GatewayOptions& options)
@@ -39,7 +29,8 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
       RECKON_RETURN_IF_ERROR(context);
       tls_context_ = std::move(*context);
     }
-    Result<FileDescriptor> socket = listen_on_address(options_);
+    Result<FileDescriptor> socket =
+        net::open_listening_socket(options_.listen_address, options_.client_timeout);
     RECKON_RETURN_IF_ERROR(socket);
     std::optional<Result<void>> connected;
     tasks_.spawn(forward_result(connect_to_cluster(),

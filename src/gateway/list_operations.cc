@@ -123,7 +123,11 @@ UploadPage select_upload_page(std::vector<ListedUpload> uploads, const ListOptio
     if (!is_after_marker) continue;
     page.is_truncated = page.uploads.size() + page.common_prefixes.size() == options.limit;
     if (page.is_truncated) break;
-    is_prefix ? page.common_prefixes.push_back(entry.key) : page.uploads.push_back(listed);
+    if (is_prefix) {
+      page.common_prefixes.push_back(entry.key);
+    } else {
+      page.uploads.push_back(listed);
+    }
     page.marker = entry;
   }
   return page;

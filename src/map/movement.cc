@@ -15,7 +15,6 @@ MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& a
       const ReplicaSet new_members = compute_target_set(after, {pool.id, pg_index});
       estimate.replica_count += new_members.size();
       if (new_members.size() < pool.replica_count) ++estimate.undersized_pg_count;
-      for (const NodeId id : old_members) ++estimate.nodes[id].count_before;
       for (const NodeId id : new_members) {
         NodeMovement& node = estimate.nodes[id];
         ++node.count_after;

@@ -8,7 +8,6 @@ namespace reckon {
 
 // Counts of pg replicas on one node.
 struct NodeMovement {
-  uint64_t count_before = 0;
   uint64_t count_after = 0;
   uint64_t received_count = 0;
 };

@@ -109,7 +109,7 @@ Task<Result<PoolInfo>> ClusterAdminService::handle_request(CreatePoolRequest req
     return create_pool(draft.edit_map(), request, context_.state.get_map()->get_nodes().size())
         .map([&](const PoolInfo& created) { pool = created; });
   });
-  if (!epoch) co_return forward_error(epoch);
+  RECKON_CO_RETURN_IF_ERROR(epoch);
   co_return pool;
 }
 
@@ -129,7 +129,7 @@ Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettings
     }
     return {};
   });
-  if (!epoch) co_return forward_error(epoch);
+  RECKON_CO_RETURN_IF_ERROR(epoch);
   co_return context_.state.get_settings();
 }
 
@@ -174,7 +174,7 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(ReplaceMonitorRequest re
     const Future<Result<void>> replacement;
     context_.replica.replace_member(request.monitor.id, request.monitor.address,
                                     replacement.get_callback());
-    if (const Result<void> result = co_await replacement; !result) co_return forward_error(result);
+    RECKON_CO_RETURN_IF_ERROR(co_await replacement);
   }
   co_return co_await publish_monitor_addresses();
 }

@@ -11,9 +11,7 @@ Future<Result<Epoch>> EditQueue::commit_edit(Edit edit) {
 
 Task<void> EditQueue::commit_batches() {
   while (!pending_edits_.empty()) {
-    const Future<> end_of_iteration;
-    context_.scheduler.defer(end_of_iteration.get_callback());
-    co_await end_of_iteration;
+    co_await wait_for_iteration_end(context_.scheduler);
 
     std::vector<PendingEdit> batch = std::exchange(pending_edits_, {});
     StateDraft draft(context_.state);
@@ -27,12 +25,10 @@ Task<void> EditQueue::commit_batches() {
 
 Task<Result<Epoch>> EditQueue::commit_draft(const StateDraft& draft) {
   if (std::optional<StateChange> change = draft.build_change()) {
-    const Result<Bytes> result = co_await context_.commit_command(std::move(*change));
-    if (!result) co_return forward_error(result);
+    RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(*change)));
   } else {
     // A deposed leader must not answer from stale state that an edit is unnecessary or invalid.
-    const Result<void> confirmed = co_await context_.confirm_leadership();
-    if (!confirmed) co_return forward_error(confirmed);
+    RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   }
   co_return context_.state.get_map()->get_epoch();
 }

@@ -49,8 +49,7 @@ Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest r
 
   // The round proves that no later leader existed when the heartbeats were sent. Such a leader
   // waits one full period, which therefore covers these leases.
-  const Result<void> confirmed = co_await context_.confirm_leadership();
-  if (!confirmed) co_return forward_error(confirmed);
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
 
   const ClusterMap& map = *context_.state.get_map();
   RelayRequest::Reply reply{.lease = {map.get_epoch(), context_.options.lease_duration}};

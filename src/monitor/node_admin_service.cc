@@ -48,7 +48,7 @@ Result<void> set_node_field(MapEditor& map, uint32_t NodeInfo::* field,
 Task<Result<Epoch>> NodeAdminService::handle_request(ChangeNodesRequest request) {
   Result<void> allowed = check_node_states(MapEditor(context_.state.get_map()), request);
   if (allowed) allowed = co_await check_stored_data(request);
-  if (!allowed) co_return forward_error(allowed);
+  RECKON_CO_RETURN_IF_ERROR(allowed);
   co_return co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
     RECKON_RETURN_IF_ERROR(check_node_states(draft.get_map(), request));
     for (const NodeId id : request.node_ids) apply_action(draft, request.action, id);

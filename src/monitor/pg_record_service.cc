@@ -36,8 +36,7 @@ Result<PgRecord> PgRecordService::read_record(PgId pg) const {
 }
 
 Task<Result<PgRecord>> PgRecordService::change_record(PgId pg, MonitorCommand command) {
-  const Result<Bytes> result = co_await context_.commit_command(command);
-  if (!result) co_return forward_error(result);
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(command));
   co_return read_record(pg);
 }
 

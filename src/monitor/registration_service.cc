@@ -33,18 +33,16 @@ Result<void> check_cluster_id(const ClusterMap& map, NodeId node_id, ClusterId c
 
 Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
     RegisterNodeRequest request) {
-  if (const auto valid = validate_registration(*context_.state.get_map(), request); !valid) {
-    co_return forward_error(valid);
-  }
+  RECKON_CO_RETURN_IF_ERROR(validate_registration(*context_.state.get_map(), request));
   if (const RegisterNodeRequest::Reply reply = make_reply(request);
       reply.is_registered || reply.boot_id != request.previous_boot_id) {
     co_return reply;
   }
-  const auto exited = co_await wait_for_previous_process(request.node.id, request.previous_boot_id);
-  if (!exited) co_return forward_error(exited);
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await wait_for_previous_process(request.node.id, request.previous_boot_id));
   const Result<Epoch> epoch = co_await edits_.commit_edit(
       [&](StateDraft& draft) { return register_process(draft, request); });
-  if (!epoch) co_return forward_error(epoch);
+  RECKON_CO_RETURN_IF_ERROR(epoch);
   co_return make_reply(request);
 }
 

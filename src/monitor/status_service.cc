@@ -61,8 +61,7 @@ StatusService::StatusService(const MonitorContext& context, const LivenessServic
 
 Task<Result<ClusterStatus>> StatusService::handle_request(GetStatusRequest /*request*/) {
   co_await wait_for_reports();
-  const Result<void> confirmed = co_await context_.confirm_leadership();
-  if (!confirmed) co_return forward_error(confirmed);
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
 
   const MapPointer map = context_.state.get_map();
   ClusterStatus status{.map = encode_full_map(*map),
@@ -89,7 +88,7 @@ Task<Result<ClusterStatus>> StatusService::handle_request(GetStatusRequest /*req
 Task<Result<MapUpdate>> StatusService::handle_request(ReadMapRequest request) {
   if (!request.epoch) co_return encode_full_map(*context_.state.get_map());
   const Result<MapPointer> map = context_.state.get_archive().build_map(*request.epoch);
-  if (!map) co_return forward_error(map);
+  RECKON_CO_RETURN_IF_ERROR(map);
   co_return encode_full_map(**map);
 }
 
@@ -122,8 +121,7 @@ Task<Result<PgSummary>> StatusService::handle_request(PreviewStopRequest request
   for (const NodeId id : request.node_ids) {
     NodeLiveness liveness = editor.get_liveness(id);
     liveness.is_up = false;
-    const Result<void> result = editor.set_liveness(id, liveness);
-    if (!result) co_return forward_error(result);
+    RECKON_CO_RETURN_IF_ERROR(editor.set_liveness(id, liveness));
   }
   const MapPointer map = editor.build_map();
   PgSummary summary;

@@ -36,6 +36,15 @@ Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_
   return make_socket_error(errno);
 }
 
+Result<FileDescriptor> listen_on_endpoint(Endpoint endpoint, Duration dead_peer_timeout) {
+  Result<FileDescriptor> socket = open_socket(endpoint, dead_peer_timeout);
+  if (socket && (::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
+                 ::listen(socket->get(), kListenBacklog) != 0)) {
+    return make_socket_error(errno);
+  }
+  return socket;
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_socket_error(int error_number) {
@@ -73,13 +82,14 @@ Address format_endpoint(Endpoint endpoint) {
                                                 : fmt::format("{}:{}", host, port);
 }
 
-Result<FileDescriptor> open_listening_socket(Endpoint endpoint, Duration dead_peer_timeout) {
-  Result<FileDescriptor> socket = open_socket(endpoint, dead_peer_timeout);
-  if (socket && (::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
-                 ::listen(socket->get(), kListenBacklog) != 0)) {
-    return make_socket_error(errno);
-  }
-  return socket;
+Result<FileDescriptor> open_listening_socket(const Address& address, Duration dead_peer_timeout) {
+  Result<FileDescriptor> socket =
+      resolve_address(address, ResolveMode::Blocking).and_then([&](const auto& endpoints) {
+        return listen_on_endpoint(endpoints.front(), dead_peer_timeout);
+      });
+  if (socket) return socket;
+  return make_error(socket.error().code, "cannot listen on {}: {}", address,
+                    socket.error().message);
 }
 
 Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout) {

@@ -27,7 +27,8 @@ Address format_endpoint(Endpoint endpoint);
 
 // The kernel closes a connection whose peer accepts no data for `dead_peer_timeout`. Accepted
 // sockets inherit that from the listening socket.
-Result<FileDescriptor> open_listening_socket(Endpoint endpoint, Duration dead_peer_timeout);
+// Blocks while it resolves `address`.
+Result<FileDescriptor> open_listening_socket(const Address& address, Duration dead_peer_timeout);
 // The socket becomes writable when the attempt ends.
 Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout);
 // Reports a timeout if the attempt has not ended.

@@ -29,15 +29,8 @@ TlsTransport::~TlsTransport() {
 }
 
 Result<void> TlsTransport::listen(const Address& address, KeyLookup key_lookup) {
-  Result<FileDescriptor> socket =
-      net::resolve_address(address, net::ResolveMode::Blocking)
-          .and_then([&](const auto& endpoints) {
-            return net::open_listening_socket(endpoints.front(), options_.dead_peer_timeout);
-          });
-  if (!socket) {
-    return make_error(socket.error().code, "cannot listen on {}: {}", address,
-                      socket.error().message);
-  }
+  Result<FileDescriptor> socket = net::open_listening_socket(address, options_.dead_peer_timeout);
+  RECKON_RETURN_IF_ERROR(socket);
   key_lookup_ = std::move(key_lookup);
   listener_.emplace(loop_, std::move(*socket), static_cast<Handler&>(*this));
   return {};
@@ -75,7 +68,11 @@ void TlsTransport::send(ConnectionId id, Frame frame) {
   connection->stream.enqueue(std::move(frame));
   if (connection->stream.get_session().is_established() &&
       !std::exchange(connection->is_flush_scheduled, true)) {
-    connection->is_control() ? flush_queue_.push_front(id) : flush_queue_.push_back(id);
+    if (connection->is_control()) {
+      flush_queue_.push_front(id);
+    } else {
+      flush_queue_.push_back(id);
+    }
     schedule_output();
   }
   while (counters_.queued_bytes > options_.max_queued_bytes) close_longest_queue();
@@ -140,8 +137,11 @@ void TlsTransport::schedule_handshake_step(Connection& connection) {
   const bool has_started = connection.is_inbound() ? connection.stream.get_session().has_started()
                                                    : connection.stream.get_socket().is_open();
   const bool is_urgent = has_started || connection.is_control();
-  is_urgent ? handshake_queue_.push_front(connection.id)
-            : handshake_queue_.push_back(connection.id);
+  if (is_urgent) {
+    handshake_queue_.push_front(connection.id);
+  } else {
+    handshake_queue_.push_back(connection.id);
+  }
   schedule_output();
 }
 

@@ -21,7 +21,7 @@ class MonitorClient {
   template <typename Request>
   Task<Result<typename Request::Reply>> call_leader(Request request) {
     auto reply = co_await leader_.call_leader(std::move(request), {options_.leader_timeout});
-    if (!reply) co_return forward_error(reply);
+    RECKON_CO_RETURN_IF_ERROR(reply);
     if (!co_await persist_commit_stamp(reply->commit_stamp)) {
       co_return make_error(ErrorCode::Unavailable,
                            "the monitor leader of generation {} has been superseded",

@@ -202,7 +202,7 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
 
 Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
   const Result<ColdStartPlan> plan = check_cold_start(pre_votes);
-  if (!plan) co_return forward_error(plan);
+  RECKON_CO_RETURN_IF_ERROR(plan);
 
   const uint64_t generation = choose_generation(
       context_.applier.get_members(), context_.options.id,
@@ -219,10 +219,10 @@ Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
   }
 
   if (plan->needs_witnesses) {
-    if (auto fenced = co_await fence_witnesses(generation); !fenced) co_return fenced;
+    RECKON_CO_RETURN_IF_ERROR(co_await fence_witnesses(generation));
     RECKON_COUNT_EVENT("paxos_witnesses_fenced");
   }
-  if (auto checked = witnesses_.check_no_later_commit(last_position); !checked) co_return checked;
+  RECKON_CO_RETURN_IF_ERROR(witnesses_.check_no_later_commit(last_position));
   RECKON_COUNT_EVENT("paxos_cold_start");
   co_return start_leading(request.ballot, {plan->may_have_lost_commits});
 }

@@ -33,14 +33,14 @@ Task<Result<void>> fetch_log(Context& context, Address source, Ballot ballot) {
   while (true) {
     Result<FetchReply> reply = co_await context.messenger.call(
         source, request, {context.options.call_timeout, Channel::Control});
-    if (!reply) co_return forward_error(reply);
-    if (auto checked = check_promise(context, ballot); !checked) co_return checked;
+    RECKON_CO_RETURN_IF_ERROR(reply);
+    RECKON_CO_RETURN_IF_ERROR(check_promise(context, ballot));
 
     if (auto* batch = std::get_if<LogBatch>(&reply->content)) {
       const bool is_end_of_log = batch->is_end_of_log;
       const auto end =
           store_batch(context, request.previous, std::move(*batch), reply->commit_stamp);
-      if (!end) co_return forward_error(end);
+      RECKON_CO_RETURN_IF_ERROR(end);
       context.storage.sync();
       if (is_end_of_log) co_return {};
       request.previous = *end;
@@ -51,9 +51,8 @@ Task<Result<void>> fetch_log(Context& context, Address source, Ballot ballot) {
     if (part.offset == 0) snapshot.clear();
     snapshot += part.data.view();
     if (snapshot.size() >= part.total_size) {
-      auto installed = context.applier.install_snapshot(
-          Bytes::from_string(std::exchange(snapshot, {})), reply->commit_stamp);
-      if (!installed) co_return installed;
+      RECKON_CO_RETURN_IF_ERROR(context.applier.install_snapshot(
+          Bytes::from_string(std::exchange(snapshot, {})), reply->commit_stamp));
       request.previous = part.position;
     }
     request.snapshot_position = part.position;

@@ -2,6 +2,7 @@
 
 #include "common/codec.h"
 #include "common/event_counter.h"
+#include "runtime/background.h"
 
 namespace reckon::paxos {
 
@@ -118,18 +119,17 @@ void Storage::write_log() {
 
 void Storage::replace_log_file(Bytes record) {
   log_file_size_ = record.size();
-  auto file = std::make_shared<Result<std::shared_ptr<File>>>();
-  scheduler_.run_in_background(
-      [&file_system = file_system_, record = std::move(record), file] {
-        *file = replace_file(file_system, kLogFileName, record.view()).and_then([&] {
-          return file_system.open_file(kLogFileName, OpenMode::Existing);
-        });
-      },
-      guard_.bind([this, file] {
-        if (!*file) return finish_log_write(forward_error(*file));
-        log_file_ = **file;
-        finish_log_write({});
-      }));
+  auto write_file = [&file_system = file_system_, record = std::move(record)] {
+    return replace_file(file_system, kLogFileName, record.view()).and_then([&] {
+      return file_system.open_file(kLogFileName, OpenMode::Existing);
+    });
+  };
+  auto handle_file = [this](const Result<std::shared_ptr<File>>& file) {
+    if (!file) return finish_log_write(forward_error(file));
+    log_file_ = *file;
+    finish_log_write({});
+  };
+  compute_in_background(scheduler_, std::move(write_file), guard_.bind(handle_file));
 }
 
 void Storage::finish_log_write(const Result<void>& result) {
@@ -142,15 +142,14 @@ void Storage::finish_log_write(const Result<void>& result) {
 
 void Storage::write_snapshot() {
   is_writing_snapshot_ = true;
-  auto result = std::make_shared<Result<void>>();
-  scheduler_.run_in_background(
-      [&file_system = file_system_, snapshot = encoded_snapshot_, result] {
-        *result = replace_file(file_system, kSnapshotFileName, make_record(snapshot).view());
-      },
-      guard_.bind([this, snapshot = encoded_snapshot_, result] {
-        if (!*result) return scheduler_.stop_with_error(result->error());
-        finish_snapshot_write(snapshot);
-      }));
+  auto write_file = [&file_system = file_system_, snapshot = encoded_snapshot_] {
+    return replace_file(file_system, kSnapshotFileName, make_record(snapshot).view());
+  };
+  auto handle_result = [this, snapshot = encoded_snapshot_](const Result<void>& result) {
+    if (!result) return scheduler_.stop_with_error(result.error());
+    finish_snapshot_write(snapshot);
+  };
+  compute_in_background(scheduler_, std::move(write_file), guard_.bind(std::move(handle_result)));
 }
 
 void Storage::finish_snapshot_write(const Bytes& written_snapshot) {

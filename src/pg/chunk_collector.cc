@@ -45,7 +45,7 @@ Task<void> ChunkCollector::examine_changed_objects() {
     for (const auto& [pool, key_hash] : std::exchange(changed_objects_, {})) {
       // The first pass starts inside a change to the store, which must finish first.
       co_await sleep_for(context_.scheduler, 0s);
-      co_await examine_uploads(pool, make_internal_key(KeySpace::Chunk, key_hash, {}), 0s);
+      co_await examine_uploads(pool, make_internal_prefix(KeySpace::Chunk, key_hash), 0s);
     }
   }
 }

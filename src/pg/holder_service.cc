@@ -59,7 +59,7 @@ Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest
   const Future<Result<StoredObject>> read;
   context.store.read_object(request.view.pg, request.key, request.range, read.get_callback());
   Result<StoredObject> object = co_await read;
-  if (!object) co_return forward_error(object);
+  RECKON_CO_RETURN_IF_ERROR(object);
   reply.object = std::move(*object);
   reply.object.key = std::move(request.key);
   co_return reply;

@@ -9,7 +9,8 @@
 namespace reckon {
 namespace {
 
-// Returns whether `store` can have no version whose tombstone `other` has purged (safety rule S10).
+// Returns whether `store` can have no version whose tombstone `other` has purged (safety rule S10
+// in docs/guarantees.md).
 bool has_seen_purged_deletions(const PgClaims& store, const PgClaims& other) {
   return other.purge_floor <= get_known_tombstones_end(store.ranges, store.purge_floor);
 }

@@ -10,13 +10,6 @@ namespace {
 constexpr Duration kInitialRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
-template <typename T>
-bool is_unanswered(const Result<T>& result) {
-  return has_error_code(result, ErrorCode::Timeout) ||
-         has_error_code(result, ErrorCode::ConnectFailed) ||
-         has_error_code(result, ErrorCode::ConnectionLost);
-}
-
 }  // namespace
 
 void Peering::start_attempts() {

@@ -61,7 +61,7 @@ Task<Result<void>> ReadBarrier::ask_members() {
   }
   for (const auto& call : calls) {
     const Result<ConfirmReply> reply = co_await call;
-    if (!reply) co_return forward_error(reply);
+    RECKON_CO_RETURN_IF_ERROR(reply);
     context_.replica.apply_watermark(request.activation, reply->committed);
   }
   co_return {};

@@ -2,6 +2,7 @@
 
 // What the monitors report to an operator.
 
+#include <array>
 #include <map>
 #include <set>
 
@@ -32,6 +33,9 @@ enum class PgState : uint8_t {
   // Peering, or some of its data, needs a node that is down.
   Blocked = 5,
 };
+
+inline constexpr std::array kPgStates = {PgState::Healthy, PgState::Recovering, PgState::Degraded,
+                                         PgState::Peering, PgState::ReadOnly,   PgState::Blocked};
 
 enum class DownReason : uint8_t {
   ProcessExited = 0,

@@ -6,8 +6,8 @@
 
 namespace reckon {
 
-// Returns the least string that sorts after every string that starts with `prefix`, which starts
-// with a KeySpace byte.
+// Returns the least string that sorts after every string that starts with `prefix`, which has a
+// byte below 0xff.
 std::string get_prefix_end(std::string_view prefix);
 
 // Returns the least string that sorts after `key`.

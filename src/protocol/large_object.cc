@@ -39,11 +39,11 @@ std::optional<UploadKeys> UploadKeys::parse_key(std::string_view key) {
 }
 
 std::string UploadKeys::make_marker_key() const {
-  return append_field(make_internal_key(KeySpace::Upload, key_hash, {}), upload_id.value);
+  return append_field(make_internal_prefix(KeySpace::Upload, key_hash), upload_id.value);
 }
 
 std::string UploadKeys::make_chunk_prefix() const {
-  return append_field(make_internal_key(KeySpace::Chunk, key_hash, {}), upload_id.value);
+  return append_field(make_internal_prefix(KeySpace::Chunk, key_hash), upload_id.value);
 }
 
 std::string UploadKeys::make_extent_prefix(ExtentId extent_id) const {

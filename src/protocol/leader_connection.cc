@@ -16,11 +16,6 @@ void LeaderConnection::set_monitor_addresses(std::vector<Address> monitor_addres
   monitor_addresses_ = std::move(monitor_addresses);
 }
 
-bool LeaderConnection::is_connection_error(ErrorCode code) {
-  return code == ErrorCode::Timeout || code == ErrorCode::ConnectFailed ||
-         code == ErrorCode::ConnectionLost;
-}
-
 bool LeaderConnection::is_key_refused(const MonitorErrors& errors) const {
   const auto count_errors = [&](ErrorCode code) -> size_t {
     return std::ranges::count(errors, code, &MonitorErrors::value_type::second);

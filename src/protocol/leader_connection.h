@@ -41,7 +41,7 @@ class LeaderConnection {
         errors[address] = reply.error().code;
         const bool is_final = has_error_code(reply, ErrorCode::AccessDenied)
                                   ? is_key_refused(errors)
-                                  : !is_connection_error(reply.error().code);
+                                  : !is_unanswered(reply);
         if (is_final) co_return forward_error(reply);
         switch_monitor(address, {});
       } else if (const auto* redirect = std::get_if<LeaderRedirect>(&*reply)) {
@@ -62,7 +62,6 @@ class LeaderConnection {
   // The last error from each monitor in one call.
   using MonitorErrors = std::map<Address, ErrorCode>;
 
-  static bool is_connection_error(ErrorCode code);
   // A monitor with an empty or old disk refuses a valid key, so one refusal proves nothing.
   bool is_key_refused(const MonitorErrors& errors) const;
 

@@ -55,7 +55,13 @@ class Responder {
   uint64_t call_id_;
 };
 
-struct EmptyReply {};
+// Returns whether a call failed because its peer was unreachable or silent.
+template <typename Reply>
+bool is_unanswered(const Result<Reply>& reply) {
+  return has_error_code(reply, ErrorCode::Timeout) ||
+         has_error_code(reply, ErrorCode::ConnectFailed) ||
+         has_error_code(reply, ErrorCode::ConnectionLost);
+}
 
 // Not thread-safe. No callback runs inside the call that registers it, or after destruction.
 class Messenger final : private TransportHandler {

@@ -18,10 +18,9 @@ std::string make_object_key(std::string_view name) {
   return key;
 }
 
-std::string make_internal_key(KeySpace space, uint64_t key_hash, std::string_view suffix) {
+std::string make_internal_prefix(KeySpace space, uint64_t key_hash) {
   std::string key(kInternalPrefixSize, static_cast<char>(space));
   boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(&key[1]), key_hash);
-  key.append(suffix);
   return key;
 }
 

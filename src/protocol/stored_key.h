@@ -21,8 +21,8 @@ enum class KeySpace : char {
 
 std::string make_object_key(std::string_view name);
 
-// Returns a key in `space` that is in the same pg as the object whose key hash is `key_hash`.
-std::string make_internal_key(KeySpace space, uint64_t key_hash, std::string_view suffix);
+// Returns the prefix of the keys in `space` that are in the same pg as the object with `key_hash`.
+std::string make_internal_prefix(KeySpace space, uint64_t key_hash);
 
 bool is_valid_key(std::string_view key);
 

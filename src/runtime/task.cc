@@ -47,4 +47,10 @@ Task<void> sleep_for(Scheduler& scheduler, Duration delay) {
   co_await expiry;
 }
 
+Future<> wait_for_iteration_end(Scheduler& scheduler) {
+  Future<> iteration_end;
+  scheduler.defer(iteration_end.get_callback());
+  return iteration_end;
+}
+
 }  // namespace reckon

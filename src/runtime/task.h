@@ -181,4 +181,7 @@ Future<T> start_task(TaskScope& scope, Task<T> task) {
 
 Task<void> sleep_for(Scheduler& scheduler, Duration delay);
 
+// Completes after the events of the current loop iteration; see Scheduler::defer().
+Future<> wait_for_iteration_end(Scheduler& scheduler);
+
 }  // namespace reckon

@@ -31,7 +31,7 @@ void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
   if (blocks.offset > 0) return scope_.spawn(read_header_and_blocks(std::move(read)));
 
   log_.read_range(location.position, location.header_size + blocks.length,
-                  lifetime_.bind([this, read = std::move(read)](Result<Bytes> result) mutable {
+                  guard_.bind([this, read = std::move(read)](Result<Bytes> result) mutable {
                     const Bytes contents = std::move(result).value_or(Bytes());
                     finish_read(read, contents, contents.slice(read.location.header_size));
                   }));

@@ -32,7 +32,7 @@ class ObjectReader {
 
   StoreState& state_;
   SegmentLog& log_;
-  LifetimeGuard lifetime_;
+  LifetimeGuard guard_;
   TaskScope scope_;
 };
 

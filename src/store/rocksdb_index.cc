@@ -2,6 +2,7 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "protocol/key_range.h"
 #include "store/change_buffer.h"
 #include "store/index_key.h"
 #include "store/merging_cursor.h"
@@ -13,18 +14,11 @@ namespace {
 
 constexpr size_t kRowCacheBytes = 192 * kMiB;
 
-// Returns the lowest key above all keys that start with `prefix`, which has a byte below 0xff.
-std::string get_prefix_end(std::string prefix) {
-  prefix.erase(prefix.find_last_not_of('\xff') + 1);
-  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
-  return prefix;
-}
-
 class DatabaseCursor final : public IndexCursor {
  public:
-  DatabaseCursor(rocksdb::DB& database, std::string prefix,
+  DatabaseCursor(rocksdb::DB& database, std::string_view prefix,
                  Callback<const rocksdb::Status&> check_status)
-      : end_key_(get_prefix_end(std::move(prefix))),
+      : end_key_(get_prefix_end(prefix)),
         upper_bound_(end_key_),
         check_status_(std::move(check_status)) {
     rocksdb::ReadOptions options;
@@ -79,7 +73,7 @@ class RocksDbIndex final : public Index {
           std::string value;
           handle->Get({}, key, &value).PermitUncheckedError();
         },
-        lifetime_.bind(std::move(on_ready)));
+        guard_.bind(std::move(on_ready)));
   }
 
   std::unique_ptr<IndexCursor> open_cursor(std::string prefix) override {
@@ -160,7 +154,7 @@ class RocksDbIndex final : public Index {
   std::shared_ptr<const ChangeBuffer> checkpoint_changes_;
   RowCache cache_{kRowCacheBytes};
   Result<void> status_;
-  LifetimeGuard lifetime_;
+  LifetimeGuard guard_;
 };
 
 }  // namespace

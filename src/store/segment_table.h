@@ -4,10 +4,11 @@
 
 #include <map>
 
+#include "runtime/background.h"
 #include "runtime/file_system.h"
-#include "store/background.h"
 #include "store/index.h"
 #include "store/log_record.h"
+#include "store/on_demand_task.h"
 #include "store/store.h"
 #include "store/store_options.h"
 

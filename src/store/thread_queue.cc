@@ -1,6 +1,6 @@
 #include <sys/uio.h>
 
-#include "store/background.h"
+#include "runtime/background.h"
 #include "store/disk_queue.h"
 
 namespace reckon {

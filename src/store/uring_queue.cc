@@ -72,7 +72,7 @@ class UringQueue final : public DiskQueue {
 
   void start_operation(Operation operation) {
     if (backlog_.empty()) {
-      scheduler_.defer(lifetime_.bind([this] {
+      scheduler_.defer(guard_.bind([this] {
         submit_backlog();
         // Cached reads complete during submission.
         handle_completions();
@@ -144,7 +144,7 @@ class UringQueue final : public DiskQueue {
   io_uring ring_;
   unsigned active_count_ = 0;
   std::deque<std::unique_ptr<Operation>> backlog_;
-  LifetimeGuard lifetime_;
+  LifetimeGuard guard_;
 };
 
 }  // namespace

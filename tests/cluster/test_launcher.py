@@ -14,14 +14,14 @@ def run_failing_launcher(cluster, exit_code, subcommand, *arguments):
 
 def test_start_starts_only_what_is_not_running(cluster):
     cluster.put_object("clip", b"frames")
-    victims = [cluster.monitors[1], cluster.locate_replicas("clip")[0]]
+    targets = [cluster.monitors[1], cluster.locate_replicas("clip")[0]]
     pids = {daemon: cluster.get_pid(daemon) for daemon in cluster.daemons}
-    cluster.kill_daemons(victims)
-    cluster.wipe_directories(victims)
+    cluster.kill_daemons(targets)
+    cluster.wipe_directories(targets)
 
     cluster.run_launcher("start")
 
-    assert [daemon for daemon, pid in pids.items() if cluster.get_pid(daemon) != pid] == victims
+    assert [daemon for daemon, pid in pids.items() if cluster.get_pid(daemon) != pid] == targets
     status = cluster.query_json("status")
     assert (status["nodes"]["up"], status["pgs"]["unavailable"]) == (6, 0)
     assert cluster.get_object("clip") == b"frames"

@@ -94,10 +94,10 @@ TEST_F(ConfigFile, ReadsWhatTheWriterAdds) {
   writer.start_table("store");
   writer.add_string("capacity", "4kib");
   writer.add_string("interval", "2s");
-  writer.add_float("weight", 2);
-  writer.start_array_element("peers");
+  writer.add_integer("weight", 2);
   writer.add_boolean("is_enabled", true);
   ASSERT_TRUE(writer.write_file(path_));
+  std::ofstream(path_, std::ios::app) << "[[peers]]\nis_enabled = true\n";
 
   ConfigReader reader = ConfigReader::open(path_).value();
   const auto read_value = [&](std::string_view key, auto value) {
@@ -107,6 +107,7 @@ TEST_F(ConfigFile, ReadsWhatTheWriterAdds) {
   EXPECT_EQ(read_value("id", uint64_t{0}), UINT64_MAX);
   EXPECT_EQ(read_value("store.interval", Duration()), 2s);
   EXPECT_EQ(read_value("store.weight", 0.0), 2.0);
+  EXPECT_TRUE(read_value("store.is_enabled", false));
   EXPECT_EQ(read_value("store.absent", uint32_t{7}), 7);
   uint64_t capacity = 0;
   reader.read_size("store.capacity", capacity);

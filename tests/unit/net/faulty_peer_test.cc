@@ -85,7 +85,7 @@ TEST_F(FaultyPeer, SilentClientAndSilentServerTimeOut) {
   EXPECT_THAT(wait_for_disconnect(server).message, HasSubstr("handshake timed out"));
 
   peers_.clear();
-  const FileDescriptor silent_server = net::open_listening_socket(get_endpoint(), 60s).value();
+  const FileDescriptor silent_server = net::open_listening_socket(address_, 60s).value();
   const Error error = get_send_error(add_client());
   EXPECT_EQ(error.code, ErrorCode::ConnectFailed);
   EXPECT_THAT(error.message, HasSubstr("handshake timed out"));

@@ -86,7 +86,8 @@ TEST(PaxosElection, ElectsWhenEveryDiskWriteExceedsTheElectionTimeout) {
   EXPECT_EQ(cluster.commit_command().epoch, 2);
 }
 
-// Safety rule S3. The leader has replies from before the election, and must not count them.
+// Safety rule S3 in docs/guarantees.md. The leader has replies from before the election, and must
+// not count them.
 TEST(PaxosLeaseSafety, DeposedLeaderIsNotConfirmedByRepliesToAnEarlierRound) {
   TestCluster cluster;
   Simulation& simulation = cluster.get_simulation();
@@ -110,7 +111,8 @@ TEST(PaxosLeaseSafety, DeposedLeaderIsNotConfirmedByRepliesToAnEarlierRound) {
   EXPECT_TRUE(has_error_code(simulation.wait_for(late_confirmation), ErrorCode::NotLeader));
 }
 
-// Safety rule S3. The followers have accepted the command, but do not know that it is committed.
+// Safety rule S3 in docs/guarantees.md. The followers have accepted the command, but do not know
+// that it is committed.
 TEST(PaxosLeaseSafety, NewLeaderIsReadyOnlyAfterApplyingEarlierBallots) {
   TestCluster cluster;
   const auto ids = cluster.wait_for_convergence();

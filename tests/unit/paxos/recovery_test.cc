@@ -7,7 +7,7 @@
 namespace reckon::paxos {
 namespace {
 
-// Safety rule S1. M0 leads, and M0 and M2 accept X.
+// Safety rule S1 in docs/guarantees.md. M0 leads, and M0 and M2 accept X.
 TEST(PaxosRecovery, VoteOfASupersededIncarnationCountsTowardNoQuorum) {
   TestCluster cluster({.monitor_count = 5});
   Simulation& simulation = cluster.get_simulation();

@@ -33,7 +33,7 @@ struct DeferredRequest {
 
 struct UnsupportedRequest {
   static constexpr MessageType kType{3};
-  using Reply = EmptyReply;
+  struct Reply {};
 };
 
 struct NumberNotice {

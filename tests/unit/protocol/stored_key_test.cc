@@ -8,7 +8,7 @@ namespace {
 TEST(StoredKey, InternalKeysHaveTheHashOfTheirObject) {
   const uint64_t key_hash = get_key_hash(make_object_key("live/0001.ts"));
   for (const KeySpace space : {KeySpace::Chunk, KeySpace::Upload}) {
-    const std::string key = make_internal_key(space, key_hash, "suffix");
+    const std::string key = make_internal_prefix(space, key_hash) + "suffix";
     ASSERT_TRUE(is_valid_key(key));
     EXPECT_EQ(get_key_space(key), space);
     EXPECT_EQ(get_key_hash(key), key_hash);

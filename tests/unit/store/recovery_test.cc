@@ -62,7 +62,7 @@ TEST_F(StoreRecoveryTest, CommitsAndRequestFloorsStartNoWrite) {
   EXPECT_FALSE(get_store().find_request(kTestPg, {1, 1}));
 }
 
-// Safety rule S13.
+// Safety rule S13 in docs/guarantees.md.
 TEST_F(StoreRecoveryTest, TruncatesAtAnInvalidRecordAndNeverReplaysWhatFollowedIt) {
   std::vector<StoredObject> objects;
   for (int index = 0; index < 30; ++index) {
