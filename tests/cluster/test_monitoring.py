@@ -44,20 +44,31 @@ def test_promtool_accepts_the_metrics_of_every_daemon(cluster):
         run_command("promtool", "check", "metrics", stdin=text.encode())
 
 
-def test_exported_metrics_are_those_in_the_manual_and_cover_the_alert_rules(cluster):
-    def find_names(text):
-        return set(re.findall(r"\breckon_\w*[a-z]\b", text))
+def test_exported_metrics_are_those_in_the_manual_and_cover_the_alert_rules(cluster, gateway, s3):
+    def read_names(path):
+        return set(re.findall(r"\breckon_\w*[a-z]\b", (REPOSITORY / path).read_text()))
 
-    def find_exported_names():
+    def parse_names(scrape):
+        return set(re.findall(r"# TYPE (reckon_\w+)", scrape))
+
+    def find_daemon_names():
         scrapes = (fetch_path(cluster, daemon, "/metrics")[1] for daemon in cluster.daemons)
-        names = set(re.findall(r"# TYPE (reckon_\w+)", "".join(scrapes)))
+        names = parse_names("".join(scrapes))
         return "reckon_cluster_fewest_copies" in names and names
 
-    exported_names = wait_until(find_exported_names, "the leader's pg statistics")
-    assert exported_names >= find_names((REPOSITORY / "deploy/prometheus/alerts.yml").read_text())
+    def find_gateway_names():
+        response = gateway.send_request("GET", "/metrics", address=gateway.metrics_address)
+        names = parse_names(response.content.decode())
+        return "reckon_gateway_requests_total" in names and names
+
+    s3.list_buckets()
+    daemon_names = wait_until(find_daemon_names, "the leader's pg statistics")
+    gateway_names = wait_until(find_gateway_names, "the gateway's request statistics")
+    assert daemon_names | gateway_names >= read_names("deploy/prometheus/alerts.yml")
     # This family has no sample before the first error.
-    exported_names.add("reckon_node_request_errors_total")
-    assert exported_names == find_names((REPOSITORY / "docs/monitoring.md").read_text())
+    daemon_names.add("reckon_node_request_errors_total")
+    assert daemon_names == read_names("docs/monitoring.md")
+    assert gateway_names - daemon_names == read_names("docs/s3.md") - daemon_names
 
 
 def test_metrics_count_client_requests(cluster):
