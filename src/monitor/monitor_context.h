@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/event_counter.h"
 #include "monitor/monitor_options.h"
 #include "monitor/replicated_state.h"
 #include "paxos/replica.h"
@@ -31,6 +32,7 @@ struct MonitorContext {
   template <typename Function>
   Task<void> scan_pg_records(MapPointer map, Function visit) const {
     constexpr uint32_t kSliceSize = 512;
+    RECKON_COUNT_EVENT("monitor_pg_records_scanned");
     uint32_t visited_count = 0;
     for (const PoolInfo& pool : map->get_pools()) {
       for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {

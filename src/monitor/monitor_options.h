@@ -40,6 +40,10 @@ struct MonitorOptions {
   Duration probe_timeout = 300ms;
   // Further requests to the leader fail with ErrorCode::Overloaded.
   size_t max_pending_request_count = 200'000;
+  // For each type of admin request that scans the pg records, how many scans may wait, and how many
+  // equal requests may share one. Further requests fail with ErrorCode::Overloaded.
+  size_t max_queued_scan_count = 8;
+  size_t max_requests_per_scan = 1000;
   // How often the leader recomputes the pg states that Monitor::get_statistics() returns.
   Duration statistics_interval = 10s;
 

@@ -45,9 +45,20 @@ Result<void> set_node_field(MapEditor& map, uint32_t NodeInfo::* field,
 
 }  // namespace
 
+NodeAdminService::NodeAdminService(const MonitorContext& context, EditQueue& edits,
+                                   const LivenessService& liveness)
+    : context_(context),
+      edits_(edits),
+      liveness_(liveness),
+      stored_data_scans_(context, [this](const auto& request, MonotonicTime /*arrival_time*/) {
+        return check_stored_data(request);
+      }) {}
+
 Task<Result<Epoch>> NodeAdminService::handle_request(ChangeNodesRequest request) {
   Result<void> allowed = check_node_states(MapEditor(context_.state.get_map()), request);
-  if (allowed) allowed = co_await check_stored_data(request);
+  if (allowed && (request.action == NodeAction::Remove || declares_store_lost(request.action))) {
+    allowed = co_await stored_data_scans_.wait_for_scan(request);
+  }
   RECKON_CO_RETURN_IF_ERROR(allowed);
   co_return co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
     RECKON_RETURN_IF_ERROR(check_node_states(draft.get_map(), request));
@@ -89,8 +100,6 @@ Result<void> NodeAdminService::check_node_states(const MapEditor& map,
 
 Task<Result<void>> NodeAdminService::check_stored_data(const ChangeNodesRequest& request) const {
   const bool is_removal = request.action == NodeAction::Remove;
-  if (!is_removal && !declares_store_lost(request.action)) co_return {};
-
   std::set<NodeId> undrained_nodes;
   std::set<NodeId> sole_holders;
   co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId, const PgRecord& record) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/liveness_service.h"
+#include "monitor/scan_queue.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
@@ -8,8 +9,8 @@ namespace reckon {
 // Drains, reweights and retires storage nodes, on the leader.
 class NodeAdminService {
  public:
-  NodeAdminService(const MonitorContext& context, EditQueue& edits, const LivenessService& liveness)
-      : context_(context), edits_(edits), liveness_(liveness) {}
+  NodeAdminService(const MonitorContext& context, EditQueue& edits,
+                   const LivenessService& liveness);
 
   Task<Result<Epoch>> handle_request(ChangeNodesRequest request);
   Task<Result<Epoch>> handle_request(SetWeightsRequest request);
@@ -22,6 +23,7 @@ class NodeAdminService {
   const MonitorContext& context_;
   EditQueue& edits_;
   const LivenessService& liveness_;
+  ScanQueue<ChangeNodesRequest, void> stored_data_scans_;
 };
 
 }  // namespace reckon

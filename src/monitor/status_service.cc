@@ -55,12 +55,28 @@ NodeUsage sum_usage(const ClusterMap& map, const FailureDetector& detector) {
 }  // namespace
 
 StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness)
-    : context_(context), liveness_(liveness) {
+    : context_(context),
+      liveness_(liveness),
+      status_scans_(context,
+                    [this](const auto& /*request*/, MonotonicTime arrival_time) {
+                      return build_status(arrival_time);
+                    }),
+      node_list_scans_(context,
+                       [this](const auto& /*request*/, MonotonicTime arrival_time) {
+                         return list_nodes(arrival_time);
+                       }),
+      preview_scans_(context, [this](const auto& request, MonotonicTime /*arrival_time*/) {
+        return preview_stop(request);
+      }) {
   tasks_.spawn(refresh_summary());
 }
 
-Task<Result<ClusterStatus>> StatusService::handle_request(GetStatusRequest /*request*/) {
-  co_await wait_for_reports();
+Task<Result<ClusterStatus>> StatusService::handle_request(GetStatusRequest request) {
+  return status_scans_.wait_for_scan(request);
+}
+
+Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_time) {
+  co_await wait_for_reports(arrival_time);
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
 
   const MapPointer map = context_.state.get_map();
@@ -92,8 +108,12 @@ Task<Result<MapUpdate>> StatusService::handle_request(ReadMapRequest request) {
   co_return encode_full_map(**map);
 }
 
-Task<Result<ListNodesRequest::Reply>> StatusService::handle_request(ListNodesRequest /*request*/) {
-  co_await wait_for_reports();
+Task<Result<ListNodesRequest::Reply>> StatusService::handle_request(ListNodesRequest request) {
+  return node_list_scans_.wait_for_scan(request);
+}
+
+Task<Result<ListNodesRequest::Reply>> StatusService::list_nodes(MonotonicTime arrival_time) {
+  co_await wait_for_reports(arrival_time);
   absl::flat_hash_map<StoreId, uint64_t> held_pg_counts;
   co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId, const PgRecord& record) {
     for (const Holder& holder : record.holders) ++held_pg_counts[holder.store_id];
@@ -117,6 +137,10 @@ Task<Result<ListNodesRequest::Reply>> StatusService::handle_request(ListNodesReq
 }
 
 Task<Result<PgSummary>> StatusService::handle_request(PreviewStopRequest request) {
+  return preview_scans_.wait_for_scan(std::move(request));
+}
+
+Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& request) {
   MapEditor editor(context_.state.get_map());
   for (const NodeId id : request.node_ids) {
     NodeLiveness liveness = editor.get_liveness(id);
@@ -134,7 +158,7 @@ Task<Result<PgSummary>> StatusService::handle_request(PreviewStopRequest request
 
 Task<void> StatusService::refresh_summary() {
   while (true) {
-    co_await wait_for_reports();
+    co_await wait_for_reports(context_.scheduler.get_time());
     recent_summary_ = co_await summarize_pgs(context_.state.get_map());
     co_await sleep_for(context_.scheduler, context_.options.statistics_interval);
   }
@@ -169,9 +193,9 @@ std::set<NodeId> StatusService::find_lagging_nodes(const ClusterMap& map) const 
   return lagging_nodes;
 }
 
-Task<void> StatusService::wait_for_reports() {
+Task<void> StatusService::wait_for_reports(MonotonicTime start_time) {
   const MapPointer map = context_.state.get_map();
-  const MonotonicTime deadline = context_.scheduler.get_time() + context_.options.lease_duration;
+  const MonotonicTime deadline = start_time + context_.options.lease_duration;
   while (!find_lagging_nodes(*map).empty() && context_.scheduler.get_time() < deadline) {
     co_await sleep_for(context_.scheduler, context_.options.failure_detector.tick_interval);
   }

@@ -10,6 +10,8 @@ namespace reckon {
 struct GetStatusRequest {
   static constexpr MessageType kType{401};
   using Reply = ClusterStatus;
+
+  bool operator==(const GetStatusRequest&) const = default;
 };
 
 // Returns a full map, or NotFound if the monitors do not have `epoch`.
@@ -58,6 +60,8 @@ struct ListNodesRequest {
     // Has every node of `map`.
     std::map<NodeId, NodeStatus> nodes;
   };
+
+  bool operator==(const ListNodesRequest&) const = default;
 };
 
 enum class NodeAction : uint8_t {
@@ -82,6 +86,8 @@ struct ChangeNodesRequest {
   std::set<NodeId> node_ids;
 
   bool is_valid() const { return action <= NodeAction::Remove; }
+
+  bool operator==(const ChangeNodesRequest&) const = default;
 };
 
 // Sets NodeInfo::weight and NodeInfo::correction, in one epoch.
@@ -99,6 +105,8 @@ struct PreviewStopRequest {
   using Reply = PgSummary;
 
   std::set<NodeId> node_ids;
+
+  bool operator==(const PreviewStopRequest&) const = default;
 };
 
 // Fails with AlreadyExists if a different key has the name.
