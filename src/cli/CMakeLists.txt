@@ -13,9 +13,10 @@ get_target_property(abseil_library absl::base LOCATION)
 cmake_path(GET abseil_library PARENT_PATH abseil_directory)
 file(GLOB abseil_archives ${abseil_directory}/libabsl_*.a)
 target_link_libraries(reckon PRIVATE ${abseil_archives} bz2.a lz4.a snappy.a uring.a z.a zstd.a)
-target_link_options(reckon PRIVATE LINKER:--as-needed,--gc-sections,--exclude-libs=ALL)
-# Sanitizers have their own allocators.
+target_link_options(reckon PRIVATE LINKER:--as-needed,--gc-sections)
+# A sanitizer's archive has its own allocator, which the program must export to shared libraries.
 if(NOT RECKON_SANITIZERS)
+  target_link_options(reckon PRIVATE LINKER:--exclude-libs=ALL)
   target_link_libraries(reckon PRIVATE jemalloc)
 endif()
 
