@@ -37,11 +37,11 @@ wheel:
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/reckon
 
-test: test-unit test-cluster
+test: test-unit test-simulation test-cluster
 
 test-unit: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(JOB_COUNT) \
-	    --timeout 1200 --exclude-regex simulation_seeds $(CTEST_OPTIONS)
+	    --timeout 1200 $(CTEST_OPTIONS)
 
 test-simulation: build-tests
 	$(BUILD_DIRECTORY)/reckon_simulator --seed 1 --count $(SEED_COUNT) --jobs $(JOB_COUNT)
@@ -61,11 +61,10 @@ fuzz:
 	scripts/install-packages.sh build test
 	$(CONFIGURE) -DRECKON_BUILD_TESTS=ON -DRECKON_SANITIZERS=address,undefined,fuzzer-no-link
 	$(BUILD) --target fuzzers
-	cd $(BUILD_DIRECTORY)/tests/fuzz && \
-	    for name in frame message map store_log paxos_log; do \
-	        ./$${name}_fuzzer -seed=1 -verbosity=0 -runs=$(FUZZ_RUN_COUNT) || exit; \
-	    done && \
-	    ./client_request_fuzzer -seed=1 -verbosity=0 -len_control=0 -runs=$$(($(FUZZ_RUN_COUNT) / 200))
+	cd $(BUILD_DIRECTORY)/tests/fuzz && { \
+	    printf './%s_fuzzer -runs=$(FUZZ_RUN_COUNT)\n' frame message map store_log paxos_log; \
+	    echo ./client_request_fuzzer -len_control=0 -runs=$$(($(FUZZ_RUN_COUNT) / 200)); \
+	} | xargs --max-procs $(JOB_COUNT) -I {} sh -c '{} -seed=1 -verbosity=0 -print_funcs=0'
 
 lint: build-tests
 	git ls-files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror

@@ -29,7 +29,7 @@ trap remove_cluster EXIT
 echo "Starting 3 monitors, and 12 storage nodes in 4 racks"
 control_cluster start --monitors 3 --nodes 12 --racks 4 --base-port "${BASE_PORT:-7300}"
 
-echo "Running 1,000 clients for 16 seconds while a rack flaps"
+echo "Running 1,000 clients for 16 seconds while rack1, a quarter of the nodes, fails three times"
 "$reckon" bench --workload video --clients 1000 --rate 2000 --objects 2000 --duration 16s \
     --final-read >"$directory/report" 2>&1 &
 bench_pid=$!
@@ -41,4 +41,14 @@ echo
 cat "$directory/report"
 echo
 "$reckon" status
+cat <<'END'
+
+How to read the report:
+  errors         Requests that failed or timed out. Expected: 0, despite the faults.
+  wrong replies  Every reply is verified, and every written key is read back. Expected: 0.
+  SLO            The latency targets (p99 of reads / writes): 50 / 100 ms with no fault ("steady"),
+                 and 100 / 500 ms while a rack flaps ("flapping"). This run can miss both: three
+                 quarters of its objects have a replica in rack1, and a write to one of them waits
+                 until the paused rack is marked down.
+END
 ((exit_code == 0))

@@ -20,6 +20,12 @@ constexpr ssize_t kRequestSize = 64;
 constexpr ssize_t kMaxReplySize = 64 * kKiB;
 constexpr Duration kDuration = 2s;
 
+int create_socket() {
+  const int socket = ::socket(AF_INET, SOCK_STREAM, 0);
+  RECKON_ASSERT(socket >= 0, "socket: {}", strerror(errno));
+  return socket;
+}
+
 void send_message(int socket, ssize_t size) {
   static constexpr std::array<char, kMaxReplySize> kContent{};
   RECKON_ASSERT(::send(socket, kContent.data(), size, 0) == size);
@@ -35,7 +41,7 @@ std::pair<int, int> open_connection(int listener) {
   sockaddr address{};
   socklen_t address_size = sizeof address;
   ::getsockname(listener, &address, &address_size);
-  const int client = ::socket(AF_INET, SOCK_STREAM, 0);
+  const int client = create_socket();
   RECKON_ASSERT(::connect(client, &address, address_size) == 0, "connect: {}", strerror(errno));
   const int server = ::accept(listener, nullptr, nullptr);
   const int enabled = 1;
@@ -92,7 +98,7 @@ struct Loop {
 
 [[noreturn]] void measure_and_exit(size_t server_count, size_t client_count,
                                    size_t connection_count, size_t concurrency, size_t reply_size) {
-  const int listener = ::socket(AF_INET, SOCK_STREAM, 0);
+  const int listener = create_socket();
   const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   RECKON_ASSERT(::bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
   RECKON_ASSERT(::listen(listener, 1) == 0);

@@ -14,7 +14,9 @@ namespace reckon::net {
 namespace {
 
 uint8_t* get_bytes(char* text) { return reinterpret_cast<uint8_t*>(text); }
-const uint8_t* get_bytes(const char* text) { return reinterpret_cast<const uint8_t*>(text); }
+const uint8_t* get_bytes(std::string_view text) {
+  return reinterpret_cast<const uint8_t*>(text.data());
+}
 
 }  // namespace
 
@@ -49,19 +51,19 @@ void AesGcm::encrypt(const Nonce& nonce, std::string_view associated_data,
   const size_t size = message.size() - kTagSize;
   gcm_context_data context;
   IMB_AES128_GCM_ENC(KeySchedule::get_manager(), &schedule_->keys, &context, data, data, size,
-                     nonce.data(), get_bytes(associated_data.data()), associated_data.size(),
-                     data + size, kTagSize);
+                     nonce.data(), get_bytes(associated_data), associated_data.size(), data + size,
+                     kTagSize);
 }
 
 bool AesGcm::decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view message,
                      char* output) {
-  const uint8_t* const data = get_bytes(message.data());
+  const uint8_t* const data = get_bytes(message);
   const size_t size = message.size() - kTagSize;
   gcm_context_data context;
   std::array<uint8_t, kTagSize> expected_tag;
   IMB_AES128_GCM_DEC(KeySchedule::get_manager(), &schedule_->keys, &context, get_bytes(output),
-                     data, size, nonce.data(), get_bytes(associated_data.data()),
-                     associated_data.size(), expected_tag.data(), kTagSize);
+                     data, size, nonce.data(), get_bytes(associated_data), associated_data.size(),
+                     expected_tag.data(), kTagSize);
   return CRYPTO_memcmp(expected_tag.data(), data + size, kTagSize) == 0;
 }
 
@@ -75,9 +77,9 @@ struct AesGcm::KeySchedule {
                          std::string_view message, char* output) {
     return EVP_CipherInit_ex2(context, nullptr, nullptr, nonce.data(), is_encryption, nullptr) ==
                1 &&
-           EVP_CipherUpdate(context, nullptr, &output_size, get_bytes(associated_data.data()),
+           EVP_CipherUpdate(context, nullptr, &output_size, get_bytes(associated_data),
                             associated_data.size()) == 1 &&
-           EVP_CipherUpdate(context, get_bytes(output), &output_size, get_bytes(message.data()),
+           EVP_CipherUpdate(context, get_bytes(output), &output_size, get_bytes(message),
                             message.size() - kTagSize) == 1;
   }
 

@@ -5,12 +5,5 @@ add_executable(reckon_simulator ${sources})
 target_link_libraries(reckon_simulator PRIVATE reckon_simulation_checks CLI11::CLI11)
 set_target_properties(reckon_simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-# A sanitized build runs several times slower.
-if(RECKON_SANITIZERS)
-  set(seed_count 300)
-else()
-  set(seed_count 3000)
-endif()
-add_test(NAME simulation_seeds COMMAND reckon_simulator --count ${seed_count} --coverage)
 add_test(NAME simulation_replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh
                                         $<TARGET_FILE:reckon_simulator>)
