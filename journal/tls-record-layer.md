@@ -1,0 +1,43 @@
+# TLS records outside OpenSSL
+
+## Problem
+
+OpenSSL 3.0 was 19% of a node's time for cached 4 KiB gets. Its AES-GCM does not use the vector AES
+instructions, each record passes through named parameters and two copies, and a connection keeps
+its handshake state for life.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Kernel TLS | The test kernel lacks it |
+| Larger records | Records already have the maximum of 16 KiB |
+| An OpenSSL provider over a faster AES-GCM | Not built: about as much code, and it leaves the copies and the memory |
+| A record layer of our own after OpenSSL's handshake | Chosen, in commit 102dd6b |
+
+This departs from the design's "no cryptography of our own". The handshake and key derivation are
+still OpenSSL's, and AES-GCM is intel-ipsec-mb's (OpenSSL's on other architectures). Ours are the
+record header, the nonce counter, the tag comparison and KeyUpdate: about 150 lines. The wire format
+is unchanged. Unit tests use OpenSSL as the peer, with key updates, padding and arbitrary
+fragmentation, and refuse changed, repeated, skipped and reflected records. The code has had no
+independent security review, and it closes a connection without sending an alert.
+
+## Gain
+
+That commit against the build before it, three alternating runs on a busy machine whose CPU has
+AVX-512 and VAES:
+
+| | OpenSSL's records | Ours |
+|---|---|---|
+| `get-cached`, node CPU in us | 15.2, 15.1, 15.7 | 12.5, 12.0, 13.1 |
+| `get-cached`, client CPU | 12.3, 10.5, 11.6 | 9.5, 8.9, 8.2 |
+| `unbatched-500`, node CPU | 46.3, 45.3, 46.6 | 35.5, 34.0, 37.5 |
+| `unbatched-500`, client CPU | 48.6, 48.2, 47.2 | 37.4, 35.7, 38.4 |
+| Node memory per connection, at 6,000 connections, one run | 14.1 KiB | 6.6 KiB |
+
+The gain is smaller without AVX-512. On a Zen 3, this and the changes in `data-path.md` together
+took 14.4 us to 12.1 us, and the choice of AES-GCM alone was 13.7 us against 12.7 us in one run.
+
+The cached get targets are missed with or without it. It stays because production traffic is
+unbatched, where it saves the most. The library adds 3.5 MiB of shared pages to a node's resident
+size, and 0.6 ms to a process's first connection.
