@@ -15,19 +15,19 @@ A member must refuse a sealed activation "for good", even one that it has not se
 
 Two mechanisms fall away. A member that sees its replica set change at epoch E seals through (E, 0),
 which also covers a pg whose in-memory state was dropped and created again. And a release needs no
-record version (S12): a store deletes only if the record does not list it and it has no stage above
+record version ([rule S12](../docs/guarantees.md#safety-rules)): a store deletes only if the record does not list it and it has no stage above
 the record's activation, since only a staged attempt can list it again.
 
 ## A version is a sequence number
 
-The design had (activation, sequence). A new activation starts after the end of the committed log,
+The starting design had (activation, sequence). A new activation starts after the end of the committed log,
 so a committed sequence number is never reused, and only committed versions leave a node. One
 integer is enough for conditions, for "highest version wins" and for users. Pending entries all
 belong to the store's one installed activation, so they need no tag either.
 
 ## Confirm first, then look up
 
-The design looks a version up and then verifies the activation, and repeats both after a
+The starting design looks a version up and then verifies the activation, and repeats both after a
 read-through. The other order is as strong. Once a lease check or a confirmation that began after
 the read arrived has passed, the member's watermark covers every write acknowledged before the
 read, and any committed version at least that new is linearizable. So a read that has passed the
@@ -36,7 +36,7 @@ their entry is appended.
 
 ## Members pull the request table
 
-The design returns the request table in each seal reply and sends it with each stage. A hot pg has
+The starting design returns the request table in each seal reply and sends it with each stage. A hot pg has
 millions of rows, which fit no frame. Rows up to the highest watermark are committed and immutable,
 so each new member pages what it lacks from the node with the longest log, outside the stage. Old
 members fetch nothing.

@@ -4,7 +4,7 @@
 
 The request table is bounded by refusing requests older than a floor. With wall clocks, one node
 whose clock is an hour ahead hands clients creation times whose rows stay for an hour, and one that
-is behind hands out times that every other node refuses. The design limited the rate of the floor
+is behind hands out times that every other node refuses. The starting design limited the rate of the floor
 and replicated it per pg.
 
 ## Options

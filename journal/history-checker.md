@@ -7,7 +7,7 @@ The check must be exact: a false alarm would teach people to ignore it.
 
 ## Existing checkers
 
-Debian 12 and conda-forge have no package of Porcupine or Knossos. Porcupine is a Go module, which
+Debian 12 has no package of Porcupine or Knossos. Porcupine is a Go module, which
 would add a toolchain and a registry to `make test`. Both also search over all orders of concurrent
 writes, and an unknown write is concurrent with everything after its start.
 

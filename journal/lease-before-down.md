@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design marks a node down "at once" when its connection closes and a probe is refused. But the
+The starting design marks a node down "at once" when its connection closes and a probe is refused. But the
 surviving members seal as soon as they apply that epoch, and the compare-and-swap that starts the
 next activation waits for the dead node's lease. The last renewal was at most 100 ms before the
 kill, so its pgs would serve no reads for 300 to 400 ms. The target for a read stall is 100 ms.

@@ -1,6 +1,6 @@
 # Monitor cold start
 
-When no majority of monitors votes, the design lets a majority with state continue if the storage
+When no majority of monitors votes, the starting design lets a majority with state continue if the storage
 nodes that are up, less R-1, have seen no later commit. That rule alone breaks "no two maps share an
 epoch".
 

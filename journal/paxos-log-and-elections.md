@@ -37,7 +37,7 @@ there is no joint consensus. The cost: the number of monitors is fixed when the 
 ## What went wrong
 
 - A restarted learner's first pre-vote waited 500 ms for an unreachable monitor, although a voting
-  majority had already answered. The S1 test exposed the delay.
+  majority had already answered. The test of [rule S1](../docs/guarantees.md#safety-rules) exposed the delay.
 - A monitor with an empty disk started voting when it saw the cold start commit, before its snapshot
   was on disk. No quorum depended on it, but it reported itself recovered, so the fault test erased
   another disk; a crash then left a majority empty. 300 seeds passed; five of six longer runs failed,

@@ -20,7 +20,7 @@ determinism. Sorted checkpoint files would load much faster, but would not fix t
 
 ## No memtable
 
-The design had the loop write to RocksDB with its log off. Then a write stall blocks the loop, and
+The starting design had the loop write to RocksDB with its log off. Then a write stall blocks the loop, and
 RocksDB may flush a row whose log record is not yet durable. So changes collect in our own buffer,
 and a checkpoint ingests them as one sorted file on a background thread, after the log has synced.
 The database is created by the first checkpoint, which spares a small node two threads and several
