@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 from harness.cluster import Daemon
 from harness.network import Network
-from harness.processes import RECKON, run_command
+from harness.processes import run_command
 from harness.routed_cluster import RoutedCluster
 from .options import REPLICA_COUNT, Options
 
@@ -38,7 +38,6 @@ class LargeCluster(RoutedCluster):
     def __init__(self, options: Options) -> None:
         super().__init__(options.directory, MONITOR_COUNT, options.node_count)
         self.options = options
-        self.processes = {}
         self.faulty_rack: list[Daemon] = self.nodes[::options.rack_count]
         cores = sorted(os.sched_getaffinity(0))
         node_core_count = options.node_core_count or len(cores) * 13 // 16
@@ -46,16 +45,9 @@ class LargeCluster(RoutedCluster):
         self.client_cores = cores[node_core_count:-MONITOR_COUNT] or cores
         self.monitor_cores = cores[-MONITOR_COUNT:]
 
-    def create(self) -> None:
-        self.add_hosts()
-        addresses = map(self.get_address, self.monitors)
-        run_command(RECKON, "cluster", "init", "--dir", self.directory, "--monitor", *addresses)
-        (self.directory / "logs").mkdir()
-        self.start_daemons(self.daemons)
-        self.wait_until_healthy()
+    def create_pool(self) -> None:
         self.run_cli("pool", "create", "default", "--pgs", self.options.pg_count,
                      "--replicas", min(REPLICA_COUNT, len(self.nodes)))
-        self.wait_until_healthy()
 
     def add_hosts(self) -> None:
         self.network = self.enter_context(create_network())

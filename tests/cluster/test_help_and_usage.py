@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness.processes import RECKON, run_command, start_process
+from harness.processes import RECKON, ExitCode, run_command, start_process
 
 
 def read_help_texts(*path):
@@ -41,12 +41,13 @@ def test_every_command_has_an_example_whose_options_exist():
 ])
 def test_usage_error_names_the_cause(monkeypatch, command_line, expected_message):
     monkeypatch.delenv("RECKON_CONFIG", raising=False)
-    result = run_command(RECKON, *command_line.split(), expected_exit_code=2)
+    result = run_command(RECKON, *command_line.split(), expected_exit_code=ExitCode.USAGE)
     assert expected_message in result.stderr.decode()
 
 
 def test_a_leading_zero_does_not_make_a_number_octal(cluster):
-    assert b"node 10 " in cluster.run_cli("node", "show", "010", expected_exit_code=3).stderr
+    result = cluster.run_cli("node", "show", "010", expected_exit_code=ExitCode.NOT_FOUND)
+    assert b"node 10 " in result.stderr
 
 
 def test_bench_without_a_timed_phase_gives_no_slo_verdict(cluster):

@@ -5,7 +5,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from harness.processes import RECKON, TIMEOUT_S, start_process, wait_until
+from harness.processes import RECKON, TIMEOUT_S, ExitCode, start_process, wait_until
 
 MIB = 1 << 20
 KEY = "film"
@@ -36,7 +36,7 @@ def test_put_and_get_survive_the_loss_of_every_original_member(cluster):
         cluster.start_daemons(members[index - 1:index])
         cluster.kill_daemons([member])
     assert is_sanitized(put.pid) or read_peak_memory_bytes(put.pid) < 128 * MIB
-    cluster.run_cli("stat", f"default/{KEY}", expected_exit_code=3)
+    cluster.run_cli("stat", f"default/{KEY}", expected_exit_code=ExitCode.NOT_FOUND)
     errors = put.communicate(content[-1:], TIMEOUT_S)[1]
     assert put.returncode == 0, errors
 
@@ -68,7 +68,7 @@ def test_stalled_get_fails_after_an_overwrite_releases_its_chunks(cluster):
         )
 
     assert old_content.startswith(head + get.stdout.read())
-    assert get.wait(TIMEOUT_S) == 1
+    assert get.wait(TIMEOUT_S) == ExitCode.ERROR
     assert b"overwritten or deleted during the read" in get.stderr.read()
 
 
@@ -88,7 +88,7 @@ def test_get_replaces_its_output_file_only_on_success(cluster, tmp_path):
         "env", "--ignore-signal=XFSZ", "prlimit", f"--fsize={MIB}",
         RECKON, "get", f"default/{KEY}", link, "--config", cluster.config_path,
     ], timeout=TIMEOUT_S)
-    assert failed_get.returncode == 1
+    assert failed_get.returncode == ExitCode.ERROR
     assert path.read_bytes() == b"previous"
 
     cluster.run_cli("get", f"default/{KEY}", link, "--range", f"{MIB - 1}-{2 * MIB}")

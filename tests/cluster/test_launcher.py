@@ -3,7 +3,7 @@
 import socket
 
 from harness.local_cluster import LocalCluster
-from harness.processes import RECKON, run_command, start_process, wait_until
+from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
 
 
 def run_failing_launcher(cluster, exit_code, subcommand, *arguments):
@@ -67,11 +67,11 @@ def test_overrides_of_start_are_saved_and_those_of_restart_are_not(start_cluster
 def test_invalid_override_or_selection_stops_no_process(cluster):
     epoch = cluster.query_json("status")["epoch"]
     for exit_code, expected_text, arguments in [
-        (2, "store.capasity", ["--node", 0, "--set", "store.capasity=1GiB"]),
-        (2, "memory, rocksdb", ["--node", 0, "--set", "store.index=btree"]),
-        (2, "--rack", []),
-        (3, "not node 6", ["--node", 0, 6]),
-        (3, "rack9", ["--rack", "rack9"]),
+        (ExitCode.USAGE, "store.capasity", ["--node", 0, "--set", "store.capasity=1GiB"]),
+        (ExitCode.USAGE, "memory, rocksdb", ["--node", 0, "--set", "store.index=btree"]),
+        (ExitCode.USAGE, "--rack", []),
+        (ExitCode.NOT_FOUND, "not node 6", ["--node", 0, 6]),
+        (ExitCode.NOT_FOUND, "rack9", ["--rack", "rack9"]),
     ]:
         assert expected_text in run_failing_launcher(cluster, exit_code, "restart", *arguments)
     assert cluster.query_json("status")["epoch"] == epoch
@@ -83,7 +83,7 @@ def test_daemon_that_fails_to_start_is_reported_with_its_reason(cluster):
     cluster.wipe_directories([first_node])
     cluster.get_data_directory(second_node).rename(cluster.get_data_directory(first_node))
 
-    message = run_failing_launcher(cluster, 1, "restart", "--node", 0)
+    message = run_failing_launcher(cluster, ExitCode.ERROR, "restart", "--node", 0)
 
     assert "node-0 exited" in message and "node 1" in message
 
@@ -92,14 +92,16 @@ def test_port_in_use_is_reported_before_the_cluster_is_created(cluster, tmp_path
     host, port = cluster.spare_address.split(":")
     other_cluster = LocalCluster(tmp_path / "other", monitor_count=3, node_count=6)
     with socket.create_server((host, int(port))):
-        message = run_failing_launcher(other_cluster, 1, "start", "--base-port", port)
+        message = run_failing_launcher(other_cluster, ExitCode.ERROR, "start", "--base-port", port)
     assert cluster.spare_address in message
     assert not list(other_cluster.directory.iterdir())
 
 
 def test_init_refuses_to_replace_a_cluster(cluster):
     config = cluster.config_path.read_text()
-    assert "exists" in run_failing_launcher(cluster, 1, "init", "--monitor", cluster.spare_address)
+    assert "exists" in run_failing_launcher(
+        cluster, ExitCode.ERROR, "init", "--monitor", cluster.spare_address
+    )
     assert cluster.config_path.read_text() == config
 
 

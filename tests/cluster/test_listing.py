@@ -1,6 +1,6 @@
 """`reckon list` shows every acknowledged write during faults, and deletion by prefix is exact."""
 
-from harness.processes import RECKON, start_process, wait_until
+from harness.processes import RECKON, ExitCode, start_process, wait_until
 
 
 def list_versions(cluster, prefix):
@@ -56,15 +56,16 @@ def test_interrupted_deletion_by_prefix_resumes_and_spares_other_keys(cluster):
     other_key = prefix.rstrip("/")
     other_version = cluster.put_object(other_key, b"content")
     arguments = ["delete", f"default/{prefix}", "--prefix"]
-    cluster.run_cli("delete", "default/", "--prefix", expected_exit_code=2)
-    cluster.run_cli("delete", f"default/{other_key}", "--dry-run", expected_exit_code=2)
+    cluster.run_cli("delete", "default/", "--prefix", expected_exit_code=ExitCode.USAGE)
+    cluster.run_cli("delete", f"default/{other_key}", "--dry-run",
+                    expected_exit_code=ExitCode.USAGE)
     assert cluster.query_json(*arguments, "--dry-run")["object_count"] == 20_000
     listed = list_versions(cluster, prefix)
     assert len(listed) == 20_000
 
     def is_first_key_deleted():
         stat = cluster.run_cli("stat", f"default/{listed[0][0]}", expected_exit_code=None)
-        return stat.returncode == 3
+        return stat.returncode == ExitCode.NOT_FOUND
 
     with start_process(RECKON, *arguments, "--config", cluster.config_path):
         wait_until(is_first_key_deleted, "the deletion to begin")

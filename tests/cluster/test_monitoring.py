@@ -4,13 +4,12 @@ import json
 import re
 import shutil
 import socket
-from contextlib import closing
-from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
 
-from harness.processes import TIMEOUT_S, run_command, wait_until
+from harness import metrics
+from harness.processes import run_command, wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -19,16 +18,8 @@ needs_promtool = pytest.mark.skipif(
 )
 
 
-def get_metrics_address(cluster, daemon):
-    return (cluster.get_data_directory(daemon) / "metrics-address").read_text().strip()
-
-
 def fetch_path(cluster, daemon, path, method="GET"):
-    """Returns the status and the body."""
-    with closing(HTTPConnection(get_metrics_address(cluster, daemon), timeout=TIMEOUT_S)) as http:
-        http.request(method, path)
-        response = http.getresponse()
-        return response.status, response.read().decode()
+    return metrics.fetch_path(cluster.get_metrics_address(daemon), path, method)
 
 
 @needs_promtool
@@ -94,7 +85,7 @@ def test_health_without_a_quorum_fails_for_the_monitor_but_not_for_a_running_nod
 
 def test_endpoint_is_on_loopback_and_survives_idle_and_malformed_requests(cluster):
     node = cluster.nodes[0]
-    address = tuple(get_metrics_address(cluster, node).split(":"))
+    address = tuple(cluster.get_metrics_address(node).split(":"))
     assert address[0] == "127.0.0.1"
     with socket.create_connection(address), socket.create_connection(address) as malformed:
         malformed.sendall(b"\x00\xff" * 100)

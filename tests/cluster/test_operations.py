@@ -7,12 +7,10 @@ import subprocess
 import pytest
 
 from harness.load import Load
-from harness.processes import RECKON, TIMEOUT_S, start_process, wait_until
-
-EXIT_REFUSED, EXIT_USAGE, EXIT_NOT_FOUND, EXIT_CONDITION_FAILED, EXIT_ACCESS_DENIED = 1, 2, 3, 4, 6
+from harness.processes import RECKON, TIMEOUT_S, ExitCode, start_process, wait_until
 
 
-def get_error(cluster, *arguments, exit_code=EXIT_REFUSED, **options):
+def get_error(cluster, *arguments, exit_code=ExitCode.ERROR, **options):
     return cluster.run_cli(*arguments, expected_exit_code=exit_code, **options).stderr.decode()
 
 
@@ -112,11 +110,11 @@ def test_unsafe_or_invalid_commands_change_nothing(start_cluster):
     get_error(cluster, "key", "create", "new", "--role=admin", "--output", cluster.config_path)
     for arguments in ["node show 9", "node lost --rack=none", "map diff 999", "key revoke none",
                       "pool delete none"]:
-        get_error(cluster, *arguments.split(), exit_code=EXIT_NOT_FOUND)
+        get_error(cluster, *arguments.split(), exit_code=ExitCode.NOT_FOUND)
     for arguments in ["node drain", "node reweight 0 --weight=-1", "pool create a/b",
                       "pool create new --pgs=3", "key create new", "key create a/b --read=default",
                       "monitor replace 0 --address=no-port"]:
-        get_error(cluster, *arguments.split(), exit_code=EXIT_USAGE)
+        get_error(cluster, *arguments.split(), exit_code=ExitCode.USAGE)
 
     assert cluster.query_json("status")["epoch"] == epoch
     assert len(cluster.query_json("key", "list")) == 3
@@ -128,7 +126,7 @@ def test_recreated_pool_is_empty(cluster):
     cluster.run_cli("pool", "delete", "default", "--delete-objects")
     assert cluster.query_json("pool", "create", "default")["id"] == 2
     cluster.wait_until_healthy()
-    get_error(cluster, "stat", "default/key", exit_code=EXIT_NOT_FOUND)
+    get_error(cluster, "stat", "default/key", exit_code=ExitCode.NOT_FOUND)
     cluster.run_cli("pool", "delete", "default")
     assert cluster.query_json("pool", "list") == []
 
@@ -242,10 +240,10 @@ def test_client_key_has_only_its_rights(cluster):
     assert cluster.run_cli("get", "default/key", "-", config_path=config_path).stdout == b"value"
     cluster.run_cli("put", "uploads/key", "-", config_path=config_path)
     cluster.run_cli("put", "uploads/key", "-", "--if-absent", stdin=bytes(2 << 20),
-                    config_path=config_path, expected_exit_code=EXIT_CONDITION_FAILED)
+                    config_path=config_path, expected_exit_code=ExitCode.CONDITION)
     for arguments in ["delete default/key", "get uploads/key -", "status", "key list"]:
         get_error(
-            cluster, *arguments.split(), exit_code=EXIT_ACCESS_DENIED, config_path=config_path
+            cluster, *arguments.split(), exit_code=ExitCode.DENIED, config_path=config_path
         )
 
 
@@ -258,5 +256,5 @@ def test_revocation_ends_the_access_of_a_connected_client(cluster):
         cluster.wait_for_status(lambda status: status["usage"]["object_count"], "the first chunk")
         cluster.run_cli("key", "revoke", "writer")
         writer.stdin.close()
-        assert writer.wait(TIMEOUT_S) == EXIT_ACCESS_DENIED
-    get_error(cluster, "stat", "default/key", exit_code=EXIT_NOT_FOUND)
+        assert writer.wait(TIMEOUT_S) == ExitCode.DENIED
+    get_error(cluster, "stat", "default/key", exit_code=ExitCode.NOT_FOUND)

@@ -3,7 +3,8 @@
 from botocore.credentials import Credentials
 
 from harness.gateway import Gateway, create_credentials, expect_error, get_error_code
-from harness.processes import wait_until
+from harness.metrics import fetch_path
+from harness.processes import ExitCode, wait_until
 
 OBJECT = {"Bucket": "default", "Key": "object"}
 
@@ -87,11 +88,12 @@ def test_each_secret_serves_one_purpose(cluster, gateway):
         gateway.create_client(Credentials("user", key["secret"])).list_buckets()
 
     [gateway_config_path] = cluster.directory.glob("gateway-*.toml")
-    cluster.run_cli("key", "list", config_path=gateway_config_path, expected_exit_code=6)
+    cluster.run_cli("key", "list", config_path=gateway_config_path,
+                    expected_exit_code=ExitCode.DENIED)
     client_config_path = cluster.directory / "client.toml"
     cluster.run_cli("key", "create", "client", "--read=*", "--output", client_config_path)
     cluster.run_cli("gateway", "run", "--listen", cluster.spare_address,
-                    config_path=client_config_path, expected_exit_code=6)
+                    config_path=client_config_path, expected_exit_code=ExitCode.DENIED)
 
 
 def test_anonymous_users_can_only_read_public_buckets(gateway, s3):
@@ -156,7 +158,7 @@ def test_tokens_are_limited_by_scope_expiry_and_key(cluster, gateway):
 
 def test_gateway_serves_without_monitors_but_not_without_nodes(cluster, gateway, s3):
     def get_health_status():
-        return gateway.send_request("GET", "/health", address=gateway.metrics_address).status
+        return fetch_path(gateway.metrics_address, "/health")[0]
 
     s3.put_object(**OBJECT, Body=b"before")
     cluster.kill_daemons(cluster.monitors)

@@ -3,7 +3,7 @@
 import mmap
 import os
 
-from harness.processes import wait_until
+from harness.processes import ExitCode, wait_until
 
 MIB = 1 << 20
 
@@ -61,7 +61,8 @@ def test_object_that_is_corrupt_everywhere_is_reported_and_loses_no_other(start_
     cluster.start_daemons(cluster.nodes)
 
     check_objects(cluster, contents)
-    failure = cluster.run_cli("get", "default/key-5", "-", "--timeout=60s", expected_exit_code=1)
+    failure = cluster.run_cli("get", "default/key-5", "-", "--timeout=60s",
+                              expected_exit_code=ExitCode.ERROR)
     assert b"corrupt" in failure.stderr
     cluster.wait_for_status(lambda status: "corrupt objects" in str(status["warnings"]),
                             "a warning about corrupt objects")

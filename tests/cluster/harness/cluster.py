@@ -7,13 +7,11 @@ import subprocess
 from collections import namedtuple
 from collections.abc import Callable
 from contextlib import ExitStack
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-from harness.processes import (
-    INTERACTIVE_CLIENT, RECKON, TIMEOUT_S, run_command, start_process, wait_until,
-)
+from harness.metrics import read_metric
+from harness.processes import INTERACTIVE_CLIENT, RECKON, run_command, start_process, wait_until
 
 CRASH_PATTERN = re.compile(r"^.*(?:assertion failed|Sanitizer|runtime error:).*$", re.MULTILINE)
 
@@ -93,14 +91,11 @@ class Cluster(ExitStack):
         for daemon in daemons:
             shutil.rmtree(self.get_data_directory(daemon))
 
+    def get_metrics_address(self, daemon: Daemon) -> str:
+        return (self.get_data_directory(daemon) / "metrics-address").read_text().strip()
+
     def read_metric(self, daemon: Daemon, name: str) -> float:
-        """Returns the sum of the samples whose name and labels contain `name`."""
-        address = (self.get_data_directory(daemon) / "metrics-address").read_text().strip()
-        connection = HTTPConnection(address, timeout=TIMEOUT_S)
-        connection.request("GET", "/metrics")
-        lines = connection.getresponse().read().decode().splitlines()
-        connection.close()
-        return sum(float(line.split()[-1]) for line in lines if name in line and line[0] != "#")
+        return read_metric(self.get_metrics_address(daemon), name)
 
     def wait_for_status(self, predicate: Callable[[Any], object], description: str) -> Any:
         def get_matching_status() -> Any:

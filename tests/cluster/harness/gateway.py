@@ -14,6 +14,7 @@ from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
 
 from harness.local_cluster import reserve_ports
+from harness.metrics import read_metric
 from harness.processes import RECKON, TIMEOUT_S, start_process, wait_until
 
 REGION = "us-east-1"
@@ -89,9 +90,9 @@ class Gateway:
         SigV4Auth(self.credentials, "s3", REGION).add_auth(request)
         return dict(request.headers)
 
-    def send_request(self, method, target, body=None, headers=(), address=None):
+    def send_request(self, method, target, body=None, headers=()):
         """Adds no signature. The response has its body in `content`."""
-        with closing(HTTPConnection(address or self.address, timeout=TIMEOUT_S)) as connection:
+        with closing(HTTPConnection(self.address, timeout=TIMEOUT_S)) as connection:
             connection.request(method, target.removeprefix(self.url), body, dict(headers))
             response = connection.getresponse()
             response.content = response.read()
@@ -101,10 +102,7 @@ class Gateway:
         return self.send_request(method, target, body, self.sign_headers(method, target, headers))
 
     def read_metric(self, name):
-        """Returns the sum of the samples whose name and labels contain `name`."""
-        response = self.send_request("GET", "/metrics", address=self.metrics_address)
-        lines = response.content.decode().splitlines()
-        return sum(float(line.split()[-1]) for line in lines if name in line and line[0] != "#")
+        return read_metric(self.metrics_address, name)
 
 
 def get_error_code(response):

@@ -1,32 +1,35 @@
 """A cluster on loopback, controlled through `reckon cluster`."""
 
 import socket
+from collections.abc import Sequence
+from contextlib import suppress
 
 from harness.cluster import Cluster, Daemon
-from harness.processes import RECKON, run_command
+from harness.processes import RECKON, run_command, wait_until
 
 PORTS_PER_CLUSTER = 32
 # Below the kernel's ephemeral ports, and below those of the unit tests.
 BASE_PORTS = range(20000, 31000 - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER)
 
 
-def reserve_ports() -> socket.socket:
+def try_reserve_range(base_port: int) -> socket.socket | None:
+    *ports, lock_port = range(base_port, base_port + PORTS_PER_CLUSTER)
+    with suppress(OSError), socket.create_server(("127.0.0.1", lock_port)) as lock:
+        for port in ports:
+            socket.create_server(("127.0.0.1", port)).close()
+        return lock.dup()
+    return None
+
+
+def reserve_ports(base_ports: Sequence[int] = BASE_PORTS) -> socket.socket:
     """Returns a socket that listens on the last port of a free range, to keep other tests out."""
-    for base_port in BASE_PORTS:
-        *ports, lock_port = range(base_port, base_port + PORTS_PER_CLUSTER)
-        try:
-            with socket.create_server(("127.0.0.1", lock_port)) as lock:
-                for port in ports:
-                    socket.create_server(("127.0.0.1", port)).close()
-                return lock.dup()
-        except OSError:
-            continue
-    raise OSError(f"no {PORTS_PER_CLUSTER} consecutive free ports in {BASE_PORTS}")
+    return wait_until(lambda: next(filter(None, map(try_reserve_range, base_ports)), None),
+                      f"{PORTS_PER_CLUSTER} consecutive free ports from one of {base_ports}")
 
 
 class LocalCluster(Cluster):
-    def create(self, *start_arguments):
-        lock_port = self.enter_context(reserve_ports()).getsockname()[1]
+    def create(self, *start_arguments, base_ports=BASE_PORTS):
+        lock_port = self.enter_context(reserve_ports(base_ports)).getsockname()[1]
         self.spare_address = f"127.0.0.1:{lock_port - 1}"
         self.callback(lambda: self.kill_daemons(self.daemons))
         self.run_launcher(

@@ -1,6 +1,7 @@
 """A cluster deployed as on many machines, with one network namespace for each process."""
 
 import signal
+from subprocess import Popen
 
 from harness.cluster import Cluster, Daemon
 from harness.network import Network
@@ -11,18 +12,24 @@ RACK_COUNT = 3
 
 
 class RoutedCluster(Cluster):
-    def create(self):
-        self.processes = {}
-        self.network = self.enter_context(Network())
-        for host in self.daemons + CLIENT_HOSTS:
-            self.network.add_host(host)
+    def create(self) -> None:
+        self.processes: dict[Daemon, Popen[bytes]] = {}
+        self.add_hosts()
         addresses = map(self.get_address, self.monitors)
         run_command(RECKON, "cluster", "init", "--dir", self.directory, "--monitor", *addresses)
         (self.directory / "logs").mkdir()
         self.start_daemons(self.daemons)
         self.wait_until_healthy()
-        self.run_cli("pool", "create", "default", "--pgs", 64)
+        self.create_pool()
         self.wait_until_healthy()
+
+    def add_hosts(self) -> None:
+        self.network = self.enter_context(Network())
+        for host in self.daemons + CLIENT_HOSTS:
+            self.network.add_host(host)
+
+    def create_pool(self) -> None:
+        self.run_cli("pool", "create", "default", "--pgs", 64)
 
     def get_command_prefix(self, host):
         return self.network.get_command_prefix(host)
