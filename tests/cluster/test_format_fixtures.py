@@ -1,0 +1,87 @@
+"""This build opens the directories that each release wrote, with write_format_fixture.py.
+
+A fixture has one monitor and one replica, so nothing unreadable can be recovered from a peer.
+"""
+
+import hashlib
+import json
+import tarfile
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from harness.gateway import Gateway
+from harness.local_cluster import LocalCluster, reserve_ports
+from harness.processes import ExitCode
+
+ARCHIVE_NAMES = ["0.1.0.tar.xz"]
+
+
+class RestoredCluster(LocalCluster):
+    def create(self, archive_name):
+        with tarfile.open(Path(__file__).with_name("fixtures") / archive_name) as archive:
+            archive.extractall(self.directory)
+        layout = tomllib.loads((self.directory / "cluster.toml").read_text())
+        self.enter_context(reserve_ports([layout["base_port"]]))
+        self.callback(self.kill_daemons, self.daemons)
+        self.run_launcher("start")
+
+
+def check_monitor_state(cluster, expected):
+    assert cluster.query_json("map", "show", expected["map"]["epoch"]) == expected["map"]
+    assert cluster.query_json("node", "show", 0)["store_id"] == (
+        expected["map"]["nodes"][0]["store_id"]
+    )
+    assert cluster.query_json("key", "list") == expected["keys"]
+    assert not cluster.query_json("damping")["damping"]
+    reader_path = cluster.directory / "reader.toml"
+    cluster.run_cli("list", "default", config_path=reader_path)
+    cluster.run_cli("list", "videos", config_path=reader_path, expected_exit_code=ExitCode.DENIED)
+
+
+def check_objects(cluster, expected):
+    listed_names = [f"{pool}/{entry['key']}" for pool in ("default", "videos")
+                    for entry in cluster.query_json("list", pool)["objects"]]
+    assert listed_names == sorted(expected["objects"])
+    for name, expected_object in expected["objects"].items():
+        content = cluster.run_cli("get", name, "-").stdout
+        assert hashlib.sha256(content).hexdigest() == expected_object["sha256"], name
+        assert cluster.query_json("stat", name) == expected_object["stat"]
+    for name in expected["deleted_versions"]:
+        cluster.run_cli("stat", name, expected_exit_code=ExitCode.NOT_FOUND)
+
+
+def check_new_writes(cluster, expected):
+    for name, version in expected["deleted_versions"].items():
+        assert cluster.query_json("put", name, "-", "--if-absent")["version"] > version
+        cluster.run_cli("delete", name)
+
+
+def check_bucket(cluster, upload):
+    gateway = Gateway(cluster)
+    s3 = gateway.create_client()
+    [part] = s3.list_parts(**upload)["Parts"]
+    s3.complete_multipart_upload(
+        **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+    )
+    # An anonymous read succeeds only if the bucket is still public.
+    assert gateway.send_request("GET", "/videos/unfinished").content == b"first part"
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_directories_of_a_release_are_read_and_extended(start_cluster, archive_name):
+    cluster = start_cluster(archive_name, cluster_type=RestoredCluster, monitor_count=1,
+                            node_count=1)
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    # A daemon tolerates these kinds of damage, which a changed format would resemble.
+    assert not cluster.read_metric(cluster.monitors[0], "paxos_invalid_record")
+    assert not cluster.read_metric(cluster.nodes[0], "corrupt")
+    check_monitor_state(cluster, expected)
+    check_objects(cluster, expected)
+
+    check_new_writes(cluster, expected)
+    cluster.kill_daemons(cluster.daemons)
+    cluster.run_launcher("start")
+    check_objects(cluster, expected)
+    check_bucket(cluster, expected["upload"])
