@@ -54,6 +54,12 @@ All came from reading the code and from directed tests, none from the recorded h
 | A page took 1.6 s to pass 600,000 tombstones. By extrapolation, after 4 million deletions each listing of the range, and so a resumed deletion by prefix, would time out until the purge. | Progress restarts the timeout. The cost remains. | `ScanOfManyTombstones*` |
 | With a write-only key, a failed condition on an object over 1 MiB gave `access_denied`. | The client tests the upload marker with a write. | `test_client_key_has_only_its_rights` |
 
+A second reviewer, who wrote neither the product nor these fixes, read all five with their tests and
+found no defect. The first fix moved the corruption in the S13 unit test from a record's data to its
+header (5990cf4). The assertions are unchanged and the old expectation was the defect, but no test then
+showed that batches discarded after corrupt data never return. `TruncatesAtAPendingEntryWithCorruptData`
+now does. As a side effect of the fifth fix, a failed condition renews a multipart upload's expiry.
+
 Documented, not fixed:
 
 - A corrupt record header after the checkpoint still rolls that store back. On all R replicas at one
@@ -80,6 +86,11 @@ Documented, not fixed:
 | Drain, reweight, balance and rolling restart under load; unsafe commands refuse | operations.md | Local runbook; by hand |
 | Rights per pool; revocation ends open connections; a client key is no admin | operations.md | By hand; finding 5 |
 | Exit codes, size limits, bad input, CRLF and byte order marks, examples in `--help` | interface | About 80 commands and calls by hand |
+| Keys of 1 to 1,024 bytes, 8 KiB of metadata; the command line and Python examples | README | Second reviewer, by hand |
+| Blocking, asyncio and stream calls agree; `get_object` and readers return one version; `UnavailableError` has no effect; `epoch` never decreases | python-client.md | Histories |
+| Only `finish()` or a clean `with` block commits; a failed stream cannot continue; a seek after an overwrite fails | python-client.md | Second reviewer, by hand |
+| Keys that are not UTF-8, bytes-like data, exception classes, timeouts, `close()` during a call, `fork()`, the list of shared libraries | python-client.md | Second reviewer, by hand |
 
 Not checked here, so these rest on their authors' tests: P6, P7, the SLO and all other speed and memory
-figures, a 5 GiB transfer, a file system filled by another program, packages, metrics and alerts.
+figures, a 5 GiB transfer, a file system filled by another program, packages, metrics and alerts,
+`make demo`, and Python's installation, signals, task cancellation and interpreter exit.

@@ -56,9 +56,21 @@ Each of these first failed on correct behavior and was changed.
 | A node owns the pg when it replies to a read | A read may wait for a disk or a holder across an epoch | It owned the pg at some moment between delivery and reply; writes keep the first form |
 | A monitor's epoch never decreases | A learner replays its log, and publishes nothing to nodes meanwhile | It applies while the monitor votes |
 | A client with the current topology never gets a full map | A cold start skips a million epochs and must replace whatever they held | Such a jump is exempt |
-| The final put succeeds at once | A primary learns after a delay that a member has space again | `NoSpace` is retried until the liveness timeout |
+| The final put succeeds at once | A primary learns after a delay that a member has space again | `NoSpace` is retried for 5 s |
 | The committed log is read from request tables | A clock step empties them between two polls, which hid deletions | It is also read from the frames |
 | A corrupt store is repaired once a replay recovers its claims | A corrupt unclaimed record hides entries written later | It also needs a later checkpoint or a restart |
+
+A reviewer who wrote none of these checked them against the product code. Each reason holds, but three
+replacements allowed more than their reason required, and were tightened. Seeds 1 to 2,000 pass.
+
+| Check | Outcome |
+|---|---|
+| Ownership for a read | Tightened. An epoch counted until its replacement was first seen, which could be at the delivery of the read itself. It now counts until it was last seen. |
+| Monitor epoch | Tightened. Nothing checked that a learner publishes no map to nodes; each reply to a watch is now checked, and removing the rule fails 3 of 60 seeds. Without a quorum, admin commands may still show a learner's older map. |
+| Epoch jump | Accepted. Only clients from before the jump are exempt. |
+| Final put | Tightened. The retry lasted for the 10-minute liveness timeout. |
+| Committed log | Accepted. It adds a source, and both must agree. |
+| Repair of a store | Accepted. No assertion changed; the fault budget now counts latent damage that formats.md documents. |
 
 ## Cost
 

@@ -5,6 +5,9 @@
 namespace reckon::simulation {
 namespace {
 
+// How long a primary may still consider a member full that has regained space. A store
+// measures its space every second, and a primary probes each member in turn within 500 ms.
+constexpr Duration kStaleNoSpaceTimeout = 5s;
 constexpr Duration kCheckInterval = 200ms;
 constexpr uint64_t kRoundsPerClaimCheck = 5;
 
@@ -46,7 +49,7 @@ void CheckedCluster::check_final_state() {
   wait_until(check_all_disks);
   SimulatedClient& client = add_client();
   read_all_keys(client);
-  wait_until([&](SimulatedCluster&) { return write_all_pgs(client); });
+  write_all_pgs(client);
   log_checker_.check_claims();
   history_.check_operations();
 }
@@ -74,7 +77,7 @@ void CheckedCluster::check_survival_of_maximum_loss() {
     return {};
   });
   if (get_replica_set(pg).size() == replica_count) {
-    wait_until([&](SimulatedCluster&) { return write_all_pgs(client); });
+    write_all_pgs(client);
   }
   read_all_keys(client);
   history_.check_operations();
@@ -98,18 +101,20 @@ void CheckedCluster::read_all_keys(SimulatedClient& client) {
   RECKON_ASSERT(page, "liveness: the final listing failed: {}", page.error().message);
 }
 
-// A primary may still consider a member full that has recently regained space.
-Result<void> CheckedCluster::write_all_pgs(SimulatedClient& client) {
+void CheckedCluster::write_all_pgs(SimulatedClient& client) {
   std::set<PgId> written_pgs;
   for (int number = 0; written_pgs.size() < get_options().pool.pg_count; ++number) {
     const ObjectName name{fmt::format("final/{}", number), get_options().pool.name};
     if (!written_pgs.insert(locate_key(name.key)).second) continue;
-    const Result<Version> version = wait_for(history_.put_object(client, name));
-    if (has_error_code(version, ErrorCode::NoSpace)) return forward_error(version);
+    const Duration deadline = get_time() + kStaleNoSpaceTimeout;
+    Result<Version> version = wait_for(history_.put_object(client, name));
+    while (has_error_code(version, ErrorCode::NoSpace) && get_time() < deadline) {
+      run_for(kCheckInterval);
+      version = wait_for(history_.put_object(client, name));
+    }
     RECKON_ASSERT(version, "liveness: the final put to pg {} failed: {}", locate_key(name.key),
                   version.error().message);
   }
-  return {};
 }
 
 }  // namespace reckon::simulation

@@ -43,7 +43,7 @@ class CheckedCluster : public SimulatedCluster {
  private:
   void run_periodic_checks(uint64_t round_number);
   void read_all_keys(SimulatedClient& client);
-  Result<void> write_all_pgs(SimulatedClient& client);
+  void write_all_pgs(SimulatedClient& client);
 
   MapChecker map_checker_;
   QuorumChecker quorum_checker_;

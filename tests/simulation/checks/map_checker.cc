@@ -28,6 +28,11 @@ ReplicaSet find_owners(const ClusterMap& map, PoolId pool_id, std::string_view k
   return pool ? compute_replica_set(map, get_pg(*pool, get_key_hash(key))) : ReplicaSet();
 }
 
+bool is_learner(SimulatedCluster& cluster, const SimulatedMachine& machine) {
+  const auto* const monitor = dynamic_cast<SimulatedMonitor*>(cluster.find_server(&machine));
+  return monitor != nullptr && !monitor->is_voting();
+}
+
 }  // namespace
 
 MapChecker::MapChecker(SimulatedCluster& cluster) : cluster_(cluster) {
@@ -37,6 +42,10 @@ MapChecker::MapChecker(SimulatedCluster& cluster) : cluster_(cluster) {
       [this](const SentFrame& sent) { check_participant(*sent.destination); });
   observe_calls<ReadRequest>(cluster, std::bind_front(&MapChecker::check_read, this));
   observe_calls<MutateRequest>(cluster, std::bind_front(&MapChecker::check_mutation, this));
+  observe_calls<WatchMapRequest>(cluster, [&cluster](const auto& call) {
+    RECKON_ASSERT(!is_learner(cluster, *call.server), "P2: {} published a map before it voted",
+                  call.server->get_name());
+  });
 }
 
 void MapChecker::check_participant(const SimulatedMachine& machine) {
@@ -44,14 +53,15 @@ void MapChecker::check_participant(const SimulatedMachine& machine) {
   Participant& participant = participants_[&machine];
   if (!participant.get_map) participant.get_map = make_map_getter(machine);
   const MapPointer map = participant.get_map();
+  const Duration previous_check_time =
+      std::exchange(participant.last_check_time, cluster_.get_time());
   if (!map || map == participant.last_map) return;
-  const auto* const monitor = dynamic_cast<SimulatedMonitor*>(cluster_.find_server(&machine));
-  if (monitor && !monitor->is_voting()) return;
+  if (is_learner(cluster_, machine)) return;
   const Epoch epoch = map->get_epoch();
   const MapPointer last_map = std::exchange(participant.last_map, map);
   RECKON_ASSERT(!last_map || epoch >= last_map->get_epoch(), "P2: {} moved from epoch {} to {}",
                 machine.get_name(), last_map->get_epoch(), epoch);
-  if (last_map) participant.end_times[last_map->get_epoch()] = cluster_.get_time();
+  if (last_map) participant.end_times[last_map->get_epoch()] = previous_check_time;
   const MapPointer& first_map = maps_.try_emplace(epoch, map).first->second;
   RECKON_ASSERT(are_maps_equal(*first_map, *map), "P2: {} has a second map for epoch {}",
                 machine.get_name(), epoch);

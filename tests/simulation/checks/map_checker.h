@@ -6,10 +6,10 @@
 namespace reckon::simulation {
 
 // Checks, on every frame:
-//   P2  each epoch has one map, and no participant's epoch decreases, even across a restart (a
-//   monitor is a participant while it votes, since it publishes no map before); P3  a node answers
-//   a client only for a pg that it owns at its own epoch; P6  a client that has the current
-//   topology gets a delta, not a full map.
+//   P2  each epoch has one map, and no participant's epoch decreases, even across a restart;
+//       a monitor is a participant only while it votes, and must publish no map before;
+//   P3  a node answers a client only for a pg that it owns at its own epoch;
+//   P6  a client that has the current topology gets a delta, not a full map.
 class MapChecker {
  public:
   explicit MapChecker(SimulatedCluster& cluster);
@@ -18,7 +18,8 @@ class MapChecker {
   struct Participant {
     std::function<MapPointer()> get_map;
     MapPointer last_map;
-    // When each epoch was first seen to be replaced by a later one.
+    Duration last_check_time{};
+    // When each earlier epoch was last seen to be current.
     std::map<Epoch, Duration> end_times;
   };
 

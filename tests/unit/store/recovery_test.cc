@@ -108,6 +108,15 @@ TEST_F(StoreRecoveryTest, TruncatesAtAPendingEntryWithCorruptData) {
   corrupt_data(entries[1].object);
   ASSERT_TRUE(restart_store());
   EXPECT_THAT(get_store().get_replica(kTestPg).pending, testing::ElementsAre(entries[0]));
+
+  // The new batch ends exactly where the discarded third entry began.
+  const LogEntry replacement = make_test_entry(make_test_object("b", 2, 100));
+  get_store().append_entry(kTestPg, replacement);
+  sync_changes();
+  machine.crash(CrashMode::PowerLoss);
+  ASSERT_TRUE(restart_store());
+  EXPECT_THAT(get_store().get_replica(kTestPg).pending,
+              testing::ElementsAre(entries[0], replacement));
 }
 
 TEST_F(StoreRecoveryTest, TruncatesAtACopyWithCorruptDataInTheLastBatch) {
