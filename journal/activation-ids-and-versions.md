@@ -15,7 +15,8 @@ A member must refuse a sealed activation "for good", even one that it has not se
 
 Two mechanisms fall away. A member that sees its replica set change at epoch E seals through (E, 0),
 which also covers a pg whose in-memory state was dropped and created again. And a release needs no
-record version ([rule S12](../docs/guarantees.md#safety-rules)): a store deletes only if the record does not list it and it has no stage above
+record version ([rule S12](../docs/guarantees.md#safety-rules)): a store deletes only if the record
+does not list it and it has no stage above
 the record's activation, since only a staged attempt can list it again.
 
 ## A version is a sequence number

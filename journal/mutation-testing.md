@@ -14,7 +14,8 @@ member would hide the stale answer that the script is looking for.
 
 ## What the first run found
 
-41 of 42 mutations were detected. The survivor removed [rule S6](../docs/guarantees.md#safety-rules), and the script was at fault: it put
+41 of 42 mutations were detected. The survivor removed [rule
+S6](../docs/guarantees.md#safety-rules), and the script was at fault: it put
 the old disk on the primary, as the rule's own example does. A primary reads the record before it
 seals itself, which already discards its old entries. The rule matters only on another member. With
 that corrected, and three mutations added for reads during peering, all 45 are detected.

@@ -5,7 +5,8 @@ Both were found by tracing interleavings while writing `src/pg`.
 ## Ranges must be copied strictly newest first
 
 The starting design copies "newest first, from all holders in parallel", and lets a substitute copy just the
-range that has one live holder. [Rule S9](../docs/guarantees.md#safety-rules) covers a replacing version that is pending at the receiver. It
+range that has one live holder. [Rule S9](../docs/guarantees.md#safety-rules) covers a replacing
+version that is pending at the receiver. It
 can also lie in another range that the receiver lacks:
 
 1. A has k@25, which replaced k@5. D holds (30, 40].
