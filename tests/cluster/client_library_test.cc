@@ -46,7 +46,12 @@ TEST(ClientLibrary, ThreadsIncrementACounterExactlyOnceEach) {
   std::vector<std::jthread> threads(8);
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
-      for (int index = 0; index < 25; ++index) increment_counter(*client, "counter");
+      for (int index = 0; index < 25; ++index) {
+        increment_counter(*client, "counter");
+        // test_client_library.py detects a hang by the absence of output.
+        std::putchar('.');
+        std::fflush(stdout);
+      }
     });
   }
   threads.clear();

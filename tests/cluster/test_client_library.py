@@ -6,18 +6,24 @@ import os
 from harness.processes import BUILD_DIRECTORY, start_process, wait_until
 
 
-def test_client_library_while_nodes_restart(cluster):
+def test_client_library_while_nodes_restart(cluster, tmp_path):
     program = BUILD_DIRECTORY / "tests/cluster/client_library_test"
     environment = {**os.environ, "RECKON_CONFIG": str(cluster.config_path)}
+    output_path = tmp_path / "output"
     nodes = itertools.cycle(cluster.nodes)
 
-    def restart_node_and_poll():
+    def restart_node_and_poll(output_size):
         node = next(nodes)
         cluster.kill_daemons([node])
         cluster.start_daemons([node])
         cluster.wait_until_joined([node])
-        return process.poll() is not None
+        return process.poll() is not None or output_path.stat().st_size > output_size
 
-    with start_process(program, "--gtest_repeat=2", env=environment) as process:
-        wait_until(restart_node_and_poll, "the tests to finish")
-    assert process.returncode == 0
+    # The timeout applies to a lack of progress. The total duration depends on the machine's speed.
+    with output_path.open("w") as output, start_process(
+        program, "--gtest_repeat=2", env=environment, stdout=output
+    ) as process:
+        while process.poll() is None:
+            output_size = output_path.stat().st_size
+            wait_until(lambda: restart_node_and_poll(output_size), f"progress in {output_path}")
+    assert process.returncode == 0, output_path.read_text()
