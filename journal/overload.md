@@ -64,7 +64,10 @@ that 15 s runs did not show:
 
 - An operation that waits for a window retries on a timer. That costs client CPU: the load generator
   used 4 cores for 20,000 offered ops/s.
-- After the overload ends, the clients' backlog lasts for up to their timeout. With the default 10 s
-  that can exceed the 5 s recovery target. This was not measured.
+- After an overload of only 1.2x, the clients' backlog kept latency high for 4 s, against a target of
+  5 s. An operation that was never sent therefore now fails after a third of its timeout. The gain is
+  unmeasured: a closed loop on 3,000 connections reached only 10,900 to 23,600 ops/s where an open
+  loop was served 40,600, so twice that "peak" was no real overload. `benchmarks/scale` now takes the
+  peak from both. The table above has the same flaw.
 - One put-only run at twice the peak, at a load average of 127, marked a node down for 0.4 s on peer
   reports. The cause was not identified; nodes now log their own stalls and each report.

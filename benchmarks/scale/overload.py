@@ -21,11 +21,14 @@ PROBE_LEAD_S = 15
 
 
 def measure_overload(options: Options, pool_count: int, workload: str) -> Report:
-    """Goodput at twice the closed-loop peak, and the time until latency is normal afterwards."""
+    """Goodput at twice the peak, and the time until latency is normal afterwards."""
     arguments = [f"--connection-pools={pool_count}", f"--workload={workload}", "--threads=12"]
     with start_cluster(options) as cluster:
-        peak = run_steady_load(cluster, replace(options, rate=0, duration_s=PEAK_DURATION_S),
-                               "--concurrency=8192", *arguments)["ops_per_s"]
+        trial = replace(options, rate=0, duration_s=PEAK_DURATION_S)
+        peak = run_steady_load(cluster, trial, "--concurrency=1024", *arguments)["ops_per_s"]
+        # A closed loop can understate the peak.
+        trial = replace(trial, rate=round(2 * peak))
+        peak = max(peak, run_steady_load(cluster, trial, *arguments)["ops_per_s"])
         meter = UsageMeter(cluster)
         # A final read would load the cluster while the probe measures its recovery.
         load = CheckedLoad(cluster, replace(options, rate=round(2 * peak)), *arguments,
