@@ -42,6 +42,8 @@ CPU, which has VAES; intel-ipsec-mb 1.3 takes 0.36 to 0.49 us. Using it would sa
 4 KiB on each side, but needs a TLS record layer of our own and works only on x86, so it was not
 built. Kernel TLS would need no such code, but the test kernel lacks it.
 
+It was built later; see `tls-record-layer.md`.
+
 ## Timers
 
 Each call starts and cancels a timer. With 256 pending, the pair costs 66 ns in `absl::btree_map`
