@@ -30,3 +30,11 @@ not reported, and a seal cancels the copy in flight. (That missed one case:
 It is now a continuous member without state. If that happens to every new member, the tail is lost
 and no seal reply ever has state. The swap therefore also compares the purge floor. A sealed
 activation sends only finitely many updates, so this cannot starve peering.
+
+## A pending entry can predate a purged tombstone
+
+The simulator found this one, in 1 of 105,000 seeds. A store below the purge floor starts the pg
+empty, but the code skipped that for a store with watermark 0, as having nothing to drop. A disk
+restored to a moment when the pg's first entry, k@1, was pending has watermark 0. It adopted floor 2,
+committed k@1 during peering, and copied a range from which the deletion k@2 had been purged. The
+condition is now "has any entry".

@@ -39,8 +39,9 @@ void Replica::resolve_pending_entries() {
 void Replica::apply_purge_floor() {
   const ReplicaState& state = get_state();
   if (record_.purge_floor <= state.purge_floor) return;
-  // A store that missed a purged tombstone could otherwise bring the deleted object back.
-  if (state.committed > 0 && state.claims.get_prefix_end() < record_.purge_floor) {
+  // A store that missed a purged tombstone could otherwise bring the deleted object back, from a
+  // committed entry or a pending one.
+  if (state.get_end() > 0 && state.claims.get_prefix_end() < record_.purge_floor) {
     RECKON_COUNT_EVENT("pg_dropped_below_purge_floor");
     store_.drop_pg(pg_);
   }
