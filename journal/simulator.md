@@ -42,6 +42,8 @@ ignores partitions, was added for that reason.
 | Corruption of the store's identity file stayed hidden until the next restart | 46 of 1,000 | Each scrub rewrites the file |
 | A starting client got "access denied" from one monitor with an empty disk | 8 of 1,000 | Only a majority's denial is final |
 | Monitors that were empty at different times added up to such a majority, and a node stopped | 1 of 20,000 | Any other outcome withdraws a monitor's denial |
+| A denial by a monitor that had since recovered, but had not been asked again, still counted (seeds 37651 and 83101) | 2 seeds | A node stops only after the earlier denials are repeated |
+| An idle store's index outgrew a capacity measured while the disk was nearly full. It refused puts, so no write started a new measurement (seed 16743) | 1 seed | Reporting a full store requests a measurement |
 | A node that registered twice saw its new boot id in the map before the reply, and stopped as superseded | 1 of 20,000 | It forgets its boot id before it registers again |
 
 One case remains: a registration that a node sent just before its destruction can commit after

@@ -63,8 +63,15 @@ void HeartbeatSender::handle_failure(const Address& address, const Error& error)
   // A monitor with an empty disk denies a valid key too, but a majority is never empty. A node that
   // has joined keeps serving, as it does whenever the monitors are unavailable.
   if (error.code == ErrorCode::AccessDenied && !maps_.get_map()) denying_monitors_.insert(address);
+  // A monitor may have recovered since its denial, so the earlier denials must be repeated.
+  const size_t monitor_count = monitors_.get_addresses().size();
+  if (2 * denying_monitors_.size() <= monitor_count) {
+    confirming_monitors_.clear();
+  } else if (denying_monitors_.contains(address)) {
+    confirming_monitors_.insert(address);
+  }
   if (error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::MapConflict ||
-      2 * denying_monitors_.size() > monitors_.get_addresses().size()) {
+      2 * confirming_monitors_.size() > monitor_count) {
     return scheduler_.stop_with_error(
         {error.code, fmt::format("monitor {} refused a heartbeat: {}", address, error.message)});
   }
@@ -74,7 +81,7 @@ void HeartbeatSender::handle_failure(const Address& address, const Error& error)
   }
   // A timeout concerns a heartbeat of an earlier interval, which has already caused a move.
   if (error.code != ErrorCode::Timeout && address == get_monitor_address() &&
-      ++failure_count_ < monitors_.get_addresses().size()) {
+      ++failure_count_ < monitor_count) {
     ++monitor_index_;
     send_heartbeat();
   }

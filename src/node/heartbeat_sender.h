@@ -47,6 +47,8 @@ class HeartbeatSender {
   std::set<Address> watched_monitors_;
   // The monitors that have rejected the key since any monitor last accepted it.
   std::set<Address> denying_monitors_;
+  // Those that have rejected it since denying_monitors_ became a majority.
+  std::set<Address> confirming_monitors_;
   Timer timer_;
 };
 

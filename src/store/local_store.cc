@@ -36,6 +36,8 @@ class LocalStore final : public Store {
   StoreUsage get_usage() const override {
     StoreUsage usage = state_->segments.get_usage();
     usage.object_count = objects_.get_state().object_count;
+    // The index can outgrow a stale capacity after the last write, and a full store gets no puts.
+    if (usage.is_full) state_->segments.request_space_measurement();
     return usage;
   }
 

@@ -52,6 +52,17 @@ TEST_F(StorageNodeTest, DoesNotMistakeItsSecondRegistrationForAnotherProcess) {
   EXPECT_TRUE(wait_until_node_is_current());
 }
 
+TEST_F(StorageNodeTest, DoesNotCountAStaleKeyRejectionTowardsAMajority) {
+  for (SimulatedMachine* monitor : monitors_) monitor->crash();
+  start_node();
+  for (const size_t index : {0U, 1U, 0U}) {
+    reject_all_keys(monitors_[index]);
+    simulation_.run_for(1s);
+    monitors_[index]->crash();
+  }
+  EXPECT_TRUE(machine_.is_running());
+}
+
 TEST_F(StorageNodeTest, StopsWhenAMajorityOfMonitorsRejectsItsKey) {
   for (SimulatedMachine* monitor : monitors_) monitor->crash();
   reject_all_keys(monitors_[0]);
