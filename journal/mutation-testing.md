@@ -30,3 +30,14 @@ Two minutes for each target under ASan and UBSan found no fault in the product: 
 inputs for each decoder, but only several thousand for `client_request_fuzzer`, which starts a cluster
 for each. Writing its generator did show that a delete could carry 1 MiB of data past the full-disk
 check. The decoder now rejects such a delete.
+
+## Review of the corrected scripts
+
+A reviewer who did not write these scripts read them against their rules.
+
+| Script | Result |
+|---|---|
+| S6 | Stricter than before. It asserts that the restored log is the longer one, and that the acknowledged value wins. |
+| S8 | As strict as the rule. It asserts both preconditions: the old entry is pending, and a later activation's end covers its sequence number. |
+| `Expansion` | Stricter: every earlier assertion remains, and every member must return each value. The counted read-through may now come from that last step instead of a partition. |
+| `RangeLimit` | Weaker than the rule "records stay bounded under flapping". Its limits are unchanged, but it now assumes that each activation lasts 50 ms. No test bounds the ranges under faster flapping. |

@@ -48,8 +48,7 @@ def test_exported_metrics_are_those_in_the_manual_and_cover_the_alert_rules(clus
         return "reckon_cluster_fewest_copies" in names and names
 
     def find_gateway_names():
-        response = gateway.send_request("GET", "/metrics", address=gateway.metrics_address)
-        names = parse_names(response.content.decode())
+        names = parse_names(metrics.fetch_path(gateway.metrics_address, "/metrics")[1])
         return "reckon_gateway_requests_total" in names and names
 
     s3.list_buckets()
