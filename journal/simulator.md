@@ -45,6 +45,7 @@ ignores partitions, was added for that reason.
 | A denial by a monitor that had since recovered, but had not been asked again, still counted (seeds 37651 and 83101) | 2 seeds | A node stops only after the earlier denials are repeated |
 | An idle store's index outgrew a capacity measured while the disk was nearly full. It refused puts, so no write started a new measurement (seed 16743) | 1 seed | Reporting a full store requests a measurement |
 | A node that registered twice saw its new boot id in the map before the reply, and stopped as superseded | 1 of 20,000 | It forgets its boot id before it registers again |
+| A follower's delayed fetch reached a leader that had restarted from an old disk with the same promise. The follower installed its older snapshot, lost commits and kept voting | Seed 72619 | A monitor refuses a fetch if its log ends before the requested position, or lacks the first entry of its own ballot |
 
 One case remains: a registration that a node sent just before its destruction can commit after
 `node lost` and undo it. No data is at risk, and the operator repeats the command.

@@ -9,6 +9,20 @@ Result<void> check_promise(const Context& context, const Ballot& ballot) {
                     context.options.id, ballot.proposer);
 }
 
+// A delayed request can reach a monitor that has restarted from an old disk with the same promise.
+// Its snapshot or entries would replace entries that the sender has acknowledged or committed.
+Result<void> check_log_is_recent(const Context& context, const FetchRequest& request) {
+  const PaxosPosition last_position = context.get_log().get_last_position();
+  const bool is_proposer = request.ballot.proposer == context.options.id;
+  if (last_position >= request.previous &&
+      (!is_proposer || last_position.ballot == request.ballot)) {
+    return {};
+  }
+  return make_error(ErrorCode::Unavailable,
+                    "the log of monitor {} ends at index {} and is too old for monitor {}",
+                    context.options.id, last_position.index, request.sender);
+}
+
 PaxosPosition get_commit_position(const Context& context) {
   return context.get_log().get_position(context.storage.get_state().commit_index);
 }
@@ -62,6 +76,7 @@ Task<Result<void>> fetch_log(Context& context, Address source, Ballot ballot) {
 
 Result<FetchReply> make_fetch_reply(const Context& context, const FetchRequest& request) {
   RECKON_RETURN_IF_ERROR(check_promise(context, request.ballot));
+  RECKON_RETURN_IF_ERROR(check_log_is_recent(context, request));
   const Log& log = context.get_log();
   const AcceptorState& state = context.storage.get_state();
   const size_t max_bytes = context.options.max_batch_bytes;

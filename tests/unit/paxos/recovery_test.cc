@@ -77,6 +77,28 @@ TEST(PaxosRecovery, MonitorWithAnOldOrEmptyDiskDoesNotVote) {
   }
 }
 
+TEST(PaxosRecovery, RolledBackLeaderRefusesADelayedFetch) {
+  TestCluster cluster;
+  Simulation& simulation = cluster.get_simulation();
+  const auto ids = cluster.wait_for_convergence();
+  const DiskSnapshot old_disk = cluster.get_machine(ids[0]).get_disk().take_snapshot();
+  cluster.commit_command();
+  const Status status = cluster.get_status(ids[0]);
+  const Ballot& ballot = status.promised_ballot;
+  cluster.restart_monitor(ids[0], old_disk);
+
+  const FetchRequest request{MonitorId{ids[1]}, ballot, {ballot, status.applied_index}};
+  std::string outcome;
+  simulation.add_machine("relay")
+      .start_process(make_test_key(Role::Monitor))
+      .get_messenger()
+      .call(
+          cluster.get_machine(ids[0]).get_address(), request, {},
+          [&](const Result<FetchReply>& reply) { outcome = reply ? "ok" : reply.error().message; });
+  ASSERT_TRUE(simulation.run_until([&] { return !outcome.empty(); }, 1s));
+  EXPECT_THAT(outcome, testing::HasSubstr("is too old"));
+}
+
 TEST(PaxosRecovery, LearnerVotesOnlyAfterItHasTheLog) {
   TestCluster cluster;
   const uint32_t follower = cluster.wait_for_convergence()[1];
