@@ -130,6 +130,11 @@ Task<Result<void>> Candidate::run_election(Ballot ballot) {
       co_return make_error(ErrorCode::Unavailable, "waiting for the log of monitor {}: {}",
                            source.vote.id, fetched.error().message);
     }
+    // The source may have restarted from an old disk since its promise.
+    if (context_.get_log().get_last_position() < source.last_position) {
+      co_return make_error(ErrorCode::Unavailable, "monitor {} sent an older log than it promised",
+                           source.vote.id);
+    }
   }
   co_return start_leading(ballot, {});
 }

@@ -169,6 +169,26 @@ TEST_F(Purging, S10StoreThatMissedAPurgedTombstoneStartsEmpty) {
   EXPECT_EQ(read_value(c, "other"), "kept");
 }
 
+TEST_F(Purging, PendingEntryBelowThePurgeFloorIsDropped) {
+  FrameHold& appends = holds.hold_messages<AppendRequest>({.destination = &b});
+  const MutateFuture put = start_mutation(a, make_put("key", "deleted"));
+  wait_until([&] { return get_replica(c).get_end() == 1; });
+  cluster.run_for(50ms);
+  ASSERT_EQ(get_replica(c).committed, 0);
+  const DiskSnapshot snapshot = c.get_disk().take_snapshot();
+  holds.release_frames(appends);
+  wait_until([&] { return put.is_ready(); });
+  ASSERT_EQ(run_mutation(a, make_delete("key")), "applied");
+  wait_until(
+      [&] { return get_stored_version(a, "key") == 0 && get_stored_version(b, "key") == 0; });
+
+  c.restore_disk(snapshot);
+  c.start();
+  ASSERT_EQ(get_replica(c).pending.size(), 1);
+  wait_for_convergence();
+  EXPECT_EQ(read_value(c, "key"), "not_found");
+}
+
 TEST_F(Purging, SwapFailsIfThePurgeFloorRoseAfterStaging) {
   const ActivationId first_attempt = move_pg_during_holder_updates({a, b, c});
   ASSERT_EQ(get_record().purge_floor, 1);
