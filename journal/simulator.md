@@ -86,3 +86,11 @@ covered 129 virtual hours, 587,000 draws of 43 kinds of fault, and 17.6 million 
 where a listing counts once for each key. They reached 77 of the 84 event counters in the simulated
 modules. The others need malformed or conflicting maps, a duplicate process, overload, an oversized
 segment, or corruption of both slots of a witness file.
+
+## The large campaign
+
+After 20,000 clean seeds, 105,750 gave five failures with four causes, two of them safety bugs: a
+deleted object came back ([range-recovery.md](range-recovery.md)), and a monitor lost commits. Reading
+the second fix showed a twin that no seed had reached: a candidate did not check that the log it
+fetched was as recent as the one promised. With those fixed, seeds 1 to 100,200 pass. At that rate of
+discovery, a million seeds would probably find more.

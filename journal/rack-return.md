@@ -1,0 +1,42 @@
+# From 60 to 600 nodes on separate machines
+
+The final figures are in [docs/many-machines.md](../docs/many-machines.md). All runs here are `video`.
+
+## The return of a rack was worse than its failure
+
+With 180 nodes on 18 machines at 120,000 ops/s, read p99 was 0.5 s in the second in which a rack was
+killed and 1.1 to 1.7 s when it came back. At a sixth of the load the return still cost 1.1 s, so it
+was not queueing. A node was up before it had a connection to any of its roughly 150 peers, and
+clients preferred it at once. That the handshakes were the cost is an inference; the one profile that
+we took was dominated by log replay.
+
+Three changes followed, and were measured only together, along with reads during peering:
+
+1. A restarted node connects to its peers, in both directions, before it registers.
+2. Clients avoid a node for reads for 2 s after it comes up.
+3. The hedge delay follows the p99 of reads. At a fixed 25 ms, 4 to 8% of operations were hedged on
+   this network, which is about the whole budget.
+
+With 600 nodes, the worst second of a return then had a read p99 of 135 ms in one run. The machines
+differed too, so this is not a clean comparison.
+
+## Wrong guess: larger machines
+
+60 storage machines of 8 cores and 20 client machines gave a read p50 of 22 ms at 400,000 ops/s, with
+the cores half idle. A refused TCP connection took 14 to 19 ms at p50 under the same load, so the
+delay was the tunnelled network, and it grew with each machine's packet rate. 150 machines of 4 cores
+and 80 client machines gave 3.6 ms.
+
+## Bugs that only this size showed
+
+- A saturating preload marked healthy nodes down 381 times, and each peering added load. See
+  [peer-reports.md](peer-reports.md). After that fix the same preload marked none down.
+- 80 machines that polled `reckon status` deposed the monitor leader for minutes, because each request
+  scanned every pg record. Scans are now shared and bounded.
+
+## Open
+
+- In one run with damping off, one operation took 7.3 s. The cause is not known.
+- A paused rack misses the write SLO by design while detection takes 0.7 s. A shorter timeout would
+  raise the false failures that the steady runs already show. The next idea is to detect a whole
+  silent rack sooner than a single node, since 40 silences at once are strong evidence.
