@@ -29,8 +29,9 @@ and 80 client machines gave 3.6 ms.
 
 ## Bugs that only this size showed
 
-- A saturating preload marked healthy nodes down 381 times, and each peering added load. See
-  [peer-reports.md](peer-reports.md). After that fix the same preload marked none down.
+- Peer reports marked nodes down 381 times in one deployment, many during a saturating preload, and
+  each peering added load. See [overload.md](overload.md). After that fix, and on the smaller
+  machines, the preload marked none down.
 - 80 machines that polled `reckon status` deposed the monitor leader for minutes, because each request
   scanned every pg record. Scans are now shared and bounded.
 

@@ -23,8 +23,8 @@ def plot_report(report_path: Path, output_path: Path, first_second: int) -> None
         (line,) = latency_axes.plot(
             seconds, [point[kind]["p99_ms"] for point in series], label=kind)
         latency_axes.axhline(limit_ms, color=line.get_color(), linestyle=":")
-    latency_axes.set(ylabel="p99 of each second, ms", yscale="log")
-    latency_axes.legend(loc="lower right", ncols=2)
+    latency_axes.set(ylabel="p99 per second, ms", ylim=(0, None))
+    latency_axes.legend(loc="center left")
     epoch_axes.step(seconds, [point["epoch"] for point in series], color="black")
     epoch_axes.set(ylabel="Epoch", xlabel="Seconds")
     figure.savefig(output_path, metadata={"Date": None})
