@@ -23,4 +23,6 @@ scans per type may wait, with 1,000 requests each; further requests fail at once
 for lagging nodes counts from the oldest request's arrival, so a queued request does not pay it twice.
 
 In `scan_queue_test.cc`, a burst of 80 requests of each of the four types caused 320 scans before the
-change and 8 after it. The 600-node run was not repeated.
+change and 8 after it. On one machine with 12 nodes and 33,024 pgs, 80 loops then made 5,079 calls in
+about 10 s with no failure or election: median 143 ms, maximum 226 ms, and 69 ms for one call alone. The
+600-node run was not repeated.
