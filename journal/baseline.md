@@ -30,5 +30,7 @@ the load average at 32 to 35, so the figures are only indicative. No request fai
 | `put` | 21,600 | | 10.8 / 28.7 |
 | `video` | 105,000 | 0.71 / 8.6 | 11.5 / 39.9 |
 
-[data-path.md](data-path.md) has the gains since then, and [docs/performance.md](../docs/performance.md)
-the current figures.
+docs/performance.md has three runs of this commit and of `8f03146` on an idle machine:
+[this command, for 5 s per workload](../docs/performance.md#against-the-baseline-commit) and
+[`video` at 400,000 ops/s](../docs/performance.md#many-clients). Compare with those, not with the table
+above. [data-path.md](data-path.md) explains the gains.
