@@ -22,8 +22,9 @@ falsified records are rejected.
 | 12 local seeds, 3648c19 | 96 rounds of kills, pauses, partitions, empty and old directories | 194,033 | 0 |
 | Local runbook, 3648c19 | Drain and remove a rack, add, reweight, balance, rolling restart | 19,323 | 0 |
 | Separate machines, 2a83a38 | Below | 417,494 | 0 |
+| Separate machines, d27f1a0 | The same, repeated by the second reviewer | 119,925 | 0 |
 
-The last run took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
+The run at 2a83a38 took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
 with 18 clients and two gateways on a seventh machine. Checkpoints, scrubs and purges ran far more
 often than by default, and hold-downs were limited to 3 s. In order:
 
@@ -41,6 +42,11 @@ often than by default, and hold-downs were limited to 3 s. In order:
 54,459 puts and 10,000 deletes were acknowledged, and 82 writes had an unknown outcome. The longest
 call took 4.0 s, with timeouts of 2 and 3 s. The daemons' logs have one hash for each of 47 epochs, and
 no epoch decreases.
+
+The run at d27f1a0 followed the last product fix. It applied the same seven steps to the same layout in
+141 s, so the old disks were about 80 s old. 15,218 puts and 2,855 deletes were acknowledged, 76 writes
+had an unknown outcome, and the history has 5,608 keys; each written one was read back. The longest call
+took 4.3 s. The logs have one hash for each of 50 epochs. It found no defect.
 
 ## Findings
 
