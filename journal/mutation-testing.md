@@ -33,7 +33,7 @@ check. The decoder now rejects such a delete.
 
 ## Review of the corrected scripts
 
-A reviewer who did not write these scripts read them against their rules.
+A model that did not write these scripts read them against their rules.
 
 | Script | Result |
 |---|---|

@@ -1,7 +1,7 @@
 # Independent audit of the promises
 
-A reviewer who wrote none of the product listed the promises, tried them as a user, and recorded
-client histories during faults. The same reviewer wrote the five fixes below.
+A model that wrote none of the product listed the promises, tried them as a user, and recorded
+client histories during faults. The same model wrote the five fixes below.
 
 ## Method
 
@@ -22,7 +22,7 @@ falsified records are rejected.
 | 12 local seeds, 3648c19 | 96 rounds of kills, pauses, partitions, empty and old directories | 194,033 | 0 |
 | Local runbook, 3648c19 | Drain and remove a rack, add, reweight, balance, rolling restart | 19,323 | 0 |
 | Separate machines, 2a83a38 | Below | 417,494 | 0 |
-| Separate machines, d27f1a0 | The same, repeated by the second reviewer | 119,925 | 0 |
+| Separate machines, d27f1a0 | The same, repeated by the second model | 119,925 | 0 |
 
 The run at 2a83a38 took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
 with 18 clients and two gateways on a seventh machine. Checkpoints, scrubs and purges ran far more
@@ -60,7 +60,7 @@ All came from reading the code and from directed tests, none from the recorded h
 | A page took 1.6 s to pass 600,000 tombstones. By extrapolation, after 4 million deletions each listing of the range, and so a resumed deletion by prefix, would time out until the purge. | Progress restarts the timeout. The cost remains. | `ScanOfManyTombstones*` |
 | With a write-only key, a failed condition on an object over 1 MiB gave `access_denied`. | The client tests the upload marker with a write. | `test_client_key_has_only_its_rights` |
 
-A second reviewer, who wrote neither the product nor these fixes, read all five with their tests and
+A second model, which wrote neither the product nor these fixes, read all five with their tests and
 found no defect. The first fix moved the corruption in the S13 unit test from a record's data to its
 header (5990cf4). The assertions are unchanged and the old expectation was the defect, but no test then
 showed that batches discarded after corrupt data never return. `TruncatesAtAPendingEntryWithCorruptData`
@@ -87,15 +87,15 @@ Documented, not fixed:
 | Listings are ordered and include acknowledged writes, also during recovery | guarantees.md | Histories |
 | A page's cost is independent of the object count; deletion by prefix | feature list | 37 ms with 600,000 objects, all then deleted; finding 4 |
 | Compaction to 1.5 times the live data | feature list | Finding 3 |
-| Scrub and repair; a corrupt record never counts as absent | feature list, formats.md | Findings 1 and 2; corrupt index, witness and monitor files by hand |
+| Scrub and repair; a corrupt record never counts as absent | feature list, formats.md | Findings 1 and 2; corrupt index, witness and monitor files with one-off commands |
 | A full store refuses puts, and still reads, deletes, restarts and resumes | operations.md | By hand with `store.capacity`, including one put larger than the cluster |
-| Drain, reweight, balance and rolling restart under load; unsafe commands refuse | operations.md | Local runbook; by hand |
+| Drain, reweight, balance and rolling restart under load; unsafe commands refuse | operations.md | Local runbook; with one-off commands |
 | Rights per pool; revocation ends open connections; a client key is no admin | operations.md | By hand; finding 5 |
-| Exit codes, size limits, bad input, CRLF and byte order marks, examples in `--help` | interface | About 80 commands and calls by hand |
-| Keys of 1 to 1,024 bytes, 8 KiB of metadata; the command line and Python examples | README | Second reviewer, by hand |
+| Exit codes, size limits, bad input, CRLF and byte order marks, examples in `--help` | interface | About 80 commands and calls with one-off commands |
+| Keys of 1 to 1,024 bytes, 8 KiB of metadata; the command line and Python examples | README | Second model, with one-off commands |
 | Blocking, asyncio and stream calls agree; `get_object` and readers return one version; `UnavailableError` has no effect; `epoch` never decreases | python-client.md | Histories |
-| Only `finish()` or a clean `with` block commits; a failed stream cannot continue; a seek after an overwrite fails | python-client.md | Second reviewer, by hand |
-| Keys that are not UTF-8, bytes-like data, exception classes, timeouts, `close()` during a call, `fork()`, the list of shared libraries | python-client.md | Second reviewer, by hand |
+| Only `finish()` or a clean `with` block commits; a failed stream cannot continue; a seek after an overwrite fails | python-client.md | Second model, with one-off commands |
+| Keys that are not UTF-8, bytes-like data, exception classes, timeouts, `close()` during a call, `fork()`, the list of shared libraries | python-client.md | Second model, with one-off commands |
 
 Not checked here, so these rest on their authors' tests: P6, P7, the SLO and all other speed and memory
 figures, a 5 GiB transfer, a file system filled by another program, packages, metrics and alerts,

@@ -63,7 +63,7 @@ Each of these first failed on correct behavior and was changed.
 | The committed log is read from request tables | A clock step empties them between two polls, which hid deletions | It is also read from the frames |
 | A corrupt store is repaired once a replay recovers its claims | A corrupt unclaimed record hides entries written later | It also needs a later checkpoint or a restart |
 
-A reviewer who wrote none of these checked them against the product code. Each reason holds, but three
+A model that wrote none of these checked them against the product code. Each reason holds, but three
 replacements allowed more than their reason required, and were tightened. Seeds 1 to 2,000 pass.
 
 | Check | Outcome |
