@@ -41,3 +41,10 @@ A model that did not write these scripts read them against their rules.
 | S8 | As strict as the rule. It asserts both preconditions: the old entry is pending, and a later activation's end covers its sequence number. |
 | `Expansion` | Stricter: every earlier assertion remains, and every member must return each value. The counted read-through may now come from that last step instead of a partition. |
 | `RangeLimit` | Weaker than the rule "records stay bounded under flapping". Its limits are unchanged, but it now assumes that each activation lasts 50 ms. No test bounds the ranges under faster flapping. |
+
+## The hang limit of the client library test
+
+Under TSan on an overloaded machine the test once exceeded its total limit of 120 s, with correct
+results. That limit measured speed, so it now applies to 120 s without progress. A model that did not
+write the change read it: the faults, workload, assertions and call timeouts are the same, and the
+program's output is finite, so a hang still fails.

@@ -88,9 +88,9 @@ Documented, not fixed:
 | A page's cost is independent of the object count; deletion by prefix | feature list | 37 ms with 600,000 objects, all then deleted; finding 4 |
 | Compaction to 1.5 times the live data | feature list | Finding 3 |
 | Scrub and repair; a corrupt record never counts as absent | feature list, formats.md | Findings 1 and 2; corrupt index, witness and monitor files with one-off commands |
-| A full store refuses puts, and still reads, deletes, restarts and resumes | operations.md | By hand with `store.capacity`, including one put larger than the cluster |
+| A full store refuses puts, and still reads, deletes, restarts and resumes | operations.md | One-off commands with `store.capacity`, including one put larger than the cluster |
 | Drain, reweight, balance and rolling restart under load; unsafe commands refuse | operations.md | Local runbook; with one-off commands |
-| Rights per pool; revocation ends open connections; a client key is no admin | operations.md | By hand; finding 5 |
+| Rights per pool; revocation ends open connections; a client key is no admin | operations.md | One-off commands; finding 5 |
 | Exit codes, size limits, bad input, CRLF and byte order marks, examples in `--help` | interface | About 80 commands and calls with one-off commands |
 | Keys of 1 to 1,024 bytes, 8 KiB of metadata; the command line and Python examples | README | Second model, with one-off commands |
 | Blocking, asyncio and stream calls agree; `get_object` and readers return one version; `UnavailableError` has no effect; `epoch` never decreases | python-client.md | Histories |
