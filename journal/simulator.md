@@ -47,8 +47,8 @@ ignores partitions, was added for that reason.
 | A node that registered twice saw its new boot id in the map before the reply, and stopped as superseded | 1 of 20,000 | It forgets its boot id before it registers again |
 | A follower's delayed fetch reached a leader that had restarted from an old disk with the same promise. The follower installed its older snapshot, lost commits and kept voting | Seed 72619 | A monitor refuses a fetch if its log ends before the requested position, or lacks the first entry of its own ballot |
 
-One case remains: a registration that a node sent just before its destruction can commit after
-`node lost` and undo it. No data is at risk, and the operator repeats the command.
+A registration that a node sent just before its destruction could undo `node lost`; see
+[node-registration.md](node-registration.md).
 
 ## Checks that were wrong
 

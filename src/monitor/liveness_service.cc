@@ -177,7 +177,6 @@ void LivenessService::mark_node_up(NodeId id, Duration report_grace_period) {
 
 void LivenessService::mark_node_down(NodeId id, DownReason reason) {
   tasks_.spawn(commit_node_edit(id, [this, id, reason](StateDraft& draft) {
-    if (!draft.get_map().get_liveness(id).is_up) return;
     RECKON_COUNT_EVENT("monitor_node_marked_down");
     spdlog::warn("marking node {} down: {}", id, describe_down_reason(reason));
     get_node_state(id).damper.record_failure(reason);
@@ -186,11 +185,11 @@ void LivenessService::mark_node_down(NodeId id, DownReason reason) {
 }
 
 Task<void> LivenessService::commit_node_edit(NodeId id, Callback<StateDraft&> edit) {
-  const BootId boot_id = context_.state.get_map()->get_liveness(id).boot_id;
+  const NodeLiveness liveness = context_.state.get_map()->get_liveness(id);
   get_node_state(id).has_edit_in_flight = true;
   // If the edit fails, a later tick repeats it.
   std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
-    if (draft.has_process(id, boot_id)) edit(draft);
+    if (draft.get_map().get_liveness(id) == liveness) edit(draft);
     return {};
   });
   get_node_state(id).has_edit_in_flight = false;

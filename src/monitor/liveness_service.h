@@ -48,7 +48,7 @@ class LivenessService {
 
   void mark_node_up(NodeId id, Duration report_grace_period);
   void mark_node_down(NodeId id, DownReason reason);
-  // Runs `edit` unless another process has registered as the node, or it was removed, meanwhile.
+  // Runs `edit` unless an earlier edit, such as `reckon node lost`, changes the node's liveness.
   Task<void> commit_node_edit(NodeId id, Callback<StateDraft&> edit);
 
   const MonitorContext& context_;

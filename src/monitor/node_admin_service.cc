@@ -14,15 +14,21 @@ Result<NodeInfo> get_node(const MapEditor& map, NodeId id) {
   return make_error(ErrorCode::NotFound, "node {} is not in the map", id);
 }
 
+// Makes the compare-and-swap of every registration that is in flight for a node with `liveness`
+// fail. Its sender may be dead, and must then not bring the node back.
+void invalidate_registrations(StateDraft& draft, NodeLiveness liveness) {
+  BootId& floor = draft.edit_cluster_record().boot_id_floor;
+  floor = BootId{std::max(floor, liveness.boot_id).value + 1};
+}
+
 void apply_action(StateDraft& draft, NodeAction action, NodeId id) {
   NodeLiveness liveness = draft.get_map().get_liveness(id);
   if (action == NodeAction::Remove) {
-    if (!draft.edit_map().remove_node(id)) return;
-    BootId& floor = draft.edit_cluster_record().boot_id_floor;
-    floor = std::max(floor, liveness.boot_id);
+    if (draft.edit_map().remove_node(id)) invalidate_registrations(draft, liveness);
     return;
   }
   if (declares_store_lost(action)) {
+    invalidate_registrations(draft, liveness);
     liveness.is_lost = true;
     liveness.is_in = liveness.is_in && action == NodeAction::Replace;
   } else {

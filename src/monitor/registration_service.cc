@@ -21,6 +21,11 @@ Result<void> validate_registration(const ClusterMap& map, const RegisterNodeRequ
   return {};
 }
 
+// Returns the highest boot id that a node with `liveness` can no longer get.
+BootId get_last_boot_id(NodeLiveness liveness, const ClusterRecord& cluster) {
+  return std::max(liveness.boot_id, cluster.boot_id_floor);
+}
+
 }  // namespace
 
 Result<void> check_cluster_id(const ClusterMap& map, NodeId node_id, ClusterId cluster_id) {
@@ -38,15 +43,15 @@ Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
       reply.is_registered || reply.boot_id != request.previous_boot_id) {
     co_return reply;
   }
-  RECKON_CO_RETURN_IF_ERROR(
-      co_await wait_for_previous_process(request.node.id, request.previous_boot_id));
+  RECKON_CO_RETURN_IF_ERROR(co_await wait_for_previous_process(request.node.id));
   const Result<Epoch> epoch = co_await edits_.commit_edit(
       [&](StateDraft& draft) { return register_process(draft, request); });
   RECKON_CO_RETURN_IF_ERROR(epoch);
   co_return make_reply(request);
 }
 
-Task<Result<void>> RegistrationService::wait_for_previous_process(NodeId id, BootId boot_id) {
+Task<Result<void>> RegistrationService::wait_for_previous_process(NodeId id) {
+  const BootId boot_id = context_.state.get_map()->get_liveness(id).boot_id;
   if (!context_.state.get_node_record(id).is_stopped &&
       co_await probe_process(context_, id, boot_id) == ProcessState::Running) {
     RECKON_COUNT_EVENT("monitor_duplicate_node_refused");
@@ -67,15 +72,14 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
                                                    const RegisterNodeRequest& request) {
   NodeInfo node = request.node;
   NodeLiveness liveness = draft.get_map().get_liveness(node.id);
-  if (liveness.boot_id != request.previous_boot_id) return {};
+  if (get_last_boot_id(liveness, draft.get_cluster_record()) != request.previous_boot_id) return {};
 
   if (const NodeInfo* const known_node = draft.get_map().find_node(node.id)) {
     node.weight = known_node->weight;
     node.correction = known_node->correction;
   }
   RECKON_RETURN_IF_ERROR(draft.edit_map().set_node(node));
-  const BootId floor = context_.state.get_cluster_record().boot_id_floor;
-  liveness.boot_id = BootId{std::max(liveness.boot_id, floor).value + 1};
+  liveness.boot_id = BootId{request.previous_boot_id.value + 1};
   liveness.is_lost = false;
   draft.set_liveness(node.id, liveness);
   NodeRecord& record = draft.edit_node_record(node.id);
@@ -90,11 +94,15 @@ RegisterNodeRequest::Reply RegistrationService::make_reply(
     const RegisterNodeRequest& request) const {
   const ClusterMap& map = *context_.state.get_map();
   const NodeId id = request.node.id;
-  return {
-      .is_registered = map.find_node(id) != nullptr &&
-                       context_.state.get_node_record(id).process_nonce == request.process_nonce,
-      .boot_id = map.get_liveness(id).boot_id,
-      .cluster_id = map.get_cluster_id()};
+  const NodeLiveness liveness = map.get_liveness(id);
+  const bool is_registered =
+      map.find_node(id) != nullptr &&
+      context_.state.get_node_record(id).process_nonce == request.process_nonce;
+  return {.is_registered = is_registered,
+          .boot_id = is_registered
+                         ? liveness.boot_id
+                         : get_last_boot_id(liveness, context_.state.get_cluster_record()),
+          .cluster_id = map.get_cluster_id()};
 }
 
 Task<Result<Epoch>> RegistrationService::handle_request(StopNodeRequest request) {

@@ -16,7 +16,7 @@ class RegistrationService {
 
  private:
   // Fails if the node's registered process is running. Otherwise waits for its lease to expire.
-  Task<Result<void>> wait_for_previous_process(NodeId id, BootId boot_id);
+  Task<Result<void>> wait_for_previous_process(NodeId id);
   Result<void> register_process(StateDraft& draft, const RegisterNodeRequest& request);
   RegisterNodeRequest::Reply make_reply(const RegisterNodeRequest& request) const;
 

@@ -23,6 +23,7 @@ struct ClusterRecord {
   AccessKeySet access_keys;
   bool is_damping_enabled = true;
   // Every new boot id is higher, so that none is reused after a node's removal or a cold start.
+  // Raising it above a node's boot id also invalidates that node's registrations in flight.
   BootId boot_id_floor;
   BucketTable buckets;
 };

@@ -9,6 +9,10 @@ NodeRecord StateDraft::get_node_record(NodeId id) const {
   return record == change_.node_records.end() ? base_.get_node_record(id) : record->second;
 }
 
+const ClusterRecord& StateDraft::get_cluster_record() const {
+  return change_.cluster_record ? *change_.cluster_record : base_.get_cluster_record();
+}
+
 NodeRecord& StateDraft::edit_node_record(NodeId id) {
   return change_.node_records.try_emplace(id, base_.get_node_record(id)).first->second;
 }

@@ -12,6 +12,7 @@ class StateDraft {
 
   const MapEditor& get_map() const { return map_; }
   NodeRecord get_node_record(NodeId id) const;
+  const ClusterRecord& get_cluster_record() const;
 
   MapEditor& edit_map() { return map_; }
   NodeRecord& edit_node_record(NodeId id);

@@ -42,7 +42,8 @@ struct RegisterNodeRequest {
   static constexpr MessageType kType{300};
   struct Reply {
     // If false, nothing changed: repeat the request with `boot_id` as its `previous_boot_id`. Only
-    // a live process can, so a delayed request never supersedes a newer process.
+    // a live process can, so a delayed request never supersedes a newer process, and never undoes
+    // `reckon node lost`, `replace` or `remove`.
     bool is_registered = false;
     BootId boot_id;
     ClusterId cluster_id;

@@ -81,18 +81,6 @@ Task<void> drain_node(FaultContext& context) {
   }
 }
 
-// A registration that a node sent just before its destruction can still undo the declaration.
-Task<void> keep_node_lost(FaultContext& context, const SimulatedNode* node) {
-  while (true) {
-    co_await context.sleep_for(2s);
-    if (is_in_map(context, *node) &&
-        !context.cluster.get_latest_map()->get_liveness(node->get_id()).is_lost) {
-      co_await context.cluster.call_admin(
-          ChangeNodesRequest{NodeAction::DeclareLost, {node->get_id()}});
-    }
-  }
-}
-
 Task<void> destroy_node(FaultContext& context) {
   SimulatedNode& node = context.draw_node();
   if (!is_in_map(context, node) || !context.budget.reserve_damage(node) ||
@@ -105,7 +93,6 @@ Task<void> destroy_node(FaultContext& context) {
   node.wipe_disk();
   co_await context.sleep_for_fault_duration();
   co_await change_node(context, NodeAction::DeclareLost, node);
-  context.background_tasks.spawn(keep_node_lost(context, &node));
   if (context.random.draw_bool()) co_await change_node(context, NodeAction::Remove, node);
 }
 

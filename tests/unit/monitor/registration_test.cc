@@ -24,6 +24,43 @@ TEST_F(RegistrationTest, DelayedRequestDoesNotSupersedeANewerProcess) {
   EXPECT_EQ(get_map()->get_liveness(kNode).boot_id, BootId{2});
 }
 
+TEST_F(RegistrationTest, DelayedRequestDoesNotUndoALossOrARemoval) {
+  kill_nodes_until_down({kNode});
+  // The second declaration does not change the map.
+  for (const NodeAction action : {NodeAction::Replace, NodeAction::DeclareLost,
+                                  NodeAction::DeclareLost, NodeAction::Remove}) {
+    const RegisterNodeRequest first_request = make_registration(kNode);
+    RegisterNodeRequest second_request = first_request;
+    second_request.previous_boot_id = call_leader(first_request, Role::Node).value().boot_id;
+
+    const Epoch epoch = call_leader(ChangeNodesRequest{action, {kNode}}).value();
+    EXPECT_FALSE(call_leader(first_request, Role::Node).value().is_registered);
+    EXPECT_FALSE(call_leader(second_request, Role::Node).value().is_registered);
+    ASSERT_EQ(get_map()->get_epoch(), epoch);
+  }
+}
+
+TEST_F(RegistrationTest, RequestThatAwaitsItsProbeDoesNotUndoALoss) {
+  get_machine(kNode).get_process().pause();
+  wait_until([&] { return !is_up(kNode); });
+  SimulatedMachine& machine = simulation_.add_machine("new");
+  start_node(machine, make_registration(kNode));
+  simulation_.run_for(options_.probe_timeout / 2);
+  machine.crash(CrashMode::PowerLoss);
+
+  ASSERT_TRUE(call_leader(ChangeNodesRequest{NodeAction::DeclareLost, {kNode}}));
+  simulation_.run_for(2s);
+  EXPECT_TRUE(get_map()->get_liveness(kNode).is_lost);
+}
+
+TEST_F(RegistrationTest, LostNodeReturnsWhenItIsStarted) {
+  kill_nodes_until_down({kNode});
+  ASSERT_TRUE(call_leader(ChangeNodesRequest{NodeAction::DeclareLost, {kNode}}));
+  restart_node(kNode);
+  EXPECT_TRUE(is_up(kNode));
+  EXPECT_FALSE(get_map()->get_liveness(kNode).is_lost);
+}
+
 TEST_F(RegistrationTest, RefusesASecondLiveProcess) {
   const FakeNode& duplicate = start_node(simulation_.add_machine("copy"), make_registration(kNode));
   wait_until([&] { return duplicate.get_registration_error().has_value(); });
