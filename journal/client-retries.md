@@ -36,6 +36,11 @@ monotonic clock; otherwise a client idle for 59 s would have one second for its 
 - The 200 ms pause between bootstrap attempts also delayed the first poll after the map had arrived.
 - One monitor's `AccessDenied` was final. The simulator restarted a monitor with an empty disk, which
   knows no client keys. It now takes a majority, or a storage node.
+- That majority could consist of monitors that were empty at different times, because a denial
+  counted until the monitor was asked again. The rule existed in three copies, and only the node's
+  had been corrected. `KeyDenialTracker` replaces all three: each monitor of a majority must deny the
+  key before and after one instant. It compares send times, so unlike the node's rule it does not
+  take a delayed reply for a repetition. A wrong key now costs five handshakes with three monitors.
 - A saturated `reckon bench` sent 188,000 bootstrap requests in 4 s, because each logical client saw
   its own polls go unanswered for 1 s. The wait is now 5 s while the shared connections deliver any
   reply. Clients also kept their monitor connections open for good, and now close them.

@@ -20,6 +20,7 @@ MapTracker::MapTracker(ClientContext& context, Callback<> on_map_change)
       on_map_change_(std::move(on_map_change)),
       node_cursor_(context.scheduler.generate_random()),
       monitor_cursor_(context.scheduler.generate_random()),
+      key_denials_(context.scheduler),
       bootstrap_backoff_(context.options.bootstrap_interval, context.options.poll_timeout) {}
 
 const PoolInfo* MapTracker::find_pool(std::string_view name) const {
@@ -109,33 +110,38 @@ const NodeInfo& MapTracker::select_node(MonotonicTime time) {
   }
 }
 
+std::vector<Address> MapTracker::get_monitor_addresses() const {
+  if (!routing_map_) return context_.options.monitor_addresses;
+  std::vector<Address> addresses;
+  for (const MonitorInfo& monitor : routing_map_->get_map()->get_monitors()) {
+    addresses.push_back(monitor.address);
+  }
+  return addresses;
+}
+
 void MapTracker::request_addresses() {
-  std::vector<Address> addresses = context_.options.monitor_addresses;
+  std::vector<Address> addresses = get_monitor_addresses();
   if (routing_map_) {
     RECKON_COUNT_EVENT("client_monitor_fallback");
-    for (const MonitorInfo& monitor : routing_map_->get_map()->get_monitors()) {
-      addresses.push_back(monitor.address);
-    }
+    const std::vector<Address>& configured_addresses = context_.options.monitor_addresses;
+    addresses.insert(addresses.begin(), configured_addresses.begin(), configured_addresses.end());
   }
   const Address& address = addresses[++monitor_cursor_ % addresses.size()];
   ++context_.counters.monitor_request_count;
   context_.bootstrap_caller.call_monitor(
       address, kBusyTimeoutFactor * context_.options.poll_timeout,
-      guard_.bind(std::bind_front(&MapTracker::handle_addresses, this, address)));
+      guard_.bind(std::bind_front(&MapTracker::handle_addresses, this, address,
+                                  context_.scheduler.get_time())));
 }
 
-void MapTracker::handle_addresses(const Address& monitor, Result<BootstrapRequest::Reply> reply) {
-  if (has_error_code(reply, ErrorCode::AccessDenied)) {
-    // A monitor that restarted with an old or empty disk does not know every valid key.
-    denying_monitors_.insert(monitor);
-    if (2 * denying_monitors_.size() <= context_.options.monitor_addresses.size()) {
-      reply.error().code = ErrorCode::Unavailable;
-    }
-  } else {
-    denying_monitors_.erase(monitor);
+void MapTracker::handle_addresses(const Address& monitor, MonotonicTime send_time,
+                                  Result<BootstrapRequest::Reply> reply) {
+  key_denials_.record_result(monitor, send_time, reply);
+  if (has_error_code(reply, ErrorCode::AccessDenied) &&
+      !key_denials_.is_denied_by_majority(get_monitor_addresses())) {
+    reply.error().code = ErrorCode::Unavailable;
   }
   if (!reply) return record_poll_error(monitor, reply.error());
-  denying_monitors_.clear();
   seed_addresses_ = std::move(reply->node_addresses);
   if (seed_addresses_.empty()) {
     return record_poll_error(monitor, {ErrorCode::Unavailable, "the cluster has no storage nodes"});

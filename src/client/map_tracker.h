@@ -1,9 +1,8 @@
 #pragma once
 
-#include <set>
-
 #include "client/retry_schedule.h"
 #include "protocol/client_messages.h"
+#include "protocol/key_denial_tracker.h"
 #include "protocol/monitor_messages.h"
 
 namespace reckon {
@@ -45,8 +44,11 @@ class MapTracker {
   Result<void> apply_update(const ReplyHeader& header);
   bool are_all_nodes_silent(MonotonicTime time) const;
   const NodeInfo& select_node(MonotonicTime time);
+  // Returns those of the map or, without one, the configured ones.
+  std::vector<Address> get_monitor_addresses() const;
   void request_addresses();
-  void handle_addresses(const Address& monitor, Result<BootstrapRequest::Reply> reply);
+  void handle_addresses(const Address& monitor, MonotonicTime send_time,
+                        Result<BootstrapRequest::Reply> reply);
   void request_map_from_seed();
   void request_map(const Address& address, std::optional<NodeId> node);
   void record_poll_error(const Address& address, const Error& error);
@@ -67,7 +69,7 @@ class MapTracker {
   MonotonicTime first_unanswered_poll_time_;
   uint32_t node_cursor_;
   uint32_t monitor_cursor_;
-  std::set<Address> denying_monitors_;
+  KeyDenialTracker key_denials_;
   Backoff bootstrap_backoff_;
   // Node addresses from a monitor that have not been tried.
   std::vector<Address> seed_addresses_;

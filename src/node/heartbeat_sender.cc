@@ -22,6 +22,7 @@ HeartbeatSender::HeartbeatSender(const NodeOptions& options, Scheduler& schedule
       handler_(handler),
       monitor_index_(options.node_id.value),
       next_warning_time_(scheduler.get_time()),
+      key_denials_(scheduler),
       timer_(scheduler) {}
 
 void HeartbeatSender::restart_heartbeats() {
@@ -47,12 +48,8 @@ void HeartbeatSender::send_heartbeat() {
   const MonotonicTime send_time = scheduler_.get_time();
   messenger_.call(address, handler_.build_heartbeat(), {options_.leader_timeout, Channel::Control},
                   [this, address, send_time](const Result<HeartbeatReply>& reply) {
-                    // Monitors that were empty at different times must not add up to a majority.
-                    if (!has_error_code(reply, ErrorCode::AccessDenied)) {
-                      denying_monitors_.erase(address);
-                    }
+                    key_denials_.record_result(address, send_time, reply);
                     if (!reply) return handle_failure(address, reply.error());
-                    denying_monitors_.clear();
                     has_received_lease_ |= reply->lease && address == get_monitor_address();
                     handler_.handle_heartbeat_reply(*reply, send_time);
                     watch_map();
@@ -60,18 +57,11 @@ void HeartbeatSender::send_heartbeat() {
 }
 
 void HeartbeatSender::handle_failure(const Address& address, const Error& error) {
-  // A monitor with an empty disk denies a valid key too, but a majority is never empty. A node that
-  // has joined keeps serving, as it does whenever the monitors are unavailable.
-  if (error.code == ErrorCode::AccessDenied && !maps_.get_map()) denying_monitors_.insert(address);
-  // A monitor may have recovered since its denial, so the earlier denials must be repeated.
-  const size_t monitor_count = monitors_.get_addresses().size();
-  if (2 * denying_monitors_.size() <= monitor_count) {
-    confirming_monitors_.clear();
-  } else if (denying_monitors_.contains(address)) {
-    confirming_monitors_.insert(address);
-  }
-  if (error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::MapConflict ||
-      2 * confirming_monitors_.size() > monitor_count) {
+  // A node that has joined keeps serving, as it does whenever the monitors are unavailable.
+  const bool is_key_invalid =
+      !maps_.get_map() && key_denials_.is_denied_by_majority(monitors_.get_addresses());
+  if (is_key_invalid || error.code == ErrorCode::InvalidArgument ||
+      error.code == ErrorCode::MapConflict) {
     return scheduler_.stop_with_error(
         {error.code, fmt::format("monitor {} refused a heartbeat: {}", address, error.message)});
   }
@@ -81,7 +71,7 @@ void HeartbeatSender::handle_failure(const Address& address, const Error& error)
   }
   // A timeout concerns a heartbeat of an earlier interval, which has already caused a move.
   if (error.code != ErrorCode::Timeout && address == get_monitor_address() &&
-      ++failure_count_ < monitor_count) {
+      ++failure_count_ < monitors_.get_addresses().size()) {
     ++monitor_index_;
     send_heartbeat();
   }

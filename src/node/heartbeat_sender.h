@@ -2,6 +2,7 @@
 
 #include "node/map_follower.h"
 #include "node/monitor_client.h"
+#include "protocol/key_denial_tracker.h"
 
 namespace reckon {
 
@@ -45,10 +46,7 @@ class HeartbeatSender {
   MonotonicTime next_warning_time_;
   // The monitors with a WatchMapRequest in flight.
   std::set<Address> watched_monitors_;
-  // The monitors that have rejected the key since any monitor last accepted it.
-  std::set<Address> denying_monitors_;
-  // Those that have rejected it since denying_monitors_ became a majority.
-  std::set<Address> confirming_monitors_;
+  KeyDenialTracker key_denials_;
   Timer timer_;
 };
 

@@ -16,14 +16,6 @@ void LeaderConnection::set_monitor_addresses(std::vector<Address> monitor_addres
   monitor_addresses_ = std::move(monitor_addresses);
 }
 
-bool LeaderConnection::is_key_refused(const MonitorErrors& errors) const {
-  const auto count_errors = [&](ErrorCode code) -> size_t {
-    return std::ranges::count(errors, code, &MonitorErrors::value_type::second);
-  };
-  return errors.size() >= monitor_addresses_.size() && count_errors(ErrorCode::NotLeader) == 0 &&
-         2 * count_errors(ErrorCode::AccessDenied) > monitor_addresses_.size();
-}
-
 void LeaderConnection::switch_monitor(const Address& failed_address,
                                       const Address& leader_address) {
   if (presumed_leader_ != failed_address) return;

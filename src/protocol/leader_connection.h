@@ -1,7 +1,6 @@
 #pragma once
 
-#include <map>
-
+#include "protocol/key_denial_tracker.h"
 #include "protocol/messenger.h"
 #include "protocol/monitor_messages.h"
 #include "runtime/backoff.h"
@@ -31,21 +30,21 @@ class LeaderConnection {
     const LeaderRequest<Request> message{std::move(request)};
     const MonotonicTime deadline = scheduler_.get_time() + options.total_timeout;
     Backoff backoff(2ms, 100ms);
-    MonitorErrors errors;
+    KeyDenialTracker key_denials(scheduler_);
     while (true) {
       const Address address = presumed_leader_;
+      const MonotonicTime send_time = scheduler_.get_time();
       // Not Channel::Control, where a burst of pg record requests would delay heartbeats and Paxos.
       auto reply =
           co_await messenger_.call(address, message, {options.attempt_timeout, Channel::Data});
+      key_denials.record_result(address, send_time, reply);
       if (!reply) {
-        errors[address] = reply.error().code;
         const bool is_final = has_error_code(reply, ErrorCode::AccessDenied)
-                                  ? is_key_refused(errors)
+                                  ? key_denials.is_denied_by_majority(monitor_addresses_)
                                   : !is_unanswered(reply);
         if (is_final) co_return forward_error(reply);
         switch_monitor(address, {});
       } else if (const auto* redirect = std::get_if<LeaderRedirect>(&*reply)) {
-        errors[address] = ErrorCode::NotLeader;
         switch_monitor(address, redirect->leader_address);
       } else {
         co_return std::get<1>(std::move(*reply));
@@ -59,12 +58,6 @@ class LeaderConnection {
   }
 
  private:
-  // The last error from each monitor in one call.
-  using MonitorErrors = std::map<Address, ErrorCode>;
-
-  // A monitor with an empty or old disk refuses a valid key, so one refusal proves nothing.
-  bool is_key_refused(const MonitorErrors& errors) const;
-
   // Moves to `leader_address` or, if that is empty, to the next monitor. Has no effect if another
   // call has already moved away from `failed_address`.
   void switch_monitor(const Address& failed_address, const Address& leader_address);

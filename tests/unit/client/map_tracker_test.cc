@@ -58,6 +58,31 @@ TEST_F(MapTrackerTest, KeyIsDeniedOnlyIfAMajorityOfMonitorsRefuseIt) {
   }
 }
 
+TEST_F(MapTrackerTest, MonitorsThatWereEmptyAtDifferentTimesDoNotDenyTheKey) {
+  SimulatedProcess& other_process =
+      simulation.add_machine("other").start_process(make_test_key(Role::Client));
+  ClientContext other_context(
+      other_process, other_process.get_messenger(),
+      {.monitor_addresses = {"a:1", "b:1", "c:1"}, .propagation_delay = 0s});
+  for (const Address& address : other_context.options.monitor_addresses) {
+    // Each monitor is empty only during its first handshake.
+    SimulatedProcess& monitor = simulation.add_machine(address).start_process();
+    ASSERT_TRUE(
+        monitor.get_transport().listen(address, [is_empty = true](std::string_view name) mutable {
+          return std::exchange(is_empty, false) ? nullptr : find_test_key(name);
+        }));
+    monitor.get_messenger().register_handler<BootstrapRequest>(
+        {Role::Client}, [this](BootstrapRequest, auto responder) {
+          responder.send_reply(
+              {.node_addresses = {history.get_map()->get_nodes().front().address}});
+        });
+  }
+  ClientCore other_client(other_context);
+  const Future<Result<void>> refresh;
+  other_client.refresh_map(5s, refresh.get_callback());
+  EXPECT_EQ(get_outcome(simulation.wait_for(refresh)), "ok");
+}
+
 TEST_F(MapTrackerTest, DoesNotAskAMonitorWhileOneNodeAnswers) {
   ASSERT_TRUE(put_key());
   const uint64_t request_count = context.counters.monitor_request_count;
