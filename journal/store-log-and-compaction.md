@@ -18,8 +18,8 @@ directory would make replay stop at the first compacted segment and delete the r
 - The scrubber read only objects. Damage to the identity file or the index went unnoticed until a
   restart, so it could accumulate on any number of nodes; the cluster simulator found this. A scrub
   now covers both.
-- Dropping an unreadable pending entry is not enough, because later records commit it. Replay skips
-  that pg's records and writes a checkpoint before the store opens.
+- Dropping an unreadable pending entry is not enough, because later records commit it. See
+  [log-corruption.md](log-corruption.md).
 
 A damaged index could in principle be rebuilt from the segments, but compaction discards commit
 records and tombstones, so the result could resurrect deleted objects. The node refuses to start.

@@ -68,7 +68,9 @@ Task<Result<SealReply>> Membership::handle_peering_request(SealRequest request) 
   seal_through(request.record.get_latest_activation().id);
   replica_.apply_record(request.record);
   const ReplicaState& state = replica_.get_state();
-  if (state.activation != request.record.writable.id) co_return SealReply{{context_.self, false}};
+  if (state.activation != request.record.writable.id || state.is_truncated()) {
+    co_return SealReply{{context_.self, false}};
+  }
   co_return SealReply{
       {context_.self, true}, state.committed, {state.pending.begin(), state.pending.end()}};
 }

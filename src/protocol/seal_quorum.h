@@ -7,7 +7,7 @@ namespace reckon {
 // A store that has sealed an activation.
 struct SealResponse {
   Member member;
-  // Whether the store has installed that activation.
+  // Whether the store has installed that activation and knows of no loss from its log.
   bool has_state = false;
 };
 

@@ -143,23 +143,19 @@ Compactor::ScanResult Compactor::scan_records(const Bytes& contents, LogPosition
   ScanResult scan{.end_offset = start.offset};
   uint64_t& offset = scan.end_offset;
   const uint64_t contents_end = start.offset + contents.size();
-  bool is_searching = false;
   while (offset + kRecordPrefixSize <= contents_end && scan.records.size() < kMaxStepRecordCount) {
     const LogPosition position{start.segment, offset};
     const Bytes input = contents.slice(offset - start.offset);
-    const auto location = RecordCodec::decode_location(input.view(), position);
-    const bool is_plausible = location && offset + location->get_size() <= segment_size &&
-                              (!is_searching || location->header_size <= 2 * kMaxMetadataSize);
-    if (is_plausible && location->get_size() > input.size()) {
+    const auto location = state_.codec.decode_location(input.view(), position);
+    if (location && offset + location->get_size() <= segment_size &&
+        location->get_size() > input.size()) {
       scan.required_size = location->get_size();
       break;
     }
-    auto record = is_plausible ? state_.codec.decode_header(input, position) : std::nullopt;
-    // After a corrupt header, try every offset for the header of an object. The checksum covers
-    // the position, so object data cannot be mistaken for one.
-    is_searching = !record;
-    if (is_searching) {
+    auto record = state_.codec.decode_header(input, position);
+    if (!record || record->location.get_size() > input.size()) {
       ++offset;
+      offset += state_.codec.find_next_prefix(input.view().substr(1), {start.segment, offset});
       continue;
     }
     const LogPosition next = record->get_next_position();
@@ -193,7 +189,7 @@ void Compactor::relocate_if_live(LocatedRecord& record, const Bytes& contents) {
     return state_.objects.mark_corrupt(pg, object.key);
   }
   LogRecord copy = log_record::InsertCopy{pg, std::move(object)};
-  const RecordLocation location = log_.append_record(copy);
+  const RecordLocation location = log_.append_relocation(copy);
   state_.replicas.apply_record(std::move(copy), location);
   state_.statistics.relocated_bytes += location.get_size();
 }

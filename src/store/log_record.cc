@@ -21,6 +21,9 @@ constexpr uint32_t kMaxHeaderSize = 256 * kMiB;
 
 struct RecordPrefix {
   Checksum checksum;
+  // The low bits of RecordCodec::hash_position(). A search rejects an offset by it in constant
+  // time.
+  boost::endian::little_uint32_t position_tag;
   boost::endian::little_uint32_t header_size;
   boost::endian::little_uint32_t data_size;
 };
@@ -83,6 +86,16 @@ StoredObject* find_record_object(LogRecord& record) {
   return nullptr;
 }
 
+log_record::BatchSummary summarize_batch(LogPosition start, LogPosition end,
+                                         std::vector<LocatedRecord> changes) {
+  for (LocatedRecord& change : changes) {
+    if (StoredObject* const object = find_record_object(change.record)) {
+      object->metadata = object->data = {};
+    }
+  }
+  return {start, end, encode(changes)};
+}
+
 RecordLocation RecordCodec::compute_location(const LogRecord& record, size_t data_size,
                                              LogPosition position) {
   const size_t header_size = get_body_offset(data_size) + get_encoded_size(record);
@@ -93,7 +106,9 @@ RecordLocation RecordCodec::compute_location(const LogRecord& record, size_t dat
 
 void RecordCodec::encode_header(const LogRecord& record, std::string_view data,
                                 const RecordLocation& location, char* destination) const {
-  store_value(RecordPrefix{0, location.header_size, location.data_size}, destination);
+  store_value(RecordPrefix{0, static_cast<uint32_t>(hash_position(location.position)),
+                           location.header_size, location.data_size},
+              destination);
   for (size_t offset = 0; offset < data.size(); offset += kDataBlockSize) {
     store_value(compute_block_checksum(data, offset), destination + get_checksum_offset(offset));
   }
@@ -103,14 +118,26 @@ void RecordCodec::encode_header(const LogRecord& record, std::string_view data,
 }
 
 std::optional<RecordLocation> RecordCodec::decode_location(std::string_view input,
-                                                           LogPosition position) {
+                                                           LogPosition position) const {
   if (input.size() < kRecordPrefixSize) return std::nullopt;
   const auto prefix = load_value<RecordPrefix>(input);
   if (prefix.data_size > kMaxInlineSize || prefix.header_size > kMaxHeaderSize ||
-      prefix.header_size <= get_body_offset(prefix.data_size)) {
+      prefix.header_size <= get_body_offset(prefix.data_size) ||
+      prefix.position_tag != static_cast<uint32_t>(hash_position(position))) {
     return std::nullopt;
   }
   return RecordLocation{position, prefix.header_size, prefix.data_size};
+}
+
+size_t RecordCodec::find_next_prefix(std::string_view input, LogPosition position) const {
+  static constexpr std::array<char, kSectorSize> kZeros{};
+  size_t offset = 0;
+  while (offset + kRecordPrefixSize <= input.size() &&
+         !decode_location(input.substr(offset), {position.segment, position.offset + offset})) {
+    const bool is_unwritten = input.substr(offset).starts_with({kZeros.data(), kZeros.size()});
+    offset += is_unwritten ? kZeros.size() - kRecordPrefixSize : 1;
+  }
+  return offset;
 }
 
 std::optional<LocatedRecord> RecordCodec::decode_header(const Bytes& input,
@@ -148,11 +175,15 @@ bool RecordCodec::verify_blocks(std::string_view header, uint64_t data_offset,
   return true;
 }
 
-uint64_t RecordCodec::compute_header_checksum(std::string_view header, LogPosition position) const {
-  const std::array<boost::endian::little_uint64_t, 3> context = {store_id_.value, position.segment,
+uint64_t RecordCodec::hash_position(LogPosition position) const {
+  const std::array<boost::endian::little_uint64_t, 3> context = {salt_, position.segment,
                                                                  position.offset};
+  return XXH3_64bits(&context, sizeof(context));
+}
+
+uint64_t RecordCodec::compute_header_checksum(std::string_view header, LogPosition position) const {
   header.remove_prefix(sizeof(Checksum));
-  return XXH3_64bits_withSeed(header.data(), header.size(), XXH3_64bits(&context, sizeof(context)));
+  return XXH3_64bits_withSeed(header.data(), header.size(), hash_position(position));
 }
 
 }  // namespace reckon

@@ -13,7 +13,7 @@ namespace reckon {
 // Segments are numbered from 1, in log order.
 using SegmentNumber = uint64_t;
 
-inline constexpr size_t kRecordPrefixSize = 16;
+inline constexpr size_t kRecordPrefixSize = 20;
 // Object data has one checksum for each block of this size.
 inline constexpr size_t kDataBlockSize = 16 * kKiB;
 inline constexpr size_t kSectorSize = 512;
@@ -114,6 +114,15 @@ struct RaiseRequestFloor {
   ClusterTime floor;
 };
 
+// Proves that the log was durable up to `end`, and lets replay restore the batch from `start` to
+// `end` if that is corrupt.
+struct BatchSummary {
+  LogPosition start;
+  LogPosition end;
+  // An encoded std::vector<LocatedRecord>: the batch's changes, without object data and metadata.
+  Bytes changes;
+};
+
 }  // namespace log_record
 
 // The order of the alternatives is part of the disk format.
@@ -122,7 +131,7 @@ using LogRecord =
                  log_record::DiscardPending, log_record::StageEntry, log_record::AddStage,
                  log_record::InstallStage, log_record::RemoveStages, log_record::InsertCopy,
                  log_record::AddClaim, log_record::RaisePurgeFloor, log_record::AddRequests,
-                 log_record::DropPg, log_record::RaiseRequestFloor>;
+                 log_record::DropPg, log_record::RaiseRequestFloor, log_record::BatchSummary>;
 
 struct LocatedRecord {
   LogRecord record;
@@ -136,11 +145,15 @@ std::optional<PgId> find_record_pg(const LogRecord& record);
 LogEntry* find_record_entry(LogRecord& record);
 StoredObject* find_record_object(LogRecord& record);
 
-// Encodes and decodes records. A checksum covers the store id and the record's position, so a
-// record is invalid anywhere else. Decoding is safe on arbitrary input.
+log_record::BatchSummary summarize_batch(LogPosition start, LogPosition end,
+                                         std::vector<LocatedRecord> changes);
+
+// Encodes and decodes records. A checksum covers the store's secret `salt` and the record's
+// position, so a record is invalid anywhere else and object data cannot imitate one. Decoding is
+// safe on arbitrary input.
 class RecordCodec {
  public:
-  explicit RecordCodec(StoreId store_id) : store_id_(store_id) {}
+  explicit RecordCodec(uint64_t salt) : salt_(salt) {}
 
   // `record` holds no object data; `data_size` is the size of that data.
   static RecordLocation compute_location(const LogRecord& record, size_t data_size,
@@ -149,10 +162,12 @@ class RecordCodec {
   void encode_header(const LogRecord& record, std::string_view data, const RecordLocation& location,
                      char* destination) const;
 
-  // Returns the unverified location of the record at the start of `input`, or nothing if `input` is
-  // shorter than kRecordPrefixSize or the sizes are out of range.
-  static std::optional<RecordLocation> decode_location(std::string_view input,
-                                                       LogPosition position);
+  // Returns the unverified location of the record at the start of `input`, or nothing if `input`
+  // does not start with a record prefix for `position`.
+  std::optional<RecordLocation> decode_location(std::string_view input, LogPosition position) const;
+  // Returns the first offset in `input`, which starts at `position`, that has a record prefix or is
+  // followed by too few bytes for one.
+  size_t find_next_prefix(std::string_view input, LogPosition position) const;
   // Verifies and decodes the header at the start of `input`. The object's data is left empty.
   std::optional<LocatedRecord> decode_header(const Bytes& input, LogPosition position) const;
   // As above, but with the data, which shares the memory of `input`.
@@ -162,9 +177,10 @@ class RecordCodec {
   static bool verify_blocks(std::string_view header, uint64_t data_offset, std::string_view blocks);
 
  private:
+  uint64_t hash_position(LogPosition position) const;
   uint64_t compute_header_checksum(std::string_view header, LogPosition position) const;
 
-  StoreId store_id_;
+  uint64_t salt_;
 };
 
 }  // namespace reckon

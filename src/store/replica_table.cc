@@ -1,20 +1,32 @@
 #include "store/replica_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <span>
 
 #include "common/assertion.h"
+#include "common/event_counter.h"
 
 namespace reckon {
 namespace {
 
-// Appends the entries at `locations` to `entries`. Returns false at the first unreadable one.
-bool read_entries(const auto& locations, ReplicaTable::EntryReader read_entry, auto& entries) {
-  for (const RecordLocation& location : locations) {
-    auto entry = read_entry(location);
-    if (!entry) return false;
-    entries.push_back(std::move(*entry));
+// A lost record may have installed any of the stages.
+void mark_truncated(ReplicaState& state) {
+  state.truncated_through = state.stages.empty() ? state.activation : state.stages.rbegin()->first;
+}
+
+void save_entries(PgId pg, const auto& entries, const auto& locations, ReplicaTable::State& state) {
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const auto& [request_id, outcome, object] = entries[index];
+    state.entries[locations[index].position] = {pg,
+                                                {request_id, outcome, {object.key, object.info}}};
   }
-  return true;
+}
+
+void restore_entries(const ReplicaTable::State& state, const auto& locations, auto& entries) {
+  for (const RecordLocation& location : locations) {
+    entries.push_back(state.entries.at(location.position).entry);
+  }
 }
 
 }  // namespace
@@ -22,7 +34,8 @@ bool read_entries(const auto& locations, ReplicaTable::EntryReader read_entry, a
 void ReplicaTable::apply_record(LogRecord&& record, const RecordLocation& location) {
   std::visit(
       [&]<typename Change>(Change& change) {
-        if constexpr (std::is_same_v<Change, log_record::EndBatch>) {
+        if constexpr (std::is_same_v<Change, log_record::EndBatch> ||
+                      std::is_same_v<Change, log_record::BatchSummary>) {
           return;
         } else if constexpr (std::is_same_v<Change, log_record::RaiseRequestFloor>) {
           raise_request_floor(change.floor);
@@ -174,39 +187,63 @@ ReplicaTable::State ReplicaTable::save_state() {
     Replica& replica = replicas_.at(pg);
     const ReplicaState& state = replica.state;
     replica.requests.save_rows(index_, pg);
-    saved.replicas[pg] = {state.activation,     state.committed, replica.pending_locations,
-                          replica.saved_stages, state.claims,    state.purge_floor};
+    saved.replicas[pg] = {state.activation,       state.committed, replica.pending_locations,
+                          replica.saved_stages,   state.claims,    state.purge_floor,
+                          state.truncated_through};
+    save_entries(pg, state.pending, replica.pending_locations, saved);
+    for (const auto& [activation, stage] : state.stages) {
+      save_entries(pg, stage.tail, replica.saved_stages.at(activation).tail, saved);
+    }
   }
   return saved;
 }
 
-std::set<PgId> ReplicaTable::restore_state(const State& state, EntryReader read_entry) {
-  std::set<PgId> damaged_pgs;
+void ReplicaTable::restore_state(const State& state) {
   for (const auto& [pg, saved] : state.replicas) {
     Replica& replica = replicas_[pg];
     replica.state = {.activation = saved.activation,
                      .committed = saved.committed,
                      .claims = saved.claims,
-                     .purge_floor = saved.purge_floor};
+                     .purge_floor = saved.purge_floor,
+                     .truncated_through = saved.truncated_through};
     replica.requests.load_rows(index_, pg);
     replica.pending_locations = saved.pending;
-    if (!read_entries(saved.pending, read_entry, replica.state.pending)) {
-      replica.pending_locations.resize(replica.state.pending.size());
-      replica.requests.remove_rows_after(replica.state.get_end());
-      damaged_pgs.insert(pg);
-    }
+    restore_entries(state, saved.pending, replica.state.pending);
+    replica.saved_stages = saved.stages;
     for (const auto& [activation, saved_stage] : saved.stages) {
-      Stage stage{activation, saved_stage.committed};
-      if (read_entries(saved_stage.tail, read_entry, stage.tail)) {
-        replica.state.stages.emplace(activation, std::move(stage));
-        replica.saved_stages.emplace(activation, saved_stage);
-      } else {
-        damaged_pgs.insert(pg);
-      }
+      Stage& stage = replica.state.stages[activation] = {activation, saved_stage.committed};
+      restore_entries(state, saved_stage.tail, stage.tail);
     }
   }
   raise_request_floor(state.request_floor);
-  return damaged_pgs;
+}
+
+void ReplicaTable::remove_unreadable_entries(const std::set<LogPosition>& positions) {
+  const auto is_unreadable = [&](const RecordLocation& location) {
+    return positions.contains(location.position);
+  };
+  for (const PgId pg : list_pgs()) {
+    Replica& replica = replicas_.at(pg);
+    auto& locations = replica.pending_locations;
+    locations.erase(std::ranges::find_if(locations, is_unreadable), locations.end());
+    if (locations.size() < replica.state.pending.size()) {
+      replica.state.pending.resize(locations.size());
+      replica.requests.remove_rows_after(replica.state.get_end());
+      mark_truncated(replica.state);
+      RECKON_COUNT_EVENT("store_pg_truncated");
+      spdlog::warn("pg {} has a corrupt pending entry and is truncated after sequence number {}",
+                   pg, replica.state.get_end());
+    }
+    std::erase_if(replica.saved_stages, [&](const auto& stage) {
+      return std::ranges::any_of(stage.second.tail, is_unreadable);
+    });
+    std::erase_if(replica.state.stages,
+                  [&](const auto& stage) { return !replica.saved_stages.contains(stage.first); });
+  }
+}
+
+void ReplicaTable::mark_all_truncated() {
+  for (auto& [pg, replica] : replicas_) mark_truncated(replica.state);
 }
 
 }  // namespace reckon

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/node_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include "store/object_index.h"
 #include "store/request_table.h"
@@ -24,12 +23,15 @@ class ReplicaTable {
     std::map<ActivationId, SavedStage> stages;
     RangeSet claims;
     Sequence purge_floor = 0;
+    std::optional<ActivationId> truncated_through;
   };
 
   // The part of a checkpoint that is not in rows.
   struct State {
     ClusterTime request_floor;
     std::map<PgId, SavedReplica> replicas;
+    // The pending and staged entries without data and metadata, in case their records are corrupt.
+    std::map<LogPosition, log_record::AppendEntry> entries;
   };
 
   struct Replica {
@@ -39,9 +41,6 @@ class ReplicaTable {
     std::deque<RecordLocation> pending_locations;
     std::map<ActivationId, SavedStage> saved_stages;
   };
-
-  // Returns nothing if the record is unreadable.
-  using EntryReader = absl::FunctionRef<std::optional<LogEntry>(const RecordLocation&)>;
 
   ReplicaTable(Index& index, ObjectIndex& objects) : index_(index), objects_(objects) {}
 
@@ -57,9 +56,14 @@ class ReplicaTable {
 
   // Also saves the request tables in the index.
   State save_state();
-  // Omits each unreadable pending entry with those after it, and each stage with an unreadable
-  // entry. Returns the pgs affected, to which the records after the checkpoint no longer apply.
-  std::set<PgId> restore_state(const State& state, EntryReader read_entry);
+  // The caller has added the data and metadata to `state.entries`.
+  void restore_state(const State& state);
+
+  // Removes each pending entry at one of `positions` with those after it, and marks its pg as
+  // truncated. Removes each stage with an entry at one of `positions`.
+  void remove_unreadable_entries(const std::set<LogPosition>& positions);
+  // Records that any pg may have lost entries.
+  void mark_all_truncated();
 
  private:
   void apply_change(Replica& replica, log_record::AppendEntry& change,

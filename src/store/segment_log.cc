@@ -26,12 +26,30 @@ SegmentLog::SegmentLog(Scheduler& scheduler, StoreState& state, const LogEnd& en
       statistics_(state.statistics),
       buffer_position_(end.position),
       spare_buffer_timer_(scheduler),
+      summaries_(end.summaries),
+      last_write_time_(scheduler.get_time()),
+      summary_timer_(scheduler),
       length_(end.length),
       durable_record_count_(end.length.record_count),
       file_creator_(scheduler, [this] { return create_files(); }),
-      writer_(scheduler, [this] { return write_next_batch(); }) {}
+      writer_(scheduler, [this] { return write_next_batch(); }) {
+  schedule_summary_write();
+}
 
 RecordLocation SegmentLog::append_record(LogRecord& record) {
+  const RecordLocation location = buffer_record(record);
+  changes_.push_back({record, location});
+  end_batch_if_full();
+  return location;
+}
+
+RecordLocation SegmentLog::append_relocation(LogRecord& record) {
+  const RecordLocation location = buffer_record(record);
+  end_batch_if_full();
+  return location;
+}
+
+RecordLocation SegmentLog::buffer_record(LogRecord& record) {
   StoredObject* const object = find_record_object(record);
   Bytes data = object == nullptr ? Bytes() : std::exchange(object->data, {});
   const RecordLocation location = encode_record(record, data.view());
@@ -40,12 +58,32 @@ RecordLocation SegmentLog::append_record(LogRecord& record) {
   ++length_.record_count;
   length_.byte_count += location.get_size();
   has_large_object_ |= location.data_size >= options_.direct_write_bytes;
+  return location;
+}
+
+void SegmentLog::end_batch_if_full() {
   const auto [segment, offset] = buffer_position_;
   if (buffer_.size() >= kMaxBatchSize ||
       offset + buffer_.size() >= segments_.reserve_segment(segment)) {
     end_batch();
   }
-  return location;
+}
+
+void SegmentLog::encode_summaries() {
+  for (log_record::BatchSummary& summary : summaries_) encode_record(std::move(summary), {});
+  summaries_.clear();
+}
+
+void SegmentLog::schedule_summary_write() {
+  if (summaries_.empty() || summary_timer_.is_running()) return;
+  const Duration delay = last_write_time_ + options_.summary_delay - scheduler_.get_time();
+  summary_timer_.start(std::max<Duration>(delay, 0s), [this, write_time = last_write_time_] {
+    if (summaries_.empty() || write_time != last_write_time_) return schedule_summary_write();
+    encode_summaries();
+    // A batch is written only if it counts a record.
+    ++length_.record_count;
+    request_write();
+  });
 }
 
 RecordLocation SegmentLog::encode_record(const LogRecord& record, std::string_view data) {
@@ -77,6 +115,7 @@ void SegmentLog::end_segment() {
 }
 
 void SegmentLog::enqueue_batch(bool must_end_segment) {
+  encode_summaries();
   const auto [segment, offset] = buffer_position_;
   const uint16_t alignment = has_large_object_ ? File::kPageSize : kSectorSize;
   LocatedRecord end{log_record::EndBatch{
@@ -88,8 +127,10 @@ void SegmentLog::enqueue_batch(bool must_end_segment) {
   average_batch_size_ =
       (average_batch_size_ * (kAverageWindow - 1) + buffer_.size()) / kAverageWindow;
 
-  batches_.push_back({buffer_position_, std::make_shared<Buffer>(std::exchange(buffer_, {})),
-                      length_.record_count, std::exchange(has_large_object_, false)});
+  batches_.push_back(
+      {buffer_position_, std::make_shared<Buffer>(std::exchange(buffer_, {})), length_.record_count,
+       std::exchange(has_large_object_, false),
+       summarize_batch(buffer_position_, end.get_next_position(), std::exchange(changes_, {}))});
   buffer_position_ = end.get_next_position();
 }
 
@@ -132,6 +173,8 @@ Task<void> SegmentLog::write_next_batch() {
   co_await write_batch(batches_.front());
   write_start_time_.reset();
   durable_record_count_ = batches_.front().record_count;
+  summaries_.push_back(std::move(batches_.front().summary));
+  last_write_time_ = scheduler_.get_time();
   recycle_buffer(std::move(*batches_.front().buffer));
   batches_.pop_front();
   if (durable_record_count_ < requested_record_count_) writer_.request_run();
@@ -206,6 +249,7 @@ void SegmentLog::notify_waiters() {
        count > 0 && waiters_.front().record_count <= durable_record_count_; --count) {
     Callback<> on_durable = std::move(waiters_.front().on_durable);
     waiters_.pop_front();
+    schedule_summary_write();
     on_durable();
   }
 }

@@ -16,10 +16,13 @@ struct LogLength {
 struct LogEnd {
   LogPosition position;
   LogLength length;
+  // Of the replayed batches that have none in the log.
+  std::vector<log_record::BatchSummary> summaries;
 };
 
 // Appends records with group commit, and reads them back. One write is in flight at a time, and the
-// records that arrive meanwhile form the next batch.
+// records that arrive meanwhile form the next batch. Once the log is durable up to the end of a
+// batch, the next batch to end carries its summary.
 class SegmentLog {
  public:
   // `end` is where replay ended.
@@ -27,6 +30,9 @@ class SegmentLog {
 
   // Buffers `record`, which is unchanged on return. Starts no disk write.
   RecordLocation append_record(LogRecord& record);
+  // As above for a copy made by compaction. Summaries omit it, because the original remains until
+  // the copy precedes a checkpoint.
+  RecordLocation append_relocation(LogRecord& record);
   // Starts writing the buffered records at the end of the loop iteration.
   void request_write();
   // See Store::sync_changes() and Store::get_write_delay().
@@ -59,6 +65,7 @@ class SegmentLog {
     // The record count of the log after its last record.
     uint64_t record_count = 0;
     bool has_large_object = false;
+    log_record::BatchSummary summary;
   };
 
   struct SyncWaiter {
@@ -66,6 +73,10 @@ class SegmentLog {
     Callback<> on_durable;
   };
 
+  RecordLocation buffer_record(LogRecord& record);
+  void end_batch_if_full();
+  void encode_summaries();
+  void schedule_summary_write();
   RecordLocation encode_record(const LogRecord& record, std::string_view data);
   std::optional<Bytes> find_buffered_range(LogPosition position, size_t size) const;
   void enqueue_batch(bool must_end_segment);
@@ -85,6 +96,7 @@ class SegmentLog {
   // The batch that is accepting records.
   LogPosition buffer_position_;
   Buffer buffer_;
+  std::vector<LocatedRecord> changes_;
   bool has_large_object_ = false;
   uint64_t average_batch_size_ = 0;
   // Ended and not yet durable, in log order.
@@ -92,6 +104,11 @@ class SegmentLog {
   // Reused, because page faults on a new buffer cost more than filling it.
   std::vector<Buffer> spare_buffers_;
   Timer spare_buffer_timer_;
+
+  // The summaries of durable batches, until a batch carries them.
+  std::vector<log_record::BatchSummary> summaries_;
+  MonotonicTime last_write_time_;
+  Timer summary_timer_;
 
   LogLength length_;
   uint64_t requested_record_count_ = 0;

@@ -64,11 +64,14 @@ Result<void> SegmentTable::open_files() {
   return {};
 }
 
-Result<void> SegmentTable::truncate_log(LogPosition end) {
-  // The last batch may be in the page cache only, and may have ended the preceding segment.
-  if (File* const file = find_file(end.segment - 1); file != nullptr && end.offset == 0) {
-    RECKON_RETURN_IF_ERROR(file->sync());
+Result<void> SegmentTable::sync_files(SegmentNumber first) {
+  for (const auto& [number, segment] : segments_) {
+    if (number >= first && segment.file) RECKON_RETURN_IF_ERROR(segment.file->sync());
   }
+  return {};
+}
+
+Result<void> SegmentTable::truncate_log(LogPosition end) {
   // The truncation comes first: it disconnects the later segments from the log, so a crash that
   // leaves some of them is harmless.
   if (File* const file = find_file(end.segment)) {

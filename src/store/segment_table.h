@@ -36,8 +36,10 @@ class SegmentTable {
   SegmentTable(Scheduler& scheduler, FileSystem& file_system, const Index& index,
                const StoreOptions& options);
 
-  // These two block, and are for start-up.
+  // These three block, and are for start-up.
   Result<void> open_files();
+  // Syncs the segments from `first` on, whose last writes may be in the page cache only.
+  Result<void> sync_files(SegmentNumber first);
   // Durably removes everything from `end` on, so that no later replay can see it.
   Result<void> truncate_log(LogPosition end);
 

@@ -32,8 +32,12 @@ struct ReplicaState {
   // For each write in these ranges, the store has that version of the key or a later one.
   RangeSet claims;
   Sequence purge_floor = 0;
+  // Corruption may have removed acknowledged entries of the activations up to this one.
+  std::optional<ActivationId> truncated_through;
 
   Sequence get_end() const { return committed + pending.size(); }
+  // Returns whether the log of `activation` may once have extended past get_end().
+  bool is_truncated() const { return activation <= truncated_through; }
 };
 
 struct IndexedObject {

@@ -23,7 +23,8 @@ Result<StoreIdentity> create_identity(Scheduler& scheduler, FileSystem& file_sys
                                .node_id = options.node_id,
                                .store_id = {std::max<uint64_t>(scheduler.generate_random(), 1)},
                                .index_kind = options.index_kind,
-                               .creation_time = scheduler.get_wall_time()};
+                               .creation_time = scheduler.get_wall_time(),
+                               .checksum_salt = scheduler.generate_random()};
   RECKON_RETURN_IF_ERROR(save_identity(file_system, identity));
   return identity;
 }

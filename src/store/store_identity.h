@@ -16,6 +16,8 @@ struct StoreIdentity {
   StoreId store_id;
   IndexKind index_kind{};
   WallTime creation_time;
+  // Seeds the checksums of log records. Unlike `store_id`, it never leaves the node.
+  uint64_t checksum_salt = 0;
 };
 
 // Reads the identity and checks it against `options`, or creates one if there is no store. Blocks.

@@ -33,6 +33,9 @@ struct StoreOptions {
   // of a node's CPU on 4 KiB puts, but then the first read of every object goes to the disk. Lower
   // it where new objects are rarely read. See journal/disk-io.md.
   uint64_t direct_write_bytes = 256 * kKiB;
+  // An idle log writes the summary of its last batch after this time. Until then, corruption of
+  // that batch looks like a torn write.
+  Duration summary_delay = 1s;
   // The amount of log that starts a checkpoint, which bounds the replay time.
   uint64_t checkpoint_interval_bytes = 512 * kMiB;
   // The number of log records and index changes that does the same.

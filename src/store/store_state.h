@@ -20,7 +20,7 @@ struct StoreState {
       : file_system(directory),
         options(std::move(store_options)),
         identity(store_identity),
-        codec(identity.store_id),
+        codec(identity.checksum_salt),
         index(std::move(opened_index)),
         segments(scheduler, file_system, *index, options),
         objects(*index, segments),

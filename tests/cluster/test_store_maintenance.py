@@ -3,6 +3,8 @@
 import mmap
 import os
 
+import pytest
+
 from harness.processes import ExitCode, wait_until
 
 MIB = 1 << 20
@@ -53,11 +55,13 @@ def test_scrub_repairs_objects_that_no_client_reads(start_cluster):
     check_objects(cluster, contents)
 
 
-def test_object_that_is_corrupt_everywhere_is_reported_and_loses_no_other(start_cluster):
+@pytest.mark.parametrize("part", ["header", "data"])
+def test_object_that_is_corrupt_everywhere_is_reported_and_loses_no_other(start_cluster, part):
     cluster = start_cluster(node_count=3)
     contents = put_objects(cluster, [1000] * 20)
     cluster.kill_daemons(cluster.nodes)
-    corrupt_content(cluster, cluster.nodes, contents.pop("key-5"))
+    content = contents.pop("key-5")
+    corrupt_content(cluster, cluster.nodes, b"key-5" if part == "header" else content)
     cluster.start_daemons(cluster.nodes)
 
     check_objects(cluster, contents)

@@ -20,7 +20,7 @@ std::string encode_with_checksums(const RecordCodec& codec, LogRecord record) {
 }  // namespace
 
 void check_input(FuzzedDataProvider& input) {
-  const RecordCodec codec(StoreId{1});
+  const RecordCodec codec(/*salt=*/1);
   const auto corrupt_offset = input.ConsumeIntegral<uint16_t>();
   const auto corrupt_bits = input.ConsumeIntegralInRange<uint8_t>(1, UINT8_MAX);
   const Bytes bytes = Bytes::copy_from(input.ConsumeRemainingBytesAsString());

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "simulation/campaign/fault_context.h"
 
 namespace reckon::simulation {
@@ -130,6 +132,31 @@ Task<void> corrupt_disk(FaultContext& context) {
   if (std::is_same_v<Server, SimulatedMonitor> || context.random.draw_bool(0.3)) server.crash();
 }
 
+// Corrupts a range near the end of the log, which the next start replays. A short range leaves the
+// summaries of its batches intact, and a long one does not.
+Task<void> corrupt_recent_log(FaultContext& context) {
+  SimulatedNode& node = context.draw_node();
+  node.crash(context.draw_crash_mode());
+  const DiskSnapshot files = node.get_disk().take_snapshot();
+  for (const auto& [name, contents] : std::views::reverse(files)) {
+    const size_t last_offset = contents.find_last_not_of('\0');
+    if (!name.starts_with("segment-") || last_offset == std::string::npos) continue;
+    if (!context.budget.reserve_damage(node)) break;
+    const uint64_t first =
+        last_offset - context.random.draw_integer(0, std::min(last_offset, 8 * kKiB));
+    const uint64_t last =
+        std::min(last_offset, first + context.random.draw_element({0, 200, 2000}));
+    spdlog::info("corrupt offsets {} to {} of file {} on {}", first, last, name, node.get_name());
+    for (uint64_t offset = first; offset <= last; ++offset) node.corrupt_disk(name, offset);
+    break;
+  }
+  // Then no member has run continuously, so the damaged one takes part in peering.
+  if (context.random.draw_bool()) {
+    for (SimulatedNode* holder : context.list_target_holders()) holder->crash();
+  }
+  co_return;
+}
+
 }  // namespace
 
 std::vector<Fault> list_disk_faults() {
@@ -144,6 +171,7 @@ std::vector<Fault> list_disk_faults() {
           {"holder_rollback", roll_back_holders},
           {"cluster_rollback", roll_back_cluster},
           {"node_corruption", corrupt_disk<SimulatedNode>},
+          {"log_corruption", corrupt_recent_log},
           {"monitor_corruption", corrupt_disk<SimulatedMonitor>}};
 }
 

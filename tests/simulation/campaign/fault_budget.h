@@ -24,7 +24,7 @@ class FaultBudget {
 
  private:
   struct StoreDamage {
-    // A corrupt log record hides all later ones from a replay, even those not yet written. That
+    // A corrupt log record can hide later ones from a replay, even those not yet written. That
     // ends when `process` stops or has completed `safe_checkpoint_count` checkpoints.
     const SimulatedProcess* process = nullptr;
     uint64_t safe_checkpoint_count = 0;

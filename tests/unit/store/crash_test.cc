@@ -22,6 +22,7 @@ class StoreCrashTest : public testing::TestWithParam<uint64_t> {
     harness_.options.min_segment_bytes = random_.draw_element({2, 8, 64}) * kKiB;
     harness_.options.checkpoint_interval_bytes = random_.draw_element({4, 32, 1024}) * kKiB;
     harness_.options.direct_write_bytes = 32 * kKiB;
+    harness_.options.summary_delay = 50ms;
     harness_.options.scrub_interval = random_.draw_element({50ms, 100'000ms});
     if (GetParam() % 20 == 0) {
       // RocksDB uses real files, which a simulated power loss leaves intact.
@@ -73,6 +74,11 @@ TEST_P(StoreCrashTest, RecoversASyncedPrefixOfTheChanges) {
 TEST_P(StoreCrashTest, NeverGivesAWrongAnswerFromCorruptFiles) {
   for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
     apply_changes();
+    const bool is_idle = round % 2 == 1;
+    if (is_idle) {
+      harness_.sync_changes();
+      harness_.run_for(2 * harness_.options.summary_delay);
+    }
     harness_.machine.crash(draw_crash_mode());
     const auto [name, contents] = random_.draw_element(harness_.disk.take_snapshot());
     const uint64_t offset = random_.draw_integer(0, contents.size());
@@ -84,7 +90,7 @@ TEST_P(StoreCrashTest, NeverGivesAWrongAnswerFromCorruptFiles) {
       harness_.disk.corrupt_byte(name, offset);
       ASSERT_TRUE(harness_.restart_store());
     }
-    ASSERT_NO_FATAL_FAILURE(driver_.adopt_rolled_back_state());
+    ASSERT_NO_FATAL_FAILURE(driver_.adopt_rolled_back_state(is_idle));
     driver_.check_contents(/*may_be_corrupt=*/true);
   }
 }

@@ -19,7 +19,7 @@ class LogRecordTest : public testing::Test {
     encoded_ += object_.data.view();
   }
 
-  const RecordCodec codec_{StoreId{5}};
+  const RecordCodec codec_{/*salt=*/5};
   const StoredObject object_ = make_test_object("key", 9, kDataBlockSize + 10);
   std::string encoded_;
 };
@@ -31,7 +31,7 @@ TEST_F(LogRecordTest, IsValidOnlyAtItsPositionInItsStore) {
   EXPECT_TRUE(*find_record_object(decoded->record) == object_);
   EXPECT_FALSE(codec_.decode_record(input, {3, 512}));
   EXPECT_FALSE(codec_.decode_record(input, {4, 1024}));
-  EXPECT_FALSE(RecordCodec(StoreId{6}).decode_record(input, kPosition));
+  EXPECT_FALSE(RecordCodec(/*salt=*/6).decode_record(input, kPosition));
 }
 
 TEST_F(LogRecordTest, RejectsEveryTruncationAndEveryChangedByte) {

@@ -18,6 +18,7 @@ ModelReplica remove_lost_entries(ModelReplica earlier, const ReplicaState& actua
   }
   std::erase_if(earlier.state.stages,
                 [&](const auto& stage) { return !actual.stages.contains(stage.first); });
+  earlier.state.truncated_through = actual.truncated_through;
   return earlier;
 }
 
@@ -218,7 +219,7 @@ void ModelDriver::adopt_recovered_state() {
   drop_interrupted_pgs();
 }
 
-void ModelDriver::adopt_rolled_back_state() {
+void ModelDriver::adopt_rolled_back_state(bool was_idle) {
   model_ = read_model();
   for (auto& [pg, replica] : model_.replicas) {
     const auto encode_replica = [&](const ModelReplica& value) {
@@ -229,6 +230,11 @@ void ModelDriver::adopt_rolled_back_state() {
       return encode_replica(remove_lost_entries(earlier.replicas[pg], replica.state)) == actual;
     });
     ASSERT_TRUE(match != history_.rend()) << "the pg never had this state";
+    if (was_idle) {
+      ASSERT_TRUE(match == history_.rbegin()) << "the pg was rolled back";
+      ASSERT_TRUE(replica.state.is_truncated() ||
+                  replica.state.get_end() == match->replicas[pg].state.get_end());
+    }
     replica = remove_lost_entries(match->replicas[pg], replica.state);
   }
   history_.push_back(model_);

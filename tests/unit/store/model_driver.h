@@ -21,8 +21,9 @@ class ModelDriver {
   // includes the synced ones, and continues from that state.
   void adopt_recovered_state();
   // After a restart with a corrupt log, checks that each pg has one of its earlier states, less
-  // some pending entries and stages, and continues from there.
-  void adopt_rolled_back_state();
+  // some pending entries and stages, and continues from there. If the log `was_idle`, that must be
+  // the last state, and a pg that lost an entry must report it.
+  void adopt_rolled_back_state(bool was_idle);
 
  private:
   StoreModel read_model();

@@ -52,7 +52,8 @@ class SimulatedStoreHarness : public StoreHarness {
   Result<void> restart_store() override;
   bool run_until(const std::function<bool()>& predicate, Duration timeout) override;
 
-  // Corrupts the first occurrence of `text` in a segment file.
+  // Corrupts the first intact occurrence of `text` in a segment file. A key occurs in its record
+  // and then in the summary of its batch.
   void corrupt_text(std::string_view text);
 
   Simulation simulation;
