@@ -95,11 +95,11 @@ std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica) {
   return monitors;
 }
 
-ClusterAdminService::ClusterAdminService(const MonitorContext& context, EditQueue& edits)
+ClusterAdminService::ClusterAdminService(const MonitorContext& context, AdminCommitter& edits)
     : context_(context), edits_(edits) {
   // The previous leader may have failed between the two steps of a replacement.
   if (list_monitors(context.replica) != context.state.get_map()->get_settings().monitors) {
-    std::ignore = publish_monitor_addresses();
+    std::ignore = start_task(tasks_, publish_monitor_addresses(std::nullopt));
   }
 }
 
@@ -122,6 +122,10 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(DeletePoolRequest reques
 }
 
 Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettingsRequest request) {
+  if (!request.is_in_maintenance && !request.is_damping_enabled) {
+    RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+    co_return context_.state.get_settings();
+  }
   const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
     if (request.is_in_maintenance) draft.edit_map().set_maintenance(*request.is_in_maintenance);
     if (request.is_damping_enabled) {
@@ -176,13 +180,15 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(ReplaceMonitorRequest re
                                     replacement.get_callback());
     RECKON_CO_RETURN_IF_ERROR(co_await replacement);
   }
-  co_return co_await publish_monitor_addresses();
+  co_return co_await publish_monitor_addresses(request.monitor.id);
 }
 
-Future<Result<Epoch>> ClusterAdminService::publish_monitor_addresses() {
-  return edits_.commit_edit([this](StateDraft& draft) {
+Task<Result<Epoch>> ClusterAdminService::publish_monitor_addresses(
+    std::optional<MonitorId> replaced_monitor) {
+  const auto set_monitors = [this](StateDraft& draft) {
     return draft.edit_map().set_monitors(list_monitors(context_.replica));
-  });
+  };
+  return edits_.commit_edit(set_monitors, replaced_monitor);
 }
 
 }  // namespace reckon

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/edit_queue.h"
+#include "monitor/admin_committer.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
@@ -8,7 +8,7 @@ namespace reckon {
 // Administers pools, settings, access keys and monitor addresses, on the leader.
 class ClusterAdminService {
  public:
-  ClusterAdminService(const MonitorContext& context, EditQueue& edits);
+  ClusterAdminService(const MonitorContext& context, AdminCommitter& edits);
 
   Task<Result<PoolInfo>> handle_request(CreatePoolRequest request);
   Task<Result<Epoch>> handle_request(DeletePoolRequest request);
@@ -23,10 +23,11 @@ class ClusterAdminService {
 
   Task<Result<Epoch>> change_keys(KeyEdit edit);
   // Copies the Paxos membership into the map.
-  Future<Result<Epoch>> publish_monitor_addresses();
+  Task<Result<Epoch>> publish_monitor_addresses(std::optional<MonitorId> replaced_monitor);
 
   const MonitorContext& context_;
-  EditQueue& edits_;
+  AdminCommitter& edits_;
+  TaskScope tasks_;
 };
 
 std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica);

@@ -14,16 +14,18 @@ namespace reckon {
 struct Leadership {
   explicit Leadership(const MonitorContext& context)
       : edits(context),
+        admin_edits(context, edits),
         leases(context.options.lease_duration, context.scheduler.get_time()),
         liveness(context, edits, leases),
         registration(context, edits, leases, liveness),
         pg_records(context, leases),
         status(context, liveness),
-        node_admin(context, edits, liveness),
-        cluster_admin(context, edits),
-        gateways(context, edits) {}
+        node_admin(context, admin_edits, liveness),
+        cluster_admin(context, admin_edits),
+        gateways(context, admin_edits) {}
 
   EditQueue edits;
+  AdminCommitter admin_edits;
   LeaseTable leases;
   LivenessService liveness;
   RegistrationService registration;

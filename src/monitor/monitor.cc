@@ -3,6 +3,7 @@
 #include "monitor/heartbeat_service.h"
 #include "monitor/leader_router.h"
 #include "monitor/map_publisher.h"
+#include "monitor/witness_set.h"
 
 namespace reckon {
 namespace {
@@ -97,19 +98,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     return {};
   }
 
-  paxos::WitnessSet get_witnesses() const override {
-    const ClusterMap& map = *state_.get_map();
-    paxos::WitnessSet witnesses{.max_absent_count = kMaxReplicaCount - 1};
-    for (const PoolInfo& pool : map.get_pools()) {
-      witnesses.max_absent_count = std::min(witnesses.max_absent_count, pool.replica_count - 1);
-    }
-    for (const NodeInfo& node : map.get_nodes()) {
-      const NodeLiveness liveness = map.get_liveness(node.id);
-      if (liveness.is_lost || !(liveness.is_up || liveness.is_in)) continue;
-      witnesses.nodes.push_back({node.id, node.store_id, liveness.is_up});
-    }
-    return witnesses;
-  }
+  paxos::WitnessSet get_witnesses() const override { return select_witnesses(*state_.get_map()); }
 
   void start_leading() override { router_.start_leadership(); }
   void stop_leading() override { router_.end_leadership(); }

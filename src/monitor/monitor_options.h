@@ -38,6 +38,13 @@ struct MonitorOptions {
   // Heartbeats that arrive within this interval share one message to the leader.
   Duration heartbeat_batch_interval = 10ms;
   Duration probe_timeout = 300ms;
+  // If a monitor lacks an admin change for this long, the storage nodes are asked to witness it.
+  Duration lagging_monitor_timeout = 50ms;
+  // An admin change that is not confirmed by then fails with ErrorCode::OutcomeUnknown. Together
+  // with `lease_duration`, it must stay below LeaderCallOptions::attempt_timeout.
+  Duration confirmation_timeout = 500ms;
+  // How often the leader checks whether nodes have joined that can serve as witnesses.
+  Duration witness_count_interval = 200ms;
   // Further requests to the leader fail with ErrorCode::Overloaded.
   size_t max_pending_request_count = 200'000;
   // For each type of admin request that scans the pg records, how many scans may wait, and how many

@@ -3,6 +3,7 @@
 #include "common/assertion.h"
 #include "common/codec.h"
 #include "map/map_editor.h"
+#include "monitor/witness_set.h"
 
 namespace reckon {
 namespace {
@@ -42,6 +43,8 @@ Result<void> ReplicatedState::apply_change(const StateChange& change) {
   const MapDelta& delta = *change.map_delta;
   RECKON_RETURN_IF_ERROR(history_.append_delta(delta));
   archive_.append_delta(delta);
+  cluster_record_.min_witness_count =
+      std::min(cluster_record_.min_witness_count, select_witnesses(*get_map()).nodes.size());
   if (delta.settings) pg_records_.update_pools(*get_map());
   if (delta.retained_nodes) {
     std::erase_if(node_records_,

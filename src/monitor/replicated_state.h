@@ -26,6 +26,8 @@ struct ClusterRecord {
   // Raising it above a node's boot id also invalidates that node's registrations in flight.
   BootId boot_id_floor;
   BucketTable buckets;
+  // No map that a cold start could still recover has fewer witnesses. See AdminCommitter.
+  uint64_t min_witness_count = 0;
 };
 
 // The new values of everything that a batch of edits has changed.

@@ -18,7 +18,8 @@ MonitorClient::MonitorClient(const NodeOptions& options, StoreId store_id, Sched
       leader_(scheduler, messenger, addresses_),
       report_timer_(scheduler) {
   messenger_.register_handler<PersistCommitStampRequest>(
-      {Role::Node}, [this](const PersistCommitStampRequest& request, auto responder) {
+      {Role::Node, Role::Monitor},
+      [this](const PersistCommitStampRequest& request, auto responder) {
         persist_tasks_.spawn(
             forward_result(persist_commit_stamp(request.stamp),
                            [responder](bool is_admitted) { responder.send_reply({is_admitted}); }));

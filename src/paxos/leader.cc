@@ -30,6 +30,14 @@ std::vector<MonitorId> Leader::get_quorum() const {
   return ids;
 }
 
+std::vector<MonitorId> Leader::list_lagging_members(uint64_t index) const {
+  std::vector<MonitorId> ids;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.acknowledged.durable_index < index) ids.push_back(id);
+  }
+  return ids;
+}
+
 void Leader::propose(Payload payload, Callback<Result<Bytes>> on_done) {
   const size_t size_bytes = sizeof(Entry) + get_encoded_size(payload);
   uncommitted_bytes_ += size_bytes;

@@ -17,6 +17,8 @@ class Leader {
   bool has_resigned() const { return phase_ == Phase::Resigned; }
   // Returns the voting monitors that have answered recently.
   std::vector<MonitorId> get_quorum() const;
+  // Returns the monitors that have not acknowledged entry `index` as durable in this ballot.
+  std::vector<MonitorId> list_lagging_members(uint64_t index) const;
   size_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
 
   // These two require is_ready().

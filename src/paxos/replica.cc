@@ -143,6 +143,10 @@ std::optional<MonitorId> Replica::get_leader_hint() const {
 
 const Members& Replica::get_members() const { return context_->applier.get_members(); }
 
+std::vector<MonitorId> Replica::list_lagging_members(uint64_t index) const {
+  return leader_->list_lagging_members(index);
+}
+
 CommitStamp Replica::get_commit_stamp() const { return context_->storage.get_state().commit_stamp; }
 
 Status Replica::get_status() const {

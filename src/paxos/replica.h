@@ -59,6 +59,8 @@ class Replica {
   // Returns the monitor, possibly this one, that has recently acted as the leader.
   std::optional<MonitorId> get_leader_hint() const;
   const Members& get_members() const;
+  // Returns the monitors that may not have entry `index` on disk. Requires is_leader().
+  std::vector<MonitorId> list_lagging_members(uint64_t index) const;
   // Covers everything applied so far. Every reply to a storage node carries it.
   CommitStamp get_commit_stamp() const;
   Status get_status() const;

@@ -66,8 +66,8 @@ struct WitnessReport {
   WitnessState state;
 };
 
-// From a primary to the other members of an activation that has just been committed. The reply
-// means that `stamp` is durable. R witnesses cannot all be absent from a cold start.
+// From a primary to the other members of an activation that has just been committed, or from the
+// monitor leader after an admin change. The reply means that `stamp` is durable.
 struct PersistCommitStampRequest {
   static constexpr MessageType kType{280};
   struct Reply {

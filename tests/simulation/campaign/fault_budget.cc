@@ -20,6 +20,7 @@ bool FaultBudget::reserve_damage(SimulatedNode& node) {
   if (damaged_count >= cluster_.get_options().pool.replica_count) return false;
   // The next checkpoint may have begun before the damage.
   damaged_stores_[node.get_id()] = {&node.get_process(), count_checkpoints(node) + 2};
+  has_damaged_store_ = true;
   return true;
 }
 

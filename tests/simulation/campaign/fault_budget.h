@@ -22,6 +22,11 @@ class FaultBudget {
 
   void release_repaired_damage();
 
+  // Covers the whole run, including damage that has been repaired.
+  bool has_damaged_or_removed_store() const {
+    return has_damaged_store_ || !removed_nodes_.empty();
+  }
+
  private:
   struct StoreDamage {
     // A corrupt log record can hide later ones from a replay, even those not yet written. That
@@ -37,6 +42,7 @@ class FaultBudget {
 
   SimulatedCluster& cluster_;
   std::map<NodeId, StoreDamage> damaged_stores_;
+  bool has_damaged_store_ = false;
   std::set<NodeId> removed_nodes_;
 };
 

@@ -51,6 +51,8 @@ struct FaultContext {
   absl::flat_hash_set<const SimulatedProcess*> stopping_processes;
   bool has_created_pool = false;
   bool has_replaced_monitor = false;
+  // For each key whose last change was acknowledged, whether it must exist.
+  std::map<std::string, bool> acknowledged_keys;
   std::string last_admin_error;
   LifetimeGuard guard;
   // The faults in progress.
@@ -69,5 +71,9 @@ std::vector<Fault> list_process_faults();
 std::vector<Fault> list_network_faults();
 std::vector<Fault> list_disk_faults();
 std::vector<Fault> list_admin_operations();
+std::vector<Fault> list_key_changes();
+
+// Aborts if a change in `context.acknowledged_keys` is lost. All faults must have ended.
+void check_acknowledged_keys(FaultContext& context);
 
 }  // namespace reckon::simulation

@@ -16,8 +16,8 @@ std::vector<Fault> draw_enabled_faults(SeededRandom& random) {
   const double fraction = random.draw_element({0.1, 0.25, 0.25, 0.5, 1.0});
   std::vector<Fault> enabled;
   while (enabled.empty()) {
-    for (const auto& list_faults :
-         {list_process_faults, list_network_faults, list_disk_faults, list_admin_operations}) {
+    for (const auto& list_faults : {list_process_faults, list_network_faults, list_disk_faults,
+                                    list_admin_operations, list_key_changes}) {
       for (const Fault& fault : list_faults()) {
         if (random.draw_bool(fraction)) {
           enabled.insert(enabled.end(), random.draw_element({1, 1, 4}), fault);
@@ -91,6 +91,7 @@ uint64_t run_seed(uint64_t seed) {
   });
   spdlog::info("all faults have ended");
   cluster.check_final_state();
+  check_acknowledged_keys(context);
   cluster.wait_until(check_chunk_collection);
   context.background_tasks.cancel_all();
   if (random.draw_bool(0.3)) cluster.check_survival_of_maximum_loss();

@@ -1,4 +1,5 @@
-// Pg records across a monitor cold start with one monitor absent and another on an old disk.
+// Pg records and admin changes across a monitor cold start with one monitor absent and another on
+// an old disk.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -25,6 +26,14 @@ class ColdStart : public Scenario {
     restored_follower.restore_disk(old_disk_);
     restored_follower.start();
     stopped_follower.start();
+  }
+
+  Result<PoolInfo> create_pool() {
+    return cluster.wait_for(cluster.call_admin(CreatePoolRequest{.name = "new", .pg_count = 1}));
+  }
+
+  bool elects_leader() {
+    return cluster.run_until([&] { return cluster.find_leader() != nullptr; }, 30s);
   }
 
   // Deletes "key". Only `a` purges its tombstone, under a floor that the cold start then loses.
@@ -74,12 +83,74 @@ TEST_F(ColdStart, MembersOtherThanThePrimaryWitnessAnActivation) {
   crash_nodes({a, b, d, e, f}, CrashMode::PowerLoss);
   restart_followers();
   start_nodes({b, c, d, e, f});
-  ASSERT_FALSE(cluster.run_until([&] { return cluster.find_leader() != nullptr; }, 30s));
+  ASSERT_FALSE(elects_leader());
 
   leader.start();
   a.start();
   wait_for_activation({a, b, c});
   EXPECT_EQ(read_value(c, "key"), "acknowledged");
+}
+
+// The next four are the cases of journal/admin-change-durability.md.
+TEST_F(ColdStart, AdminChangeIsWitnessedBeforeItIsAcknowledged) {
+  cluster.run_for(1s);
+  snapshot_followers();
+  crash_nodes({d, e, f}, CrashMode::PowerLoss);
+  const PoolId pool = create_pool().value().id;
+
+  crash_nodes({a, b, c}, CrashMode::PowerLoss);
+  restart_followers();
+  start_nodes({c, d, e, f});
+  ASSERT_FALSE(elects_leader());
+
+  leader.start();
+  ASSERT_TRUE(elects_leader());
+  EXPECT_NE(cluster.get_latest_map()->find_pool(pool), nullptr);
+}
+
+TEST_F(ColdStart, AdminChangeNeedsNoWitnessIfEveryMonitorHasIt) {
+  crash_nodes({a, b, c, d, e, f}, CrashMode::PowerLoss);
+  const DiskSnapshot old_disk = restored_follower.get_disk().take_snapshot();
+  stopped_follower.get_disk().get_options() = {.min_latency = 40ms, .max_latency = 40ms};
+  const PoolId pool = create_pool().value().id;
+
+  stopped_follower.crash(CrashMode::PowerLoss);
+  leader.crash(CrashMode::PowerLoss);
+  restored_follower.restore_disk(old_disk);
+  restored_follower.start();
+  stopped_follower.start();
+  start_nodes({a, b, c, d, e, f});
+  ASSERT_TRUE(elects_leader());
+  EXPECT_NE(cluster.get_latest_map()->find_pool(pool), nullptr);
+}
+
+TEST_F(ColdStart, AdminChangeWithTooFewWitnessesTakesEffectButIsNotAcknowledged) {
+  cluster.run_for(1s);
+  stopped_follower.crash();
+  crash_nodes({c, d, e, f});
+  EXPECT_TRUE(has_error_code(create_pool(), ErrorCode::OutcomeUnknown));
+  EXPECT_EQ(cluster.get_latest_map()->get_pools().size(), 2);
+
+  c.start();
+  wait_for_activation({a, b, c});
+  EXPECT_TRUE(create_pool());
+}
+
+// The four stopped nodes are a minority of the cluster, but a majority of the map on the old disks.
+TEST_F(ColdStart, AdminChangeNeedsWitnessesFromTheMapBeforeAnExpansion) {
+  cluster.run_for(1s);
+  snapshot_followers();
+  crash_nodes({c, d, e, f}, CrashMode::PowerLoss);
+  for (int count = 0; count < 6; ++count) cluster.add_node();
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.get_latest_map()->get_nodes().size(), 12);
+  EXPECT_TRUE(has_error_code(create_pool(), ErrorCode::OutcomeUnknown));
+
+  // Once `c` has witnessed the expansion, it is no longer needed.
+  c.start();
+  cluster.run_for(5s);
+  c.crash();
+  EXPECT_TRUE(create_pool());
 }
 
 // The next two are the cases of journal/lost-purge-floor.md.
