@@ -1,18 +1,17 @@
 """Measures compaction, the restart of a large node and the rebuild of a lost one. Prints CSV."""
 
 import argparse
-import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from benchmarks.data_path.measurement import (
-    MIB, CsvPrinter, Load, Row, preload_objects, read_report, run_timed_phase, summarize_interval,
+    CsvPrinter, Load, preload_objects, run_timed_phase, summarize_interval,
 )
+from benchmarks.data_path.rebuild import add_rebuild_arguments, kill_node, measure_rebuilds
 from benchmarks.data_path.systems import Reckon, repeat_in_background
 from benchmarks.scale.usage import read_process_field
 from harness.local_cluster import LocalCluster
-from harness.processes import start_process
 
 OVERWRITE_WORKLOAD = str(Path(__file__).with_name("overwrite.toml"))
 REPLICA_COUNT = 3
@@ -61,7 +60,7 @@ class Scenarios:
         for run in range(3):
             report, _ = run_timed_phase(self.system, self.load, self.load_command)
             peak_kib = read_process_field(self.cluster.get_pid(self.node), "status", "VmHWM")
-            self.stop_node()
+            kill_node(self.cluster, self.node)
             start_time = time.monotonic()
             self.cluster.start_daemons([self.node])
             self.cluster.wait_for_up_count(len(self.cluster.nodes))
@@ -72,61 +71,23 @@ class Scenarios:
             } | summarize_interval(report["window"]), run=run)
             self.cluster.wait_until_healthy()
 
-    def measure_rebuild(self) -> None:
-        """Rebuilds a wiped node without and with load, and then returns one after 10 s of load."""
-        self.stop_node()
-        self.cluster.wipe_directories([self.node])
-        self.printer.print_row(self.measure_recovery(), case="idle")
-        self.stop_node()
-        self.cluster.wipe_directories([self.node])
-        self.printer.print_row(self.measure_recovery_under_load(delay_s=0), case="loaded")
-        self.stop_node()
-        self.printer.print_row(self.measure_recovery_under_load(delay_s=10), case="away")
-
-    def measure_recovery_under_load(self, delay_s: int) -> Row:
-        with start_process(*self.load_command, "--skip-preload", "--duration=1h",
-                           f"--window-start={delay_s}s", stdout=subprocess.PIPE) as generator:
-            time.sleep(delay_s)
-            row = self.measure_recovery()
-            generator.terminate()
-            report = read_report(generator)
-        return row | summarize_interval(report.get("window", report))
-
-    def measure_recovery(self) -> Row:
-        start_time = time.monotonic()
-        self.cluster.start_daemons([self.node])
-        self.cluster.wait_until_healthy()
-        return {
-            "recovery_s": time.monotonic() - start_time,
-            "live_mib": self.cluster.read_metric(self.node, "store_live_bytes") / MIB,
-            "copied_mib": self.cluster.read_metric(self.node, "store_copied_bytes_total") / MIB,
-        }
-
-    def stop_node(self) -> None:
-        # Damping would hold the node down after its second failure.
-        self.cluster.run_cli("damping", "off")
-        self.cluster.kill_daemons([self.node])
-        self.cluster.wait_for_status(
-            lambda status: status["nodes"]["up"] < len(self.cluster.nodes), "the node to be down"
-        )
-        # Lets the other nodes finish peering.
-        time.sleep(1)
-
 
 def main() -> None:
     scenarios = {
         "overwrite": Scenarios.measure_overwrite,
         "restart": Scenarios.measure_restart,
-        "rebuild": Scenarios.measure_rebuild,
     }
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=scenarios)
+    parser.add_argument("scenario", choices=[*scenarios, "rebuild"])
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--objects", type=int, default=100_000)
     parser.add_argument("--size", type=int, default=4096, help="of each object, in bytes")
     parser.add_argument("--rate", type=int, help="operations per second; by default a closed loop")
     parser.add_argument("--duration", type=int, default=50, help="of each load, in seconds")
+    add_rebuild_arguments(parser)
     options = parser.parse_args()
+    if options.scenario == "rebuild":
+        return measure_rebuilds(options)
     with Reckon("--nodes", options.nodes) as system:
         system.start_cluster()
         scenarios[options.scenario](Scenarios(system, options))
