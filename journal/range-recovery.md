@@ -38,3 +38,36 @@ empty, but the code skipped that for a store with watermark 0, as having nothing
 restored to a moment when the pg's first entry, k@1, was pending has watermark 0. It adopted floor 2,
 committed k@1 during peering, and copied a range from which the deletion k@2 had been purged. The
 condition is now "has any entry".
+
+## A corrupt last copy stopped the recovery of everything older
+
+A holder ended its page above a corrupt object, and copying is strictly newest first. With no intact
+copy up, all older data of the pg therefore kept a single copy.
+
+| Option | Outcome |
+|---|---|
+| Skip the object and claim the range | Wrong: the key reads as absent, or as an older version. |
+| Skip it and leave its sequence number unclaimed | Every read of an older or absent key needs a holder of that number, so losing the corrupt holder still makes them unavailable. |
+| Store a placeholder once every recorded holder has answered "corrupt" | Never applies in the usual case, in which the other holders are dead. |
+| Store a placeholder and report the range | Loses data: a holder that is down with an intact copy is released, and deletes it on return. |
+| Store a placeholder, claim it locally, and omit it from reports | Chosen |
+
+A placeholder is an index row with the version and no location. Conditions and listings see the right
+version, reads fail with `corrupt`, and the existing repair replaces it when an intact copy returns.
+The receiver first asks the other holders for the object: otherwise three new members could all copy
+from the one corrupt holder, and a client would get `corrupt` while an intact copy was up. The cost is
+that the pg purges no tombstones and releases no holder until the key is repaired, overwritten or
+deleted. A read through holders used to report a corrupt last copy as `unavailable`; it now says
+`corrupt`.
+
+## The bound on a holder's ranges was soft
+
+Above 16 ranges a member closes its gaps first, which bounds nothing if activations end before a page
+is copied. Refusing to stage such a member would bound the record, but would block writes on recovery.
+So the record now keeps a holder's lowest range and its 31 highest.
+
+That makes the listed ranges a lower bound, which the old release rule ("every member holds its
+listed ranges") cannot use. The rule is now that every member holds the whole history up to the end
+of the holder's last activation. A former substitute is therefore kept longer while another member
+still has a gap. `reckon status` may count too few copies of the omitted ranges, never too many. A
+store's own claims are not truncated: they grow by 16 bytes per activation until it closes a gap.

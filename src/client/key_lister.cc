@@ -8,6 +8,11 @@
 namespace reckon {
 namespace {
 
+// Once nodes repeat each other's common prefixes, this many are asked first, so that the others can
+// omit what those returned. Each round then asks kRequestLimitGrowth times as many.
+constexpr size_t kFirstRequestLimit = 8;
+constexpr size_t kRequestLimitGrowth = 16;
+
 // Merges one page from the members of all pgs, in rounds of parallel requests. Each pg is in
 // exactly one cursor until it can no longer contribute to the page.
 class PageBuilder {
@@ -29,6 +34,7 @@ class PageBuilder {
       for (Request& request : send_requests()) handle_reply(request, co_await request.reply);
       if (const std::optional<Error> error = find_final_error()) co_return tl::unexpected(*error);
       prune_cursors();
+      update_request_limit();
       if (!error_) {
         // A page may have to pass millions of tombstones, and a new call would start again.
         schedule_.restart_timeout();
@@ -62,12 +68,19 @@ class PageBuilder {
 
   std::vector<Request> send_requests() {
     std::vector<Request> requests;
-    for (const Cursor& cursor : std::exchange(cursors_, {})) {
+    ListRequest message = make_round_message();
+    // The cursors that are ahead stay ahead.
+    if (request_limit_) std::ranges::sort(cursors_, std::greater(), &Cursor::next_key);
+    for (Cursor& cursor : std::exchange(cursors_, {})) {
+      if (request_limit_ && requests.size() >= *request_limit_) {
+        cursors_.push_back(std::move(cursor));
+        continue;
+      }
       for (auto& [node, pg_indexes] : assign_pgs(cursor)) {
         Cursor part{std::move(pg_indexes), cursor.next_key, cursor.failure_count,
                     cursor.batch_count};
         if (node) {
-          requests.push_back(send_request(*node, std::move(part)));
+          requests.push_back(send_request(*node, std::move(part), message));
         } else {
           retry_cursor(std::move(part), {ErrorCode::Unavailable, "no storage node is up"});
         }
@@ -95,22 +108,35 @@ class PageBuilder {
   // Keys are spread uniformly over pgs, so the cursor's share of the page is close to a Poisson
   // variable. Three standard deviations above its mean are nearly always enough.
   uint32_t get_batch_size(const Cursor& cursor) const {
+    if (request_limit_) return query_.max_entry_count;
     const auto page_size = static_cast<double>(query_.max_entry_count);
     const double mean = page_size * cursor.pg_indexes.size() / pg_count_;
     return std::min(page_size,
                     (mean + 3 * std::sqrt(mean) + 2) * std::exp2(2 * cursor.batch_count));
   }
 
-  Request send_request(NodeId node, Cursor cursor) {
-    const ListRequest request{session_.make_request_header(),
-                              pool_,
-                              cursor.pg_indexes,
-                              {query_.range.prefix, cursor.next_key, query_.range.delimiter},
-                              get_batch_size(cursor)};
+  // Returns what the requests of one round have in common.
+  ListRequest make_round_message() const {
+    ListRequest message{
+        .header = session_.make_request_header(), .pool = pool_, .range = query_.range};
+    if (entries_.size() == query_.max_entry_count) message.end_key = entries_.rbegin()->first;
+    std::vector<std::string_view> prefixes;
+    for (const auto& [name, entry] : entries_) {
+      if (query_.range.find_common_prefix(name)) prefixes.push_back(name);
+    }
+    message.known_prefixes =
+        FingerprintSet::from_strings(prefixes, context_.scheduler.generate_random());
+    return message;
+  }
+
+  Request send_request(NodeId node, Cursor cursor, ListRequest& message) {
+    message.pg_indexes = cursor.pg_indexes;
+    message.range.start_key = cursor.next_key;
+    message.max_entry_count = get_batch_size(cursor);
     const ClusterMap& map = *session_.map_tracker.get_routing_map()->get_map();
     const Duration timeout = std::clamp(schedule_.get_remaining_time(), {}, request_timeout_);
     return {node, std::move(cursor),
-            context_.messenger.call(map.find_node(node)->address, request, {timeout})};
+            context_.messenger.call(map.find_node(node)->address, message, {timeout})};
   }
 
   void handle_reply(Request& request, Result<ListRequest::Reply> reply) {
@@ -133,7 +159,7 @@ class PageBuilder {
     }
     for (KeyEntry& entry : result.batch.entries) {
       std::string name(query_.range.find_common_prefix(entry.key).value_or(entry.key));
-      entries_.try_emplace(std::move(name), std::move(entry));
+      if (!entries_.try_emplace(std::move(name), std::move(entry)).second) ++duplicate_count_;
       if (entries_.size() > query_.max_entry_count) entries_.erase(std::prev(entries_.end()));
     }
     std::vector<uint32_t> uncovered_pg_indexes;
@@ -177,6 +203,15 @@ class PageBuilder {
     std::erase_if(cursors_, [&](const Cursor& cursor) { return cursor.next_key >= last_name; });
   }
 
+  void update_request_limit() {
+    if (request_limit_) {
+      request_limit_ = std::min(*request_limit_ * kRequestLimitGrowth, pg_count_);
+    } else if (duplicate_count_ > entries_.size()) {
+      RECKON_COUNT_EVENT("client_list_requests_limited");
+      request_limit_ = kFirstRequestLimit;
+    }
+  }
+
   ClientSession& session_;
   ClientContext& context_;
   const KeyQuery query_;
@@ -187,6 +222,10 @@ class PageBuilder {
   std::vector<Cursor> cursors_;
   // The lowest entries so far, by common prefix or else by key.
   std::map<std::string, KeyEntry, std::less<>> entries_;
+  // The received entries whose common prefix was already in `entries_`.
+  size_t duplicate_count_ = 0;
+  // The most requests in the next round; see kFirstRequestLimit.
+  std::optional<size_t> request_limit_;
   // The last failure in the current round.
   std::optional<Error> error_;
 };

@@ -127,6 +127,10 @@ bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const
     return ranges;
   };
   RangeSet unreachable = get_ranges(holder);
+  // The record may omit some of its ranges.
+  if (holder.ranges.ranges.size() == kMaxHolderRangeCount) {
+    unreachable.add({0, holder.ranges.ranges[1].after});
+  }
   for (const Holder& other : record.holders) {
     if (is_store_up(map, other.node_id, other.store_id)) unreachable.remove(get_ranges(other));
   }

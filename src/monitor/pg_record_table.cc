@@ -12,10 +12,15 @@ bool is_member(const PgRecord& record, const Holder& holder) {
   return record.writable.find_member(holder.store_id) != nullptr;
 }
 
+void add_ranges(Holder& holder, const auto& ranges) {
+  holder.ranges.add(ranges);
+  holder.ranges = truncate_holder_ranges(std::move(holder.ranges));
+}
+
 void end_writable_activation(PgRecord& record, Sequence end) {
   for (Holder& holder : record.holders) {
     if (!is_member(record, holder)) continue;
-    holder.ranges.add({record.writable.start_after, end});
+    add_ranges(holder, SequenceRange{record.writable.start_after, end});
     holder.last_activation_end = end;
   }
 }
@@ -28,31 +33,32 @@ void start_writable_activation(PgRecord& record, const ActivatePgRequest& reques
     const Member& member = request.activation.members[index];
     record.holders.push_back({.node_id = member.node_id,
                               .store_id = member.store_id,
-                              .ranges = request.member_ranges[index],
+                              .ranges = truncate_holder_ranges(request.member_ranges[index]),
                               .last_activation = request.activation.id});
   }
 }
 
-void release_holders(PgRecord& record) {
-  const auto is_replaced = [&](const Holder& former) {
-    return !is_member(record, former) &&
-           std::ranges::all_of(record.writable.members, [&](const Member& member) {
-             return record.find_holder(member.store_id)->ranges.contains(former.ranges);
-           });
-  };
-  // Not std::erase_if, whose predicate must not read the elements that it moves.
-  for (auto holder = record.holders.begin(); holder != record.holders.end();) {
-    holder = is_replaced(*holder) ? record.holders.erase(holder) : holder + 1;
+// Returns the end of the longest prefix of the history that every member has reported.
+Sequence get_replicated_prefix_end(const PgRecord& record) {
+  Sequence prefix_end = std::numeric_limits<Sequence>::max();
+  for (const Holder& holder : record.holders) {
+    if (is_member(record, holder))
+      prefix_end = std::min(prefix_end, holder.ranges.get_prefix_end());
   }
+  return prefix_end;
+}
+
+// A former member may hold any part of the history up to its end, whatever its `ranges` list.
+void release_holders(PgRecord& record) {
+  const Sequence prefix_end = get_replicated_prefix_end(record);
+  std::erase_if(record.holders, [&](const Holder& holder) {
+    return !is_member(record, holder) && holder.last_activation_end <= prefix_end;
+  });
 }
 
 void raise_purge_floor(PgRecord& record) {
   if (record.holders.size() != record.writable.members.size()) return;
-  Sequence prefix_end = std::numeric_limits<Sequence>::max();
-  for (const Holder& holder : record.holders) {
-    prefix_end = std::min(prefix_end, holder.ranges.get_prefix_end());
-  }
-  record.purge_floor = std::max(record.purge_floor, prefix_end);
+  record.purge_floor = std::max(record.purge_floor, get_replicated_prefix_end(record));
 }
 
 }  // namespace
@@ -96,8 +102,8 @@ void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
     return;
   }
   ++record.version;
-  std::ranges::find(record.holders, request.store_id, &Holder::store_id)
-      ->ranges.add(request.ranges);
+  add_ranges(*std::ranges::find(record.holders, request.store_id, &Holder::store_id),
+             request.ranges);
   release_holders(record);
   raise_purge_floor(record);
 }

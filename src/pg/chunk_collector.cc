@@ -165,16 +165,10 @@ Task<std::optional<IndexedObject>> ChunkCollector::find_existing_key(PoolId pool
                                                                      std::string prefix,
                                                                      std::string start_key) {
   while (true) {
-    std::unique_ptr<KeyCursor> cursor = context_.store.open_cursor(pool);
-    cursor->seek_key(start_key);
-    for (size_t row_count = 0; row_count < context_.options.max_scan_row_count; ++row_count) {
-      const IndexedObject* const row = cursor->get_object();
-      if (row == nullptr || !row->key.starts_with(prefix)) co_return std::nullopt;
-      if (row->info.exists()) co_return *row;
-      start_key = get_key_successor(row->key);
-      cursor->advance_key();
-    }
-    cursor.reset();
+    KeyScan scan = co_await context_.store.scan_keys({pool, {prefix, start_key}, 1});
+    if (!scan.objects.empty()) co_return std::move(scan.objects.front());
+    if (!scan.next_key) co_return std::nullopt;
+    start_key = std::move(*scan.next_key);
     co_await sleep_for(context_.scheduler, 0s);
   }
 }

@@ -48,17 +48,30 @@ Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view,
 
   RECKON_COUNT_EVENT("pg_read_through");
   const LookupRequest request{view, key, range};
+  bool has_corrupt_copy = !latest;
+  bool has_unusable_holder = false;
   for (const NodeId holder : rank_holders(context, view, needed)) {
     Result<LookupReply> reply =
         co_await context.call_peer(holder, request, {context.options.peer_timeout});
+    if (has_error_code(reply, ErrorCode::Corrupt)) {
+      has_corrupt_copy = true;
+      continue;
+    }
     // Above `known_tombstones_end`, the holder may have purged a deletion of the local version.
-    if (!reply || reply->purge_floor > known_tombstones_end) continue;
+    if (!reply || reply->purge_floor > known_tombstones_end) {
+      has_unusable_holder = true;
+      continue;
+    }
     const Sequence version = reply->object.info.sequence;
     if (latest ? version > latest->info.sequence : version >= local_version) {
       latest = std::move(reply->object);
     }
     needed.remove(reply->claims);
     if (needed.is_empty()) co_return latest;
+  }
+  if (has_corrupt_copy && !has_unusable_holder) {
+    co_return make_error(ErrorCode::Corrupt,
+                         "no node that is up has an intact copy of the object (pg {})", view.pg);
   }
   RECKON_COUNT_EVENT("pg_range_without_holder");
   co_return make_error(ErrorCode::Unavailable,

@@ -7,33 +7,44 @@ namespace {
 
 // Counts an object's key and index work toward the size of a copy page.
 constexpr size_t kObjectOverheadBytes = kKiB;
-constexpr size_t kListBatchSize = 64;
+// Scans start small, because a page may have room for only a few objects.
+constexpr size_t kFirstScanSize = 16;
+constexpr size_t kMaxScanSize = 128;
 
 struct PageRead {
-  Sequence sequence = 0;
+  IndexedObject indexed;
   Future<Result<StoredObject>> object;
 };
 
 // Starts reading about `max_bytes` of the newest objects in `range`, and narrows `range` to them.
-std::vector<PageRead> start_page_reads(Store& store, PgId pg, SequenceRange& range,
-                                       size_t max_bytes) {
+// It becomes empty if the store stops claiming it.
+Task<std::vector<PageRead>> start_page_reads(Store& store, PgId pg, SequenceRange& range,
+                                             size_t max_bytes) {
   std::vector<PageRead> reads;
   size_t page_bytes = 0;
-  for (SequenceRange remainder = range; !remainder.is_empty();) {
-    const std::vector<IndexedObject> batch = store.list_by_sequence(pg, remainder, kListBatchSize);
-    for (const IndexedObject& indexed : batch) {
-      if (page_bytes > 0 && page_bytes >= max_bytes) {
-        range.after = indexed.info.sequence;
-        return reads;
+  SequenceRange remainder = range;
+  for (size_t scan_size = kFirstScanSize; !remainder.is_empty() && page_bytes <= max_bytes;
+       scan_size = std::min(2 * scan_size, kMaxScanSize)) {
+    SequenceScan scan = co_await store.scan_sequences(pg, remainder, scan_size);
+    if (!store.get_replica(pg).claims.contains(range)) {
+      range.after = range.through;
+      co_return {};
+    }
+    remainder = scan.remainder;
+    // A scan that found only replaced versions has taken time too.
+    if (scan.objects.empty()) page_bytes += kMaxScanSize * kObjectOverheadBytes;
+    for (IndexedObject& indexed : scan.objects) {
+      if (page_bytes > max_bytes) {
+        remainder.through = indexed.info.sequence;
+        break;
       }
       page_bytes += kObjectOverheadBytes + std::min(indexed.info.size_bytes, kMaxInlineSize);
-      reads.push_back({indexed.info.sequence});
-      store.read_object(pg, indexed.key, {}, reads.back().object.get_callback());
+      const PageRead& read = reads.emplace_back(std::move(indexed));
+      store.read_object(pg, read.indexed.key, {}, read.object.get_callback());
     }
-    if (batch.size() < kListBatchSize) break;
-    remainder.through = batch.back().info.sequence - 1;
   }
-  return reads;
+  range.after = remainder.through;
+  co_return reads;
 }
 
 }  // namespace
@@ -67,24 +78,29 @@ Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest
 
 Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest request) {
   const PgId pg = request.view.pg;
+  SequenceRange range = request.range;
+  const RangeSet missing = context.store.get_replica(pg).claims.get_missing(range);
+  if (!missing.is_empty()) range.after = missing.ranges.back().through;
+  const std::vector<PageRead> reads =
+      co_await start_page_reads(context.store, pg, range, request.max_bytes);
+
+  // The state after the last scan accounts for every version that any of the scans omitted.
   const ReplicaState& state = context.store.get_replica(pg);
   CopyReply reply{.activation = state.activation,
                   .committed = state.committed,
                   .purge_floor = state.purge_floor};
-  SequenceRange range = request.range;
-  if (const RangeSet missing = state.claims.get_missing(range); !missing.is_empty()) {
-    range.after = missing.ranges.back().through;
-  }
-
   size_t reply_bytes = 0;
-  for (const PageRead& read : start_page_reads(context.store, pg, range, request.max_bytes)) {
+  for (const PageRead& read : reads) {
     Result<StoredObject> object = co_await read.object;
-    // The page ends above a corrupt object, which another holder must supply. It can also end early
-    // because the index does not know the size of metadata.
-    if (!object || reply_bytes > request.max_bytes) {
+    // The page can end early because the index does not know the size of metadata.
+    if (reply_bytes > request.max_bytes) {
       RECKON_COUNT_EVENT("pg_copy_page_truncated");
-      range.after = read.sequence;
+      range.after = read.indexed.info.sequence;
       break;
+    }
+    if (!object) {
+      reply.corrupt_objects.push_back({read.indexed.key, read.indexed.info});
+      continue;
     }
     reply_bytes += get_encoded_size(*object);
     reply.objects.push_back(std::move(*object));

@@ -18,11 +18,10 @@ bool has_seen_purged_deletions(const PgClaims& store, const PgClaims& other) {
 // Merges scans of this store and of other holders, until they cover the history of each pg.
 class HolderMerge {
  public:
-  HolderMerge(PgContext& context, ListRequest request, std::vector<PgView> views)
-      : context_(context),
-        request_(std::move(request)),
-        pool_(*context.map->find_pool(request_.pool)) {
-    StoreScan scan = scan_all_keys(context_, pool_.id, get_pg_indexes(views), request_.range);
+  // `scan` is of this store.
+  HolderMerge(PgContext& context, const ListRequest& request, PoolInfo pool,
+              std::vector<PgView> views, StoreScan scan)
+      : context_(context), request_(request), pool_(std::move(pool)) {
     for (size_t index = 0; index < views.size(); ++index) {
       PgProgress& pg = pgs_[views[index].pg.index];
       pg = {std::move(views[index]), std::move(scan.claims[index])};
@@ -115,7 +114,7 @@ class HolderMerge {
   }
 
   PgContext& context_;
-  const ListRequest request_;
+  const ListRequest& request_;
   const PoolInfo pool_;
   std::map<uint32_t, PgProgress> pgs_;
   std::map<std::string, ObjectInfo> versions_;
@@ -123,25 +122,32 @@ class HolderMerge {
   std::optional<std::string> end_key_;
 };
 
+Task<ListResult> list_keys(PgContext& context, const ListRequest& request, PoolInfo pool,
+                           std::vector<PgView> views) {
+  if (std::optional<KeyBatch> batch = co_await scan_existing_keys(context, request, views)) {
+    co_return ListResult{get_pg_indexes(views), std::move(*batch)};
+  }
+  RECKON_COUNT_EVENT("pg_list_through_holders");
+  StoreScan local_scan = co_await scan_all_keys(context, {pool.id, views, request.range});
+  HolderMerge merge(context, request, std::move(pool), std::move(views), std::move(local_scan));
+  co_await merge.scan_holders();
+  co_return merge.build_result();
+}
+
 }  // namespace
 
 Task<Result<ListResult>> list_member_keys(PgContext& context, ListRequest request,
                                           std::vector<PgView> views) {
-  if (context.map->find_pool(request.pool) == nullptr) {
+  const PoolInfo* const pool = context.map->find_pool(request.pool);
+  if (pool == nullptr) {
     co_return make_error(ErrorCode::PoolNotFound, "pool id {} was deleted", request.pool);
   }
-  const bool has_whole_history = std::ranges::all_of(views, [&](const PgView& view) {
-    return context.store.get_replica(view.pg).claims.get_prefix_end() >= view.committed;
+  ListResult result = co_await list_keys(context, request, *pool, std::move(views));
+  std::erase_if(result.batch.entries, [&](const KeyEntry& entry) {
+    const std::optional<std::string_view> prefix = request.range.find_common_prefix(entry.key);
+    return prefix && request.known_prefixes.contains(*prefix);
   });
-  if (has_whole_history) {
-    const std::vector<uint32_t> pg_indexes = get_pg_indexes(views);
-    co_return ListResult{pg_indexes, scan_existing_keys(context, request.pool, pg_indexes,
-                                                        request.range, request.max_entry_count)};
-  }
-  RECKON_COUNT_EVENT("pg_list_through_holders");
-  HolderMerge merge(context, std::move(request), std::move(views));
-  co_await merge.scan_holders();
-  co_return merge.build_result();
+  co_return result;
 }
 
 }  // namespace reckon

@@ -82,7 +82,7 @@ Task<Result<StageReply>> Membership::handle_peering_request(StageRequest request
 
   context_.store.add_stage(request.pg,
                            {request.activation.id, request.committed, std::move(request.tail)});
-  StageReply reply{replica_.get_state().claims};
+  StageReply reply{replica_.get_intact_claims()};
   reply.ranges.add(SequenceRange{request.committed, request.activation.start_after});
   co_await context_.sync_store();
   co_return reply;

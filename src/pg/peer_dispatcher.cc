@@ -30,10 +30,12 @@ PeerDispatcher::PeerDispatcher(PgContext& context, PgTable& pgs) : context_(cont
   register_holder_handler<LookupRequest>();
   register_holder_handler<CopyRequest>();
   context_.messenger.register_handler<ScanStoreRequest>(
-      {Role::Node}, [this](const ScanStoreRequest& request, const Responder<StoreScan>& responder) {
+      {Role::Node}, [this](ScanStoreRequest request, Responder<StoreScan> responder) {
         for (const PgView& view : request.views) apply_view(view);
-        responder.send_reply(
-            scan_all_keys(context_, request.pool, get_pg_indexes(request.views), request.range));
+        tasks_.spawn(forward_result(scan_all_keys(context_, std::move(request)),
+                                    [responder = std::move(responder)](const StoreScan& scan) {
+                                      responder.send_reply(scan);
+                                    }));
       });
   register_notice_handler<SealedNotice>(
       [](Pg& pg, const SealedNotice& notice) { pg.handle_sealed_notice(notice); });

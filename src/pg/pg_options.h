@@ -26,15 +26,17 @@ struct PgOptions {
 
   size_t request_page_row_count = 32768;
   // The copy pages that one node has in flight, and their size without and with client traffic.
-  size_t recovery_concurrency = 8;
-  uint32_t idle_copy_page_bytes = 2 * kMiB;
+  size_t recovery_concurrency = 32;
+  uint32_t idle_copy_page_bytes = 512 * kKiB;
   uint32_t busy_copy_page_bytes = 128 * kKiB;
-  // A member with more ranges than this closes its gaps first, so that pg records stay small.
+  // With client traffic, each page counts this many times toward `recovery_concurrency`.
+  size_t busy_copy_page_weight = 4;
+  // A member with more ranges than this closes its gaps first, so that its pg record lists them
+  // all.
   size_t max_range_count = 16;
 
-  // Limits on one scan of the index, which holds the event loop.
-  size_t max_scan_row_count = 1024;
-  Duration max_scan_duration = 1ms;
+  // After this long, a node answers a list request with the keys that it has found.
+  Duration max_list_duration = 50ms;
   // How long the chunks of a replaced object remain, so that reads in progress can finish.
   Duration chunk_grace_period = 10s;
   // The pause between two scans for abandoned uploads, and after each upload in a scan.

@@ -52,16 +52,19 @@ size_t Recovery::count_fewest_copies(const RangeSet& ranges) const {
   return std::ranges::count(coverage, ranges) - 1;
 }
 
+bool Recovery::has_unreported_copies() const {
+  const SequenceRange history{0, context_.activation.start_after};
+  const Holder* const holder = context_.replica.get_record().find_holder(node_.self.store_id);
+  if (holder == nullptr || holder->ranges.contains(history)) return false;
+  RangeSet ranges = context_.replica.get_intact_claims().get_intersection({{history}});
+  ranges.add(holder->ranges);
+  return truncate_holder_ranges(std::move(ranges)) != holder->ranges;
+}
+
 bool Recovery::is_report_due() const {
   const ReplicaState& state = context_.replica.get_state();
-  const Holder* const holder = context_.replica.get_record().find_holder(node_.self.store_id);
-  const bool has_unreported_copies =
-      std::ranges::any_of(state.claims.ranges, [&](SequenceRange range) {
-        range.through = std::min(range.through, context_.activation.start_after);
-        return holder != nullptr && !holder->ranges.contains(range);
-      });
-  return has_unreported_copies || (state.claims.get_prefix_end() > state.purge_floor &&
-                                   node_.scheduler.get_time() >= next_purge_report_time_);
+  return has_unreported_copies() || (state.claims.get_prefix_end() > state.purge_floor &&
+                                     node_.scheduler.get_time() >= next_purge_report_time_);
 }
 
 Task<void> Recovery::run_recovery() {
@@ -108,6 +111,7 @@ Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
     // A monitor cold start can leave a holder's purge floor above the record's.
     const ReplicaState& state = context_.replica.get_state();
     if (reply->purge_floor > get_known_tombstones_end(state.claims, state.purge_floor)) continue;
+    co_await fetch_intact_copies(*reply);
     co_await store_page(*reply, gap.through);
     co_return {};
   }
@@ -115,26 +119,39 @@ Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
                        "no reachable node holds sequence number {} of pg {}", gap.through, pg);
 }
 
+Task<void> Recovery::fetch_intact_copies(CopyReply& page) {
+  for (StoredObject& corrupt : std::exchange(page.corrupt_objects, {})) {
+    Result<StoredObject> copy =
+        co_await read_through_holders(node_, context_.get_view(), corrupt.key, {});
+    if (copy && copy->info.sequence == corrupt.info.sequence) {
+      page.objects.push_back(std::move(*copy));
+    } else {
+      page.corrupt_objects.push_back(std::move(corrupt));
+    }
+  }
+}
+
 Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
   RECKON_COUNT_EVENT("pg_page_copied");
   const PgId pg = context_.get_pg();
-  std::vector<Future<>> prefetches;
-  prefetches.reserve(page.objects.size());
-  for (const StoredObject& object : page.objects) {
-    prefetches.push_back(node_.prefetch_object(pg, object.key));
-  }
-  for (const Future<>& prefetch : prefetches) co_await prefetch;
+  const Future<> prefetch;
+  node_.store.prefetch_copies(pg, page.objects, prefetch.get_callback());
+  co_await prefetch;
 
   // The versions that replaced omitted ones may still be pending here.
   context_.replica.apply_watermark(page.activation, page.committed);
   for (StoredObject& object : page.objects) node_.store.insert_copy(pg, std::move(object));
+  for (StoredObject& corrupt : page.corrupt_objects) {
+    RECKON_COUNT_EVENT("pg_placeholder_copied");
+    node_.store.insert_placeholder(pg, std::move(corrupt.key), std::move(corrupt.info));
+  }
   node_.store.add_claim(pg, {page.after, through});
   co_await node_.sync_store();
 }
 
 Task<void> Recovery::report_claims() {
   UpdateHolderRequest request{context_.get_pg(), context_.activation.id, node_.self.store_id,
-                              context_.replica.get_state().claims};
+                              context_.replica.get_intact_claims()};
   next_purge_report_time_ = node_.scheduler.get_time() + node_.options.purge_interval;
   co_await node_.sync_store();
   apply_record(co_await node_.services.update_holder(std::move(request)));

@@ -8,7 +8,8 @@ namespace reckon {
 // member holds.
 //
 // Copying goes strictly from new to old. A holder omits a version that it has replaced, so a range
-// can be claimed only by a store that already holds everything above it.
+// can be claimed only by a store that already holds everything above it. A version that is
+// corrupt on every holder is stored as a placeholder, so that copying continues below it.
 class Recovery {
  public:
   explicit Recovery(ActivationContext& context);
@@ -27,11 +28,13 @@ class Recovery {
 
   std::optional<CopyPlan> plan_copy() const;
   size_t count_fewest_copies(const RangeSet& ranges) const;
+  bool has_unreported_copies() const;
   bool is_report_due() const;
 
   Task<void> run_recovery();
   Task<Result<void>> copy_throttled_page(CopyPlan plan);
   Task<Result<void>> copy_page(SequenceRange gap, uint32_t max_bytes);
+  Task<void> fetch_intact_copies(CopyReply& page);
   Task<void> store_page(CopyReply& page, Sequence through);
   Task<void> report_claims();
   void apply_record(const Result<PgRecord>& record);

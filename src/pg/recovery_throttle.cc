@@ -14,7 +14,7 @@ RecoveryThrottle::Permit::Permit(RecoveryThrottle& throttle, size_t copy_count)
 
 RecoveryThrottle::Permit::~Permit() {
   if (grant_.is_ready()) {
-    ++throttle_.free_permit_count_;
+    --throttle_.granted_count_;
     throttle_.schedule_grants();
   } else {
     throttle_.queue_.erase(position_);
@@ -22,9 +22,7 @@ RecoveryThrottle::Permit::~Permit() {
 }
 
 RecoveryThrottle::RecoveryThrottle(Scheduler& scheduler, const PgOptions& options)
-    : scheduler_(scheduler),
-      free_permit_count_(options.recovery_concurrency),
-      grant_timer_(scheduler) {}
+    : scheduler_(scheduler), options_(options), grant_timer_(scheduler) {}
 
 bool RecoveryThrottle::has_client_traffic() {
   const MonotonicTime now = scheduler_.get_time();
@@ -32,12 +30,17 @@ bool RecoveryThrottle::has_client_traffic() {
   return now < busy_until_;
 }
 
+bool RecoveryThrottle::can_grant_permit() {
+  const size_t weight = has_client_traffic() ? options_.busy_copy_page_weight : 1;
+  return !queue_.empty() && granted_count_ * weight < options_.recovery_concurrency;
+}
+
 // Grants run from a timer, because a permit may be destroyed while its task is being cancelled.
 void RecoveryThrottle::schedule_grants() {
-  if (queue_.empty() || free_permit_count_ == 0 || grant_timer_.is_running()) return;
+  if (!can_grant_permit() || grant_timer_.is_running()) return;
   grant_timer_.start(0s, [this] {
-    while (!queue_.empty() && free_permit_count_ > 0) {
-      --free_permit_count_;
+    while (can_grant_permit()) {
+      ++granted_count_;
       queue_.extract(queue_.begin()).mapped().get_callback()();
     }
   });

@@ -35,10 +35,12 @@ class RecoveryThrottle {
   bool has_client_traffic();
 
  private:
+  bool can_grant_permit();
   void schedule_grants();
 
   Scheduler& scheduler_;
-  size_t free_permit_count_;
+  const PgOptions& options_;
+  size_t granted_count_ = 0;
   std::multimap<size_t, Future<>> queue_;
   bool has_new_client_request_ = false;
   MonotonicTime busy_until_;

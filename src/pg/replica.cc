@@ -72,6 +72,12 @@ bool Replica::has_staged_version(std::string_view key) const {
   });
 }
 
+RangeSet Replica::get_intact_claims() const {
+  RangeSet ranges = get_state().claims;
+  ranges.remove(store_.list_placeholders(pg_));
+  return truncate_holder_ranges(std::move(ranges));
+}
+
 bool Replica::is_released() const {
   return record_.version > 0 && record_.find_holder(store_.get_store_id()) == nullptr &&
          get_state().stages.empty();

@@ -30,6 +30,10 @@ class Replica {
   // Returns whether the tail of an undecided stage has an entry for `key`.
   bool has_staged_version(std::string_view key) const;
 
+  // Returns the claims to report to the monitors. They omit placeholders, so that no holder is
+  // released while it may have the only intact copy of an object.
+  RangeSet get_intact_claims() const;
+
   // Returns whether the record no longer lists this store, and no staged attempt can add it again.
   bool is_released() const;
 

@@ -3,49 +3,63 @@
 namespace reckon {
 namespace {
 
-enum class ScanMode : uint8_t { ExistingKeys, AllKeys };
+// Keeps a reply of the longest keys at about 1 MiB.
+constexpr uint32_t kMaxBatchEntryCount = 1024;
 
-KeyBatch scan_keys(PgContext& context, PoolId pool, std::span<const uint32_t> pg_indexes,
-                   const KeyRange& range, ScanMode mode, size_t max_entry_count) {
-  const std::unique_ptr<KeyCursor> cursor = context.store.open_cursor(pool);
-  cursor->seek_key(range.start_key);
-  const MonotonicTime deadline = context.scheduler.get_time() + context.options.max_scan_duration;
-  KeyBatch batch;
-  for (size_t row_count = 0;; ++row_count) {
-    const IndexedObject* const row = cursor->get_object();
-    if (row == nullptr || !row->key.starts_with(range.prefix)) return batch;
-    if (batch.entries.size() == max_entry_count ||
-        row_count == context.options.max_scan_row_count ||
-        (row_count > 0 && context.scheduler.get_time() > deadline)) {
-      batch.next_key = row->key;
-      return batch;
-    }
-    const bool is_selected = std::ranges::binary_search(pg_indexes, row->pg.index) &&
-                             (mode == ScanMode::AllKeys || row->info.exists());
-    if (is_selected) batch.entries.push_back({row->key, row->info});
-    if (is_selected && mode == ScanMode::ExistingKeys && range.find_common_prefix(row->key)) {
-      cursor->seek_key(range.get_next_start_key(row->key));
-    } else {
-      cursor->advance_key();
-    }
+void append_to_batch(KeyScan scan, KeyBatch& batch) {
+  for (IndexedObject& object : scan.objects) {
+    batch.entries.push_back({std::move(object.key), std::move(object.info)});
   }
+  batch.next_key = std::move(scan.next_key);
+}
+
+bool has_whole_history(const Store& store, std::span<const PgView> views) {
+  return std::ranges::all_of(views, [&](const PgView& view) {
+    return store.get_replica(view.pg).claims.get_prefix_end() >= view.committed;
+  });
 }
 
 }  // namespace
 
-KeyBatch scan_existing_keys(PgContext& context, PoolId pool, std::span<const uint32_t> pg_indexes,
-                            const KeyRange& range, size_t max_entry_count) {
-  return scan_keys(context, pool, pg_indexes, range, ScanMode::ExistingKeys, max_entry_count);
+Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListRequest& request,
+                                                 std::span<const PgView> views) {
+  if (!has_whole_history(context.store, views)) co_return std::nullopt;
+  if (views.empty()) co_return KeyBatch();
+  const MonotonicTime deadline = context.scheduler.get_time() + context.options.max_list_duration;
+  const std::vector<uint32_t> pg_indexes = get_pg_indexes(views);
+  KeyScanRequest step{.pool = request.pool,
+                      .range = request.range,
+                      .pg_indexes = pg_indexes,
+                      .end_key = request.end_key};
+  const size_t max_entry_count = std::min(request.max_entry_count, kMaxBatchEntryCount);
+  KeyBatch batch;
+  while (true) {
+    step.max_object_count = max_entry_count - batch.entries.size();
+    append_to_batch(co_await context.store.scan_keys(step), batch);
+    // A pg may have been dropped since the preceding step.
+    if (!has_whole_history(context.store, views)) co_return std::nullopt;
+    if (!batch.next_key || batch.entries.size() == max_entry_count ||
+        context.scheduler.get_time() >= deadline) {
+      co_return batch;
+    }
+    step.range.start_key = *batch.next_key;
+    co_await sleep_for(context.scheduler, 0s);
+  }
 }
 
-StoreScan scan_all_keys(PgContext& context, PoolId pool, std::span<const uint32_t> pg_indexes,
-                        const KeyRange& range) {
-  StoreScan scan{.batch = scan_keys(context, pool, pg_indexes, range, ScanMode::AllKeys, SIZE_MAX)};
+Task<StoreScan> scan_all_keys(PgContext& context, ScanStoreRequest request) {
+  const std::vector<uint32_t> pg_indexes = get_pg_indexes(request.views);
+  const KeyScanRequest step{.pool = request.pool,
+                            .range = {request.range.prefix, request.range.start_key},
+                            .includes_tombstones = true,
+                            .pg_indexes = pg_indexes};
+  StoreScan scan;
+  append_to_batch(co_await context.store.scan_keys(step), scan.batch);
   for (const uint32_t pg_index : pg_indexes) {
-    const ReplicaState& state = context.store.get_replica({pool, pg_index});
+    const ReplicaState& state = context.store.get_replica({request.pool, pg_index});
     scan.claims.push_back({state.claims, state.purge_floor});
   }
-  return scan;
+  co_return scan;
 }
 
 std::vector<uint32_t> get_pg_indexes(std::span<const PgView> views) {

@@ -3,6 +3,7 @@
 // Ordered listing of stored keys.
 
 #include "protocol/client_messages.h"
+#include "protocol/fingerprint_set.h"
 #include "protocol/key_range.h"
 #include "protocol/peer_messages.h"
 
@@ -42,6 +43,10 @@ struct ListRequest {
   std::vector<uint32_t> pg_indexes;
   KeyRange range;
   uint32_t max_entry_count = 0;
+  // If set, the client needs no key from here on, and the node may treat it as the end of `range`.
+  std::optional<std::string> end_key;
+  // These common prefixes count toward `max_entry_count`, but are left out of the result.
+  FingerprintSet known_prefixes;
 
   bool is_valid() const {
     return max_entry_count > 0 &&

@@ -186,6 +186,12 @@ struct CopyReply {
   ActivationId activation;
   Sequence committed = 0;
   Sequence purge_floor = 0;
+  // Further current versions in the range, which are corrupt at the holder. They have no data.
+  std::vector<StoredObject> corrupt_objects;
+
+  bool is_valid() const {
+    return std::ranges::all_of(corrupt_objects, &ObjectInfo::exists, &StoredObject::info);
+  }
 };
 
 // Asks a holder for the newest part of `range`: at least one object, and about `max_bytes`.

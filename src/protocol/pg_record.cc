@@ -9,6 +9,14 @@ const Member* Activation::find_member(StoreId store_id) const {
   return member == members.end() ? nullptr : &*member;
 }
 
+RangeSet truncate_holder_ranges(RangeSet ranges) {
+  std::vector<SequenceRange>& list = ranges.ranges;
+  if (list.size() > kMaxHolderRangeCount) {
+    list.erase(list.begin() + 1, list.end() - (kMaxHolderRangeCount - 1));
+  }
+  return ranges;
+}
+
 const Holder* PgRecord::find_holder(StoreId store_id) const {
   const auto holder = std::ranges::find(holders, store_id, &Holder::store_id);
   return holder == holders.end() ? nullptr : &*holder;

@@ -44,12 +44,18 @@ struct Activation {
   friend bool operator==(const Activation&, const Activation&) = default;
 };
 
+inline constexpr size_t kMaxHolderRangeCount = 32;
+
+// Returns the lowest of `ranges` and the highest ones, at most kMaxHolderRangeCount in all.
+RangeSet truncate_holder_ranges(RangeSet ranges);
+
 // A store that has been a member of a writable activation and has not been released.
 struct Holder {
   NodeId node_id;
   StoreId store_id;
-  // An upper bound: only the store's own claims prove that it holds a range. For a member of the
-  // current writable activation, everything above `start_after` is implied.
+  // What the store has reported, after truncate_holder_ranges(). It may hold more, and only its own
+  // claims prove that it still holds a range. For a member of the current writable activation,
+  // everything above `start_after` is implied.
   RangeSet ranges;
   // The last writable activation with this store as a member and, if it has ended, its end.
   ActivationId last_activation;

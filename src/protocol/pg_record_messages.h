@@ -47,7 +47,8 @@ struct ActivatePgRequest {
 
 // Adds `ranges`, which are durable, to the holder `store_id`. Has no effect unless `activation` is
 // the writable activation and the store is one of its members. Then:
-//   - each holder that is not a member is released if every member holds all its ranges;
+//   - each holder that is not a member is released if every member holds the whole history up to
+//     its `last_activation_end`;
 //   - if only the members remain, the purge floor rises to the end of the longest prefix that is
 //     listed in the `ranges` of each.
 struct UpdateHolderRequest {

@@ -60,7 +60,7 @@ std::unique_ptr<IndexCursor> ChangeBuffer::open_cursor(const std::string& prefix
   for (auto run = runs_.rbegin(); run != runs_.rend(); ++run) {
     sources.push_back(std::make_unique<RowCursor<Run>>(*run, prefix));
   }
-  return std::make_unique<MergingCursor>(std::move(sources), MergingCursor::ErasedKeys::Include);
+  return std::make_unique<MergingCursor>(std::move(sources));
 }
 
 }  // namespace reckon

@@ -15,11 +15,16 @@ class IndexCursor {
   // Moves to the first key that is not less than `key`. Must precede the other calls.
   virtual void seek_key(std::string_view key) = 0;
   virtual bool has_row() const = 0;
+  // Returns whether has_row() is false only because the next row is not in memory.
+  virtual bool needs_prefetch() const { return false; }
   // These require has_row().
   virtual void advance_key() = 0;
   virtual std::string_view get_key() const = 0;
+  // Empty for an erased key. A cursor may stop at those, so that each call is short.
   virtual std::string_view get_value() const = 0;
 };
+
+enum class CursorMode : uint8_t { NonBlocking, Blocking };
 
 // An ordered map from byte strings to non-empty byte strings. Changes stay in memory until a
 // checkpoint, and a reopened index has the contents of a checkpoint. A failed read stops the
@@ -38,8 +43,12 @@ class Index {
   virtual bool is_value_cached(std::string_view key) = 0;
   // Calls `on_ready`, possibly inside this call, when find_value() will not wait for the disk.
   virtual void prefetch_value(std::string_view key, Callback<> on_ready) = 0;
+  // As above, for many keys that `on_ready` changes and that are not expected to be read soon.
+  virtual void prefetch_batch(std::vector<std::string> keys, Callback<> on_ready) = 0;
   // Returns a cursor over the keys that start with `prefix`.
-  virtual std::unique_ptr<IndexCursor> open_cursor(std::string prefix) = 0;
+  virtual std::unique_ptr<IndexCursor> open_cursor(std::string prefix, CursorMode mode) = 0;
+  // Loads the first rows that a cursor over `prefix` reads from `key` on, after needs_prefetch().
+  virtual void prefetch_rows(std::string prefix, std::string key, Callback<> on_ready) = 0;
   // Returns the error of the first failed read.
   virtual Result<void> get_status() const = 0;
 

@@ -5,6 +5,8 @@
 #include <concepts>
 #include <string_view>
 
+#include "common/ids.h"
+
 namespace reckon {
 
 // The first byte of an index key. docs/formats.md lists the rows of each table.
@@ -47,5 +49,9 @@ class IndexKey {
 
   boost::container::small_vector<char, 128> bytes_;
 };
+
+inline IndexKey make_object_row_key(PoolId pool, std::string_view key) {
+  return IndexKey(IndexTable::Objects, pool.value, key);
+}
 
 }  // namespace reckon

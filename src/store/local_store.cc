@@ -24,8 +24,9 @@ class LocalStore final : public Store {
         log_(scheduler, *state_, log_end),
         logged_request_floor_(replicas_.get_request_floor()),
         reader_(*state_, log_),
+        key_scanner_(scheduler, state_->scanner, objects_),
         checkpointer_(scheduler, *state_, log_),
-        scrubber_(scheduler, *state_, reader_, checkpointer_),
+        scrubber_(scheduler, *state_, reader_, key_scanner_, checkpointer_),
         compactor_(scheduler, *state_, log_, checkpointer_, scrubber_),
         row_remover_(scheduler, [this] { return remove_obsolete_rows(); }) {
     schedule_maintenance();
@@ -117,6 +118,15 @@ class LocalStore final : public Store {
     }
   }
 
+  void insert_placeholder(PgId pg, std::string key, ObjectInfo info) override {
+    RECKON_ASSERT(info.is_valid() && info.exists());
+    if (find_object(pg, key).sequence < info.sequence) {
+      write_change(log_record::InsertPlaceholder{pg, std::move(key), std::move(info)});
+    }
+  }
+
+  RangeSet list_placeholders(PgId pg) const override { return objects_.list_placeholders(pg); }
+
   void add_claim(PgId pg, SequenceRange range) override {
     if (!get_replica(pg).claims.contains(range)) write_change(log_record::AddClaim{pg, range});
   }
@@ -155,6 +165,11 @@ class LocalStore final : public Store {
     objects_.prefetch_row(pg, key, std::move(on_ready));
   }
 
+  void prefetch_copies(PgId pg, std::span<const StoredObject> copies,
+                       Callback<> on_ready) override {
+    objects_.prefetch_rows(pg, copies, std::move(on_ready));
+  }
+
   ObjectInfo find_object(PgId pg, std::string_view key) override {
     auto row = objects_.find_row(pg, key);
     return row ? std::move(row->info) : ObjectInfo();
@@ -165,13 +180,12 @@ class LocalStore final : public Store {
     reader_.read_object(pg, key, range, std::move(on_done));
   }
 
-  std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range,
-                                              size_t max_count) override {
-    return objects_.list_by_sequence(pg, range, max_count);
+  Task<KeyScan> scan_keys(KeyScanRequest request) override {
+    return key_scanner_.scan_keys(std::move(request));
   }
 
-  std::unique_ptr<KeyCursor> open_cursor(PoolId pool) override {
-    return objects_.open_cursor(pool);
+  Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count) override {
+    return objects_.scan_sequences(pg, range, max_count);
   }
 
   std::vector<IndexedObject> list_corrupt_objects(size_t max_count) override {
@@ -212,11 +226,12 @@ class LocalStore final : public Store {
   void schedule_maintenance() {
     checkpointer_.check_interval();
     compactor_.request_check();
+    key_scanner_.start_requested_scans();
     if (objects_.has_obsolete_rows()) row_remover_.request_run();
   }
 
   Task<void> remove_obsolete_rows() {
-    objects_.remove_obsolete_rows(kRemovedKeysPerStep);
+    co_await objects_.remove_obsolete_rows(kRemovedKeysPerStep);
     schedule_maintenance();
     co_await sleep_for(scheduler_, kRemovalInterval);
   }
@@ -228,6 +243,7 @@ class LocalStore final : public Store {
   SegmentLog log_;
   ClusterTime logged_request_floor_;
   ObjectReader reader_;
+  KeyScanner key_scanner_;
   Checkpointer checkpointer_;
   Scrubber scrubber_;
   Compactor compactor_;

@@ -123,6 +123,12 @@ struct BatchSummary {
   Bytes changes;
 };
 
+struct InsertPlaceholder {
+  PgId pg;
+  std::string key;
+  ObjectInfo info;
+};
+
 }  // namespace log_record
 
 // The order of the alternatives is part of the disk format.
@@ -131,7 +137,8 @@ using LogRecord =
                  log_record::DiscardPending, log_record::StageEntry, log_record::AddStage,
                  log_record::InstallStage, log_record::RemoveStages, log_record::InsertCopy,
                  log_record::AddClaim, log_record::RaisePurgeFloor, log_record::AddRequests,
-                 log_record::DropPg, log_record::RaiseRequestFloor, log_record::BatchSummary>;
+                 log_record::DropPg, log_record::RaiseRequestFloor, log_record::BatchSummary,
+                 log_record::InsertPlaceholder>;
 
 struct LocatedRecord {
   LogRecord record;

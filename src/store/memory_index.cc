@@ -70,7 +70,15 @@ class MemoryIndex final : public Index {
   bool is_value_cached(std::string_view /*key*/) override { return true; }
   void prefetch_value(std::string_view /*key*/, Callback<> on_ready) override { on_ready(); }
 
-  std::unique_ptr<IndexCursor> open_cursor(std::string prefix) override {
+  void prefetch_batch(std::vector<std::string> /*keys*/, Callback<> on_ready) override {
+    on_ready();
+  }
+
+  void prefetch_rows(std::string /*prefix*/, std::string /*key*/, Callback<> on_ready) override {
+    on_ready();
+  }
+
+  std::unique_ptr<IndexCursor> open_cursor(std::string prefix, CursorMode /*mode*/) override {
     return std::make_unique<RowCursor<Rows>>(rows_, std::move(prefix));
   }
 

@@ -7,16 +7,15 @@
 
 namespace reckon {
 
-// Merges cursors. For each key the earliest source wins. An empty value marks an erased key.
+// Merges cursors. For each key the earliest source wins.
 class MergingCursor final : public IndexCursor {
  public:
-  enum class ErasedKeys : uint8_t { Include, Skip };
-
-  MergingCursor(std::vector<std::unique_ptr<IndexCursor>> sources, ErasedKeys erased_keys)
-      : sources_(std::move(sources)), erased_keys_(erased_keys) {}
+  explicit MergingCursor(std::vector<std::unique_ptr<IndexCursor>> sources)
+      : sources_(std::move(sources)) {}
 
   void seek_key(std::string_view key) override;
-  bool has_row() const override { return !heap_.empty(); }
+  bool has_row() const override { return !heap_.empty() && !needs_prefetch_; }
+  bool needs_prefetch() const override { return needs_prefetch_; }
   void advance_key() override;
   std::string_view get_key() const override { return heap_.top().first; }
   std::string_view get_value() const override { return sources_[heap_.top().second]->get_value(); }
@@ -26,13 +25,12 @@ class MergingCursor final : public IndexCursor {
   using HeapItem = std::pair<std::string_view, size_t>;
 
   void push_source(size_t index);
-  void skip_current_key();
-  void skip_erased_keys();
+  size_t pop_source();
 
   std::vector<std::unique_ptr<IndexCursor>> sources_;
-  ErasedKeys erased_keys_;
   std::priority_queue<HeapItem, std::vector<HeapItem>, std::greater<>> heap_;
   std::string skipped_key_;
+  bool needs_prefetch_ = false;
 };
 
 }  // namespace reckon

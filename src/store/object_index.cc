@@ -13,10 +13,6 @@ namespace {
 // Further corrupt keys displace earlier ones, which the next scrub finds again.
 constexpr size_t kMaxCorruptKeyCount = 65536;
 
-IndexKey make_object_row_key(PoolId pool, std::string_view key) {
-  return IndexKey(IndexTable::Objects, pool.value, key);
-}
-
 // Sorts by descending sequence number.
 IndexKey make_sequence_row_key(Generation generation, Sequence sequence) {
   return IndexKey(IndexTable::Sequences, generation, ~sequence);
@@ -26,64 +22,13 @@ IndexKey make_tombstone_row_key(Generation generation, Sequence sequence) {
   return IndexKey(IndexTable::Tombstones, generation, sequence);
 }
 
-ObjectRow decode_row(std::string_view value) {
+}  // namespace
+
+ObjectRow decode_object_row(std::string_view value) {
   auto row = decode<ObjectRow>(value);
   RECKON_ASSERT(row, "the index returned a row that the store did not write");
   return std::move(*row);
 }
-
-// Returns the values of the next `max_count` rows of `cursor` with keys up to `last_key`.
-std::vector<std::string> read_values(IndexCursor& cursor, std::string_view last_key,
-                                     size_t max_count) {
-  std::vector<std::string> values;
-  while (values.size() < max_count && cursor.has_row() && cursor.get_key() <= last_key) {
-    values.emplace_back(cursor.get_value());
-    cursor.advance_key();
-  }
-  return values;
-}
-
-class PoolCursor final : public KeyCursor {
- public:
-  PoolCursor(Index& index, const ObjectIndex& objects, PoolId pool)
-      : objects_(objects),
-        pool_(pool),
-        prefix_(make_object_row_key(pool, "")),
-        rows_(index.open_cursor(prefix_)) {}
-
-  void seek_key(std::string_view key) override {
-    rows_->seek_key(make_object_row_key(pool_, key));
-    load_visible_row();
-  }
-
-  void advance_key() override {
-    if (!object_) return;
-    rows_->advance_key();
-    load_visible_row();
-  }
-
-  const IndexedObject* get_object() const override { return object_ ? &*object_ : nullptr; }
-
- private:
-  void load_visible_row() {
-    for (object_.reset(); rows_->has_row(); rows_->advance_key()) {
-      ObjectRow row = decode_row(rows_->get_value());
-      if (!objects_.is_visible(pool_, row)) continue;
-      object_ = {{pool_, row.pg_index},
-                 std::string(rows_->get_key().substr(prefix_.size())),
-                 std::move(row.info)};
-      return;
-    }
-  }
-
-  const ObjectIndex& objects_;
-  PoolId pool_;
-  std::string prefix_;
-  std::unique_ptr<IndexCursor> rows_;
-  std::optional<IndexedObject> object_;
-};
-
-}  // namespace
 
 bool ObjectIndex::is_row_cached(PgId pg, std::string_view key) {
   return index_.is_value_cached(make_object_row_key(pg.pool, key));
@@ -93,10 +38,20 @@ void ObjectIndex::prefetch_row(PgId pg, std::string_view key, Callback<> on_read
   index_.prefetch_value(make_object_row_key(pg.pool, key), std::move(on_ready));
 }
 
+void ObjectIndex::prefetch_rows(PgId pg, std::span<const StoredObject> objects,
+                                Callback<> on_ready) {
+  std::vector<std::string> row_keys;
+  row_keys.reserve(objects.size());
+  for (const StoredObject& object : objects) {
+    row_keys.emplace_back(make_object_row_key(pg.pool, object.key));
+  }
+  index_.prefetch_batch(std::move(row_keys), std::move(on_ready));
+}
+
 std::optional<ObjectRow> ObjectIndex::find_any_row(PoolId pool, std::string_view key) {
   const std::string_view value = index_.find_value(make_object_row_key(pool, key));
   if (value.empty()) return std::nullopt;
-  return decode_row(value);
+  return decode_object_row(value);
 }
 
 std::optional<ObjectRow> ObjectIndex::find_row(PgId pg, std::string_view key) {
@@ -110,23 +65,25 @@ bool ObjectIndex::is_visible(PoolId pool, const ObjectRow& row) const {
   return position != state_.pgs.end() && position->second.generation == row.generation;
 }
 
-std::vector<IndexedObject> ObjectIndex::list_by_sequence(PgId pg, SequenceRange range,
-                                                         size_t max_count) {
-  const auto position = state_.pgs.find(pg);
-  if (position == state_.pgs.end() || range.is_empty()) return {};
-  const Generation generation = position->second.generation;
-  const auto cursor = index_.open_cursor(std::string(IndexKey(IndexTable::Sequences, generation)));
-  cursor->seek_key(make_sequence_row_key(generation, range.through));
-  std::vector<IndexedObject> objects;
-  for (std::string& key :
-       read_values(*cursor, make_sequence_row_key(generation, range.after + 1), max_count)) {
-    if (auto row = find_row(pg, key)) objects.push_back({pg, std::move(key), std::move(row->info)});
+Task<SequenceScan> ObjectIndex::scan_sequences(PgId pg, SequenceRange range, size_t max_count) {
+  const Generation generation = get_generation(pg);
+  if (generation == 0 || range.is_empty()) co_return {.remainder = {range.after, range.after}};
+  ReferenceScan references = co_await scanner_.scan_references(
+      {IndexTable::Sequences, pg.pool, generation, ~range.through, ~(range.after + 1)}, max_count);
+  SequenceScan scan{.remainder = range};
+  if (get_generation(pg) != generation) co_return scan;
+  scan.remainder.through = references.next_number ? ~*references.next_number : range.after;
+  for (std::string& key : references.keys) {
+    if (auto row = find_row(pg, key)) {
+      scan.objects.push_back({pg, std::move(key), std::move(row->info)});
+    }
   }
-  return objects;
+  co_return scan;
 }
 
-std::unique_ptr<KeyCursor> ObjectIndex::open_cursor(PoolId pool) {
-  return std::make_unique<PoolCursor>(index_, *this, pool);
+Generation ObjectIndex::get_generation(PgId pg) const {
+  const auto position = state_.pgs.find(pg);
+  return position == state_.pgs.end() ? 0 : position->second.generation;
 }
 
 IndexedPg& ObjectIndex::get_or_create_pg(PgId pg) {
@@ -138,10 +95,12 @@ IndexedPg& ObjectIndex::get_or_create_pg(PgId pg) {
 void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
                                  const RecordLocation& location) {
   const Sequence sequence = object.info.sequence;
+  bool has_existed = false;
   if (const auto old_row = find_any_row(pg.pool, object.key)) {
     if (is_visible(pg.pool, *old_row)) {
       const ObjectInfo& old_info = old_row->info;
       if (old_info.sequence > sequence) return;
+      has_existed = old_info.exists();
       if (old_info.kind == ObjectKind::Manifest && old_info.sequence < sequence &&
           manifest_listener_) {
         manifest_listener_(pg, object.key);
@@ -155,13 +114,19 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
   ObjectRow row{pg.index, pg_state.generation, object.info};
   if (object.info.exists()) {
     row.location = location;
-    segments_.add_live_bytes(location.position.segment, location.get_size());
+    if (row.is_placeholder()) {
+      pg_state.placeholders.add(SequenceRange{sequence - 1, sequence});
+    } else {
+      segments_.add_live_bytes(location.position.segment, location.get_size());
+    }
     ++pg_state.object_count;
     ++state_.object_count;
+    if (!has_existed) empty_ranges_.record_creation(pg.pool, object.key);
   } else {
     index_.put_value(make_tombstone_row_key(row.generation, sequence), object.key);
     pg_state.lowest_tombstone = std::min(pg_state.lowest_tombstone, sequence);
     schedule_purge(pg, pg_state);
+    empty_ranges_.record_deletion(pg.pool, object.key);
   }
   index_.put_value(make_object_row_key(pg.pool, object.key), encode(row).view());
   index_.put_value(make_sequence_row_key(row.generation, sequence), object.key);
@@ -172,11 +137,16 @@ void ObjectIndex::unlink_row(PoolId pool, const ObjectRow& row) {
   if (!row.info.exists()) {
     return index_.erase_value(make_tombstone_row_key(row.generation, row.info.sequence));
   }
-  segments_.add_live_bytes(row.location.position.segment,
-                           -static_cast<int64_t>(row.location.get_size()));
-  if (is_visible(pool, row)) {
-    --state_.pgs.at(PgId{pool, row.pg_index}).object_count;
-    --state_.object_count;
+  if (!row.is_placeholder()) {
+    segments_.add_live_bytes(row.location.position.segment,
+                             -static_cast<int64_t>(row.location.get_size()));
+  }
+  if (!is_visible(pool, row)) return;
+  IndexedPg& pg_state = state_.pgs.at(PgId{pool, row.pg_index});
+  --pg_state.object_count;
+  --state_.object_count;
+  if (row.is_placeholder()) {
+    pg_state.placeholders.remove(SequenceRange{row.info.sequence - 1, row.info.sequence});
   }
 }
 
@@ -220,41 +190,46 @@ bool ObjectIndex::has_obsolete_rows() const {
   return !state_.dropped_generations.empty() || !state_.purgeable_pgs.empty();
 }
 
-void ObjectIndex::remove_obsolete_rows(size_t max_count) {
-  if (!state_.dropped_generations.empty()) return remove_dropped_rows(max_count);
-  if (!state_.purgeable_pgs.empty()) purge_tombstones(max_count);
+Task<void> ObjectIndex::remove_obsolete_rows(size_t max_count) {
+  if (!state_.dropped_generations.empty()) {
+    co_await remove_dropped_rows(max_count);
+  } else if (!state_.purgeable_pgs.empty()) {
+    co_await purge_tombstones(max_count);
+  }
 }
 
-void ObjectIndex::remove_dropped_rows(size_t max_count) {
+Task<void> ObjectIndex::remove_dropped_rows(size_t max_count) {
   const auto [generation, pool] = *state_.dropped_generations.begin();
-  const std::string prefix(IndexKey(IndexTable::Sequences, generation));
-  const auto cursor = index_.open_cursor(prefix);
-  cursor->seek_key(removal_key_.starts_with(prefix) ? removal_key_ : prefix);
-  const auto keys = read_values(*cursor, make_sequence_row_key(generation, 0), max_count);
-  if (cursor->has_row()) {
-    removal_key_ = cursor->get_key();
+  if (removal_range_.generation != generation) {
+    removal_range_ = {IndexTable::Sequences, pool, generation, 0, UINT64_MAX};
+  }
+  const ReferenceScan scan = co_await scanner_.scan_references(removal_range_, max_count);
+  for (const std::string& key : scan.keys) erase_key(pool, key);
+  if (scan.next_number) {
+    removal_range_.first_number = *scan.next_number;
   } else {
-    state_.dropped_generations.erase(state_.dropped_generations.begin());
+    state_.dropped_generations.erase({generation, pool});
     RECKON_COUNT_EVENT("store_dropped_pg_removed");
   }
-  for (const std::string& key : keys) erase_key(pool, key);
 }
 
-void ObjectIndex::purge_tombstones(size_t max_count) {
+Task<void> ObjectIndex::purge_tombstones(size_t max_count) {
   const PgId pg = *state_.purgeable_pgs.begin();
-  IndexedPg& pg_state = state_.pgs.at(pg);
-  const Generation generation = pg_state.generation;
-  const auto cursor = index_.open_cursor(std::string(IndexKey(IndexTable::Tombstones, generation)));
-  cursor->seek_key(make_tombstone_row_key(generation, pg_state.lowest_tombstone));
-  const auto keys =
-      read_values(*cursor, make_tombstone_row_key(generation, pg_state.purge_floor), max_count);
-  const auto next_row = cursor->has_row() ? find_row(pg, cursor->get_value()) : std::nullopt;
-  pg_state.lowest_tombstone = next_row ? next_row->info.sequence : IndexedPg().lowest_tombstone;
-  if (keys.size() < max_count) state_.purgeable_pgs.erase(pg);
-  for (const std::string& key : keys) {
+  const IndexedPg initial = state_.pgs.at(pg);
+  const ReferenceScan scan =
+      co_await scanner_.scan_references({IndexTable::Tombstones, pg.pool, initial.generation,
+                                         initial.lowest_tombstone, initial.purge_floor},
+                                        max_count);
+  if (get_generation(pg) != initial.generation) co_return;
+  for (const std::string& key : scan.keys) {
     erase_key(pg.pool, key);
     RECKON_COUNT_EVENT("store_tombstone_purged");
   }
+  // A lower tombstone may have been copied during the scan.
+  IndexedPg& pg_state = state_.pgs.at(pg);
+  if (pg_state.lowest_tombstone < initial.lowest_tombstone) co_return;
+  pg_state.lowest_tombstone = scan.next_number.value_or(initial.purge_floor + 1);
+  if (pg_state.lowest_tombstone > pg_state.purge_floor) state_.purgeable_pgs.erase(pg);
 }
 
 void ObjectIndex::mark_corrupt(PgId pg, std::string_view key) {
@@ -277,6 +252,11 @@ std::vector<IndexedObject> ObjectIndex::list_corrupt_objects(size_t max_count) {
     if (auto row = find_row(pg, key)) objects.push_back({pg, key, std::move(row->info)});
   }
   return objects;
+}
+
+RangeSet ObjectIndex::list_placeholders(PgId pg) const {
+  const auto position = state_.pgs.find(pg);
+  return position == state_.pgs.end() ? RangeSet() : position->second.placeholders;
 }
 
 }  // namespace reckon

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "store/empty_range_table.h"
+#include "store/index_scanner.h"
 #include "store/segment_table.h"
 
 namespace reckon {
@@ -14,9 +16,13 @@ struct ObjectRow {
   uint32_t pg_index = 0;
   Generation generation = 0;
   ObjectInfo info;
-  // Empty for a tombstone, which exists only in the index.
+  // Empty for a tombstone or a placeholder, which exist only in the index.
   RecordLocation location;
+
+  bool is_placeholder() const { return info.exists() && location.header_size == 0; }
 };
+
+ObjectRow decode_object_row(std::string_view value);
 
 struct IndexedPg {
   Generation generation = 0;
@@ -24,6 +30,8 @@ struct IndexedPg {
   Sequence purge_floor = 0;
   // The pg has no tombstone below this.
   Sequence lowest_tombstone = std::numeric_limits<Sequence>::max();
+  // See Store::list_placeholders().
+  RangeSet placeholders;
 };
 
 // The current version of each key, by key and by sequence number. Keeps the live bytes of the
@@ -42,20 +50,24 @@ class ObjectIndex {
     uint64_t object_count = 0;
   };
 
-  ObjectIndex(Index& index, SegmentTable& segments) : index_(index), segments_(segments) {}
+  ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments,
+              const StoreOptions& options)
+      : index_(index), scanner_(scanner), segments_(segments), empty_ranges_(options) {}
 
   const State& get_state() const { return state_; }
   void restore_state(State state) { state_ = std::move(state); }
 
   bool is_row_cached(PgId pg, std::string_view key);
   void prefetch_row(PgId pg, std::string_view key, Callback<> on_ready);
+  void prefetch_rows(PgId pg, std::span<const StoredObject> objects, Callback<> on_ready);
   std::optional<ObjectRow> find_row(PgId pg, std::string_view key);
-  std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range, size_t max_count);
-  std::unique_ptr<KeyCursor> open_cursor(PoolId pool);
+  Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count);
+  EmptyRangeTable& get_empty_ranges() { return empty_ranges_; }
   // Returns false if `row`, a row of `pool`, belongs to a pg that has been dropped.
   bool is_visible(PoolId pool, const ObjectRow& row) const;
 
-  // Makes `object` current, unless its key has a higher version.
+  // Makes `object` current, unless its key has a higher version. An empty `location` makes it a
+  // placeholder.
   void insert_version(PgId pg, const StoredObject& object, const RecordLocation& location);
   // Returns whether the current version of `key` is at `location`. Removes an invisible row for
   // `key`, so a false result means that `location` does not count as live.
@@ -67,28 +79,33 @@ class ObjectIndex {
   void set_purge_floor(PgId pg, Sequence floor);
   bool has_obsolete_rows() const;
   // Removes up to `max_count` keys of one pg.
-  void remove_obsolete_rows(size_t max_count);
+  Task<void> remove_obsolete_rows(size_t max_count);
 
   // Marks the current version of `key`, until it is replaced.
   void mark_corrupt(PgId pg, std::string_view key);
   bool is_corrupt(PgId pg, std::string_view key) const;
   std::vector<IndexedObject> list_corrupt_objects(size_t max_count);
+  RangeSet list_placeholders(PgId pg) const;
 
  private:
   IndexedPg& get_or_create_pg(PgId pg);
+  // Returns 0 for a pg without rows.
+  Generation get_generation(PgId pg) const;
   std::optional<ObjectRow> find_any_row(PoolId pool, std::string_view key);
   // Removes everything that `row` contributes, except the row itself.
   void unlink_row(PoolId pool, const ObjectRow& row);
   void erase_key(PoolId pool, std::string_view key);
   void schedule_purge(PgId pg, const IndexedPg& pg_state);
-  void remove_dropped_rows(size_t max_count);
-  void purge_tombstones(size_t max_count);
+  Task<void> remove_dropped_rows(size_t max_count);
+  Task<void> purge_tombstones(size_t max_count);
 
   Index& index_;
+  IndexScanner& scanner_;
   SegmentTable& segments_;
   State state_;
+  EmptyRangeTable empty_ranges_;
   // Where the removal of dropped rows continues, so that it need not skip the erased rows.
-  std::string removal_key_;
+  ReferenceRange removal_range_{};
   Callback<PgId, std::string_view> manifest_listener_;
 };
 

@@ -22,6 +22,12 @@ void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
                                Callback<Result<StoredObject>> on_done) {
   ObjectRow row = state_.objects.find_row(pg, key).value_or(ObjectRow());
   if (!row.info.exists()) return on_done(StoredObject{std::string(key), std::move(row.info)});
+  if (row.is_placeholder()) {
+    state_.objects.mark_corrupt(pg, key);
+    return on_done(make_error(ErrorCode::Corrupt,
+                              "version {} of pg {} was corrupt on the node that it was copied from",
+                              row.info.sequence, pg));
+  }
 
   const RecordLocation& location = row.location;
   range =

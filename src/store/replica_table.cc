@@ -67,6 +67,11 @@ void ReplicaTable::apply_change(Replica& /*replica*/, log_record::InsertCopy& ch
   objects_.insert_version(change.pg, change.object, location);
 }
 
+void ReplicaTable::apply_change(Replica& /*replica*/, const log_record::InsertPlaceholder& change) {
+  objects_.insert_version(change.pg, {change.key, change.info}, RecordLocation());
+  objects_.mark_corrupt(change.pg, change.key);
+}
+
 void ReplicaTable::apply_change(Replica& replica, const log_record::CommitEntries& change) {
   ReplicaState& state = replica.state;
   while (!state.pending.empty() && state.committed < change.through) {

@@ -70,6 +70,7 @@ class ReplicaTable {
                     const RecordLocation& location);
   void apply_change(Replica& replica, log_record::InsertCopy& change,
                     const RecordLocation& location);
+  void apply_change(Replica& replica, const log_record::InsertPlaceholder& change);
   void apply_change(Replica& replica, const log_record::CommitEntries& change);
   void apply_change(Replica& replica, const log_record::DiscardPending& change);
   void apply_change(Replica& replica, const log_record::AddStage& change);

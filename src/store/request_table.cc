@@ -77,8 +77,9 @@ void RequestTable::save_rows(Index& index, PgId pg) {
 
 void RequestTable::load_rows(Index& index, PgId pg) {
   const std::string prefix(IndexKey(IndexTable::Requests, pg.pool.value, pg.index));
-  const auto cursor = index.open_cursor(prefix);
+  const auto cursor = index.open_cursor(prefix, CursorMode::Blocking);
   for (cursor->seek_key(prefix); cursor->has_row(); cursor->advance_key()) {
+    if (cursor->get_value().empty()) continue;
     const auto rows = decode<std::vector<RequestRow>>(cursor->get_value());
     RECKON_ASSERT(rows && !rows->empty(), "the index returned a row that the store did not write");
     for (const RequestRow& row : *rows) add_row(row);

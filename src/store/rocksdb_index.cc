@@ -1,11 +1,14 @@
 #include "store/rocksdb_index.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "common/result.h"
 #include "common/units.h"
-#include "protocol/key_range.h"
+#include "runtime/background.h"
 #include "store/change_buffer.h"
 #include "store/index_key.h"
 #include "store/merging_cursor.h"
+#include "store/rocksdb_cursor.h"
 #include "store/rocksdb_database.h"
 #include "store/row_cache.h"
 
@@ -13,40 +16,34 @@ namespace reckon {
 namespace {
 
 constexpr size_t kRowCacheBytes = 192 * kMiB;
+// About eight blocks.
+constexpr size_t kPrefetchedRowCount = 512;
 
-class DatabaseCursor final : public IndexCursor {
- public:
-  DatabaseCursor(rocksdb::DB& database, std::string_view prefix,
-                 Callback<const rocksdb::Status&> check_status)
-      : end_key_(get_prefix_end(prefix)),
-        upper_bound_(end_key_),
-        check_status_(std::move(check_status)) {
-    rocksdb::ReadOptions options;
-    options.iterate_upper_bound = &upper_bound_;
-    iterator_.reset(database.NewIterator(options));
+rocksdb::Status load_into_block_cache(rocksdb::DB& database, std::string_view prefix,
+                                      std::string_view key) {
+  rocksdb::Status status;
+  RocksDbCursor cursor(database, prefix, CursorMode::Blocking,
+                       [&](const rocksdb::Status& error) { status = error; });
+  cursor.seek_key(key);
+  for (size_t count = 0; count < kPrefetchedRowCount && cursor.has_row(); ++count) {
+    cursor.advance_key();
   }
+  return status;
+}
 
-  void seek_key(std::string_view key) override {
-    iterator_->Seek(key);
-    if (!has_row()) check_status_(iterator_->status());
+using KeySet = absl::flat_hash_set<std::string>;
+
+// Also fills the block cache. An error recurs in find_value(), which reports it.
+KeySet find_absent_keys(rocksdb::DB* database, std::vector<std::string> keys) {
+  KeySet absent_keys(keys.size());
+  std::string value;
+  for (std::string& key : keys) {
+    if (database == nullptr || database->Get({}, key, &value).IsNotFound()) {
+      absent_keys.insert(std::move(key));
+    }
   }
-
-  bool has_row() const override { return iterator_->Valid(); }
-
-  void advance_key() override {
-    iterator_->Next();
-    if (!has_row()) check_status_(iterator_->status());
-  }
-
-  std::string_view get_key() const override { return iterator_->key().ToStringView(); }
-  std::string_view get_value() const override { return iterator_->value().ToStringView(); }
-
- private:
-  std::string end_key_;
-  rocksdb::Slice upper_bound_;
-  Callback<const rocksdb::Status&> check_status_;
-  std::unique_ptr<rocksdb::Iterator> iterator_;
-};
+  return absent_keys;
+}
 
 // Changes collect in a buffer of this class instead of a RocksDB memtable. The loop therefore never
 // meets a write stall, and the database never holds a change whose log record is not durable.
@@ -76,23 +73,52 @@ class RocksDbIndex final : public Index {
         guard_.bind(std::move(on_ready)));
   }
 
-  std::unique_ptr<IndexCursor> open_cursor(std::string prefix) override {
+  void prefetch_batch(std::vector<std::string> keys, Callback<> on_ready) override {
+    compute_in_background(
+        scheduler_,
+        [owner = database_, handle = handle_, keys = std::move(keys)]() mutable {
+          return find_absent_keys(handle, std::move(keys));
+        },
+        guard_.bind([this, checkpoint_count = checkpoint_count_,
+                     on_ready = std::move(on_ready)](KeySet absent_keys) mutable {
+          if (checkpoint_count == checkpoint_count_) absent_batch_keys_ = std::move(absent_keys);
+          on_ready();
+          absent_batch_keys_.clear();
+        }));
+  }
+
+  std::unique_ptr<IndexCursor> open_cursor(std::string prefix, CursorMode mode) override {
     std::vector<std::unique_ptr<IndexCursor>> sources;
     changes_->sort_last_run();
     sources.push_back(changes_->open_cursor(prefix));
     if (checkpoint_changes_) sources.push_back(checkpoint_changes_->open_cursor(prefix));
     if (handle_ != nullptr) {
-      sources.push_back(std::make_unique<DatabaseCursor>(
-          *handle_, prefix, [this](const rocksdb::Status& status) { check_status(status); }));
+      sources.push_back(std::make_unique<RocksDbCursor>(
+          *handle_, prefix, mode, [this](const rocksdb::Status& status) { check_status(status); }));
     }
-    return std::make_unique<MergingCursor>(std::move(sources), MergingCursor::ErasedKeys::Skip);
+    return std::make_unique<MergingCursor>(std::move(sources));
+  }
+
+  void prefetch_rows(std::string prefix, std::string key, Callback<> on_ready) override {
+    compute_in_background(
+        scheduler_,
+        [owner = database_, handle = handle_, prefix = std::move(prefix), key = std::move(key)] {
+          return load_into_block_cache(*handle, prefix, key);
+        },
+        guard_.bind([this, on_ready = std::move(on_ready)](const rocksdb::Status& status) mutable {
+          check_status(status);
+          if (status.ok()) on_ready();
+        }));
   }
 
   Result<void> get_status() const override { return status_; }
 
   void put_value(std::string_view key, std::string_view value) override {
     changes_->add_change(key, value);
-    if (supports_lookup(key)) cache_.put_value(HashedKey::from_text(key), value);
+    if (!supports_lookup(key)) return;
+    const HashedKey hashed_key = HashedKey::from_text(key);
+    if (is_absent_batch_key(key) && !cache_.find_value(hashed_key)) return;
+    cache_.put_value(hashed_key, value);
   }
 
   uint64_t get_change_count() const override { return changes_->get_change_count(); }
@@ -109,6 +135,7 @@ class RocksDbIndex final : public Index {
     handle_ = database_->get_handle();
     disk_bytes_ = database_->get_disk_bytes();
     checkpoint_changes_.reset();
+    ++checkpoint_count_;
   }
 
   BlockingWork begin_scrub() override {
@@ -120,12 +147,18 @@ class RocksDbIndex final : public Index {
   uint64_t get_disk_bytes() const override { return disk_bytes_; }
 
  private:
+  bool is_absent_batch_key(std::string_view key) const {
+    return !absent_batch_keys_.empty() &&
+           absent_batch_keys_.contains(absl::string_view(key.data(), key.size()));
+  }
+
   // Returns nothing if `tier` does not have the answer or the read fails.
   std::optional<std::string_view> load_value(std::string_view key_text, rocksdb::ReadTier tier) {
     const HashedKey key = HashedKey::from_text(key_text);
     if (const auto cached = cache_.find_value(key)) return cached;
     auto changed = changes_->find_value(key);
     if (!changed && checkpoint_changes_) changed = checkpoint_changes_->find_value(key);
+    if (!changed && is_absent_batch_key(key_text)) return "";
     if (changed || handle_ == nullptr) return cache_.put_value(key, changed.value_or(""));
 
     rocksdb::ReadOptions options;
@@ -153,6 +186,10 @@ class RocksDbIndex final : public Index {
   std::shared_ptr<ChangeBuffer> changes_ = std::make_shared<ChangeBuffer>();
   std::shared_ptr<const ChangeBuffer> checkpoint_changes_;
   RowCache cache_{kRowCacheBytes};
+  uint64_t checkpoint_count_ = 0;
+  // During the callback of prefetch_batch(), its keys that the database lacks. They do not enter
+  // `cache_`, where they would cost time and displace the rows that clients read.
+  KeySet absent_batch_keys_;
   Result<void> status_;
   LifetimeGuard guard_;
 };

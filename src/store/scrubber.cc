@@ -14,10 +14,11 @@ constexpr size_t kObjectsPerStep = 16;
 }  // namespace
 
 Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader,
-                   Checkpointer& checkpointer)
+                   KeyScanner& key_scanner, Checkpointer& checkpointer)
     : scheduler_(scheduler),
       state_(state),
       reader_(reader),
+      key_scanner_(key_scanner),
       checkpointer_(checkpointer),
       timer_(scheduler),
       task_(scheduler, [this] { return run_scrub(); }) {
@@ -45,7 +46,9 @@ Task<void> Scrubber::run_scrub() {
 }
 
 Task<void> Scrubber::scrub_objects() {
-  for (auto objects = take_next_objects(); !objects.empty(); objects = take_next_objects()) {
+  while (true) {
+    const std::vector<IndexedObject> objects = co_await take_next_objects();
+    if (objects.empty()) co_return;
     uint64_t byte_count = 0;
     for (const IndexedObject& object : objects) {
       const Future<Result<StoredObject>> read;
@@ -72,25 +75,20 @@ Task<void> Scrubber::scrub_other_files() {
   }
 }
 
-std::vector<IndexedObject> Scrubber::take_next_objects() {
+Task<std::vector<IndexedObject>> Scrubber::take_next_objects() {
   ScrubProgress& progress = state_.scrub;
   const auto& pgs = state_.objects.get_state().pgs;
-  std::vector<IndexedObject> objects;
-  while (objects.empty()) {
+  while (true) {
     const auto next_pg = pgs.lower_bound(PgId{progress.pool, 0});
-    if (next_pg == pgs.end()) break;
+    if (next_pg == pgs.end()) co_return {};
     const PoolId pool = next_pg->first.pool;
-    const auto cursor = state_.objects.open_cursor(pool);
-    cursor->seek_key(pool == progress.pool ? progress.key : "");
-    for (; cursor->get_object() != nullptr && objects.size() < kObjectsPerStep;
-         cursor->advance_key()) {
-      objects.push_back(*cursor->get_object());
-    }
-    const IndexedObject* const next_object = cursor->get_object();
-    progress.pool = next_object != nullptr ? pool : PoolId{pool.value + 1};
-    progress.key = next_object != nullptr ? next_object->key : "";
+    const KeyRange range{.start_key = pool == progress.pool ? progress.key : ""};
+    KeyScan scan = co_await key_scanner_.scan_keys({pool, range, kObjectsPerStep});
+    progress.pool = scan.next_key ? pool : PoolId{pool.value + 1};
+    progress.key = scan.next_key.value_or("");
+    if (!scan.objects.empty()) co_return std::move(scan.objects);
+    co_await sleep_for(scheduler_, kDelayPerObject * kObjectsPerStep);
   }
-  return objects;
 }
 
 }  // namespace reckon

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/checkpoint.h"
+#include "store/key_scanner.h"
 #include "store/object_reader.h"
 
 namespace reckon {
@@ -9,7 +10,7 @@ namespace reckon {
 // is found while other holders still have intact copies. Checkpoints save its progress.
 class Scrubber {
  public:
-  Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader,
+  Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader, KeyScanner& key_scanner,
            Checkpointer& checkpointer);
 
   void request_scrub() { task_.request_run(); }
@@ -21,11 +22,12 @@ class Scrubber {
   Task<void> scrub_objects();
   Task<void> scrub_other_files();
   // Returns the next keys and advances the progress past them. Empty at the end of the store.
-  std::vector<IndexedObject> take_next_objects();
+  Task<std::vector<IndexedObject>> take_next_objects();
 
   Scheduler& scheduler_;
   StoreState& state_;
   ObjectReader& reader_;
+  KeyScanner& key_scanner_;
   Checkpointer& checkpointer_;
   Timer timer_;
   OnDemandTask task_;

@@ -39,6 +39,9 @@ SegmentLog::SegmentLog(Scheduler& scheduler, StoreState& state, const LogEnd& en
 RecordLocation SegmentLog::append_record(LogRecord& record) {
   const RecordLocation location = buffer_record(record);
   changes_.push_back({record, location});
+  // Recovery copies are unlikely to be read soon.
+  if (std::holds_alternative<log_record::InsertCopy>(record)) copied_bytes_ += location.data_size;
+  bypasses_cache_ |= copied_bytes_ >= options_.direct_write_bytes;
   end_batch_if_full();
   return location;
 }
@@ -57,7 +60,7 @@ RecordLocation SegmentLog::buffer_record(LogRecord& record) {
 
   ++length_.record_count;
   length_.byte_count += location.get_size();
-  has_large_object_ |= location.data_size >= options_.direct_write_bytes;
+  bypasses_cache_ |= location.data_size >= options_.direct_write_bytes;
   return location;
 }
 
@@ -117,7 +120,7 @@ void SegmentLog::end_segment() {
 void SegmentLog::enqueue_batch(bool must_end_segment) {
   encode_summaries();
   const auto [segment, offset] = buffer_position_;
-  const uint16_t alignment = has_large_object_ ? File::kPageSize : kSectorSize;
+  const uint16_t alignment = bypasses_cache_ ? File::kPageSize : kSectorSize;
   LocatedRecord end{log_record::EndBatch{
       alignment, must_end_segment ||
                      offset + buffer_.size() + alignment >= segments_.reserve_segment(segment)}};
@@ -129,9 +132,10 @@ void SegmentLog::enqueue_batch(bool must_end_segment) {
 
   batches_.push_back(
       {buffer_position_, std::make_shared<Buffer>(std::exchange(buffer_, {})), length_.record_count,
-       std::exchange(has_large_object_, false),
+       std::exchange(bypasses_cache_, false),
        summarize_batch(buffer_position_, end.get_next_position(), std::exchange(changes_, {}))});
   buffer_position_ = end.get_next_position();
+  copied_bytes_ = 0;
 }
 
 void SegmentLog::request_write() {
@@ -202,7 +206,7 @@ Task<void> SegmentLog::write_batch(const Batch& batch) {
   File& file = *segments_.find_file(segment);
   while (true) {
     const Future<Result<void>> write;
-    if (batch.has_large_object) {
+    if (batch.bypasses_cache) {
       file.write_uncached_async(offset, contents, write.get_callback());
     } else {
       file.write_durably_async(offset, contents, write.get_callback());

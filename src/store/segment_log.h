@@ -64,7 +64,7 @@ class SegmentLog {
     std::shared_ptr<Buffer> buffer;
     // The record count of the log after its last record.
     uint64_t record_count = 0;
-    bool has_large_object = false;
+    bool bypasses_cache = false;
     log_record::BatchSummary summary;
   };
 
@@ -97,7 +97,8 @@ class SegmentLog {
   LogPosition buffer_position_;
   Buffer buffer_;
   std::vector<LocatedRecord> changes_;
-  bool has_large_object_ = false;
+  uint64_t copied_bytes_ = 0;
+  bool bypasses_cache_ = false;
   uint64_t average_batch_size_ = 0;
   // Ended and not yet durable, in log order.
   std::deque<Batch> batches_;

@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <map>
+#include <span>
 
+#include "protocol/key_range.h"
 #include "protocol/object.h"
 #include "protocol/pg_record.h"
-#include "runtime/callback.h"
+#include "runtime/task.h"
 
 namespace reckon {
 
@@ -73,17 +75,31 @@ struct StoreStatistics {
   uint64_t corrupt_object_count = 0;
 };
 
-// Iterates over one pool's committed keys, tombstones included, in byte order. Valid only until
-// the store is next changed or control returns to the loop.
-class KeyCursor {
- public:
-  virtual ~KeyCursor() = default;
+// Selects committed keys of one pool.
+struct KeyScanRequest {
+  PoolId pool;
+  // With a delimiter, only the first selected key of each common prefix is returned.
+  KeyRange range;
+  size_t max_object_count = std::numeric_limits<size_t>::max();
+  bool includes_tombstones = false;
+  // Ascending. By default, all pgs.
+  std::optional<std::span<const uint32_t>> pg_indexes;
+  // If set, the range ends before this key.
+  std::optional<std::string> end_key;
+};
 
-  // Moves to the first key that is not less than `key`.
-  virtual void seek_key(std::string_view key) = 0;
-  virtual void advance_key() = 0;
-  // Returns null past the last key.
-  virtual const IndexedObject* get_object() const = 0;
+struct KeyScan {
+  // Ascending.
+  std::vector<IndexedObject> objects;
+  // The scan covered every key below this one. Absent if it reached the end of the range.
+  std::optional<std::string> next_key;
+};
+
+struct SequenceScan {
+  // By descending sequence number.
+  std::vector<IndexedObject> objects;
+  // The part of the range that the scan did not cover.
+  SequenceRange remainder;
 };
 
 // The replicas on one storage node. Not thread-safe.
@@ -136,6 +152,11 @@ class Store {
   // Stores a committed version from another holder. It replaces a lower version of the key, or the
   // same version if that was found corrupt, and is otherwise ignored.
   virtual void insert_copy(PgId pg, StoredObject object) = 0;
+  // Replaces a lower version of `key` with the version `info`, whose data no holder could supply.
+  // It is a corrupt object until insert_copy() or a later version replaces it.
+  virtual void insert_placeholder(PgId pg, std::string key, ObjectInfo info) = 0;
+  // Returns the sequence numbers of the current versions that are placeholders.
+  virtual RangeSet list_placeholders(PgId pg) const = 0;
   virtual void add_claim(PgId pg, SequenceRange range) = 0;
   // Lets the store remove tombstones up to `floor` in the background.
   virtual void raise_purge_floor(PgId pg, Sequence floor) = 0;
@@ -160,15 +181,21 @@ class Store {
   virtual bool is_lookup_cached(PgId pg, std::string_view key) = 0;
   // Calls `on_ready`, possibly inside this call, when find_object() will not wait for the disk.
   virtual void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) = 0;
+  // As above, for the keys of `copies`. It is fastest if `on_ready` passes them to insert_copy().
+  virtual void prefetch_copies(PgId pg, std::span<const StoredObject> copies,
+                               Callback<> on_ready) = 0;
   virtual ObjectInfo find_object(PgId pg, std::string_view key) = 0;
   // Reads the version that is current at the time of the call, verifying its checksums. An absent
   // key gives a tombstone. `on_done` may run inside this call. The only error is Corrupt.
   virtual void read_object(PgId pg, std::string_view key, ByteRange range,
                            Callback<Result<StoredObject>> on_done) = 0;
-  // Returns the first `max_count` current versions in `range`, by descending sequence number.
-  virtual std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range,
-                                                      size_t max_count) = 0;
-  virtual std::unique_ptr<KeyCursor> open_cursor(PoolId pool) = 0;
+
+  // These two scan the start of a range, for a bounded time, and may return fewer objects than
+  // requested, or none. The result describes the store at the time that the task completes.
+
+  virtual Task<KeyScan> scan_keys(KeyScanRequest request) = 0;
+  // Returns the newest current versions in `range`, tombstones included.
+  virtual Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count) = 0;
 
   // Returns up to `max_count` current versions that a read, compaction or scrub found corrupt.
   virtual std::vector<IndexedObject> list_corrupt_objects(size_t max_count) = 0;

@@ -29,9 +29,9 @@ struct StoreOptions {
   // Segments grow with the store, between these sizes. The last record may extend past the size.
   uint64_t min_segment_bytes = 2 * kMiB;
   uint64_t max_segment_bytes = 32 * kGiB;
-  // A write with an object of this size bypasses the page cache. A value of 1 saves about a sixth
-  // of a node's CPU on 4 KiB puts, but then the first read of every object goes to the disk. Lower
-  // it where new objects are rarely read. See journal/disk-io.md.
+  // A write with an object of this size, or this much recovery data, bypasses the page cache. A
+  // value of 1 saves about a sixth of a node's CPU on 4 KiB puts, but then the first read of every
+  // object goes to the disk. Lower it where new objects are rarely read. See journal/disk-io.md.
   uint64_t direct_write_bytes = 256 * kKiB;
   // An idle log writes the summary of its last batch after this time. Until then, corruption of
   // that batch looks like a torn write.
@@ -40,6 +40,12 @@ struct StoreOptions {
   uint64_t checkpoint_interval_bytes = 512 * kMiB;
   // The number of log records and index changes that does the same.
   uint64_t checkpoint_interval_changes = 500'000;
+  // Limits on one step of an index scan, which holds the event loop.
+  size_t max_scan_row_count = 1024;
+  Duration max_scan_duration = 1ms;
+  // See EmptyRangeTable. A listing passes about this many tombstones before it can skip the rest.
+  size_t deletion_sample_interval = 256;
+  size_t max_empty_range_count = 4096;
   // The time from the end of one scrub to the start of the next.
   Duration scrub_interval = 24h * 7;
 };

@@ -23,7 +23,8 @@ struct StoreState {
         codec(identity.checksum_salt),
         index(std::move(opened_index)),
         segments(scheduler, file_system, *index, options),
-        objects(*index, segments),
+        scanner(scheduler, *index, options),
+        objects(*index, scanner, segments, options),
         replicas(*index, objects) {}
 
   FileSystem& file_system;
@@ -32,6 +33,7 @@ struct StoreState {
   const RecordCodec codec;
   const std::unique_ptr<Index> index;
   SegmentTable segments;
+  IndexScanner scanner;
   ObjectIndex objects;
   ReplicaTable replicas;
   ScrubProgress scrub{.completion_time = identity.creation_time};

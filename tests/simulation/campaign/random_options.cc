@@ -43,7 +43,7 @@ void draw_pg_options(SeededRandom& random, PgOptions& options) {
   vary_option(random, options.idle_copy_page_bytes, {kKiB, 8 * kKiB});
   vary_option(random, options.busy_copy_page_bytes, {1, 4 * kKiB});
   vary_option(random, options.max_range_count, {1, 3});
-  vary_option(random, options.max_scan_row_count, {4, 32});
+  vary_option(random, options.max_list_duration, {0ms});
   options.chunk_grace_period = random.draw_element<Duration>({0s, 1s});
   options.upload_scan_interval = 3s;
 }
@@ -52,6 +52,9 @@ void draw_store_options(SeededRandom& random, StoreOptions& options) {
   vary_option(random, options.max_segment_bytes, {8 * kKiB, 64 * kKiB});
   vary_option(random, options.checkpoint_interval_bytes, {4 * kKiB, 32 * kKiB});
   vary_option(random, options.checkpoint_interval_changes, {50, 500});
+  vary_option(random, options.max_scan_row_count, {4, 32});
+  vary_option(random, options.deletion_sample_interval, {1, 3});
+  vary_option(random, options.max_empty_range_count, {1, 4});
   options.scrub_interval = random.draw_element<Duration>({2s, 10s});
 }
 

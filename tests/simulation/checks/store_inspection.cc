@@ -3,7 +3,17 @@
 namespace reckon::simulation {
 
 std::vector<IndexedObject> list_all_objects(Store& store, PgId pg) {
-  return store.list_by_sequence(pg, {0, kUnlimitedCount}, kUnlimitedCount);
+  std::vector<IndexedObject> objects;
+  for (SequenceRange range{0, kUnlimitedCount}; !range.is_empty();) {
+    TaskScope scope;
+    scope.spawn(
+        forward_result(store.scan_sequences(pg, range, kUnlimitedCount), [&](SequenceScan scan) {
+          std::ranges::move(scan.objects, std::back_inserter(objects));
+          range = scan.remainder;
+        }));
+    RECKON_ASSERT(scope.get_task_count() == 0, "a scan of the in-memory index was suspended");
+  }
+  return objects;
 }
 
 StoreCopy::StoreCopy(DiskSnapshot snapshot, const StoreOptions& options) {

@@ -12,6 +12,9 @@ using Listing = std::vector<std::pair<std::string, Version>>;
 
 class ListingTest : public ObjectClusterTest {
  protected:
+  explicit ListingTest(uint32_t node_count = ClusterOptions().node_count)
+      : ObjectClusterTest(/*seed=*/1, node_count) {}
+
   std::string draw_text(size_t min_size, size_t max_size) {
     std::string text(cluster.get_random().draw_integer(min_size, max_size), '\0');
     for (char& byte : text) byte = cluster.get_random().draw_element({'\0', '/', '0', 'a', '\xff'});
@@ -98,6 +101,24 @@ class ListingTest : public ObjectClusterTest {
     }
   }
 
+  void delete_many_keys() {
+    for (int index = 0; index < 8000; ++index) {
+      const std::string key = fmt::format("deleted{}", index);
+      ASSERT_TRUE(put_data(key, ""));
+      ASSERT_TRUE(remove_key(key));
+    }
+    put_key("last");
+  }
+
+  std::shared_ptr<std::vector<size_t>> record_reply_row_counts() {
+    auto row_counts = std::make_shared<std::vector<size_t>>();
+    cluster.get_network().add_frame_observer([row_counts](const SentFrame& sent) {
+      if (sent.frame.kind != FrameKind::Reply || sent.frame.type != ListRequest::kType) return;
+      row_counts->push_back(decode<ListRequest::Reply>(sent.frame.body)->body.batch.entries.size());
+    });
+    return row_counts;
+  }
+
   std::map<std::string, Version> versions;
 };
 
@@ -117,11 +138,7 @@ TEST_F(ListingTest, ShowsALargeObjectButNotItsChunks) {
 
 TEST_F(ListingTest, PageCostsOneRequestPerNodeAndFewExtraRows) {
   for (int index = 0; index < 3000; ++index) put_key(fmt::format("{}/{:04}", index % 3, index));
-  const auto row_counts = std::make_shared<std::vector<size_t>>();
-  cluster.get_network().add_frame_observer([row_counts](const SentFrame& sent) {
-    if (sent.frame.kind != FrameKind::Reply || sent.frame.type != ListRequest::kType) return;
-    row_counts->push_back(decode<ListRequest::Reply>(sent.frame.body)->body.batch.entries.size());
-  });
+  const auto row_counts = record_reply_row_counts();
   for (const char* delimiter : {"", "/"}) {
     row_counts->clear();
     ASSERT_TRUE(
@@ -131,12 +148,18 @@ TEST_F(ListingTest, PageCostsOneRequestPerNodeAndFewExtraRows) {
   }
 }
 
+TEST_F(ListingTest, PageAfterAMassDeletionCostsOneRequestPerNode) {
+  delete_many_keys();
+  cluster.run_for(1s);
+  const auto row_counts = record_reply_row_counts();
+  EXPECT_EQ(list_all_pages({}), compute_expected_listing({}));
+  EXPECT_EQ(row_counts->size(), cluster.get_nodes().size());
+}
+
 TEST_F(ListingTest, ScanOfManyTombstonesMayTakeLongerThanTheTimeout) {
-  for (int index = 0; index < 8000; ++index) {
-    ASSERT_TRUE(put_data(std::to_string(index), ""));
-    ASSERT_TRUE(remove_key(std::to_string(index)));
-  }
-  put_key("last");
+  // A merge of several holders needs every tombstone.
+  restart_nodes_without_recovery();
+  delete_many_keys();
   const MonotonicTime start_time = router.get_context().scheduler.get_time();
   ASSERT_EQ(list_all_pages({}), compute_expected_listing({}));
   const Duration scan_duration = router.get_context().scheduler.get_time() - start_time;
@@ -163,6 +186,24 @@ TEST_F(ListingTest, FailsRatherThanOmitKeysWithoutAReachableHolder) {
   restart_nodes_without_recovery();
   drop_requests({CopyRequest::kType, ScanStoreRequest::kType});
   EXPECT_EQ(get_outcome(cluster.wait_for(list_objects(router, kPool, {}))), "unavailable");
+}
+
+class ManyNodeListingTest : public ListingTest {
+ protected:
+  ManyNodeListingTest() : ListingTest(/*node_count=*/30) {}
+};
+
+TEST_F(ManyNodeListingTest, OnlyAFewNodesReturnEachLargeCommonPrefix) {
+  constexpr size_t kPrefixCount = 100;
+  for (size_t index = 0; index < 80 * kPrefixCount; ++index) {
+    put_key(fmt::format("{:02}/{}", index % kPrefixCount, index));
+  }
+  put_key("50small/key");
+  put_key("70object");
+  const auto row_counts = record_reply_row_counts();
+  const ListOptions options{.delimiter = "/", .limit = kPrefixCount + 2};
+  EXPECT_EQ(list_all_pages(options), compute_expected_listing(options));
+  EXPECT_LE(std::reduce(row_counts->begin(), row_counts->end()), 10 * kPrefixCount);
 }
 
 TEST_F(ListingTest, RefusesInvalidArguments) {

@@ -4,18 +4,21 @@
 
 namespace reckon::simulation {
 
-ObjectClusterTest::ObjectClusterTest(uint64_t seed)
+ObjectClusterTest::ObjectClusterTest(uint64_t seed, uint32_t node_count)
     : cluster(
           seed,
-          [] {
-            ClusterOptions options;
+          [node_count] {
+            ClusterOptions options{.node_count = node_count};
             options.pool.pg_count = 32;
             options.client.chunk_size = kChunkSize;
             options.client.stream_upload_lifetime = kStreamLifetime;
             options.client.multipart_upload_lifetime = kMultipartLifetime;
             options.node.pg.chunk_grace_period = kGracePeriod;
             options.node.pg.upload_scan_interval = kScanInterval;
-            options.node.pg.max_scan_row_count = 128;
+            options.store.max_scan_row_count = 128;
+            options.store.deletion_sample_interval = 16;
+            // Each list request makes one scan.
+            options.node.pg.max_list_duration = 0ms;
             return options;
           }(),
           /*durability_check_fraction=*/0.01) {}

@@ -30,7 +30,7 @@ TEST_F(Corruption, S13HeaderThatIsCorruptOnEveryMemberLosesNoOtherWrite) {
   corrupt_key({a, b, c}, "second");
   start_nodes({a, b, c});
   wait_for_activation({a, b, c});
-  EXPECT_EQ(read_value(a, "second"), "unavailable");
+  EXPECT_EQ(read_value(a, "second"), "corrupt");
   EXPECT_EQ(read_value(a, "third"), "value");
   put_value(a, "second", "replacement");
 }

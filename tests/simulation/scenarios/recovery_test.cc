@@ -89,38 +89,139 @@ TEST_F(Copying, S12HolderIgnoresAReleaseFromBeforeItsLastActivation) {
   EXPECT_EQ(get_replica(c).get_end(), 1);
 }
 
+class CorruptCopy : public Scenario {
+ protected:
+  static constexpr Sequence kCorruptVersion = 3;
+  const std::string value = "the value that is corrupt on a";
+
+  CorruptCopy() {
+    put_value(a, "older", "intact");
+    put_value(a, "key", "replaced");
+    put_value(a, "key", value);
+    put_value(a, "newer", "intact");
+    for (const auto& [name, contents] : a.get_disk().take_snapshot()) {
+      const size_t offset = contents.find(value);
+      if (offset != std::string::npos) a.corrupt_disk(name, offset);
+    }
+  }
+
+  void wait_for_whole_history(const Nodes& nodes) {
+    for (const SimulatedNode& node : nodes) {
+      wait_until([&] { return get_replica(node).claims.get_prefix_end() > kCorruptVersion; });
+    }
+  }
+
+  // Moves the pg to {d, e, f} while the intact copies on `b` and `c` are down.
+  void copy_from_corrupt_holder() {
+    crash_nodes({b, c});
+    wait_for_activation({a, d, e});
+    change_nodes(NodeAction::Drain, {a, b, c});
+    wait_for_activation({d, e, f});
+    wait_for_whole_history({d, e, f});
+    cluster.run_for(30s);
+  }
+};
+
+TEST_F(CorruptCopy, OlderDataIsRecoveredAndTheKeyStaysCorrupt) {
+  copy_from_corrupt_holder();
+  a.crash();
+  wait_until([&] { return !cluster.get_latest_map()->get_liveness(a.get_id()).is_up; });
+  crash_nodes({d, e, f}, CrashMode::PowerLoss);
+  start_nodes({d, e, f});
+  wait_for_activation({d, e, f});
+  for (SimulatedNode& node : Nodes{d, e, f}) {
+    EXPECT_EQ(read_value(node, "older"), "intact");
+    EXPECT_EQ(read_value(node, "key"), "corrupt");
+    EXPECT_EQ(read_value(node, "absent"), "not_found");
+  }
+  EXPECT_EQ(run_mutation(d, make_put_if_absent("key", "new")), "condition_failed");
+}
+
+TEST_F(CorruptCopy, FormerHolderKeepsItsIntactCopyAndRepairsTheMembers) {
+  copy_from_corrupt_holder();
+  b.start();
+  wait_until([&] { return get_record().holders.size() == 3; });
+  for (SimulatedNode& node : Nodes{d, e, f}) EXPECT_EQ(read_value(node, "key"), value);
+}
+
+TEST_F(CorruptCopy, DeletingTheKeyReleasesTheFormerHolders) {
+  copy_from_corrupt_holder();
+  ASSERT_EQ(get_record().holders.size(), 6);
+  ASSERT_EQ(run_mutation(d, make_delete("key")), "applied");
+  wait_until([&] { return get_record().holders.size() == 3; });
+  EXPECT_EQ(read_value(e, "key"), "not_found");
+}
+
+TEST_F(CorruptCopy, MemberWithoutTheRangeReportsCorruption) {
+  holds.hold_messages<CopyRequest>();
+  crash_nodes({b, c});
+  wait_for_activation({a, d, e});
+  EXPECT_EQ(read_value(d, "key"), "corrupt");
+}
+
+TEST_F(CorruptCopy, AnotherHolderSuppliesTheObjectBeforeTheRangeIsClaimed) {
+  holds.hold_messages<CopyRequest>({.destination = &b});
+  holds.hold_messages<CopyRequest>({.destination = &c});
+  change_nodes(NodeAction::Drain, {c});
+  wait_for_activation({a, b, d});
+  wait_for_whole_history({d});
+  EXPECT_TRUE(d.get_store()->list_placeholders(pg).is_empty());
+  EXPECT_EQ(read_value(d, "key"), value);
+}
+
 class RangeLimit : public Scenario {
  protected:
   static constexpr size_t kMaxRangeCount = 3;
+  static constexpr size_t kRoundCount = 100;
 
   RangeLimit()
       : Scenario(
             [](ClusterOptions& options) { options.node.pg.max_range_count = kMaxRangeCount; }) {}
+
+  // Alternates `c` and `d`, with a write in each activation. Returns the most ranges that the
+  // record had for one holder.
+  size_t flap_member(Duration activation_duration) {
+    size_t highest_range_count = 0;
+    for (size_t round = 0; round < kRoundCount; ++round) {
+      put_value(a, fmt::format("c{}", round), "with c");
+      cluster.run_for(activation_duration);
+      c.crash();
+      wait_for_activation({a, b, d});
+      put_value(a, fmt::format("d{}", round), "with d");
+      EXPECT_LE(get_record().holders.size(), 4);
+      for (const Holder& holder : get_record().holders) {
+        highest_range_count = std::max(highest_range_count, holder.ranges.ranges.size());
+      }
+      cluster.run_for(activation_duration);
+      c.start();
+      wait_for_activation({a, b, c});
+    }
+    return highest_range_count;
+  }
 };
 
-TEST_F(RangeLimit, RecordStaysBoundedWhileAMemberFlaps) {
+TEST_F(RangeLimit, SubstituteClosesItsGapsWhileAMemberFlaps) {
   // Neither a release nor a purge floor empties `d`, so it gains one range in each round.
   holds.hold_messages<UpdateHolderRequest>();
   holds.hold_messages<ReadPgRecordRequest>({.source = &d});
-  // The bound assumes that each activation lasts long enough to close one gap.
-  constexpr Duration kActivationDuration = 50ms;
-  size_t highest_range_count = 0;
-  for (size_t round = 0; round < 100; ++round) {
-    put_value(a, "key", "with c");
-    cluster.run_for(kActivationDuration);
-    c.crash();
-    wait_for_activation({a, b, d});
-    put_value(a, "key", "with d");
-    ASSERT_LE(get_record().holders.size(), 4);
-    for (const Holder& holder : get_record().holders) {
-      highest_range_count = std::max(highest_range_count, holder.ranges.ranges.size());
-    }
-    cluster.run_for(kActivationDuration);
-    c.start();
-    wait_for_activation({a, b, c});
-  }
+  const size_t highest_range_count = flap_member(50ms);
   EXPECT_GT(highest_range_count, kMaxRangeCount);
   EXPECT_LE(highest_range_count, 2 * kMaxRangeCount);
+}
+
+TEST_F(RangeLimit, RecordStaysBoundedAndLosesNothingIfNoGapIsClosed) {
+  FrameHold& copies = holds.hold_messages<CopyRequest>();
+  EXPECT_EQ(flap_member(0ms), kMaxHolderRangeCount);
+
+  // Each write now has one copy, and the record lists only a third of them.
+  wipe_nodes({a, b});
+  start_nodes({a, b});
+  copies.stop_holding();
+  wait_for_convergence();
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    EXPECT_EQ(read_value(a, fmt::format("c{}", round)), "with c");
+    EXPECT_EQ(read_value(a, fmt::format("d{}", round)), "with d");
+  }
 }
 
 class Purging : public Scenario {

@@ -36,12 +36,21 @@ class StoreCrashTest : public testing::TestWithParam<uint64_t> {
     return random_.draw_element({CrashMode::Kill, CrashMode::PowerLoss});
   }
 
+  // A scheduled crash can occur while a scan waits for the disk.
+  void check_state_unless_crashed() {
+    try {
+      driver_.check_state();
+    } catch (const std::bad_optional_access&) {
+      EXPECT_FALSE(harness_.machine.is_running());
+    }
+  }
+
   // Returns early if the process crashes.
   void apply_changes() {
     uint64_t count = random_.draw_integer(0, random_.draw_element({3, 100}));
     for (; count > 0 && harness_.machine.is_running(); --count) {
       driver_.apply_random_change();
-      if (random_.draw_bool(0.1)) driver_.check_state();
+      if (random_.draw_bool(0.1)) check_state_unless_crashed();
       if (random_.draw_bool(0.3)) harness_.run_for(random_.draw_log_uniform_duration(10us, 20ms));
     }
   }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/key_range.h"
 #include "simulation/runtime/simulation.h"
 #include "store/memory_index.h"
 #include "store/rocksdb_index.h"
@@ -37,15 +38,26 @@ class IndexTest : public testing::TestWithParam<IndexKind> {
   }
 
   void check_prefix(const std::string& prefix) {
-    const auto cursor = index_->open_cursor(prefix);
-    cursor->seek_key(prefix);
-    for (auto row = expected_.lower_bound(prefix);
-         row != expected_.end() && row->first.starts_with(prefix); ++row, cursor->advance_key()) {
-      ASSERT_TRUE(cursor->has_row());
-      ASSERT_EQ(cursor->get_key(), row->first);
-      ASSERT_EQ(cursor->get_value(), row->second);
+    std::vector<std::pair<const std::string, std::string>> rows;
+    for (std::string key = prefix;;) {
+      auto cursor = index_->open_cursor(prefix, CursorMode::NonBlocking);
+      for (cursor->seek_key(key); cursor->has_row(); cursor->advance_key()) {
+        key = get_key_successor(cursor->get_key());
+        if (!cursor->get_value().empty()) rows.emplace_back(cursor->get_key(), cursor->get_value());
+      }
+      if (!std::exchange(cursor, nullptr)->needs_prefetch()) break;
+      const Future<> prefetch;
+      index_->prefetch_rows(prefix, key, prefetch.get_callback());
+      simulation_.wait_for(prefetch);
+      ++prefetch_count_;
     }
-    ASSERT_FALSE(cursor->has_row());
+    ASSERT_TRUE(std::equal(rows.begin(), rows.end(), expected_.lower_bound(prefix),
+                           expected_.lower_bound(get_prefix_end(prefix))));
+  }
+
+  void write_checkpoint() {
+    ASSERT_TRUE(index_->begin_checkpoint()());
+    index_->finish_checkpoint();
   }
 
   void check_lookups() {
@@ -63,17 +75,18 @@ class IndexTest : public testing::TestWithParam<IndexKind> {
   SimulatedProcess& process_ = simulation_.add_machine("node").start_process();
   std::unique_ptr<Index> index_;
   std::map<std::string, std::string> expected_;
+  size_t prefetch_count_ = 0;
 };
 
 TEST_P(IndexTest, MatchesAnOrderedMapAndReopensAtTheLastCheckpoint) {
   reopen_index();
   for (int round = 0; round < 24; ++round) {
     apply_changes(round % 8 == 0 ? 15'000 : 1000);
-    Index::BlockingWork write_checkpoint = index_->begin_checkpoint();
+    Index::BlockingWork write_files = index_->begin_checkpoint();
     const auto checkpoint_contents = expected_;
     apply_changes(1000);
     check_lookups();
-    ASSERT_TRUE(std::exchange(write_checkpoint, nullptr)());
+    ASSERT_TRUE(std::exchange(write_files, nullptr)());
     index_->finish_checkpoint();
     ASSERT_TRUE(index_->begin_scrub()());
     if (round % 5 == 0) {
@@ -82,6 +95,54 @@ TEST_P(IndexTest, MatchesAnOrderedMapAndReopensAtTheLastCheckpoint) {
     }
     check_lookups();
     check_prefix("o");
+  }
+  EXPECT_EQ(prefetch_count_ > 0, GetParam() == IndexKind::RocksDb);
+}
+
+TEST_P(IndexTest, FindsTheRowsBetweenLongRunsOfErasedKeys) {
+  reopen_index();
+  const auto make_key = [](size_t number) { return fmt::format("o{:06}", number); };
+  constexpr size_t kKeyCount = 50'000;
+  for (size_t number = 0; number < kKeyCount; ++number)
+    index_->put_value(make_key(number), "value");
+  write_checkpoint();
+  // The runs have every length up to about 300.
+  for (size_t number = 0; number < kKeyCount; number += expected_.size()) {
+    expected_[make_key(number)] = "value";
+  }
+  for (size_t number = 0; number < kKeyCount; ++number) {
+    if (!expected_.contains(make_key(number))) index_->erase_value(make_key(number));
+  }
+  check_prefix("o");
+  write_checkpoint();
+  reopen_index();
+  check_prefix("o");
+}
+
+TEST_P(IndexTest, BatchPrefetchReflectsChangesAndCheckpointsWhileItRuns) {
+  reopen_index();
+  for (int round = 0; round < 40; ++round) {
+    std::vector<std::string> keys(200);
+    std::ranges::generate(keys, [&] { return draw_key(); });
+    const auto change_some_keys = [&] {
+      for (const std::string& key : keys) {
+        if (random_.draw_bool()) continue;
+        EXPECT_EQ(index_->find_value(key), expected_.contains(key) ? expected_[key] : "");
+        index_->put_value(key, expected_[key] = std::to_string(random_.draw_bits()));
+      }
+    };
+    // The first batch to complete changes the keys of the other.
+    size_t completed_count = 0;
+    for (int batch = 0; batch < 2; ++batch) {
+      index_->prefetch_batch(keys, [&] {
+        change_some_keys();
+        ++completed_count;
+      });
+    }
+    ASSERT_TRUE(simulation_.run_until([&] { return completed_count > 0; }));
+    if (round % 2 == 1) write_checkpoint();
+    ASSERT_TRUE(simulation_.run_until([&] { return completed_count == 2; }));
+    change_some_keys();
   }
 }
 

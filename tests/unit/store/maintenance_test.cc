@@ -75,7 +75,7 @@ TEST_F(StoreMaintenanceTest, PurgesOnlyTombstonesUpToTheFloor) {
   for (int index = 0; index < 400; ++index) delete_object(std::to_string(index));
   get_store().raise_purge_floor(kTestPg, 400);
   run_for(1s);
-  const auto remaining = get_store().list_by_sequence(kTestPg, {0, 1000}, 1000);
+  const auto remaining = list_by_sequence(kTestPg, {0, 1000}, 1000);
   ASSERT_EQ(remaining.size(), 2);
   EXPECT_EQ(remaining[0].info.sequence, 401);
   EXPECT_TRUE(has_object(object));

@@ -147,12 +147,16 @@ StoreModel ModelDriver::read_model() {
     }
   }
   for (const PoolId pool : {PoolId{1}, PoolId{255}}) {
-    const auto cursor = store.open_cursor(pool);
     std::string previous_key;
-    for (cursor->seek_key(""); const auto* object = cursor->get_object(); cursor->advance_key()) {
-      EXPECT_LT(std::exchange(previous_key, object->key), object->key);
-      model.replicas[object->pg].objects[object->key] = {object->key, object->info};
+    std::vector<std::string> existing_keys;
+    for (const auto& [pg, key, info] :
+         harness_.list_keys({.pool = pool, .includes_tombstones = true})) {
+      EXPECT_LT(std::exchange(previous_key, key), key);
+      model.replicas[pg].objects[key] = {key, info};
+      if (info.exists()) existing_keys.push_back(key);
     }
+    EXPECT_TRUE(
+        std::ranges::equal(harness_.list_keys({pool}), existing_keys, {}, &IndexedObject::key));
   }
   return model;
 }
@@ -175,14 +179,19 @@ void ModelDriver::check_replica(PgId pg, const ModelReplica& replica) {
   }
   const SequenceRange range{random_.draw_integer(0, replica.state.committed / 2),
                             random_.draw_integer(0, replica.state.committed + 5)};
+  const size_t max_count = random_.draw_integer(1, 12);
+  const auto listed = harness_.list_by_sequence(pg, range, max_count);
   std::map<Sequence, std::string, std::greater<>> expected_keys;
   for (const auto& [key, object] : replica.objects) {
-    EXPECT_EQ(store.find_object(pg, key), object.info);
     const Sequence sequence = object.info.sequence;
+    const ObjectInfo stored = store.find_object(pg, key);
+    // The store may have purged a tombstone while a scan waited for the disk.
+    const bool is_purged =
+        !object.info.exists() && sequence <= replica.state.purge_floor && stored == ObjectInfo();
+    EXPECT_TRUE(is_purged || stored == object.info) << key;
+    if (is_purged && std::ranges::count(listed, key, &IndexedObject::key) == 0) continue;
     if (sequence > range.after && sequence <= range.through) expected_keys[sequence] = key;
   }
-  const size_t max_count = random_.draw_integer(1, 12);
-  const auto listed = store.list_by_sequence(pg, range, max_count);
   ASSERT_EQ(listed.size(), std::min(max_count, expected_keys.size()));
   auto expected = expected_keys.begin();
   for (const IndexedObject& object : listed) EXPECT_EQ(object.key, (expected++)->second);

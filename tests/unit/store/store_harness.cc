@@ -42,6 +42,27 @@ StoredObject StoreHarness::commit_object(StoredObject object) {
   return object;
 }
 
+std::vector<IndexedObject> StoreHarness::list_keys(KeyScanRequest request) {
+  std::vector<IndexedObject> objects;
+  while (true) {
+    KeyScan scan = run_task(store_->scan_keys(request));
+    std::ranges::move(scan.objects, std::back_inserter(objects));
+    if (!scan.next_key) return objects;
+    request.range.start_key = *scan.next_key;
+  }
+}
+
+std::vector<IndexedObject> StoreHarness::list_by_sequence(PgId pg, SequenceRange range,
+                                                          size_t max_count) {
+  std::vector<IndexedObject> objects;
+  while (!range.is_empty() && objects.size() < max_count) {
+    SequenceScan scan = run_task(store_->scan_sequences(pg, range, max_count - objects.size()));
+    std::ranges::move(scan.objects, std::back_inserter(objects));
+    range = scan.remainder;
+  }
+  return objects;
+}
+
 StoredObject StoreHarness::put_object(std::string_view name, size_t size) {
   return commit_object(make_test_object(name, store_->get_replica(kTestPg).get_end() + 1, size));
 }

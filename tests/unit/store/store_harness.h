@@ -28,6 +28,20 @@ class StoreHarness {
   void run_for(Duration duration);
   void sync_changes();
   Result<StoredObject> read_object(PgId pg, std::string_view key, ByteRange range = {});
+  // These two repeat a scan until it is complete.
+  std::vector<IndexedObject> list_keys(KeyScanRequest request);
+  std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range, size_t max_count);
+
+  // Throws std::bad_optional_access if `task` does not complete, as when the process crashes.
+  template <typename T>
+  T run_task(Task<T> task) {
+    std::optional<T> result;
+    TaskScope scope;
+    scope.spawn(
+        forward_result(std::move(task), [&](T value) { result.emplace(std::move(value)); }));
+    if (!result) run_until([&] { return result.has_value(); }, 1min);
+    return std::move(result).value();
+  }
 
   // These append and commit one entry in kTestPg.
   StoredObject put_object(std::string_view name, size_t size);
@@ -39,7 +53,8 @@ class StoreHarness {
                        .index_kind = IndexKind::Memory,
                        .min_segment_bytes = 8 * kKiB,
                        .max_segment_bytes = 64 * kKiB,
-                       .checkpoint_interval_bytes = 32 * kKiB};
+                       .checkpoint_interval_bytes = 32 * kKiB,
+                       .deletion_sample_interval = 2};
 
  protected:
   Store* store_ = nullptr;
