@@ -20,6 +20,7 @@ class ReplayTransport final : public Transport {
   void send(ConnectionId, Frame frame) override { call_id_ = frame.call_id; }
   void close(ConnectionId) override {}
   void close_revoked_connections() override {}
+  void close_stalled_connections(const Address&) override {}
 
   void deliver_reply(const Bytes& body) {
     handler_->handle_frame({}, nullptr, {FrameKind::Reply, {}, call_id_, body});

@@ -60,6 +60,8 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--independent", dest="is_independent", action="store_true",
                         help="each node of the rack flaps on its own schedule")
     parser.add_argument("--damping", choices=["on", "off"], default="on", help="flap damping")
+    parser.add_argument("--min-epoch-rate", dest="min_epochs_per_minute", type=int, default=0,
+                        help="epochs a minute; `reckon maintenance` adds those that the flap lacks")
     add_period(parser, default=10)
 
     parser = add_scenario("churn", flap.measure_churn, rate=200, duration_s=60)

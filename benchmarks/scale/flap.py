@@ -2,6 +2,7 @@
 
 import random
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from harness.cluster import Daemon
@@ -33,8 +34,26 @@ def plan_outages(period_s: float, duration_s: float, start_s: float) -> list[tup
     return changes
 
 
+def pad_epoch_rate(load: CheckedLoad, min_epochs_per_minute: int) -> int:
+    """Toggles a map setting whenever the epoch rate is too low, and returns how often it did.
+
+    Nodes that fail together share an epoch, so a whole rack causes only a few in each period.
+    """
+    def read_epoch() -> int:
+        return load.cluster.sum_metrics(load.cluster.monitors[:1])["reckon_monitor_epoch"]
+
+    first_epoch = read_epoch()
+    toggle_count = 0
+    for index in range(min_epochs_per_minute * load.options.duration_s // 60):
+        load.wait_for_offset(60 * index / min_epochs_per_minute)
+        if read_epoch() <= first_epoch + index:
+            load.cluster.run_cli("maintenance", "off" if toggle_count % 2 else "on")
+            toggle_count += 1
+    return toggle_count
+
+
 def flap_groups(cluster: LargeCluster, options: Options, groups: list[list[Daemon]], fault: str,
-                period_s: float) -> Report:
+                period_s: float, min_epochs_per_minute: int = 0) -> Report:
     """Flaps each of `groups` on its own schedule, throughout the measured window."""
     changes = sorted(
         (offset_s, is_active, group)
@@ -45,22 +64,26 @@ def flap_groups(cluster: LargeCluster, options: Options, groups: list[list[Daemo
     load = CheckedLoad(cluster, options)
     load.wait_for_offset(0)
     meter = UsageMeter(cluster)
-    for offset_s, is_active, group in changes:
-        load.wait_for_offset(offset_s)
-        set_fault(cluster, fault, group, is_active)
+    with ThreadPoolExecutor() as executor:
+        padding = executor.submit(pad_epoch_rate, load, min_epochs_per_minute)
+        for offset_s, is_active, group in changes:
+            load.wait_for_offset(offset_s)
+            set_fault(cluster, fault, group, is_active)
     load.wait_for_offset(options.duration_s)
     report = meter.get_report() | load.wait_and_check()
-    return report | {"epochs_per_minute": round(60 * report["epoch_count"] / options.duration_s)}
+    return report | {"epochs_per_minute": round(60 * report["epoch_count"] / options.duration_s),
+                     "padding_epoch_count": padding.result(),
+                     "longest_stall_ms_by_minute": load.list_longest_stalls()}
 
 
 def measure_flap(options: Options, fault: str, is_independent: bool, damping: str,
-                 period_s: float) -> Report:
+                 period_s: float, min_epochs_per_minute: int) -> Report:
     """Latency, map traffic and CPU use while a rack flaps."""
     with start_cluster(options) as cluster:
         cluster.run_cli("damping", damping)
         rack = cluster.faulty_rack
         groups = [[node] for node in rack] if is_independent else [rack]
-        return flap_groups(cluster, options, groups, fault, period_s)
+        return flap_groups(cluster, options, groups, fault, period_s, min_epochs_per_minute)
 
 
 def measure_churn(options: Options, epoch_count: int, period_s: float) -> Report:

@@ -39,7 +39,7 @@ struct ClientContext {
 
   BootstrapCaller bootstrap_caller{messenger};
   RoutingMapCache maps;
-  NodeHealth node_health;
+  NodeHealth node_health{messenger.get_transport()};
   HotKeyDetector hot_keys;
   HedgeDelay hedge_delay{options.hedge_delay, 2 * options.hedge_delay};
   // Separate, so that slow nodes cannot use up the credit for leaving one that has stopped.

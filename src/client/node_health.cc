@@ -19,10 +19,9 @@ void NodeHealth::record_map(const MapPointer& map, MonotonicTime time) {
   const MapPointer previous_map = std::exchange(newest_map_, map);
   if (!previous_map) return;
   for (const NodeInfo& node : map->get_nodes()) {
-    const NodeLiveness liveness = map->get_liveness(node.id);
-    if (liveness.is_up && liveness != previous_map->get_liveness(node.id)) {
-      get_state(node.id).rejoin_end_time = time + kRejoinDuration;
-    }
+    if (!has_come_up(*previous_map, *map, node.id)) continue;
+    get_state(node.id).rejoin_end_time = time + kRejoinDuration;
+    transport_.close_stalled_connections(node.address);
   }
 }
 

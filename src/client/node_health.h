@@ -4,6 +4,7 @@
 
 #include "client/send_window.h"
 #include "map/cluster_map.h"
+#include "runtime/transport.h"
 
 namespace reckon {
 
@@ -16,11 +17,14 @@ class NodeHealth {
   // reading through other members.
   static constexpr Duration kRejoinDuration = 2s;
 
+  explicit NodeHealth(Transport& transport) : transport_(transport) {}
+
   void record_reply(NodeId node, MonotonicTime time);
   // Records that `node` is silent or unreachable. Its next reply clears the mark.
   void mark_suspect(NodeId node, MonotonicTime time);
 
-  // Records which nodes have come up since the newest map that was passed before.
+  // Records which nodes have come up since the newest map that was passed before, and closes the
+  // connections that their outage has stalled.
   void record_map(const MapPointer& map, MonotonicTime time);
 
   bool has_any_replied_since(MonotonicTime time) const { return last_reply_time_ >= time; }
@@ -46,6 +50,7 @@ class NodeHealth {
 
   State& get_state(NodeId node);
 
+  Transport& transport_;
   MonotonicTime last_reply_time_ = MonotonicTime::min();
   MapPointer newest_map_;
   // Indexed by node id.

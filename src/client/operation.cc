@@ -249,7 +249,10 @@ void Operation::ensure_send(MonotonicTime time) {
     last_error_ = {ErrorCode::Overloaded, fmt::format("storage node {} is overloaded", targets[0])};
   }
   if (!was_shed && !are_windows_closed) session_->map_tracker.poll_map();
-  start_timer(schedule_.get_next_delay());
+  // A node holds a request while its pg peers. A further delay could outlast the peering.
+  const bool was_held = !was_shed && !failed_nodes_.empty() &&
+                        time - last_send_time_ >= context.options.failover_retry_delay;
+  start_timer(was_held ? 0s : schedule_.get_next_delay());
 }
 
 std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
@@ -274,6 +277,7 @@ void Operation::send_to_node(NodeId node, MonotonicTime time) {
   }
   send_request(map.find_node(node)->address, time);
   ++unrefused_send_count_;
+  last_send_time_ = time;
   start_timer(std::min(reply_delay_, schedule_.get_deadline() - time));
 }
 

@@ -116,6 +116,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   RetrySchedule schedule_;
   Timer timer_;
 
+  MonotonicTime last_send_time_;
   uint32_t send_count_ = 0;
   uint32_t unrefused_send_count_ = 0;
   absl::InlinedVector<Send, 2> sends_in_flight_;

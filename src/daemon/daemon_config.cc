@@ -61,6 +61,7 @@ void read_node_options(ConfigReader& reader, NodeOptions& options) {
   reader.require("cluster_id");
   reader.read("cluster_id", options.cluster_id.value);
   reader.read("node.read_leases", options.uses_read_leases);
+  reader.read("node.max_idle_peering_delay", options.pg.max_idle_peering_delay);
   reader.read("node.handover_timeout", options.handover_timeout);
   read_positive(reader, "node.disk_stall_timeout", options.disk_stall_timeout);
   read_positive(reader, "node.max_read_count", options.read_limits.max_request_count);

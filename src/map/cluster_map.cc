@@ -49,4 +49,10 @@ MapPointer make_empty_map(ClusterId cluster_id) {
       std::make_shared<const Topology>(std::vector<NodeInfo>{}), LivenessTable{});
 }
 
+bool has_come_up(const ClusterMap& previous_map, const ClusterMap& map, NodeId id) {
+  const NodeLiveness previous = previous_map.get_liveness(id);
+  const NodeLiveness current = map.get_liveness(id);
+  return current.is_up && (!previous.is_up || previous.boot_id != current.boot_id);
+}
+
 }  // namespace reckon

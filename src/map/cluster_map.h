@@ -87,4 +87,7 @@ using MapPointer = std::shared_ptr<const ClusterMap>;
 // Returns the map of epoch 0, which has no monitors, pools or nodes.
 MapPointer make_empty_map(ClusterId cluster_id);
 
+// Returns whether node `id` is up in `map`, and was down or another process in `previous_map`.
+bool has_come_up(const ClusterMap& previous_map, const ClusterMap& map, NodeId id);
+
 }  // namespace reckon

@@ -35,8 +35,12 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
   const auto send_result = [this](const Responder<typename Message::Reply>& responder,
                                   Result<Body> result) {
     if (result) {
-      responder.send_reply(
-          LeaderReply<Body>{context_.replica.get_commit_stamp(), std::move(*result)});
+      LeaderReply<Body> reply{context_.replica.get_commit_stamp(), std::move(*result)};
+      context_.replica.wait_for_full_replication(
+          [responder, reply = std::move(reply)](bool is_fully_replicated) mutable {
+            reply.is_fully_replicated = is_fully_replicated;
+            responder.send_reply(std::move(reply));
+          });
     } else if (result.error().code == ErrorCode::NotLeader) {
       responder.send_reply(LeaderRedirect{context_.get_remote_leader_address()});
     } else {

@@ -26,6 +26,9 @@ Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_
   FileDescriptor socket(
       ::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket.is_open() && set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1) &&
+      // The first six retransmissions do not back off, which shortens the stall after a brief
+      // outage.
+      set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1) &&
       set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, dead_peer_timeout / 1ms) &&
       set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds) &&
       set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds) &&
@@ -109,6 +112,13 @@ Result<void> get_connect_result(const FileDescriptor& socket) {
   Endpoint peer;
   if (::getpeername(socket.get(), peer.get_sockaddr(), &peer.size) == 0) return {};
   return make_socket_error(ETIMEDOUT);
+}
+
+bool is_retransmitting(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_retransmits > 0;
 }
 
 }  // namespace reckon::net

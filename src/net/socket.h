@@ -33,6 +33,8 @@ Result<FileDescriptor> open_listening_socket(const Address& address, Duration de
 Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout);
 // Reports a timeout if the attempt has not ended.
 Result<void> get_connect_result(const FileDescriptor& socket);
+// Returns whether the retransmission timer has expired since the peer last acknowledged data.
+bool is_retransmitting(const FileDescriptor& socket);
 
 tl::unexpected<Error> make_socket_error(int error_number);
 

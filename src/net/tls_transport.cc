@@ -95,6 +95,17 @@ void TlsTransport::close_revoked_connections() {
   }
 }
 
+void TlsTransport::close_stalled_connections(const Address& address) {
+  for (const Channel channel : {Channel::Control, Channel::Data, Channel::Bulk}) {
+    Connection* const connection = connections_.find_outbound(address, channel);
+    if (connection == nullptr) continue;
+    if (connection->connector || net::is_retransmitting(connection->stream.get_socket())) {
+      RECKON_COUNT_EVENT("net_stalled_connection_closed");
+      close_connection(*connection, {ErrorCode::Timeout, "the peer was unreachable"});
+    }
+  }
+}
+
 TransportStatistics TlsTransport::get_statistics() const {
   return {connections_.get_count(), handshake_count_, counters_.received_bytes,
           counters_.sent_bytes};

@@ -32,6 +32,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void send(ConnectionId id, Frame frame) override;
   void close(ConnectionId id) override;
   void close_revoked_connections() override;
+  void close_stalled_connections(const Address& address) override;
 
   TransportStatistics get_statistics() const;
 

@@ -39,6 +39,17 @@ Task<bool> MonitorClient::persist_commit_stamp(CommitStamp stamp) {
   co_return true;
 }
 
+Task<Result<PgRecord>> MonitorClient::activate_pg(MapPointer map, ActivatePgRequest request) {
+  Result<LeaderReply<PgRecord>> reply = co_await get_witnessed_reply(request);
+  RECKON_CO_RETURN_IF_ERROR(reply);
+  const bool has_won = reply->body.get_latest_activation().id == request.activation.id;
+  if (has_won && !reply->is_fully_replicated) {
+    RECKON_COUNT_EVENT("node_activation_witnessed");
+    RECKON_CO_RETURN_IF_ERROR(co_await replicate_commit_stamp(map, request.activation.members));
+  }
+  co_return std::move(reply->body);
+}
+
 Task<Result<void>> MonitorClient::replicate_commit_stamp(MapPointer map,
                                                          std::vector<Member> members) {
   const PersistCommitStampRequest request{witness_.get_state().highest_commit};

@@ -8,8 +8,8 @@
 namespace reckon {
 
 // The node's requests to the monitors, other than heartbeats. It enforces the witness rules: the
-// commit stamp of a reply is durable before the node acts on it, and a reply from a monitor that a
-// cold start has superseded is discarded.
+// commit stamp of a reply is durable, here or on every monitor, before the node acts on it, and a
+// reply from a monitor that a cold start has superseded is discarded.
 class MonitorClient {
  public:
   MonitorClient(const NodeOptions& options, StoreId store_id, Scheduler& scheduler,
@@ -20,18 +20,13 @@ class MonitorClient {
 
   template <typename Request>
   Task<Result<typename Request::Reply>> call_leader(Request request) {
-    auto reply = co_await leader_.call_leader(std::move(request), {options_.leader_timeout});
+    auto reply = co_await get_witnessed_reply(std::move(request));
     RECKON_CO_RETURN_IF_ERROR(reply);
-    if (!co_await persist_commit_stamp(reply->commit_stamp)) {
-      co_return make_error(ErrorCode::Unavailable,
-                           "the monitor leader of generation {} has been superseded",
-                           reply->commit_stamp.ballot.generation);
-    }
     co_return std::move(reply->body);
   }
 
-  // Returns once each of `members` has persisted this node's highest commit stamp.
-  Task<Result<void>> replicate_commit_stamp(MapPointer map, std::vector<Member> members);
+  // As NodeServices::activate_pg(). `map` contains the members.
+  Task<Result<PgRecord>> activate_pg(MapPointer map, ActivatePgRequest request);
 
   // Obtains this process's boot id, retrying until the leader grants or finally refuses it.
   Task<Result<BootId>> register_node();
@@ -41,6 +36,21 @@ class MonitorClient {
   void schedule_witness_reports();
 
  private:
+  template <typename Request>
+  Task<Result<LeaderReply<typename Request::Reply>>> get_witnessed_reply(Request request) {
+    auto reply = co_await leader_.call_leader(std::move(request), {options_.leader_timeout});
+    RECKON_CO_RETURN_IF_ERROR(reply);
+    if (!witness_.admit_stamp(reply->commit_stamp)) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "the monitor leader of generation {} has been superseded",
+                           reply->commit_stamp.ballot.generation);
+    }
+    if (!reply->is_fully_replicated) co_await witness_.sync_state();
+    co_return reply;
+  }
+
+  // Returns once each of `members` has persisted this node's highest commit stamp.
+  Task<Result<void>> replicate_commit_stamp(MapPointer map, std::vector<Member> members);
   // Returns true once `stamp` is durable, or false if a cold start has superseded it.
   Task<bool> persist_commit_stamp(CommitStamp stamp);
   Task<void> report_witness_state();

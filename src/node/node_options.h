@@ -39,7 +39,8 @@ struct NodeOptions {
   Duration disk_stall_timeout = 2s;
   // How long a restarted node waits for connections to its peers before it registers.
   Duration peer_connect_timeout = 2s;
-  Duration handover_timeout = 3s;
+  // Longer than `pg.max_idle_peering_delay`.
+  Duration handover_timeout = 6s;
 
   AdmissionLimits read_limits{.max_request_count = 8192, .max_bytes = 16 * kMiB};
   AdmissionLimits mutation_limits{.max_request_count = 8192, .max_bytes = 64 * kMiB};

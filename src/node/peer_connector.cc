@@ -38,4 +38,20 @@ Task<void> PeerConnector::connect_to_peers(MapPointer map, std::vector<PgId> pgs
   for (const auto& call : calls) std::ignore = co_await call;
 }
 
+void PeerConnector::advance_map(const MapPointer& map) {
+  const MapPointer previous_map = std::exchange(map_, map);
+  if (!previous_map) return;
+  Transport& transport = messenger_.get_transport();
+  const bool has_returned = has_come_up(*previous_map, *map, options_.node_id);
+  for (const NodeInfo& node : map->get_nodes()) {
+    if (has_returned || has_come_up(*previous_map, *map, node.id)) {
+      transport.close_stalled_connections(node.address);
+    }
+  }
+  if (!has_returned) return;
+  for (const MonitorInfo& monitor : map->get_monitors()) {
+    transport.close_stalled_connections(monitor.address);
+  }
+}
+
 }  // namespace reckon

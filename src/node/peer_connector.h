@@ -6,8 +6,8 @@
 
 namespace reckon {
 
-// Opens the connections between a restarted node and its peers before the node rejoins, so that
-// several hundred TLS handshakes do not delay the peering of its pgs (journal/rack-return.md).
+// Prepares the connections of a node that returns, so that neither several hundred TLS handshakes
+// nor TCP's retransmission backoff delay the peering of its pgs (journal/rack-return.md).
 class PeerConnector {
  public:
   PeerConnector(const NodeOptions& options, Messenger& messenger);
@@ -16,9 +16,13 @@ class PeerConnector {
   // `peer_connect_timeout`. Failures are ignored, because connections also open on demand.
   Task<void> connect_to_peers(MapPointer map, std::vector<PgId> pgs);
 
+  // Closes the stalled connections to each node that has come up, or all of them if this node has.
+  void advance_map(const MapPointer& map);
+
  private:
   const NodeOptions& options_;
   Messenger& messenger_;
+  MapPointer map_;
 };
 
 }  // namespace reckon

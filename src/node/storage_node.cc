@@ -58,13 +58,7 @@ Task<Result<PgRecord>> StorageNode::read_pg_record(ReadPgRecordRequest request) 
 }
 
 Task<Result<PgRecord>> StorageNode::activate_pg(ActivatePgRequest request) {
-  const MapPointer map = maps_.get_map();
-  Result<PgRecord> record = co_await monitors_.call_leader(request);
-  if (record && record->get_latest_activation().id == request.activation.id) {
-    RECKON_CO_RETURN_IF_ERROR(
-        co_await monitors_.replicate_commit_stamp(map, request.activation.members));
-  }
-  co_return record;
+  return monitors_.activate_pg(maps_.get_map(), std::move(request));
 }
 
 Task<Result<PgRecord>> StorageNode::update_holder(UpdateHolderRequest request) {
@@ -144,6 +138,7 @@ Task<void> StorageNode::join_cluster() {
 void StorageNode::handle_map(const MapPointer& map) {
   monitors_.update_addresses(*map);
   peer_health_.advance_map(map, scheduler_.get_time());
+  peer_connector_.advance_map(map);
   if (!pg_host_) {
     NodeServices& services = *this;
     pg_host_ = std::make_unique<PgHost>(get_member(), options_.pg, scheduler_, messenger_, store_,

@@ -51,6 +51,10 @@ void Leader::confirm_leadership(Callback<Result<void>> on_done) {
   schedule_flush();
 }
 
+void Leader::wait_for_full_replication(Callback<bool> on_done) {
+  full_replication_.wait_for_index(context_.storage.get_state().commit_index, std::move(on_done));
+}
+
 void Leader::handle_tick() {
   if (has_resigned()) return;
   const bool has_quorum = get_quorum().size() >= context_.applier.get_majority_size();
@@ -72,6 +76,7 @@ void Leader::resign() {
   const MonitorId id = context_.options.id;
   spdlog::info("monitor {} is no longer the leader", id);
   context_.state_machine.stop_leading();
+  full_replication_.fail_waiters();
   for (Proposal& proposal : std::exchange(proposals_, {})) {
     proposal.on_done(make_error(ErrorCode::OutcomeUnknown,
                                 "monitor {} lost its leadership before the command committed", id));
@@ -161,6 +166,7 @@ void Leader::handle_reply(const AcceptReply& reply, uint64_t round) {
   if (reply.durable_position.ballot == ballot_) {
     acknowledged.durable_index = std::max(acknowledged.durable_index, reply.durable_position.index);
   }
+  advance_full_replication();
   advance_commit();
   finish_confirmations();
   schedule_flush();
@@ -183,6 +189,16 @@ void Leader::advance_commit() {
   context_.applier.commit(index, {ballot_, index}, [this](uint64_t applied_index, Bytes result) {
     finish_proposal(applied_index, std::move(result));
   });
+}
+
+void Leader::advance_full_replication() {
+  uint64_t index = context_.get_log().get_last_index();
+  for (const auto& [id, peer] : peers_) {
+    const Acknowledgement& acknowledged = peer.acknowledged;
+    index =
+        std::min(index, acceptor_.is_countable(acknowledged.vote) ? acknowledged.durable_index : 0);
+  }
+  full_replication_.record_index(index);
 }
 
 void Leader::finish_proposal(uint64_t index, Bytes result) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "paxos/acceptor.h"
+#include "paxos/full_replication.h"
 
 namespace reckon::paxos {
 
@@ -21,9 +22,10 @@ class Leader {
   std::vector<MonitorId> list_lagging_members(uint64_t index) const;
   size_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
 
-  // These two require is_ready().
+  // These require is_ready().
   void propose(Payload payload, Callback<Result<Bytes>> on_done);
   void confirm_leadership(Callback<Result<void>> on_done);
+  void wait_for_full_replication(Callback<bool> on_done);
 
   void handle_tick();
   // Fails the pending proposals and confirmations. Idempotent.
@@ -69,6 +71,7 @@ class Leader {
   // Returns the highest value of `field` that a majority of countable votes has reached.
   uint64_t get_majority_value(uint64_t Acknowledgement::* field) const;
   void advance_commit();
+  void advance_full_replication();
   void finish_proposal(uint64_t index, Bytes result);
   void finish_confirmations();
 
@@ -86,6 +89,7 @@ class Leader {
   // The last confirmation round begun. Every request belongs to the round current when it is sent.
   uint64_t round_ = 0;
   std::deque<Confirmation> confirmations_;
+  FullReplication full_replication_{context_.scheduler, context_.options.full_replication_timeout};
   bool is_flush_scheduled_ = false;
   LifetimeGuard guard_;
 };

@@ -27,6 +27,8 @@ struct Options {
   Duration probe_timeout = 500ms;
   // For calls that wait for a disk or transfer entries.
   Duration call_timeout = 3s;
+  // How long Replica::wait_for_full_replication() waits for the slowest monitor.
+  Duration full_replication_timeout = 50ms;
 
   // How long a cold start waits for absent monitors before it relies on witnesses instead.
   Duration absent_monitor_timeout = 1s;

@@ -74,6 +74,11 @@ void Replica::confirm_leadership(Callback<Result<void>> on_done) {
   leader_->confirm_leadership(std::move(on_done));
 }
 
+void Replica::wait_for_full_replication(Callback<bool> on_done) {
+  if (!is_leader()) return on_done(false);
+  leader_->wait_for_full_replication(std::move(on_done));
+}
+
 void Replica::replace_member(MonitorId id, Address address, Callback<Result<void>> on_done) {
   const Result<void> checked = check_replacement(id, address);
   if (!checked) return defer_error(checked.error(), std::move(on_done));

@@ -45,6 +45,10 @@ class Replica {
   // or fails with NotLeader. Concurrent calls share a round. Waits for no disk.
   void confirm_leadership(Callback<Result<void>> on_done);
 
+  // Passes whether every monitor has get_commit_stamp() on disk, so that no cold start can lose it.
+  // Waits at most `full_replication_timeout`. `on_done` may run inside the call.
+  void wait_for_full_replication(Callback<bool> on_done);
+
   // Moves monitor `id` to `address`, where it starts with an empty directory and recovers. Fails
   // as propose() does, with NotFound, or with Unsafe while monitor `id` still votes.
   void replace_member(MonitorId id, Address address, Callback<Result<void>> on_done);

@@ -24,7 +24,8 @@ class NodeServices {
   // Each sends the request to the monitor leader, following redirections, for a bounded time.
   virtual Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) = 0;
   virtual Task<Result<PgRecord>> update_holder(UpdateHolderRequest request) = 0;
-  // If the swap happened, succeeds only once every member has witnessed its commit.
+  // If the swap happened, succeeds only once every monitor has its commit, or every member has
+  // witnessed it.
   virtual Task<Result<PgRecord>> activate_pg(ActivatePgRequest request) = 0;
 
   // Records one exchange with `peer` that needed its disk: the time that it took, and whether the

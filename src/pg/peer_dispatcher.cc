@@ -100,7 +100,7 @@ Task<Result<void>> PeerDispatcher::prepare_peering_request(const Request& reques
                          context_.self.node_id, request.map_stamp.epoch);
   }
   // The sender may be the only witness of the record, so a monitor cold start could still undo it.
-  // Any reply from the leader makes this node a witness before it installs a stage.
+  // Any reply from the leader rules that out, or makes this node a witness too.
   Pg* const pg = pgs_.find_pg(request.pg);
   if (pg != nullptr && pg->get_membership().get_replica().has_stage_decided_by(request.record)) {
     RECKON_CO_RETURN_IF_ERROR(co_await context_.services.read_pg_record({request.pg}));

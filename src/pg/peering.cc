@@ -17,15 +17,17 @@ void Peering::start_attempts() {
   tasks_.spawn(run_attempts());
 }
 
+void Peering::set_urgent(bool is_urgent) {
+  is_urgent_ = is_urgent;
+  if (is_urgent && delay_timer_.is_running()) delay_timer_.start(0s, delay_end_.get_callback());
+}
+
 Task<void> Peering::run_attempts() {
   // A node often applies several epochs in one loop iteration; only the last needs an attempt.
   co_await sleep_for(context_.scheduler, 0s);
-  // A member of the recorded activation probably has the current record. If not, the swap fails.
-  const Activation& recorded = membership_.get_replica().get_record().get_latest_activation();
-  bool should_read_record = recorded.find_member(context_.self.store_id) == nullptr;
   Backoff backoff(kInitialRetryDelay, kMaxRetryDelay);
   while (true) {
-    const Result<void> result = co_await run_attempt(std::exchange(should_read_record, true));
+    const Result<void> result = co_await run_attempt();
     if (result) co_return;
     RECKON_COUNT_EVENT("pg_peering_attempt_failed");
     spdlog::debug("pg {}: peering attempt failed: {}", get_pg(), result.error().message);
@@ -33,14 +35,16 @@ Task<void> Peering::run_attempts() {
   }
 }
 
-Task<Result<void>> Peering::run_attempt(bool should_read_record) {
+Task<Result<void>> Peering::run_attempt() {
   // Only commit_activation() may start an activation, even if an earlier attempt wins late.
   membership_.seal_through({context_.map->get_epoch(), attempt_count_});
-  if (should_read_record) {
-    const Result<PgRecord> record = co_await context_.services.read_pg_record({get_pg()});
-    RECKON_CO_RETURN_IF_ERROR(record);
-    membership_.apply_record(*record);
-  }
+  // A retained member knows the recorded members, but not the current purge floor.
+  const bool knows_members = membership_.is_retained();
+  if (!knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
+  const bool is_delayed = can_delay_attempt();
+  if (is_delayed) co_await wait_for_pacer();
+  if (is_delayed || knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
+
   const PgRecord record = membership_.get_replica().get_record();
   const ActivationId recorded_id = record.get_latest_activation().id;
   if (recorded_id.epoch > context_.map->get_epoch()) {
@@ -64,6 +68,34 @@ Task<Result<void>> Peering::run_attempt(bool should_read_record) {
   co_return co_await commit_activation({get_pg(), recorded_id, stage.activation,
                                         std::move(*member_ranges), std::move(sealed_members),
                                         record.purge_floor});
+}
+
+Task<Result<void>> Peering::refresh_record() {
+  const Result<PgRecord> record = co_await context_.services.read_pg_record({get_pg()});
+  RECKON_CO_RETURN_IF_ERROR(record);
+  membership_.apply_record(*record);
+  co_return {};
+}
+
+// Requires that all members but one remain. They serve the reads, and each is a seal quorum.
+bool Peering::can_delay_attempt() const {
+  const PgRecord& record = membership_.get_replica().get_record();
+  const std::vector<Member>& members = membership_.get_members();
+  if (is_urgent_ || record.read_only || members.size() != record.writable.members.size()) {
+    return false;
+  }
+  const size_t remaining_count = std::ranges::count_if(members, [&](const Member& member) {
+    return std::ranges::count(record.writable.members, member) > 0;
+  });
+  return remaining_count > 0 && remaining_count + 1 >= members.size();
+}
+
+Task<void> Peering::wait_for_pacer() {
+  RECKON_COUNT_EVENT("pg_peering_delayed");
+  delay_end_ = {};
+  delay_timer_.start(context_.peering_pacer.reserve_delay(context_.map->get_nodes().size()),
+                     delay_end_.get_callback());
+  co_await delay_end_;
 }
 
 template <typename Request>

@@ -15,9 +15,15 @@ class Peering {
   void start_attempts();
   void stop_attempts() { tasks_.cancel_all(); }
 
+  // Urgent attempts do not wait for the PeeringPacer. The setting outlasts stop_attempts().
+  void set_urgent(bool is_urgent);
+
  private:
   Task<void> run_attempts();
-  Task<Result<void>> run_attempt(bool should_read_record);
+  Task<Result<void>> run_attempt();
+  Task<Result<void>> refresh_record();
+  bool can_delay_attempt() const;
+  Task<void> wait_for_pacer();
   Task<void> probe_peer(NodeId peer);
   Task<Result<std::vector<SealReply>>> seal_members(const PgRecord& record);
   StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies);
@@ -34,6 +40,10 @@ class Peering {
   PgContext& context_;
   Membership& membership_;
   uint64_t attempt_count_ = 0;
+  bool is_urgent_ = false;
+  // Set by `delay_timer_`, which ends wait_for_pacer().
+  Future<> delay_end_;
+  Timer delay_timer_{context_.scheduler};
   TaskScope tasks_;
 };
 

@@ -20,6 +20,8 @@ void Pg::set_members(std::vector<Member> members) {
 void Pg::handle_membership_change() {
   peering_.stop_attempts();
   poll_task_.cancel_all();
+  last_change_time_ = context_.scheduler.get_time();
+  if (is_active() || !is_member()) peering_.set_urgent(false);
   if (is_active()) {
     announce_read_only_activation();
   } else if (is_primary()) {
@@ -29,13 +31,19 @@ void Pg::handle_membership_change() {
     // The primary learns of a new replica set from the map, but of nothing else.
     if (is_member() && membership_.get_replica().get_record().get_latest_activation().members ==
                            membership_.get_members()) {
-      send_sealed_notice();
+      send_sealed_notice(/*is_urgent=*/false);
     }
   }
   notify_waiters({});
 }
 
+void Pg::expedite_peering() {
+  peering_.set_urgent(true);
+  if (!is_primary()) send_sealed_notice(/*is_urgent=*/true);
+}
+
 void Pg::wait_for_change(Callback<Result<void>> on_done) {
+  if (waiters_.empty()) expedite_peering();
   waiters_.push_back(std::move(on_done));
   if (waiter_timer_.is_running()) return;
   waiter_timer_.start(context_.options.activation_timeout,
@@ -51,17 +59,19 @@ void Pg::notify_waiters(const Result<void>& result) {
   if (waiters_.empty()) waiter_timer_.cancel();
 }
 
-void Pg::send_sealed_notice() {
+void Pg::send_sealed_notice(bool is_urgent) {
   context_.messenger.send_notice(context_.get_address(membership_.get_members().front().node_id),
-                                 SealedNotice{id_, membership_.get_sealed_through()});
+                                 SealedNotice{id_, membership_.get_sealed_through(), is_urgent});
 }
 
 void Pg::handle_sealed_notice(const SealedNotice& notice) {
-  if (!is_active()) return;
-  const ActivationContext& active = membership_.get_active_member()->get_context();
-  if (active.activation.id > notice.sealed_through) return;
-  RECKON_COUNT_EVENT("pg_sealed_by_notice");
-  active.seal_activation();
+  if (is_active()) {
+    const ActivationContext& active = membership_.get_active_member()->get_context();
+    if (active.activation.id > notice.sealed_through) return;
+    RECKON_COUNT_EVENT("pg_sealed_by_notice");
+    active.seal_activation();
+  }
+  if (notice.is_urgent) peering_.set_urgent(true);
 }
 
 // A writable activation needs no announcement, because its first append carries the record.
@@ -87,8 +97,10 @@ Task<void> Pg::poll_record() {
 void Pg::run_maintenance() {
   if (is_active()) {
     membership_.get_active_member()->run_maintenance();
-  } else if (is_member() && !is_primary()) {
-    send_sealed_notice();
+  } else if (is_member() && !is_primary() &&
+             context_.scheduler.get_time() >=
+                 last_change_time_ + context_.options.max_idle_peering_delay) {
+    expedite_peering();
   }
 }
 

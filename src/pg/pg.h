@@ -21,8 +21,12 @@ class Pg {
   // Ends any activation and starts peering. `members` is empty if this node is not among them.
   void set_members(std::vector<Member> members);
 
-  // Calls `on_done` when the pg starts to serve or its replica set changes, or with Unavailable
-  // after `activation_timeout`.
+  // Has the primary peer without delay, because a request needs the pg. Requires that this node is
+  // a member and not active.
+  void expedite_peering();
+
+  // Expedites peering. Calls `on_done` when the pg starts to serve or its replica set changes, or
+  // with Unavailable after `activation_timeout`.
   void wait_for_change(Callback<Result<void>> on_done);
 
   // Runs `task` for as long as this pg exists.
@@ -34,7 +38,7 @@ class Pg {
  private:
   void handle_membership_change();
   void notify_waiters(const Result<void>& result);
-  void send_sealed_notice();
+  void send_sealed_notice(bool is_urgent);
   void announce_read_only_activation();
   Task<void> poll_record();
 
@@ -42,6 +46,7 @@ class Pg {
   PgId id_;
   Membership membership_;
   Peering peering_;
+  MonotonicTime last_change_time_;
   std::vector<Callback<Result<void>>> waiters_;
   Timer waiter_timer_;
   TaskScope poll_task_;

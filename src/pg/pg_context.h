@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "pg/node_services.h"
+#include "pg/peering_pacer.h"
 #include "pg/recovery_throttle.h"
 #include "protocol/messenger.h"
 #include "protocol/peer_messages.h"
@@ -22,6 +23,7 @@ struct PgContext {
   // The peers whose last append reply reported a full store.
   absl::flat_hash_set<NodeId> full_peers;
   RecoveryThrottle recovery_throttle{scheduler, options};
+  PeeringPacer peering_pacer{scheduler, options};
 
   // `peer` must be in the map, as every member of a current replica set is.
   const Address& get_address(NodeId peer) const { return map->find_node(peer)->address; }

@@ -66,6 +66,8 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
   if (pg != nullptr && pg->is_joining()) {
     // The client tries another member at once, which is faster than waiting for peering.
     RECKON_COUNT_EVENT("pg_read_refused_while_joining");
+    // If no member can serve the read, the client reaches the primary too.
+    if (pg->is_primary()) pg->expedite_peering();
     return on_done(pg->make_peering_error());
   }
   pass_read_barrier(

@@ -13,6 +13,10 @@ struct PgOptions {
   Duration transfer_timeout = 5s;
   // How long a request waits for its pg to finish peering before it is refused.
   Duration activation_timeout = 250ms;
+  // A pg that still serves reads and has no waiting request peers in the background. These are the
+  // mean time between two such pgs in the whole cluster, and the longest delay of one.
+  Duration idle_peering_interval = 1ms;
+  Duration max_idle_peering_delay = 5s;
   // How long the primary waits for an append to carry its watermark before it sends it alone.
   Duration commit_notice_delay = 5ms;
   // How often each pg checks for recovery, repair and release.

@@ -23,6 +23,8 @@ template <typename Body>
 struct LeaderReply {
   CommitStamp commit_stamp;
   Body body;
+  // Every monitor has `commit_stamp` on disk, so no storage node needs to witness it.
+  bool is_fully_replicated = false;
 };
 
 // The wire form of a request that only the leader answers. LeaderConnection sends it.

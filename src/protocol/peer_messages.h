@@ -86,6 +86,8 @@ struct SealedNotice {
   PgId pg;
   // The member refuses every activation up to this one.
   ActivationId sealed_through;
+  // A request waits at the member, so the primary must not delay peering.
+  bool is_urgent = false;
 };
 
 struct SealReply {

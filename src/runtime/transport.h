@@ -70,6 +70,10 @@ class Transport {
 
   // Closes each inbound connection whose key the KeyLookup no longer returns with equal contents.
   virtual void close_revoked_connections() = 0;
+
+  // Closes each outbound connection to `address` that is still connecting or is retransmitting. TCP
+  // doubles its retry interval, so after an outage a new connection is up to seconds faster.
+  virtual void close_stalled_connections(const Address& address) = 0;
 };
 
 }  // namespace reckon

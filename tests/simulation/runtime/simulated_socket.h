@@ -14,6 +14,11 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
 
   ConnectionId get_id() const { return id_; }
   bool is_open() const { return is_open_; }
+  // Returns whether the handshake is incomplete or a frame is overdue.
+  bool is_stalled() const {
+    return peer_transport_ == nullptr ||
+           (!packets_.empty() && packets_.front().arrival_time < events_.get_time());
+  }
   // Null on an outbound connection.
   const std::shared_ptr<const AccessKey>& get_peer_key() const { return peer_key_; }
 

@@ -43,6 +43,13 @@ void SimulatedTransport::close_revoked_connections() {
   }
 }
 
+void SimulatedTransport::close_stalled_connections(const Address& address) {
+  for (const ConnectionId connection : outbound_connections_[address]) {
+    SimulatedSocket* const socket = find_open_socket(connection);
+    if (socket != nullptr && socket->is_stalled()) socket->close_with_reset();
+  }
+}
+
 void SimulatedTransport::reset_connections() {
   for (const auto& [connection, socket] : sockets_) socket->close_with_reset();
 }

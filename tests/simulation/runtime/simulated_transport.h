@@ -20,6 +20,7 @@ class SimulatedTransport final : public Transport {
   void send(ConnectionId connection, Frame frame) override;
   void close(ConnectionId connection) override;
   void close_revoked_connections() override;
+  void close_stalled_connections(const Address& address) override;
 
   // Closes every connection and loses some of the frames in flight.
   void reset_connections();

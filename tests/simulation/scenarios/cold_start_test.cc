@@ -73,7 +73,27 @@ class ColdStart : public Scenario {
   DiskSnapshot old_disk_;
 };
 
-// See journal/activation-witnesses.md.
+// The next two are the cases of journal/activation-witnesses.md.
+TEST_F(ColdStart, ActivationNeedsNoWitnessIfEveryMonitorHasIt) {
+  const DiskSnapshot old_disk = restored_follower.get_disk().take_snapshot();
+  stopped_follower.get_disk().get_options().min_latency = 20ms;
+  stopped_follower.get_disk().get_options().max_latency = 20ms;
+  c.crash();
+  wait_for_activation({a, b, d});
+  put_value(a, "key", "acknowledged");
+  EXPECT_EQ(count_events("node_activation_witnessed"), 0);
+
+  crash_nodes({a, b, d, e, f}, CrashMode::PowerLoss);
+  stopped_follower.crash(CrashMode::PowerLoss);
+  leader.crash(CrashMode::PowerLoss);
+  restored_follower.restore_disk(old_disk);
+  restored_follower.start();
+  stopped_follower.start();
+  start_nodes({a, b, c, d, e, f});
+  wait_for_activation({a, b, c});
+  EXPECT_EQ(read_value(c, "key"), "acknowledged");
+}
+
 TEST_F(ColdStart, MembersOtherThanThePrimaryWitnessAnActivation) {
   snapshot_followers();
   c.crash();

@@ -37,7 +37,12 @@ TEST_P(LostMessage, DelaysThePgButDoesNotBlockIt) {
   wait_for_activation({b, c});
   wait_until_readable(c);
 
+  // With a monitor down, the members witness the activation.
+  SimulatedMonitor& monitor = cluster.get_monitors().front();
+  monitor.crash();
   start_nodes({a, d, e, f});
+  wait_for_activation({a, b, c});
+  monitor.start();
   wait_for_convergence();
   expect_put();
   EXPECT_EQ(loss.frame_count, 1);

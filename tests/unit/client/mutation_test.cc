@@ -45,6 +45,16 @@ TEST_F(MutationTest, ResendsToARestartedPrimaryWithoutWaitingForTheTimeout) {
   EXPECT_TRUE(simulation.wait_for(put, 200ms));
 }
 
+TEST_F(MutationTest, ResendsWithoutDelayAfterThePrimaryHeldTheRequest) {
+  ASSERT_TRUE(put_key());
+  ScriptedNode& primary = get_primary();
+  primary.request_ids.clear();
+  primary.error_code = ErrorCode::Unavailable;
+  primary.reply_delay = 250ms;
+  const auto put = start_put();
+  EXPECT_TRUE(simulation.run_until([&] { return primary.request_ids.size() == 7; }, 1520ms));
+}
+
 TEST_F(MutationTest, IsUnavailableIfEverySendWasRefused) {
   for (const ErrorCode code : {ErrorCode::Unavailable, ErrorCode::Overloaded}) {
     get_primary().error_code = code;

@@ -1,5 +1,7 @@
 // The transport against peers that are silent or do not follow the protocol.
 
+#include <linux/filter.h>
+
 #include "unit/net/transport_fixture.h"
 
 namespace reckon {
@@ -89,6 +91,31 @@ TEST_F(FaultyPeer, SilentClientAndSilentServerTimeOut) {
   const Error error = get_send_error(add_client());
   EXPECT_EQ(error.code, ErrorCode::ConnectFailed);
   EXPECT_THAT(error.message, HasSubstr("handshake timed out"));
+}
+
+TEST_F(FaultyPeer, ConnectionIsStalledOnlyWhileItsPacketsAreLost) {
+  add_server();
+  RecordingPeer& served_client = add_client();
+  const ConnectionId connection = exchange_frames(served_client);
+  served_client.transport.close_stalled_connections(address_);
+  EXPECT_EQ(exchange_frames(served_client), connection);
+
+  // The filter passes only segments with at most a TCP header, so the ClientHello is lost.
+  peers_.clear();
+  const FileDescriptor server = net::open_listening_socket(address_, 60s).value();
+  std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_LEN, 0),
+                                     BPF_JUMP(BPF_JMP | BPF_JGT, 60, 0, 1), BPF_STMT(BPF_RET, 0),
+                                     BPF_STMT(BPF_RET, UINT32_MAX)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  ASSERT_EQ(::setsockopt(server.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  RecordingPeer& client = add_client();
+  client.transport.connect(address_, Channel::Data);
+  run_until([&] { return client.transport.get_statistics().sent_bytes > 0; });
+  run_until([&] {
+    client.transport.close_stalled_connections(address_);
+    return !client.disconnects.empty();
+  });
+  EXPECT_THAT(wait_for_disconnect(client).message, HasSubstr("unreachable"));
 }
 
 TEST_F(FaultyPeer, UnauthenticatedConnectionsEvictEachOther) {
