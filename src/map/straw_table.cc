@@ -13,6 +13,15 @@ namespace {
 // The mean number of nodes that pass their thresholds at depth 0.
 constexpr uint64_t kCandidateCount = 8;
 
+// Up to this many blocks are ranked without an allocation.
+constexpr size_t kInlineBlockCount = 64;
+
+// The candidates of one block.
+struct BlockMask {
+  size_t block_index;
+  uint64_t lanes;
+};
+
 StrawNode make_straw_node(const NodeInfo& node) {
   const uint64_t rack_key = XXH3_64bits(node.rack.data(), node.rack.size());
   return {.id = node.id,
@@ -68,22 +77,27 @@ StrawTable::StrawTable(std::span<const NodeInfo> nodes) {
 
 Ranking StrawTable::rank_nodes(PgId pg, int depth) const {
   const uint64_t pg_seed = make_pg_seed(pg);
-  // A separate pass, so that no mispredicted branch waits for the vector multiplications.
-  absl::FixedArray<uint64_t> masks(blocks_.size());
-  std::ranges::transform(blocks_, masks.begin(), [&](const StrawBlock& block) {
-    return filter_block(block, pg_seed, depth);
-  });
+  // Which nodes pass is unpredictable, so neither loop branches on it. The first collects the
+  // blocks with a candidate.
+  absl::FixedArray<BlockMask, kInlineBlockCount> masks(blocks_.size());
+  size_t candidate_count = 0;
+  for (size_t block_index = 0, mask_count = 0; block_index < blocks_.size(); ++block_index) {
+    uint64_t lanes = filter_block(blocks_[block_index], pg_seed, depth);
+    if (block_index + 1 == blocks_.size())
+      lanes &= UINT64_MAX >> (-nodes_.size() % StrawBlock::kSize);
+    masks[mask_count] = {block_index, lanes};
+    mask_count += lanes != 0;
+    candidate_count += std::popcount(lanes);
+  }
 
   Ranking candidates;
-  for (size_t block_index = 0; block_index < blocks_.size(); ++block_index) {
-    const StrawBlock& block = blocks_[block_index];
-    for (uint64_t mask = masks[block_index]; mask != 0; mask &= mask - 1) {
-      const size_t lane = std::countr_zero(mask);
-      const size_t index = block_index * StrawBlock::kSize + lane;
-      if (index >= nodes_.size()) break;
-      const uint32_t hash = draw_straw_hash(pg_seed, block.node_seeds[lane]);
-      candidates.push_back({compute_straw_score(hash, nodes_[index].weight), &nodes_[index]});
-    }
+  for (BlockMask* mask = masks.data(); candidate_count > 0; --candidate_count) {
+    const size_t lane = std::countr_zero(mask->lanes);
+    const StrawNode& node = nodes_[mask->block_index * StrawBlock::kSize + lane];
+    const uint32_t hash = draw_straw_hash(pg_seed, blocks_[mask->block_index].node_seeds[lane]);
+    candidates.push_back({compute_straw_score(hash, node.weight), &node});
+    mask->lanes &= mask->lanes - 1;
+    mask += mask->lanes == 0;
   }
   sort_candidates(candidates);
   if (candidates.size() < nodes_.size()) {
