@@ -8,16 +8,19 @@ set_target_properties(reckon PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINAR
 target_compile_definitions(reckon PRIVATE RECKON_VERSION="${PROJECT_VERSION}")
 
 # Start-up time is mostly the dynamic loader's, and Abseil alone has over 20 shared libraries. These
-# archives come first, so that their shared equivalents are not needed (journal/data-path.md).
+# archives come first, so that their shared equivalents are not needed (journal/process-footprint.md).
 get_target_property(abseil_library absl::base LOCATION)
 cmake_path(GET abseil_library PARENT_PATH abseil_directory)
 file(GLOB abseil_archives ${abseil_directory}/libabsl_*.a)
-target_link_libraries(reckon PRIVATE ${abseil_archives} bz2.a lz4.a snappy.a uring.a z.a zstd.a)
-target_link_options(reckon PRIVATE LINKER:--as-needed,--gc-sections)
-# A sanitizer's archive has its own allocator, which the program must export to shared libraries.
+target_link_libraries(reckon PRIVATE ${abseil_archives} bz2.a lz4.a pugixml.a snappy.a uring.a z.a
+                                     zstd.a)
+# The last option groups the static initializers, which would otherwise touch most pages of the code.
+target_link_options(reckon PRIVATE
+  LINKER:--as-needed,--gc-sections,--icf=safe,-z,keep-text-section-prefix)
+# A sanitizer has its own allocator, and intercepts calls into the shared C++ runtime.
 if(NOT RECKON_SANITIZERS)
-  target_link_options(reckon PRIVATE LINKER:--exclude-libs=ALL)
-  target_link_libraries(reckon PRIVATE jemalloc)
+  target_link_options(reckon PRIVATE -static-libgcc -static-libstdc++)
+  target_link_libraries(reckon PRIVATE jemalloc_pic)
 endif()
 
 target_link_libraries(reckon PRIVATE

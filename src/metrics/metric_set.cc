@@ -1,46 +1,63 @@
 #include "metrics/metric_set.h"
 
-#include <prometheus/text_serializer.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <fstream>
 
 #include "common/event_counter.h"
 
 namespace reckon {
 
-using prometheus::MetricType;
+namespace {
 
-prometheus::ClientMetric& MetricSet::add_sample(const std::string& name, const std::string& help,
-                                                MetricType type, Labels labels) {
-  auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
-  if (family == families_.end()) family = families_.insert(family, {name, help, type});
-  return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
+std::string format_sample(const std::string& name, const MetricSet::Labels& labels, double value) {
+  if (labels.empty()) return fmt::format("{} {}\n", name, value);
+  std::vector<std::string> label_texts;
+  label_texts.reserve(labels.size());
+  for (const auto& [label_name, label_value] : labels) {
+    label_texts.push_back(fmt::format(
+        R"({}="{}")", label_name,
+        absl::StrReplaceAll(label_value, {{"\\", R"(\\)"}, {"\"", R"(\")"}, {"\n", R"(\n)"}})));
+  }
+  return fmt::format("{}{{{}}} {}\n", name, fmt::join(label_texts, ","), value);
+}
+
+}  // namespace
+
+std::string& MetricSet::add_family(const std::string& name, const std::string& help,
+                                   std::string_view type) {
+  std::string& text = family_texts_[name];
+  if (text.empty()) text = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, type);
+  return text;
 }
 
 void MetricSet::add_gauge(const std::string& name, const std::string& help, double value,
-                          Labels labels) {
-  add_sample(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
+                          const Labels& labels) {
+  add_family(name, help, "gauge") += format_sample(name, labels, value);
 }
 
 void MetricSet::add_counter(const std::string& name, const std::string& help, double value,
-                            Labels labels) {
-  add_sample(name, help, MetricType::Counter, std::move(labels)).counter.value = value;
+                            const Labels& labels) {
+  add_family(name, help, "counter") += format_sample(name, labels, value);
 }
 
 void MetricSet::add_duration_histogram(const std::string& name, const std::string& help,
                                        std::span<const Duration> bounds,
                                        std::span<const uint64_t> counts, Duration total,
-                                       Labels labels) {
-  auto& histogram = add_sample(name, help, MetricType::Histogram, std::move(labels)).histogram;
-  histogram.sample_sum = total / 1.0s;
+                                       const Labels& labels) {
+  std::string& text = add_family(name, help, "histogram");
+  Labels bucket_labels = labels;
+  std::string& bound = bucket_labels.emplace_back("le", "").second;
+  uint64_t cumulative_count = 0;
   for (size_t index = 0; index < counts.size(); ++index) {
-    histogram.sample_count += counts[index];
-    const double bound =
-        index < bounds.size() ? bounds[index] / 1.0s : std::numeric_limits<double>::infinity();
-    histogram.bucket.push_back({histogram.sample_count, bound});
+    cumulative_count += counts[index];
+    bound = index < bounds.size() ? fmt::to_string<double>(bounds[index] / 1.0s) : "+Inf";
+    text += format_sample(name + "_bucket", bucket_labels, cumulative_count);
   }
+  text += format_sample(name + "_count", labels, cumulative_count);
+  text += format_sample(name + "_sum", labels, total / 1.0s);
 }
 
 void MetricSet::add_process_metrics() {
@@ -57,7 +74,9 @@ void MetricSet::add_process_metrics() {
 }
 
 std::string MetricSet::format_text() const {
-  return prometheus::TextSerializer().Serialize(families_);
+  std::string text;
+  for (const auto& [name, family_text] : family_texts_) text += family_text;
+  return text;
 }
 
 }  // namespace reckon

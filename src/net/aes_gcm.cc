@@ -22,27 +22,50 @@ const uint8_t* get_bytes(std::string_view text) {
 
 #ifdef __x86_64__
 
-struct AesGcm::KeySchedule {
-  // Returns the functions for this CPU. The GCM calls do not change it, so threads share it.
-  static const IMB_MGR* get_manager() {
-    static const IMB_MGR* const shared_manager = [] {
-      IMB_MGR* const manager = alloc_mb_mgr(0);
-      RECKON_ASSERT(manager != nullptr, "intel-ipsec-mb is out of memory");
-      init_mb_mgr_auto(manager, nullptr);
-      const int error = imb_get_errno(manager);
-      RECKON_ASSERT(error == 0, "intel-ipsec-mb: {}", imb_get_strerror(error));
-      return manager;
-    }();
-    return shared_manager;
-  }
+// intel-ipsec-mb exports these, but its header declares only the narrower variants.
+extern "C" decltype(aes_gcm_pre_128_sse) aes_gcm_pre_128_vaes_avx512;
+extern "C" decltype(aes_gcm_enc_128_sse) aes_gcm_enc_128_vaes_avx512;
+extern "C" decltype(aes_gcm_dec_128_sse) aes_gcm_dec_128_vaes_avx512;
 
+namespace {
+
+struct GcmFunctions {
+  aes_gcm_pre_t expand_key;
+  aes_gcm_enc_dec_t encrypt;
+  aes_gcm_enc_dec_t decrypt;
+};
+
+// The library's own dispatcher initializes every algorithm, which costs each process 3 MiB of
+// resident code and 0.8 ms (journal/process-footprint.md).
+GcmFunctions select_gcm_functions() {
+  if (__builtin_cpu_supports("vaes") && __builtin_cpu_supports("vpclmulqdq") &&
+      __builtin_cpu_supports("x86-64-v4")) {
+    return {aes_gcm_pre_128_vaes_avx512, aes_gcm_enc_128_vaes_avx512, aes_gcm_dec_128_vaes_avx512};
+  }
+  RECKON_ASSERT(__builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
+                    __builtin_cpu_supports("sse4.2"),
+                "the processor lacks the AES-NI, PCLMULQDQ or SSE4.2 instructions");
+  if (__builtin_cpu_supports("x86-64-v3")) {
+    return {aes_gcm_pre_128_avx_gen4, aes_gcm_enc_128_avx_gen4, aes_gcm_dec_128_avx_gen4};
+  }
+  return {aes_gcm_pre_128_sse, aes_gcm_enc_128_sse, aes_gcm_dec_128_sse};
+}
+
+const GcmFunctions& get_gcm_functions() {
+  static const GcmFunctions functions = select_gcm_functions();
+  return functions;
+}
+
+}  // namespace
+
+struct AesGcm::KeySchedule {
   ~KeySchedule() { OPENSSL_cleanse(&keys, sizeof keys); }
 
   alignas(64) gcm_key_data keys;
 };
 
 AesGcm::AesGcm(const Key& key) : schedule_(new KeySchedule) {
-  IMB_AES128_GCM_PRE(KeySchedule::get_manager(), key.data(), &schedule_->keys);
+  get_gcm_functions().expand_key(key.data(), &schedule_->keys);
 }
 
 void AesGcm::encrypt(const Nonce& nonce, std::string_view associated_data,
@@ -50,9 +73,9 @@ void AesGcm::encrypt(const Nonce& nonce, std::string_view associated_data,
   uint8_t* const data = get_bytes(message.data());
   const size_t size = message.size() - kTagSize;
   gcm_context_data context;
-  IMB_AES128_GCM_ENC(KeySchedule::get_manager(), &schedule_->keys, &context, data, data, size,
-                     nonce.data(), get_bytes(associated_data), associated_data.size(), data + size,
-                     kTagSize);
+  get_gcm_functions().encrypt(&schedule_->keys, &context, data, data, size, nonce.data(),
+                              get_bytes(associated_data), associated_data.size(), data + size,
+                              kTagSize);
 }
 
 bool AesGcm::decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view message,
@@ -61,9 +84,9 @@ bool AesGcm::decrypt(const Nonce& nonce, std::string_view associated_data, std::
   const size_t size = message.size() - kTagSize;
   gcm_context_data context;
   std::array<uint8_t, kTagSize> expected_tag;
-  IMB_AES128_GCM_DEC(KeySchedule::get_manager(), &schedule_->keys, &context, get_bytes(output),
-                     data, size, nonce.data(), get_bytes(associated_data), associated_data.size(),
-                     expected_tag.data(), kTagSize);
+  get_gcm_functions().decrypt(&schedule_->keys, &context, get_bytes(output), data, size,
+                              nonce.data(), get_bytes(associated_data), associated_data.size(),
+                              expected_tag.data(), kTagSize);
   return CRYPTO_memcmp(expected_tag.data(), data + size, kTagSize) == 0;
 }
 

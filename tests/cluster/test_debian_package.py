@@ -108,3 +108,11 @@ def test_postinst_creates_the_service_user_and_its_directories(root):
     [user_id] = re.findall(r"^reckon:x:(\d+):", (root / "etc/passwd").read_text(), re.MULTILINE)
     assert (root / "var/lib/reckon").stat().st_uid == int(user_id)
     assert (root / "etc/reckon").stat().st_mode & 0o777 == 0o750
+
+
+def test_program_does_not_load_the_shared_cpp_runtime(root):
+    """A symbol that src/cli/static_libraries.cc lacks would load it beside the static one."""
+    program_path = root / "usr/bin/reckon"
+    if b"__sanitizer" in program_path.read_bytes():
+        pytest.skip("a sanitizer requires the shared runtime")
+    assert b"libstdc++" not in run_command("ldd", program_path).stdout

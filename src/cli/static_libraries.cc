@@ -1,0 +1,46 @@
+// Compiles fmt, spdlog and toml++ into the program from their installed headers, as each library's
+// own source file does. Debian has them only as shared libraries, which would also load the shared
+// C++ runtime (journal/process-footprint.md).
+
+#include <fmt/format-inl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+// These need the declarations above.
+#include <spdlog/common-inl.h>
+#include <spdlog/details/backtracer-inl.h>
+#include <spdlog/details/log_msg-inl.h>
+#include <spdlog/details/log_msg_buffer-inl.h>
+#include <spdlog/details/os-inl.h>
+#include <spdlog/details/periodic_worker-inl.h>
+#include <spdlog/details/registry-inl.h>
+#include <spdlog/logger-inl.h>
+#include <spdlog/pattern_formatter-inl.h>
+#include <spdlog/sinks/ansicolor_sink-inl.h>
+#include <spdlog/sinks/sink-inl.h>
+#include <spdlog/sinks/stdout_sinks-inl.h>
+#include <spdlog/spdlog-inl.h>
+
+#define TOML_IMPLEMENTATION
+#include <toml++/toml.h>
+
+namespace fmt::detail {
+
+template void buffer<char>::append(const char*, const char*);
+template char decimal_point_impl(locale_ref);
+template dragonbox::decimal_fp<double> dragonbox::to_decimal(double) noexcept;
+template dragonbox::decimal_fp<float> dragonbox::to_decimal(float) noexcept;
+template locale_ref::locale_ref(const std::locale&);
+template std::locale locale_ref::get() const;
+template thousands_sep_result<char> thousands_sep_impl(locale_ref);
+template void vformat_to(buffer<char>&, string_view, format_args, locale_ref);
+
+}  // namespace fmt::detail
+
+namespace spdlog {
+
+template class sinks::stderr_sink<details::console_mutex>;
+template class sinks::stdout_sink_base<details::console_mutex>;
+template std::shared_ptr<logger> stderr_logger_mt(const std::string&);
+
+}  // namespace spdlog

@@ -1,0 +1,1 @@
+reckon_add_unit_test(metrics reckon_metrics)
