@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <cstring>
 
@@ -102,6 +103,12 @@ Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_p
     return make_socket_error(errno);
   }
   return socket;
+}
+
+InputState poll_input(const FileDescriptor& socket) {
+  pollfd entry{.fd = socket.get(), .events = POLLIN | POLLRDHUP};
+  if (::poll(&entry, 1, 0) <= 0) return InputState::Empty;
+  return entry.revents == POLLIN ? InputState::Readable : InputState::Closed;
 }
 
 Result<void> get_connect_result(const FileDescriptor& socket) {

@@ -36,6 +36,11 @@ Result<void> get_connect_result(const FileDescriptor& socket);
 // Returns whether the retransmission timer has expired since the peer last acknowledged data.
 bool is_retransmitting(const FileDescriptor& socket);
 
+enum class InputState : uint8_t { Empty, Readable, Closed };
+
+// Returns Closed once the peer has closed the connection, even if unread data remains.
+InputState poll_input(const FileDescriptor& socket);
+
 tl::unexpected<Error> make_socket_error(int error_number);
 
 }  // namespace reckon::net

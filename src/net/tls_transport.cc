@@ -133,14 +133,15 @@ bool TlsTransport::evict_connection() {
 
 // An opening connection is watched with EPOLLONESHOT, so it is silent while in `handshake_queue_`.
 void TlsTransport::start_handshake(Connection& connection, FileDescriptor socket) {
-  loop_.watch_descriptor(
-      socket.get(), EPOLLONESHOT | (connection.is_inbound() ? EPOLLIN : EPOLLOUT),
-      [this, &connection](uint32_t events) { handle_events(connection, events); });
+  loop_.watch_descriptor(socket.get(), EPOLLONESHOT, [this, &connection](uint32_t events) {
+    handle_events(connection, events);
+  });
   connection.stream.attach_socket(std::move(socket));
   connection.handshake_timer.start(options_.handshake_timeout, [this, &connection] {
     RECKON_COUNT_EVENT("net_handshake_timed_out");
     close_connection(connection, {ErrorCode::Timeout, "the TLS handshake timed out"});
   });
+  schedule_handshake_step(connection);
 }
 
 // Started handshakes go first, so that under overload some finish instead of all timing out.
@@ -168,6 +169,15 @@ void TlsTransport::run_handshake_steps() {
 // Opening the socket is paced too: connect() takes milliseconds when local ports are scarce.
 void TlsTransport::run_handshake_step(Connection& connection) {
   if (!connection.stream.get_socket().is_open()) return start_connector(connection);
+  if (connection.is_inbound() && !connection.stream.get_session().has_started()) {
+    const net::InputState input = net::poll_input(connection.stream.get_socket());
+    if (input == net::InputState::Empty) return flush_connection(connection);
+    // A backlog of connections that their clients have abandoned must not cost a key exchange each.
+    if (input == net::InputState::Closed) {
+      RECKON_COUNT_EVENT("net_handshake_skipped");
+      return close_connection(connection, {ErrorCode::IoError, "closed before the handshake"});
+    }
+  }
   receive_frames(connection);
   if (connection.state == State::Opening && connection.stream.get_session().is_established()) {
     finish_handshake(connection);

@@ -72,6 +72,17 @@ TEST_F(FaultyPeer, UnsupportedAlpnProtocolIsRefusedAtBothEnds) {
   EXPECT_THAT(session.decrypt(alert, buffer, output_).error().message, HasSubstr("wire version"));
 }
 
+TEST_F(FaultyPeer, ConnectionClosedInTheBacklogGetsNoHandshake) {
+  RecordingPeer& server = add_server();
+  {
+    const FileDescriptor socket = connect_socket();
+    ASSERT_TRUE(advance_session(socket));
+    send_bytes(socket, output_);
+  }
+  EXPECT_THAT(wait_for_disconnect(server).message, HasSubstr("closed before the handshake"));
+  EXPECT_EQ(server.transport.get_statistics().sent_bytes, 0);
+}
+
 TEST_F(FaultyPeer, OtherProtocolIsRefused) {
   RecordingPeer& server = add_server();
   const FileDescriptor socket = connect_socket();
