@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/bootstrap_caller.h"
+#include "client/bootstrap_call.h"
 #include "client/client_options.h"
 #include "client/hedge_budget.h"
 #include "client/hedge_delay.h"
@@ -37,7 +37,7 @@ struct ClientContext {
   Messenger& messenger;
   const ClientCoreOptions options;
 
-  BootstrapCaller bootstrap_caller{messenger};
+  BootstrapCall::CallCounts bootstrap_call_counts;
   RoutingMapCache maps;
   NodeHealth node_health{messenger.get_transport()};
   HotKeyDetector hot_keys;

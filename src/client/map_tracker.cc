@@ -120,6 +120,8 @@ std::vector<Address> MapTracker::get_monitor_addresses() const {
 }
 
 void MapTracker::request_addresses() {
+  const MonotonicTime time = context_.scheduler.get_time();
+  if (time < next_monitor_call_time_) return;
   std::vector<Address> addresses = get_monitor_addresses();
   if (routing_map_) {
     RECKON_COUNT_EVENT("client_monitor_fallback");
@@ -127,15 +129,16 @@ void MapTracker::request_addresses() {
     addresses.insert(addresses.begin(), configured_addresses.begin(), configured_addresses.end());
   }
   const Address& address = addresses[++monitor_cursor_ % addresses.size()];
+  if (monitor_calls_.contains(address)) return;
   ++context_.counters.monitor_request_count;
-  context_.bootstrap_caller.call_monitor(
-      address, kBusyTimeoutFactor * context_.options.poll_timeout,
-      guard_.bind(std::bind_front(&MapTracker::handle_addresses, this, address,
-                                  context_.scheduler.get_time())));
+  monitor_calls_.try_emplace(address, context_.messenger, context_.bootstrap_call_counts, address,
+                             kBusyTimeoutFactor * context_.options.poll_timeout,
+                             std::bind_front(&MapTracker::handle_addresses, this, address, time));
 }
 
 void MapTracker::handle_addresses(const Address& monitor, MonotonicTime send_time,
                                   Result<BootstrapRequest::Reply> reply) {
+  monitor_calls_.erase(monitor);
   key_denials_.record_result(monitor, send_time, reply);
   if (has_error_code(reply, ErrorCode::AccessDenied) &&
       !key_denials_.is_denied_by_majority(get_monitor_addresses())) {
@@ -145,6 +148,14 @@ void MapTracker::handle_addresses(const Address& monitor, MonotonicTime send_tim
   seed_addresses_ = std::move(reply->node_addresses);
   if (seed_addresses_.empty()) {
     return record_poll_error(monitor, {ErrorCode::Unavailable, "the cluster has no storage nodes"});
+  }
+  monitor_calls_.clear();
+  const MonotonicTime time = context_.scheduler.get_time();
+  // Nodes that are silent because they are busy must not send all their clients to the monitors.
+  next_monitor_call_time_ = time + kBusyTimeoutFactor * context_.options.poll_timeout;
+  // If many starting clients have delayed the monitor, they delay the node as well.
+  if (!routing_map_) {
+    next_poll_time_ = time + std::max(context_.options.bootstrap_interval, time - send_time);
   }
   request_map_from_seed();
 }
@@ -157,17 +168,24 @@ void MapTracker::request_map_from_seed() {
 void MapTracker::request_map(const Address& address, std::optional<NodeId> node) {
   ++context_.counters.map_poll_count;
   const MonotonicTime send_time = context_.scheduler.get_time();
-  const auto handle_reply = [this, address, node, send_time](const Result<ReplyHeader>& reply) {
+  const auto handle_reply = [this, address, node, send_time,
+                             request_epoch = stamp_.epoch](const Result<ReplyHeader>& reply) {
     const MonotonicTime time = context_.scheduler.get_time();
     if (!reply) {
       if (node) context_.node_health.mark_suspect(*node, time);
       return record_poll_error(address, reply.error());
     }
     if (node) context_.node_health.record_reply(*node, time);
+    // The full map of a hedged start-up request is redundant once another has arrived.
+    if (request_epoch == Epoch{} && routing_map_) {
+      RECKON_COUNT_EVENT("client_duplicate_first_map");
+      return;
+    }
     handle_header(*reply, time);
     if (reply->error) return record_poll_error(address, *reply->error);
     if (!routing_map_ || reply->map_stamp.epoch > stamp_.epoch) return;
     seed_addresses_ = std::vector<Address>();
+    next_monitor_call_time_ = MonotonicTime::min();
     refresh_time_ = std::max(refresh_time_, send_time);
     for (const Future<>& waiter : std::exchange(poll_waiters_, {})) waiter.get_callback()();
   };
@@ -179,6 +197,7 @@ void MapTracker::request_map(const Address& address, std::optional<NodeId> node)
 void MapTracker::record_poll_error(const Address& address, const Error& error) {
   poll_error_ = {error.code,
                  fmt::format("cannot get the cluster map through {}: {}", address, error.message)};
+  if (!routing_map_) next_monitor_call_time_ = MonotonicTime::min();
   // The bootstrap interval allows for a slow peer, which this one is not.
   next_poll_time_ =
       std::min(next_poll_time_, context_.scheduler.get_time() + context_.options.min_poll_interval);

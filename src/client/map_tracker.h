@@ -71,6 +71,8 @@ class MapTracker {
   uint32_t monitor_cursor_;
   KeyDenialTracker key_denials_;
   Backoff bootstrap_backoff_;
+  std::map<Address, BootstrapCall> monitor_calls_;
+  MonotonicTime next_monitor_call_time_ = MonotonicTime::min();
   // Node addresses from a monitor that have not been tried.
   std::vector<Address> seed_addresses_;
   // The failure of the last poll, if no node has answered since.

@@ -42,6 +42,37 @@ TEST_F(MapTrackerTest, StartsAlthoughTheFirstNodesAreDeadOrPaused) {
   EXPECT_TRUE(simulation.wait_for(refresh));
 }
 
+TEST_F(MapTrackerTest, DiscardsALateReplyToAHedgedStartupRequest) {
+  nodes[0].machine->get_process().pause();
+  const Future<Result<void>> refresh;
+  client->refresh_map(1s, refresh.get_callback());
+  ASSERT_TRUE(simulation.wait_for(refresh));
+  const uint64_t first_map_bytes = context.counters.map_update_bytes;
+
+  set_node_up(NodeId{5}, false);
+  nodes[0].machine->get_process().resume();
+  simulation.run_for(1s);
+  EXPECT_EQ(context.counters.full_map_fetch_count, 0);
+  EXPECT_EQ(context.counters.map_update_bytes, first_map_bytes);
+}
+
+TEST_F(MapTrackerTest, ReplyFromOneMonitorCancelsTheRequestToAnother) {
+  SimulatedProcess& silent_monitor = simulation.add_machine("absent").start_process();
+  ASSERT_TRUE(silent_monitor.get_transport().listen("absent:7000", find_test_key));
+  size_t request_count = 0;
+  size_t disconnect_count = 0;
+  silent_monitor.get_messenger().register_handler<BootstrapRequest>(
+      {Role::Client}, [&](BootstrapRequest, const auto&) { ++request_count; });
+  silent_monitor.get_messenger().add_disconnect_listener([&](ConnectionId) { ++disconnect_count; });
+  // Each client starts with a random monitor.
+  while (request_count == 0) {
+    client.emplace(context);
+    ASSERT_TRUE(get_key());
+  }
+  simulation.run_for(100ms);
+  EXPECT_EQ(disconnect_count, 1);
+}
+
 TEST_F(MapTrackerTest, KeyIsDeniedOnlyIfAMajorityOfMonitorsRefuseIt) {
   SimulatedProcess& other_process =
       simulation.add_machine("other").start_process(make_test_key(Role::Client));
@@ -92,6 +123,14 @@ TEST_F(MapTrackerTest, DoesNotAskAMonitorWhileOneNodeAnswers) {
   EXPECT_FALSE(put_key(30s));
   EXPECT_EQ(context.counters.monitor_request_count, request_count);
   EXPECT_LT(context.counters.map_poll_count, 80);
+}
+
+TEST_F(MapTrackerTest, AsksTheMonitorsOnceWhileAllNodesAreSilentForSeconds) {
+  ASSERT_TRUE(put_key());
+  const size_t connection_count = closed_monitor_connection_count;
+  for (ScriptedNode& node : nodes) node.machine->get_process().pause();
+  EXPECT_FALSE(put_key(5s));
+  EXPECT_EQ(closed_monitor_connection_count, connection_count + 1);
 }
 
 TEST_F(MapTrackerTest, AsksAMonitorWhenEveryNodeHasMoved) {
