@@ -80,13 +80,15 @@ def create_parser() -> argparse.ArgumentParser:
                  duration_s=60).add_argument("fault", choices=["slow-disk", "packet-loss"])
 
     parser = add_scenario("overload", overload.measure_overload, node_count=6, pg_count=256,
-                          object_count=5000, duration_s=60, node_core_count=1)
+                          object_count=5000, rate=0, duration_s=60, node_core_count=1)
     parser.add_argument("--connection-pools", dest="pool_count", type=int, default=500,
                         help="sets of connections that the clients share")
     parser.add_argument("--workload", default="video", help="as for `reckon bench`")
     add_scenario("reconnect", overload.measure_reconnect, node_count=1, pg_count=64,
-                 client_count=19_000, object_count=1000, rate=19_000, duration_s=15,
+                 client_count=19_000, object_count=1000, rate=19_000, duration_s=3,
                  node_core_count=2)
+    add_scenario("client-startup", overload.measure_client_startup, node_count=100, pg_count=4096,
+                 object_count=100, rate=100, duration_s=1, node_core_count=10)
     add_scenario("cold-connection", overload.measure_cold_connection, node_count=100,
                  client_count=4000, object_count=5000, rate=300, duration_s=10)
     return root

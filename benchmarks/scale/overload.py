@@ -1,86 +1,131 @@
 """Scenarios with more requests or connections than the nodes can take."""
 
+import math
 import time
 from dataclasses import replace
 
+from harness.cluster import Daemon
 from harness.processes import run_command, wait_until
 from .checked_load import WARM_UP_S, CheckedLoad
 from .costs import run_steady_load
-from .large_cluster import BASE_PORTS, start_cluster
+from .large_cluster import BASE_PORTS, LargeCluster, start_cluster
 from .options import Options, Report
 from .usage import UsageMeter, measure_footprint
 
-PEAK_DURATION_S = 7
-RECOVERY_DURATION_S = 20
+PEAK_DURATION_S = 4
+RECOVERY_DURATION_S = 7
 # Keeps each bench process below the descriptor limit, with connections to the monitors too.
 POOLS_PER_PROCESS = 4750
 UNTIL_STOPPED_S = 3600
 PROBE_RATE = 1000
-# Leaves the probe time to preload its objects during the overload.
-PROBE_LEAD_S = 15
+# Leaves the load and the probe time to start and to preload their objects.
+START_DELAY_S = 4
+
+
+def measure_peak(cluster: LargeCluster, options: Options, arguments: list[str]) -> float:
+    """Returns the highest goodput of a closed loop and of open loops at increasing rates."""
+    peak, rate = 0.0, 0
+    while peak >= 0.95 * rate:
+        rate = round(1.5 * peak)
+        trial = CheckedLoad(cluster, replace(options, rate=rate, duration_s=PEAK_DURATION_S),
+                            *arguments, *([] if rate else ["--concurrency=4096"]),
+                            has_final_read=False)
+        peak = max(peak, trial.wait_and_check()["ops_per_s"])
+    return peak
 
 
 def measure_overload(options: Options, pool_count: int, workload: str) -> Report:
-    """Goodput at twice the peak, and the time until latency is normal afterwards."""
+    """Goodput at twice the peak, and latency afterwards. --rate is the peak; 0 measures it."""
     arguments = [f"--connection-pools={pool_count}", f"--workload={workload}", "--threads=12"]
     with start_cluster(options) as cluster:
-        trial = replace(options, rate=0, duration_s=PEAK_DURATION_S)
-        peak = run_steady_load(cluster, trial, "--concurrency=1024", *arguments)["ops_per_s"]
-        # A closed loop can understate the peak.
-        trial = replace(trial, rate=round(2 * peak))
-        peak = max(peak, run_steady_load(cluster, trial, *arguments)["ops_per_s"])
+        peak = options.rate or measure_peak(cluster, options, arguments)
         meter = UsageMeter(cluster)
+        start_time = time.time() + START_DELAY_S
         # A final read would load the cluster while the probe measures its recovery.
         load = CheckedLoad(cluster, replace(options, rate=round(2 * peak)), *arguments,
-                           has_final_read=False)
-        load.wait_for_offset(options.duration_s - WARM_UP_S - PROBE_LEAD_S)
+                           f"--start-time={start_time}", has_final_read=False)
         probe_options = replace(options, rate=PROBE_RATE, duration_s=RECOVERY_DURATION_S,
                                 client_count=1, object_count=100)
-        probe = CheckedLoad(cluster, probe_options, f"--start-time={time.time() + PROBE_LEAD_S}")
+        probe = CheckedLoad(cluster, probe_options,
+                            f"--start-time={start_time + options.duration_s}")
+        report = load.wait_and_check()
         probe.wait_and_check()
-        report = meter.get_report() | load.wait_and_check()
-        return report | {"peak_ops_per_s": peak,
-                         "goodput_over_peak": round(report["ops_per_s"] / peak, 2),
-                         "missed_seconds_after_overload": probe.list_missed_seconds()}
+        min_goodput = min(second["ops_per_s"] for second in load.report["series"][WARM_UP_S:])
+        return meter.get_report() | report | {
+            "peak_ops_per_s": peak,
+            "goodput_over_peak": round(report["ops_per_s"] / peak, 2),
+            "worst_second_over_peak": round(min_goodput / peak, 2),
+            "missed_seconds_after_overload": probe.list_missed_seconds(),
+        }
+
+
+def start_separate_clients(cluster: LargeCluster, options: Options) -> list[CheckedLoad]:
+    """Starts all clients at once, each with its own connections."""
+    process_count = -(-options.client_count // POOLS_PER_PROCESS)
+    share = replace(options, client_count=options.client_count // process_count,
+                    rate=options.rate // process_count)
+    return [CheckedLoad(cluster, share, f"--connection-pools={share.client_count}",
+                        "--threads=4", "--timeout=60s") for _ in range(process_count)]
+
+
+def count_handshakes(cluster: LargeCluster, daemons: list[Daemon]) -> int:
+    return cluster.sum_metrics(daemons)["reckon_handshakes_total"]
+
+
+def measure_client_startup(options: Options) -> Report:
+    """The time until clients that start at once, each with its own connections, have a map."""
+    with start_cluster(options) as cluster:
+        initial_count = count_handshakes(cluster, cluster.monitors)
+        meter = UsageMeter(cluster)
+        loads = start_separate_clients(cluster, options)
+        reports = [load.wait_and_check() for load in loads]
+        return {
+            "startup_s": max(load.report["startup_s"] for load in loads),
+            "error_count": sum(report["error_count"] for report in reports),
+            "monitor_handshake_count": count_handshakes(cluster, cluster.monitors) - initial_count,
+            "full_map_count": cluster.sum_metrics(cluster.nodes)["reckon_node_full_maps_total"],
+            "marked_down": meter.get_report()["marked_down"],
+        }
 
 
 def measure_reconnect(options: Options) -> Report:
     """One node whose clients, each with its own connection, are all disconnected at once."""
     with start_cluster(options) as cluster:
-        node = cluster.nodes[0]
-        process_count = -(-options.client_count // POOLS_PER_PROCESS)
-        share = replace(options, client_count=options.client_count // process_count,
-                        rate=options.rate // process_count, duration_s=UNTIL_STOPPED_S)
-        loads = [CheckedLoad(cluster, share, f"--connection-pools={share.client_count}",
-                             "--threads=4", "--timeout=60s") for _ in range(process_count)]
+        meter = UsageMeter(cluster)
+        # The probe runs beside the node, so its connection is the only one that survives.
+        probe_options = replace(options, rate=PROBE_RATE, client_count=1,
+                                duration_s=UNTIL_STOPPED_S)
+        probe = CheckedLoad(cluster, probe_options, host=cluster.nodes[0])
+        loads = start_separate_clients(cluster, replace(options, duration_s=UNTIL_STOPPED_S))
         for load in loads:
             load.wait_for_offset(0)
-        before = cluster.sum_metrics([node])
-        footprint = measure_footprint(cluster, [node])
+        before = cluster.sum_metrics(cluster.nodes)
+        footprint = measure_footprint(cluster, cluster.nodes)
 
-        # The probe runs beside the node, so its connection is the only one that survives.
-        probe_options = replace(options, rate=PROBE_RATE, client_count=1)
-        probe = CheckedLoad(cluster, probe_options, host=node)
-        probe.wait_for_offset(0)
-        start_time = time.monotonic()
+        start_time = time.time()
         run_command(*cluster.get_command_prefix("load"), "ss", "--kill", "--tcp", "--numeric",
                     f"dport = :{BASE_PORTS['node']}")
         expected_count = before["reckon_handshakes_total"] + 0.99 * options.client_count
-        wait_until(lambda: cluster.sum_metrics([node])["reckon_handshakes_total"] >= expected_count,
+        wait_until(lambda: count_handshakes(cluster, cluster.nodes) >= expected_count,
                    "99% of the clients to reconnect")
-        reconnect_s = time.monotonic() - start_time
-        probe_report = probe.wait_and_check()
-        for load in loads:
+        reconnect_s = time.time() - start_time
+        time.sleep(options.duration_s)
+        second_count = math.ceil(time.time() - start_time)
+        for load in [*loads, probe]:
             load.process.terminate()
-        reports = [load.wait_and_check() for load in loads]
+        reports = [load.wait_and_check() for load in [*loads, probe]]
         return {
             "connection_count": before["reckon_connections"],
             "node": footprint,
+            "startup_s": max(load.report["startup_s"] for load in loads),
             "reconnect_s": round(reconnect_s, 1),
             "error_count": sum(report["error_count"] for report in reports),
             "longest_read_ms": max(report["read"]["max_ms"] for report in reports),
-            "eviction_count": cluster.sum_metrics([node])["net_connection_evicted"],
-            "connected_client": probe_report,
+            "monitor_request_count": sum(report["monitor_request_count"] for report in reports),
+            "eviction_count": cluster.sum_metrics(cluster.nodes)["net_connection_evicted"],
+            "marked_down": meter.get_report()["marked_down"],
+            "connected_client_read_p99_ms_by_second":
+                [second["read"]["p99_ms"] for second in probe.report["series"][-second_count:]],
         }
 
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <vector>
+#include <deque>
 
-#include "client/send_window.h"
 #include "map/cluster_map.h"
 #include "runtime/transport.h"
+#include "protocol/send_window.h"
 
 namespace reckon {
 
@@ -36,8 +36,9 @@ class NodeHealth {
   // uses up the probe of this interval.
   bool try_select_node(NodeId node, MonotonicTime time);
 
-  // Applies to Channel::Data.
-  SendWindow& get_send_window(NodeId node) { return get_state(node).send_window; }
+  // These apply to Channel::Data.
+  SendWindow& get_read_window(NodeId node) { return get_state(node).read_window; }
+  SendWindow& get_mutation_window(NodeId node) { return get_state(node).mutation_window; }
 
  private:
   struct State {
@@ -45,7 +46,9 @@ class NodeHealth {
     bool is_suspect = false;
     MonotonicTime next_probe_time;
     MonotonicTime rejoin_end_time = MonotonicTime::min();
-    SendWindow send_window;
+    SendWindow read_window{SendWindowOptions{}};
+    // Mutations also queue inside the node, behind the slowest member of their pg.
+    SendWindow mutation_window{{.max_queue_delay = 400ms, .is_ordered = false}};
   };
 
   State& get_state(NodeId node);
@@ -53,8 +56,8 @@ class NodeHealth {
   Transport& transport_;
   MonotonicTime last_reply_time_ = MonotonicTime::min();
   MapPointer newest_map_;
-  // Indexed by node id.
-  std::vector<State> states_;
+  // Indexed by node id. It may grow while a send window resumes its waiters.
+  std::deque<State> states_;
 };
 
 }  // namespace reckon

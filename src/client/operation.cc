@@ -51,16 +51,23 @@ void Operation::handle_map_change() {
   const MonotonicTime time = session_->context.scheduler.get_time();
   if (!self_ || is_last_error_final(time)) return;
   failed_nodes_.clear();
+  window_waiter_.unlink();
   ensure_send(time);
 }
 
 void Operation::cancel() {
+  const MonotonicTime time = session_->context.scheduler.get_time();
+  window_waiter_.unlink();
+  for (const Send& send : sends_in_flight_) {
+    get_send_window(send.node).record_failure(send.window_entry, time);
+  }
   session_ = nullptr;
   mark_finished();
 }
 
 void Operation::mark_finished() {
   timer_.cancel();
+  window_waiter_.unlink();
   self_.reset();
 }
 
@@ -71,7 +78,12 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
   const Send send = remove_send(send_number);
   const NodeId node = send.node;
   session_->context.node_health.record_reply(node, time);
-  get_send_window(node).record_reply(send.window_entry, time);
+  // A mutation that fails late has waited for a failover, not in a queue.
+  if (header.error && kind_ == Kind::Mutation) {
+    get_send_window(node).record_failure(send.window_entry, time);
+  } else {
+    get_send_window(node).record_reply(send.window_entry, time);
+  }
 
   // The map update must not make this operation send again before its reply is evaluated.
   boost::intrusive_ptr<Operation> self = std::exchange(self_, nullptr);
@@ -92,7 +104,7 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
 }
 
 void Operation::handle_call_error(uint32_t send_number, const Error& error) {
-  if (!self_) return;
+  if (session_ == nullptr) return;
   const MonotonicTime time = session_->context.scheduler.get_time();
   const Send send = remove_send(send_number);
   const NodeId node = send.node;
@@ -100,8 +112,9 @@ void Operation::handle_call_error(uint32_t send_number, const Error& error) {
   if (error.code == ErrorCode::Timeout && kind_ == Kind::Read) {
     get_send_window(node).record_reply(send.window_entry, time);
   } else {
-    get_send_window(node).record_failure(send.window_entry);
+    get_send_window(node).record_failure(send.window_entry, time);
   }
+  if (!self_) return;
   session_->context.node_health.mark_suspect(node, time);
   if (error.code == ErrorCode::Timeout) send_options_.timeout *= 2;
   record_failure(node, {error.code, fmt::format("storage node {}: {}", node, error.message)});
@@ -244,15 +257,28 @@ void Operation::ensure_send(MonotonicTime time) {
   if (targets.empty()) {
     last_error_ = {ErrorCode::Unavailable, fmt::format("no storage node is up for pg {}", pg_)};
   }
-  const bool are_windows_closed = !targets.empty() && failed_nodes_.empty();
-  if (are_windows_closed && !last_error_) {
-    last_error_ = {ErrorCode::Overloaded, fmt::format("storage node {} is overloaded", targets[0])};
-  }
-  if (!was_shed && !are_windows_closed) session_->map_tracker.poll_map();
+  if (!targets.empty() && failed_nodes_.empty()) return wait_for_send_window(targets[0], time);
+  if (!was_shed) session_->map_tracker.poll_map();
   // A node holds a request while its pg peers. A further delay could outlast the peering.
   const bool was_held = !was_shed && !failed_nodes_.empty() &&
                         time - last_send_time_ >= context.options.failover_retry_delay;
   start_timer(was_held ? 0s : schedule_.get_next_delay());
+}
+
+void Operation::wait_for_send_window(NodeId node, MonotonicTime time) {
+  if (!last_error_) {
+    last_error_ = {ErrorCode::Overloaded, fmt::format("storage node {} is overloaded", node)};
+  }
+  get_send_window(node).add_waiter(window_waiter_,
+                                   [this] { ensure_send(session_->context.scheduler.get_time()); });
+  // The timer covers the deadlines, the other targets and a limit that expires without a reply.
+  const MonotonicTime deadline = send_count_ == 0 && last_error_->code == ErrorCode::Overloaded
+                                     ? schedule_.get_admission_deadline()
+                                     : schedule_.get_deadline();
+  const ClientCoreOptions& options = session_->context.options;
+  const Duration delay = std::clamp(3 * (time - get_start_time()), options.failover_retry_delay,
+                                    options.max_retry_delay);
+  start_timer(std::min(delay, std::max(deadline, time) - time));
 }
 
 std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
@@ -262,7 +288,7 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
     // Successive sends start from successive targets, so that retries reach each of them.
     const NodeId node = targets[(send_count_ + index) % targets.size()];
     if (absl::c_linear_search(failed_nodes_, node) || find_useful_send({node}) != nullptr) continue;
-    if (!get_send_window(node).is_open(time, time - get_start_time())) continue;
+    if (!get_send_window(node).is_open(time)) continue;
     if (session_->context.node_health.try_select_node(node, time)) return node;
     if (!suspect_target) suspect_target = node;
   }
@@ -271,9 +297,15 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
 
 void Operation::send_to_node(NodeId node, MonotonicTime time) {
   const ClusterMap& map = *session_->map_tracker.get_routing_map()->get_map();
+  window_waiter_.unlink();
   sends_in_flight_.push_back({++send_count_, node, map.get_liveness(node).boot_id});
   if (send_options_.channel == Channel::Data) {
-    sends_in_flight_.back().window_entry = get_send_window(node).record_send(time);
+    SendWindow& window = get_send_window(node);
+    sends_in_flight_.back().window_entry = window.record_send(time);
+    // A timeout in the queue of an overloaded node would waste the reply and add a duplicate.
+    send_options_.timeout =
+        std::max(send_options_.timeout, session_->context.options.send_timeout +
+                                            window.get_remaining_limit_duration(time));
   }
   send_request(map.find_node(node)->address, time);
   ++unrefused_send_count_;

@@ -23,6 +23,7 @@ struct ClientSession {
 //
 //   a send fails          try the next target, or all again after a delay, polling for a newer map
 //   a reply is late       hedge to the next target within the budget, or poll for a newer map
+//   no window is open     wait in the queue of the first target
 //   the map changes       send at once, unless a send to one of the new targets is in flight
 //
 // It owns itself until it has finished, and its sends keep it alive, because a late reply may carry
@@ -87,7 +88,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time);
 
   SendWindow& get_send_window(NodeId node) const {
-    return session_->context.node_health.get_send_window(node);
+    NodeHealth& health = session_->context.node_health;
+    return kind_ == Kind::Read ? health.get_read_window(node) : health.get_mutation_window(node);
   }
   Send remove_send(uint32_t send_number);
   void record_failure(NodeId node, const Error& error);
@@ -100,6 +102,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Returns the latest send in flight to the current process of one of `targets`, or null.
   const Send* find_useful_send(const ReplicaSet& targets) const;
   void ensure_send(MonotonicTime time);
+  void wait_for_send_window(NodeId node, MonotonicTime time);
   std::optional<NodeId> select_target(const ReplicaSet& targets, MonotonicTime time) const;
   void send_to_node(NodeId node, MonotonicTime time);
   void start_timer(Duration delay);
@@ -115,6 +118,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   const Duration reply_delay_;
   RetrySchedule schedule_;
   Timer timer_;
+  SendWindow::Waiter window_waiter_;
 
   MonotonicTime last_send_time_;
   uint32_t send_count_ = 0;

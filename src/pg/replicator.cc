@@ -14,6 +14,15 @@ Channel choose_channel(const std::vector<LogEntry>& entries) {
   return has_large_object ? Channel::Bulk : Channel::Data;
 }
 
+void record_append_result(SendWindow& window, const SendWindow::Send& send,
+                          const Result<AppendReply>& reply, MonotonicTime time) {
+  if (reply || has_error_code(reply, ErrorCode::Timeout)) {
+    window.record_reply(send, time);
+  } else {
+    window.record_failure(send, time);
+  }
+}
+
 }  // namespace
 
 Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
@@ -23,7 +32,7 @@ Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
       local_durable_end_(context.activation.start_after),
       commit_notice_timer_(node_.scheduler) {
   for (const Member& member : std::span(context.activation.members).subspan(1)) {
-    send_append(followers_.emplace_back(member.node_id, local_durable_end_, node_.scheduler));
+    send_append(followers_.emplace_back(member.node_id, local_durable_end_, node_));
   }
 }
 
@@ -47,31 +56,55 @@ std::optional<NodeId> Replicator::find_full_member() {
 
 void Replicator::flush_entries() {
   is_flush_scheduled_ = false;
-  for (Follower& follower : followers_) send_append(follower);
+  for (Follower& follower : followers_) send_entries(follower);
   node_.store.sync_changes(guard_.bind([this, end = context_.replica.get_state().get_end()] {
     local_durable_end_ = end;
     advance_watermark();
   }));
 }
 
+void Replicator::send_entries(Follower& follower) {
+  while (follower.sent_end < context_.replica.get_state().get_end()) {
+    if (!follower.window->is_open(node_.scheduler.get_time())) {
+      RECKON_COUNT_EVENT("pg_append_delayed");
+      return follower.window->add_waiter(follower.window_waiter,
+                                         [this, &follower] { send_entries(follower); });
+    }
+    send_append(follower);
+  }
+}
+
 void Replicator::send_append(Follower& follower) {
+  const MonotonicTime time = node_.scheduler.get_time();
   const ReplicaState& state = context_.replica.get_state();
   AppendRequest request{
       .pg = context_.get_pg(), .activation = context_.activation.id, .committed = state.committed};
   if (!follower.has_replied) request.record = context_.replica.get_record();
-  request.entries.assign(state.pending.begin() + (follower.sent_end - state.committed),
-                         state.pending.end());
-  follower.sent_end = state.get_end();
+  size_t entry_count = state.get_end() - follower.sent_end;
+  if (follower.window->is_limited(time)) {
+    entry_count = std::min(entry_count, node_.options.append_window.min_limit);
+  }
+  const auto first_entry = state.pending.begin() + (follower.sent_end - state.committed);
+  request.entries.assign(first_entry, first_entry + entry_count);
+  follower.sent_end += entry_count;
   follower.sent_watermark = state.committed;
   // Channels are not ordered with each other, so the channel changes only when it is idle.
   if (follower.in_flight_count++ == 0) follower.channel = choose_channel(request.entries);
 
-  const SentAppend sent{follower.sent_end, follower.rewind_count, node_.scheduler.get_time()};
+  const SentAppend sent{follower.sent_end, follower.rewind_count, time};
+  const SendWindow::Send window_entry = follower.channel == Channel::Data
+                                            ? follower.window->record_send(time, entry_count)
+                                            : SendWindow::Send{};
+  auto on_reply = guard_.bind([this, &follower, sent](const Result<AppendReply>& reply) {
+    handle_append_reply(follower, sent, reply);
+  });
   node_.messenger.call(node_.get_address(follower.node_id), request,
                        {node_.options.peer_timeout, follower.channel},
-                       guard_.bind([this, &follower, sent](const Result<AppendReply>& reply) {
-                         handle_append_reply(follower, sent, reply);
-                       }));
+                       [&scheduler = node_.scheduler, window = follower.window, window_entry,
+                        on_reply = std::move(on_reply)](const Result<AppendReply>& reply) mutable {
+                         record_append_result(*window, window_entry, reply, scheduler.get_time());
+                         on_reply(reply);
+                       });
 }
 
 void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,
@@ -99,7 +132,7 @@ void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,
     RECKON_COUNT_EVENT("pg_entries_resent");
     ++follower.rewind_count;
     follower.sent_end = follower.durable_end;
-    send_append(follower);
+    send_entries(follower);
   }
   advance_watermark();
 }

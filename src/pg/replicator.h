@@ -20,12 +20,13 @@ class Replicator {
 
  private:
   struct Follower {
-    Follower(NodeId id, Sequence end, Scheduler& scheduler)
+    Follower(NodeId id, Sequence end, PgContext& node)
         : node_id(id),
           sent_end(end),
           durable_end(end),
           sent_watermark(end),
-          probe_timer(scheduler) {}
+          probe_timer(node.scheduler),
+          window(node.get_append_window(id)) {}
 
     NodeId node_id;
     Sequence sent_end;
@@ -38,6 +39,8 @@ class Replicator {
     Channel channel = Channel::Data;
     Backoff probe_backoff{10ms, 500ms};
     Timer probe_timer;
+    std::shared_ptr<SendWindow> window;
+    SendWindow::Waiter window_waiter;
   };
 
   struct SentAppend {
@@ -47,6 +50,8 @@ class Replicator {
   };
 
   void flush_entries();
+  // Sends the unsent entries as the window permits.
+  void send_entries(Follower& follower);
   void send_append(Follower& follower);
   void handle_append_reply(Follower& follower, const SentAppend& sent,
                            const Result<AppendReply>& reply);

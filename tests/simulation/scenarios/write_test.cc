@@ -53,6 +53,32 @@ TEST_F(Admission, FullStoreRefusesPutsAndAcceptsOnlyDeletesWithoutData) {
   EXPECT_EQ(run_mutation(a, make_delete("0")), "applied");
 }
 
+class AppendWindow : public Scenario {
+ protected:
+  AppendWindow()
+      : Scenario([](ClusterOptions& options) { options.node.pg.append_window.min_limit = 1; }) {}
+};
+
+TEST_F(AppendWindow, EntriesForASaturatedFollowerWaitAtThePrimary) {
+  put_value(a, "key", "timely");
+  FrameHold& late_append = holds.hold_messages<AppendRequest>({.destination = &c});
+  const MutateFuture late_put = start_mutation(a, make_put("key", "late"));
+  wait_for_frame(late_append);
+  cluster.run_for(200ms);
+  holds.release_frames(late_append);
+  ASSERT_EQ(wait_for_outcome(late_put), "applied");
+
+  FrameHold& appends = holds.hold_messages<AppendRequest>({.destination = &c});
+  std::vector<MutateFuture> puts;
+  for (int index = 0; index < 10; ++index) {
+    puts.push_back(start_mutation(a, make_put("key", std::to_string(index))));
+    cluster.run_for(10ms);
+  }
+  EXPECT_EQ(appends.frame_count, 1);
+  holds.release_frames(appends);
+  for (const MutateFuture& put : puts) EXPECT_EQ(wait_for_outcome(put), "applied");
+}
+
 using Retries = Scenario;
 
 TEST_F(Retries, S4FailedConditionStaysFailedAfterTheKeyIsDeleted) {

@@ -1,0 +1,31 @@
+#include "unit/client/scripted_cluster.h"
+
+namespace reckon {
+namespace {
+
+TEST_F(ScriptedClusterTest, PutsForAnOverloadedNodeWaitInTheClient) {
+  ASSERT_TRUE(put_key());
+  get_primary().reply_delay = 600ms;
+  ASSERT_TRUE(put_key());
+  get_primary().request_ids.clear();
+
+  const std::array puts = {start_put(), start_put(), start_put()};
+  EXPECT_EQ(get_outcome(put_key(/*timeout=*/300ms)), "unavailable");
+  EXPECT_EQ(get_primary().request_ids.size(), SendWindowOptions{}.min_limit);
+  for (const auto& put : puts) EXPECT_EQ(get_outcome(simulation.wait_for(put)), "ok");
+}
+
+TEST_F(ScriptedClusterTest, UnsentPutFailsAfterAThirdOfItsTimeout) {
+  ASSERT_TRUE(put_key());
+  get_primary().reply_delay = 600ms;
+  ASSERT_TRUE(put_key());
+
+  const std::array puts = {start_put(), start_put()};
+  const MonotonicTime start_time = process.get_time();
+  EXPECT_EQ(get_outcome(put_key(/*timeout=*/900ms)), "unavailable");
+  EXPECT_GE(process.get_time() - start_time, 300ms);
+  EXPECT_LT(process.get_time() - start_time, 400ms);
+}
+
+}  // namespace
+}  // namespace reckon
