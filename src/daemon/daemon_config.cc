@@ -88,6 +88,7 @@ void read_failure_detector_options(ConfigReader& reader, Duration lease_duration
                   fmt::format("must be at least the lease duration, {}ms", lease_duration / 1ms));
   }
   read_positive(reader, "monitor.out_timeout", options.out_timeout);
+  read_positive(reader, "monitor.rack_timeout", options.rack_timeout);
   read_positive(reader, "monitor.initial_hold_down", options.initial_hold_down);
   read_positive(reader, "monitor.max_hold_down", options.max_hold_down);
 }

@@ -164,7 +164,7 @@ Task<Result<Epoch>> ClusterAdminService::change_keys(KeyEdit edit) {
       [&](StateDraft& draft) { return edit(draft.edit_cluster_record().access_keys); });
   // Heartbeat replies carry the keys, so every node with a lease has them when the caller
   // continues.
-  if (epoch) co_await sleep_for(context_.scheduler, context_.options.lease_duration);
+  if (epoch) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);
   co_return epoch;
 }
 

@@ -7,6 +7,8 @@ namespace reckon {
 namespace {
 
 constexpr int kOverloadTimeoutFactor = 4;
+// Hosts pause independently, so the simultaneous silence of this many has a common cause.
+constexpr size_t kMinSilentHostCount = 3;
 // The share of the nodes, beyond one rack, whose symptoms indicate overload. It is lower for
 // reports, because a mistake removes a working node, and the peering that follows causes further
 // reports.
@@ -53,7 +55,15 @@ void FailureDetector::ignore_reports(NodeId id, Duration duration) {
 std::optional<DownReason> FailureDetector::get_suspicion(NodeId id) const {
   const auto entry = observations_.find(id);
   if (entry == observations_.end()) return std::nullopt;
-  return entry->second.process_fault ? entry->second.process_fault : entry->second.reported_fault;
+  return entry->second.get_suspicion();
+}
+
+std::vector<std::pair<NodeId, DownReason>> FailureDetector::list_suspicions() const {
+  std::vector<std::pair<NodeId, DownReason>> suspicions;
+  for (const auto& [id, observation] : observations_) {
+    if (const auto reason = observation.get_suspicion()) suspicions.emplace_back(id, *reason);
+  }
+  return suspicions;
 }
 
 const FailureDetector::Heartbeat* FailureDetector::find_heartbeat(NodeId id) const {
@@ -91,14 +101,51 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
   }
 
   const bool is_overloaded = is_widespread(map, late_nodes, kWidespreadSilencePercent);
-  const Duration timeout =
-      options_.heartbeat_timeout * (is_overloaded ? kOverloadTimeoutFactor : 1);
+  const int timeout_factor = is_overloaded ? kOverloadTimeoutFactor : 1;
   for (auto& [id, observation] : observations_) {
-    if (observation.process_fault || now_ - observation.heartbeat_time <= timeout) continue;
-    observation.process_fault = DownReason::HeartbeatTimeout;
-    observation.late_until = {};
+    if (!observation.process_fault &&
+        now_ - observation.heartbeat_time > options_.heartbeat_timeout * timeout_factor) {
+      observation.record_timeout();
+    }
   }
+  detect_silent_rack(map, options_.rack_timeout * timeout_factor);
   return is_overloaded;
+}
+
+void FailureDetector::detect_silent_rack(const ClusterMap& map, Duration timeout) {
+  // The last heartbeats of nodes that failed together are up to one heartbeat interval apart.
+  const Duration min_silence = timeout * 2 / 3;
+  std::set<NodeId> silent_nodes;
+  std::map<std::string_view, std::vector<Observation*>> observations_by_rack;
+  for (auto& [id, observation] : observations_) {
+    if (observation.process_fault || now_ - observation.heartbeat_time <= min_silence) continue;
+    silent_nodes.insert(id);
+    observations_by_rack[map.find_node(id)->rack].push_back(&observation);
+  }
+  if (is_widespread(map, silent_nodes, kWidespreadSilencePercent)) return;
+  for (const auto& [rack, observations] : observations_by_rack) {
+    if (!is_rack_silent(map, rack, timeout)) continue;
+    RECKON_COUNT_EVENT("monitor_silent_rack_detected");
+    for (Observation* const observation : observations) observation->record_timeout();
+  }
+}
+
+bool FailureDetector::is_rack_silent(const ClusterMap& map, std::string_view rack,
+                                     Duration timeout) const {
+  size_t node_count = 0;
+  size_t silent_count = 0;
+  std::set<std::string_view> silent_hosts;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (node.rack != rack) continue;
+    const Duration silence = now_ - observations_.at(node.id).heartbeat_time;
+    // An earlier failure is no evidence against the rest of the rack.
+    if (silence > 2 * timeout) continue;
+    ++node_count;
+    if (silence < timeout) continue;
+    ++silent_count;
+    silent_hosts.insert(node.host);
+  }
+  return 2 * silent_count > node_count && silent_hosts.size() >= kMinSilentHostCount;
 }
 
 void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeats_late) {

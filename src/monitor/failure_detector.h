@@ -29,6 +29,7 @@ class FailureDetector {
 
   // Returns why the node should be, or was, marked down; or nothing if it seems healthy.
   std::optional<DownReason> get_suspicion(NodeId id) const;
+  std::vector<std::pair<NodeId, DownReason>> list_suspicions() const;
   // Returns the last heartbeat of a node that is sending them, and otherwise null.
   const Heartbeat* find_heartbeat(NodeId id) const;
 
@@ -48,6 +49,15 @@ class FailureDetector {
     Duration reports_ignored_until{};
     // The node was one end of a tie-break, and loses the next one against any other node.
     Duration distrusted_until{};
+
+    std::optional<DownReason> get_suspicion() const {
+      return process_fault ? process_fault : reported_fault;
+    }
+
+    void record_timeout() {
+      process_fault = DownReason::HeartbeatTimeout;
+      late_until = {};
+    }
   };
 
   Observation& get_observation(NodeId id);
@@ -55,6 +65,9 @@ class FailureDetector {
 
   // Returns whether heartbeats are late throughout the cluster.
   bool detect_silence(const ClusterMap& map);
+  // Suspects the silent nodes of a rack in which most nodes have been silent for `timeout`.
+  void detect_silent_rack(const ClusterMap& map, Duration timeout);
+  bool is_rack_silent(const ClusterMap& map, std::string_view rack, Duration timeout) const;
 
   void evaluate_reports(const ClusterMap& map, bool are_heartbeats_late);
   std::map<NodeId, FaultyNode> find_implicated_nodes(const ClusterMap& map) const;

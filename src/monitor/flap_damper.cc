@@ -5,13 +5,19 @@
 namespace reckon {
 namespace {
 
-// A slow disk or a broken link shows no symptom while its node is down, and each trial under load
-// delays requests, so such a failure weighs more than a crash.
+// A slow disk or a broken link may show no symptom while its node is down, and each trial under
+// load delays requests, so such a failure weighs more than a crash.
 constexpr uint32_t kPartialFailurePenalty = 3;
 constexpr uint32_t kFirstHoldDownPenalty = 2;
 constexpr uint32_t kMaxPenalty = 16;
 
 }  // namespace
+
+FlapDamper::FlapDamper(const FailureDetectorOptions& options, const NodeRecord& record)
+    : options_(options),
+      penalty_(record.flap_penalty),
+      was_partial_failure_(record.last_down_event &&
+                           is_partial_failure(record.last_down_event->reason)) {}
 
 void FlapDamper::record_failure(DownReason reason) {
   was_partial_failure_ = is_partial_failure(reason);

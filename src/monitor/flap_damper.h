@@ -1,18 +1,21 @@
 #pragma once
 
 #include "monitor/monitor_options.h"
-#include "protocol/cluster_status.h"
+#include "monitor/replicated_state.h"
 
 namespace reckon {
 
 // Decides how long one node must send heartbeats before it is marked up again. Pure.
 class FlapDamper {
  public:
-  explicit FlapDamper(const FailureDetectorOptions& options) : options_(options) {}
+  // Continues from the failures in `record`.
+  FlapDamper(const FailureDetectorOptions& options, const NodeRecord& record);
+
+  uint32_t get_penalty() const { return penalty_; }
 
   void record_failure(DownReason reason);
 
-  // `is_responsive` says whether the node sent heartbeats, and had a working disk, during
+  // `is_responsive` says whether the node sent heartbeats, and reported no fault of its own, during
   // `elapsed`.
   void advance_time(Duration elapsed, bool is_responsive);
 

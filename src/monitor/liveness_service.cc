@@ -32,9 +32,11 @@ LivenessService::LivenessService(const MonitorContext& context, EditQueue& edits
       options_(context.options.failure_detector),
       edits_(edits),
       leases_(leases),
-      detector_(options_) {
+      detector_(options_),
+      return_limiter_(options_) {
   tasks_.spawn(run_ticks());
   tasks_.spawn(release_needed_nodes());
+  tasks_.spawn(save_node_states());
 }
 
 Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest request) {
@@ -64,17 +66,23 @@ Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest r
 }
 
 void LivenessService::admit_process(StateDraft& draft, NodeId id) {
-  if (draft.get_map().get_liveness(id).is_up) {
-    get_node_state(id).damper.record_failure(DownReason::ProcessExited);
-    draft.mark_node_down(id, DownReason::ProcessExited);
-  }
+  const bool was_up = draft.get_map().get_liveness(id).is_up;
+  if (was_up) record_failure(draft, id, DownReason::ProcessExited);
   detector_.record_heartbeat(id, {});
   detector_.ignore_reports(id, options_.single_report_delay);
-  if (!is_holding_down(id)) draft.mark_node_up(id);
+  if (is_holding_down(id)) return;
+  const bool is_returning = !was_up && draft.get_node_record(id).last_down_event;
+  if (!is_returning || return_limiter_.admit_node(draft.get_map().find_node(id)->rack,
+                                                  context_.scheduler.get_time())) {
+    draft.mark_node_up(id);
+  }
 }
 
 LivenessService::NodeState& LivenessService::get_node_state(NodeId id) {
-  return node_states_.try_emplace(id, FlapDamper(options_)).first->second;
+  if (const auto entry = node_states_.find(id); entry != node_states_.end()) return entry->second;
+  const NodeRecord record = context_.state.get_node_record(id);
+  return node_states_.try_emplace(id, FlapDamper(options_, record), record.down_duration)
+      .first->second;
 }
 
 bool LivenessService::is_current_process(NodeId id, BootId boot_id) const {
@@ -98,32 +106,54 @@ Task<void> LivenessService::run_ticks() {
     const ClusterMap& map = *context_.state.get_map();
     detector_.advance_time(elapsed, map);
     held_down_nodes_.clear();
-    for (const NodeInfo& node : map.get_nodes()) evaluate_node(map, node.id, elapsed);
+    for (const NodeInfo& node : map.get_nodes()) evaluate_return(map, node, elapsed);
+    mark_suspects_down(map);
     if (!map.get_settings().is_in_maintenance) mark_absent_nodes_out(map, elapsed);
   }
 }
 
-void LivenessService::evaluate_node(const ClusterMap& map, NodeId id, Duration elapsed) {
-  NodeState& state = get_node_state(id);
-  const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(id);
-  const bool is_responsive = heartbeat != nullptr && !heartbeat->report.is_disk_stalled;
-  state.damper.advance_time(elapsed, is_responsive);
+void LivenessService::evaluate_return(const ClusterMap& map, const NodeInfo& node,
+                                      Duration elapsed) {
+  NodeState& state = get_node_state(node.id);
+  const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(node.id);
+  const bool can_serve = heartbeat != nullptr && !heartbeat->report.is_disk_stalled;
+  state.damper.advance_time(elapsed, can_serve && !heartbeat->report.is_degraded);
   if (state.has_edit_in_flight) return;
 
-  const NodeLiveness liveness = map.get_liveness(id);
-  if (liveness.is_up) {
+  if (map.get_liveness(node.id).is_up) {
     state.down_duration = {};
-    const std::optional<DownReason> reason = detector_.get_suspicion(id);
-    if (reason && leases_.get_expiry(id, liveness.boot_id) <= context_.scheduler.get_time()) {
-      mark_node_down(id, *reason);
-    }
-  } else if (heartbeat != nullptr && can_return(context_.state, id, heartbeat->applied_epoch)) {
-    if (is_responsive && !is_holding_down(id)) {
-      mark_node_up(id, options_.single_report_delay);
+  } else if (heartbeat != nullptr &&
+             can_return(context_.state, node.id, heartbeat->applied_epoch)) {
+    if (can_serve && !is_holding_down(node.id) &&
+        return_limiter_.admit_node(node.rack, context_.scheduler.get_time())) {
+      mark_node_up(node.id, options_.single_report_delay);
     } else {
-      held_down_nodes_.insert(id);
+      held_down_nodes_.insert(node.id);
     }
   }
+}
+
+void LivenessService::mark_suspects_down(const ClusterMap& map) {
+  std::vector<std::pair<NodeId, DownReason>> suspects = detector_.list_suspicions();
+  std::erase_if(suspects, [&](const auto& suspect) {
+    return !map.get_liveness(suspect.first).is_up ||
+           get_node_state(suspect.first).has_edit_in_flight;
+  });
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (std::exchange(suspect_count_, suspects.size()) < suspects.size()) last_suspicion_time_ = now;
+
+  const auto has_lease = [&](const auto& suspect) {
+    return now < leases_.get_expiry(suspect.first, map.get_liveness(suspect.first).boot_id);
+  };
+  if (suspects.size() < options_.mass_failure_node_count) {
+    std::erase_if(suspects, has_lease);
+  } else if (now < last_suspicion_time_ + options_.mass_failure_delay &&
+             std::ranges::all_of(suspects, has_lease)) {
+    return;
+  } else {
+    RECKON_COUNT_EVENT("monitor_mass_failure");
+  }
+  for (const auto& [id, reason] : suspects) mark_node_down(id, reason);
 }
 
 void LivenessService::mark_absent_nodes_out(const ClusterMap& map, Duration elapsed) {
@@ -167,6 +197,34 @@ Task<void> LivenessService::release_needed_nodes() {
   }
 }
 
+Task<void> LivenessService::save_node_states() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, options_.node_state_save_interval);
+    std::ignore = co_await edits_.commit_edit([this](StateDraft& draft) -> Result<void> {
+      for (const auto& [id, state] : node_states_) {
+        if (draft.get_map().find_node(id) != nullptr) save_node_state(draft, id, state);
+      }
+      return {};
+    });
+  }
+}
+
+void LivenessService::save_node_state(StateDraft& draft, NodeId id, const NodeState& state) {
+  const uint32_t penalty = state.damper.get_penalty();
+  const Duration down_duration = draft.get_map().get_liveness(id).is_up ? 0s : state.down_duration;
+  const NodeRecord saved = draft.get_node_record(id);
+  if (saved.flap_penalty != penalty) draft.edit_node_record(id).flap_penalty = penalty;
+  if (saved.down_duration != down_duration)
+    draft.edit_node_record(id).down_duration = down_duration;
+}
+
+void LivenessService::record_failure(StateDraft& draft, NodeId id, DownReason reason) {
+  NodeState& state = get_node_state(id);
+  state.damper.record_failure(reason);
+  save_node_state(draft, id, state);
+  draft.mark_node_down(id, reason);
+}
+
 void LivenessService::mark_node_up(NodeId id, Duration report_grace_period) {
   spdlog::info("marking node {} up", id);
   detector_.ignore_reports(id, report_grace_period);
@@ -179,8 +237,7 @@ void LivenessService::mark_node_down(NodeId id, DownReason reason) {
   tasks_.spawn(commit_node_edit(id, [this, id, reason](StateDraft& draft) {
     RECKON_COUNT_EVENT("monitor_node_marked_down");
     spdlog::warn("marking node {} down: {}", id, describe_down_reason(reason));
-    get_node_state(id).damper.record_failure(reason);
-    draft.mark_node_down(id, reason);
+    record_failure(draft, id, reason);
   }));
 }
 

@@ -5,14 +5,17 @@
 #include "monitor/flap_damper.h"
 #include "monitor/lease_table.h"
 #include "monitor/relay_messages.h"
+#include "monitor/return_limiter.h"
 
 namespace reckon {
 
 // Grants leases and marks nodes up, down and out, on the leader.
 //
-// Members seal an activation when they see one of its nodes down, and serve no reads until its
-// successor starts, which needs that node's lease to have expired. So a suspect first loses its
-// renewals, and is marked down only when its lease expires (journal/lease-before-down.md).
+// Members seal an activation when they see one of its nodes down, and cannot read keys with pending
+// writes until its successor starts, which needs that node's lease to have expired. So a suspect
+// first loses its renewals, and is marked down when its lease expires
+// (journal/lease-before-down.md). Many suspects are marked down at once, so that their long peering
+// overlaps that wait (journal/rack-failure.md).
 class LivenessService {
  public:
   LivenessService(const MonitorContext& context, EditQueue& edits, LeaseTable& leases);
@@ -40,11 +43,18 @@ class LivenessService {
   bool is_holding_down(NodeId id);
 
   Task<void> run_ticks();
-  void evaluate_node(const ClusterMap& map, NodeId id, Duration elapsed);
+  void evaluate_return(const ClusterMap& map, const NodeInfo& node, Duration elapsed);
+  void mark_suspects_down(const ClusterMap& map);
   void mark_absent_nodes_out(const ClusterMap& map, Duration elapsed);
 
   // Ends the hold-down of nodes without which some pg cannot serve.
   Task<void> release_needed_nodes();
+
+  // Periodically copies each NodeState that has changed into its NodeRecord.
+  Task<void> save_node_states();
+  static void save_node_state(StateDraft& draft, NodeId id, const NodeState& state);
+  // Marks the node down in `draft`, and raises its penalty.
+  void record_failure(StateDraft& draft, NodeId id, DownReason reason);
 
   void mark_node_up(NodeId id, Duration report_grace_period);
   void mark_node_down(NodeId id, DownReason reason);
@@ -56,6 +66,10 @@ class LivenessService {
   EditQueue& edits_;
   LeaseTable& leases_;
   FailureDetector detector_;
+  ReturnLimiter return_limiter_;
+  // The suspects that were up at the last tick, and when their number last rose.
+  size_t suspect_count_ = 0;
+  MonotonicTime last_suspicion_time_;
   std::map<NodeId, NodeState> node_states_;
   std::set<NodeId> held_down_nodes_;
   TaskScope tasks_;

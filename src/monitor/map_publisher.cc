@@ -11,6 +11,8 @@ constexpr Duration kWatchInterval = WatchMapRequest::kMaxWait / 2;
 // A reply and the next watch cost about a tenth of this, which bounds the share of the loop that
 // publication takes at any epoch rate (journal/monitor-load.md).
 constexpr Duration kPauseAfterEachReply = 300us;
+// Idle time, up to this much, counts toward later pauses, so a short burst of epochs has none.
+constexpr Duration kMaxPauseCredit = 500ms;
 
 }  // namespace
 
@@ -55,7 +57,8 @@ void MapPublisher::answer_watches() {
     }));
     return true;
   });
-  earliest_publication_time_ = now + reply_count * kPauseAfterEachReply;
+  earliest_publication_time_ = std::max(earliest_publication_time_, now - kMaxPauseCredit) +
+                               static_cast<int64_t>(reply_count) * kPauseAfterEachReply;
   timer_.start(kWatchInterval, [this] { answer_watches(); });
 }
 

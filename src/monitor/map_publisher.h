@@ -11,7 +11,7 @@ class MapPublisher {
   explicit MapPublisher(const MonitorContext& context);
 
   // Answers the waiting nodes after the current batch of committed entries, or after a pause
-  // if it has just answered many.
+  // if it has recently answered many.
   void schedule_publication();
 
  private:

@@ -11,6 +11,15 @@ struct FailureDetectorOptions {
   Duration tick_interval = 20ms;
   // A node is marked down after this long without a heartbeat.
   Duration heartbeat_timeout = 700ms;
+  // Replaces `heartbeat_timeout` when most of one rack falls silent at once.
+  Duration rack_timeout = 300ms;
+  // This many suspects are marked down together, before their leases expire, once no further one
+  // has appeared for `mass_failure_delay`.
+  size_t mass_failure_node_count = 8;
+  Duration mass_failure_delay = 30ms;
+  // At most this many nodes of one rack return in each `return_interval`.
+  size_t max_returning_node_count = 8;
+  Duration return_interval = 100ms;
   // How long a report of a stalled disk, or reports from two racks, must persist.
   Duration corroborated_report_delay = 400ms;
   // How long reports from only one rack must persist.
@@ -23,6 +32,8 @@ struct FailureDetectorOptions {
   // time doubles with each further failure.
   Duration initial_hold_down = 1s;
   Duration max_hold_down = 1min;
+  // How often the leader replicates the progress toward `out_timeout`, for its successor.
+  Duration node_state_save_interval = 10s;
 };
 
 struct MonitorOptions {
@@ -33,15 +44,17 @@ struct MonitorOptions {
   // The key, of Role::Monitor, that the transport presents. It is accepted even without state.
   AccessKey monitor_key;
 
-  // Must be the same on every monitor.
-  Duration lease_duration = 400ms;
+  // The minimum write stall after a failure. Must be the same on every monitor.
+  Duration lease_duration = 300ms;
+  // A change of keys or buckets is confirmed after this long, when nodes and gateways have it.
+  Duration propagation_delay = 400ms;
   // Heartbeats that arrive within this interval share one message to the leader.
   Duration heartbeat_batch_interval = 10ms;
   Duration probe_timeout = 300ms;
   // If a monitor lacks an admin change for this long, the storage nodes are asked to witness it.
   Duration lagging_monitor_timeout = 50ms;
   // An admin change that is not confirmed by then fails with ErrorCode::OutcomeUnknown. Together
-  // with `lease_duration`, it must stay below LeaderCallOptions::attempt_timeout.
+  // with `propagation_delay`, it must stay below LeaderCallOptions::attempt_timeout.
   Duration confirmation_timeout = 500ms;
   // How often the leader checks whether nodes have joined that can serve as witnesses.
   Duration witness_count_interval = 200ms;

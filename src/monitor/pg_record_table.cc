@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/codec.h"
 #include "map/placement.h"
 
 namespace reckon {
@@ -63,9 +64,27 @@ void raise_purge_floor(PgRecord& record) {
 
 }  // namespace
 
+Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_records) {
+  PgRecordTable table;
+  for (const auto& [pool, encodings] : encoded_records) {
+    for (const std::string& encoding : encodings) {
+      Result<PgRecord> record = decode<PgRecord>(Bytes::copy_from(encoding));
+      RECKON_RETURN_IF_ERROR(record);
+      table.records_[pool].push_back(std::move(*record));
+    }
+  }
+  table.encoded_records_ = std::move(encoded_records);
+  return table;
+}
+
 void PgRecordTable::update_pools(const ClusterMap& map) {
-  std::erase_if(records_, [&](const auto& entry) { return !map.find_pool(entry.first); });
-  for (const PoolInfo& pool : map.get_pools()) records_[pool.id].resize(pool.pg_count);
+  const auto is_deleted = [&](const auto& entry) { return !map.find_pool(entry.first); };
+  std::erase_if(records_, is_deleted);
+  std::erase_if(encoded_records_, is_deleted);
+  for (const PoolInfo& pool : map.get_pools()) {
+    records_[pool.id].resize(pool.pg_count);
+    encoded_records_[pool.id].resize(pool.pg_count, std::string(encode(PgRecord{}).view()));
+  }
 }
 
 const PgRecord* PgRecordTable::find_record(PgId pg) const {
@@ -88,11 +107,12 @@ void PgRecordTable::activate_pg(const ActivatePgRequest& request, const ClusterM
   ++record.version;
   if (request.activation.members.size() < map.find_pool(request.pg.pool)->replica_count) {
     record.read_only = request.activation;
-    return;
+  } else {
+    end_writable_activation(record, request.activation.start_after);
+    start_writable_activation(record, request);
+    release_holders(record);
   }
-  end_writable_activation(record, request.activation.start_after);
-  start_writable_activation(record, request);
-  release_holders(record);
+  encode_record(request.pg);
 }
 
 void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
@@ -106,12 +126,23 @@ void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
              request.ranges);
   release_holders(record);
   raise_purge_floor(record);
+  encode_record(request.pg);
 }
 
 void PgRecordTable::skip_versions(uint64_t count) {
   for (auto& [pool, records] : records_) {
-    for (PgRecord& record : records) record.version += count;
+    for (PgId pg{pool, 0}; pg.index < records.size(); ++pg.index) {
+      records[pg.index].version += count;
+      encode_record(pg);
+    }
   }
+}
+
+void PgRecordTable::encode_record(PgId pg) {
+  const PgRecord& record = *find_record(pg);
+  std::string& encoding = encoded_records_[pg.pool][pg.index];
+  encoding.resize(get_encoded_size(record));
+  encode_to(record, encoding.data());
 }
 
 std::vector<Member> list_unsealed_members(const PgRecord& record,

@@ -12,9 +12,10 @@ class PgRecordTable {
  public:
   // The records of each pool, by pg index.
   using Records = std::map<PoolId, std::vector<PgRecord>>;
+  using EncodedRecords = std::map<PoolId, std::vector<std::string>>;
 
-  PgRecordTable() = default;
-  explicit PgRecordTable(Records records) : records_(std::move(records)) {}
+  // Restores the result of get_encoded_records().
+  static Result<PgRecordTable> decode_records(EncodedRecords encoded_records);
 
   // Creates default records for the new pools of `map`, and drops those of deleted pools.
   void update_pools(const ClusterMap& map);
@@ -22,6 +23,7 @@ class PgRecordTable {
   // Returns null for an unknown pg.
   const PgRecord* find_record(PgId pg) const;
   const Records& get_records() const { return records_; }
+  const EncodedRecords& get_encoded_records() const { return encoded_records_; }
 
   // Returns whether activate_pg() would perform the swap.
   bool can_activate_pg(const ActivatePgRequest& request, const ClusterMap& map) const;
@@ -34,7 +36,12 @@ class PgRecordTable {
   void skip_versions(uint64_t count);
 
  private:
+  void encode_record(PgId pg);
+
   Records records_;
+  // Updated with each change, while the record is in the CPU cache, so that a snapshot does not
+  // hold the event loop to encode them all (journal/monitor-load.md).
+  EncodedRecords encoded_records_;
 };
 
 // Returns the members of the activations of `record` that may still serve reads under a lease,

@@ -16,7 +16,7 @@ struct Snapshot {
   std::vector<MapDelta> archive;
   std::map<NodeId, NodeRecord> node_records;
   ClusterRecord cluster_record;
-  // PgRecordTable::Records. Encoding them separately avoids a copy of every record.
+  // PgRecordTable::EncodedRecords. Encoding them separately avoids a copy of every record.
   Bytes pg_records;
 };
 
@@ -72,7 +72,7 @@ Bytes ReplicatedState::save_snapshot() const {
                          .archive = archive_.export_deltas(),
                          .node_records = node_records_,
                          .cluster_record = cluster_record_,
-                         .pg_records = encode(pg_records_.get_records())});
+                         .pg_records = encode(pg_records_.get_encoded_records())});
 }
 
 Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
@@ -82,13 +82,14 @@ Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
   }
   Result<Snapshot> snapshot = decode<Snapshot>(encoded);
   RECKON_RETURN_IF_ERROR(snapshot);
-  auto pg_records = decode<PgRecordTable::Records>(snapshot->pg_records);
+  auto pg_records = decode<PgRecordTable::EncodedRecords>(snapshot->pg_records)
+                        .and_then(PgRecordTable::decode_records);
   RECKON_RETURN_IF_ERROR(pg_records);
 
   ReplicatedState state(history_options_);
   RECKON_RETURN_IF_ERROR(state.history_.apply_update(snapshot->history));
   for (MapDelta& delta : snapshot->archive) state.archive_.append_delta(std::move(delta));
-  state.pg_records_ = PgRecordTable(std::move(*pg_records));
+  state.pg_records_ = std::move(*pg_records);
   state.node_records_ = std::move(snapshot->node_records);
   state.cluster_record_ = std::move(snapshot->cluster_record);
   *this = std::move(state);

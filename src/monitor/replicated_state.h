@@ -16,6 +16,9 @@ struct NodeRecord {
   // That process has sent a StopNodeRequest.
   bool is_stopped = false;
   std::optional<DownEvent> last_down_event;
+  // Copies of the leader's state, from which the next leader starts. See LivenessService.
+  uint32_t flap_penalty = 0;
+  Duration down_duration{};
 };
 
 // The replicated values that are neither in the map nor per node or pg.

@@ -8,6 +8,7 @@ namespace reckon {
 namespace {
 
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kStandbyConnectInterval = 10s;
 
 }  // namespace
 
@@ -23,7 +24,18 @@ HeartbeatSender::HeartbeatSender(const NodeOptions& options, Scheduler& schedule
       monitor_index_(options.node_id.value),
       next_warning_time_(scheduler.get_time()),
       key_denials_(scheduler),
-      timer_(scheduler) {}
+      timer_(scheduler) {
+  tasks_.spawn(maintain_standby_connections());
+}
+
+Task<void> HeartbeatSender::maintain_standby_connections() {
+  while (true) {
+    co_await sleep_for(scheduler_, kStandbyConnectInterval);
+    for (const Address& address : monitors_.get_addresses()) {
+      messenger_.get_transport().connect(address, Channel::Control);
+    }
+  }
+}
 
 void HeartbeatSender::restart_heartbeats() {
   has_received_lease_ = false;

@@ -29,6 +29,8 @@ class HeartbeatSender {
 
  private:
   const Address& get_monitor_address() const;
+  // A node moves when the network or the monitors are slow, and must not then wait for a handshake.
+  Task<void> maintain_standby_connections();
   void send_heartbeat();
   void handle_failure(const Address& address, const Error& error);
   void watch_map();
@@ -48,6 +50,7 @@ class HeartbeatSender {
   std::set<Address> watched_monitors_;
   KeyDenialTracker key_denials_;
   Timer timer_;
+  TaskScope tasks_;
 };
 
 }  // namespace reckon

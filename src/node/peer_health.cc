@@ -17,12 +17,22 @@ void PeerHealth::record_response(NodeId peer_id, Duration latency, bool has_answ
   if (start_time < std::max(stall_end_time_, peer.reset_time)) return;
   peer.total_latency += latency;
   ++peer.response_count;
+  if (latency > options_.min_slow_latency && start_time >= peer.slow_exchange_end_time) {
+    ++peer.slow_exchange_count;
+    peer.slow_exchange_end_time = now;
+  }
   if (has_answered) {
-    peer.last_answer_time = now;
+    peer.last_answer_time = peer.silent_until = now;
     peer.failure_time.reset();
   } else if (peer.last_answer_time <= start_time) {
-    if (!peer.failure_time) spdlog::info("no answer from peer={}", peer_id);
-    peer.failure_time = now;
+    if (!peer.failure_time) {
+      spdlog::info("no answer from peer={}", peer_id);
+      peer.failure_time = now;
+    }
+    // No exchange may follow that could refute a first failure, so its report must lapse before the
+    // monitors act on it.
+    const bool is_repeated = start_time >= *peer.failure_time;
+    peer.silent_until = std::max(peer.silent_until, now + options_.window / (is_repeated ? 1 : 2));
   }
 }
 
@@ -44,9 +54,7 @@ std::vector<NodeId> PeerHealth::list_failing_peers(MonotonicTime now) {
   }
   std::vector<NodeId> failing_peers;
   for (const auto& [peer_id, peer] : peers_) {
-    const bool is_silent = peer.failure_time && now - *peer.failure_time < options_.window;
-    const bool is_slow = peer.slow_window_count >= options_.slow_window_count;
-    if ((is_silent || is_slow) && map_->get_liveness(peer_id).is_up) {
+    if ((now < peer.silent_until || peer.is_slow) && map_->get_liveness(peer_id).is_up) {
       failing_peers.push_back(peer_id);
     }
   }
@@ -60,19 +68,30 @@ void PeerHealth::detect_own_stall(MonotonicTime now) {
   last_poll_time_ = stall_end_time_ = now;
 }
 
-void PeerHealth::close_window() {
+Duration PeerHealth::compute_median_latency() const {
   std::vector<Duration> means;
   for (const auto& [peer_id, peer] : peers_) {
     if (peer.response_count > 0) means.push_back(peer.total_latency / peer.response_count);
   }
   std::ranges::sort(means);
   // A slow peer is in the upper half, so the lower median is a median of the other peers.
-  const Duration median = means.empty() ? Duration{} : means[(means.size() - 1) / 2];
+  return means.empty() ? Duration{} : means[(means.size() - 1) / 2];
+}
+
+void PeerHealth::close_window() {
+  const Duration median = compute_median_latency();
   const Duration limit = std::max(options_.min_slow_latency, options_.slow_latency_factor * median);
   for (auto& [peer_id, peer] : peers_) {
-    const bool is_slow = peer.total_latency > limit * peer.response_count;
-    peer.slow_window_count = is_slow ? peer.slow_window_count + 1 : 0;
-    if (peer.slow_window_count == options_.slow_window_count) {
+    const bool is_window_slow = peer.total_latency > limit * peer.response_count;
+    if (is_window_slow) {
+      ++peer.slow_window_count;
+    } else if (peer.response_count > 0) {
+      peer.slow_window_count = peer.slow_exchange_count = 0;
+    }
+    const bool was_slow = peer.is_slow;
+    peer.is_slow = is_window_slow && peer.slow_window_count >= options_.slow_window_count &&
+                   peer.slow_exchange_count >= options_.slow_exchange_count;
+    if (peer.is_slow && !was_slow) {
       RECKON_COUNT_EVENT("node_slow_peer");
       spdlog::warn("reporting slow peer={} mean_latency_ms={} median_of_peers_ms={}", peer_id,
                    peer.total_latency / peer.response_count / 1ms, median / 1ms);

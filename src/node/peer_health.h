@@ -10,14 +10,18 @@
 namespace reckon {
 
 struct PeerHealthOptions {
-  // Latencies are averaged over a window. A report lapses one window after its last evidence.
+  // Latencies are averaged over a window. A report lapses at most one window after its last
+  // evidence.
   Duration window = 1s;
   // A peer is slow in a window if its mean latency exceeds both `min_slow_latency` and
   // `slow_latency_factor` times the median over the other peers.
   Duration min_slow_latency = 100ms;
   uint32_t slow_latency_factor = 8;
-  // A peer is reported after it was slow in this many consecutive windows.
+  // A peer is reported after it was slow in this many consecutive windows with exchanges, which
+  // contain `slow_exchange_count` slow exchanges that do not overlap. One pause of the peer or the
+  // network delays only exchanges that overlap.
   uint32_t slow_window_count = 2;
+  uint32_t slow_exchange_count = 4;
   // A longer gap between calls to list_failing_peers() means that this node itself was stalled.
   Duration max_poll_interval = 300ms;
 };
@@ -43,16 +47,22 @@ class PeerHealth {
     // Exchanges that began earlier concern another process or another period of being up.
     MonotonicTime reset_time = MonotonicTime::min();
     MonotonicTime last_answer_time = MonotonicTime::min();
-    // The end of the last unanswered exchange, unless the peer has answered since it began.
+    // The end of the first unanswered exchange that began after the last answer.
     std::optional<MonotonicTime> failure_time;
+    MonotonicTime silent_until = MonotonicTime::min();
     // Over the current window.
     Duration total_latency{};
     int64_t response_count = 0;
+    // Since the last window in which the peer was fast.
     uint32_t slow_window_count = 0;
+    uint32_t slow_exchange_count = 0;
+    MonotonicTime slow_exchange_end_time = MonotonicTime::min();
+    bool is_slow = false;
   };
 
   void detect_own_stall(MonotonicTime now);
   void close_window();
+  Duration compute_median_latency() const;
 
   PeerHealthOptions options_;
   MapPointer map_;

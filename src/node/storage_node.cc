@@ -17,6 +17,7 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
       peer_health_(options_.peer_health, scheduler.get_time()),
       peer_connector_(options_, messenger_),
       witness_(scheduler, options_.witness_write_delay),
+      self_test_(options_, scheduler, witness_),
       monitors_(options_, store.get_store_id(), scheduler, messenger_, witness_),
       maps_(options_, scheduler, messenger_),
       heartbeats_(options_, scheduler, messenger_, monitors_, maps_, *this),
@@ -75,6 +76,7 @@ HeartbeatRequest StorageNode::build_heartbeat() {
   NodeReport report{.usage = {usage.capacity_bytes, usage.used_bytes, usage.live_bytes,
                               usage.object_count, usage.is_full},
                     .is_disk_stalled = is_disk_stalled(),
+                    .is_degraded = self_test_.is_degraded(),
                     .has_corrupt_objects = store_.get_statistics().corrupt_object_count > 0,
                     .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time())};
   if (pg_host_) report.peering_pgs = pg_host_->list_peering_pgs();
@@ -88,6 +90,7 @@ HeartbeatRequest StorageNode::build_heartbeat() {
 }
 
 void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time) {
+  self_test_.record_heartbeat_reply(send_time);
   if (!witness_.admit_stamp(reply.commit_stamp)) return;
   clock_.advance_time(reply.cluster_time);
   maps_.apply_update(reply.map_update);
@@ -139,6 +142,7 @@ void StorageNode::handle_map(const MapPointer& map) {
   monitors_.update_addresses(*map);
   peer_health_.advance_map(map, scheduler_.get_time());
   peer_connector_.advance_map(map);
+  self_test_.set_node_state(map->get_liveness(options_.node_id).is_up);
   if (!pg_host_) {
     NodeServices& services = *this;
     pg_host_ = std::make_unique<PgHost>(get_member(), options_.pg, scheduler_, messenger_, store_,

@@ -5,6 +5,7 @@
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
 #include "node/peer_connector.h"
+#include "node/self_test.h"
 #include "pg/chunk_collector.h"
 
 namespace reckon {
@@ -76,6 +77,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   PeerHealth peer_health_;
   PeerConnector peer_connector_;
   WitnessFile witness_;
+  SelfTest self_test_;
   MonitorClient monitors_;
   MapFollower maps_;
   HeartbeatSender heartbeats_;

@@ -94,7 +94,9 @@ bool WitnessFile::admit_stamp(const CommitStamp& stamp) {
     return false;
   }
   if (state_ != durable_state_ && !write_timer_.is_running()) {
-    write_timer_.start(write_delay_, [this] { start_write(); });
+    write_timer_.start(write_delay_, [this] {
+      if (state_ != durable_state_) start_write();
+    });
   }
   return true;
 }
@@ -107,15 +109,19 @@ Task<void> WitnessFile::sync_state() {
   const WitnessState required = state_;
   while (durable_state_.highest_commit < required.highest_commit ||
          durable_state_.min_generation < required.min_generation) {
-    const Future<> written;
-    write_waiters_.emplace_back(written.get_callback());
-    start_write();
-    co_await written;
+    co_await rewrite_state();
   }
 }
 
+Future<> WitnessFile::rewrite_state() {
+  Future<> written;
+  write_waiters_.emplace_back(written.get_callback());
+  start_write();
+  return written;
+}
+
 void WitnessFile::start_write() {
-  if (is_writing_ || state_ == durable_state_) return;
+  if (is_writing_) return;
   is_writing_ = true;
   write_timer_.cancel();
   const SlotContent content{write_number_ + 1, state_};

@@ -28,6 +28,8 @@ class WitnessFile {
 
   // Returns once the state at the time of the call is durable. Concurrent calls share writes.
   Task<void> sync_state();
+  // Completes at the end of a write, which it starts even if the state is already durable.
+  Future<> rewrite_state();
 
  private:
   void start_write();

@@ -86,6 +86,8 @@ struct NodeReport {
   std::vector<PgId> peering_pgs;
   // The node's own disk is stalled or too slow to serve.
   bool is_disk_stalled = false;
+  // The node's own network or disk is slow. This only extends a hold-down.
+  bool is_degraded = false;
   bool has_corrupt_objects = false;
   // Peers that have stopped answering, or that answer far more slowly than the node's other peers.
   std::vector<NodeId> failing_peers;

@@ -27,6 +27,9 @@ void draw_topology(SeededRandom& random, ClusterOptions& options) {
 void draw_monitor_options(SeededRandom& random, MonitorOptions& options) {
   vary_option(random, options.failure_detector.out_timeout, {500ms, 2s, 6s});
   vary_option(random, options.failure_detector.max_hold_down, {2s, 4s});
+  vary_option(random, options.failure_detector.mass_failure_node_count, {1, 2});
+  vary_option(random, options.failure_detector.max_returning_node_count, {1, 2});
+  vary_option(random, options.failure_detector.node_state_save_interval, {300ms, 2s});
   vary_option(random, options.map_history.max_delta_count, {2, 8, 32});
   vary_option(random, options.paxos.snapshot_threshold_bytes, {256, 4 * kKiB});
   vary_option(random, options.paxos.max_batch_bytes, {128, kKiB});

@@ -10,24 +10,18 @@ constexpr NodeId kNode{0};
 
 class LivenessTest : public MonitorFixture {
  protected:
-  // Runs for `duration`, and returns the ids of the nodes that were down at any time.
-  std::set<uint32_t> collect_down_nodes(Duration duration) {
-    std::set<uint32_t> ids;
-    const auto record_down_nodes = [&] {
-      for (uint32_t id = 0; id < kNodeCount; ++id) {
-        if (!is_up(NodeId{id})) ids.insert(id);
-      }
-      return false;
-    };
-    std::ignore = simulation_.run_until(record_down_nodes, duration);
-    return ids;
-  }
-
   // Kills and restarts the node, and returns how long it was held down.
   Duration flap_node(NodeId id) {
     kill_nodes_until_down({id});
     restart_node(id);
     return wait_until([&] { return is_up(id); }, 2min);
+  }
+
+  void replace_leader() {
+    const size_t old_leader = wait_for_leader();
+    monitor_machines_[old_leader]->crash();
+    wait_for_leader(old_leader);
+    start_monitor(old_leader);
   }
 };
 
@@ -149,6 +143,29 @@ TEST_F(LivenessTest, HoldDownDoublesAndIsForgottenAfterAStablePeriod) {
   EXPECT_EQ(flap_node(kNode), 0s);
 }
 
+TEST_F(LivenessTest, HoldDownAndItsExpirySurviveAnElection) {
+  for (int round = 0; round < 3; ++round) flap_node(kNode);
+  kill_nodes_until_down({kNode});
+  replace_leader();
+  restart_node(kNode);
+  EXPECT_NEAR(wait_until([&] { return is_up(kNode); }) / 1ms, 4000, 100);
+
+  simulation_.run_for(3 * options_.failure_detector.max_hold_down);
+  replace_leader();
+  EXPECT_EQ(flap_node(kNode), 0s);
+}
+
+TEST_F(LivenessTest, DegradedNodeStaysUpButItsHoldDownDoesNotRun) {
+  get_node(kNode).report.is_degraded = true;
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  wait_until([&] { return !is_up(kNode); });
+  nodes_[1]->report = nodes_[2]->report = {};
+  EXPECT_FALSE(simulation_.run_until([&] { return is_up(kNode); }, 30s));
+  get_node(kNode).report.is_degraded = false;
+  EXPECT_NEAR(wait_until([&] { return is_up(kNode); }) / 1ms, 2000, 200);
+}
+
 TEST_F(LivenessTest, NoHoldDownWithDampingOff) {
   ASSERT_TRUE(call_leader(UpdateSettingsRequest{.is_damping_enabled = false}));
   for (int round = 0; round < 5; ++round) EXPECT_EQ(flap_node(kNode), 0s);
@@ -169,6 +186,22 @@ TEST_F(LivenessTest, AbsentNodeIsMarkedOutAndReturnsIn) {
   const Duration delay = wait_until([&] { return !get_map()->get_liveness(kNode).is_in; }, 2min);
   EXPECT_NEAR(delay / 1ms, options_.failure_detector.out_timeout / 1ms, 100);
   restart_node(kNode);
+  EXPECT_TRUE(get_map()->get_liveness(kNode).is_in);
+}
+
+TEST_F(LivenessTest, OutTimeoutContinuesAfterAnElection) {
+  const FailureDetectorOptions& options = options_.failure_detector;
+  kill_nodes_until_down({kNode});
+  simulation_.run_for(options.out_timeout - 5s);
+  replace_leader();
+  const Duration delay = wait_until([&] { return !get_map()->get_liveness(kNode).is_in; }, 2min);
+  EXPECT_GE(delay, 5s);
+  EXPECT_LT(delay, 6s + options.node_state_save_interval);
+
+  restart_node(kNode);
+  kill_nodes_until_down({kNode});
+  replace_leader();
+  simulation_.run_for(options.out_timeout - 5s);
   EXPECT_TRUE(get_map()->get_liveness(kNode).is_in);
 }
 

@@ -4,7 +4,7 @@
 
 namespace reckon {
 
-MonitorFixture::MonitorFixture() {
+MonitorFixture::MonitorFixture(uint32_t node_count) : nodes_(node_count) {
   options_.monitor_key = make_test_key(Role::Monitor);
   options_.failure_detector.out_timeout = 1min;
   for (uint32_t index = 0; index < kMonitorCount; ++index) {
@@ -26,7 +26,7 @@ MonitorFixture::MonitorFixture() {
     monitor_machines_[index]->crash();
     start_monitor(index);
   }
-  for (uint32_t index = 0; index < kNodeCount; ++index) {
+  for (uint32_t index = 0; index < node_count; ++index) {
     node_machines_.push_back(&simulation_.add_machine(fmt::format("node{}", index)));
     restart_node(NodeId{index});
   }
@@ -89,6 +89,18 @@ void MonitorFixture::restart_node(NodeId id) {
 void MonitorFixture::kill_nodes_until_down(const std::vector<NodeId>& ids) {
   for (const NodeId id : ids) get_machine(id).crash();
   wait_until([&] { return std::ranges::none_of(ids, [&](NodeId id) { return is_up(id); }); });
+}
+
+std::set<uint32_t> MonitorFixture::collect_down_nodes(Duration duration) {
+  std::set<uint32_t> ids;
+  const auto record_down_nodes = [&] {
+    for (uint32_t id = 0; id < nodes_.size(); ++id) {
+      if (!is_up(NodeId{id})) ids.insert(id);
+    }
+    return false;
+  };
+  std::ignore = simulation_.run_until(record_down_nodes, duration);
+  return ids;
 }
 
 Duration MonitorFixture::wait_until(const std::function<bool()>& condition, Duration timeout) {

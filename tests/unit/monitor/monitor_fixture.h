@@ -14,14 +14,14 @@ MATCHER_P(fails_with, code, "") {
   return has_error_code(arg, code);
 }
 
-// Three real monitors, six FakeNodes in three racks (node i in rack i % 3), and a pool with one pg.
+// Three real monitors, FakeNodes in three racks (node i in rack i % 3), and a pool with one pg.
 class MonitorFixture : public testing::Test {
  protected:
   static constexpr uint32_t kMonitorCount = 3;
   static constexpr uint32_t kNodeCount = 6;
   static constexpr PgId kPg{PoolId{1}, 0};
 
-  MonitorFixture();
+  explicit MonitorFixture(uint32_t node_count = kNodeCount);
 
   void start_monitor(size_t index);
   // Waits for a leader other than `excluded_index`, and returns its index.
@@ -37,6 +37,8 @@ class MonitorFixture : public testing::Test {
   SimulatedMachine& get_machine(NodeId id) { return *node_machines_[id.value]; }
   FakeNode& get_node(NodeId id) { return *nodes_[id.value]; }
   bool is_up(NodeId id) { return get_map()->get_liveness(id).is_up; }
+  // Runs for `duration`, and returns the ids of the nodes that were down at any time.
+  std::set<uint32_t> collect_down_nodes(Duration duration);
 
   // Returns the simulated time until `condition` held. Fails the test after `timeout`.
   Duration wait_until(const std::function<bool()>& condition, Duration timeout = 30s);
@@ -59,7 +61,7 @@ class MonitorFixture : public testing::Test {
   std::vector<SimulatedMachine*> node_machines_;
   // Each is valid while its machine runs.
   std::array<Monitor*, kMonitorCount> monitors_{};
-  std::array<FakeNode*, kNodeCount> nodes_{};
+  std::vector<FakeNode*> nodes_;
   std::map<Role, SimulatedProcess*> callers_;
   std::map<Role, LeaderConnection*> connections_;
   uint64_t last_unique_number_ = 0;

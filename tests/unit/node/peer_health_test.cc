@@ -49,7 +49,10 @@ TEST_F(PeerHealthTest, ReportsASilentPeerUntilItAnswers) {
 TEST_F(PeerHealthTest, WithdrawsAReportWithoutNewEvidence) {
   poll_for(1s);
   health_.record_response(kPeer, 500ms, false, now_);
-  EXPECT_THAT(poll_for(1s), IsEmpty());
+  EXPECT_THAT(poll_for(500ms), IsEmpty());
+  health_.record_response(kPeer, 500ms, false, now_);
+  EXPECT_THAT(poll_for(900ms), ElementsAre(kPeer));
+  EXPECT_THAT(poll_for(100ms), IsEmpty());
 }
 
 TEST_F(PeerHealthTest, IgnoresATimeoutOfAPeerThatAnsweredMeanwhile) {
@@ -77,6 +80,23 @@ TEST_F(PeerHealthTest, ReportsAPeerThatStaysSlowerThanTheOthers) {
   EXPECT_THAT(poll_for(1s, {300ms, 2ms, 3ms}), IsEmpty());
   EXPECT_THAT(poll_for(1s, {300ms, 2ms, 3ms}), ElementsAre(kPeer));
   EXPECT_THAT(poll_for(1s, {2ms, 2ms, 3ms}), IsEmpty());
+}
+
+TEST_F(PeerHealthTest, ReportsARarelyUsedPeerOnlyAfterFourSlowExchanges) {
+  poll_for(1s);
+  for (int count = 1; count <= 4; ++count) {
+    health_.record_response(NodeId{4}, 300ms, true, now_);
+    EXPECT_EQ(poll_for(1s, {2ms, 2ms, 3ms}).size(), count / 4);
+  }
+  EXPECT_THAT(poll_for(1s, {2ms, 2ms, 3ms}), IsEmpty());
+}
+
+TEST_F(PeerHealthTest, IgnoresOnePauseThatDelaysExchangesInTwoWindows) {
+  poll_for(900ms, {2ms, 2ms, 3ms});
+  for (const Duration duration : {100ms, 1000ms}) {
+    for (int index = 0; index < 10; ++index) health_.record_response(NodeId{4}, 400ms, true, now_);
+    EXPECT_THAT(poll_for(duration, {2ms, 2ms, 3ms}), IsEmpty());
+  }
 }
 
 TEST_F(PeerHealthTest, ReportsNoPeerWhenAllAreSlowOrAllAreFast) {

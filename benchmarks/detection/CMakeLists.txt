@@ -1,0 +1,4 @@
+find_package(CLI11 REQUIRED)
+
+add_executable(detection_benchmark detection_benchmark.cc)
+target_link_libraries(detection_benchmark PRIVATE CLI11::CLI11 reckon_simulation_cluster)

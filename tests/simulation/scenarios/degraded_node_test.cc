@@ -1,0 +1,51 @@
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+class DegradedNodeScenario : public Scenario {
+ protected:
+  DegradedNodeScenario()
+      : Scenario([](ClusterOptions& options) {
+          options.is_damping_enabled = true;
+          options.monitor.failure_detector = {};
+        }) {}
+
+  bool is_up(const SimulatedNode& node) const {
+    return cluster.get_latest_map()->get_liveness(node.get_id()).is_up;
+  }
+};
+
+TEST_F(DegradedNodeScenario, NodeStaysDownWhileItsDiskIsSlow) {
+  SimulatedDiskOptions& disk = c.get_machine().get_disk().get_options();
+  disk = {.min_latency = 600ms, .max_latency = 600ms};
+  for (int index = 0; index < 100 && is_up(c); ++index) {
+    std::ignore = start_mutation(a, make_put(fmt::to_string(index), "value"));
+    cluster.run_for(50ms);
+  }
+  EXPECT_FALSE(cluster.run_until([&] { return is_up(c); }, 30s));
+  disk = {};
+  EXPECT_TRUE(cluster.run_until([&] { return is_up(c); }, 4s));
+}
+
+TEST_F(DegradedNodeScenario, NodeStaysDownWhileItsHeartbeatsNeedRetransmissions) {
+  SimulatedNetwork& network = cluster.get_network();
+  for (int failure_count = 0; failure_count < 2; ++failure_count) {
+    network.rejoin_machine(c.get_machine());
+    wait_until([&] { return is_up(c); });
+    network.isolate_machine(c.get_machine());
+    wait_until([&] { return !is_up(c); });
+  }
+  // No gap between heartbeats reaches the timeout.
+  for (int round = 0; round < 40; ++round) {
+    network.rejoin_machine(c.get_machine());
+    cluster.run_for(60ms);
+    network.isolate_machine(c.get_machine());
+    ASSERT_FALSE(cluster.run_until([&] { return is_up(c); }, 540ms));
+  }
+  network.rejoin_machine(c.get_machine());
+  EXPECT_TRUE(cluster.run_until([&] { return is_up(c); }, 3s));
+}
+
+}  // namespace
+}  // namespace reckon::simulation
