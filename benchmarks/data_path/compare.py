@@ -12,7 +12,8 @@ COMMON_LOADS = {
     "get-depth-1": Load("get", 1, object_count=300),
     "get-cached": Load("get", object_count=6000),
     "get-uncached": Load("get", object_count=300_000, is_cached=False),
-    "put": Load("put", duration_s=5),
+    # The warm-up outlasts `store.page_cache_budget`, so that the rate is the sustained one.
+    "put": Load("put", warm_up_s=3, duration_s=4),
     "get-1m-cached": Load("get", 96, MIB, 600),
     "get-1m-uncached": Load("get", 96, MIB, 2000, is_cached=False),
     "put-1m": Load("put", 96, MIB, duration_s=2),

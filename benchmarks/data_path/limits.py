@@ -13,8 +13,8 @@ FIO_OPTIONS = {
     "durable-append-8m": "--rw=write --bs=8M --sync=dsync --time_based=0 --runtime=0",
     "durable-overwrite-8m": "--rw=write --bs=8M --sync=dsync",
     "read-1m": "--rw=randread --bs=1M --iodepth=16",
-    "read-4k": "--rw=randread --bs=4k --iodepth=128 --iodepth_batch=16",
-    "read-8k": "--rw=randread --bs=8k --iodepth=128 --iodepth_batch=16",
+    "read-4k": "--rw=randread --bs=4k --iodepth=32 --iodepth_batch=16",
+    "read-8k": "--rw=randread --bs=8k --iodepth=32 --iodepth_batch=16",
     "durable-4k-1-writer": "--rw=write --bs=4k --sync=dsync --ioengine=psync --numjobs=1",
     "durable-4k-3-writers": "--rw=write --bs=4k --sync=dsync --ioengine=psync --numjobs=3",
 }

@@ -108,10 +108,10 @@ def summarize_interval(interval: Any) -> Row:
 
 def measure_load(system: System, load: Load) -> Row:
     """The CPU times and disk counters in the result are per operation."""
-    command = load.get_command(system)
-    preload_objects(command)
-    with nullcontext() if load.is_cached else system.disable_data_cache():
-        report, counters = run_timed_phase(system, load, command)
+    with nullcontext(system) if load.is_cached else system.disable_data_cache() as cluster:
+        command = load.get_command(cluster)
+        preload_objects(command)
+        report, counters = run_timed_phase(cluster, load, command)
     row = summarize_interval(report["window"])
     operation_count = row["ops_per_s"] * load.duration_s
     return row | {name: value / operation_count for name, value in counters.items()}

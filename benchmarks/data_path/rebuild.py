@@ -60,7 +60,7 @@ class Rebuild:
             return self.measure_recovery_under_load(delay_s=ABSENCE_S)
         self.cluster.wipe_directories([self.node])
         if case == "idle-uncached":
-            with self.system.disable_data_cache():
+            with self.system.disable_page_cache():
                 return self.measure_recovery()
         self.cache_segments()
         return self.measure_recovery() if case == "idle" else self.measure_recovery_under_load(1)

@@ -52,8 +52,8 @@ class System(ExitStack):
         """Returns a command that takes the options of `reckon bench`."""
 
     @abstractmethod
-    def disable_data_cache(self) -> ContextManager[None]:
-        """Within the context, object data is read from the disk. Indexes stay cached."""
+    def disable_data_cache(self) -> ContextManager["System"]:
+        """Yields a cluster that reads object data from the disk. Its indexes stay cached."""
 
 
 class Reckon(System):
@@ -83,7 +83,16 @@ class Reckon(System):
     def get_load_command(self, thread_count: int) -> list[object]:
         return [self.program, "bench", "--config", self.config_path, "--threads", thread_count]
 
-    def disable_data_cache(self) -> ContextManager[None]:
+    @contextmanager
+    def disable_data_cache(self) -> Iterator[System]:
+        # A second cluster, because the size of the object cache is fixed when a node starts.
+        arguments = (*self.start_arguments, "--set", "store.object_cache_size=0B")
+        cluster = self.enter_context(Reckon(*arguments, program=self.program))
+        cluster.start_cluster()
+        with cluster.disable_page_cache():
+            yield cluster
+
+    def disable_page_cache(self) -> ContextManager[None]:
         return repeat_in_background(self._evict_segments, EVICTION_INTERVAL_S)
 
     def _evict_segments(self) -> None:
@@ -112,8 +121,8 @@ class Ceph(System):
         ]
 
     @contextmanager
-    def disable_data_cache(self) -> Iterator[None]:
+    def disable_data_cache(self) -> Iterator[System]:
         command = ("ceph", "config", "set", "osd", "bluestore_default_buffered_read")
         self.cluster.run_tool(*command, "false")
-        yield
+        yield self
         self.cluster.run_tool(*command, "true")

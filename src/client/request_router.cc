@@ -12,6 +12,22 @@ ReplicaSet select_primary(const RoutingMap& map, PgId pg) {
   return members;
 }
 
+// Returns `selector`, or that of the next member if this client has a much longer queue at the
+// selected one. Otherwise the slowest node would limit a busy client. See journal/data-path.md.
+uint64_t avoid_long_queue(ClientSession& session, PgId pg, uint64_t selector) {
+  // A shorter queue costs less than reading from a member that has not cached the object.
+  constexpr uint64_t kMaxShortQueueCount = 16;
+  const auto count_queued_requests = [&](uint64_t candidate) -> uint64_t {
+    const ReplicaSet members = session.map_tracker.get_routing_map()->get_read_order(pg, candidate);
+    if (members.empty()) return 0;
+    return session.context.node_health.get_read_window(members.front()).get_queued_count();
+  };
+  const uint64_t queued_count = count_queued_requests(selector);
+  const bool is_long = queued_count > kMaxShortQueueCount &&
+                       queued_count > kMaxShortQueueCount + 2 * count_queued_requests(selector + 1);
+  return is_long ? selector + 1 : selector;
+}
+
 class ReadOperation final : public Operation {
  public:
   ReadOperation(ClientSession& session, PgId pg, uint64_t key_hash, ReadRequest request,
@@ -24,7 +40,8 @@ class ReadOperation final : public Operation {
     // uses every member and each chunk is cached once.
     if (options.channel == Channel::Bulk) key_hash = hash_object_name(request_.key);
     const bool is_hot = context.hot_keys.record_read(key_hash);
-    member_selector_ = is_hot ? context.scheduler.generate_random() : key_hash;
+    member_selector_ =
+        avoid_long_queue(session, pg, is_hot ? context.scheduler.generate_random() : key_hash);
     context.slow_node_budget.record_read(get_start_time());
     context.silent_node_budget.record_read(get_start_time());
     request_.pool = pg.pool;

@@ -59,6 +59,8 @@ void add_store_metrics(MetricSet& metrics, const Store& store) {
                       statistics.relocated_bytes);
   metrics.add_counter("reckon_store_copied_bytes_total",
                       "Object data received by recovery and repair.", statistics.copied_bytes);
+  metrics.add_counter("reckon_store_object_cache_hits_total", "Reads served by the object cache.",
+                      statistics.object_cache_hit_count);
   metrics.add_counter("reckon_store_scrubbed_bytes_total", "Bytes verified by the scrubber.",
                       statistics.scrubbed_bytes);
   metrics.add_gauge("reckon_store_scrub_age_seconds", "Running time since the last complete scrub.",

@@ -14,6 +14,7 @@ constexpr size_t kBatchSize = 128 * kKiB;
 struct ThreadBuffers {
   std::array<char, kBatchSize> received_ciphertext;
   std::array<char, kBatchSize + TlsSession::kMaxRecordSize> plaintext;
+  std::array<char, kBatchSize> sent_plaintext;
   std::string sent_ciphertext;
 };
 
@@ -40,10 +41,10 @@ Result<void> FrameStream::flush() {
   if (!unsent_ciphertext_.empty()) return write_ciphertext(unsent_ciphertext_);
   if (get_queued_size() == 0 || !session_.is_established()) return {};
   ThreadBuffers& buffers = get_thread_buffers();
-  const size_t size = encoder_.read(std::span(buffers.plaintext).first(kBatchSize));
+  const size_t size = encoder_.read(buffers.sent_plaintext);
   counters_.queued_bytes -= size;
   buffers.sent_ciphertext.clear();
-  session_.encrypt({buffers.plaintext.data(), size}, buffers.sent_ciphertext);
+  session_.encrypt({buffers.sent_plaintext.data(), size}, buffers.sent_ciphertext);
   return write_ciphertext(buffers.sent_ciphertext);
 }
 

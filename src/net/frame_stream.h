@@ -38,7 +38,7 @@ class FrameStream {
   Result<void> flush();
 
   // Advances the handshake, and passes each complete frame to `deliver` until that returns false.
-  // `deliver` may enqueue to or close any stream, but must not receive or flush.
+  // `deliver` may enqueue to, flush or close any stream, but must not receive.
   Result<void> receive(absl::FunctionRef<bool(Frame&&)> deliver);
 
   // Returns the epoll events after which receive() or flush() can make progress.

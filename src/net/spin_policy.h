@@ -11,7 +11,7 @@ namespace reckon::net {
 // an event. Otherwise at most one wait in 64 polls. See journal/data-path.md.
 class SpinPolicy {
  public:
-  static constexpr Duration kMaxSpinDuration = 100us;
+  static constexpr Duration kMaxSpinDuration = 250us;
 
   // Call once for each wait. If it returns true, poll and then call record_spin().
   bool should_spin() {

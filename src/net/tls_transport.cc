@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kMaxHandshakeDuration = 1ms;
 // While this many handshakes wait for their next step, no connection is accepted.
 constexpr size_t kMaxHandshakeQueueSize = 32;
+// Small frames are sent once they total this size, while they are in the CPU cache. The count per
+// iteration is limited, so that backpressure still ends the turn of a peer that reads quickly.
+constexpr size_t kEarlyFlushSize = 60 * kKiB;
+constexpr int kMaxEarlyFlushCount = 32;
 constexpr Duration kRefusalLogInterval = 1s;
 
 using State = net::Connection::State;
@@ -75,7 +79,19 @@ void TlsTransport::send(ConnectionId id, Frame frame) {
     }
     schedule_output();
   }
+  flush_small_frames(*connection);
   while (counters_.queued_bytes > options_.max_queued_bytes) close_longest_queue();
+}
+
+void TlsTransport::flush_small_frames(Connection& connection) {
+  const size_t queued_size = connection.stream.get_queued_size();
+  if (queued_size >= kEarlyFlushSize && queued_size < 2 * kEarlyFlushSize &&
+      connection.state == State::Established &&
+      connection.stream.get_session().get_channel() == Channel::Data &&
+      early_flush_count_ < kMaxEarlyFlushCount) {
+    ++early_flush_count_;
+    flush_connection(connection);
+  }
 }
 
 void TlsTransport::close(ConnectionId id) {
@@ -202,7 +218,9 @@ void TlsTransport::finish_handshake(Connection& connection) {
 void TlsTransport::handle_events(Connection& connection, uint32_t events) {
   if (connection.state == State::Opening) return schedule_handshake_step(connection);
   if (connection.stream.can_receive(events)) receive_frames(connection);
-  if (!connection.is_flush_scheduled) flush_connection(connection);
+  // Replies are sent while the socket and its keys are in the CPU cache. Requests wait for the end
+  // of the iteration, because replies on other connections cause further ones.
+  if (connection.is_inbound() || !connection.is_flush_scheduled) flush_connection(connection);
 }
 
 void TlsTransport::receive_frames(Connection& connection) {
@@ -234,6 +252,7 @@ void TlsTransport::schedule_output() {
 
 void TlsTransport::run_output() {
   is_output_scheduled_ = false;
+  early_flush_count_ = 0;
   for (const ConnectionId id : flush_queue_) {
     if (Connection* connection = connections_.find(id)) {
       connection->is_flush_scheduled = false;

@@ -53,6 +53,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void handle_events(Connection& connection, uint32_t events);
   void receive_frames(Connection& connection);
   void flush_connection(Connection& connection);
+  void flush_small_frames(Connection& connection);
   void schedule_output();
   void run_output();
 
@@ -78,6 +79,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   std::deque<ConnectionId> handshake_queue_;
   std::deque<ConnectionId> flush_queue_;
   bool is_output_scheduled_ = false;
+  int early_flush_count_ = 0;
   LifetimeGuard guard_;
 };
 

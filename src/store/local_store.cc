@@ -158,7 +158,7 @@ class LocalStore final : public Store {
   }
 
   bool is_lookup_cached(PgId pg, std::string_view key) override {
-    return objects_.is_row_cached(pg, key);
+    return state_->object_cache.has_object(pg, key) || objects_.is_row_cached(pg, key);
   }
 
   void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) override {

@@ -107,6 +107,7 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
       }
     }
     unlink_row(pg.pool, *old_row);
+    cache_.erase_object(pg, object.key);
     if (is_corrupt(pg, object.key)) state_.corrupt_keys.erase({pg, object.key});
   }
 
@@ -172,6 +173,7 @@ void ObjectIndex::drop_pg(PgId pg) {
   if (node.empty()) return;
   state_.dropped_generations.emplace(node.mapped().generation, pg.pool);
   state_.object_count -= node.mapped().object_count;
+  cache_.erase_pg(pg);
   state_.purgeable_pgs.erase(pg);
   std::erase_if(state_.corrupt_keys, [pg](const auto& key) { return key.first == pg; });
 }

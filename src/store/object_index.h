@@ -4,6 +4,7 @@
 
 #include "store/empty_range_table.h"
 #include "store/index_scanner.h"
+#include "store/object_cache.h"
 #include "store/segment_table.h"
 
 namespace reckon {
@@ -35,7 +36,7 @@ struct IndexedPg {
 };
 
 // The current version of each key, by key and by sequence number. Keeps the live bytes of the
-// segments up to date.
+// segments and the object cache up to date.
 class ObjectIndex {
  public:
   // The part of a checkpoint that is not in rows.
@@ -50,9 +51,13 @@ class ObjectIndex {
     uint64_t object_count = 0;
   };
 
-  ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments,
+  ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, ObjectCache& cache,
               const StoreOptions& options)
-      : index_(index), scanner_(scanner), segments_(segments), empty_ranges_(options) {}
+      : index_(index),
+        scanner_(scanner),
+        segments_(segments),
+        cache_(cache),
+        empty_ranges_(options) {}
 
   const State& get_state() const { return state_; }
   void restore_state(State state) { state_ = std::move(state); }
@@ -102,6 +107,7 @@ class ObjectIndex {
   Index& index_;
   IndexScanner& scanner_;
   SegmentTable& segments_;
+  ObjectCache& cache_;
   State state_;
   EmptyRangeTable empty_ranges_;
   // Where the removal of dropped rows continues, so that it need not skip the erased rows.

@@ -20,6 +20,35 @@ ByteRange expand_to_blocks(ByteRange range, uint64_t size) {
 
 void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
                                Callback<Result<StoredObject>> on_done) {
+  state_.page_cache_budget.record_read();
+  if (std::optional<StoredObject> object = state_.object_cache.find_object(pg, key)) {
+    ++state_.statistics.object_cache_hit_count;
+    range = clamp_range(range, object->data.size());
+    object->data = object->data.slice(range.offset, range.length);
+    return on_done(std::move(*object));
+  }
+  if (!state_.object_cache.record_miss(pg, key)) {
+    return read_from_log(pg, key, range, std::move(on_done));
+  }
+  read_from_log(pg, key, range,
+                [this, pg, on_done = std::move(on_done)](Result<StoredObject> object) mutable {
+                  if (object) insert_into_cache(pg, *object);
+                  on_done(std::move(object));
+                });
+}
+
+void ObjectReader::insert_into_cache(PgId pg, const StoredObject& object) {
+  if (object.info.kind != ObjectKind::Inline || object.data.size() != object.info.size_bytes ||
+      object.data.size() > ObjectCache::kMaxDataSize) {
+    return;
+  }
+  // The version may have been replaced while it was read.
+  const std::optional<ObjectRow> row = state_.objects.find_row(pg, object.key);
+  if (row && row->info == object.info) state_.object_cache.insert_object(pg, object);
+}
+
+void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
+                                 Callback<Result<StoredObject>> on_done) {
   ObjectRow row = state_.objects.find_row(pg, key).value_or(ObjectRow());
   if (!row.info.exists()) return on_done(StoredObject{std::string(key), std::move(row.info)});
   if (row.is_placeholder()) {

@@ -14,6 +14,9 @@ class ObjectReader {
   // See Store::read_object().
   void read_object(PgId pg, std::string_view key, ByteRange range,
                    Callback<Result<StoredObject>> on_done);
+  // As above, but neither reads nor fills the object cache.
+  void read_from_log(PgId pg, std::string_view key, ByteRange range,
+                     Callback<Result<StoredObject>> on_done);
 
  private:
   struct Read {
@@ -27,6 +30,7 @@ class ObjectReader {
     Callback<Result<StoredObject>> on_done;
   };
 
+  void insert_into_cache(PgId pg, const StoredObject& object);
   Task<void> read_header_and_blocks(Read read);
   void finish_read(Read& read, const Bytes& header, const Bytes& blocks);
 

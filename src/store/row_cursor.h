@@ -14,7 +14,13 @@ class RowCursor final : public IndexCursor {
   bool has_row() const override {
     return position_ != rows_.end() && get_key().starts_with(prefix_);
   }
-  void advance_key() override { ++position_; }
+  void advance_key() override {
+    ++position_;
+    // A merge of many cursors otherwise waits for memory at every key.
+    if constexpr (std::random_access_iterator<decltype(position_)>) {
+      if (rows_.end() - position_ > 1) __builtin_prefetch(position_[1].get_key().data());
+    }
+  }
   std::string_view get_key() const override { return position_->get_key(); }
   std::string_view get_value() const override { return position_->get_value(); }
 

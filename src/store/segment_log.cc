@@ -6,6 +6,9 @@ namespace reckon {
 namespace {
 
 constexpr size_t kMaxBatchSize = 8 * kMiB;
+// While batches average this size, they spend the PageCacheBudget and are aligned to pages, which
+// an uncached write requires.
+constexpr size_t kLargeBatchSize = 128 * kKiB;
 constexpr size_t kMaxSpareBufferCount = 4;
 constexpr Duration kSpareBufferLifetime = 2s;
 // The first write to a preallocated block also updates the file's metadata, which doubles the
@@ -24,6 +27,7 @@ SegmentLog::SegmentLog(Scheduler& scheduler, StoreState& state, const LogEnd& en
       segments_(state.segments),
       codec_(state.codec),
       statistics_(state.statistics),
+      page_cache_budget_(state.page_cache_budget),
       buffer_position_(end.position),
       spare_buffer_timer_(scheduler),
       summaries_(end.summaries),
@@ -120,7 +124,11 @@ void SegmentLog::end_segment() {
 void SegmentLog::enqueue_batch(bool must_end_segment) {
   encode_summaries();
   const auto [segment, offset] = buffer_position_;
-  const uint16_t alignment = bypasses_cache_ ? File::kPageSize : kSectorSize;
+  const bool is_busy = average_batch_size_ >= kLargeBatchSize;
+  if (is_busy && !bypasses_cache_) {
+    bypasses_cache_ = !page_cache_budget_.try_spend_bytes(buffer_.size());
+  }
+  const uint16_t alignment = is_busy || bypasses_cache_ ? File::kPageSize : kSectorSize;
   LocatedRecord end{log_record::EndBatch{
       alignment, must_end_segment ||
                      offset + buffer_.size() + alignment >= segments_.reserve_segment(segment)}};

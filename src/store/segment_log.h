@@ -92,6 +92,7 @@ class SegmentLog {
   SegmentTable& segments_;
   const RecordCodec& codec_;
   StoreStatistics& statistics_;
+  PageCacheBudget& page_cache_budget_;
 
   // The batch that is accepting records.
   LogPosition buffer_position_;

@@ -68,6 +68,7 @@ struct StoreStatistics {
   uint64_t relocated_bytes = 0;
   // Object data passed to insert_copy().
   uint64_t copied_bytes = 0;
+  uint64_t object_cache_hit_count = 0;
   uint64_t scrubbed_bytes = 0;
   // The time since the last complete scrub ended or the store was created.
   Duration scrub_age{};
@@ -177,7 +178,7 @@ class Store {
 
   // Committed objects.
 
-  // Returns whether find_object() will not wait for the disk.
+  // Returns whether read_object() will not block the loop to read the index.
   virtual bool is_lookup_cached(PgId pg, std::string_view key) = 0;
   // Calls `on_ready`, possibly inside this call, when find_object() will not wait for the disk.
   virtual void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) = 0;

@@ -33,9 +33,13 @@ struct StoreOptions {
   // value of 1 saves about a sixth of a node's CPU on 4 KiB puts, but then the first read of every
   // object goes to the disk. Lower it where new objects are rarely read. See journal/disk-io.md.
   uint64_t direct_write_bytes = 256 * kKiB;
+  // Large batches also bypass it once they have written this much while few objects were read.
+  uint64_t page_cache_budget_bytes = 256 * kMiB;
   // An idle log writes the summary of its last batch after this time. Until then, corruption of
   // that batch looks like a torn write.
   Duration summary_delay = 1s;
+  // The most memory for small objects that are read repeatedly. See journal/object-cache.md.
+  uint64_t object_cache_bytes = 128 * kMiB;
   // The amount of log that starts a checkpoint, which bounds the replay time.
   uint64_t checkpoint_interval_bytes = 512 * kMiB;
   // The number of log records and index changes that does the same.

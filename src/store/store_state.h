@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/page_cache_budget.h"
 #include "store/replica_table.h"
 #include "store/store_identity.h"
 
@@ -24,7 +25,8 @@ struct StoreState {
         index(std::move(opened_index)),
         segments(scheduler, file_system, *index, options),
         scanner(scheduler, *index, options),
-        objects(*index, scanner, segments, options),
+        object_cache(options.object_cache_bytes),
+        objects(*index, scanner, segments, object_cache, options),
         replicas(*index, objects) {}
 
   FileSystem& file_system;
@@ -34,9 +36,11 @@ struct StoreState {
   const std::unique_ptr<Index> index;
   SegmentTable segments;
   IndexScanner scanner;
+  ObjectCache object_cache;
   ObjectIndex objects;
   ReplicaTable replicas;
   ScrubProgress scrub{.completion_time = identity.creation_time};
+  PageCacheBudget page_cache_budget{options.page_cache_budget_bytes};
   StoreStatistics statistics;
 };
 

@@ -60,6 +60,7 @@ void draw_store_options(SeededRandom& random, StoreOptions& options) {
   vary_option(random, options.max_scan_row_count, {4, 32});
   vary_option(random, options.deletion_sample_interval, {1, 3});
   vary_option(random, options.max_empty_range_count, {1, 4});
+  vary_option(random, options.object_cache_bytes, {0, 8 * kKiB});
   options.scrub_interval = random.draw_element<Duration>({2s, 10s});
 }
 

@@ -38,6 +38,15 @@ TEST_F(ReadTest, HotKeyUsesEveryMember) {
   for (const NodeId member : get_members()) EXPECT_GT(nodes[member.value].read_count, 240);
 }
 
+TEST_F(ReadTest, BusyClientKeepsAShortQueueAtASlowNode) {
+  read_at_rate(100, 1ms);
+  // Too short for a hedge. With its full share, the node would have 160 reads in flight.
+  nodes[0].reply_delay = 5ms;
+  read_at_rate(12'000, 5us);
+  EXPECT_EQ(count_reads(), 12'100);
+  EXPECT_LT(nodes[0].read_count, nodes[1].read_count / 2);
+}
+
 TEST_F(ReadTest, SubstituteGetsNoReads) {
   const ReplicaSet original_members = get_members();
   set_node_up(original_members.front(), false);

@@ -36,6 +36,20 @@ TEST_F(TlsTransportTest, CoalescesTheFramesOfOneIterationIntoOneRecord) {
             100 * sizeof(net::FrameHeader) + kTlsRecordOverhead);
 }
 
+TEST_F(TlsTransportTest, SendsABoundedPartOfManySmallFramesBeforeTheIterationEnds) {
+  constexpr size_t kFrameCount = 1000;
+  add_server();
+  RecordingPeer& client = add_client();
+  const ConnectionId connection = exchange_frames(client);
+  for (size_t index = 0; index < kFrameCount; ++index) {
+    client.transport.send(connection, make_request(2 + index, 4 * kKiB));
+  }
+  EXPECT_GT(client.transport.get_statistics().sent_bytes, 16 * kKiB);
+  EXPECT_LT(client.transport.get_statistics().sent_bytes, 2 * kMiB);
+  run_until([&] { return client.frames.size() == 1 + kFrameCount; });
+  EXPECT_TRUE(std::ranges::is_sorted(client.frames, {}, &Frame::call_id));
+}
+
 TEST_F(TlsTransportTest, ResolvesHostNames) {
   const RecordingPeer& server = add_server("localhost");
   exchange_frames(add_client());
