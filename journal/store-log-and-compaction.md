@@ -35,3 +35,5 @@ The first pacing made one step per log write. At depth 4,096 it fell behind, and
 5.96 times the data. Now each appended byte earns credit to scan six without waiting: 2.06 times in
 the same run, where an eighth of the data is in flight, at 21,000 appends/s instead of 25,600. At
 depth 64 the p99 is unchanged (16.6 and 16.3 ms, on a busy machine).
+
+[space-bound.md](space-bound.md) replaced both the limit and this pacing.

@@ -2,7 +2,9 @@
 
 import argparse
 import time
+from collections import defaultdict
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from benchmarks.data_path.measurement import (
@@ -14,7 +16,8 @@ from benchmarks.scale.usage import read_process_field
 from harness.local_cluster import LocalCluster
 
 OVERWRITE_WORKLOAD = str(Path(__file__).with_name("overwrite.toml"))
-REPLICA_COUNT = 3
+MIXED_WORKLOAD = str(Path(__file__).with_name("mixed.toml"))
+DISK_SAMPLE_INTERVAL_S = 0.2
 
 
 def count_allocated_bytes(directory: Path) -> int:
@@ -32,25 +35,33 @@ class Scenarios:
         self.node = self.cluster.nodes[0]
         self.load = Load(OVERWRITE_WORKLOAD, size_bytes=options.size, object_count=options.objects,
                          ops_per_s=options.rate, duration_s=options.duration)
+        if options.mixed:
+            self.load = replace(self.load, workload=MIXED_WORKLOAD, size_bytes=None)
         self.load_command = self.load.get_command(system)
-        self.live_bytes = REPLICA_COUNT * options.objects * options.size
         self.printer = CsvPrinter()
         preload_objects(self.load_command)
 
     def measure_overwrite(self) -> None:
-        """Prints each second and then the whole run. `disk_ratio` is disk use over live data."""
-        ratios: list[float] = []
-        with repeat_in_background(
-            lambda: ratios.append(count_allocated_bytes(self.system.directory) / self.live_bytes), 1
-        ):
+        """Prints each second and then the whole run. `disk_ratio` is peak disk use over data."""
+        ratios: defaultdict[int, float] = defaultdict(float)
+        start_time = time.monotonic()
+
+        def sample_ratio() -> None:
+            data_bytes = sum(self.cluster.read_metric(node, "store_data_bytes")
+                             for node in self.cluster.nodes)
+            ratio = count_allocated_bytes(self.system.directory) / data_bytes
+            second = int(time.monotonic() - start_time)
+            ratios[second] = max(ratios[second], ratio)
+
+        with repeat_in_background(sample_ratio, DISK_SAMPLE_INTERVAL_S):
             report, counters = run_timed_phase(self.system, self.load, self.load_command)
-        for interval, ratio in zip(report["series"], ratios):
-            row = summarize_interval(interval) | {"disk_ratio": ratio}
+        for interval in report["series"]:
+            row = summarize_interval(interval) | {"disk_ratio": ratios[interval["second"]]}
             self.printer.print_row(row, second=interval["second"])
         write_count = report["window"]["write"]["count"]
         self.printer.print_row(summarize_interval(report["window"]) | {
             "overwrites_per_object": write_count / self.load.object_count,
-            "max_disk_ratio": max(ratios),
+            "max_disk_ratio": max(ratios.values()),
             "disk_bytes_per_write": counters["disk_written_bytes"] / write_count,
             "checkpoints_per_node": self.cluster.read_metric(self.node, "store_checkpoints_total"),
         })
@@ -82,6 +93,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--objects", type=int, default=100_000)
     parser.add_argument("--size", type=int, default=4096, help="of each object, in bytes")
+    parser.add_argument("--mixed", action="store_true", help="use the sizes and keys of mixed.toml")
     parser.add_argument("--rate", type=int, help="operations per second; by default a closed loop")
     parser.add_argument("--duration", type=int, default=50, help="of each load, in seconds")
     add_rebuild_arguments(parser)

@@ -197,6 +197,7 @@ void add_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--backend", options.file_system.backend)
       ->transform(make_enum_parser<DiskBackend>(
           {{"io_uring", DiskBackend::IoUring}, {"threads", DiskBackend::Threads}}));
+  app.add_option("--direct-write-size", options.store.direct_write_bytes);
   app.add_option("--objects", options.object_count)->check(CLI::PositiveNumber);
   app.add_option("--operations", options.operation_count, "Default: one for each object");
   app.add_option("--size", options.object_size)->check(CLI::Range(kMaxInlineSize));

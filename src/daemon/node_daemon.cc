@@ -52,11 +52,15 @@ void add_store_metrics(MetricSet& metrics, const Store& store) {
                       statistics.log_written_bytes);
   metrics.add_counter("reckon_store_checkpoints_total", "Index checkpoints.",
                       statistics.checkpoint_count);
+  metrics.add_gauge("reckon_store_data_bytes", "Object data in the current versions.",
+                    statistics.data_bytes);
   metrics.add_gauge("reckon_store_segments", "Log segments.", statistics.segment_count);
   metrics.add_counter("reckon_store_compacted_segments_total", "Segments reclaimed by compaction.",
                       statistics.compacted_segment_count);
   metrics.add_counter("reckon_store_relocated_bytes_total", "Bytes copied by compaction.",
                       statistics.relocated_bytes);
+  metrics.add_counter("reckon_store_throttled_syncs_total", "Syncs that waited for compaction.",
+                      statistics.throttled_sync_count);
   metrics.add_counter("reckon_store_copied_bytes_total",
                       "Object data received by recovery and repair.", statistics.copied_bytes);
   metrics.add_counter("reckon_store_object_cache_hits_total", "Reads served by the object cache.",

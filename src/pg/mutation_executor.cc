@@ -68,6 +68,8 @@ void MutationExecutor::execute_or_queue(Submission submission) {
 }
 
 bool MutationExecutor::is_window_open() const {
+  // A mutation that waits in `queued_` takes no disk space.
+  if (pending_bytes_ > 0 && node_.store.is_over_budget()) return false;
   return pending_bytes_ < node_.options.max_pending_bytes &&
          context_.replica.get_state().pending.size() < node_.options.max_pending_count;
 }

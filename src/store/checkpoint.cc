@@ -50,12 +50,12 @@ std::vector<std::pair<SegmentNumber, Segment>> Checkpointer::list_reclaimable_se
 Future<> Checkpointer::wait_for_checkpoint() {
   Future<> finished;
   waiters_.emplace_back(finished.get_callback());
-  request_checkpoint();
+  if (!is_running_) request_checkpoint();
   return finished;
 }
 
 Task<void> Checkpointer::write_checkpoint() {
-  std::vector<Callback<>> waiters = std::exchange(waiters_, {});
+  is_running_ = true;
   std::vector<SegmentNumber> unused_segments;
   for (const auto& [number, segment] : list_reclaimable_segments()) {
     if (segment.live_bytes == 0) unused_segments.push_back(number);
@@ -83,10 +83,10 @@ Task<void> Checkpointer::write_checkpoint() {
   // Freeing the captured rows takes milliseconds.
   scheduler_.run_in_background([write_index] { *write_index = nullptr; }, [] {});
 
-  for (const SegmentNumber number : unused_segments) {
-    co_await state_.segments.remove_segment(number);
-  }
-  for (Callback<>& on_finished : waiters) on_finished();
+  if (!unused_segments.empty())
+    co_await state_.segments.remove_segments(std::move(unused_segments));
+  is_running_ = false;
+  for (Callback<>& on_finished : std::exchange(waiters_, {})) on_finished();
 }
 
 }  // namespace reckon

@@ -28,7 +28,8 @@ class Checkpointer {
   // written, pauses the log instead, which bounds memory use and replay time.
   void check_interval();
   void request_checkpoint() { task_.request_run(); }
-  // Requests a checkpoint, and completes once it has removed its unused segments.
+  // Requests a checkpoint unless one is running, and completes once it has removed its unused
+  // segments.
   Future<> wait_for_checkpoint();
 
   // Returns the complete segments that hold no pending or staged entry.
@@ -42,6 +43,7 @@ class Checkpointer {
   SegmentLog& log_;
   // The length of the log when the last checkpoint began.
   LogLength checkpoint_length_;
+  bool is_running_ = false;
   bool is_writing_index_ = false;
   std::vector<Callback<>> waiters_;
   OnDemandTask task_;

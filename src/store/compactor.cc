@@ -1,22 +1,14 @@
 #include "store/compactor.h"
 
 #include "common/event_counter.h"
+#include "store/record_relocator.h"
 
 namespace reckon {
 namespace {
 
 constexpr Duration kCheckInterval = 50ms;
-// Unless the store is full, garbage may reach this fraction of the live bytes plus this many of the
-// smallest segments.
-constexpr uint64_t kGarbageDivisor = 5;
-constexpr uint64_t kToleratedSegmentCount = 2;
-// Each byte that other callers append allows this many bytes to be scanned at full speed, so that
-// compaction keeps up with any write rate. Without credit, each step waits for the disk.
-constexpr uint64_t kScanRatio = 6;
-constexpr uint64_t kMaxCreditBytes = 256 * kMiB;
-// These bound the time for which one step occupies the loop.
-constexpr uint64_t kStepSize = kMiB;
-constexpr size_t kMaxStepRecordCount = 256;
+// Throttled writers may use this much of the space that compaction frees, so disk use falls.
+constexpr uint64_t kWriterSharePercent = 75;
 
 // The gain must exceed the padding that the copies add, or compaction would never end.
 bool is_worth_compacting(const Segment& segment) {
@@ -26,27 +18,126 @@ bool is_worth_compacting(const Segment& segment) {
 }  // namespace
 
 Compactor::Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log,
-                     Checkpointer& checkpointer, Scrubber& scrubber)
+                     Checkpointer& checkpointer, Scrubber& scrubber, WriteThrottle& throttle)
     : scheduler_(scheduler),
       state_(state),
       log_(log),
       checkpointer_(checkpointer),
       scrubber_(scrubber),
-      task_(scheduler, [this] { return compact_segments(); }),
+      throttle_(throttle),
+      task_(scheduler, [this] { return run_check(); }),
+      throttle_task_(scheduler, [this]() -> Task<void> { co_return update_throttle(0); }),
       removal_task_(scheduler, [this] { return remove_unused_segments(); }) {}
 
-Task<void> Compactor::compact_segments() {
-  credit_bytes_ = 0;
-  credited_log_bytes_ = count_foreground_bytes();
-  while (const auto number = choose_segment()) co_await compact_segment(*number);
+void Compactor::request_check() {
+  task_.request_run();
+  const uint64_t used_bytes = get_used_bytes();
+  if (std::exchange(last_used_bytes_, used_bytes) == used_bytes) return;
+  throttle_task_.request_run();
+  scheduler_.defer(check_due_.get_callback());
+}
+
+Task<void> Compactor::run_check() {
+  while (co_await reclaim_space()) {
+  }
   const SegmentNumber active_segment = log_.get_active_segment();
-  co_await sleep_for(scheduler_, kCheckInterval);
+  check_due_ = {};
+  Timer timer(scheduler_);
+  timer.start(kCheckInterval, check_due_.get_callback());
+  // Throttling is useless while nothing can be reclaimed.
+  throttle_.stop_throttling();
+  co_await check_due_;
   // A segment becomes reclaimable only when its last write completes.
   if (log_.get_write_delay() > 0s || log_.get_active_segment() > active_segment) request_check();
 }
 
+Task<bool> Compactor::reclaim_space() {
+  const SpaceBudget budget = compute_space_budget(state_);
+  const SegmentSurvey survey = survey_segments();
+  removal_task_.request_run();
+  admission_bytes_ = budget.admission_bytes;
+  if (survey.garbage_bytes + survey.unused_bytes <= budget.min_garbage_bytes) {
+    admission_bytes_.reset();
+  }
+
+  const bool is_compaction_due = should_compact(survey, budget);
+  const bool needs_removal =
+      is_compaction_due ? get_used_bytes() + state_.segments.get_live_bytes(*survey.emptiest) >
+                              budget.removal_wait_bytes
+                        : get_used_bytes() > budget.throttle_bytes;
+  if (needs_removal && survey.unused_bytes > 0) {
+    update_throttle(0);
+    const uint64_t initial_bytes = get_used_bytes();
+    co_await checkpointer_.wait_for_checkpoint();
+    // Segments that deletions emptied earn no credit from compaction.
+    if (!std::exchange(has_compacted_, false)) {
+      update_throttle(initial_bytes - std::min(initial_bytes, get_used_bytes()));
+    }
+    co_return true;
+  }
+  if (is_compaction_due) co_await compact_segment(*survey.emptiest);
+  co_return is_compaction_due;
+}
+
+Compactor::SegmentSurvey Compactor::survey_segments() {
+  SegmentSurvey survey;
+  double lowest_utilization = 1;
+  for (const auto& [number, segment] : checkpointer_.list_reclaimable_segments()) {
+    if (segment.live_bytes == 0) {
+      survey.unused_bytes += segment.size_bytes;
+      damaged_segments_.erase(number);
+    } else if (is_worth_compacting(segment) && !damaged_segments_.contains(number)) {
+      survey.garbage_bytes += segment.size_bytes - segment.live_bytes;
+      const double utilization = static_cast<double>(segment.live_bytes) / segment.size_bytes;
+      if (utilization < lowest_utilization) {
+        lowest_utilization = utilization;
+        survey.emptiest = number;
+      }
+    }
+  }
+  return survey;
+}
+
+bool Compactor::should_compact(const SegmentSurvey& survey, const SpaceBudget& budget) {
+  if (get_used_bytes() - survey.unused_bytes <= budget.compaction_bytes ||
+      survey.garbage_bytes <= budget.min_garbage_bytes) {
+    return false;
+  }
+  // Copies that do not fit would block the log, and with it the deletions that free space.
+  if (state_.segments.get_live_bytes(*survey.emptiest) >
+      state_.segments.get_available_disk_bytes()) {
+    RECKON_COUNT_EVENT("store_compaction_lacked_space");
+    request_check();
+    return false;
+  }
+  return true;
+}
+
+Task<void> Compactor::compact_segment(SegmentNumber number) {
+  for (RecordRelocator relocator(state_, log_, number); !relocator.is_finished();) {
+    update_throttle(co_await relocator.relocate_next_records());
+    // Other writers share the log, and wait behind the copies of at most two steps.
+    if (const auto previous_sync = std::exchange(last_step_sync_, log_.sync_records())) {
+      co_await *previous_sync;
+    }
+    co_await sleep_for(scheduler_, 0s);
+  }
+
+  has_compacted_ = true;
+  ++state_.statistics.compacted_segment_count;
+  RECKON_COUNT_EVENT("store_segment_compacted");
+  if (state_.segments.get_live_bytes(number) > 0) {
+    RECKON_COUNT_EVENT("store_damaged_segment_kept");
+    damaged_segments_.insert(number);
+    // Only the index knows the keys of records whose headers are corrupt.
+    scrubber_.request_scrub();
+  }
+}
+
 Task<void> Compactor::remove_unused_segments() {
-  co_await checkpointer_.wait_for_checkpoint();
+  while (survey_segments().unused_bytes > compute_space_budget(state_).removal_batch_bytes) {
+    co_await checkpointer_.wait_for_checkpoint();
+  }
   // A log that has shrunk would otherwise keep two large segments until writes fill them.
   while (!state_.segments.get_usage().is_full &&
          state_.segments.is_oversized(log_.get_active_segment())) {
@@ -57,147 +148,15 @@ Task<void> Compactor::remove_unused_segments() {
   }
 }
 
-std::optional<SegmentNumber> Compactor::choose_segment() {
-  std::optional<SegmentNumber> emptiest;
-  double lowest_utilization = 1;
-  uint64_t garbage_bytes = 0;
-  uint64_t unused_bytes = 0;
-  for (const auto& [number, segment] : checkpointer_.list_reclaimable_segments()) {
-    if (segment.live_bytes == 0) {
-      unused_bytes += segment.size_bytes;
-      damaged_segments_.erase(number);
-    } else if (is_worth_compacting(segment) && !damaged_segments_.contains(number)) {
-      garbage_bytes += segment.size_bytes - segment.live_bytes;
-      const double utilization = static_cast<double>(segment.live_bytes) / segment.size_bytes;
-      if (utilization < lowest_utilization) {
-        lowest_utilization = utilization;
-        emptiest = number;
-      }
-    }
-  }
-
-  const StoreUsage usage = state_.segments.get_usage();
-  const uint64_t tolerated_bytes =
-      usage.is_full ? 0
-                    : usage.live_bytes / kGarbageDivisor +
-                          kToleratedSegmentCount * state_.options.min_segment_bytes;
-  if (unused_bytes > tolerated_bytes / kGarbageDivisor) removal_task_.request_run();
-  if (garbage_bytes <= tolerated_bytes) return std::nullopt;
-  // Copies that do not fit would block the log, and with it the deletions that free space.
-  if (get_live_bytes(*emptiest) > state_.segments.get_available_disk_bytes()) {
-    RECKON_COUNT_EVENT("store_compaction_lacked_space");
-    request_check();
-    return std::nullopt;
-  }
-  return emptiest;
-}
-
-Task<void> Compactor::compact_segment(SegmentNumber number) {
-  const uint64_t segment_size = state_.segments.get_segments().at(number).size_bytes;
-  LogPosition position{number, 0};
-  uint64_t step_size = kStepSize;
-  while (position.offset + kRecordPrefixSize < segment_size && get_live_bytes(number) > 0) {
-    const uint64_t read_size = std::min(step_size, segment_size - position.offset);
-    const Result<Bytes> contents = co_await log_.read_range(position, read_size);
-    if (!contents || contents->size() < read_size) break;
-    ScanResult scan = scan_records(*contents, position, segment_size);
-    co_await prefetch_rows(scan.records);
-    for (LocatedRecord& record : scan.records) {
-      relocate_if_live(record, contents->slice(record.location.position.offset - position.offset));
-    }
-    co_await pace_step(scan.end_offset - position.offset);
-    position.offset = scan.end_offset;
-    step_size = std::max(scan.required_size + kRecordPrefixSize, kStepSize);
-  }
-
-  ++state_.statistics.compacted_segment_count;
-  RECKON_COUNT_EVENT("store_segment_compacted");
-  if (get_live_bytes(number) > 0) {
-    RECKON_COUNT_EVENT("store_damaged_segment_kept");
-    damaged_segments_.insert(number);
-    // Only the index knows the keys of records whose headers are corrupt.
-    scrubber_.request_scrub();
-  }
-  // The reserve has room for the copies of one segment.
-  if (state_.segments.get_usage().is_full) co_await checkpointer_.wait_for_checkpoint();
-}
-
-Task<void> Compactor::pace_step(uint64_t scanned_bytes) {
-  const uint64_t log_bytes = count_foreground_bytes();
-  credit_bytes_ += kScanRatio * (log_bytes - std::exchange(credited_log_bytes_, log_bytes));
-  credit_bytes_ = std::min(credit_bytes_ - std::min(credit_bytes_, scanned_bytes), kMaxCreditBytes);
-  if (credit_bytes_ == 0) {
-    co_await log_.sync_records();
-  } else {
-    log_.request_write();
-    co_await sleep_for(scheduler_, 0s);
-  }
-}
-
-uint64_t Compactor::count_foreground_bytes() const {
-  return log_.get_length().byte_count - state_.statistics.relocated_bytes;
-}
-
-Compactor::ScanResult Compactor::scan_records(const Bytes& contents, LogPosition start,
-                                              uint64_t segment_size) const {
-  ScanResult scan{.end_offset = start.offset};
-  uint64_t& offset = scan.end_offset;
-  const uint64_t contents_end = start.offset + contents.size();
-  while (offset + kRecordPrefixSize <= contents_end && scan.records.size() < kMaxStepRecordCount) {
-    const LogPosition position{start.segment, offset};
-    const Bytes input = contents.slice(offset - start.offset);
-    const auto location = state_.codec.decode_location(input.view(), position);
-    if (location && offset + location->get_size() <= segment_size &&
-        location->get_size() > input.size()) {
-      scan.required_size = location->get_size();
-      break;
-    }
-    auto record = state_.codec.decode_header(input, position);
-    if (!record || record->location.get_size() > input.size()) {
-      ++offset;
-      offset += state_.codec.find_next_prefix(input.view().substr(1), {start.segment, offset});
-      continue;
-    }
-    const LogPosition next = record->get_next_position();
-    offset = next.segment == start.segment ? next.offset : segment_size;
-    const StoredObject* const object = find_record_object(record->record);
-    if (object != nullptr && object->info.exists()) scan.records.push_back(std::move(*record));
-  }
-  return scan;
-}
-
-Future<> Compactor::prefetch_rows(std::vector<LocatedRecord>& records) {
-  Future<> prefetched;
-  const auto count_down = [remaining_count = std::make_shared<size_t>(records.size() + 1),
-                           on_done = prefetched.get_callback()] {
-    if (--*remaining_count == 0) on_done();
-  };
-  for (auto& [record, location] : records) {
-    state_.objects.prefetch_row(*find_record_pg(record), find_record_object(record)->key,
-                                count_down);
-  }
-  count_down();
-  return prefetched;
-}
-
-void Compactor::relocate_if_live(LocatedRecord& record, const Bytes& contents) {
-  const PgId pg = *find_record_pg(record.record);
-  StoredObject& object = *find_record_object(record.record);
-  if (!state_.objects.check_liveness(pg, object.key, record.location)) return;
-  object.data = contents.slice(record.location.header_size, record.location.data_size);
-  if (!RecordCodec::verify_blocks(contents.view(), 0, object.data.view())) {
-    return state_.objects.mark_corrupt(pg, object.key);
-  }
-  LogRecord copy = log_record::InsertCopy{pg, std::move(object)};
-  const RecordLocation location = log_.append_relocation(copy);
-  state_.replicas.apply_record(std::move(copy), location);
-  state_.statistics.relocated_bytes += location.get_size();
-}
-
-uint64_t Compactor::get_live_bytes(SegmentNumber number) const {
-  const SegmentTable::Segments& segments = state_.segments.get_segments();
-  const auto position = segments.find(number);
-  return position == segments.end() ? 0 : position->second.live_bytes;
+void Compactor::update_throttle(uint64_t freed_bytes) {
+  const SpaceBudget budget = compute_space_budget(state_);
+  const uint64_t used_bytes = get_used_bytes();
+  if (used_bytes <= budget.throttle_bytes) return throttle_.stop_throttling();
+  // After many deletions the use is far above the budget, and writers must still proceed.
+  const uint64_t min_burst_bytes = state_.segments.choose_segment_size() / 2;
+  throttle_.limit_credit(std::max(budget.removal_wait_bytes, used_bytes + min_burst_bytes) -
+                         used_bytes);
+  throttle_.add_credit(freed_bytes * kWriterSharePercent / 100);
 }
 
 }  // namespace reckon

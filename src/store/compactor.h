@@ -2,51 +2,62 @@
 
 #include "store/checkpoint.h"
 #include "store/scrubber.h"
+#include "store/space_budget.h"
+#include "store/write_throttle.h"
 
 namespace reckon {
 
-// Copies the live records of the emptiest segments to the end of the log. The next checkpoint then
-// removes those segments.
+// Keeps the store within its SpaceBudget. Copies the live records of the emptiest segments to the
+// end of the log, has checkpoints remove those segments, and throttles writers if it falls behind.
 class Compactor {
  public:
   Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log, Checkpointer& checkpointer,
-            Scrubber& scrubber);
+            Scrubber& scrubber, WriteThrottle& throttle);
 
-  // Call after a change that may have left garbage. Checks are rate-limited.
-  void request_check() { task_.request_run(); }
+  // Call after a change that may have left garbage. Checks are rate-limited unless the log grows.
+  void request_check();
+  bool is_over_budget() const { return admission_bytes_ && get_used_bytes() > *admission_bytes_; }
 
  private:
-  // The object records in part of a segment.
-  struct ScanResult {
-    std::vector<LocatedRecord> records;
-    uint64_t end_offset = 0;
-    // The size of the read that the next record needs.
-    uint64_t required_size = 0;
+  struct SegmentSurvey {
+    // Among the segments that are worth compacting.
+    std::optional<SegmentNumber> emptiest;
+    uint64_t garbage_bytes = 0;
+    // The size of the segments that await removal.
+    uint64_t unused_bytes = 0;
   };
 
-  Task<void> compact_segments();
-  Task<void> remove_unused_segments();
-  std::optional<SegmentNumber> choose_segment();
+  Task<void> run_check();
+  // Returns false if there was nothing to do.
+  Task<bool> reclaim_space();
+  SegmentSurvey survey_segments();
+  bool should_compact(const SegmentSurvey& survey, const SpaceBudget& budget);
   Task<void> compact_segment(SegmentNumber number);
-  Task<void> pace_step(uint64_t scanned_bytes);
-  uint64_t count_foreground_bytes() const;
-  ScanResult scan_records(const Bytes& contents, LogPosition start, uint64_t segment_size) const;
-  Future<> prefetch_rows(std::vector<LocatedRecord>& records);
-  // `contents` starts with the encoded `record`.
-  void relocate_if_live(LocatedRecord& record, const Bytes& contents);
-  uint64_t get_live_bytes(SegmentNumber number) const;
+  Task<void> remove_unused_segments();
+  // Starts or stops throttling, and gives writers their share of `freed_bytes`.
+  void update_throttle(uint64_t freed_bytes);
+  uint64_t get_used_bytes() const { return state_.segments.get_usage().used_bytes; }
 
   Scheduler& scheduler_;
   StoreState& state_;
   SegmentLog& log_;
   Checkpointer& checkpointer_;
   Scrubber& scrubber_;
+  WriteThrottle& throttle_;
   // Their live records are all corrupt, and stay until they are replaced.
   std::set<SegmentNumber> damaged_segments_;
-  // The bytes that may be scanned without waiting, and the log bytes that have earned credit.
-  uint64_t credit_bytes_ = 0;
-  uint64_t credited_log_bytes_ = 0;
+  // From the last budget. Unset if there is too little garbage to reclaim.
+  std::optional<uint64_t> admission_bytes_;
+  // Since reclaim_space() last waited for a checkpoint.
+  bool has_compacted_ = false;
+  // The disk use at the last request_check().
+  uint64_t last_used_bytes_ = 0;
+  // Ends the pause between two checks.
+  Future<> check_due_;
+  // Completes when the copies of the last step are durable.
+  std::optional<Future<>> last_step_sync_;
   OnDemandTask task_;
+  OnDemandTask throttle_task_;
   OnDemandTask removal_task_;
 };
 

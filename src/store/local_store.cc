@@ -27,7 +27,8 @@ class LocalStore final : public Store {
         key_scanner_(scheduler, state_->scanner, objects_),
         checkpointer_(scheduler, *state_, log_),
         scrubber_(scheduler, *state_, reader_, key_scanner_, checkpointer_),
-        compactor_(scheduler, *state_, log_, checkpointer_, scrubber_),
+        throttle_(scheduler, *state_, log_),
+        compactor_(scheduler, *state_, log_, checkpointer_, scrubber_, throttle_),
         row_remover_(scheduler, [this] { return remove_obsolete_rows(); }) {
     schedule_maintenance();
   }
@@ -45,14 +46,17 @@ class LocalStore final : public Store {
   StoreStatistics get_statistics() const override {
     StoreStatistics statistics = state_->statistics;
     statistics.segment_count = state_->segments.get_segments().size();
+    statistics.data_bytes = objects_.get_state().data_bytes;
     statistics.scrub_age = scrubber_.get_scrub_age();
     statistics.corrupt_object_count = objects_.get_state().corrupt_keys.size();
     return statistics;
   }
 
+  bool is_over_budget() const override { return compactor_.is_over_budget(); }
+
   void sync_changes(Callback<> on_durable) override {
     log_request_floor();
-    log_.sync_records(std::move(on_durable));
+    throttle_.sync_records(std::move(on_durable));
   }
 
   Duration get_write_delay() const override { return log_.get_write_delay(); }
@@ -207,6 +211,7 @@ class LocalStore final : public Store {
   void buffer_change(LogRecord&& record) {
     log_request_floor();
     const RecordLocation location = log_.append_record(record);
+    throttle_.charge_bytes(location.get_size());
     replicas_.apply_record(std::move(record), location);
     schedule_maintenance();
   }
@@ -246,6 +251,7 @@ class LocalStore final : public Store {
   KeyScanner key_scanner_;
   Checkpointer checkpointer_;
   Scrubber scrubber_;
+  WriteThrottle throttle_;
   Compactor compactor_;
   OnDemandTask row_remover_;
   Timer install_write_timer_{scheduler_};

@@ -121,6 +121,9 @@ struct BatchSummary {
   LogPosition end;
   // An encoded std::vector<LocatedRecord>: the batch's changes, without object data and metadata.
   Bytes changes;
+
+  // An empty vector is encoded as one byte.
+  bool has_changes() const { return changes.size() > 1; }
 };
 
 struct InsertPlaceholder {

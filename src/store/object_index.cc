@@ -119,6 +119,7 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
       pg_state.placeholders.add(SequenceRange{sequence - 1, sequence});
     } else {
       segments_.add_live_bytes(location.position.segment, location.get_size());
+      state_.data_bytes += location.data_size;
     }
     ++pg_state.object_count;
     ++state_.object_count;
@@ -141,6 +142,7 @@ void ObjectIndex::unlink_row(PoolId pool, const ObjectRow& row) {
   if (!row.is_placeholder()) {
     segments_.add_live_bytes(row.location.position.segment,
                              -static_cast<int64_t>(row.location.get_size()));
+    state_.data_bytes -= row.location.data_size;
   }
   if (!is_visible(pool, row)) return;
   IndexedPg& pg_state = state_.pgs.at(PgId{pool, row.pg_index});

@@ -49,6 +49,8 @@ class ObjectIndex {
     std::set<PgId> purgeable_pgs;
     std::set<std::pair<PgId, std::string>> corrupt_keys;
     uint64_t object_count = 0;
+    // The part of the live bytes that is object data.
+    uint64_t data_bytes = 0;
   };
 
   ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, ObjectCache& cache,

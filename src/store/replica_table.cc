@@ -186,6 +186,16 @@ std::set<SegmentNumber> ReplicaTable::list_pinned_segments() const {
   return numbers;
 }
 
+uint64_t ReplicaTable::count_pending_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [pg, replica] : replicas_) {
+    for (const RecordLocation& location : replica.pending_locations) {
+      byte_count += location.get_size();
+    }
+  }
+  return byte_count;
+}
+
 ReplicaTable::State ReplicaTable::save_state() {
   State saved{request_floor_};
   for (const PgId pg : list_pgs()) {

@@ -53,6 +53,8 @@ class ReplicaTable {
   ClusterTime get_request_floor() const { return request_floor_; }
   // Returns the segments that hold pending or staged entries.
   std::set<SegmentNumber> list_pinned_segments() const;
+  // Returns the size of the records of the pending entries.
+  uint64_t count_pending_bytes() const;
 
   // Also saves the request tables in the index.
   State save_state();

@@ -82,7 +82,10 @@ void SegmentLog::encode_summaries() {
 }
 
 void SegmentLog::schedule_summary_write() {
-  if (summaries_.empty() || summary_timer_.is_running()) return;
+  if (summary_timer_.is_running() ||
+      std::ranges::none_of(summaries_, &log_record::BatchSummary::has_changes)) {
+    return;
+  }
   const Duration delay = last_write_time_ + options_.summary_delay - scheduler_.get_time();
   summary_timer_.start(std::max<Duration>(delay, 0s), [this, write_time = last_write_time_] {
     if (summaries_.empty() || write_time != last_write_time_) return schedule_summary_write();

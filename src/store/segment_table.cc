@@ -8,11 +8,16 @@
 namespace reckon {
 namespace {
 
-// A new segment has this fraction of the size of the log.
-constexpr uint64_t kSegmentSizeDivisor = 32;
+// A new segment has one of these fractions of the size of the log. The first creates fewer files.
+// The second wastes less of the space budget, and applies once the log has a share of garbage.
+constexpr uint64_t kLargeSegmentDivisor = 32;
+constexpr uint64_t kSmallSegmentDivisor = 128;
+constexpr uint64_t kSmallSegmentGarbageDivisor = 8;
+// Each segment keeps a file descriptor.
+constexpr size_t kMaxSmallSegmentCount = 384;
 constexpr uint64_t kOversizeFactor = 3;
-// One for accepted puts and deletes, one for the output of compaction, and one that is
-// preallocated.
+// Large segments: one for accepted puts and deletes, one for the output of compaction, and one that
+// is preallocated.
 constexpr uint64_t kReservedSegmentCount = 3;
 constexpr Duration kSpacePollInterval = 1s;
 
@@ -118,18 +123,27 @@ Task<void> SegmentTable::create_file(SegmentNumber number) {
   }
 }
 
-Task<void> SegmentTable::remove_segment(SegmentNumber number) {
-  Segment segment = std::move(segments_.extract(number).mapped());
-  total_bytes_ -= segment.size_bytes;
-  if (!segment.file) co_return;
+Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
+  std::map<SegmentNumber, std::shared_ptr<File>> files;
+  uint64_t byte_count = 0;
+  for (const SegmentNumber number : numbers) {
+    Segment segment = std::move(segments_.extract(number).mapped());
+    byte_count += segment.size_bytes;
+    if (segment.file) files[number] = std::move(segment.file);
+    RECKON_COUNT_EVENT("store_segment_removed");
+  }
   // Closing a removed file frees its blocks, so that happens in the background too.
-  const auto removed = co_await compute_in_background(
-      scheduler_, [&file_system = file_system_, number, file = std::move(segment.file)]() mutable {
-        file.reset();
-        return file_system.remove_file(get_file_name(number));
+  const Result<void> removed = co_await compute_in_background(
+      scheduler_,
+      [&file_system = file_system_, files = std::move(files)]() mutable -> Result<void> {
+        for (auto& [number, file] : files) {
+          file.reset();
+          RECKON_RETURN_IF_ERROR(file_system.remove_file(get_file_name(number)));
+        }
+        return {};
       });
   if (!removed) scheduler_.stop_with_error(removed.error());
-  RECKON_COUNT_EVENT("store_segment_removed");
+  total_bytes_ -= byte_count;
   request_space_measurement();
 }
 
@@ -138,21 +152,30 @@ void SegmentTable::add_live_bytes(SegmentNumber number, int64_t byte_count) {
   live_bytes_ += byte_count;
 }
 
-StoreUsage SegmentTable::get_usage() const {
-  const uint64_t index_bytes = index_.get_disk_bytes();
-  const uint64_t used_bytes = total_bytes_ + index_bytes;
+uint64_t SegmentTable::get_live_bytes(SegmentNumber number) const {
+  const auto position = segments_.find(number);
+  return position == segments_.end() ? 0 : position->second.live_bytes;
+}
+
+uint64_t SegmentTable::get_usable_bytes() const {
   // The index needs room for a second copy of itself.
-  const uint64_t reserve_bytes = kReservedSegmentCount * choose_segment_size() + index_bytes;
+  const uint64_t reserve_bytes =
+      kReservedSegmentCount * compute_segment_size(kLargeSegmentDivisor) + index_.get_disk_bytes();
+  return capacity_bytes_ - std::min(capacity_bytes_, reserve_bytes);
+}
+
+StoreUsage SegmentTable::get_usage() const {
+  const uint64_t used_bytes = total_bytes_ + index_.get_disk_bytes();
   return {.capacity_bytes = std::max(capacity_bytes_, used_bytes),
           .used_bytes = used_bytes,
           .live_bytes = live_bytes_,
-          .is_full = used_bytes + reserve_bytes > capacity_bytes_};
+          .is_full = used_bytes > get_usable_bytes()};
 }
 
 bool SegmentTable::is_oversized(SegmentNumber number) const {
   const auto position = segments_.find(number);
   return position != segments_.end() &&
-         position->second.size_bytes > kOversizeFactor * choose_segment_size();
+         position->second.size_bytes > kOversizeFactor * compute_segment_size(kLargeSegmentDivisor);
 }
 
 uint64_t SegmentTable::get_available_disk_bytes() const {
@@ -160,7 +183,13 @@ uint64_t SegmentTable::get_available_disk_bytes() const {
 }
 
 uint64_t SegmentTable::choose_segment_size() const {
-  const uint64_t page_count = total_bytes_ / kSegmentSizeDivisor / File::kPageSize;
+  const bool is_small = live_bytes_ + total_bytes_ / kSmallSegmentGarbageDivisor < total_bytes_ &&
+                        segments_.size() < kMaxSmallSegmentCount;
+  return compute_segment_size(is_small ? kSmallSegmentDivisor : kLargeSegmentDivisor);
+}
+
+uint64_t SegmentTable::compute_segment_size(uint64_t divisor) const {
+  const uint64_t page_count = total_bytes_ / divisor / File::kPageSize;
   return std::clamp(page_count * File::kPageSize, options_.min_segment_bytes,
                     options_.max_segment_bytes);
 }

@@ -46,14 +46,18 @@ class SegmentTable {
   const Segments& get_segments() const { return segments_; }
   File* find_file(SegmentNumber number) const;
 
+  uint64_t choose_segment_size() const;
   // Returns the size of segment `number`. If it is new, chooses a size and charges its space.
   uint64_t reserve_segment(SegmentNumber number);
   void extend_segment(SegmentNumber number, uint64_t min_size);
   // Durably creates and preallocates the file of segment `number`, unless it exists.
   Task<void> create_file(SegmentNumber number);
-  Task<void> remove_segment(SegmentNumber number);
+  Task<void> remove_segments(std::vector<SegmentNumber> numbers);
 
   void add_live_bytes(SegmentNumber number, int64_t byte_count);
+  uint64_t get_live_bytes(SegmentNumber number) const;
+  // Returns the disk use above which the store is full.
+  uint64_t get_usable_bytes() const;
   // Leaves `object_count` at zero.
   StoreUsage get_usage() const;
   // Returns whether the segment got its size when the log was several times larger.
@@ -64,7 +68,7 @@ class SegmentTable {
   void request_space_measurement() { space_monitor_.request_run(); }
 
  private:
-  uint64_t choose_segment_size() const;
+  uint64_t compute_segment_size(uint64_t divisor) const;
   void set_disk_space(const DiskSpace& space, uint64_t used_bytes);
   uint64_t count_allocated_bytes() const;
   Task<void> measure_space();

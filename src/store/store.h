@@ -64,8 +64,12 @@ struct StoreStatistics {
   uint64_t log_written_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t segment_count = 0;
+  // The part of StoreUsage::live_bytes that is object data.
+  uint64_t data_bytes = 0;
   uint64_t compacted_segment_count = 0;
   uint64_t relocated_bytes = 0;
+  // Syncs that waited for compaction.
+  uint64_t throttled_sync_count = 0;
   // Object data passed to insert_copy().
   uint64_t copied_bytes = 0;
   uint64_t object_cache_hit_count = 0;
@@ -116,9 +120,11 @@ class Store {
   virtual StoreId get_store_id() const = 0;
   virtual StoreUsage get_usage() const = 0;
   virtual StoreStatistics get_statistics() const = 0;
+  // Returns whether disk use is so close to its bound that callers should keep few entries pending.
+  virtual bool is_over_budget() const = 0;
 
   // Calls `on_durable` once every earlier change is durable. Callbacks run in order, and never
-  // inside this call.
+  // inside this call. They are delayed while compaction is behind.
   virtual void sync_changes(Callback<> on_durable) = 0;
   // Returns how long the oldest write in flight has been waiting for the disk.
   virtual Duration get_write_delay() const = 0;

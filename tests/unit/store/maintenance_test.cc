@@ -111,6 +111,27 @@ TEST_F(StoreMaintenanceTest, WaitsWhileAnotherProgramHasFilledTheDisk) {
   EXPECT_TRUE(has_object(second));
 }
 
+TEST_F(StoreMaintenanceTest, MeasuresFreeSpaceAgainWhenTheIndexMakesAnIdleStoreFull) {
+  options.checkpoint_interval_bytes = kGiB;
+  options.max_segment_bytes = options.min_segment_bytes = 64 * kKiB;
+  ASSERT_TRUE(restart_store());
+  for (int index = 0; index < 500; ++index) put_object(fmt::format("{:0400}", index), 4000);
+  run_for(10s);
+  // The last measurement finds room for the reserve of three segments, but not for an index.
+  disk.get_options().capacity_bytes = disk.get_used_bytes() + 4 * options.min_segment_bytes;
+  put_object("last", 1);
+  sync_changes();
+  run_for(10s);
+  ASSERT_FALSE(get_store().get_usage().is_full);
+
+  disk.get_options().capacity_bytes = kGiB;
+  // A scrub ends with the first checkpoint, and no log write follows.
+  run_for(options.scrub_interval + 1min);
+  ASSERT_TRUE(get_store().get_usage().is_full);
+  run_for(2s);
+  EXPECT_FALSE(get_store().get_usage().is_full);
+}
+
 TEST_F(StoreMaintenanceTest, ScrubFindsCorruptionAndACopyRepairsIt) {
   const std::vector<StoredObject> objects = put_objects(50);
   corrupt_data(objects[40]);

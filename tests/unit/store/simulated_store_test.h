@@ -23,8 +23,12 @@ class SimulatedStoreTest : public testing::Test, public SimulatedStoreHarness {
     get_store().drop_pg(kOtherPg);
   }
 
+  // Includes any copy that compaction has made.
   void corrupt_data(const StoredObject& object, size_t offset = 0) {
-    corrupt_text(object.data.view().substr(offset, 16));
+    for (const auto& [name, contents] : disk.take_snapshot()) {
+      const size_t file_offset = contents.find(object.data.view().substr(offset, 16));
+      if (file_offset != std::string::npos) disk.corrupt_byte(name, file_offset);
+    }
   }
 
   bool has_object(const StoredObject& expected, PgId pg = kTestPg) {

@@ -1,0 +1,51 @@
+# Making 1.5 times the data a bound
+
+Compaction did not slow writers. Disk use reached 1.54 times the data when saturated, and 2.39 on an
+overloaded machine, with 10 s write stalls. Figures are from `lifecycle overwrite`: 6 nodes on one disk,
+100,000 objects of 4 KiB (205 MB per node), single runs of 8 to 20 s.
+
+## The 10 s stalls
+
+We guessed that compaction stalled the disk, that nodes were marked down, and that substitutes made the
+extra copies. Wrong: 30,000 ops/s on 6 busy cores reproduced it (1.73, 1.3% failed) with no node down
+and no byte copied. It is open-loop overload. Compaction triples the cost of a write, so capacity falls
+below the offered rate a second into the run, and the excess waits until the clients' 10 s timeout.
+Meanwhile each primary admits 8,192 writes and all are on disk as pending entries: 100 MB per node, or
+0.5 of the ratio. The compactor could also queue the copies of 256 MiB of scanned log ahead of them.
+
+## Backpressure
+
+| Design | 30,000 ops/s: ratio, write p99 | Saturated: ratio, ops/s | Overloaded: ratio |
+|---|---|---|---|
+| Before | 1.39, 41 ms | 1.48, 59,300 | 1.73 on 6 cores |
+| Delay syncs until compaction has freed space | 1.42, 22 ms | 1.48, 50,200 | |
+| Also join a running checkpoint; limit 1.49 | | 1.49, 46,600 | 1.98 on 3 cores |
+| Also keep one entry per pg pending | | | 1.49 on 6 cores |
+
+Delayed acknowledgements pace a closed loop, but an open loop just fills the admission limit, hence the
+last row. Credit comes from freed bytes, not from a rate, so it needs no estimate of the disk's speed.
+We rejected a hard stop at the limit: after a large deletion it would block puts for hours. Overload
+still fails the operations that exceed capacity.
+
+The price is throughput on a small saturated store. Two margins, 13 MB here, are all that emptied
+segments may take, and removing them needs a checkpoint of about 55 ms. Margins grow with the store.
+
+## Write amplification
+
+With uniform overwrites and a log of `a` times the live records, the emptiest segment has utilization
+`u` with `(u - 1) / ln u = 1 / a`, and each byte is written `1 / (1 - u)` times: 3.2 at the former 1.2,
+and 1.8 if all of the bound were garbage. That floor is 23 kB per overwrite with R = 3. So the gain lies
+in spending the bound on garbage: thresholds on total use instead of a fixed fifth, and segments of
+1/128 instead of 1/32, which waste less on preallocation. Together they cut device writes per overwrite
+from 42.9 to 35.2 kB at 30,000 ops/s, and from 39.7 to 33.6 kB when saturated.
+
+Weighting a segment's garbage by its age gained nothing, because copies and new writes share one log.
+Writes per byte in `SpaceBoundTest`:
+
+| Victim | Uniform | Zipf 0.8 | Mixed sizes |
+|---|---|---|---|
+| Emptiest | 1.89 | 2.29 | 1.44 |
+| Weighted by the square root of its age | 1.91 | 2.28 | 1.45 |
+| Weighted by its age | 1.95 | 2.37 | 1.48 |
+
+A separate log for copies would segregate cold objects. It is not built.

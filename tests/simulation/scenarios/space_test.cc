@@ -1,0 +1,33 @@
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+class SmallSegments : public Scenario {
+ protected:
+  SmallSegments()
+      : Scenario([](ClusterOptions& options) { options.store.min_segment_bytes = 8 * kKiB; }) {}
+};
+
+TEST_F(SmallSegments, BurstOfOverwritesWaitsInMemoryInsteadOfOnDisk) {
+  constexpr size_t kObjectCount = 300;
+  const std::string value(4 * kKiB, 'x');
+  for (size_t count = 0; count < kObjectCount * 3 / 2; ++count) {
+    put_value(a, std::to_string(count < kObjectCount ? count : count * 7 % kObjectCount), value);
+  }
+
+  std::vector<MutateFuture> puts(kObjectCount);
+  for (size_t index = 0; index < kObjectCount; ++index) {
+    puts[index] = start_mutation(a, make_put(std::to_string(index), value));
+  }
+  uint64_t max_used_bytes = 0;
+  wait_until([&] {
+    max_used_bytes = std::max(max_used_bytes, a.get_store()->get_usage().used_bytes);
+    return std::ranges::all_of(puts, &MutateFuture::is_ready);
+  });
+  EXPECT_LE(max_used_bytes, kObjectCount * value.size() * 3 / 2);
+  for (const MutateFuture& put : puts) EXPECT_EQ(wait_for_outcome(put), "applied");
+}
+
+}  // namespace
+}  // namespace reckon::simulation
