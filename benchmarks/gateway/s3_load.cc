@@ -12,7 +12,7 @@
 #include "bench/zipf_distribution.h"
 #include "common/assertion.h"
 #include "gateway/digest.h"
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 
 namespace reckon::gateway {
 namespace {

@@ -5,7 +5,7 @@
 #include "config/client_config.h"
 #include "daemon/run_daemon.h"
 #include "gateway/scoped_token.h"
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 
 namespace reckon {
 namespace {
@@ -50,7 +50,7 @@ Result<void> run_gateway_token(const TokenArguments& arguments) {
                                    std::chrono::system_clock::now() + arguments.lifetime};
   const std::string text = gateway::sign_token(token, *derive_s3_secret(config->key));
   if (arguments.prints_json) {
-    print_json({{"token", text}, {"expiry_time", gateway::format_iso_date(token.expiry_time)}});
+    print_json({{"token", text}, {"expiry_time", format_iso_date(token.expiry_time)}});
   } else {
     fmt::print("{}\n", text);
   }

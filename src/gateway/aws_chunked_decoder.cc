@@ -22,7 +22,7 @@ S3Result<std::string> AwsChunkedDecoder::decode_input(std::string_view input) {
       continue;
     }
     if (++framing_size_ > kMaxFramingSize) {
-      return make_s3_error(kInvalidRequest, "a chunk header or the trailers exceed {} bytes",
+      return make_http_error(kInvalidRequest, "a chunk header or the trailers exceed {} bytes",
                            kMaxFramingSize);
     }
     partial_line_ += input.front();
@@ -37,7 +37,7 @@ S3Result<std::string> AwsChunkedDecoder::decode_input(std::string_view input) {
 S3Result<void> AwsChunkedDecoder::handle_line(std::string_view line) {
   if (state_ == State::ChunkHeader) return start_chunk(line);
   if (state_ == State::ChunkEnd) {
-    if (!line.empty()) return make_s3_error(kInvalidRequest, "a chunk exceeds its declared size");
+    if (!line.empty()) return make_http_error(kInvalidRequest, "a chunk exceeds its declared size");
     state_ = State::ChunkHeader;
     return verify_chunk();
   }
@@ -54,7 +54,7 @@ S3Result<void> AwsChunkedDecoder::handle_line(std::string_view line) {
 
 S3Result<void> AwsChunkedDecoder::start_chunk(std::string_view header) {
   const std::optional<uint64_t> size = parse_integer(take_field(header, ';'), 16);
-  if (!size) return make_s3_error(kInvalidRequest, "a chunk size is not a hexadecimal number");
+  if (!size) return make_http_error(kInvalidRequest, "a chunk size is not a hexadecimal number");
   remaining_chunk_size_ = *size;
   chunk_signature_ = take_field(header, '=') == "chunk-signature" ? header : "";
   if (verifier_) chunk_hasher_ = Hasher::create("sha256");
@@ -69,7 +69,7 @@ S3Result<void> AwsChunkedDecoder::verify_chunk() {
 
 S3Result<FieldList> AwsChunkedDecoder::finish_input() {
   if (state_ != State::Trailers || !partial_line_.empty()) {
-    return make_s3_error(kIncompleteBody, "the aws-chunked body is truncated");
+    return make_http_error(kIncompleteBody, "the aws-chunked body is truncated");
   }
   if (verifier_ && trailers_.size() > 0) {
     std::string text;

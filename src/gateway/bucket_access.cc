@@ -22,8 +22,8 @@ S3Result<void> check_permission(const S3Request& request, Permission permission,
     const std::optional<BucketInfo> bucket = find_cached_bucket(request.services, path.pool);
     if (bucket && bucket->settings.is_public) return {};
   }
-  if (!identity.access_key) return make_s3_error(kAccessDenied, "the request has no credentials");
-  return make_s3_error(kAccessDenied, "{}key {:?} does not permit this operation on {:?}",
+  if (!identity.access_key) return make_http_error(kAccessDenied, "the request has no credentials");
+  return make_http_error(kAccessDenied, "{}key {:?} does not permit this operation on {:?}",
                        identity.token ? "the token of " : "", identity.access_key->name,
                        path.pool + "/" + path.key);
 }
@@ -46,7 +46,7 @@ Task<S3Result<BucketInfo>> find_bucket(Services& services, const std::string& na
     }
   }
   if (bucket && !bucket->settings.is_deleted) co_return *bucket;
-  co_return make_s3_error(kNoSuchBucket, "bucket {:?} does not exist", name);
+  co_return make_http_error(kNoSuchBucket, "bucket {:?} does not exist", name);
 }
 
 Task<Result<bool>> has_objects(Services& services, const std::string& pool) {
@@ -68,7 +68,7 @@ S3Result<std::optional<bool>> parse_public_access(const S3Request& request) {
   // Objects have no owner apart from their bucket.
   if (acl.empty() || acl == "bucket-owner-full-control") return std::nullopt;
   if (acl == "private" || acl == "public-read") return acl == "public-read";
-  return make_s3_error(kNotImplemented,
+  return make_http_error(kNotImplemented,
                        "x-amz-acl {:?} is not supported; use private or public-read", acl);
 }
 

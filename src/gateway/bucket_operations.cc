@@ -21,7 +21,7 @@ S3Result<void> validate_bucket_name(std::string_view name) {
       is_alphanumeric(name.back()) && std::ranges::all_of(name, is_allowed)) {
     return {};
   }
-  return make_s3_error(
+  return make_http_error(
       kInvalidBucketName,
       "a bucket name has 3 to 63 lower-case letters, digits, and inner '-' or '.', unlike {:?}",
       name);
@@ -49,7 +49,7 @@ void add_owner(XmlWriter& xml, const S3Request& request) {
 
 ResponseTask handle_list_buckets(const S3Request& request) {
   if (!request.identity.access_key) {
-    co_return make_s3_error(kAccessDenied, "the request has no credentials");
+    co_return make_http_error(kAccessDenied, "the request has no credentials");
   }
   XmlWriter xml("ListAllMyBucketsResult");
   add_owner(xml, request);
@@ -79,7 +79,7 @@ ResponseTask handle_create_bucket(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(
       (co_await request.read_document()).and_then(validate_bucket_configuration));
   const S3Result<BucketInfo> existing = co_await find_bucket(services, name);
-  if (existing) co_return make_s3_error(kBucketAlreadyOwnedByYou, "bucket {:?} exists", name);
+  if (existing) co_return make_http_error(kBucketAlreadyOwnedByYou, "bucket {:?} exists", name);
   if (existing.error().code != kNoSuchBucket) co_return forward_error(existing);
   RECKON_CO_RETURN_IF_ERROR(validate_bucket_name(name));
 
@@ -108,7 +108,7 @@ ResponseTask handle_delete_bucket(const S3Request& request) {
   Services& services = request.services;
   const std::string& name = request.path.pool;
   const auto& [pool, settings] = request.bucket;
-  const auto not_empty_error = make_s3_error(kBucketNotEmpty, "bucket {:?} has objects", name);
+  const auto not_empty_error = make_http_error(kBucketNotEmpty, "bucket {:?} has objects", name);
   const Result<bool> is_in_use = co_await has_objects(services, name);
   RECKON_CO_RETURN_IF_ERROR(is_in_use);
   if (*is_in_use) co_return not_empty_error;
@@ -156,7 +156,7 @@ ResponseTask handle_put_bucket_acl(const S3Request& request) {
   const auto is_public = parse_public_access(request);
   RECKON_CO_RETURN_IF_ERROR(is_public);
   if (!is_public->has_value() || request.http.body_size != 0) {
-    co_return make_s3_error(kNotImplemented, "only x-amz-acl: private or public-read is supported");
+    co_return make_http_error(kNotImplemented, "only x-amz-acl: private or public-read is supported");
   }
   RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(
       request.services, {.pool = request.bucket.pool, .is_public = *is_public}));

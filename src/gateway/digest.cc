@@ -7,7 +7,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/assertion.h"
-#include "gateway/openssl_pointer.h"
+#include "http/openssl_pointer.h"
 
 namespace reckon::gateway {
 namespace {

@@ -7,7 +7,7 @@ S3Result<std::shared_ptr<const AccessKey>> find_key(const DirectoryPointer& dire
                                                     std::string_view name) {
   const auto entry = directory->keys.find(std::string(name));
   if (entry == directory->keys.end()) {
-    return make_s3_error(kInvalidAccessKeyId, "there is no client or admin key {:?}", name);
+    return make_http_error(kInvalidAccessKeyId, "there is no client or admin key {:?}", name);
   }
   return std::shared_ptr<const AccessKey>(directory, &entry->second);
 }
@@ -60,7 +60,7 @@ S3Result<Identity> authenticate_request(const HttpRequest& request,
                                         const DirectoryPointer& directory, WallTime current_time) {
   const FieldList& query = request.target.query;
   if (query.contains("AWSAccessKeyId")) {
-    return make_s3_error(kInvalidRequest,
+    return make_http_error(kInvalidRequest,
                          "Signature Version 2 is not supported; use AWS4-HMAC-SHA256 (in boto3, "
                          "signature_version=\"s3v4\")");
   }
@@ -68,7 +68,7 @@ S3Result<Identity> authenticate_request(const HttpRequest& request,
   const bool is_presigned = query.contains("X-Amz-Credential") || query.contains("X-Amz-Signature");
   if (!has_header && !is_presigned) return Identity();
   if (has_header && is_presigned) {
-    return make_s3_error(kInvalidArgument,
+    return make_http_error(kInvalidArgument,
                          "a presigned request cannot have an Authorization header");
   }
   std::string_view credentials = request.headers.get_value("authorization");

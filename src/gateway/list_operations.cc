@@ -19,7 +19,7 @@ class Listing : public XmlWriter {
   static S3Result<Listing> open(const S3Request& request, const Names& names) {
     const std::string encoding = request.get_parameter("encoding-type");
     if (!encoding.empty() && encoding != "url") {
-      return make_s3_error(kInvalidArgument, "encoding-type must be \"url\", not {:?}", encoding);
+      return make_http_error(kInvalidArgument, "encoding-type must be \"url\", not {:?}", encoding);
     }
     const S3Result<uint64_t> limit =
         request.parse_integer_parameter(names.limit_parameter, kMaxPageSize);
@@ -31,7 +31,7 @@ class Listing : public XmlWriter {
 
   void add_key(std::string_view name, std::string_view key) {
     if (!uses_url_encoding_ && !is_xml_text(key)) {
-      status_ = make_s3_error(
+      status_ = make_http_error(
           kInvalidArgument, "XML cannot represent the key {:?}; list with encoding-type=url", key);
     }
     add_text(name, uses_url_encoding_ ? encode_percent(key, "/") : key);
@@ -67,7 +67,7 @@ class Listing : public XmlWriter {
 
   ListOptions options_;
   bool uses_url_encoding_;
-  S3Result<void> status_;
+  HttpResult<void> status_;
 };
 
 constexpr Listing::Names kObjectListNames{"ListBucketResult", "max-keys", "MaxKeys"};
@@ -148,7 +148,7 @@ ResponseTask handle_list_objects(const S3Request& request) {
 
 ResponseTask handle_list_objects_v2(const S3Request& request) {
   if (request.get_parameter("list-type") != "2") {
-    co_return make_s3_error(kInvalidArgument, "list-type must be 2");
+    co_return make_http_error(kInvalidArgument, "list-type must be 2");
   }
   S3Result<Listing> listing = Listing::open(request, kObjectListNames);
   RECKON_CO_RETURN_IF_ERROR(listing);
@@ -157,7 +157,7 @@ ResponseTask handle_list_objects_v2(const S3Request& request) {
   if (const std::string token = request.get_parameter("continuation-token"); !token.empty()) {
     start_after = decode_hex(token);
     if (!start_after) {
-      co_return make_s3_error(kInvalidArgument, "invalid continuation-token {:?}", token);
+      co_return make_http_error(kInvalidArgument, "invalid continuation-token {:?}", token);
     }
     listing->add_text("ContinuationToken", token);
   }

@@ -35,7 +35,7 @@ class MemoryReservation {
     const uint64_t increase = size_bytes - size_bytes_;
     if (budget_->used_bytes.fetch_add(increase) + increase > budget_->limit_bytes) {
       budget_->used_bytes -= increase;
-      return make_s3_error(kSlowDown,
+      return make_http_error(kSlowDown,
                            "transfers occupy gateway.memory_limit, {} bytes; retry later",
                            budget_->limit_bytes);
     }

@@ -45,7 +45,7 @@ Task<Result<std::vector<ListedPart>>> list_stored_parts(const S3Request& request
 Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload) {
   const uint64_t number = request.parse_integer_parameter("partNumber", 0).value_or(0);
   if (number < 1 || number > kMaxPartNumber) {
-    co_return make_s3_error(kInvalidArgument, "partNumber must be from 1 to {}", kMaxPartNumber);
+    co_return make_http_error(kInvalidArgument, "partNumber must be from 1 to {}", kMaxPartNumber);
   }
   StreamWriter writer(request.services.client.get_router(), get_upload(request), number,
                       request.services.get_timeout());
@@ -70,11 +70,11 @@ S3Result<PartSelection> select_parts(const std::vector<CompletedPart>& requested
     const std::string_view md5_hex = unquote_etag(etag);
     if (part == stored_parts.end() || part->number != number || get_part_md5(*part) != md5_hex ||
         (!checksum.empty() && part->stat.tag != make_part_tag(md5_hex, checksum))) {
-      return make_s3_error(kInvalidPart,
+      return make_http_error(kInvalidPart,
                            "part {} was not uploaded, or has another ETag or checksum", number);
     }
     if (number != requested_parts.back().number && part->stat.size_bytes < kMinPartSize) {
-      return make_s3_error(kEntityTooSmall, "part {} has {} bytes; only the last may have under {}",
+      return make_http_error(kEntityTooSmall, "part {} has {} bytes; only the last may have under {}",
                            number, part->stat.size_bytes, kMinPartSize);
     }
     selection.parts.push_back({number, part->stat.tag});
@@ -95,7 +95,7 @@ ResponseTask handle_create_upload(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(metadata);
   const auto algorithm = request.http.headers.find_value("x-amz-checksum-algorithm");
   if (algorithm && !Hasher::create(to_lower_case(*algorithm))) {
-    co_return make_s3_error(kNotImplemented, "the checksum algorithm {:?} is not supported",
+    co_return make_http_error(kNotImplemented, "the checksum algorithm {:?} is not supported",
                             *algorithm);
   }
   const Result<MultipartUpload> upload =

@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "gateway/payload_checksums.h"
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 
 namespace reckon::gateway {
 namespace {
@@ -95,7 +95,7 @@ S3Result<Metadata> parse_metadata(const FieldList& headers) {
   size_t size_bytes = 0;
   for (const auto& [name, value] : metadata) size_bytes += name.size() + value.size();
   if (size_bytes <= kMaxMetadataSize) return metadata;
-  return make_s3_error(kMetadataTooLarge, "the metadata has {} bytes; the limit is {}", size_bytes,
+  return make_http_error(kMetadataTooLarge, "the metadata has {} bytes; the limit is {}", size_bytes,
                        kMaxMetadataSize);
 }
 

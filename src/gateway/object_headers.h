@@ -2,7 +2,8 @@
 
 // The mapping between HTTP headers and an object's tag and metadata; see docs/s3.md.
 
-#include "gateway/http_message.h"
+#include "gateway/s3_error.h"
+#include "http/http_message.h"
 #include "reckon/types.h"
 
 namespace reckon::gateway {

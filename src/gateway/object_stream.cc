@@ -13,7 +13,7 @@ class SharedSource final : public ByteSource {
  public:
   explicit SharedSource(SharedObjectPointer object) : object_(std::move(object)) {}
 
-  Task<S3Result<Bytes>> read_piece() override {
+  Task<HttpResult<Bytes>> read_piece() override {
     co_return piece_index_ < object_->pieces.size() ? object_->pieces[piece_index_++] : Bytes();
   }
 
@@ -29,10 +29,10 @@ class ClusterSource final : public ByteSource {
         skipped_size_(skipped_size),
         reservation_(std::move(reservation)) {}
 
-  Task<S3Result<Bytes>> read_piece() override {
+  Task<HttpResult<Bytes>> read_piece() override {
     while (true) {
       const Result<Bytes> piece = co_await reader_.read();
-      RECKON_CO_RETURN_IF_ERROR(piece);
+      if (!piece) co_return tl::unexpected(S3Error(piece.error()));
       if (piece->empty() || piece->size() > skipped_size_) {
         co_return piece->slice(std::exchange(skipped_size_, 0));
       }

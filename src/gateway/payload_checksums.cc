@@ -13,7 +13,7 @@ S3Result<PayloadChecksums> PayloadChecksums::create(const FieldList& headers) {
   if (const auto md5 = headers.find_value("content-md5")) {
     checksums.md5_.expected_digest = decode_base64(*md5).value_or("");
     if (checksums.md5_.expected_digest->size() != kMd5Size) {
-      return make_s3_error(kInvalidDigest, "Content-MD5 {:?} is not an MD5 in base64", *md5);
+      return make_http_error(kInvalidDigest, "Content-MD5 {:?} is not an MD5 in base64", *md5);
     }
   }
   const auto sha256 = headers.find_value("x-amz-content-sha256");
@@ -29,7 +29,7 @@ S3Result<void> PayloadChecksums::select_checksum(const FieldList& headers) {
   for (const auto& [name, value] : headers) {
     if (!is_checksum_header(name)) continue;
     if (!checksum_name_.empty()) {
-      return make_s3_error(kInvalidRequest, "{:?} and {:?} exclude each other", checksum_name_,
+      return make_http_error(kInvalidRequest, "{:?} and {:?} exclude each other", checksum_name_,
                            name);
     }
     checksum_name_ = name;
@@ -37,12 +37,12 @@ S3Result<void> PayloadChecksums::select_checksum(const FieldList& headers) {
   }
   const std::string algorithm = to_lower_case(headers.get_value("x-amz-sdk-checksum-algorithm"));
   if (!checksum_name_.ends_with(algorithm)) {
-    return make_s3_error(kInvalidRequest,
+    return make_http_error(kInvalidRequest,
                          "the request has no checksum of the declared algorithm {:?}", algorithm);
   }
   if (checksum_name_.empty()) return {};
   if (!is_checksum_header(checksum_name_)) {
-    return make_s3_error(kNotImplemented, "the trailer {:?} is not supported", checksum_name_);
+    return make_http_error(kNotImplemented, "the trailer {:?} is not supported", checksum_name_);
   }
   checksum_.hasher = Hasher::create(checksum_name_.substr(kChecksumPrefix.size()));
   return {};
@@ -57,23 +57,23 @@ void PayloadChecksums::add_data(std::string_view data) {
 S3Result<PayloadDigests> PayloadChecksums::verify_digests(const FieldList& trailers) {
   for (const auto& [name, value] : trailers) {
     if (name != checksum_name_ || checksum_.expected_digest) {
-      return make_s3_error(kInvalidRequest, "x-amz-trailer does not declare the trailer {:?}",
+      return make_http_error(kInvalidRequest, "x-amz-trailer does not declare the trailer {:?}",
                            name);
     }
     checksum_.expected_digest = decode_base64(value);
   }
   if (content_sha256_.hasher &&
       content_sha256_.hasher->finish_digest() != content_sha256_.expected_digest) {
-    return make_s3_error(kContentSha256Mismatch, "x-amz-content-sha256 does not match the body");
+    return make_http_error(kContentSha256Mismatch, "x-amz-content-sha256 does not match the body");
   }
   const std::string md5 = md5_.hasher->finish_digest();
   if (md5_.expected_digest && md5 != md5_.expected_digest) {
-    return make_s3_error(kBadDigest, "Content-MD5 does not match the body");
+    return make_http_error(kBadDigest, "Content-MD5 does not match the body");
   }
   PayloadDigests digests{.md5_hex = encode_hex(md5)};
   if (!checksum_.hasher) return digests;
   if (checksum_.hasher->finish_digest() != checksum_.expected_digest) {
-    return make_s3_error(kBadDigest, "{} is missing or does not match the body", checksum_name_);
+    return make_http_error(kBadDigest, "{} is missing or does not match the body", checksum_name_);
   }
   digests.checksum = {checksum_name_, encode_base64(*checksum_.expected_digest)};
   return digests;

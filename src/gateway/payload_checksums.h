@@ -1,7 +1,8 @@
 #pragma once
 
 #include "gateway/digest.h"
-#include "gateway/http_message.h"
+#include "gateway/s3_error.h"
+#include "http/http_message.h"
 
 namespace reckon::gateway {
 

@@ -8,7 +8,7 @@ namespace reckon::gateway {
 
 struct PayloadLimit {
   uint64_t max_size_bytes = 0;
-  S3ErrorCode error_code;
+  HttpErrorCode error_code;
 };
 
 // Decodes and verifies the content of an upload. It reports the end only if the size, the
@@ -27,7 +27,7 @@ class PayloadReader final : public ByteSource {
 
   static S3Result<PayloadReader> open(const Input& input, PayloadLimit limit, MemoryBudget& memory);
 
-  Task<S3Result<Bytes>> read_piece() override;
+  Task<HttpResult<Bytes>> read_piece() override;
   Task<S3Result<std::string>> read_to_end();
   // Valid after the end.
   const PayloadDigests& get_digests() const { return digests_; }
@@ -43,7 +43,7 @@ class PayloadReader final : public ByteSource {
 
   S3Result<void> select_decoder(const Input& input);
   S3Result<void> check_size_limit(uint64_t size_bytes) const;
-  S3Result<Bytes> decode_piece(Bytes piece);
+  HttpResult<Bytes> decode_piece(Bytes piece);
   S3Result<void> verify_payload();
 
   ByteSource* source_;

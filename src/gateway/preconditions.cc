@@ -3,7 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "gateway/object_headers.h"
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 
 namespace reckon::gateway {
 
@@ -52,7 +52,7 @@ S3Result<RequestedRange> parse_range(std::string_view header) {
     return RequestedRange();
   }
   if (header.find(',') != std::string_view::npos) {
-    return make_s3_error(kNotImplemented, "a request may have only one range, not {:?}", header);
+    return make_http_error(kNotImplemented, "a request may have only one range, not {:?}", header);
   }
   const std::string_view first = take_field(header, '-');
   const RequestedRange range{parse_integer(first), parse_integer(header)};

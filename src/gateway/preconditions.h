@@ -2,7 +2,8 @@
 
 // Conditional and range requests (RFC 9110, sections 13 and 14).
 
-#include "gateway/http_message.h"
+#include "gateway/s3_error.h"
+#include "http/http_message.h"
 #include "reckon/types.h"
 
 namespace reckon::gateway {

@@ -21,7 +21,7 @@ S3Result<RequestedRange> parse_read_request(const S3Request& request) {
   // Otherwise anyone could make a link that serves a public object as HTML.
   if (!request.identity.access_key &&
       has_field_with_prefix(request.http.target.query, "response-")) {
-    return make_s3_error(kInvalidRequest, "an anonymous request cannot have response-* parameters");
+    return make_http_error(kInvalidRequest, "an anonymous request cannot have response-* parameters");
   }
   return parse_range(request.get_header("range"));
 }
@@ -34,7 +34,7 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
                                       ? evaluate_read_conditions(headers, "", stat)
                                       : ReadCondition::Holds;
   if (condition == ReadCondition::Failed) {
-    return make_s3_error(kPreconditionFailed, "If-Match or If-Unmodified-Since does not hold");
+    return make_http_error(kPreconditionFailed, "If-Match or If-Unmodified-Since does not hold");
   }
   HttpResponse response;
   response.headers.add_field("ETag", format_etag(stat));
@@ -46,7 +46,7 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
   } else if (range.is_present() && is_range_applicable(request, stat)) {
     const auto [offset, length] = range.resolve(stat.size_bytes);
     if (length == 0) {
-      return make_s3_error(kInvalidRange, "the range {:?} is outside the object's {} bytes",
+      return make_http_error(kInvalidRange, "the range {:?} is outside the object's {} bytes",
                            request.get_header("range"), stat.size_bytes);
     }
     response.status = 206;

@@ -22,12 +22,12 @@ std::string parse_host_bucket(std::string_view host_and_port, const std::string&
 
 S3Result<ObjectPath> parse_object_path(const HttpRequest& http, const std::string& domain) {
   std::string_view key = http.target.path;
-  if (!key.starts_with('/')) return make_s3_error(kInvalidUri, "the path must start with '/'");
+  if (!key.starts_with('/')) return make_http_error(kInvalidUri, "the path must start with '/'");
   key.remove_prefix(1);
   std::string bucket = parse_host_bucket(http.headers.get_value("host"), domain);
   if (bucket.empty()) bucket = take_field(key, '/');
   if (key.size() > kMaxNameSize) {
-    return make_s3_error(kKeyTooLongError, "the key has {} bytes; the limit is {}", key.size(),
+    return make_http_error(kKeyTooLongError, "the key has {} bytes; the limit is {}", key.size(),
                          kMaxNameSize);
   }
   return ObjectPath{std::move(bucket), std::string(key)};

@@ -86,7 +86,7 @@ S3Result<void> check_features(const HttpRequest& request, const Route& route) {
                            matches_pattern(name, route.parameters) ||
                            matches_pattern(name, kCommonParameters);
     if (!is_listed || (is_object_read && matches_pattern(name, kUnsupportedReadParameters))) {
-      return make_s3_error(kNotImplemented, "the subresource or parameter {:?} is not supported",
+      return make_http_error(kNotImplemented, "the subresource or parameter {:?} is not supported",
                            name);
     }
   }
@@ -94,7 +94,7 @@ S3Result<void> check_features(const HttpRequest& request, const Route& route) {
     const auto matches_name = std::bind_front(matches_pattern, std::string_view(name));
     if (matches_name(kCheckedHeaders) && !matches_name(kCommonHeaders) &&
         !matches_name(route.selectors) && std::ranges::none_of(route.headers, matches_name)) {
-      return make_s3_error(kNotImplemented, "{} does not support the header {:?}",
+      return make_http_error(kNotImplemented, "{} does not support the header {:?}",
                            route.operation_name, name);
     }
   }
@@ -114,7 +114,7 @@ S3Result<const Route*> find_route(const HttpRequest& request, Resource resource)
     }
   }
   const bool is_s3_method = request.method == "POST" || request.method == "OPTIONS";
-  return make_s3_error(is_s3_method ? kNotImplemented : kMethodNotAllowed,
+  return make_http_error(is_s3_method ? kNotImplemented : kMethodNotAllowed,
                        "this {} request is not supported", request.method);
 }
 

@@ -3,7 +3,7 @@
 namespace reckon::gateway {
 namespace {
 
-S3ErrorCode translate_error_code(ErrorCode code) {
+HttpErrorCode translate_error_code(ErrorCode code) {
   switch (code) {
     case ErrorCode::InvalidArgument:
       return kInvalidArgument;
@@ -29,6 +29,6 @@ S3ErrorCode translate_error_code(ErrorCode code) {
 
 }  // namespace
 
-S3Error::S3Error(const Error& error) : S3Error(translate_error_code(error.code), error.message) {}
+S3Error::S3Error(const Error& error) : HttpError{translate_error_code(error.code), error.message} {}
 
 }  // namespace reckon::gateway

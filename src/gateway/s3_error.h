@@ -1,77 +1,55 @@
 #pragma once
 
-#include "common/result.h"
+#include "http/http_error.h"
 
 namespace reckon {
 namespace gateway {
 
-struct S3ErrorCode {
-  std::string_view name;
-  unsigned http_status = 0;
-
-  friend bool operator==(const S3ErrorCode&, const S3ErrorCode&) = default;
-};
-
-inline constexpr S3ErrorCode kAccessDenied{"AccessDenied", 403};
-inline constexpr S3ErrorCode kAuthorizationHeaderMalformed{"AuthorizationHeaderMalformed", 400};
-inline constexpr S3ErrorCode kAuthorizationQueryParametersError{"AuthorizationQueryParametersError",
+inline constexpr HttpErrorCode kAccessDenied{"AccessDenied", 403};
+inline constexpr HttpErrorCode kAuthorizationHeaderMalformed{"AuthorizationHeaderMalformed", 400};
+inline constexpr HttpErrorCode kAuthorizationQueryParametersError{"AuthorizationQueryParametersError",
                                                                 400};
-inline constexpr S3ErrorCode kBadDigest{"BadDigest", 400};
-inline constexpr S3ErrorCode kBucketAlreadyOwnedByYou{"BucketAlreadyOwnedByYou", 409};
-inline constexpr S3ErrorCode kBucketNotEmpty{"BucketNotEmpty", 409};
-inline constexpr S3ErrorCode kConditionalRequestConflict{"ConditionalRequestConflict", 409};
-inline constexpr S3ErrorCode kEntityTooLarge{"EntityTooLarge", 400};
-inline constexpr S3ErrorCode kEntityTooSmall{"EntityTooSmall", 400};
-inline constexpr S3ErrorCode kExpiredToken{"ExpiredToken", 400};
-inline constexpr S3ErrorCode kIncompleteBody{"IncompleteBody", 400};
-inline constexpr S3ErrorCode kInsufficientCapacity{"InsufficientCapacity", 507};
-inline constexpr S3ErrorCode kInternalError{"InternalError", 500};
-inline constexpr S3ErrorCode kInvalidAccessKeyId{"InvalidAccessKeyId", 403};
-inline constexpr S3ErrorCode kInvalidArgument{"InvalidArgument", 400};
-inline constexpr S3ErrorCode kInvalidBucketName{"InvalidBucketName", 400};
-inline constexpr S3ErrorCode kInvalidDigest{"InvalidDigest", 400};
-inline constexpr S3ErrorCode kInvalidPart{"InvalidPart", 400};
-inline constexpr S3ErrorCode kInvalidPartOrder{"InvalidPartOrder", 400};
-inline constexpr S3ErrorCode kInvalidRange{"InvalidRange", 416};
-inline constexpr S3ErrorCode kInvalidRequest{"InvalidRequest", 400};
-inline constexpr S3ErrorCode kInvalidToken{"InvalidToken", 400};
-inline constexpr S3ErrorCode kInvalidUri{"InvalidURI", 400};
-inline constexpr S3ErrorCode kKeyTooLongError{"KeyTooLongError", 400};
-inline constexpr S3ErrorCode kMalformedXml{"MalformedXML", 400};
-inline constexpr S3ErrorCode kMaxMessageLengthExceeded{"MaxMessageLengthExceeded", 400};
-inline constexpr S3ErrorCode kMetadataTooLarge{"MetadataTooLarge", 400};
-inline constexpr S3ErrorCode kMethodNotAllowed{"MethodNotAllowed", 405};
-inline constexpr S3ErrorCode kMissingContentLength{"MissingContentLength", 411};
-inline constexpr S3ErrorCode kNoSuchBucket{"NoSuchBucket", 404};
-inline constexpr S3ErrorCode kNoSuchKey{"NoSuchKey", 404};
-inline constexpr S3ErrorCode kNoSuchUpload{"NoSuchUpload", 404};
-inline constexpr S3ErrorCode kNotImplemented{"NotImplemented", 501};
-inline constexpr S3ErrorCode kPreconditionFailed{"PreconditionFailed", 412};
-inline constexpr S3ErrorCode kRequestHeaderSectionTooLarge{"RequestHeaderSectionTooLarge", 400};
-inline constexpr S3ErrorCode kRequestTimeout{"RequestTimeout", 400};
-inline constexpr S3ErrorCode kRequestTimeTooSkewed{"RequestTimeTooSkewed", 403};
-inline constexpr S3ErrorCode kServiceUnavailable{"ServiceUnavailable", 503};
-inline constexpr S3ErrorCode kSignatureDoesNotMatch{"SignatureDoesNotMatch", 403};
-inline constexpr S3ErrorCode kSlowDown{"SlowDown", 503};
-inline constexpr S3ErrorCode kContentSha256Mismatch{"XAmzContentSHA256Mismatch", 400};
+inline constexpr HttpErrorCode kBadDigest{"BadDigest", 400};
+inline constexpr HttpErrorCode kBucketAlreadyOwnedByYou{"BucketAlreadyOwnedByYou", 409};
+inline constexpr HttpErrorCode kBucketNotEmpty{"BucketNotEmpty", 409};
+inline constexpr HttpErrorCode kConditionalRequestConflict{"ConditionalRequestConflict", 409};
+inline constexpr HttpErrorCode kEntityTooLarge{"EntityTooLarge", 400};
+inline constexpr HttpErrorCode kEntityTooSmall{"EntityTooSmall", 400};
+inline constexpr HttpErrorCode kExpiredToken{"ExpiredToken", 400};
+inline constexpr HttpErrorCode kInsufficientCapacity{"InsufficientCapacity", 507};
+inline constexpr HttpErrorCode kInternalError{"InternalError", 500};
+inline constexpr HttpErrorCode kInvalidAccessKeyId{"InvalidAccessKeyId", 403};
+inline constexpr HttpErrorCode kInvalidArgument{"InvalidArgument", 400};
+inline constexpr HttpErrorCode kInvalidBucketName{"InvalidBucketName", 400};
+inline constexpr HttpErrorCode kInvalidDigest{"InvalidDigest", 400};
+inline constexpr HttpErrorCode kInvalidPart{"InvalidPart", 400};
+inline constexpr HttpErrorCode kInvalidPartOrder{"InvalidPartOrder", 400};
+inline constexpr HttpErrorCode kInvalidRange{"InvalidRange", 416};
+inline constexpr HttpErrorCode kInvalidToken{"InvalidToken", 400};
+inline constexpr HttpErrorCode kKeyTooLongError{"KeyTooLongError", 400};
+inline constexpr HttpErrorCode kMalformedXml{"MalformedXML", 400};
+inline constexpr HttpErrorCode kMaxMessageLengthExceeded{"MaxMessageLengthExceeded", 400};
+inline constexpr HttpErrorCode kMetadataTooLarge{"MetadataTooLarge", 400};
+inline constexpr HttpErrorCode kMethodNotAllowed{"MethodNotAllowed", 405};
+inline constexpr HttpErrorCode kMissingContentLength{"MissingContentLength", 411};
+inline constexpr HttpErrorCode kNoSuchBucket{"NoSuchBucket", 404};
+inline constexpr HttpErrorCode kNoSuchKey{"NoSuchKey", 404};
+inline constexpr HttpErrorCode kNoSuchUpload{"NoSuchUpload", 404};
+inline constexpr HttpErrorCode kPreconditionFailed{"PreconditionFailed", 412};
+inline constexpr HttpErrorCode kRequestTimeTooSkewed{"RequestTimeTooSkewed", 403};
+inline constexpr HttpErrorCode kServiceUnavailable{"ServiceUnavailable", 503};
+inline constexpr HttpErrorCode kSignatureDoesNotMatch{"SignatureDoesNotMatch", 403};
+inline constexpr HttpErrorCode kSlowDown{"SlowDown", 503};
+inline constexpr HttpErrorCode kContentSha256Mismatch{"XAmzContentSHA256Mismatch", 400};
 
-struct S3Error {
-  S3Error(S3ErrorCode code, std::string message) : code(code), message(std::move(message)) {}
-  // Implicit, so that RECKON_RETURN_IF_ERROR translates the errors of the client.
+// Both constructors are implicit, so that RECKON_RETURN_IF_ERROR translates the client's errors.
+struct S3Error : HttpError {
+  S3Error(HttpError error) : HttpError(std::move(error)) {}
   S3Error(const Error& error);
-
-  S3ErrorCode code;
-  std::string message;
 };
 
 template <typename T>
 using S3Result = tl::expected<T, S3Error>;
-
-template <typename... Arguments>
-tl::unexpected<S3Error> make_s3_error(S3ErrorCode code, fmt::format_string<Arguments...> format,
-                                      Arguments&&... arguments) {
-  return tl::unexpected(S3Error(code, fmt::format(format, std::forward<Arguments>(arguments)...)));
-}
 
 }  // namespace gateway
 

@@ -13,7 +13,7 @@ S3Result<uint64_t> S3Request::parse_integer_parameter(std::string_view name,
   const std::optional<std::string_view> text = http.target.query.find_value(name);
   if (!text) return default_value;
   if (const std::optional<uint64_t> value = parse_integer(*text)) return *value;
-  return make_s3_error(kInvalidArgument, "{} is {:?}; expected a non-negative integer", name,
+  return make_http_error(kInvalidArgument, "{} is {:?}; expected a non-negative integer", name,
                        *text);
 }
 

@@ -45,7 +45,7 @@ std::optional<HttpTime> validate_claim(const SignatureClaim& claim) {
 S3Result<SignatureClaim> parse_header_signature(const FieldList& headers, HttpTime current_time) {
   std::string_view fields = headers.get_value("authorization");
   if (take_field(fields, ' ') != kAlgorithm) {
-    return make_s3_error(kInvalidRequest, "the authorization scheme is not supported; use {}",
+    return make_http_error(kInvalidRequest, "the authorization scheme is not supported; use {}",
                          kAlgorithm);
   }
   SignatureClaim claim{.timestamp = headers.get_value("x-amz-date")};
@@ -60,15 +60,15 @@ S3Result<SignatureClaim> parse_header_signature(const FieldList& headers, HttpTi
 
   const std::optional<HttpTime> time = validate_claim(claim);
   if (!time) {
-    return make_s3_error(kAuthorizationHeaderMalformed,
+    return make_http_error(kAuthorizationHeaderMalformed,
                          "expected Credential=KEY/DATE/REGION/s3/aws4_request, SignedHeaders, "
                          "Signature and a matching x-amz-date header");
   }
   if (!headers.contains("x-amz-content-sha256")) {
-    return make_s3_error(kInvalidRequest, "the header x-amz-content-sha256 is required");
+    return make_http_error(kInvalidRequest, "the header x-amz-content-sha256 is required");
   }
   if (abs(*time - current_time) > kMaxClockSkew) {
-    return make_s3_error(kRequestTimeTooSkewed, "x-amz-date is {}, but the gateway's time is {}",
+    return make_http_error(kRequestTimeTooSkewed, "x-amz-date is {}, but the gateway's time is {}",
                          claim.timestamp, format_http_date(current_time));
   }
   return claim;
@@ -84,16 +84,16 @@ S3Result<SignatureClaim> parse_query_signature(const FieldList& query, HttpTime 
   const std::optional<uint64_t> expiry_seconds = parse_integer(query.get_value("X-Amz-Expires"));
   if (query.get_value("X-Amz-Algorithm") != kAlgorithm || !time || !expiry_seconds ||
       *expiry_seconds > kMaxExpirySeconds) {
-    return make_s3_error(kAuthorizationQueryParametersError,
+    return make_http_error(kAuthorizationQueryParametersError,
                          "expected the parameters of Signature Version 4 ({}), with X-Amz-Expires "
                          "at most {}",
                          kAlgorithm, kMaxExpirySeconds);
   }
   if (*time > current_time + kMaxClockSkew) {
-    return make_s3_error(kAccessDenied, "the presigned URL is not yet valid");
+    return make_http_error(kAccessDenied, "the presigned URL is not yet valid");
   }
   if (current_time > *time + std::chrono::seconds(*expiry_seconds)) {
-    return make_s3_error(kAccessDenied, "the presigned URL has expired");
+    return make_http_error(kAccessDenied, "the presigned URL has expired");
   }
   return claim;
 }
@@ -102,13 +102,13 @@ S3Result<SignatureClaim> parse_query_signature(const FieldList& query, HttpTime 
 S3Result<void> check_headers_are_signed(const FieldList& headers,
                                         const std::vector<std::string_view>& signed_names) {
   if (std::ranges::adjacent_find(signed_names, std::greater_equal()) != signed_names.end()) {
-    return make_s3_error(kAuthorizationHeaderMalformed, "SignedHeaders is not in ascending order");
+    return make_http_error(kAuthorizationHeaderMalformed, "SignedHeaders is not in ascending order");
   }
   for (const auto& [name, value] : headers) {
     const bool needs_signature =
         name == "host" || (name.starts_with("x-amz-") && name != "x-amz-content-sha256");
     if (needs_signature && !std::ranges::binary_search(signed_names, name)) {
-      return make_s3_error(kAccessDenied, "the header {:?} is not signed", name);
+      return make_http_error(kAccessDenied, "the header {:?} is not signed", name);
     }
   }
   return {};
@@ -196,7 +196,7 @@ S3Result<void> SignatureVerifier::verify_next(std::string_view algorithm_suffix,
       fmt::format("{}{}\n{}\n{}", kAlgorithm, algorithm_suffix, timestamp_and_scope_, content);
   previous_signature_ = encode_hex(compute_hmac_sha256(signing_key_, string_to_sign));
   if (are_signatures_equal(previous_signature_, signature)) return {};
-  return make_s3_error(
+  return make_http_error(
       kSignatureDoesNotMatch,
       "the signature does not match the string to sign {:?}; check the secret access key",
       string_to_sign);

@@ -2,8 +2,9 @@
 
 // AWS Signature Version 4, as S3 uses it. Every region name is accepted.
 
-#include "gateway/http_message.h"
-#include "gateway/text_encoding.h"
+#include "gateway/s3_error.h"
+#include "http/http_message.h"
+#include "http/text_encoding.h"
 
 namespace reckon::gateway {
 

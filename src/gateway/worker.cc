@@ -16,8 +16,8 @@ size_t get_node_connection_limit(const GatewayOptions& options) {
 }
 
 // Leaves out the query, which may hold a signature.
-void log_request(const S3Result<HttpRequest>& request, std::string_view request_id,
-                 const Address& peer_address, unsigned status, const S3Result<void>& outcome) {
+void log_request(const HttpResult<HttpRequest>& request, std::string_view request_id,
+                 const Address& peer_address, unsigned status, const HttpResult<void>& outcome) {
   const bool is_server_error = !outcome && outcome.error().code.http_status >= 500 &&
                                outcome.error().code != kNotImplemented;
   const auto level = is_server_error ? spdlog::level::warn : spdlog::level::debug;
@@ -78,7 +78,7 @@ Task<void> Worker::serve_request(HttpConnection& connection, const Address& peer
   const MonotonicTime start_time = loop_.get_time();
   const std::string request_id = fmt::format("{:016X}", loop_.generate_random());
   std::string_view operation_name = "Unknown";
-  S3Result<HttpRequest> request = co_await connection.read_request();
+  HttpResult<HttpRequest> request = co_await connection.read_request();
   S3Result<HttpResponse> result =
       request ? co_await handle_request(services_, *request, connection, operation_name)
               : forward_error(request);
@@ -89,7 +89,7 @@ Task<void> Worker::serve_request(HttpConnection& connection, const Address& peer
   response.headers.add_field("x-amz-request-id", request_id);
   const unsigned status = response.status;
   if (is_stopping_) connection.disable_reuse();
-  const S3Result<void> written = co_await connection.write_response(std::move(response));
+  const HttpResult<void> written = co_await connection.write_response(std::move(response));
 
   statistics_.record_request(operation_name, status, loop_.get_time() - start_time,
                              connection.get_body_bytes());

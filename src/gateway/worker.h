@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/http_connection.h"
+#include "http/http_connection.h"
 #include "gateway/request_statistics.h"
 #include "gateway/services.h"
 #include "sdk/call_dispatcher.h"

@@ -40,7 +40,7 @@ ResponseTask handle_copy_object(const S3Request& request) {
   const std::string_view directive =
       request.http.headers.find_value("x-amz-metadata-directive").value_or("COPY");
   if (directive != "COPY" && directive != "REPLACE") {
-    co_return make_s3_error(
+    co_return make_http_error(
         kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE, not {:?}", directive);
   }
   S3Result<PutOptions> options = co_await prepare_put(request);
@@ -52,7 +52,7 @@ ResponseTask handle_copy_object(const S3Request& request) {
   std::optional<std::string_view> etags = request.http.headers.find_value("if-match");
   if (source->path.pool == request.path.pool && source->path.key == request.path.key) {
     if (directive == "COPY") {
-      co_return make_s3_error(kInvalidRequest,
+      co_return make_http_error(kInvalidRequest,
                               "a copy onto itself needs x-amz-metadata-directive: REPLACE");
     }
     // A change of metadata must not restore the old content over a concurrent write.

@@ -2,7 +2,7 @@
 
 #include <pugixml.hpp>
 
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 #include "reckon/types.h"
 
 namespace reckon::gateway {
@@ -31,7 +31,7 @@ S3Result<pugi::xml_document> load_document(std::string_view text, std::string_vi
       document.document_element().name() == root_name) {
     return document;
   }
-  return make_s3_error(kMalformedXml, "the body is not a well-formed {} document", root_name);
+  return make_http_error(kMalformedXml, "the body is not a well-formed {} document", root_name);
 }
 
 std::string get_text(pugi::xml_node element) {
@@ -45,7 +45,7 @@ S3Result<void> check_child_names(pugi::xml_node parent,
   for (const pugi::xml_node child : parent) {
     const std::string_view name = child.name();
     if (child.type() == pugi::node_element && std::ranges::count(supported_names, name) == 0) {
-      return make_s3_error(kNotImplemented, "the element {:?} is not supported", name);
+      return make_http_error(kNotImplemented, "the element {:?} is not supported", name);
     }
   }
   return {};
@@ -58,7 +58,7 @@ S3Result<CompletedPart> parse_part(pugi::xml_node element) {
   const uint64_t number =
       parse_integer(trim_whitespace(get_text(element.child("PartNumber")))).value_or(0);
   if (number < 1 || number > kMaxPartNumber) {
-    return make_s3_error(kMalformedXml, "a PartNumber must be from 1 to {}", kMaxPartNumber);
+    return make_http_error(kMalformedXml, "a PartNumber must be from 1 to {}", kMaxPartNumber);
   }
   const pugi::xml_node checksum = element.find_child(
       [](pugi::xml_node child) { return std::string_view(child.name()).starts_with("Checksum"); });
@@ -82,7 +82,7 @@ S3Result<DeleteDocument> parse_delete_document(std::string_view text) {
     }
   }
   if (request.entries.empty() || request.entries.size() > kMaxDeleteCount) {
-    return make_s3_error(kMalformedXml, "Delete has {} objects; it must have 1 to {}",
+    return make_http_error(kMalformedXml, "Delete has {} objects; it must have 1 to {}",
                          request.entries.size(), kMaxDeleteCount);
   }
   return request;
@@ -97,12 +97,12 @@ S3Result<std::vector<CompletedPart>> parse_completion_document(std::string_view 
     S3Result<CompletedPart> part = parse_part(element);
     RECKON_RETURN_IF_ERROR(part);
     if (!parts.empty() && part->number <= parts.back().number) {
-      return make_s3_error(kInvalidPartOrder, "part {} follows part {}", part->number,
+      return make_http_error(kInvalidPartOrder, "part {} follows part {}", part->number,
                            parts.back().number);
     }
     parts.push_back(std::move(*part));
   }
-  if (parts.empty()) return make_s3_error(kMalformedXml, "an upload needs at least one part");
+  if (parts.empty()) return make_http_error(kMalformedXml, "an upload needs at least one part");
   return parts;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/http_message.h"
+#include "http/http_message.h"
 
 namespace reckon::gateway {
 

@@ -1,1 +1,1 @@
-reckon_add_module(metrics reckon_runtime)
+reckon_add_module(metrics reckon_http)

@@ -86,6 +86,19 @@ Address format_endpoint(Endpoint endpoint) {
                                                 : fmt::format("{}:{}", host, port);
 }
 
+Address get_local_address(const FileDescriptor& socket) {
+  Endpoint endpoint;
+  ::getsockname(socket.get(), endpoint.get_sockaddr(), &endpoint.size);
+  return format_endpoint(endpoint);
+}
+
+Result<FileDescriptor> listen_on_free_loopback_port(Duration dead_peer_timeout) {
+  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  Endpoint endpoint{.size = sizeof address};
+  std::memcpy(&endpoint.storage, &address, sizeof address);
+  return listen_on_endpoint(endpoint, dead_peer_timeout);
+}
+
 Result<FileDescriptor> open_listening_socket(const Address& address, Duration dead_peer_timeout) {
   Result<FileDescriptor> socket =
       resolve_address(address, ResolveMode::Blocking).and_then([&](const auto& endpoints) {

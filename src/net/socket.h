@@ -24,11 +24,13 @@ enum class ResolveMode : uint8_t { NumericOnly, Blocking };
 Result<std::vector<Endpoint>> resolve_address(const Address& address, ResolveMode mode);
 
 Address format_endpoint(Endpoint endpoint);
+Address get_local_address(const FileDescriptor& socket);
 
 // The kernel closes a connection whose peer accepts no data for `dead_peer_timeout`. Accepted
 // sockets inherit that from the listening socket.
 // Blocks while it resolves `address`.
 Result<FileDescriptor> open_listening_socket(const Address& address, Duration dead_peer_timeout);
+Result<FileDescriptor> listen_on_free_loopback_port(Duration dead_peer_timeout);
 // The socket becomes writable when the attempt ends.
 Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout);
 // Reports a timeout if the attempt has not ended.

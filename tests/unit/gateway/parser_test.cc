@@ -2,7 +2,7 @@
 
 #include "gateway/object_headers.h"
 #include "gateway/preconditions.h"
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 #include "gateway/xml_requests.h"
 #include "gateway/xml_writer.h"
 #include "unit/gateway/test_requests.h"

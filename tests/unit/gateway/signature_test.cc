@@ -102,7 +102,7 @@ class SplitSource final : public ByteSource {
   SplitSource(std::string_view data, size_t piece_size)
       : data_(Bytes::copy_from(data)), piece_size_(piece_size) {}
 
-  Task<S3Result<Bytes>> read_piece() override {
+  Task<HttpResult<Bytes>> read_piece() override {
     co_return std::exchange(data_, data_.slice(piece_size_)).slice(0, piece_size_);
   }
 

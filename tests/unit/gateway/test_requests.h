@@ -1,6 +1,7 @@
 #pragma once
 
-#include "gateway/http_message.h"
+#include "gateway/s3_error.h"
+#include "http/http_message.h"
 
 namespace reckon::gateway {
 
@@ -13,8 +14,8 @@ inline FieldList make_fields(const Fields& fields) {
 }
 
 // Returns "OK" for a success.
-template <typename T>
-std::string_view get_code(const S3Result<T>& result) {
+template <typename Expected>
+std::string_view get_code(const Expected& result) {
   return result ? "OK" : result.error().code.name;
 }
 

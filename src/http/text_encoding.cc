@@ -1,4 +1,4 @@
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <charconv>
 
-namespace reckon::gateway {
+namespace reckon {
 namespace {
 
 std::optional<HttpTime> parse_time(const char* format, std::string_view text) {
@@ -113,4 +113,4 @@ std::optional<HttpTime> parse_amz_date(std::string_view text) {
   return parse_time("%E4Y%m%dT%H%M%SZ", text);
 }
 
-}  // namespace reckon::gateway
+}  // namespace reckon

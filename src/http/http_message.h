@@ -3,11 +3,11 @@
 #include <optional>
 #include <vector>
 
-#include "gateway/s3_error.h"
+#include "http/http_error.h"
 #include "reckon/bytes.h"
 #include "runtime/task.h"
 
-namespace reckon::gateway {
+namespace reckon {
 
 // Headers or query parameters, in order.
 class FieldList {
@@ -40,7 +40,7 @@ class ByteSource {
 
   // Returns about 1 MiB at most, or no bytes at the end. Must not be called after the end or an
   // error.
-  virtual Task<S3Result<Bytes>> read_piece() = 0;
+  virtual Task<HttpResult<Bytes>> read_piece() = 0;
 };
 
 // Without percent-encoding. Dot segments in `path` are ordinary text.
@@ -49,7 +49,7 @@ struct RequestTarget {
   FieldList query;
 };
 
-S3Result<RequestTarget> parse_request_target(std::string_view text);
+HttpResult<RequestTarget> parse_request_target(std::string_view text);
 
 struct HttpRequest {
   std::string method;
@@ -70,4 +70,4 @@ struct HttpResponse {
   uint64_t stream_size = 0;
 };
 
-}  // namespace reckon::gateway
+}  // namespace reckon

@@ -1,8 +1,8 @@
-#include "gateway/http_message.h"
+#include "http/http_message.h"
 
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 
-namespace reckon::gateway {
+namespace reckon {
 namespace {
 
 constexpr size_t kMaxParameterCount = 100;
@@ -30,9 +30,9 @@ std::optional<std::string_view> FieldList::find_value(std::string_view name) con
   return field->second;
 }
 
-S3Result<RequestTarget> parse_request_target(std::string_view text) {
+HttpResult<RequestTarget> parse_request_target(std::string_view text) {
   std::optional<std::string> path = decode_percent(take_field(text, '?'));
-  if (!path) return make_s3_error(kInvalidUri, "the path has invalid percent-encoding");
+  if (!path) return make_http_error(kInvalidUri, "the path has invalid percent-encoding");
   RequestTarget target{.path = std::move(*path)};
   while (!text.empty()) {
     std::string_view parameter = take_field(text, '&');
@@ -40,14 +40,14 @@ S3Result<RequestTarget> parse_request_target(std::string_view text) {
     std::optional<std::string> name = decode_query_component(take_field(parameter, '='));
     std::optional<std::string> value = decode_query_component(parameter);
     if (!name || !value) {
-      return make_s3_error(kInvalidUri, "the query has invalid percent-encoding");
+      return make_http_error(kInvalidUri, "the query has invalid percent-encoding");
     }
     if (target.query.size() == kMaxParameterCount) {
-      return make_s3_error(kInvalidUri, "the query has over {} parameters", kMaxParameterCount);
+      return make_http_error(kInvalidUri, "the query has over {} parameters", kMaxParameterCount);
     }
     target.query.add_field(std::move(*name), std::move(*value));
   }
   return target;
 }
 
-}  // namespace reckon::gateway
+}  // namespace reckon

@@ -1,4 +1,4 @@
-#include "gateway/client_socket.h"
+#include "http/client_socket.h"
 
 #include <openssl/err.h>
 #include <sys/socket.h>
@@ -6,7 +6,7 @@
 #include "common/event_counter.h"
 #include "common/result.h"
 
-namespace reckon::gateway {
+namespace reckon {
 namespace {
 
 constexpr uint64_t kMinSizePerTimeout = 64 * kKiB;
@@ -88,7 +88,7 @@ ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
 
 ClientSocket::Progress ClientSocket::try_write(std::string_view data) {
   return record_progress(tls_ ? SSL_write(tls_.get(), data.data(), data.size())
-                              : ::send(socket_.get(), data.data(), data.size(), 0),
+                              : ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL),
                          EPOLLOUT);
 }
 
@@ -132,4 +132,4 @@ void ClientSocket::handle_events(uint32_t events) {
   if (on_wait_done_ && (events & awaited_event_) != 0) std::exchange(on_wait_done_, nullptr)(true);
 }
 
-}  // namespace reckon::gateway
+}  // namespace reckon

@@ -9,7 +9,7 @@
 
 #include "common/units.h"
 
-namespace reckon::gateway {
+namespace reckon {
 
 // HTTP dates have this resolution, and years that WallTime cannot hold.
 using HttpTime = std::chrono::sys_seconds;
@@ -40,4 +40,4 @@ std::string format_iso_date(WallTime time);
 // "20130524T000000Z".
 std::optional<HttpTime> parse_amz_date(std::string_view text);
 
-}  // namespace reckon::gateway
+}  // namespace reckon

@@ -4,11 +4,11 @@
 
 #include <span>
 
-#include "gateway/openssl_pointer.h"
+#include "http/openssl_pointer.h"
 #include "net/event_loop.h"
 #include "runtime/task.h"
 
-namespace reckon::gateway {
+namespace reckon {
 
 using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
@@ -16,7 +16,8 @@ using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 Result<TlsContext> load_tls_context(const std::string& certificate_path,
                                     const std::string& private_key_path);
 
-// The TCP or TLS stream to one HTTP client, for one task. The process must ignore SIGPIPE.
+// The TCP or TLS stream to one HTTP client, for one task. With TLS, the process must ignore
+// SIGPIPE.
 //
 // A call fails with Timeout once the socket has waited for `timeout` in total without transferring
 // 64 KiB, so a client cannot hold a connection by sending single bytes.
@@ -62,4 +63,4 @@ class ClientSocket {
   uint64_t size_since_restart_ = 0;
 };
 
-}  // namespace reckon::gateway
+}  // namespace reckon

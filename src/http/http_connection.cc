@@ -1,12 +1,12 @@
-#include "gateway/http_connection.h"
+#include "http/http_connection.h"
 
 #include <boost/beast/core/flat_static_buffer.hpp>
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
 
-#include "gateway/text_encoding.h"
+#include "http/text_encoding.h"
 
-namespace reckon::gateway {
+namespace reckon {
 namespace {
 
 namespace http = boost::beast::http;
@@ -19,8 +19,8 @@ constexpr uint64_t kPieceSize = kMiB;
 // A body up to this size is copied behind the head, to be sent by the same system call.
 constexpr size_t kMaxCoalescedSize = 32 * kKiB;
 
-tl::unexpected<S3Error> make_head_size_error() {
-  return make_s3_error(kRequestHeaderSectionTooLarge,
+tl::unexpected<HttpError> make_head_size_error() {
+  return make_http_error(kRequestHeaderSectionTooLarge,
                        "a request may have {} headers of {} bytes in total", kMaxHeaderCount,
                        kMaxHeadSize);
 }
@@ -37,14 +37,14 @@ HttpConnection::HttpConnection(ClientSocket& socket)
 
 HttpConnection::~HttpConnection() = default;
 
-Task<S3Result<void>> HttpConnection::receive_input() {
+Task<HttpResult<void>> HttpConnection::receive_input() {
   auto& input = parser_->input;
   if (input.size() == kMaxHeadSize) co_return make_head_size_error();
   const auto space = input.prepare(kMaxHeadSize - input.size());
   const Result<size_t> size =
       co_await socket_.read_some({static_cast<char*>(space.data()), space.size()});
   if (!size) {
-    co_return make_s3_error(
+    co_return make_http_error(
         size.error().code == ErrorCode::Timeout ? kRequestTimeout : kIncompleteBody, "{}",
         size.error().message);
   }
@@ -52,7 +52,7 @@ Task<S3Result<void>> HttpConnection::receive_input() {
   co_return {};
 }
 
-Task<S3Result<void>> HttpConnection::advance_parser() {
+Task<HttpResult<void>> HttpConnection::advance_parser() {
   auto& [input, request] = *parser_;
   if (input.size() == 0) co_return co_await receive_input();
   boost::beast::error_code error;
@@ -60,7 +60,7 @@ Task<S3Result<void>> HttpConnection::advance_parser() {
   if (!error || error == http::error::need_buffer) co_return {};
   if (error == http::error::need_more) co_return co_await receive_input();
   if (error == http::error::header_limit) co_return make_head_size_error();
-  co_return make_s3_error(kInvalidRequest, "invalid HTTP request: {}", error.message());
+  co_return make_http_error(kInvalidRequest, "invalid HTTP request: {}", error.message());
 }
 
 Task<bool> HttpConnection::wait_for_request() {
@@ -68,7 +68,7 @@ Task<bool> HttpConnection::wait_for_request() {
   co_return is_reusable_ && (parser_->input.size() > 0 || (co_await receive_input()).has_value());
 }
 
-Task<S3Result<HttpRequest>> HttpConnection::read_request() {
+Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   socket_.restart_timeout();
   is_reusable_ = false;
   is_head_request_ = false;
@@ -85,14 +85,14 @@ Task<S3Result<HttpRequest>> HttpConnection::read_request() {
     if (request.headers.size() == kMaxHeaderCount) co_return make_head_size_error();
     request.headers.merge_field(to_lower_case(header.name_string()), header.value());
   }
-  S3Result<RequestTarget> target = parse_request_target(parser.get().target());
+  HttpResult<RequestTarget> target = parse_request_target(parser.get().target());
   RECKON_CO_RETURN_IF_ERROR(target);
   request.target = std::move(*target);
 
   request.body_size = parser.content_length().value_or(0);
   if (const auto encoding = request.headers.find_value("transfer-encoding")) {
     if (to_lower_case(*encoding) != "chunked") {
-      co_return make_s3_error(kNotImplemented, "Transfer-Encoding {:?} is not supported",
+      co_return make_http_error(kNotImplemented, "Transfer-Encoding {:?} is not supported",
                               *encoding);
     }
     request.body_size.reset();
@@ -102,7 +102,7 @@ Task<S3Result<HttpRequest>> HttpConnection::read_request() {
   co_return request;
 }
 
-Task<S3Result<Bytes>> HttpConnection::read_piece() {
+Task<HttpResult<Bytes>> HttpConnection::read_piece() {
   if (std::exchange(expects_continue_, false)) co_await write_data("HTTP/1.1 100 Continue\r\n\r\n");
   auto& parser = *parser_->request;
   if (parser.is_done()) co_return Bytes();
@@ -132,7 +132,7 @@ std::string HttpConnection::format_head(const HttpResponse& response) const {
   return head += "\r\n";
 }
 
-Task<S3Result<void>> HttpConnection::write_response(HttpResponse response) {
+Task<HttpResult<void>> HttpConnection::write_response(HttpResponse response) {
   socket_.restart_timeout();
   if (!parser_->request->is_done()) is_reusable_ = false;
   std::string output = format_head(response);
@@ -140,7 +140,7 @@ Task<S3Result<void>> HttpConnection::write_response(HttpResponse response) {
   output += response.text;
   body_bytes_ += response.text.size();
   for (uint64_t size = 0; size < response.stream_size;) {
-    const S3Result<Bytes> piece = co_await response.stream->read_piece();
+    const HttpResult<Bytes> piece = co_await response.stream->read_piece();
     if (!piece) is_reusable_ = false;
     RECKON_CO_RETURN_IF_ERROR(piece);
     size += piece->size();
@@ -172,4 +172,4 @@ Task<void> HttpConnection::drain_input() {
   } while (co_await receive_input());
 }
 
-}  // namespace reckon::gateway
+}  // namespace reckon

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "gateway/client_socket.h"
-#include "gateway/http_message.h"
+#include "http/client_socket.h"
+#include "http/http_message.h"
 
-namespace reckon::gateway {
+namespace reckon {
 
 // The server side of HTTP/1.1 on one socket. Requests are answered one at a time, in order. As a
 // ByteSource it supplies the body of the current request.
@@ -15,12 +15,12 @@ class HttpConnection final : public ByteSource {
   // Returns false if the connection ends, times out or cannot be reused before another request
   // starts.
   Task<bool> wait_for_request();
-  Task<S3Result<HttpRequest>> read_request();
+  Task<HttpResult<HttpRequest>> read_request();
   // The first call answers "Expect: 100-continue".
-  Task<S3Result<Bytes>> read_piece() override;
+  Task<HttpResult<Bytes>> read_piece() override;
 
   // Fails if `response.stream` fails. The client then sees a body shorter than Content-Length.
-  Task<S3Result<void>> write_response(HttpResponse response);
+  Task<HttpResult<void>> write_response(HttpResponse response);
   // Makes the next response the last.
   void disable_reuse() { is_reusable_ = false; }
 
@@ -35,9 +35,9 @@ class HttpConnection final : public ByteSource {
   // Keeps Boost.Beast out of this header.
   struct Parser;
 
-  Task<S3Result<void>> receive_input();
+  Task<HttpResult<void>> receive_input();
   // Runs the parser once, and receives more input if it needs some.
-  Task<S3Result<void>> advance_parser();
+  Task<HttpResult<void>> advance_parser();
   std::string format_head(const HttpResponse& response) const;
   // Returns whether the data was sent.
   Task<bool> write_data(std::string_view data);
@@ -50,4 +50,4 @@ class HttpConnection final : public ByteSource {
   bool is_reusable_ = true;
 };
 
-}  // namespace reckon::gateway
+}  // namespace reckon

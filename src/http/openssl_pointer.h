@@ -2,7 +2,7 @@
 
 #include <memory>
 
-namespace reckon::gateway {
+namespace reckon {
 
 template <auto free_object>
 struct OpenSslDeleter {
@@ -12,4 +12,4 @@ struct OpenSslDeleter {
 template <typename T, auto free_object>
 using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter<free_object>>;
 
-}  // namespace reckon::gateway
+}  // namespace reckon

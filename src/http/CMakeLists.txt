@@ -1,0 +1,1 @@
+reckon_add_module(http reckon_net absl::time)
