@@ -1,7 +1,7 @@
 #pragma once
 
-#include "bench/output_file.h"
 #include "bench/workload.h"
+#include "common/local_file.h"
 #include "config/client_config.h"
 
 namespace reckon::bench {
@@ -32,7 +32,7 @@ struct BenchOptions {
   size_t preload_shard_count = 1;
   // The timed phase starts no earlier than this.
   WallTime start_time;
-  std::optional<OutputFile> history_file;
+  std::shared_ptr<OutputFile> history_file;
   // Created when the preload is complete.
   std::optional<std::string> ready_path;
 

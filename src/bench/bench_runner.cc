@@ -79,7 +79,7 @@ Result<void> BenchRunner::run_timed_phase() {
   wall_start_time_ = std::max(options_.start_time, wall_time + kStartDelay);
   start_time_ = loop_.get_time() + (wall_start_time_ - wall_time);
   end_time_ = start_time_ + options_.duration;
-  if (options_.ready_path) RECKON_RETURN_IF_ERROR(OutputFile::create(*options_.ready_path));
+  if (options_.ready_path) RECKON_RETURN_IF_ERROR(OutputFile(*options_.ready_path).open_in_place());
 
   is_in_timed_phase_ = true;
   Result<void> result = run_workers(

@@ -59,7 +59,7 @@ Result<void> HistoryWriter::append_record(const Completion& completion) {
 }
 
 Result<void> HistoryWriter::flush_records() {
-  Result<void> result = file_.append_data({buffer_.data(), buffer_.size()});
+  Result<void> result = file_.write({buffer_.data(), buffer_.size()});
   buffer_.clear();
   return result;
 }

@@ -2,15 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "bench/output_file.h"
 #include "bench/phase.h"
+#include "common/local_file.h"
 
 namespace reckon::bench {
 
 // Buffers one worker's history, as JSON Lines. Writers on different threads may share a file.
 class HistoryWriter {
  public:
-  explicit HistoryWriter(OutputFile file) : file_(std::move(file)) {}
+  explicit HistoryWriter(OutputFile& file) : file_(file) {}
 
   // The key must need no JSON escapes.
   Result<void> append_record(const Completion& completion);
@@ -18,7 +18,7 @@ class HistoryWriter {
   Result<void> flush_records();
 
  private:
-  OutputFile file_;
+  OutputFile& file_;
   fmt::memory_buffer buffer_;
 };
 

@@ -13,7 +13,6 @@ namespace {
 
 using bench::BenchOptions;
 using bench::BenchResult;
-using bench::OutputFile;
 
 struct ReportArguments {
   bench::ReportWindow window;
@@ -131,9 +130,12 @@ Result<std::string> choose_key_prefix(const BenchArguments& arguments) {
                     prefix, kMaxPrefixSize);
 }
 
-Result<std::optional<OutputFile>> create_optional_file(const std::optional<std::string>& path) {
-  if (!path) return std::nullopt;
-  return OutputFile::create(*path);
+// Returns null without a `path`.
+Result<std::shared_ptr<OutputFile>> create_optional_file(const std::optional<std::string>& path) {
+  if (!path) return nullptr;
+  auto file = std::make_shared<OutputFile>(*path);
+  RECKON_RETURN_IF_ERROR(file->open_in_place());
+  return file;
 }
 
 Result<BenchOptions> make_bench_options(const BenchArguments& arguments) {
@@ -190,8 +192,7 @@ Result<void> run_bench(const BenchArguments& arguments) {
 
   // The measurements are saved and printed even if another of these steps fails.
   const BenchResult result = runner.get_result();
-  Result<void> saved =
-      *result_file ? (*result_file)->append_data(encode_result(result)) : Result<void>();
+  Result<void> saved = *result_file ? (*result_file)->write(encode_result(result)) : Result<void>();
   RECKON_RETURN_IF_ERROR(print_report(result, arguments.report));
   RECKON_RETURN_IF_ERROR(final_read);
   return saved;

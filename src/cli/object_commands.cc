@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command_groups.h"
-#include "cli/local_file.h"
 #include "cli/object_argument.h"
+#include "common/local_file.h"
 #include "reckon/client.h"
 
 namespace reckon {
@@ -139,7 +139,7 @@ Result<void> run_get(Client& client, const ObjectArgument& object, const GetArgu
   RECKON_RETURN_IF_ERROR(reader);
   const ObjectStat& stat = (*reader)->get_stat();
   OutputFile output(arguments.path);
-  RECKON_RETURN_IF_ERROR(output.open());
+  RECKON_RETURN_IF_ERROR(output.open_for_replacement());
   RECKON_RETURN_IF_ERROR(copy_to_file(**reader, output, arguments.range ? 0 : stat.size_bytes));
   if (arguments.prints_json) print_json(make_object_json(object.key, stat));
   return {};

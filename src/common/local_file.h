@@ -1,6 +1,6 @@
 #pragma once
 
-// The FILE argument of `put` and `get`. "-" is the standard input or output.
+// Files that a user names on the command line. "-" is the standard input or output.
 
 #include <cstdio>
 #include <memory>
@@ -28,19 +28,23 @@ class InputFile {
   FilePointer file_;
 };
 
-// A regular file changes only in commit(), and atomically. A pipe or device is written directly.
 class OutputFile {
  public:
   explicit OutputFile(std::string path) : path_(std::move(path)) {}
   ~OutputFile();
 
-  Result<void> open();
+  // Discards any existing content now.
+  Result<void> open_in_place();
+  // A regular file changes only in commit(), and atomically. A pipe or device is written in place.
+  Result<void> open_for_replacement();
+  // Appends `data` in one piece, and flushes it. Thread-safe.
   Result<void> write(std::string_view data);
+  // Closes the file.
   Result<void> commit();
 
  private:
   std::string path_;
-  // Empty if the file is written directly or has been committed.
+  // Empty if the file is written in place or has been committed.
   std::string temporary_path_;
   FilePointer file_{nullptr, std::fclose};
 };

@@ -1,4 +1,4 @@
-#include "cli/local_file.h"
+#include "common/local_file.h"
 
 #include <sys/stat.h>
 #include <unistd.h>
@@ -50,14 +50,16 @@ OutputFile::~OutputFile() {
   if (!temporary_path_.empty()) ::unlink(temporary_path_.c_str());
 }
 
-Result<void> OutputFile::open() {
+Result<void> OutputFile::open_in_place() {
+  file_ = open_file(path_, "wb", stdout);
+  if (!file_) return make_file_error("create", path_);
+  return {};
+}
+
+Result<void> OutputFile::open_for_replacement() {
   struct stat status = {};
   const bool exists = ::stat(path_.c_str(), &status) == 0;
-  if (path_ == "-" || (exists && !S_ISREG(status.st_mode))) {
-    file_ = open_file(path_, "wb", stdout);
-    if (!file_) return make_file_error("open", path_);
-    return {};
-  }
+  if (path_ == "-" || (exists && !S_ISREG(status.st_mode))) return open_in_place();
   if (exists) {
     if (::access(path_.c_str(), W_OK) != 0) return make_file_error("write", path_);
     // The target of a symbolic link is replaced, not the link.
@@ -74,7 +76,11 @@ Result<void> OutputFile::open() {
 }
 
 Result<void> OutputFile::write(std::string_view data) {
-  if (std::fwrite(data.data(), 1, data.size(), file_.get()) == data.size()) return {};
+  // Each stdio call holds the stream's lock.
+  if (std::fwrite(data.data(), 1, data.size(), file_.get()) == data.size() &&
+      std::fflush(file_.get()) == 0) {
+    return {};
+  }
   return make_file_error("write", path_);
 }
 
