@@ -39,7 +39,7 @@ enum class ErrorCode : uint8_t {
   NotLeader = 39,
   Sealed = 40,
   RequestExpired = 41,
-  // Two different maps have the same epoch, or belong to different clusters.
+  // Two different maps have the same epoch, or a map is from another cluster or a later release.
   MapConflict = 42,
 };
 

@@ -116,6 +116,11 @@ gateway::GatewayOptions read_gateway_options(ConfigReader& reader) {
   }
   reader.read_size("gateway.max_shared_size", options.max_shared_size_bytes);
   reader.read("gateway.bucket_pg_count", options.bucket_pg_count);
+  read_positive(reader, "gateway.bucket_replica_count", options.bucket_replica_count);
+  if (options.bucket_replica_count > kMaxReplicaCount) {
+    reader.reject("gateway.bucket_replica_count",
+                  fmt::format("must be at most {}", kMaxReplicaCount));
+  }
   return options;
 }
 

@@ -90,8 +90,10 @@ ResponseTask handle_create_bucket(const S3Request& request) {
   if (const auto deleted = directory->buckets.find(name); deleted != directory->buckets.end()) {
     update.pool = deleted->second.pool;
   } else {
+    const GatewayOptions& options = services.shared.options;
     const auto pool = co_await services.leader.call_leader(
-        CreatePoolRequest{name, services.shared.options.bucket_pg_count}, {services.get_timeout()});
+        CreatePoolRequest{name, options.bucket_pg_count, options.bucket_replica_count},
+        {services.get_timeout()});
     RECKON_CO_RETURN_IF_ERROR(pool);
     update.pool = pool->body.id;
   }
@@ -156,7 +158,8 @@ ResponseTask handle_put_bucket_acl(const S3Request& request) {
   const auto is_public = parse_public_access(request);
   RECKON_CO_RETURN_IF_ERROR(is_public);
   if (!is_public->has_value() || request.http.body_size != 0) {
-    co_return make_http_error(kNotImplemented, "only x-amz-acl: private or public-read is supported");
+    co_return make_http_error(kNotImplemented,
+                              "only x-amz-acl: private or public-read is supported");
   }
   RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(
       request.services, {.pool = request.bucket.pool, .is_public = *is_public}));

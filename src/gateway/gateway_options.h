@@ -27,6 +27,7 @@ struct GatewayOptions {
 
   // 0 lets the monitors choose.
   uint32_t bucket_pg_count = 0;
+  uint32_t bucket_replica_count = 3;
 };
 
 }  // namespace reckon::gateway

@@ -90,16 +90,6 @@ Result<void> MapEditor::set_monitors(std::vector<MonitorInfo> monitors) {
   return replace_settings(std::move(settings));
 }
 
-Result<void> MapEditor::set_feature_level(uint32_t feature_level) {
-  MapSettings settings = get_settings();
-  if (feature_level < settings.feature_level) {
-    return make_error(ErrorCode::InvalidArgument, "the feature level cannot decrease from {} to {}",
-                      settings.feature_level, feature_level);
-  }
-  settings.feature_level = feature_level;
-  return replace_settings(std::move(settings));
-}
-
 void MapEditor::set_maintenance(bool is_in_maintenance) {
   if (!settings_) settings_ = base_->get_settings();
   settings_->is_in_maintenance = is_in_maintenance;

@@ -29,7 +29,6 @@ class MapEditor {
 
   Result<void> set_monitors(std::vector<MonitorInfo> monitors);
   // The level never decreases.
-  Result<void> set_feature_level(uint32_t feature_level);
   void set_maintenance(bool is_in_maintenance);
 
   // False if the edited map equals the base.

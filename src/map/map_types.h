@@ -83,7 +83,7 @@ struct NodeLiveness {
 
 // Everything in the map that is not per node.
 struct MapSettings {
-  // Gates new formats during a rolling upgrade.
+  // Gates new formats during a rolling upgrade: apply_delta() refuses a later release's level.
   uint32_t feature_level = 1;
   // While set, the monitors mark no node out automatically.
   bool is_in_maintenance = false;

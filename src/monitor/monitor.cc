@@ -92,7 +92,11 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   Bytes save_snapshot() const override { return state_.save_snapshot(); }
 
   Result<void> load_snapshot(const Bytes& snapshot) override {
-    RECKON_RETURN_IF_ERROR(state_.load_snapshot(snapshot));
+    if (Result<void> loaded = state_.load_snapshot(snapshot); !loaded) {
+      // The snapshot is from a later release, so fetching it again would not help.
+      context_.scheduler.stop_with_error(loaded.error());
+      return loaded;
+    }
     publisher_.schedule_publication();
     messenger_.get_transport().close_revoked_connections();
     return {};

@@ -27,6 +27,15 @@ Bytes generate_data(size_t size) {
   return Bytes::from_string(std::move(data)).slice(0, size);
 }
 
+// Calls an asynchronous `method` with `arguments` and a completion, and waits for that.
+template <typename T, typename Method, typename... Arguments>
+Result<T> run_async_call(Method method, Client& client, Arguments... arguments) {
+  const auto promise = std::make_shared<std::promise<Result<T>>>();
+  (client.*method)(arguments...,
+                   [promise](Result<T> result) { promise->set_value(std::move(result)); });
+  return promise->get_future().get();
+}
+
 void increment_counter(Client& client, const std::string& key) {
   while (true) {
     const Object counter = client.get(kPool, key, {.timeout = kTimeout}).value();
@@ -154,6 +163,73 @@ TEST(ClientLibrary, SeparateClientsUploadPartsAtOnce) {
   EXPECT_TRUE(client->get(kPool, "parts").value().data == data);
   EXPECT_EQ(get_outcome(client->abort_upload(upload)), "not_found");
   EXPECT_EQ(client->list_pools().value(), std::vector<std::string>{"default"});
+}
+
+TEST(ClientLibrary, AsynchronousCallsCompleteAndAbortUploads) {
+  const auto client = open_client();
+  const RequestOptions options{kTimeout};
+  const auto create_upload = [&](std::string_view key) {
+    return run_async_call<MultipartUpload>(
+               &Client::create_upload_async, *client, kPool, key,
+               CreateUploadOptions{.metadata = {{"name", "value"}}, .timeout = kTimeout})
+        .value();
+  };
+  const auto list_uploads = [&] {
+    return run_async_call<std::vector<ListedUpload>>(&Client::list_uploads_async, *client, kPool,
+                                                     "async/", options)
+        .value();
+  };
+  const MultipartUpload aborted = create_upload("async/aborted");
+  const MultipartUpload completed = create_upload("async/completed");
+  EXPECT_EQ(list_uploads().size(), 2);
+  EXPECT_TRUE(run_async_call<void>(&Client::abort_upload_async, *client, aborted, options));
+  EXPECT_EQ(
+      get_outcome(run_async_call<void>(&Client::abort_upload_async, *client, aborted, options)),
+      "not_found");
+  EXPECT_EQ(list_uploads().at(0).upload.upload_id, completed.upload_id);
+
+  const auto writer = client->open_part_writer(completed, 7, options);
+  ASSERT_TRUE(writer->write(Bytes::copy_from("part")) && writer->finish());
+  const auto parts = run_async_call<std::vector<ListedPart>>(&Client::list_parts_async, *client,
+                                                             completed, options)
+                         .value();
+  ASSERT_EQ(parts.size(), 1);
+  EXPECT_EQ(parts[0].number, 7);
+  EXPECT_EQ(parts[0].stat.size_bytes, 4);
+  const Result<Version> version =
+      run_async_call<Version>(&Client::complete_upload_async, *client, completed,
+                              std::vector<SelectedPart>{{7}}, PutOptions{.timeout = kTimeout});
+
+  const Object object = client->get(kPool, "async/completed", {.timeout = kTimeout}).value();
+  EXPECT_EQ(object.stat.version, version.value());
+  EXPECT_EQ(object.stat.metadata, (Metadata{{"name", "value"}}));
+  EXPECT_EQ(object.data.view(), "part");
+  EXPECT_TRUE(list_uploads().empty());
+}
+
+TEST(ClientLibrary, AsynchronousCallsListReadAndRemoveAnObject) {
+  const auto client = open_client();
+  const std::string key = "async-object";
+  const Version version =
+      client->put(kPool, key, Bytes::copy_from("content"), {.timeout = kTimeout}).value();
+
+  const auto pools = run_async_call<std::vector<std::string>>(&Client::list_pools_async, *client,
+                                                              RequestOptions{kTimeout});
+  EXPECT_EQ(pools.value(), std::vector<std::string>{"default"});
+  const auto page = run_async_call<ListPage>(&Client::list_async, *client, kPool,
+                                             ListOptions{.prefix = key, .timeout = kTimeout});
+  EXPECT_EQ(page.value().objects.at(0).stat.version, version);
+  const auto reader =
+      run_async_call<std::unique_ptr<ObjectReader>>(&Client::open_reader_async, *client, kPool, key,
+                                                    GetOptions{.offset = 3, .timeout = kTimeout});
+  EXPECT_EQ(reader.value()->read().value().view(), "tent");
+
+  const auto remove_object = [&] {
+    return run_async_call<Version>(&Client::remove_async, *client, kPool, key,
+                                   RemoveOptions{.timeout = kTimeout});
+  };
+  EXPECT_GT(remove_object().value(), version);
+  EXPECT_EQ(get_outcome(remove_object()), "not_found");
 }
 
 }  // namespace
