@@ -19,8 +19,26 @@ This departs from the design's "no cryptography of our own". The handshake and k
 still OpenSSL's, and AES-GCM is intel-ipsec-mb's (OpenSSL's on other architectures). Ours are the
 record header, the nonce counter, the tag comparison and KeyUpdate: about 150 lines. The wire format
 is unchanged. Unit tests use OpenSSL as the peer, with key updates, padding and arbitrary
-fragmentation, and refuse changed, repeated, skipped and reflected records. The code has had no
-independent security review, and it closes a connection without sending an alert.
+fragmentation, and refuse changed, repeated, skipped and reflected records.
+
+## Review against RFC 8446
+
+A model that did not write the code read it against sections 4.6.3, 5 and 6. No person has audited it.
+
+| Subject | Finding |
+|---|---|
+| Nonces, sequence numbers, associated data, padding, size limits | Correct |
+| Key usage limit | Correct (a new key after 2^22 records), but no test reached it |
+| Key erasure | The derived AES key and the IV were left in memory. Fixed |
+| Alerts | None was sent on an invalid record, and a received one was reported as an unexpected record. Fixed |
+| KeyUpdate | Unlimited: any client key could put 2,400 into one 64 KiB read, each costing three key derivations on the event loop. Now 8 per read |
+
+Two departures remain. No `close_notify` is sent: frames carry their length, so a truncated stream
+delivers nothing wrong, and it would cost a write for each evicted connection. A KeyUpdate split over
+several records is refused; Reckon never sends one.
+
+`tls_record_fuzzer` builds authentic records with arbitrary content, because random bytes never pass
+the tag check.
 
 ## Gain
 

@@ -28,7 +28,6 @@ class MapEditor {
   Result<void> delete_pool(PoolId id);
 
   Result<void> set_monitors(std::vector<MonitorInfo> monitors);
-  // The level never decreases.
   void set_maintenance(bool is_in_maintenance);
 
   // False if the edited map equals the base.

@@ -4,6 +4,7 @@
 #include <openssl/crypto.h>
 #include <openssl/kdf.h>
 #include <openssl/params.h>
+#include <openssl/ssl.h>
 
 #include <boost/endian/conversion.hpp>
 
@@ -23,12 +24,14 @@ constexpr size_t kMinPayloadSize = 1 + AesGcm::kTagSize;
 // The two KeyUpdate messages. The second asks the receiver to send one too.
 constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
-// RFC 8446 section 5.5 limits one AES-GCM key to 2^24.5 records.
+constexpr char kFatalAlertLevel = 2;
+// RFC 8446 section 5.5 limits one AES-GCM key to 2^24.5 records. The margin covers the records of
+// one encrypt() call, up to 290 GiB.
 constexpr uint64_t kMaxRecordsPerKey = 1 << 22;
 
-// HKDF-Expand-Label with an empty context. `Output` is an array of bytes.
-template <typename Output>
-Output expand_label(TrafficSecret secret, std::string label) {
+// HKDF-Expand-Label with an empty context.
+template <size_t kSize>
+Secret<kSize> expand_label(TrafficSecret secret, std::string label) {
   static EVP_KDF* const algorithm = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
   int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
   std::string digest = "SHA256";
@@ -41,40 +44,28 @@ Output expand_label(TrafficSecret secret, std::string label) {
       OSSL_PARAM_octet_string(OSSL_KDF_PARAM_LABEL, label.data(), label.size()),
       OSSL_PARAM_END};
   EVP_KDF_CTX* const context = EVP_KDF_CTX_new(algorithm);
-  Output output{};
-  const int status = EVP_KDF_derive(context, output.data(), output.size(), parameters);
+  Secret<kSize> output;
+  const int status = EVP_KDF_derive(context, output.bytes.data(), kSize, parameters);
   EVP_KDF_CTX_free(context);
   RECKON_ASSERT(status == 1, "OpenSSL cannot derive a TLS 1.3 key");
   return output;
 }
 
-// Returns the size of the record that `input` starts with, or kHeaderSize if that is not yet known.
-Result<size_t> get_record_size(std::string_view input) {
-  if (input.size() < kHeaderSize) return kHeaderSize;
-  const size_t payload_size =
-      boost::endian::load_big_u16(reinterpret_cast<const uint8_t*>(&input[kHeaderPrefix.size()]));
-  if (!input.starts_with(kHeaderPrefix) || payload_size < kMinPayloadSize ||
-      payload_size > kMinPayloadSize + TlsRecordLayer::kMaxContentSize) {
-    return make_error(ErrorCode::ProtocolError, "TLS error: invalid record header");
-  }
-  return kHeaderSize + payload_size;
-}
-
 }  // namespace
 
-TrafficSecret::~TrafficSecret() { OPENSSL_cleanse(bytes.data(), bytes.size()); }
+void erase_secret(std::span<uint8_t> bytes) { OPENSSL_cleanse(bytes.data(), bytes.size()); }
 
 TlsRecordLayer::TrafficKey::TrafficKey(const TrafficSecret& traffic_secret)
     : secret(traffic_secret),
-      cipher(expand_label<AesGcm::Key>(secret, "key")),
-      initialization_vector(expand_label<AesGcm::Nonce>(secret, "iv")) {}
+      cipher(expand_label<sizeof(AesGcm::Key)>(secret, "key").bytes),
+      initialization_vector(expand_label<sizeof(AesGcm::Nonce)>(secret, "iv")) {}
 
 TlsRecordLayer::TrafficKey TlsRecordLayer::TrafficKey::derive_successor() const {
-  return TrafficKey(TrafficSecret{expand_label<decltype(secret.bytes)>(secret, "traffic upd")});
+  return TrafficKey(expand_label<sizeof secret.bytes>(secret, "traffic upd"));
 }
 
 AesGcm::Nonce TlsRecordLayer::TrafficKey::take_nonce() {
-  AesGcm::Nonce nonce = initialization_vector;
+  AesGcm::Nonce nonce = initialization_vector.bytes;
   uint8_t* const suffix = &nonce[nonce.size() - sizeof record_count];
   boost::endian::store_big_u64(suffix, boost::endian::load_big_u64(suffix) ^ record_count++);
   return nonce;
@@ -103,8 +94,34 @@ void TlsRecordLayer::append_record(ContentType type, std::string_view content,
                            record.subspan(kHeaderSize));
 }
 
+void TlsRecordLayer::append_alert(std::string& output) {
+  if (const std::optional<Alert> alert = std::exchange(unsent_alert_, std::nullopt)) {
+    append_record(ContentType::Alert, std::string{kFatalAlertLevel, static_cast<char>(*alert)},
+                  output);
+  }
+}
+
+tl::unexpected<Error> TlsRecordLayer::fail_with_alert(Alert alert, std::string_view cause) {
+  unsent_alert_ = alert;
+  return make_error(ErrorCode::ProtocolError, "TLS error: {}", cause);
+}
+
+Result<size_t> TlsRecordLayer::parse_record_size(std::string_view input) {
+  if (input.size() < kHeaderSize) return kHeaderSize;
+  const size_t payload_size =
+      boost::endian::load_big_u16(reinterpret_cast<const uint8_t*>(&input[kHeaderPrefix.size()]));
+  if (!input.starts_with(kHeaderPrefix) || payload_size < kMinPayloadSize) {
+    return fail_with_alert(Alert::UnexpectedMessage, "invalid record header");
+  }
+  if (payload_size > kMinPayloadSize + kMaxContentSize) {
+    return fail_with_alert(Alert::RecordOverflow, "a record exceeds 16 KiB");
+  }
+  return kHeaderSize + payload_size;
+}
+
 Result<size_t> TlsRecordLayer::decrypt(std::string_view ciphertext, std::span<char> plaintext) {
   RECKON_ASSERT(plaintext.size() >= ciphertext.size() + kMaxContentSize);
+  call_key_update_count_ = 0;
   size_t total_size = 0;
   while (true) {
     const Result<std::string_view> record = take_record(ciphertext);
@@ -121,7 +138,7 @@ Result<std::string_view> TlsRecordLayer::take_record(std::string_view& ciphertex
   // At most three passes: for the rest of the header, for the payload, and to return the record.
   while (true) {
     const Result<size_t> size =
-        get_record_size(partial_record_.empty() ? ciphertext : partial_record_);
+        parse_record_size(partial_record_.empty() ? ciphertext : partial_record_);
     RECKON_RETURN_IF_ERROR(size);
     if (partial_record_.size() == *size) return partial_record_;
     const std::string_view part = ciphertext.substr(0, *size - partial_record_.size());
@@ -135,20 +152,34 @@ Result<std::string_view> TlsRecordLayer::take_record(std::string_view& ciphertex
 Result<size_t> TlsRecordLayer::decrypt_record(std::string_view record, char* output) {
   if (!receive_key_.cipher.decrypt(receive_key_.take_nonce(), record.substr(0, kHeaderSize),
                                    record.substr(kHeaderSize), output)) {
-    return make_error(ErrorCode::ProtocolError, "TLS error: a record failed authentication");
+    return fail_with_alert(Alert::BadRecordMac, "a record failed authentication");
   }
   const std::string_view padded(output, record.size() - kHeaderSize - AesGcm::kTagSize);
   const std::string_view content = padded.substr(0, padded.find_last_not_of('\0'));
   const ContentType type{content.size() < padded.size() ? padded[content.size()] : '\0'};
   if (type == ContentType::ApplicationData) return content.size();
+  RECKON_RETURN_IF_ERROR(handle_control_message(type, content));
+  return 0;
+}
+
+Result<void> TlsRecordLayer::handle_control_message(ContentType type, std::string_view content) {
+  if (type == ContentType::Alert && content.size() == 2) {
+    // The peer has closed the connection, and a new one may work.
+    return make_error(ErrorCode::ConnectionLost, "the peer sent the TLS alert \"{}\"",
+                      SSL_alert_desc_string_long(static_cast<uint8_t>(content[1])));
+  }
   if (type != ContentType::Handshake ||
       (content != kKeyUpdate && content != kKeyUpdateWithRequest)) {
-    return make_error(ErrorCode::ProtocolError, "TLS error: unexpected record of content type {}",
-                      static_cast<uint8_t>(type));
+    return fail_with_alert(
+        Alert::UnexpectedMessage,
+        fmt::format("unexpected record of content type {}", static_cast<uint8_t>(type)));
+  }
+  if (++call_key_update_count_ > kMaxKeyUpdatesPerCall) {
+    return fail_with_alert(Alert::UnexpectedMessage, "too many key updates");
   }
   receive_key_ = receive_key_.derive_successor();
   is_key_update_due_ |= content == kKeyUpdateWithRequest;
-  return 0;
+  return {};
 }
 
 }  // namespace reckon::net

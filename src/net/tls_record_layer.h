@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/result.h"
@@ -8,19 +9,27 @@
 
 namespace reckon::net {
 
-// An application traffic secret of TLS_AES_128_GCM_SHA256. Erased from memory when destroyed.
-struct TrafficSecret {
-  ~TrafficSecret();
+void erase_secret(std::span<uint8_t> bytes);
 
-  std::array<uint8_t, 32> bytes{};
+// Key material that is erased from memory when destroyed.
+template <size_t kSize>
+struct Secret {
+  ~Secret() { erase_secret(bytes); }
+
+  std::array<uint8_t, kSize> bytes{};
 };
 
-// The records of a TLS 1.3 connection after its handshake (RFC 8446 sections 5.2 to 5.5, 4.6.3, 7.2
-// and 7.3). It replaces OpenSSL's record layer, which costs more time and memory
+// An application traffic secret of TLS_AES_128_GCM_SHA256.
+using TrafficSecret = Secret<32>;
+
+// The records of a TLS 1.3 connection after its handshake (RFC 8446 sections 5.2 to 5.5, 4.6.3,
+// 6, 7.2 and 7.3). It replaces OpenSSL's record layer, which costs more time and memory
 // (journal/tls-record-layer.md). Performs no I/O.
 class TlsRecordLayer {
  public:
   static constexpr size_t kMaxContentSize = 16 * kKiB;
+  // In decrypt(). A key update costs three key derivations for 27 bytes of input.
+  static constexpr size_t kMaxKeyUpdatesPerCall = 8;
 
   // No record may have been protected under either secret.
   TlsRecordLayer(const TrafficSecret& send_secret, const TrafficSecret& receive_secret)
@@ -33,11 +42,16 @@ class TlsRecordLayer {
   // `plaintext`, which must be larger by kMaxContentSize. After an error the connection must close.
   Result<size_t> decrypt(std::string_view ciphertext, std::span<char> plaintext);
 
+  // After an error from decrypt(), appends the alert that tells the peer the cause, unless the
+  // error was an alert from the peer.
+  void append_alert(std::string& output);
+
   // Makes the next encrypt() switch to a new key, which also happens periodically.
   void schedule_key_update() { is_key_update_due_ = true; }
 
  private:
-  enum class ContentType : char { Handshake = 22, ApplicationData = 23 };
+  enum class ContentType : char { Alert = 21, Handshake = 22, ApplicationData = 23 };
+  enum class Alert : char { UnexpectedMessage = 10, BadRecordMac = 20, RecordOverflow = 22 };
 
   struct TrafficKey {
     explicit TrafficKey(const TrafficSecret& traffic_secret);
@@ -47,19 +61,26 @@ class TlsRecordLayer {
 
     TrafficSecret secret;
     AesGcm cipher;
-    AesGcm::Nonce initialization_vector;
+    Secret<sizeof(AesGcm::Nonce)> initialization_vector;
     uint64_t record_count = 0;
   };
 
   void append_record(ContentType type, std::string_view content, std::string& output);
+  tl::unexpected<Error> fail_with_alert(Alert alert, std::string_view cause);
+  // Returns the size of the record that `input` starts with, or that of a header if `input` is
+  // shorter.
+  Result<size_t> parse_record_size(std::string_view input);
   // Returns the next whole record, or an empty one after buffering the rest of `ciphertext`.
   Result<std::string_view> take_record(std::string_view& ciphertext);
   // Returns the count of application bytes written to `output`.
   Result<size_t> decrypt_record(std::string_view record, char* output);
+  Result<void> handle_control_message(ContentType type, std::string_view content);
 
   TrafficKey send_key_;
   TrafficKey receive_key_;
   bool is_key_update_due_ = false;
+  uint8_t call_key_update_count_ = 0;
+  std::optional<Alert> unsent_alert_;
   // A record that arrives in several parts. Owns no memory otherwise.
   std::string partial_record_;
 };

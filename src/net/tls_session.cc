@@ -165,7 +165,10 @@ bool TlsSession::has_started() const { return is_established() || SSL_in_before(
 Result<size_t> TlsSession::decrypt(std::string_view ciphertext, std::span<char> plaintext,
                                    std::string& output) {
   if (!records_) RECKON_RETURN_IF_ERROR(advance_handshake(ciphertext, output));
-  return records_ ? records_->decrypt(ciphertext, plaintext) : 0;
+  if (!records_) return 0;
+  Result<size_t> size = records_->decrypt(ciphertext, plaintext);
+  if (!size) records_->append_alert(output);
+  return size;
 }
 
 // OpenSSL reads no further than the last handshake record, and the rest stays in `ciphertext`.

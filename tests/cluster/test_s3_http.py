@@ -168,6 +168,13 @@ def test_requests_are_counted_and_logged_as_text(cluster):
     assert gateway.read_metric('requests_total{operation="GetObject",status="403"}') == 1
 
 
+def test_new_bucket_has_the_configured_pg_and_replica_counts(cluster):
+    gateway = Gateway(cluster, "gateway.bucket_pg_count=4", "gateway.bucket_replica_count=2")
+    assert gateway.send_signed_request("PUT", "/two-replicas").status == 200
+    [pool] = [pool for pool in cluster.query_json("pool", "list") if pool["name"] == "two-replicas"]
+    assert (pool["pg_count"], pool["replica_count"]) == (4, 2)
+
+
 def test_host_name_selects_the_bucket(cluster):
     gateway = Gateway(cluster, "gateway.domain=s3.test")
     headers = {"Host": "default.s3.test:9000"}

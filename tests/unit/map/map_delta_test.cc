@@ -42,6 +42,11 @@ TEST_F(MapDeltaTest, RejectsMalformedDeltas) {
   }
 }
 
+TEST_F(MapDeltaTest, FeatureLevelOfALaterReleaseIsFatal) {
+  EXPECT_EQ(get_error_code([](MapDelta& delta) { ++delta.settings->feature_level; }),
+            ErrorCode::MapConflict);
+}
+
 TEST_F(MapDeltaTest, RejectsAnotherClusterOrParent) {
   EXPECT_EQ(get_error_code([](MapDelta& delta) { ++delta.cluster_id.value; }),
             ErrorCode::MapConflict);
@@ -86,7 +91,6 @@ TEST_F(MapDeltaTest, EditorRefusesInvalidChangesWithoutEffect) {
                              ErrorCode::InvalidArgument));
   EXPECT_TRUE(has_error_code(editor.delete_pool({9}), ErrorCode::PoolNotFound));
   EXPECT_TRUE(has_error_code(editor.remove_node({9}), ErrorCode::NotFound));
-  EXPECT_TRUE(has_error_code(editor.set_feature_level(0), ErrorCode::InvalidArgument));
   EXPECT_FALSE(editor.has_changes());
 }
 

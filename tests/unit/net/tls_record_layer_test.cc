@@ -1,12 +1,16 @@
 #include "net/tls_record_layer.h"
 
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include "net/tls_session.h"
+#include "unit/net/tls_record_builder.h"
 #include "unit/net/transport_fixture.h"
 
 namespace reckon::net {
 namespace {
+
+using namespace std::string_view_literals;
 
 constexpr size_t kMaxContentSize = TlsRecordLayer::kMaxContentSize;
 
@@ -14,7 +18,9 @@ constexpr size_t kMaxContentSize = TlsRecordLayer::kMaxContentSize;
 class OpenSslPeerTest : public testing::Test {
  protected:
   OpenSslPeerTest() {
-    const std::string protocols = fmt::format("\x0areckon/{}/0", kWireVersion);
+    // As a later release would, it prefers another wire version.
+    const std::string protocols =
+        fmt::format("\x0areckon/{}/0\x0areckon/{}/0", kWireVersion + 1, kWireVersion);
     SSL_set_alpn_protos(client_, reinterpret_cast<const uint8_t*>(protocols.data()),
                         protocols.size());
     SSL_set_psk_client_callback(client_, provide_key);
@@ -101,6 +107,16 @@ TEST_F(OpenSslPeerTest, FailsOnAnAlert) {
   EXPECT_THROW(receive_on_server(), tl::bad_expected_access<Error>);
 }
 
+TEST_F(OpenSslPeerTest, AnswersACorruptRecordWithAnAlert) {
+  expect_round_trip(1, 1000);
+  std::string buffer(2 * kMaxContentSize, '\0');
+  std::string output;
+  ASSERT_FALSE(server_.decrypt(TlsRecordBuilder({}).build_record("wrong key\x17"), buffer, output));
+  BIO_write(SSL_get_rbio(client_), output.data(), output.size());
+  EXPECT_LE(SSL_read(client_, buffer.data(), 1), 0);
+  EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
+}
+
 class TlsRecordLayerTest : public testing::Test {
  protected:
   std::string encrypt_record(std::string_view content) {
@@ -111,6 +127,21 @@ class TlsRecordLayerTest : public testing::Test {
 
   Result<size_t> decrypt_stream(std::string_view ciphertext) {
     return TlsRecordLayer(second_secret_, first_secret_).decrypt(ciphertext, buffer_);
+  }
+
+  // Returns the error that the sender gets from the receiver's answer to `ciphertext`.
+  std::string get_alert_message(std::string_view ciphertext) {
+    TlsRecordLayer receiver(second_secret_, first_secret_);
+    EXPECT_FALSE(receiver.decrypt(ciphertext, buffer_));
+    std::string alert;
+    receiver.append_alert(alert);
+    const Result<size_t> size =
+        TlsRecordLayer(first_secret_, second_secret_).decrypt(alert, buffer_);
+    return size ? "" : size.error().message;
+  }
+
+  std::string build_first_record(std::string_view inner_plaintext) const {
+    return TlsRecordBuilder(first_secret_).build_record(inner_plaintext);
   }
 
   const TrafficSecret first_secret_{{1}};
@@ -142,6 +173,58 @@ TEST_F(TlsRecordLayerTest, RefusesAPayloadSizeOutsideTheLimits) {
   EXPECT_FALSE(decrypt_stream({"\x17\x03\x03\x00\x10", 5}));
   EXPECT_TRUE(decrypt_stream("\x17\x03\x03\x40\x11"));
   EXPECT_FALSE(decrypt_stream("\x17\x03\x03\x40\x12"));
+}
+
+TEST_F(TlsRecordLayerTest, RefusesAuthenticRecordsWithInvalidContent) {
+  for (const std::string_view inner_plaintext : {
+           ""sv,
+           "\0\0\0"sv,                // Only padding.
+           "\x01\x14"sv,              // ChangeCipherSpec.
+           "\x15"sv,                  // An empty alert.
+           "\x16"sv,                  // An empty handshake message.
+           "\x18\0\0\1\2\x16"sv,      // A KeyUpdate with an undefined value.
+           "\x18\0\0\1\0\x18\x16"sv,  // Data after a KeyUpdate, under the old key.
+           "\x04\0\0\0\x16"sv,        // NewSessionTicket.
+       }) {
+    EXPECT_EQ(get_alert_message(build_first_record(inner_plaintext)),
+              "the peer sent the TLS alert \"unexpected_message\"");
+  }
+  const std::string padded = "\x17" + std::string(kMaxContentSize + 1, '\0');
+  EXPECT_EQ(get_alert_message(build_first_record(padded).substr(0, 100)),
+            "the peer sent the TLS alert \"record overflow\"");
+}
+
+TEST_F(TlsRecordLayerTest, DoesNotAnswerAnAlert) {
+  EXPECT_EQ(get_alert_message(build_first_record("\x02\x14\x15")), "");
+}
+
+TEST_F(TlsRecordLayerTest, KeepsTrailingZerosOfTheContentAndAcceptsAnEmptyRecord) {
+  EXPECT_EQ(decrypt_stream(build_first_record("a\0\0\x17\0\0"sv)).value(), 3);
+  EXPECT_EQ(decrypt_stream(build_first_record("\x17")).value(), 0);
+}
+
+TEST_F(TlsRecordLayerTest, LimitsTheKeyUpdatesInOneCall) {
+  std::string stream;
+  for (size_t count = 1; count <= TlsRecordLayer::kMaxKeyUpdatesPerCall; ++count) {
+    sender_.schedule_key_update();
+    stream += encrypt_record("a");
+    EXPECT_EQ(decrypt_stream(stream).value(), count);
+  }
+  sender_.schedule_key_update();
+  EXPECT_FALSE(decrypt_stream(stream + encrypt_record("a")));
+}
+
+TEST_F(TlsRecordLayerTest, UpdatesItsKeyBeforeTheUsageLimit) {
+  std::string record = encrypt_record("a");
+  const size_t record_size = record.size();
+  for (int count = 0; record.size() == record_size; ++count) {
+    ASSERT_LT(count, 1 << 24);
+    record.clear();
+    sender_.encrypt("a", record);
+  }
+  TlsRecordBuilder builder(first_secret_);
+  builder.update_key();
+  EXPECT_TRUE(record.ends_with(builder.build_record("a\x17")));
 }
 
 }  // namespace

@@ -99,6 +99,50 @@ TEST(PaxosRecovery, RolledBackLeaderRefusesADelayedFetch) {
   EXPECT_THAT(outcome, testing::HasSubstr("is too old"));
 }
 
+TEST(PaxosRecovery, CandidateRefusesALogOlderThanItsSourcePromised) {
+  TestCluster cluster;
+  Simulation& simulation = cluster.get_simulation();
+  SimulatedNetwork& network = cluster.get_network();
+  const auto ids = cluster.wait_for_convergence();
+  const auto [leader, source, candidate] = std::tuple(ids[0], ids[1], ids[2]);
+  const DiskSnapshot old_disk = cluster.get_machine(source).get_disk().take_snapshot();
+  network.set_frame_filter([&](const SentFrame& sent) {
+    const MessageType type = sent.frame.type;
+    if (sent.frame.kind != FrameKind::Request) return FrameAction::Deliver;
+    const bool is_dropped =
+        (type == AcceptRequest::kType && sent.destination == &cluster.get_machine(candidate)) ||
+        (type == PreVoteRequest::kType && sent.source == &cluster.get_machine(source));
+    return is_dropped ? FrameAction::Drop : FrameAction::Deliver;
+  });
+  const TestMap map = cluster.commit_command();
+  network.isolate_machine(cluster.get_machine(leader));
+  // The source restarts after its promise, while the candidate's own promise waits for its disk.
+  auto& disk_options = cluster.get_machine(candidate).get_disk().get_options();
+  disk_options = {.min_latency = 200ms, .max_latency = 200ms};
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return cluster.get_status(source).promised_ballot.proposer == MonitorId{candidate}; },
+      5s));
+  simulation.run_for(20ms);
+  disk_options = {};
+
+  // A duplicate of the candidate's request restores the promise, but not the log.
+  cluster.restart_monitor(source, old_disk);
+  SimulatedProcess& relay =
+      simulation.add_machine("relay").start_process(make_test_key(Role::Monitor));
+  const PrepareRequest duplicate{cluster.get_status(candidate).promised_ballot};
+  ASSERT_TRUE(simulation
+                  .wait_for(relay.get_messenger().call(cluster.get_machine(source).get_address(),
+                                                       duplicate, {}))
+                  .value()
+                  .is_granted);
+  EXPECT_TRUE(simulation.run_until(
+      [&] { return cluster.get_status(candidate).waiting_for.ends_with("than it promised"); }, 1s));
+
+  network.set_frame_filter(nullptr);
+  network.rejoin_machine(cluster.get_machine(leader));
+  EXPECT_TRUE(cluster.collect_hashes(cluster.wait_for_convergence()[0]).contains(map.hash));
+}
+
 TEST(PaxosRecovery, LearnerVotesOnlyAfterItHasTheLog) {
   TestCluster cluster;
   const uint32_t follower = cluster.wait_for_convergence()[1];
