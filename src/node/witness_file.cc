@@ -1,8 +1,8 @@
 #include "node/witness_file.h"
 
 #include <spdlog/spdlog.h>
-#include <xxhash.h>
 
+#include "common/checksummed_record.h"
 #include "common/codec.h"
 #include "common/event_counter.h"
 
@@ -19,25 +19,9 @@ struct SlotContent {
   WitnessState state;
 };
 
-// A slot is one byte with the encoded size of this struct, the struct, and zeros.
-struct SlotRecord {
-  uint32_t format_version = kFormatVersion;
-  // XXH3 of `content`, seeded with `format_version`.
-  uint64_t checksum = 0;
-  Bytes content;
-
-  uint64_t compute_checksum() const {
-    return XXH3_64bits_withSeed(content.data(), content.size(), format_version);
-  }
-  bool is_valid() const { return checksum == compute_checksum(); }
-};
-
 std::string encode_slot(const SlotContent& content) {
-  SlotRecord record{.content = encode(content)};
-  record.checksum = record.compute_checksum();
-  std::string slot(kSlotSize, '\0');
-  slot[0] = static_cast<char>(get_encoded_size(record));
-  encode_to(record, &slot[1]);
+  std::string slot(make_checksummed_record(kFormatVersion, encode(content).view()).view());
+  slot.resize(kSlotSize);
   return slot;
 }
 
@@ -45,16 +29,11 @@ std::string encode_slot(const SlotContent& content) {
 Result<SlotContent> decode_newest_slot(const Bytes& file_contents) {
   std::optional<SlotContent> newest;
   for (size_t index = 0; index < kSlotCount; ++index) {
-    const Bytes slot = file_contents.slice(index * kSlotSize, kSlotSize);
-    if (slot.empty()) continue;
-    const auto record = decode<SlotRecord>(slot.slice(1, static_cast<uint8_t>(slot.view()[0])));
-    if (!record) continue;
-    if (record->format_version != kFormatVersion) {
-      return make_error(ErrorCode::InvalidArgument,
-                        "file \"{}\" has format version {}, but this program reads version {}",
-                        kFileName, record->format_version, kFormatVersion);
-    }
-    const auto content = decode<SlotContent>(record->content);
+    Bytes slot = file_contents.slice(index * kSlotSize, kSlotSize);
+    const Result<Bytes> body = take_checksummed_record(slot, kFormatVersion, kFileName);
+    if (has_error_code(body, ErrorCode::Corrupt)) continue;
+    RECKON_RETURN_IF_ERROR(body);
+    const auto content = decode<SlotContent>(*body);
     RECKON_RETURN_IF_ERROR(content);
     if (!newest || content->write_number > newest->write_number) newest = *content;
   }

@@ -1,1 +1,1 @@
-reckon_add_module(paxos reckon_protocol absl::function_ref PkgConfig::xxhash)
+reckon_add_module(paxos reckon_protocol absl::function_ref)

@@ -1,10 +1,8 @@
 #include "paxos/disk_format.h"
 
 #include <spdlog/spdlog.h>
-#include <xxhash.h>
 
-#include <boost/endian/arithmetic.hpp>
-
+#include "common/checksummed_record.h"
 #include "common/codec.h"
 #include "common/event_counter.h"
 
@@ -12,17 +10,6 @@ namespace reckon::paxos {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-
-struct RecordHeader {
-  boost::endian::little_uint64_t checksum;
-  boost::endian::little_uint32_t version;
-  boost::endian::little_uint64_t body_size;
-};
-
-uint64_t compute_checksum(std::string_view record) {
-  record.remove_prefix(sizeof(RecordHeader::checksum));
-  return XXH3_64bits(record.data(), record.size());
-}
 
 // Returns the bodies of the valid records at the start of file `name`, which may be absent.
 Result<std::vector<Bytes>> read_records(FileSystem& file_system, const char* name) {
@@ -32,18 +19,11 @@ Result<std::vector<Bytes>> read_records(FileSystem& file_system, const char* nam
   RECKON_RETURN_IF_ERROR(contents);
 
   Bytes remainder = *contents;
-  for (RecordHeader header{}; remainder.size() >= sizeof(header);) {
-    std::memcpy(&header, remainder.data(), sizeof(header));
-    if (header.body_size > remainder.size() - sizeof(header)) break;
-    const Bytes record = remainder.slice(0, sizeof(header) + header.body_size);
-    if (compute_checksum(record.view()) != header.checksum) break;
-    if (header.version != kFormatVersion) {
-      return make_error(ErrorCode::InvalidArgument,
-                        "{} has format version {}, but this release reads only version {}", name,
-                        header.version.value(), kFormatVersion);
-    }
-    bodies.push_back(record.slice(sizeof(header)));
-    remainder = remainder.slice(record.size());
+  while (!remainder.empty()) {
+    const Result<Bytes> body = take_checksummed_record(remainder, kFormatVersion, name);
+    if (has_error_code(body, ErrorCode::Corrupt)) break;
+    RECKON_RETURN_IF_ERROR(body);
+    bodies.push_back(*body);
   }
   if (!remainder.empty()) {
     RECKON_COUNT_EVENT("paxos_invalid_record");
@@ -74,14 +54,7 @@ Result<void> replay_log(FileSystem& file_system, DirectoryContents& contents) {
 }  // namespace
 
 Bytes make_record(const Bytes& body) {
-  const size_t size = sizeof(RecordHeader) + body.size();
-  return Bytes::create(size, [&](char* data) {
-    RecordHeader header{0, kFormatVersion, body.size()};
-    std::memcpy(data, &header, sizeof(header));
-    body.view().copy(data + sizeof(header), body.size());
-    header.checksum = compute_checksum({data, size});
-    std::memcpy(data, &header, sizeof(header));
-  });
+  return make_checksummed_record(kFormatVersion, body.view());
 }
 
 Result<DirectoryContents> read_directory(FileSystem& file_system) {

@@ -1,11 +1,7 @@
 #pragma once
 
-// A monitor's directory has two Paxos files. Each is a sequence of records:
-//
-//   8 bytes   XXH3 of the rest of the record     (integers are little-endian)
-//   4 bytes   format version
-//   8 bytes   body size
-//   body      encoded by common/codec.h
+// A monitor's directory has two Paxos files. Each is a sequence of records
+// (common/checksummed_record.h), whose bodies are encoded by common/codec.h.
 //
 // kSnapshotFileName holds one Snapshot. kLogFileName holds one LogRecord per group commit, and is
 // replaced after each snapshot.

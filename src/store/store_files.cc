@@ -1,30 +1,26 @@
 #include "store/store_files.h"
 
 #include <absl/strings/numbers.h>
-#include <xxhash.h>
+
+#include "common/checksummed_record.h"
 
 namespace reckon {
 namespace {
 
-constexpr size_t kChecksumSize = 16;
-
-std::string format_checksum(std::string_view contents) {
-  return fmt::format("{:0{}x}", XXH3_64bits(contents.data(), contents.size()), kChecksumSize);
-}
+// Covers the identity file, the log and the index.
+constexpr uint32_t kStoreFormatVersion = 1;
 
 }  // namespace
 
 Result<void> write_checksummed_file(FileSystem& file_system, const std::string& name,
                                     std::string_view contents) {
-  return replace_file(file_system, name, format_checksum(contents).append(contents));
+  return replace_file(file_system, name, make_checksummed_record(kStoreFormatVersion, contents).view());
 }
 
 Result<Bytes> read_checksummed_file(FileSystem& file_system, const std::string& name) {
-  const auto file = read_file(file_system, name);
+  Result<Bytes> file = read_file(file_system, name);
   RECKON_RETURN_IF_ERROR(file);
-  Bytes contents = file->slice(kChecksumSize);
-  if (file->view().starts_with(format_checksum(contents.view()))) return contents;
-  return make_error(ErrorCode::Corrupt, "file {} has an invalid checksum", name);
+  return take_checksummed_record(*file, kStoreFormatVersion, name);
 }
 
 std::string make_numbered_name(std::string_view prefix, uint64_t number) {

@@ -5,10 +5,10 @@
 
 namespace reckon {
 
-// Durably replaces file `name` with a checksum and `contents`. Blocks.
+// Durably replaces file `name` with a checksum, the format version and `contents`. Blocks.
 Result<void> write_checksummed_file(FileSystem& file_system, const std::string& name,
                                     std::string_view contents);
-// Returns Corrupt if the checksum does not match. Blocks.
+// Returns Corrupt if the checksum does not match, and InvalidArgument for another version. Blocks.
 Result<Bytes> read_checksummed_file(FileSystem& file_system, const std::string& name);
 
 // Returns `prefix` followed by `number`, such that names sort by number.

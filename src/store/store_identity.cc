@@ -30,12 +30,6 @@ Result<StoreIdentity> create_identity(Scheduler& scheduler, FileSystem& file_sys
 }
 
 Result<StoreIdentity> decode_identity(const Bytes& contents, const StoreOptions& options) {
-  const uint8_t version = contents.empty() ? 0 : contents.view().front();
-  if (version != kStoreFormatVersion) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "the store has format version {}, but this release reads only version {}",
-                      version, kStoreFormatVersion);
-  }
   auto identity = decode<StoreIdentity>(contents);
   RECKON_RETURN_IF_ERROR(identity);
   if (identity->cluster_id != options.cluster_id || identity->node_id != options.node_id) {

@@ -6,11 +6,7 @@
 
 namespace reckon {
 
-// Covers the identity file, the log and the index. It is the first byte of the identity.
-inline constexpr uint8_t kStoreFormatVersion = 1;
-
 struct StoreIdentity {
-  uint8_t format_version = kStoreFormatVersion;
   ClusterId cluster_id;
   NodeId node_id;
   StoreId store_id;

@@ -1,9 +1,8 @@
 #include "node/witness_file.h"
 
 #include <gtest/gtest.h>
-#include <xxhash.h>
 
-#include "common/codec.h"
+#include "common/checksummed_record.h"
 #include "simulation/runtime/simulation.h"
 
 namespace reckon {
@@ -64,19 +63,14 @@ TEST(WitnessFile, UsesTheOtherSlotWhenOneIsCorrupt) {
 }
 
 TEST(WitnessFile, RefusesAnotherFormatVersion) {
-  struct SlotRecord {
-    uint32_t format_version;
-    uint64_t checksum;
-    std::string content;
-  };
-  const Bytes record = encode(SlotRecord{2, XXH3_64bits_withSeed("new", 3, 2), "new"});
+  const Bytes record = make_checksummed_record(2, "new");
   Simulation simulation;
   SimulatedProcess& process = simulation.add_machine("node").start_process();
-  ASSERT_TRUE(replace_file(process.get_file_system(), "witness", encode(record).view()));
+  ASSERT_TRUE(replace_file(process.get_file_system(), "witness", record.view()));
   const Result<void> loaded = WitnessFile(process, 2s).load_state(process.get_file_system());
   ASSERT_FALSE(loaded);
   EXPECT_EQ(loaded.error().message,
-            "file \"witness\" has format version 2, but this program reads version 1");
+            "file witness has format version 2, but this release reads only version 1");
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
-#include <xxhash.h>
 
+#include "common/checksummed_record.h"
 #include "paxos/disk_format.h"
 #include "unit/paxos/test_cluster.h"
 
@@ -187,11 +187,7 @@ TEST(PaxosDirectory, RefusesAnEvenMemberCountAndASecondCreation) {
 TEST(PaxosDirectory, RefusesANewerFormatVersion) {
   Simulation simulation;
   FileSystem& file_system = simulation.add_machine("monitor").start_process().get_file_system();
-  std::string record(make_record({}).view());
-  record[8] = 2;
-  const uint64_t checksum = XXH3_64bits(record.data() + 8, record.size() - 8);
-  std::memcpy(record.data(), &checksum, 8);
-  ASSERT_TRUE(replace_file(file_system, kLogFileName, record));
+  ASSERT_TRUE(replace_file(file_system, kLogFileName, make_checksummed_record(2, "").view()));
   EXPECT_THAT(read_directory(file_system).error().message, testing::HasSubstr("format version 2"));
 }
 
