@@ -25,12 +25,23 @@ This had two effects. Both were found by reading and then reproduced in
 |---|---|
 | Have R nodes witness each new floor, as for activations | Every path that passes on a record needs the extra round |
 | Let A restore the record's floor | Empties D, which may hold the last copy of later writes |
-| Tolerate a store whose floor is above the record's (chosen) | One field in a copy reply |
+| Tolerate a store whose floor is above the record's (chosen first) | One field in a copy reply |
 
 A stage now compares the store's floor with its value when the fetch began. A copy, like a
 read-through and a listing, skips a holder that may have purged a tombstone that the receiver needs.
 
-## Limit
+## The limit of tolerating it
 
-The next holder update of {A, B, C} restores the floor. If B and C lose their disks before that, A
-still serves every object, but new members cannot copy the history from it.
+Only the next holder update of {A, B, C} restored the floor. If B and C lost their disks before that,
+A served every object, but no new member could copy the history from it.
+
+Letting the receiver adopt A's floor was rejected: it could then read k@5 through an old holder, so
+copies, reads and listings would each need a second check.
+
+Instead the floor is now derivable. The leader commits the holder update, confirms it as it does an
+[admin change](admin-change-durability.md), and only then commits the floor. A cold start can lose the
+floor but not the ranges that allowed it, so it raises every floor as far as the holders allow. This
+costs the holder update that raises a floor one more commit, shared with other pgs, and 50 ms while a
+monitor is down.
+
+Stores still tolerate a higher floor, because `reckon monitor lost` can waive the witnesses.

@@ -95,7 +95,7 @@ std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica) {
   return monitors;
 }
 
-ClusterAdminService::ClusterAdminService(const MonitorContext& context, AdminCommitter& edits)
+ClusterAdminService::ClusterAdminService(const MonitorContext& context, CommitConfirmer& edits)
     : context_(context), edits_(edits) {
   // The previous leader may have failed between the two steps of a replacement.
   if (list_monitors(context.replica) != context.state.get_map()->get_settings().monitors) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/admin_committer.h"
+#include "monitor/commit_confirmer.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
@@ -8,7 +8,7 @@ namespace reckon {
 // Administers pools, settings, access keys and monitor addresses, on the leader.
 class ClusterAdminService {
  public:
-  ClusterAdminService(const MonitorContext& context, AdminCommitter& edits);
+  ClusterAdminService(const MonitorContext& context, CommitConfirmer& edits);
 
   Task<Result<PoolInfo>> handle_request(CreatePoolRequest request);
   Task<Result<Epoch>> handle_request(DeletePoolRequest request);
@@ -26,7 +26,7 @@ class ClusterAdminService {
   Task<Result<Epoch>> publish_monitor_addresses(std::optional<MonitorId> replaced_monitor);
 
   const MonitorContext& context_;
-  AdminCommitter& edits_;
+  CommitConfirmer& edits_;
   TaskScope tasks_;
 };
 

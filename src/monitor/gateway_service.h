@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/admin_committer.h"
+#include "monitor/commit_confirmer.h"
 #include "protocol/gateway_messages.h"
 
 namespace reckon {
@@ -8,7 +8,7 @@ namespace reckon {
 // Serves the keys and buckets to S3 gateways, on the leader.
 class GatewayService {
  public:
-  GatewayService(const MonitorContext& context, AdminCommitter& edits)
+  GatewayService(const MonitorContext& context, CommitConfirmer& edits)
       : context_(context), edits_(edits) {}
 
   Task<Result<GetDirectoryRequest::Reply>> handle_request(GetDirectoryRequest request);
@@ -16,7 +16,7 @@ class GatewayService {
 
  private:
   const MonitorContext& context_;
-  AdminCommitter& edits_;
+  CommitConfirmer& edits_;
 };
 
 }  // namespace reckon

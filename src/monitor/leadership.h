@@ -14,18 +14,18 @@ namespace reckon {
 struct Leadership {
   explicit Leadership(const MonitorContext& context)
       : edits(context),
-        admin_edits(context, edits),
+        confirmer(context, edits),
         leases(context.options.lease_duration, context.scheduler.get_time()),
         liveness(context, edits, leases),
         registration(context, edits, leases, liveness),
-        pg_records(context, leases),
+        pg_records(context, leases, confirmer),
         status(context, liveness),
-        node_admin(context, admin_edits, liveness),
-        cluster_admin(context, admin_edits),
-        gateways(context, admin_edits) {}
+        node_admin(context, confirmer, liveness),
+        cluster_admin(context, confirmer),
+        gateways(context, confirmer) {}
 
   EditQueue edits;
-  AdminCommitter admin_edits;
+  CommitConfirmer confirmer;
   LeaseTable leases;
   LivenessService liveness;
   RegistrationService registration;

@@ -51,7 +51,7 @@ Result<void> set_node_field(MapEditor& map, uint32_t NodeInfo::* field,
 
 }  // namespace
 
-NodeAdminService::NodeAdminService(const MonitorContext& context, AdminCommitter& edits,
+NodeAdminService::NodeAdminService(const MonitorContext& context, CommitConfirmer& edits,
                                    const LivenessService& liveness)
     : context_(context),
       edits_(edits),

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/admin_committer.h"
+#include "monitor/commit_confirmer.h"
 #include "monitor/liveness_service.h"
 #include "monitor/scan_queue.h"
 #include "protocol/admin_messages.h"
@@ -10,7 +10,7 @@ namespace reckon {
 // Drains, reweights and retires storage nodes, on the leader.
 class NodeAdminService {
  public:
-  NodeAdminService(const MonitorContext& context, AdminCommitter& edits,
+  NodeAdminService(const MonitorContext& context, CommitConfirmer& edits,
                    const LivenessService& liveness);
 
   Task<Result<Epoch>> handle_request(ChangeNodesRequest request);
@@ -22,7 +22,7 @@ class NodeAdminService {
   Task<Result<void>> check_stored_data(const ChangeNodesRequest& request) const;
 
   const MonitorContext& context_;
-  AdminCommitter& edits_;
+  CommitConfirmer& edits_;
   const LivenessService& liveness_;
   ScanQueue<ChangeNodesRequest, void> stored_data_scans_;
 };

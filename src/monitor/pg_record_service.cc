@@ -21,23 +21,21 @@ Task<Result<PgRecord>> PgRecordService::handle_request(ActivatePgRequest request
   }
   // Only the wait needs them, so they stay out of the log.
   request.sealed_members.clear();
-  co_return co_await change_record(pg, std::move(request));
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(request)));
+  co_return read_record(pg);
 }
 
 Task<Result<PgRecord>> PgRecordService::handle_request(UpdateHolderRequest request) {
   const PgId pg = request.pg;
-  return change_record(pg, std::move(request));
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(request)));
+  co_await purge_floors_.raise_purge_floor(pg);
+  co_return read_record(pg);
 }
 
 Result<PgRecord> PgRecordService::read_record(PgId pg) const {
   if (const PgRecord* record = context_.state.get_pg_records().find_record(pg)) return *record;
   return make_error(ErrorCode::PoolNotFound, "pg {} is not in the map of epoch {}", pg,
                     context_.state.get_map()->get_epoch());
-}
-
-Task<Result<PgRecord>> PgRecordService::change_record(PgId pg, MonitorCommand command) {
-  RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(command));
-  co_return read_record(pg);
 }
 
 MonotonicTime PgRecordService::get_fence_time(const ActivatePgRequest& request) const {

@@ -57,11 +57,6 @@ void release_holders(PgRecord& record) {
   });
 }
 
-void raise_purge_floor(PgRecord& record) {
-  if (record.holders.size() != record.writable.members.size()) return;
-  record.purge_floor = std::max(record.purge_floor, get_replicated_prefix_end(record));
-}
-
 }  // namespace
 
 Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_records) {
@@ -125,8 +120,25 @@ void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
   add_ranges(*std::ranges::find(record.holders, request.store_id, &Holder::store_id),
              request.ranges);
   release_holders(record);
-  raise_purge_floor(record);
   encode_record(request.pg);
+}
+
+void PgRecordTable::raise_purge_floor(const PurgeFloorChange& change) {
+  if (find_record(change.pg) == nullptr) return;
+  PgRecord& record = records_[change.pg.pool][change.pg.index];
+  if (record.writable.id != change.activation || record.purge_floor >= change.purge_floor) return;
+  ++record.version;
+  record.purge_floor = change.purge_floor;
+  encode_record(change.pg);
+}
+
+void PgRecordTable::restore_purge_floors() {
+  for (auto& [pool, records] : records_) {
+    for (PgId pg{pool, 0}; pg.index < records.size(); ++pg.index) {
+      records[pg.index].purge_floor = compute_max_purge_floor(records[pg.index]);
+      encode_record(pg);
+    }
+  }
 }
 
 void PgRecordTable::skip_versions(uint64_t count) {
@@ -143,6 +155,13 @@ void PgRecordTable::encode_record(PgId pg) {
   std::string& encoding = encoded_records_[pg.pool][pg.index];
   encoding.resize(get_encoded_size(record));
   encode_to(record, encoding.data());
+}
+
+Sequence compute_max_purge_floor(const PgRecord& record) {
+  if (record.holders.empty() || record.holders.size() != record.writable.members.size()) {
+    return record.purge_floor;
+  }
+  return std::max(record.purge_floor, get_replicated_prefix_end(record));
 }
 
 std::vector<Member> list_unsealed_members(const PgRecord& record,

@@ -6,6 +6,13 @@
 
 namespace reckon {
 
+// Has no effect unless `activation` is still the writable one.
+struct PurgeFloorChange {
+  PgId pg;
+  ActivationId activation;
+  Sequence purge_floor = 0;
+};
+
 // The record of every pg, with the transitions that protocol/pg_record_messages.h specifies. Pure
 // and deterministic. The caller performs the lease wait of an activation.
 class PgRecordTable {
@@ -31,6 +38,10 @@ class PgRecordTable {
   // These have no effect on an unknown pg, or if a precondition of the request does not hold.
   void activate_pg(const ActivatePgRequest& request, const ClusterMap& map);
   void update_holder(const UpdateHolderRequest& request);
+  void raise_purge_floor(const PurgeFloorChange& change);
+
+  // Raises every floor to at least that of any PurgeFloorChange that a cold start has lost.
+  void restore_purge_floors();
 
   // Adds `count` to the version of every record.
   void skip_versions(uint64_t count);
@@ -43,6 +54,9 @@ class PgRecordTable {
   // hold the event loop to encode them all (journal/monitor-load.md).
   EncodedRecords encoded_records_;
 };
+
+// Returns the highest purge floor that the holders allow. It never falls within an activation.
+Sequence compute_max_purge_floor(const PgRecord& record);
 
 // Returns the members of the activations of `record` that may still serve reads under a lease,
 // because `request` does not list them as sealed.

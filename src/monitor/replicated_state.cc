@@ -29,8 +29,12 @@ Result<void> ReplicatedState::apply_command(const MonitorCommand& command) {
   if (const auto* change = std::get_if<StateChange>(&command)) return apply_change(*change);
   if (const auto* activation = std::get_if<ActivatePgRequest>(&command)) {
     pg_records_.activate_pg(*activation, *get_map());
+  } else if (const auto* update = std::get_if<UpdateHolderRequest>(&command)) {
+    pg_records_.update_holder(*update);
   } else {
-    pg_records_.update_holder(std::get<UpdateHolderRequest>(command));
+    for (const PurgeFloorChange& change : std::get<std::vector<PurgeFloorChange>>(command)) {
+      pg_records_.raise_purge_floor(change);
+    }
   }
   return {};
 }
@@ -65,6 +69,7 @@ void ReplicatedState::skip_identifiers(uint64_t count) {
                     .cluster_record = std::move(record)});
   RECKON_ASSERT(result, "{}", result.error().message);
   pg_records_.skip_versions(count);
+  pg_records_.restore_purge_floors();
 }
 
 Bytes ReplicatedState::save_snapshot() const {

@@ -29,7 +29,7 @@ struct ClusterRecord {
   // Raising it above a node's boot id also invalidates that node's registrations in flight.
   BootId boot_id_floor;
   BucketTable buckets;
-  // No map that a cold start could still recover has fewer witnesses. See AdminCommitter.
+  // No map that a cold start could still recover has fewer witnesses. See CommitConfirmer.
   uint64_t min_witness_count = 0;
 };
 
@@ -41,7 +41,8 @@ struct StateChange {
 };
 
 // One entry of the Paxos log. A new format is a new alternative at the end.
-using MonitorCommand = std::variant<StateChange, ActivatePgRequest, UpdateHolderRequest>;
+using MonitorCommand = std::variant<StateChange, ActivatePgRequest, UpdateHolderRequest,
+                                    std::vector<PurgeFloorChange>>;
 
 // The committed state of the monitors. Pure and deterministic.
 class ReplicatedState {

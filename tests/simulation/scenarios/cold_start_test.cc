@@ -36,9 +36,10 @@ class ColdStart : public Scenario {
     return cluster.run_until([&] { return cluster.find_leader() != nullptr; }, 30s);
   }
 
-  // Deletes "key". Only `a` purges its tombstone, under a floor that the cold start then loses.
-  // Returns with `a` down.
-  void lose_purge_floor() {
+  // Deletes "key". Only `a` purges its tombstone, under a floor that then is only on the disk of
+  // `leader`. So is the holder update that allowed it, unless `keeps_holder_update` is set.
+  // Returns with `a` and `leader` down.
+  void purge_and_roll_back(bool keeps_holder_update) {
     FrameHold& last_update = holds.hold_messages<UpdateHolderRequest>({.source = &a});
     ASSERT_EQ(run_mutation(a, make_delete("key")), "applied");
     const uint64_t version = get_record().version;
@@ -51,12 +52,27 @@ class ColdStart : public Scenario {
     FrameHold& heartbeat_replies = holds.hold_replies<HeartbeatRequest>();
     holds.hold_replies<WatchMapRequest>();
     holds.release_frames(last_update);
+    if (keeps_holder_update) {
+      wait_until([&] { return get_record().version > version + 2; });
+      ASSERT_EQ(get_record().purge_floor, 0);
+      old_disk_ = restored_follower.get_disk().take_snapshot();
+    }
     wait_until([&] { return get_stored_version(a, "key") == 0; });
     cluster.run_for(10ms);
 
     a.crash(CrashMode::PowerLoss);
     restart_followers();
     heartbeat_replies.stop_holding();
+  }
+
+  // Exceeds the fault model: a second monitor disk is lost, and no witness is heard.
+  void lose_purge_floor() {
+    holds.hold_messages<WitnessReport>();
+    purge_and_roll_back(/*keeps_holder_update=*/false);
+    cluster.run_for(1s);
+    const DeclareMonitorLostRequest request{leader.get_options().id};
+    ASSERT_TRUE(cluster.wait_for(cluster.get_admin_process().get_messenger().call(
+        stopped_follower.get_options().listen_address, request, {})));
     wait_for_activation({b, c, d});
     ASSERT_EQ(get_record().purge_floor, 0);
   }
@@ -173,7 +189,23 @@ TEST_F(ColdStart, AdminChangeNeedsWitnessesFromTheMapBeforeAnExpansion) {
   EXPECT_TRUE(create_pool());
 }
 
-// The next two are the cases of journal/lost-purge-floor.md.
+// The next three are the cases of journal/lost-purge-floor.md.
+TEST_F(ColdStart, LastHolderReplicatesAfterALostPurgeFloorIsRestored) {
+  put_value(a, "key", "deleted");
+  put_value(a, "other", "kept");
+  purge_and_roll_back(/*keeps_holder_update=*/true);
+  ASSERT_TRUE(elects_leader());
+  EXPECT_EQ(get_record().purge_floor, 3);
+
+  wipe_nodes({b, c});
+  holds.stop_all_holds();
+  start_nodes({a, b, c});
+  leader.start();
+  wait_for_convergence();
+  EXPECT_EQ(read_value(c, "key"), "not_found");
+  EXPECT_EQ(read_value(c, "other"), "kept");
+}
+
 TEST_F(ColdStart, StoreWithALostPurgeFloorCanStage) {
   put_value(a, "key", "deleted");
   lose_purge_floor();

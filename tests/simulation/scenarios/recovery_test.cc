@@ -1,5 +1,6 @@
 // Copying, releasing and purging ranges (P1, P8). See journal/range-recovery.md.
 
+#include "monitor/pg_record_table.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace reckon::simulation {
@@ -248,6 +249,7 @@ class Purging : public Scenario {
         return !get_record().find_holder(node.get_store()->get_store_id())->ranges.is_empty();
       });
     }
+    wait_until([&] { return get_record().purge_floor == compute_max_purge_floor(get_record()); });
     holds.release_frames(swaps);
     wait_for_activation({d, e, f});
     return first_attempt;

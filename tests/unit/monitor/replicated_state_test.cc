@@ -86,11 +86,22 @@ TEST_F(ReplicatedStateTest, FormerMemberIsReleasedOnlyWhenEveryMemberHasItsRange
   EXPECT_THAT(get_record().find_holder(former.store_id),
               testing::Pointee(
                   Holder{former.node_id, former.store_id, make_prefix(10), first_activation, 10}));
-  EXPECT_EQ(get_record().purge_floor, 0);
+  EXPECT_EQ(compute_max_purge_floor(get_record()), 0);
 
   claim_prefix(substitute, 10);
   EXPECT_EQ(get_record().find_holder(former.store_id), nullptr);
-  EXPECT_EQ(get_record().purge_floor, 10);
+  EXPECT_EQ(compute_max_purge_floor(get_record()), 10);
+}
+
+TEST_F(ReplicatedStateTest, PurgeFloorRisesOnlyWithinTheActivationThatAllowedIt) {
+  const ActivationId first_activation = get_record().writable.id;
+  for (const Member& member : first_members_) claim_prefix(member, 10);
+  apply_command(std::vector{PurgeFloorChange{kPg, first_activation, 5}});
+  ActivatePgRequest successor = make_activation(10);
+  successor.expected_purge_floor = 5;
+  apply_command(successor);
+  apply_command(std::vector{PurgeFloorChange{kPg, first_activation, 10}});
+  EXPECT_EQ(get_record().purge_floor, 5);
 }
 
 TEST_F(ReplicatedStateTest, IgnoresClaimsOfAnOldActivationOrOfANonMember) {

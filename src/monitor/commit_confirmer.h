@@ -4,15 +4,17 @@
 
 namespace reckon {
 
-// Commits an administrator's edits, and confirms that no cold start can lose them. A commit is
-// confirmed once every monitor has it on disk, or enough storage nodes have persisted its stamp.
-// See journal/admin-change-durability.md.
-class AdminCommitter {
+// Confirms that no cold start can lose a commit: every monitor has it on disk, or enough storage
+// nodes have persisted its stamp. See journal/admin-change-durability.md.
+class CommitConfirmer {
  public:
-  AdminCommitter(const MonitorContext& context, EditQueue& edits);
+  CommitConfirmer(const MonitorContext& context, EditQueue& edits);
 
-  // As EditQueue::commit_edit(). Returns OutcomeUnknown if the edit is in effect but not confirmed.
-  // The disk of `replaced_monitor` counts as damaged, so the confirmation does not need it.
+  // Confirms everything committed before the call, or fails with OutcomeUnknown. The disk of
+  // `replaced_monitor` counts as damaged, so the confirmation does not need it.
+  Task<Result<void>> confirm_commits(std::optional<MonitorId> replaced_monitor = std::nullopt);
+
+  // For admin changes: EditQueue::commit_edit(), followed by confirm_commits().
   Task<Result<Epoch>> commit_edit(EditQueue::Edit edit,
                                   std::optional<MonitorId> replaced_monitor = std::nullopt);
 
@@ -22,8 +24,6 @@ class AdminCommitter {
     bool has_pending_call = false;
   };
 
-  // Confirms everything committed before the call.
-  Task<Result<void>> confirm_commits(std::optional<MonitorId> replaced_monitor);
   // Returns how many nodes have persisted the commit of `index`, and asks the others that are up.
   size_t poll_witnesses(uint64_t index);
   Task<void> send_commit_stamp(NodeId id, Address address);

@@ -1,4 +1,4 @@
-#include "monitor/admin_committer.h"
+#include "monitor/commit_confirmer.h"
 
 #include <fmt/format.h>
 
@@ -7,20 +7,20 @@
 
 namespace reckon {
 
-AdminCommitter::AdminCommitter(const MonitorContext& context, EditQueue& edits)
+CommitConfirmer::CommitConfirmer(const MonitorContext& context, EditQueue& edits)
     : context_(context), edits_(edits) {
   tasks_.spawn(confirm_added_witnesses());
 }
 
-Task<Result<Epoch>> AdminCommitter::commit_edit(EditQueue::Edit edit,
-                                                std::optional<MonitorId> replaced_monitor) {
+Task<Result<Epoch>> CommitConfirmer::commit_edit(EditQueue::Edit edit,
+                                                 std::optional<MonitorId> replaced_monitor) {
   const Result<Epoch> epoch = co_await edits_.commit_edit(std::move(edit));
   RECKON_CO_RETURN_IF_ERROR(epoch);
   RECKON_CO_RETURN_IF_ERROR(co_await confirm_commits(replaced_monitor));
   co_return epoch;
 }
 
-Task<Result<void>> AdminCommitter::confirm_commits(std::optional<MonitorId> replaced_monitor) {
+Task<Result<void>> CommitConfirmer::confirm_commits(std::optional<MonitorId> replaced_monitor) {
   const MonitorOptions& options = context_.options;
   const uint64_t index = context_.replica.get_commit_stamp().index;
   const MonotonicTime start_time = context_.scheduler.get_time();
@@ -53,7 +53,7 @@ Task<Result<void>> AdminCommitter::confirm_commits(std::optional<MonitorId> repl
   }
 }
 
-size_t AdminCommitter::poll_witnesses(uint64_t index) {
+size_t CommitConfirmer::poll_witnesses(uint64_t index) {
   const ClusterMap& map = *context_.state.get_map();
   size_t witness_count = 0;
   for (const NodeInfo& node : map.get_nodes()) {
@@ -68,7 +68,7 @@ size_t AdminCommitter::poll_witnesses(uint64_t index) {
   return witness_count;
 }
 
-Task<void> AdminCommitter::send_commit_stamp(NodeId id, Address address) {
+Task<void> CommitConfirmer::send_commit_stamp(NodeId id, Address address) {
   WitnessProgress& witness = witnesses_[id];
   witness.has_pending_call = true;
   const PersistCommitStampRequest request{context_.replica.get_commit_stamp()};
@@ -78,14 +78,14 @@ Task<void> AdminCommitter::send_commit_stamp(NodeId id, Address address) {
   witness.has_pending_call = false;
 }
 
-Task<void> AdminCommitter::confirm_added_witnesses() {
+Task<void> CommitConfirmer::confirm_added_witnesses() {
   const ReplicatedState& state = context_.state;
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.witness_count_interval);
     const MapPointer map = state.get_map();
     const size_t witness_count = select_witnesses(*map).nodes.size();
     if (witness_count == state.get_cluster_record().min_witness_count) continue;
-    if (!co_await confirm_commits(std::nullopt)) continue;
+    if (!co_await confirm_commits()) continue;
     // No cold start can now recover a map older than `map`. A newer one may have fewer witnesses.
     std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
       if (state.get_map() == map) draft.edit_cluster_record().min_witness_count = witness_count;
