@@ -65,6 +65,7 @@ Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
 }
 
 Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest request) {
+  co_await context.prefetch_object(request.view.pg, request.key);
   const ReplicaState& state = context.store.get_replica(request.view.pg);
   LookupReply reply{state.claims, state.purge_floor};
   const Future<Result<StoredObject>> read;

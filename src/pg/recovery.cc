@@ -6,6 +6,12 @@
 #include "runtime/backoff.h"
 
 namespace reckon {
+namespace {
+
+// Bounds the time for which one page holds the loops of both nodes.
+constexpr size_t kMaxPageScale = 4;
+
+}  // namespace
 
 Recovery::Recovery(ActivationContext& context)
     : context_(context),
@@ -88,13 +94,26 @@ Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
   const RecoveryThrottle::Permit permit(node_.recovery_throttle, plan.copy_count);
   co_await permit.wait_for_grant();
   if (plan.is_urgent || !node_.recovery_throttle.has_client_traffic()) {
-    co_return co_await copy_page(plan.gap, node_.options.idle_copy_page_bytes);
+    co_return co_await copy_idle_page(plan.gap);
   }
   // The permit stays unused for as long as the page took, so slower nodes get less recovery load.
   const MonotonicTime start_time = node_.scheduler.get_time();
-  Result<void> result = co_await copy_page(plan.gap, node_.options.busy_copy_page_bytes);
-  if (result) co_await sleep_for(node_.scheduler, node_.scheduler.get_time() - start_time);
-  co_return result;
+  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan.gap, node_.options.busy_copy_page_bytes));
+  co_await node_.sync_store();
+  co_await sleep_for(node_.scheduler, node_.scheduler.get_time() - start_time);
+  co_return {};
+}
+
+// While few pgs are copying, each uses the spare permits for larger pages, and to fetch one page
+// while another is being written.
+Task<Result<void>> Recovery::copy_idle_page(SequenceRange gap) {
+  const size_t permit_count = node_.recovery_throttle.count_permits_per_grant();
+  const size_t scale = std::clamp<size_t>(permit_count / 2, 1, kMaxPageScale);
+  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(gap, scale * node_.options.idle_copy_page_bytes));
+  std::optional<Future<>> sync = node_.sync_store();
+  if (permit_count > 1) sync.swap(pending_sync_);
+  if (sync) co_await *sync;
+  co_return {};
 }
 
 Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
@@ -146,7 +165,6 @@ Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
     node_.store.insert_placeholder(pg, std::move(corrupt.key), std::move(corrupt.info));
   }
   node_.store.add_claim(pg, {page.after, through});
-  co_await node_.sync_store();
 }
 
 Task<void> Recovery::report_claims() {

@@ -33,6 +33,7 @@ class Recovery {
 
   Task<void> run_recovery();
   Task<Result<void>> copy_throttled_page(CopyPlan plan);
+  Task<Result<void>> copy_idle_page(SequenceRange gap);
   Task<Result<void>> copy_page(SequenceRange gap, uint32_t max_bytes);
   Task<void> fetch_intact_copies(CopyReply& page);
   Task<void> store_page(CopyReply& page, Sequence through);
@@ -42,6 +43,8 @@ class Recovery {
   ActivationContext& context_;
   PgContext& node_;
   MonotonicTime next_purge_report_time_;
+  // Of the last page, if that was left to be written while the next one is fetched.
+  std::optional<Future<>> pending_sync_;
   TaskScope tasks_;
 };
 

@@ -34,6 +34,9 @@ class RecoveryThrottle {
   // Returns whether the node has recently served a client.
   bool has_client_traffic();
 
+  // Returns how many permits there are for each granted one. Requires that one is granted.
+  size_t count_permits_per_grant() const { return options_.recovery_concurrency / granted_count_; }
+
  private:
   bool can_grant_permit();
   void schedule_grants();

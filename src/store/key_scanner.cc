@@ -7,6 +7,10 @@ namespace {
 
 // Sorts after every stored key.
 constexpr std::string_view kEndKey = "\xff";
+// Requested scans run for this long at a time, to keep up with deletions on a saturated loop, and
+// then pause for kPauseRatio times as long.
+constexpr Duration kMaxRunDuration = 4ms;
+constexpr int kPauseRatio = 3;
 
 bool is_selected(const KeyScanRequest& request, const ObjectRow& row) {
   return (request.includes_tombstones || row.info.exists()) &&
@@ -20,7 +24,7 @@ KeyScanner::KeyScanner(Scheduler& scheduler, IndexScanner& scanner, ObjectIndex&
       scanner_(scanner),
       objects_(objects),
       empty_ranges_(objects.get_empty_ranges()),
-      range_finder_(scheduler, [this] { return find_empty_range(); }) {}
+      range_finder_(scheduler, [this] { return find_empty_ranges(); }) {}
 
 Task<KeyScan> KeyScanner::scan_keys(KeyScanRequest request) {
   const std::string pool_prefix(make_object_row_key(request.pool, ""));
@@ -66,17 +70,19 @@ KeyScan KeyScanner::read_keys(const KeyScanRequest& request, ScanStep step, size
   return scan;
 }
 
-Task<void> KeyScanner::find_empty_range() {
-  if (!empty_ranges_.has_scan_request()) co_return;
+Task<void> KeyScanner::find_empty_ranges() {
   const MonotonicTime start_time = scheduler_.get_time();
-  const auto [pool, start_key] = empty_ranges_.take_scan_request();
-  // A scan that ends before it finds an object requests the next one.
-  const KeyScan scan = co_await scan_keys({pool, {.start_key = start_key}, 1});
-  empty_ranges_.add_range(
-      pool, start_key,
-      scan.objects.empty() ? scan.next_key.value_or(std::string(kEndKey)) : scan.objects[0].key);
-  // Uses at most a quarter of the loop.
-  co_await sleep_for(scheduler_, 3 * (scheduler_.get_time() - start_time));
+  while (empty_ranges_.has_scan_request() && scheduler_.get_time() < start_time + kMaxRunDuration) {
+    const auto [pool, start_key] = empty_ranges_.take_scan_request();
+    // A scan that ends before it finds an object requests the next one.
+    const KeyScan scan = co_await scan_keys({pool, {.start_key = start_key}, 1});
+    empty_ranges_.add_range(
+        pool, start_key,
+        scan.objects.empty() ? scan.next_key.value_or(std::string(kEndKey)) : scan.objects[0].key);
+  }
+  // A longer run was waiting for the disk.
+  const Duration run_duration = std::min(scheduler_.get_time() - start_time, kMaxRunDuration);
+  co_await sleep_for(scheduler_, kPauseRatio * run_duration);
   start_requested_scans();
 }
 

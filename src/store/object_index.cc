@@ -251,8 +251,14 @@ bool ObjectIndex::is_corrupt(PgId pg, std::string_view key) const {
 
 std::vector<IndexedObject> ObjectIndex::list_corrupt_objects(size_t max_count) {
   std::vector<IndexedObject> objects;
-  for (const auto& [pg, key] : state_.corrupt_keys) {
-    if (objects.size() == max_count) break;
+  const auto& keys = state_.corrupt_keys;
+  for (auto position = keys.lower_bound(std::exchange(next_corrupt_key_, {}));
+       position != keys.end(); ++position) {
+    if (objects.size() == max_count) {
+      next_corrupt_key_ = *position;
+      break;
+    }
+    const auto& [pg, key] = *position;
     if (auto row = find_row(pg, key)) objects.push_back({pg, key, std::move(row->info)});
   }
   return objects;

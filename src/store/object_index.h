@@ -114,6 +114,8 @@ class ObjectIndex {
   EmptyRangeTable empty_ranges_;
   // Where the removal of dropped rows continues, so that it need not skip the erased rows.
   ReferenceRange removal_range_{};
+  // Where list_corrupt_objects() continues, so that irreparable objects do not hide the others.
+  std::pair<PgId, std::string> next_corrupt_key_;
   Callback<PgId, std::string_view> manifest_listener_;
 };
 

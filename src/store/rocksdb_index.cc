@@ -16,8 +16,8 @@ namespace reckon {
 namespace {
 
 constexpr size_t kRowCacheBytes = 192 * kMiB;
-// About eight blocks.
-constexpr size_t kPrefetchedRowCount = 512;
+// One step of a scan, and about 16 blocks.
+constexpr size_t kPrefetchedRowCount = 1024;
 
 rocksdb::Status load_into_block_cache(rocksdb::DB& database, std::string_view prefix,
                                       std::string_view key) {

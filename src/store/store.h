@@ -204,7 +204,8 @@ class Store {
   // Returns the newest current versions in `range`, tombstones included.
   virtual Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count) = 0;
 
-  // Returns up to `max_count` current versions that a read, compaction or scrub found corrupt.
+  // Returns up to `max_count` current versions that a read, compaction or scrub found corrupt. If
+  // there are more, the next call continues with those.
   virtual std::vector<IndexedObject> list_corrupt_objects(size_t max_count) = 0;
 
   // `listener` receives the key when a later version replaces a Manifest. It runs inside the

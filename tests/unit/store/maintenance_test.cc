@@ -177,6 +177,25 @@ TEST_F(StoreMaintenanceTest, CompactionReportsCorruptRecordsAndMovesThoseAfterTh
   for (const size_t index : {0, 4, 8, 12}) EXPECT_TRUE(has_object(objects[index]));
 }
 
+TEST_F(StoreMaintenanceTest, PlaceholdersAreListedForRepairInTurnUntilTheyAreReplaced) {
+  std::vector<StoredObject> objects;
+  for (Sequence sequence = 1; sequence <= 3; ++sequence) {
+    objects.push_back(make_test_object(std::to_string(sequence), sequence, 100));
+    get_store().insert_placeholder(kTestPg, objects.back().key, objects.back().info);
+  }
+  force_checkpoint();
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_error_code(read_object(kTestPg, objects[0].key), ErrorCode::Corrupt));
+  for (const size_t index : {0, 2, 0}) {
+    EXPECT_EQ(get_store().list_corrupt_objects(2).at(0).key, objects[index].key);
+  }
+
+  get_store().insert_copy(kTestPg, objects[0]);
+  get_store().insert_copy(kTestPg, make_test_object("3", 4, 100));
+  EXPECT_TRUE(has_object(objects[0]));
+  EXPECT_EQ(get_store().list_placeholders(kTestPg), (RangeSet{{{1, 2}}}));
+}
+
 TEST_F(StoreMaintenanceTest, RangeReadsVerifyOnlyTheirBlocks) {
   const StoredObject object = put_object("large", kMiB);
   sync_changes();
