@@ -8,3 +8,6 @@ target_link_libraries(client_library_benchmark PRIVATE reckon_sdk benchmark::ben
 
 add_executable(operation_benchmark operation_benchmark.cc)
 target_link_libraries(operation_benchmark PRIVATE reckon_bench reckon_sdk)
+
+add_executable(interference_benchmark interference_benchmark.cc)
+target_link_libraries(interference_benchmark PRIVATE reckon_bench reckon_sdk)

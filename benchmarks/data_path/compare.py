@@ -1,22 +1,38 @@
-"""Runs the same loads on each system in turn, on a new cluster for each run. Prints CSV."""
+"""Runs the same loads on each system in turn, on a new cluster for each run. Prints CSV.
+
+A virtual disk's speed changes with time and with its history, so fio measures it directly after
+each load that it bounds, and `disk_fraction` is the load's share of that rate. The last table has
+the medians over the runs.
+"""
 
 import argparse
+import os
 import shlex
+from collections import defaultdict
 from pathlib import Path
+from statistics import median
+from tempfile import TemporaryDirectory
 
-from benchmarks.data_path.measurement import MIB, CsvPrinter, Load, measure_load
+from benchmarks.data_path.limits import FIO_OPTIONS, measure_disk
+from benchmarks.data_path.measurement import MIB, CsvPrinter, Load, Row, measure_load
 from benchmarks.data_path.systems import Ceph, Reckon, System
 
 COMMON_LOADS = {
     "put-depth-1": Load("put", 1),
     "get-depth-1": Load("get", 1, object_count=300),
     "get-cached": Load("get", object_count=6000),
-    "get-uncached": Load("get", object_count=300_000, is_cached=False),
+    "get-uncached": Load("get", object_count=150_000, is_cached=False),
     # The warm-up outlasts `store.page_cache_budget`, so that the rate is the sustained one.
     "put": Load("put", warm_up_s=3, duration_s=4),
-    "get-1m-cached": Load("get", 96, MIB, 600),
+    "get-1m-cached": Load("get", 96, MIB, 600, warm_up_s=3),
     "get-1m-uncached": Load("get", 96, MIB, 2000, is_cached=False),
-    "put-1m": Load("put", 96, MIB, duration_s=2),
+    "put-1m": Load("put", 96, MIB),
+}
+# The fio load that bounds a load, and the operations that one of its requests corresponds to.
+DISK_LIMITS = {
+    "get-uncached": ("read-4k", 1),
+    "get-1m-uncached": ("read-1m", 1),
+    "put-1m": ("durable-append-8m", 8 / 3),
 }
 
 
@@ -37,6 +53,7 @@ RECKON_LOADS = {
     **{f"unbatched-{count}": make_unbatched_load(count) for count in (500, 2000)},
     **{f"video-{rate}k": make_video_load(1000 * rate) for rate in range(200, 1201, 100)},
 }
+LOADS = COMMON_LOADS | RECKON_LOADS
 
 
 def create_system(description: str, node_count: int, osd_size_mib: int) -> System:
@@ -48,24 +65,54 @@ def create_system(description: str, node_count: int, osd_size_mib: int) -> Syste
     return Reckon("--nodes", node_count, *start_arguments, program=Path(program))
 
 
+def measure_disk_limit(load_name: str, fio_directory: Path) -> float:
+    """Returns the operations per second that the disk allows now."""
+    fio_name, operations_per_request = DISK_LIMITS[load_name]
+    with TemporaryDirectory() as new_directory:
+        # An append needs new files. Reads reuse theirs.
+        directory = Path(new_directory) if "append" in fio_name else fio_directory
+        return operations_per_request * measure_disk(directory, FIO_OPTIONS[fio_name])["ops_per_s"]
+
+
+def measure_with_limit(system: System, load_name: str, fio_directory: Path) -> Row:
+    row = measure_load(system, LOADS[load_name])
+    limit = measure_disk_limit(load_name, fio_directory) if load_name in DISK_LIMITS else 0
+    fraction = row["ops_per_s"] / limit if limit else 0
+    return row | {"disk_limit_ops_per_s": limit, "disk_fraction": fraction}
+
+
+def summarize_runs(rows: list[Row]) -> Row:
+    rates = [row["ops_per_s"] for row in rows]
+    medians = {name: median(row[name] for row in rows) for name in rows[0]}
+    return {"min_ops_per_s": min(rates), "max_ops_per_s": max(rates)} | medians
+
+
 def main() -> None:
-    loads = COMMON_LOADS | RECKON_LOADS
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--systems", nargs="+", default=["ceph", "reckon"],
                         help="ceph, reckon or 'NAME=PROGRAM [options of `cluster start`]'")
-    parser.add_argument("--loads", nargs="+", choices=loads, default=list(COMMON_LOADS))
+    parser.add_argument("--loads", nargs="+", choices=LOADS, default=list(COMMON_LOADS))
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--nodes", type=int, default=6, help="of Reckon; Ceph always has 6")
-    parser.add_argument("--osd-size-mib", type=int, default=5120)
+    parser.add_argument("--osd-size-mib", type=int, default=4608)
     arguments = parser.parse_args()
 
     printer = CsvPrinter()
-    for description in arguments.systems * arguments.runs:
-        with create_system(description, arguments.nodes, arguments.osd_size_mib) as system:
-            system.start_cluster()
-            for name in arguments.loads:
-                row = measure_load(system, loads[name])
-                printer.print_row(row, system=description.partition("=")[0], load=name)
+    runs = defaultdict(list)
+    with TemporaryDirectory() as fio_directory:
+        for description in arguments.systems * arguments.runs:
+            system_name = description.partition("=")[0]
+            # The removal of the previous cluster must not use the disk during this run.
+            os.sync()
+            with create_system(description, arguments.nodes, arguments.osd_size_mib) as system:
+                system.start_cluster()
+                for load_name in arguments.loads:
+                    row = measure_with_limit(system, load_name, Path(fio_directory))
+                    printer.print_row(row, system=system_name, load=load_name)
+                    runs[load_name, system_name].append(row)
+    if arguments.runs > 1:
+        for (load_name, system_name), rows in sorted(runs.items()):
+            printer.print_row(summarize_runs(rows), system=system_name, load=load_name)
 
 
 if __name__ == "__main__":

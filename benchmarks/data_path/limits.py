@@ -30,7 +30,7 @@ TCP_ARGUMENTS = {
 
 def measure_disk(directory: Path, options: str) -> Row:
     job = json.loads(run_command(
-        "fio", "--output-format=json", "--name=limit", f"--directory={directory}", "--size=768M",
+        "fio", "--output-format=json", "--name=limit", f"--directory={directory}", "--size=384M",
         "--numjobs=6", "--group_reporting", "--ioengine=io_uring", "--direct=1", "--time_based",
         "--runtime=2", *options.split(),
     ).stdout)["jobs"][0]

@@ -51,6 +51,11 @@ def read_cpu_us(pid: int) -> float:
     return 1e6 * (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
+def read_stolen_cpu_us() -> float:
+    """The time for which the hypervisor has delayed this machine's CPUs."""
+    return 1e6 * int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def read_disk_counters(directory: Path) -> Row:
     """Covers the whole device that holds `directory`."""
     device = directory.stat().st_dev
@@ -90,6 +95,7 @@ def run_timed_phase(system: System, load: Load, command: list[object]) -> tuple[
             return {
                 "node_cpu_us": sum(map(read_cpu_us, node_pids)),
                 "client_cpu_us": read_cpu_us(generator.pid),
+                "stolen_cpu_us": read_stolen_cpu_us(),
                 **read_disk_counters(system.directory),
             }
 

@@ -37,6 +37,8 @@ struct ClientCoreOptions {
   // AccessDenied are retried for this long.
   Duration propagation_delay = 250ms;
 
+  // A read of more data than this moves to Channel::Bulk if its connection has other requests.
+  size_t max_pipelined_read_size = kMinBulkSize;
   // A larger object is split into chunks of this size. At most kMaxInlineSize.
   size_t chunk_size = kMaxInlineSize;
   // Chunks in flight for each stream.

@@ -3,9 +3,6 @@
 namespace reckon {
 namespace {
 
-// A larger mutation would noticeably delay the small requests behind it on Channel::Data.
-constexpr size_t kMaxDataChannelSize = 128 * kKiB;
-
 ReplicaSet select_primary(const RoutingMap& map, PgId pg) {
   ReplicaSet members = map.get_replica_set(pg);
   members.resize(std::min<size_t>(members.size(), 1));
@@ -28,26 +25,33 @@ uint64_t avoid_long_queue(ClientSession& session, PgId pg, uint64_t selector) {
   return is_long ? selector + 1 : selector;
 }
 
+// The size of an object is unknown until the reply. So that large replies do not accumulate on
+// Channel::Data, a pipelined read asks the node to omit large data, and is repeated on
+// Channel::Bulk.
 class ReadOperation final : public Operation {
  public:
-  ReadOperation(ClientSession& session, PgId pg, uint64_t key_hash, ReadRequest request,
+  ReadOperation(RequestRouter& router, PgId pg, uint64_t member_selector, ReadRequest request,
                 CallOptions options, Callback<Result<ReadResult>> on_done)
-      : Operation(session, Kind::Read, pg, options),
+      : Operation(router.get_session(), Kind::Read, pg, options),
+        router_(router),
         request_(std::move(request)),
+        member_selector_(member_selector),
         on_done_(std::move(on_done)) {
-    ClientContext& context = session.context;
-    // The chunks of an object share `key_hash`. Each has its own preferred member, so that a stream
-    // uses every member and each chunk is cached once.
-    if (options.channel == Channel::Bulk) key_hash = hash_object_name(request_.key);
-    const bool is_hot = context.hot_keys.record_read(key_hash);
-    member_selector_ =
-        avoid_long_queue(session, pg, is_hot ? context.scheduler.generate_random() : key_hash);
+    ClientContext& context = router.get_context();
     context.slow_node_budget.record_read(get_start_time());
     context.silent_node_budget.record_read(get_start_time());
     request_.pool = pg.pool;
   }
 
-  void report_success(ReadResult result) { std::exchange(on_done_, nullptr)(std::move(result)); }
+  void report_success(ReadResult result) {
+    const bool is_data_omitted = was_pipelined_ && result.data.empty() &&
+                                 request_.range.length > 0 &&
+                                 result.info.size_bytes > request_.range.offset;
+    if (!is_data_omitted) return std::exchange(on_done_, nullptr)(std::move(result));
+    router_.start_operation(
+        *new ReadOperation(router_, get_pg(), member_selector_, std::move(request_),
+                           {get_remaining_time(), Channel::Bulk}, std::move(on_done_)));
+  }
 
  private:
   ReplicaSet get_targets(const RoutingMap& map) const override {
@@ -56,6 +60,9 @@ class ReadOperation final : public Operation {
   }
 
   void send_request(const Address& address, MonotonicTime /*time*/) override {
+    was_pipelined_ |= is_pipelined();
+    request_.range.length_limit =
+        is_pipelined() ? get_session().context.options.max_pipelined_read_size : kMaxInlineSize;
     send_message(this, address, request_);
   }
 
@@ -63,8 +70,10 @@ class ReadOperation final : public Operation {
     std::exchange(on_done_, nullptr)(tl::unexpected(std::move(error)));
   }
 
+  RequestRouter& router_;
   ReadRequest request_;
   uint64_t member_selector_;
+  bool was_pipelined_ = false;
   Callback<Result<ReadResult>> on_done_;
 };
 
@@ -142,7 +151,15 @@ void RequestRouter::read_key(std::string_view pool, ReadRequest request, CallOpt
                            });
   }
   const uint64_t key_hash = get_key_hash(request.key);
-  start_operation(*new ReadOperation(session_, get_pg(*pool_info, key_hash), key_hash,
+  // The chunks of an object share `key_hash`. Each has its own preferred member, so that a stream
+  // uses every member and each chunk is cached once.
+  uint64_t member_selector =
+      get_key_space(request.key) == KeySpace::Chunk ? hash_object_name(request.key) : key_hash;
+  if (get_context().hot_keys.record_read(member_selector)) {
+    member_selector = get_context().scheduler.generate_random();
+  }
+  const PgId pg = get_pg(*pool_info, key_hash);
+  start_operation(*new ReadOperation(*this, pg, avoid_long_queue(session_, pg, member_selector),
                                      std::move(request), options, std::move(on_done)));
 }
 
@@ -156,9 +173,8 @@ void RequestRouter::mutate_key(std::string_view pool, Mutation mutation, Duratio
                            });
   }
   const PgId pg = get_pg(*pool_info, get_key_hash(mutation.object.key));
-  const bool is_bulk = mutation.object.data.size() > kMaxDataChannelSize;
-  start_operation(*new MutateOperation(session_, pg, std::move(mutation),
-                                       {timeout, is_bulk ? Channel::Bulk : Channel::Data},
+  const Channel channel = choose_channel(mutation.object.data.size());
+  start_operation(*new MutateOperation(session_, pg, std::move(mutation), {timeout, channel},
                                        std::move(on_done)));
 }
 

@@ -26,6 +26,9 @@ class RequestRouter {
   Future<Result<MutationResult>> mutate_key(std::string_view pool, Mutation mutation,
                                             Duration timeout);
 
+  // Starts a new `operation`, which owns itself, and tells it of each map change.
+  void start_operation(Operation& operation);
+
   // Runs `task`, starting after this call, and passes its result to `on_done`.
   template <typename T>
   void run_task(Task<T> task, std::type_identity_t<Callback<T>> on_done) {
@@ -47,8 +50,6 @@ class RequestRouter {
   template <typename T, typename Function>
   void retry_with_pool(std::string_view pool, Duration timeout, Callback<Result<T>> on_done,
                        Function retry);
-
-  void start_operation(Operation& operation);
 
   ClientSession session_;
   boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;

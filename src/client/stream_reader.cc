@@ -1,6 +1,9 @@
 #include "client/stream_reader.h"
 
+#include <deque>
+
 #include "client/object_requests.h"
+#include "common/assertion.h"
 #include "common/event_counter.h"
 #include "common/huge_pages.h"
 
@@ -10,22 +13,74 @@ namespace {
 // An object that is replaced faster than it can be read would otherwise be retried forever.
 constexpr int kMaxRestartCount = 3;
 
-Task<Result<Object>> read_to_end(Result<StreamReader> reader) {
+// Collects pieces into one new buffer. Its page faults take longer than receiving the pieces, so
+// background threads copy them.
+class PieceAssembler {
+ public:
+  PieceAssembler(Scheduler& scheduler, size_t size)
+      : scheduler_(scheduler), buffer_(std::make_shared_for_overwrite<char[]>(size)), size_(size) {
+    request_huge_pages({buffer_.get(), size});
+  }
+
+  bool is_complete() const { return added_size_ == size_; }
+
+  Task<void> add_piece(Bytes piece) {
+    added_size_ += piece.size();
+    RECKON_ASSERT(added_size_ <= size_);
+    group_.push_back(std::move(piece));
+    if (added_size_ - group_offset_ < kGroupSize || is_complete()) co_return;
+    scheduler_.run_in_background(take_group_copier(), copies_.emplace_back().get_callback());
+    co_await wait_for_copies(kMaxCopyCount);
+  }
+
+  Task<Bytes> finish_buffer() {
+    take_group_copier()();
+    co_await wait_for_copies(0);
+    co_return Bytes(buffer_, {buffer_.get(), size_});
+  }
+
+ private:
+  // Larger than a huge page, so that threads rarely fault on the same one.
+  static constexpr size_t kGroupSize = 4 * kMiB;
+  static constexpr size_t kMaxCopyCount = 4;
+
+  // Returns a function that copies the current group, and starts the next group.
+  Callback<> take_group_copier() {
+    return [buffer = buffer_, offset = std::exchange(group_offset_, added_size_),
+            group = std::exchange(group_, {})]() mutable {
+      for (const Bytes& piece : group) offset += piece.view().copy(&buffer[offset], piece.size());
+    };
+  }
+
+  Task<void> wait_for_copies(size_t max_running_count) {
+    for (; copies_.size() > max_running_count; copies_.pop_front()) co_await copies_.front();
+  }
+
+  Scheduler& scheduler_;
+  std::shared_ptr<char[]> buffer_;
+  size_t size_;
+  size_t added_size_ = 0;
+  // The pieces from `group_offset_` on.
+  std::vector<Bytes> group_;
+  size_t group_offset_ = 0;
+  std::deque<Future<>> copies_;
+};
+
+Task<Result<Object>> read_to_end(Scheduler& scheduler, Result<StreamReader> reader) {
   RECKON_CO_RETURN_IF_ERROR(reader);
   if (reader->get_range_size() > kMaxPutSize) {
     co_return make_error(ErrorCode::InvalidArgument,
                          "the range has {} bytes; use open_reader for more than {} GiB",
                          reader->get_range_size(), kMaxPutSize / kGiB);
   }
-  std::string data;
-  data.reserve(reader->get_range_size());
-  request_huge_pages({data.data(), data.capacity()});
-  while (data.size() < reader->get_range_size()) {
-    const Result<Bytes> piece = co_await reader->read();
+  PieceAssembler assembler(scheduler, reader->get_range_size());
+  while (!assembler.is_complete()) {
+    Result<Bytes> piece = co_await reader->read();
     RECKON_CO_RETURN_IF_ERROR(piece);
-    data += piece->view();
+    co_await assembler.add_piece(std::move(*piece));
   }
-  co_return Object{reader->get_stat(), Bytes::from_string(std::move(data))};
+  Bytes data = co_await assembler.finish_buffer();
+  co_return Object{reader->get_stat(), std::move(data)};
 }
 
 }  // namespace
@@ -51,6 +106,10 @@ Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path
   reader.stat_ = std::move(object->stat);
   reader.range_size_ = std::min(options.length.value_or(size_bytes), size_bytes - offset);
   if (!is_large) {
+    if (object->data.size() != reader.range_size_) {
+      return make_error(ErrorCode::Corrupt, "the reply has {} bytes of data; expected {}",
+                        object->data.size(), reader.range_size_);
+    }
     reader.inline_data_ = std::move(object->data);
     return reader;
   }
@@ -76,7 +135,8 @@ void StreamReader::request_chunks() {
     ReadRequest request{.key = keys.make_chunk_key(extent.id, extent_offset_ / extent.chunk_size),
                         .range = {chunk_offset, length}};
     chunks_in_flight_.push_back(
-        {router_->read_key(path_.pool, std::move(request), {timeout_, Channel::Bulk}), length});
+        {router_->read_key(path_.pool, std::move(request), {timeout_, choose_channel(length)}),
+         length});
     extent_offset_ += length;
     unrequested_size_ -= length;
   }
@@ -112,12 +172,13 @@ Task<Error> StreamReader::diagnose_missing_chunk() {
 
 Task<Result<Object>> get_large_object(RequestRouter& router, ObjectPath path, GetOptions options,
                                       ReadResult head) {
+  Scheduler& scheduler = router.get_context().scheduler;
   Result<Object> object =
-      co_await read_to_end(StreamReader::create(router, path, options, std::move(head)));
+      co_await read_to_end(scheduler, StreamReader::create(router, path, options, std::move(head)));
   for (int restart_count = 0;
        restart_count < kMaxRestartCount && has_error_code(object, ErrorCode::ObjectChanged);
        ++restart_count) {
-    object = co_await read_to_end(co_await StreamReader::open(router, path, options));
+    object = co_await read_to_end(scheduler, co_await StreamReader::open(router, path, options));
   }
   co_return object;
 }

@@ -59,6 +59,9 @@ void write_value(Output& output, const T& value) {
     } while (remainder != 0);
   } else if constexpr (ByteString<T>) {
     write_value(output, value.size());
+    if constexpr (requires { output.share_bytes(value); }) {
+      if (output.share_bytes(value)) return;
+    }
     output.append(value.data(), value.size());
   } else if constexpr (kIsInstance<T, std::chrono::duration>) {
     write_value(output, value.count());

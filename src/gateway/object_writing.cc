@@ -137,7 +137,7 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
   }
   S3Result<PayloadReader> payload =
       PayloadReader::open({*object->content, range->resolve(size_bytes).length, {}, {}},
-                          kObjectLimit, request.services.shared.memory);
+                          kObjectLimit, request.services.shared.memory, request.services.loop);
   RECKON_CO_RETURN_IF_ERROR(payload);
   co_return CopySource{*path, std::move(*object), std::move(*payload)};
 }

@@ -3,6 +3,12 @@
 #include "gateway/signature_v4.h"
 
 namespace reckon::gateway {
+namespace {
+
+// MD5 takes about 100 us for this much, which is more than a handoff to another thread.
+constexpr size_t kMinBackgroundSize = 64 * kKiB;
+
+}  // namespace
 
 bool is_checksum_header(std::string_view name) {
   return name.starts_with(kChecksumPrefix) && Hasher::create(name.substr(kChecksumPrefix.size()));
@@ -48,10 +54,22 @@ S3Result<void> PayloadChecksums::select_checksum(const FieldList& headers) {
   return {};
 }
 
-void PayloadChecksums::add_data(std::string_view data) {
+Task<void> PayloadChecksums::add_data(Scheduler& scheduler, Bytes data) {
+  co_await wait_for_hashers();
   for (const Check* check : {&md5_, &content_sha256_, &checksum_}) {
-    if (check->hasher) check->hasher->add_data(data);
+    if (!check->hasher) continue;
+    if (data.size() < kMinBackgroundSize) {
+      check->hasher->add_data(data.view());
+    } else {
+      scheduler.run_in_background([hasher = check->hasher, data] { hasher->add_data(data.view()); },
+                                  running_hashers_.emplace_back().get_callback());
+    }
   }
+}
+
+Task<void> PayloadChecksums::wait_for_hashers() {
+  for (const Future<>& finished : running_hashers_) co_await finished;
+  running_hashers_.clear();
 }
 
 S3Result<PayloadDigests> PayloadChecksums::verify_digests(const FieldList& trailers) {

@@ -3,6 +3,7 @@
 #include "gateway/digest.h"
 #include "gateway/s3_error.h"
 #include "http/http_message.h"
+#include "runtime/task.h"
 
 namespace reckon::gateway {
 
@@ -24,13 +25,16 @@ class PayloadChecksums {
   // Fails if the headers are malformed.
   static S3Result<PayloadChecksums> create(const FieldList& headers);
 
-  void add_data(std::string_view data);
+  // Large `data` is hashed on background threads, one for each checksum, and this returns before
+  // they finish. Call wait_for_hashers() before verify_digests().
+  Task<void> add_data(Scheduler& scheduler, Bytes data);
+  Task<void> wait_for_hashers();
   S3Result<PayloadDigests> verify_digests(const FieldList& trailers);
 
  private:
   struct Check {
     // Null if the request has no such checksum.
-    std::unique_ptr<Hasher> hasher;
+    std::shared_ptr<Hasher> hasher;
     std::optional<std::string> expected_digest;
   };
 
@@ -40,6 +44,7 @@ class PayloadChecksums {
   Check content_sha256_;
   Check checksum_;
   std::string checksum_name_;
+  std::vector<Future<>> running_hashers_;
 };
 
 }  // namespace reckon::gateway

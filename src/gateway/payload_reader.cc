@@ -3,10 +3,10 @@
 namespace reckon::gateway {
 
 S3Result<PayloadReader> PayloadReader::open(const Input& input, PayloadLimit limit,
-                                            MemoryBudget& memory) {
+                                            MemoryBudget& memory, Scheduler& scheduler) {
   S3Result<PayloadChecksums> checksums = PayloadChecksums::create(input.headers);
   RECKON_RETURN_IF_ERROR(checksums);
-  PayloadReader reader(input, limit, memory, std::move(*checksums));
+  PayloadReader reader(input, limit, memory, scheduler, std::move(*checksums));
   RECKON_RETURN_IF_ERROR(reader.select_decoder(input));
   RECKON_RETURN_IF_ERROR(reader.check_size_limit(reader.declared_size_.value_or(0)));
   return reader;
@@ -51,8 +51,11 @@ Task<HttpResult<Bytes>> PayloadReader::read_piece() {
     RECKON_CO_RETURN_IF_ERROR(input);
     if (input->empty()) break;
     HttpResult<Bytes> piece = decode_piece(std::move(*input));
-    if (!piece || !piece->empty()) co_return piece;
+    RECKON_CO_RETURN_IF_ERROR(piece);
+    co_await checksums_.add_data(*scheduler_, *piece);
+    if (!piece->empty()) co_return piece;
   }
+  co_await checksums_.wait_for_hashers();
   RECKON_CO_RETURN_IF_ERROR(verify_payload());
   co_return Bytes();
 }
@@ -75,7 +78,6 @@ HttpResult<Bytes> PayloadReader::decode_piece(Bytes piece) {
   }
   decoded_size_ += piece.size();
   RECKON_RETURN_IF_ERROR(check_size_limit(decoded_size_));
-  checksums_.add_data(piece.view());
   return piece;
 }
 

@@ -25,7 +25,8 @@ class PayloadReader final : public ByteSource {
     const std::optional<SignatureVerifier>& verifier;
   };
 
-  static S3Result<PayloadReader> open(const Input& input, PayloadLimit limit, MemoryBudget& memory);
+  static S3Result<PayloadReader> open(const Input& input, PayloadLimit limit, MemoryBudget& memory,
+                                      Scheduler& scheduler);
 
   Task<HttpResult<Bytes>> read_piece() override;
   Task<S3Result<std::string>> read_to_end();
@@ -33,9 +34,10 @@ class PayloadReader final : public ByteSource {
   const PayloadDigests& get_digests() const { return digests_; }
 
  private:
-  PayloadReader(const Input& input, PayloadLimit limit, MemoryBudget& memory,
+  PayloadReader(const Input& input, PayloadLimit limit, MemoryBudget& memory, Scheduler& scheduler,
                 PayloadChecksums checksums)
-      : source_(&input.source),
+      : scheduler_(&scheduler),
+        source_(&input.source),
         limit_(limit),
         reservation_(memory),
         checksums_(std::move(checksums)),
@@ -46,6 +48,7 @@ class PayloadReader final : public ByteSource {
   HttpResult<Bytes> decode_piece(Bytes piece);
   S3Result<void> verify_payload();
 
+  Scheduler* scheduler_;
   ByteSource* source_;
   PayloadLimit limit_;
   // Covers the pieces that the caller still holds.

@@ -18,6 +18,7 @@ struct Connection : boost::intrusive::list_base_hook<> {
 
   bool is_inbound() const { return stream.get_session().is_server(); }
   bool is_control() const { return stream.get_session().get_channel() == Channel::Control; }
+  bool is_bulk() const { return stream.get_session().get_channel() == Channel::Bulk; }
 
   enum class State : uint8_t { Opening, Established, Closed };
 
@@ -26,6 +27,7 @@ struct Connection : boost::intrusive::list_base_hook<> {
   State state = State::Opening;
 
   bool is_flush_scheduled = false;
+  bool is_bulk_step_scheduled = false;
   FrameStream stream;
   Address peer_address;
   // Set while an outbound connection has no socket.

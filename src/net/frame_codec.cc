@@ -5,15 +5,27 @@
 namespace reckon::net {
 namespace {
 
-// Copies the encoding of `frame`, from `offset` on, into `output`. Returns the count of bytes.
+// Returns the contiguous bytes at `offset` in the body of `frame`.
+std::string_view get_body_part(const Frame& frame, size_t offset) {
+  std::string_view part = frame.body.view();
+  for (const Bytes& next_part : frame.continuation) {
+    if (offset < part.size()) break;
+    offset -= std::exchange(part, next_part.view()).size();
+  }
+  return part.substr(offset);
+}
+
+// Copies the encoding of `frame`, from `offset` to at most the end of a body part, into `output`.
+// Returns the count of bytes.
 size_t copy_encoding(const Frame& frame, size_t offset, std::span<char> output) {
   const FrameHeader header{kWireVersion, frame.kind, frame.type.value,
-                           static_cast<uint32_t>(frame.body.size()), frame.call_id};
+                           static_cast<uint32_t>(frame.get_body_size()), frame.call_id};
   const size_t header_offset = std::min(offset, sizeof header);
   const size_t header_size = std::string_view(reinterpret_cast<const char*>(&header), sizeof header)
                                  .copy(output.data(), output.size(), header_offset);
   output = output.subspan(header_size);
-  return header_size + frame.body.view().copy(output.data(), output.size(), offset - header_offset);
+  return header_size +
+         get_body_part(frame, offset - header_offset).copy(output.data(), output.size());
 }
 
 // Moves bytes from `input` to `buffer` at `offset`. Returns whether `buffer` is then full.
@@ -45,20 +57,37 @@ Result<void> check_body_size(size_t body_size) {
 }
 
 void FrameEncoder::push(Frame frame) {
-  queued_size_ += sizeof(FrameHeader) + frame.body.size();
+  queued_size_ += sizeof(FrameHeader) + frame.get_body_size();
   frames_.push_back(std::move(frame));
 }
 
-size_t FrameEncoder::read(std::span<char> output) {
-  const size_t total_size = std::min(output.size(), queued_size_);
+void FrameEncoder::push_all(FrameEncoder other) {
+  for (Frame& frame : other.frames_) push(std::move(frame));
+}
+
+size_t FrameEncoder::get_front_size() const {
+  if (frames_.empty()) return 0;
+  return sizeof(FrameHeader) + frames_[front_index_].get_body_size() - front_offset_;
+}
+
+std::string_view FrameEncoder::read(std::span<char> buffer) {
+  const size_t total_size = std::min(buffer.size(), queued_size_);
   queued_size_ -= total_size;
-  for (output = output.first(total_size); !output.empty();) {
+  if (front_offset_ >= sizeof(FrameHeader)) {
+    const auto part = get_body_part(frames_[front_index_], front_offset_ - sizeof(FrameHeader));
+    // Some of the frame stays queued, which keeps the result valid.
+    if (part.size() > total_size) {
+      front_offset_ += total_size;
+      return part.substr(0, total_size);
+    }
+  }
+  for (std::span output = buffer.first(total_size); !output.empty();) {
     Frame& frame = frames_[front_index_];
     const size_t size = copy_encoding(frame, front_offset_, output);
     output = output.subspan(size);
     front_offset_ += size;
-    if (front_offset_ == sizeof(FrameHeader) + frame.body.size()) {
-      frame.body = {};
+    if (get_front_size() == 0) {
+      frame = {};
       front_offset_ = 0;
       ++front_index_;
     }
@@ -68,7 +97,12 @@ size_t FrameEncoder::read(std::span<char> output) {
                           std::move_iterator(frames_.end()));
     front_index_ = 0;
   }
-  return total_size;
+  return {buffer.data(), total_size};
+}
+
+std::span<char> FrameDecoder::get_missing_body() const {
+  if (!body_) return {};
+  return std::span(body_.get(), header_.body_size.value()).subspan(body_offset_);
 }
 
 Result<std::optional<Frame>> FrameDecoder::decode_next(std::string_view& input) {

@@ -29,11 +29,16 @@ Result<void> check_body_size(size_t body_size);
 class FrameEncoder {
  public:
   void push(Frame frame);
+  // Nothing may have been read from `other`.
+  void push_all(FrameEncoder other);
 
-  // Moves as many queued bytes as fit into `output`, and returns their count.
-  size_t read(std::span<char> output);
+  // Removes and returns as many queued bytes as fit into `buffer`. They are copied there unless
+  // they are contiguous in a frame. The result is valid until the next call.
+  std::string_view read(std::span<char> buffer);
 
   size_t get_queued_size() const { return queued_size_; }
+  // Returns the count of unread bytes in the first frame.
+  size_t get_front_size() const;
 
  private:
   std::vector<Frame> frames_;
@@ -50,6 +55,13 @@ class FrameDecoder {
   // Consumes `input` to the end of the next frame and returns that frame, or consumes all of it and
   // returns nullopt. After an error the decoder must not be used.
   Result<std::optional<Frame>> decode_next(std::string_view& input);
+
+  // Returns the part of the current body that has not arrived. The caller may write the next `size`
+  // bytes of input there and call advance_body(), which saves a copy.
+  std::span<char> get_missing_body() const;
+  void advance_body(size_t size) { body_offset_ += size; }
+  // Whether advance_body() has completed a frame, which decode_next() returns without any input.
+  bool has_complete_frame() const { return body_ && get_missing_body().empty(); }
 
  private:
   FrameHeader header_{};

@@ -5,6 +5,7 @@
 #include "common/file_descriptor.h"
 #include "net/frame_codec.h"
 #include "net/tls_session.h"
+#include "runtime/callback.h"
 
 namespace reckon::net {
 
@@ -22,7 +23,8 @@ class FrameStream {
   // The client end, which always reads, so that two streams never wait for each other.
   FrameStream(StreamCounters& counters, const AccessKey& key, Channel channel)
       : counters_(counters), session_(key, channel) {}
-  // The server end, which delivers no frame while its queue exceeds `backpressure_threshold_bytes`.
+  // The server end, which delivers no frame while its queue exceeds `backpressure_threshold_bytes`,
+  // or while a client has several reads in progress on Channel::Bulk.
   FrameStream(StreamCounters& counters, const KeyLookup& key_lookup,
               size_t backpressure_threshold_bytes)
       : counters_(counters),
@@ -41,18 +43,40 @@ class FrameStream {
   // `deliver` may enqueue to, flush or close any stream, but must not receive.
   Result<void> receive(absl::FunctionRef<bool(Frame&&)> deliver);
 
+  // Returns whether a large frame can be sent or received now while other bulk work waits for the
+  // loop. A frame that is alone is faster without the handoff.
+  bool should_transfer(bool are_other_streams_waiting) const;
+  // A transfer sends queued frames and receives the rest of the current frame, up to a few MiB, on
+  // another thread. Returns the function to run there. Until end_transfer(), which must follow that
+  // function, only enqueue(), close() and the accessors below may be called. close() cancels the
+  // transfer, and waits for the function if it is running.
+  Callback<> begin_transfer();
+  Result<void> end_transfer();
+
   // Returns the epoll events after which receive() or flush() can make progress.
   uint32_t get_awaited_events() const;
   bool can_receive(uint32_t ready_events) const;
 
   const FileDescriptor& get_socket() const { return socket_; }
   const TlsSession& get_session() const { return session_; }
-  size_t get_queued_size() const { return encoder_.get_queued_size(); }
+  size_t get_queued_size() const { return encoder_.get_queued_size() + transfer_queued_size_; }
+  bool is_transferring() const { return transfer_ != nullptr; }
 
  private:
-  bool is_congested() const { return get_queued_size() > backpressure_threshold_bytes_; }
-  Result<std::string_view> read_plaintext();
-  Result<void> write_ciphertext(std::string_view ciphertext);
+  struct Transfer;
+
+  bool is_congested() const;
+  bool may_have_large_reply(const Frame& frame) const;
+  bool has_undelivered_input() const {
+    return !undelivered_plaintext_.empty() || decoder_.has_complete_frame();
+  }
+
+  // These also run in a transfer, so they use neither `counters_` nor `encoder_`.
+  Result<void> run_transfer(Transfer& transfer);
+  Result<void> write_frames(FrameEncoder& encoder, StreamCounters& counters);
+  Result<void> write_ciphertext(std::string_view ciphertext, StreamCounters& counters);
+  // Adds input to the body of the current frame, and returns the input after that body.
+  Result<std::string_view> read_plaintext(StreamCounters& counters);
 
   StreamCounters& counters_;
   size_t backpressure_threshold_bytes_ = SIZE_MAX;
@@ -62,6 +86,12 @@ class FrameStream {
   FrameDecoder decoder_;
   std::string unsent_ciphertext_;
   Bytes undelivered_plaintext_;
+  size_t last_read_size_ = 0;
+  // The delivered requests for which may_have_large_reply(), until their replies are queued.
+  std::vector<uint64_t> unanswered_call_ids_;
+  std::shared_ptr<Transfer> transfer_;
+  // The size of the queue that `transfer_` took from `encoder_`.
+  size_t transfer_queued_size_ = 0;
 };
 
 }  // namespace reckon::net

@@ -10,6 +10,8 @@ namespace {
 
 // Bounds how long handshakes delay established connections in each loop iteration.
 constexpr Duration kMaxHandshakeDuration = 1ms;
+// The same for the steps of Bulk connections, of which at least one runs.
+constexpr Duration kMaxBulkDuration = 100us;
 // While this many handshakes wait for their next step, no connection is accepted.
 constexpr size_t kMaxHandshakeQueueSize = 32;
 // Small frames are sent once they total this size, while they are in the CPU cache. The count per
@@ -66,7 +68,7 @@ void TlsTransport::start_connector(Connection& connection) {
 void TlsTransport::send(ConnectionId id, Frame frame) {
   Connection* connection = connections_.find(id);
   if (connection == nullptr) return;
-  if (const Result<void> size_check = net::check_body_size(frame.body.size()); !size_check) {
+  if (const Result<void> size_check = net::check_body_size(frame.get_body_size()); !size_check) {
     return close_connection(*connection, size_check.error());
   }
   connection->stream.enqueue(std::move(frame));
@@ -217,6 +219,8 @@ void TlsTransport::finish_handshake(Connection& connection) {
 
 void TlsTransport::handle_events(Connection& connection, uint32_t events) {
   if (connection.state == State::Opening) return schedule_handshake_step(connection);
+  if (connection.stream.is_transferring()) return;
+  if (connection.is_bulk()) return schedule_bulk_step(connection);
   if (connection.stream.can_receive(events)) receive_frames(connection);
   // Replies are sent while the socket and its keys are in the CPU cache. Requests wait for the end
   // of the iteration, because replies on other connections cause further ones.
@@ -229,17 +233,23 @@ void TlsTransport::receive_frames(Connection& connection) {
       handler_->handle_frame(connection.id, connection.stream.get_session().get_peer_key(),
                              std::move(frame));
     }
-    return connection.state != State::Closed;
+    // Each request on a Bulk connection may read or append 1 MiB, so it gets a step of its own.
+    return connection.state != State::Closed && !(connection.is_bulk() && connection.is_inbound());
   });
   if (!result) close_connection(connection, result.error());
 }
 
 void TlsTransport::flush_connection(Connection& connection) {
-  if (connection.state == State::Closed || loop_.has_failed()) return;
+  if (connection.state == State::Closed || loop_.has_failed() ||
+      connection.stream.is_transferring())
+    return;
+  connections_.mark_used(connection);
+  if (connection.stream.should_transfer(!bulk_queue_.empty()) && !connection.is_control()) {
+    return start_transfer(connection);
+  }
   if (const Result<void> result = connection.stream.flush(); !result) {
     return close_connection(connection, result.error());
   }
-  connections_.mark_used(connection);
   uint32_t events = connection.stream.get_awaited_events();
   if (connection.state == State::Opening) events |= EPOLLONESHOT;
   loop_.set_watched_events(connection.stream.get_socket().get(), events);
@@ -261,7 +271,51 @@ void TlsTransport::run_output() {
   }
   flush_queue_.clear();
   if (!handshake_queue_.empty()) run_handshake_steps();
-  if (!handshake_queue_.empty()) schedule_output();
+  if (!bulk_queue_.empty()) run_bulk_steps();
+  if (!handshake_queue_.empty() || !bulk_queue_.empty()) schedule_output();
+}
+
+void TlsTransport::schedule_bulk_step(Connection& connection) {
+  suspend_events(connection);
+  if (std::exchange(connection.is_bulk_step_scheduled, true)) return;
+  bulk_queue_.push_back(connection.id);
+  schedule_output();
+}
+
+void TlsTransport::run_bulk_steps() {
+  const MonotonicTime deadline = loop_.get_time() + kMaxBulkDuration;
+  do {
+    Connection* connection = connections_.find(bulk_queue_.front());
+    bulk_queue_.pop_front();
+    if (connection == nullptr) continue;
+    connection->is_bulk_step_scheduled = false;
+    if (connection->stream.is_transferring()) continue;
+    if (connection->stream.can_receive(EPOLLIN)) receive_frames(*connection);
+    flush_connection(*connection);
+  } while (!bulk_queue_.empty() && loop_.get_time() < deadline);
+}
+
+void TlsTransport::start_transfer(Connection& connection) {
+  suspend_events(connection);
+  transfer_threads_.submit(
+      [&loop = loop_, transfer = connection.stream.begin_transfer(),
+       on_done = guard_.bind([this, id = connection.id] { finish_transfer(id); })]() mutable {
+        transfer();
+        loop.post(std::move(on_done));
+      });
+}
+
+void TlsTransport::finish_transfer(ConnectionId id) {
+  Connection* connection = connections_.find(id);
+  if (connection == nullptr) return;
+  const Result<void> result = connection->stream.end_transfer();
+  if (!result) return close_connection(*connection, result.error());
+  handle_events(*connection, EPOLLIN | EPOLLOUT);
+}
+
+// Lasts until flush_connection(). Errors cannot be masked, but EPOLLONESHOT reports them only once.
+void TlsTransport::suspend_events(const Connection& connection) {
+  loop_.set_watched_events(connection.stream.get_socket().get(), EPOLLONESHOT);
 }
 
 void TlsTransport::close_longest_queue() {

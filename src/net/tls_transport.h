@@ -57,6 +57,12 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void schedule_output();
   void run_output();
 
+  void schedule_bulk_step(Connection& connection);
+  void run_bulk_steps();
+  void start_transfer(Connection& connection);
+  void finish_transfer(ConnectionId id);
+  void suspend_events(const Connection& connection);
+
   void close_longest_queue();
   void close_connection(Connection& connection, const Error& cause);
   void log_refusal(const Error& reason);
@@ -74,10 +80,13 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   uint64_t handshake_count_ = 0;
   MonotonicTime next_refusal_log_time_;
   net::ConnectionTable connections_;
+  // Declared after `connections_`, which its threads use.
+  net::ThreadPool transfer_threads_{options_.max_transfer_thread_count};
 
   // The work of run_output(). A connection is in each queue at most once.
   std::deque<ConnectionId> handshake_queue_;
   std::deque<ConnectionId> flush_queue_;
+  std::deque<ConnectionId> bulk_queue_;
   bool is_output_scheduled_ = false;
   int early_flush_count_ = 0;
   LifetimeGuard guard_;

@@ -13,6 +13,8 @@ struct TlsTransportOptions {
   size_t backpressure_threshold_bytes = 4 * kMiB;
   // Above this total over all connections, the one with the longest queue is closed.
   size_t max_queued_bytes = 1 * kGiB;
+  // These threads encrypt, send, receive and decrypt large frames. They start on demand.
+  size_t max_transfer_thread_count = 3;
 
   // These two are short because TCP doubles its retransmission interval, so that a new connection
   // notices a healed partition sooner than an old one.

@@ -32,8 +32,19 @@ void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, 
 
 void ClientService::execute_request(const PoolInfo& pool, MutateRequest& request, auto on_done) {
   const PgId pg = get_pg(pool, get_key_hash(request.mutation.object.key));
-  statistics_.mutations.data_bytes += request.mutation.object.data.size();
-  pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done));
+  const size_t data_size = request.mutation.object.data.size();
+  statistics_.mutations.data_bytes += data_size;
+  if (!is_bulk_mutation(request)) {
+    return pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done));
+  }
+  bulk_window_.submit_write(data_size, [this, pg, mutation = std::move(request.mutation),
+                                        on_done](BulkWriteWindow::WriteId id) mutable {
+    pg_host_->mutate_object(pg, std::move(mutation),
+                            [this, id, on_done](Result<MutationResult> result) {
+                              bulk_window_.finish_write(id, result.has_value());
+                              on_done(std::move(result));
+                            });
+  });
 }
 
 void ClientService::execute_request(const PoolInfo& /*pool*/, ListRequest& request, auto on_done) {
@@ -99,10 +110,11 @@ Task<void> ClientService::serve_after_catch_up(RequestClass& request_class, Requ
 }
 
 template <typename Request>
-void ClientService::register_request(Messenger& messenger, RequestClass& request_class) {
+void ClientService::register_request(Messenger& messenger) {
   messenger.register_handler<Request>(
       {Role::Client, Role::Admin, Role::Gateway},
-      [this, &request_class](Request&& request, ResponderOf<Request>&& responder) {
+      [this](Request&& request, ResponderOf<Request>&& responder) {
+        RequestClass& request_class = classify_request(request);
         if (pg_host_ != nullptr && request.header.map_stamp.epoch <= maps_.get_epoch()) {
           return serve_request(request_class, request, responder);
         }
@@ -119,10 +131,12 @@ ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, M
       reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads},
       mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
                  statistics_.mutations},
+      bulk_mutations_(mutations_),
+      bulk_window_(options.bulk_write, scheduler),
       map_waits_(options.map_wait_limits) {
-  register_request<ReadRequest>(messenger, reads_);
-  register_request<ListRequest>(messenger, reads_);
-  register_request<MutateRequest>(messenger, mutations_);
+  register_request<ReadRequest>(messenger);
+  register_request<ListRequest>(messenger);
+  register_request<MutateRequest>(messenger);
   messenger.register_handler<GetMapRequest>({Role::Client, Role::Node, Role::Admin, Role::Gateway},
                                             std::bind_front(&ClientService::handle_get_map, this));
 }

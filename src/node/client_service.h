@@ -31,8 +31,16 @@ class ClientService {
   template <typename Request>
   using ResponderOf = Responder<typename Request::Reply>;
 
+  bool is_bulk_mutation(const MutateRequest& request) const {
+    return request.mutation.object.data.size() >= options_.bulk_write.min_data_bytes;
+  }
+  RequestClass& classify_request(const auto& /*read_or_list*/) { return reads_; }
+  RequestClass& classify_request(const MutateRequest& request) {
+    return is_bulk_mutation(request) ? bulk_mutations_ : mutations_;
+  }
+
   template <typename Request>
-  void register_request(Messenger& messenger, RequestClass& request_class);
+  void register_request(Messenger& messenger);
   template <typename Request>
   Task<void> serve_after_catch_up(RequestClass& request_class, Request request,
                                   ResponderOf<Request> responder);
@@ -64,6 +72,8 @@ class ClientService {
   ClientStatistics statistics_;
   RequestClass reads_;
   RequestClass mutations_;
+  RequestClass bulk_mutations_;
+  BulkWriteWindow bulk_window_;
   AdmissionCounter map_waits_;
   TaskScope tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include "map/map_history.h"
 #include "node/admission_counter.h"
+#include "node/bulk_write_window.h"
 #include "node/peer_health.h"
 #include "pg/pg_host.h"
 
@@ -43,10 +44,12 @@ struct NodeOptions {
   Duration handover_timeout = 6s;
 
   AdmissionLimits read_limits{.max_request_count = 8192, .max_bytes = 16 * kMiB};
+  // Small and large mutations are counted separately, each against these limits.
   AdmissionLimits mutation_limits{.max_request_count = 8192, .max_bytes = 64 * kMiB};
   // For requests that wait for a newer map.
   AdmissionLimits map_wait_limits{.max_request_count = 2048, .max_bytes = 16 * kMiB};
 
+  BulkWriteOptions bulk_write;
   MapHistoryOptions map_history;
   PeerHealthOptions peer_health;
   PgOptions pg;

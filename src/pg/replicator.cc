@@ -5,12 +5,9 @@
 namespace reckon {
 namespace {
 
-constexpr size_t kMinBulkObjectSize = 128 * kKiB;
-
 Channel choose_channel(const std::vector<LogEntry>& entries) {
-  const bool has_large_object = std::ranges::any_of(entries, [](const LogEntry& entry) {
-    return entry.object.data.size() >= kMinBulkObjectSize;
-  });
+  const bool has_large_object = std::ranges::any_of(
+      entries, [](const LogEntry& entry) { return entry.object.data.size() >= kMinBulkSize; });
   return has_large_object ? Channel::Bulk : Channel::Data;
 }
 

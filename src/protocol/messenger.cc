@@ -25,16 +25,16 @@ void Messenger::add_route(MessageType type, Route route) {
   RECKON_ASSERT(is_new, "message type {} has two handlers", type);
 }
 
-void Messenger::start_call(const Address& address, MessageType type, Bytes body,
-                           CallOptions options, Callback<const Result<Bytes>&> on_reply) {
-  const uint64_t call_id = ++last_call_id_;
+void Messenger::start_call(const Address& address, Frame request, CallOptions options,
+                           Callback<const Result<Bytes>&> on_reply) {
+  const uint64_t call_id = request.call_id;
   const ConnectionId connection = transport_.connect(address, options.channel);
   const TimerId timer = scheduler_.start_timer(options.timeout, [this, call_id] {
     finish_call(call_id, make_error(ErrorCode::Timeout, "no reply before the timeout"));
   });
   pending_calls_.emplace(call_id, PendingCall{connection, timer, std::move(on_reply)});
   ++pending_call_counts_[connection];
-  transport_.send(connection, {FrameKind::Request, type, call_id, std::move(body)});
+  transport_.send(connection, std::move(request));
 }
 
 void Messenger::finish_call(uint64_t call_id, const Result<Bytes>& body) {

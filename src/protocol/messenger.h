@@ -11,7 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "common/codec.h"
+#include "protocol/frame_builder.h"
 #include "runtime/task.h"
 #include "runtime/transport.h"
 
@@ -36,7 +36,7 @@ class Responder {
         call_id_(request.call_id) {}
 
   void send_reply(const Reply& reply) const {
-    transport_->send(connection_, {FrameKind::Reply, type_, call_id_, encode(reply)});
+    transport_->send(connection_, build_frame(FrameKind::Reply, type_, call_id_, reply));
   }
 
   void send_result(const Result<Reply>& result) const {
@@ -74,8 +74,8 @@ class Messenger final : private TransportHandler {
   template <typename Request, typename Function>
   void call(const Address& address, const Request& request, CallOptions options,
             Function on_reply) {
-    start_call(address, Request::kType, encode(request), options,
-               [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
+    start_call(address, build_frame(FrameKind::Request, Request::kType, ++last_call_id_, request),
+               options, [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
                  using Reply = typename Request::Reply;
                  on_reply(body ? decode<Reply>(*body) : Result<Reply>(forward_error(body)));
                });
@@ -92,7 +92,7 @@ class Messenger final : private TransportHandler {
   template <typename Notice>
   void send_notice(const Address& address, const Notice& notice, Channel channel = Channel::Data) {
     transport_.send(transport_.connect(address, channel),
-                    {FrameKind::Notice, Notice::kType, 0, encode(notice)});
+                    build_frame(FrameKind::Notice, Notice::kType, 0, notice));
   }
 
   // Registers `handler(Message, Responder<Message::Reply>)` for a request, or `handler(Message)`
@@ -139,7 +139,7 @@ class Messenger final : private TransportHandler {
 
   void add_route(MessageType type, Route route);
   void reject_frame(ConnectionId connection, const Frame& frame, const Error& error);
-  void start_call(const Address& address, MessageType type, Bytes body, CallOptions options,
+  void start_call(const Address& address, Frame request, CallOptions options,
                   Callback<const Result<Bytes>&> on_reply);
   void finish_call(uint64_t call_id, const Result<Bytes>& body);
 

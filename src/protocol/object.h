@@ -83,6 +83,8 @@ struct StoredObject {
 struct ByteRange {
   uint64_t offset = 0;
   uint64_t length = kMaxInlineSize;
+  // If the clamped range is longer than this, it selects nothing.
+  uint64_t length_limit = kMaxInlineSize;
 };
 
 enum class MutationOutcome : uint8_t { Applied = 0, ConditionFailed = 1, NotFound = 2 };

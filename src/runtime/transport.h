@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/units.h"
@@ -26,11 +27,28 @@ struct Frame {
   // Matches a reply to its request.
   uint64_t call_id = 0;
   Bytes body;
+  // Further parts of the body, which let a sender include large data without copying it. A received
+  // frame has none.
+  std::vector<Bytes> continuation;
+
+  size_t get_body_size() const {
+    size_t size = body.size();
+    for (const Bytes& part : continuation) size += part.size();
+    return size;
+  }
 };
 
 // Each channel to an address is a separate connection, so that large transfers do not delay small
-// requests. Both ends serve Control connections first and never evict them.
+// requests. Both ends serve Control connections first and never evict them, and serve Bulk
+// connections last.
 enum class Channel : uint8_t { Control = 0, Data = 1, Bulk = 2 };
+
+// Object data of this size would noticeably delay the small requests behind it on Channel::Data.
+inline constexpr size_t kMinBulkSize = 128 * kKiB;
+
+inline Channel choose_channel(size_t data_size) {
+  return data_size >= kMinBulkSize ? Channel::Bulk : Channel::Data;
+}
 
 // Returns the key with PSK identity `name`, or null to refuse the connection.
 using KeyLookup = std::function<std::shared_ptr<const AccessKey>(std::string_view name)>;

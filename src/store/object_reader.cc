@@ -6,8 +6,9 @@ namespace reckon {
 namespace {
 
 ByteRange clamp_range(ByteRange range, uint64_t size) {
-  if (range.offset >= size || range.length == 0) return {0, 0};
-  return {range.offset, std::min(range.length, size - range.offset)};
+  const uint64_t length = std::min(range.length, size - std::min(range.offset, size));
+  if (length == 0 || length > range.length_limit) return {0, 0};
+  return {range.offset, length};
 }
 
 ByteRange expand_to_blocks(ByteRange range, uint64_t size) {

@@ -12,6 +12,12 @@ namespace {
 // control bounds.
 constexpr unsigned kRingSize = 256;
 constexpr size_t kMaxQueueDepthForProbe = 8;
+// A kernel worker thread copies or pins the pages of an operation of this size, not the loop.
+constexpr size_t kMinLargeSize = 256 * kKiB;
+// Enough to keep a disk busy. More would only lengthen the queue that small reads wait in.
+constexpr size_t kMaxLargeReadCount = 4;
+// A large read still probes the page cache after this long without one, which saves two handoffs.
+constexpr Duration kMinLargeProbeInterval = 1ms;
 
 // A read or write, which is resubmitted until all of `buffer` has been transferred.
 struct Operation {
@@ -43,15 +49,14 @@ class UringQueue final : public DiskQueue {
 
   void start_read(std::shared_ptr<DiskDescriptor> file, uint64_t offset, size_t size,
                   Callback<Result<Bytes>> on_done) override {
+    if (size >= kMinLargeSize)
+      return start_large_read({std::move(file), offset, size, std::move(on_done)});
     // A probe that misses sends its own request to the device. While many reads miss, the ring
     // sends them in batches instead.
     if (active_count_ + backlog_.size() < kMaxQueueDepthForProbe) {
       if (auto data = file->read_cached_range(offset, size)) return on_done(std::move(*data));
     }
-    start_operation({.file = std::move(file),
-                     .offset = offset,
-                     .buffer = Bytes::create(size, [](char* /*filled_by_kernel*/) {}),
-                     .on_read = std::move(on_done)});
+    start_ring_read({std::move(file), offset, size, std::move(on_done)});
   }
 
   void start_durable_write(std::shared_ptr<DiskDescriptor> file, uint64_t offset, Bytes data,
@@ -69,6 +74,44 @@ class UringQueue final : public DiskQueue {
     std::unique_ptr<Operation> operation;
     int status = 0;
   };
+
+  struct Read {
+    std::shared_ptr<DiskDescriptor> file;
+    uint64_t offset = 0;
+    size_t size = 0;
+    Callback<Result<Bytes>> on_done;
+  };
+
+  void start_large_read(Read read) {
+    const MonotonicTime time = scheduler_.get_time();
+    if (time >= std::exchange(next_large_probe_time_, time + kMinLargeProbeInterval) &&
+        large_read_count_ == 0) {
+      if (auto data = read.file->read_cached_range(read.offset, read.size)) {
+        return read.on_done(std::move(*data));
+      }
+    }
+    read.on_done = [this, on_done = std::move(read.on_done)](Result<Bytes> data) mutable {
+      --large_read_count_;
+      start_next_large_read();
+      on_done(std::move(data));
+    };
+    large_read_backlog_.push_back(std::move(read));
+    start_next_large_read();
+  }
+
+  void start_next_large_read() {
+    if (large_read_backlog_.empty() || large_read_count_ == kMaxLargeReadCount) return;
+    ++large_read_count_;
+    start_ring_read(std::move(large_read_backlog_.front()));
+    large_read_backlog_.pop_front();
+  }
+
+  void start_ring_read(Read read) {
+    start_operation({.file = std::move(read.file),
+                     .offset = read.offset,
+                     .buffer = Bytes::create(read.size, [](char* /*filled_by_kernel*/) {}),
+                     .on_read = std::move(read.on_done)});
+  }
 
   void start_operation(Operation operation) {
     if (backlog_.empty()) {
@@ -101,6 +144,7 @@ class UringQueue final : public DiskQueue {
                      operation->file->get_number(), remainder.data(), remainder.size(),
                      operation->offset + operation->transferred_size);
     if (operation->on_written) entry->rw_flags = RWF_DSYNC;
+    if (remainder.size() >= kMinLargeSize) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     io_uring_sqe_set_data(entry, operation);
     ++active_count_;
   }
@@ -144,6 +188,10 @@ class UringQueue final : public DiskQueue {
   io_uring ring_;
   unsigned active_count_ = 0;
   std::deque<std::unique_ptr<Operation>> backlog_;
+  // The large reads in `backlog_` or in the kernel, and those that wait for them.
+  size_t large_read_count_ = 0;
+  std::deque<Read> large_read_backlog_;
+  MonotonicTime next_large_probe_time_;
   LifetimeGuard guard_;
 };
 

@@ -26,7 +26,7 @@ void check_input(FuzzedDataProvider& input) {
   decode_stream(stream, read_size, frames);
 
   std::string encoded(frames.get_queued_size(), '\0');
-  RECKON_ASSERT(frames.read(encoded) == encoded.size() && stream.starts_with(encoded));
+  RECKON_ASSERT(frames.read(encoded).size() == encoded.size() && stream.starts_with(encoded));
 }
 
 }  // namespace reckon

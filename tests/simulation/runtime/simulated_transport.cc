@@ -25,6 +25,11 @@ ConnectionId SimulatedTransport::connect(const Address& address, Channel channel
 }
 
 void SimulatedTransport::send(ConnectionId connection, Frame frame) {
+  if (!frame.continuation.empty()) {
+    std::string body(frame.body.view());
+    for (const Bytes& part : std::exchange(frame.continuation, {})) body += part.view();
+    frame.body = Bytes::from_string(std::move(body));
+  }
   RECKON_ASSERT(frame.body.size() <= kMaxFrameBodySize, "message type {} has {} bytes", frame.type,
                 frame.body.size());
   SimulatedSocket* const socket = find_open_socket(connection);

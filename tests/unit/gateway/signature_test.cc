@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "gateway/payload_reader.h"
+#include "net/event_loop.h"
 #include "unit/gateway/test_requests.h"
 
 namespace reckon::gateway {
@@ -116,14 +117,16 @@ S3Result<std::string> read_payload(const FieldList& headers,
                                    std::string_view body, size_t piece_size = kMiB) {
   SplitSource source(body, piece_size);
   MemoryBudget memory{kGiB};
+  EventLoop loop;
   auto reader =
-      PayloadReader::open({source, {}, headers, verifier}, {kMiB, kEntityTooLarge}, memory);
+      PayloadReader::open({source, {}, headers, verifier}, {kMiB, kEntityTooLarge}, memory, loop);
   RECKON_RETURN_IF_ERROR(reader);
-  S3Result<std::string> content;
+  std::optional<S3Result<std::string>> content;
   TaskScope tasks;
   tasks.spawn(
       forward_result(reader->read_to_end(), [&](auto result) { content = std::move(result); }));
-  return content;
+  loop.run_until([&] { return content.has_value(); });
+  return *content;
 }
 
 struct ChunkedExample {

@@ -18,8 +18,7 @@ TEST(FrameCodec, KeepsTheVersionOneLayout) {
   FrameEncoder encoder;
   encoder.push({FrameKind::ErrorReply, MessageType{0x403}, 5, Bytes::copy_from("ok")});
   std::string output(100, '\0');
-  output.resize(encoder.read(output));
-  EXPECT_EQ(output, kEncodedFrame);
+  EXPECT_EQ(encoder.read(output), kEncodedFrame);
 }
 
 TEST(FrameCodec, RestoresFramesFromArbitraryFragments) {
@@ -31,11 +30,17 @@ TEST(FrameCodec, RestoresFramesFromArbitraryFragments) {
     if (step < 10'000) {
       std::string body(random() % 40, '\0');
       std::ranges::generate(body, std::ref(random));
-      encoder.push(expected_frames.emplace_back(
-          Frame{FrameKind(step % 4), MessageType{7}, random(), Bytes::from_string(body)}));
+      Frame frame = expected_frames.emplace_back(
+          Frame{FrameKind(step % 4), MessageType{7}, random(), Bytes::from_string(body)});
+      while (random() % 2 == 0) {
+        const size_t offset = random() % 40;
+        frame.continuation.insert(frame.continuation.begin(), frame.body.slice(offset));
+        frame.body = frame.body.slice(0, offset);
+      }
+      encoder.push(std::move(frame));
     }
     std::string buffer(random() % 72, '\0');
-    std::string_view fragment(buffer.data(), encoder.read(buffer));
+    std::string_view fragment = encoder.read(buffer);
     while (const std::optional<Frame> frame = decoder.decode_next(fragment).value()) {
       ASSERT_EQ(encode(*frame), encode(expected_frames.front()));
       expected_frames.pop_front();

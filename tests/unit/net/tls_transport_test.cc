@@ -150,6 +150,31 @@ TEST_F(TlsTransportTest, DelaysRequestsInsteadOfQueueingAllTheirReplies) {
   EXPECT_TRUE(std::ranges::is_sorted(client.frames, {}, &Frame::call_id));
 }
 
+TEST_F(TlsTransportTest, ServesARequestBeforeTheBacklogOfABulkConnection) {
+  const RecordingPeer& server = add_server();
+  RecordingPeer& client = add_client();
+  const ConnectionId data = exchange_frames(client);
+  const ConnectionId bulk = exchange_frames(client, Channel::Bulk);
+  for (int index = 0; index < 100; ++index) client.transport.send(bulk, make_request(2));
+  run_until([&] { return server.frames.size() > 2; });
+  client.transport.send(data, make_request(3));
+  run_until([&] { return server.frames.size() == 103; });
+  EXPECT_EQ(server.frames.back().call_id, 2);
+}
+
+TEST_F(TlsTransportTest, ClosesAConnectionAtAnyPointOfATransfer) {
+  add_server();
+  RecordingPeer& client = add_client();
+  const Frame request = make_request(2, 4 * kMiB);
+  for (int iteration_count = 0; iteration_count < 200; iteration_count += 5) {
+    const ConnectionId connection = exchange_frames(client, Channel::Bulk);
+    client.transport.send(connection, request);
+    run_until([remaining_count = iteration_count]() mutable { return remaining_count-- == 0; });
+    client.transport.close(connection);
+    EXPECT_EQ(wait_for_disconnect(client).code, ErrorCode::ConnectionLost);
+  }
+}
+
 TEST_F(TlsTransportTest, RefusesToSendAnOversizedFrame) {
   add_server();
   EXPECT_THAT(get_send_error(add_client(), kMaxFrameBodySize + 1).message, HasSubstr("exceeds"));

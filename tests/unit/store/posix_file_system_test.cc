@@ -55,6 +55,22 @@ TEST_P(PosixFileSystemTest, CompletesManyReadsThatCrossTheEndOfTheFile) {
   EXPECT_TRUE(loop_.run());
 }
 
+TEST_P(PosixFileSystemTest, CompletesABacklogOfLargeReads) {
+  const auto file = file_system_->open_file("file", OpenMode::CreateIfAbsent).value();
+  std::string contents;
+  while (contents.size() < kMiB) contents += std::to_string(contents.size());
+  ASSERT_TRUE(file->write(0, contents));
+  constexpr size_t kReadCount = 50;
+  size_t completed_count = 0;
+  for (size_t offset = 0; offset < kReadCount; ++offset) {
+    file->read_async(offset, kMiB, [&, offset](Result<Bytes> data) {
+      EXPECT_TRUE(data.value().view() == contents.substr(offset, kMiB));
+      ++completed_count;
+    });
+  }
+  loop_.run_until([&] { return completed_count == kReadCount; });
+}
+
 INSTANTIATE_TEST_SUITE_P(Backends, PosixFileSystemTest,
                          testing::Values(DiskBackend::IoUring, DiskBackend::Threads));
 

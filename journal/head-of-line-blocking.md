@@ -1,0 +1,56 @@
+# Small requests behind large ones
+
+## Problem
+
+"Large transfers do not hold up small requests" rested on a separate connection for large puts and
+chunks, and had been checked with one stream on an otherwise idle cluster. Under saturation it was
+false. `benchmarks/data_path/interference.py` keeps 96 MiB in flight from six clients, and times
+4 KiB requests from one of them and from a seventh. The figures are single runs of 2 s on a 32-vCPU
+Zen 5 guest whose six nodes share one disk of about 900 MiB/s. "Before" is the same build with the
+transfer threads, the repeated get and the window disabled. An idle cluster takes 0.23 / 0.44 ms for a
+get and 0.9 / 1.6 ms for a put.
+
+| Load | | MiB/s | Other client's get, p50 / p99 ms | Its put | Same client's get | Its put |
+|---|---|---|---|---|---|---|
+| 1 MiB get | Before | 3,828 | 1.4 / 4.4 | 6.9 / 14 | 6.9 / **85** | 30 / 75 |
+| | After | 8,981 | 0.8 / 4.8 | 4.7 / 53 | 2.7 / 10 | 7.4 / 68 |
+| 1 MiB put | Before | 309 | 0.5 / 4.4 | **340 / 394** | 0.5 / 6.7 | **246 / 362** |
+| | After | 298 | 0.4 / 1.7 | 41 / 90 | 0.4 / 4.4 | 38 / 90 |
+| 64 MiB get | After | 6,204 | 0.4 / 1.8 | 2.0 / 11 | 0.4 / 5.6 | 2.2 / 18 |
+| 64 MiB put | After | 414 | 0.3 / 2.8 | 25 / 58 | 0.3 / 3.1 | 25 / 55 |
+
+## Large replies on the data connection
+
+A client does not know an object's size, so every get of up to 1 MiB used the data connection.
+
+| Option | Assessment |
+|---|---|
+| Split frames, and let small ones overtake | Not built. Megabytes still wait in the two socket buffers, and backpressure still stops the node from reading the small request. |
+| Read the first 128 KiB, then the rest | Not built. Two disk reads, a copy, and a retry if the version changes. |
+| Always repeat a large get on the bulk connection | Not built. The typical production client has one request per node, and would pay a round trip and a second connection for nothing. |
+| Repeat it only if the data connection has other requests (chosen) | The node answers the first request from the record's header. A small reply waits for about one large one. |
+
+The repeated get also has the bulk hedge delay. On the data connection, a queue of large replies
+passed the 25 ms delay and caused hedges that read the same megabyte twice.
+
+## Large entries in the log
+
+The log is written in order, so a small put waits for everything that three primaries have appended:
+96 MiB times three replicas is 330 ms of this disk. Large puts also used up the admission limit
+of 64 MiB that small ones shared.
+
+A second log for large entries would not help while both share the device's queue, and entries of one
+pg commit in order. So the excess waits before it gets a sequence number, in `BulkWriteWindow`. A
+fixed window is too small for a fast disk or too large for a slow one; it follows the commit
+latency, which includes the queues of the other members. A write that takes eight times the target
+leaves the window, or two puts to a pg with a dead member would block all the primary's others.
+
+The remaining 41 ms is the minimum window: 2 MiB from each of six primaries, three times, on one
+disk. With a disk for each node the 20 ms target should apply; that was not measured.
+
+## Limits
+
+- Checksums and the copy into the log's buffer still run on the loop.
+- The primary's window is first come, first served, so it does not share bandwidth fairly by client.
+- A pg's appends change their connection only when it is idle, so a busy pg can send large entries
+  on the data connection between two nodes. The window bounds them.
