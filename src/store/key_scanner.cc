@@ -74,6 +74,11 @@ Task<void> KeyScanner::find_empty_ranges() {
   const MonotonicTime start_time = scheduler_.get_time();
   while (empty_ranges_.has_scan_request() && scheduler_.get_time() < start_time + kMaxRunDuration) {
     const auto [pool, start_key] = empty_ranges_.take_scan_request();
+    // The requests within one range become one, because opening a cursor is expensive.
+    if (const auto end_key = empty_ranges_.find_range_end(pool, start_key)) {
+      empty_ranges_.request_scan(pool, *end_key);
+      continue;
+    }
     // A scan that ends before it finds an object requests the next one.
     const KeyScan scan = co_await scan_keys({pool, {.start_key = start_key}, 1});
     empty_ranges_.add_range(
