@@ -33,12 +33,33 @@ uncached reads from 31,000/s to 41,000/s.
 | The same, 1 in flight, p50 | 2.3-3.3 ms | 2.0-2.9 ms |
 
 The cost of a buffered write is mostly the allocation of page cache, which is slow in this guest.
-Large objects are written directly. Small ones stay buffered, because 90% of operations are reads
+Large objects are written directly. Small ones stay buffered outside a bulk load, because 90% of operations are reads
 and a direct write sends the first read of every object to the disk. `store.direct_write_size`
 moves the threshold. In a later pair of runs, 1 MiB appends reached 426 MiB/s and `fio` with one
 durable 8 MiB write in flight reached 565 MiB/s.
 
 Reusing batch buffers cut the loop's CPU per 1 MiB append from 665-693 us to 436-508 us.
+
+## Bulk loads
+
+On a Zen 5 guest, saturated 4 KiB puts on six nodes took 120 and 124 us at 55,300 and 56,800/s
+through the page cache, and 71 and 78 us at 62,400 and 67,600/s without it. Allocating pages was up
+to 20% of the profile, and it precedes each disk write. Always writing directly would send the first
+read of every object to the disk. A limit on the write rate would do that to a load of overwrites and
+reads, whose compaction alone exceeds any useful limit. So a busy log spends a budget of 256 MiB,
+each read restores 64 KiB, and the log writes directly while the budget is exhausted. The cost is
+that most of a bulk load is not cached afterwards. `video` at 400,000 ops/s on 12 nodes, preload
+included, still read nothing from the disk. The `put` benchmark's warm-up grew from 1 to 3 s, so that
+it reports the sustained rate.
+
+| Rejected on the same guest | Result |
+|---|---|
+| Several log writes in flight | Not built. Six `fio` writers append 1,086 MiB/s with one durable 512 KiB write each, and 752 MiB/s with two of 256 KiB. |
+| Direct reads of the exact size | Not built. `fio` reads 79,000/s of 4,608 bytes, 92,000/s of 8 KiB and 113,000/s of 4 KiB. |
+| At most 32 reads in the ring, so that submission never waits for the device's queue | Uncached get 58,000 and 72,000/s against 76,000 and 80,000/s. Presumably refilling after each completion loses the batching. |
+| `IORING_SETUP_COOP_TASKRUN` | Uncached get 72,000 and 74,000/s against 71,000 and 75,000/s. No change at depth 1. |
+| Running the kernel's write worker on the loop's core | Depth-1 put p50 1.09 ms against 1.07 and 1.17 ms. |
+| Direct writes at depth 1 | p50 0.84 ms against 1.07 and 1.17 ms, but a put then takes 8 KiB of log and its first read goes to the disk. |
 
 ## Zero fill
 

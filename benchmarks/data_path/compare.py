@@ -31,6 +31,7 @@ COMMON_LOADS = {
 # The fio load that bounds a load, and the operations that one of its requests corresponds to.
 DISK_LIMITS = {
     "get-uncached": ("read-4k", 1),
+    "put": ("durable-append-8m", 2048 / 3),
     "get-1m-uncached": ("read-1m", 1),
     "put-1m": ("durable-append-8m", 8 / 3),
 }
