@@ -23,6 +23,10 @@ second with one of six nodes paused, p99 stays under 5 ms and the maximum under 
 
 **Retry delays follow the operation's age**: they double from 4 ms, but to at most a quarter of the
 age, between 80 ms and 1 s. Plain doubling would be asleep for up to 0.5 s when a 0.7 s failover ends.
+There is no delay if the refused send took 80 ms or more. A primary holds a write for 250 ms while
+its pg peers, so the client used to be asleep for up to four fifths of a long stall. One write took
+4.4 s although every pg had peered after 2.6 s. Subtracting the time in flight from the delay was
+tried first: it put a send just before the deadline, which turned `Unavailable` into `OutcomeUnknown`.
 
 **`Unavailable` or `OutcomeUnknown`** is one counter: sends less definite refusals. The request id
 gets a new creation time only while it is zero. The client extrapolates the cluster time with its

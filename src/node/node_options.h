@@ -38,8 +38,6 @@ struct NodeOptions {
   Duration map_resend_interval = 200ms;
   // The node reports its disk as stalled when a write has waited for this long.
   Duration disk_stall_timeout = 2s;
-  // How long a restarted node waits for connections to its peers before it registers.
-  Duration peer_connect_timeout = 2s;
   // Longer than `pg.max_idle_peering_delay`.
   Duration handover_timeout = 6s;
 

@@ -15,7 +15,6 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
       messenger_(scheduler, transport),
       clock_(scheduler),
       peer_health_(options_.peer_health, scheduler.get_time()),
-      peer_connector_(options_, messenger_),
       witness_(scheduler, options_.witness_write_delay),
       self_test_(options_, scheduler, witness_),
       monitors_(options_, store.get_store_id(), scheduler, messenger_, witness_),
@@ -121,9 +120,6 @@ Task<void> StorageNode::join_cluster() {
   const Result<void> listening = messenger_.get_transport().listen(
       options_.listen_address, [this](std::string_view name) { return keys_.find_key(name); });
   if (!listening) co_return scheduler_.stop_with_error(listening.error());
-  if (const MapPointer map = maps_.get_history().get_map()) {
-    co_await peer_connector_.connect_to_peers(map, store_.list_pgs());
-  }
 
   // A monitor cold start can undo a registration before its map arrives.
   do {
@@ -141,9 +137,10 @@ Task<void> StorageNode::join_cluster() {
 void StorageNode::handle_map(const MapPointer& map) {
   monitors_.update_addresses(*map);
   peer_health_.advance_map(map, scheduler_.get_time());
-  peer_connector_.advance_map(map);
   self_test_.set_node_state(map->get_liveness(options_.node_id).is_up);
-  if (!pg_host_) {
+  if (pg_host_) {
+    close_stalled_connections(*pg_host_->get_context().map, *map);
+  } else {
     NodeServices& services = *this;
     pg_host_ = std::make_unique<PgHost>(get_member(), options_.pg, scheduler_, messenger_, store_,
                                         services);
@@ -153,6 +150,20 @@ void StorageNode::handle_map(const MapPointer& map) {
   pg_host_->advance_map(map);
   // Only now have the pgs sealed the activations that this epoch ends.
   lease_.advance_epoch(map->get_epoch());
+}
+
+// TCP's retransmission backoff would otherwise delay the peering that follows an outage.
+void StorageNode::close_stalled_connections(const ClusterMap& previous_map, const ClusterMap& map) {
+  Transport& transport = messenger_.get_transport();
+  const bool has_returned = has_come_up(previous_map, map, options_.node_id);
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (has_returned || has_come_up(previous_map, map, node.id)) {
+      transport.close_stalled_connections(node.address);
+    }
+  }
+  if (!has_returned) return;
+  for (const Address& address : monitors_.get_addresses())
+    transport.close_stalled_connections(address);
 }
 
 void StorageNode::raise_request_floor() {

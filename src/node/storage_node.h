@@ -4,7 +4,6 @@
 #include "node/client_service.h"
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
-#include "node/peer_connector.h"
 #include "node/self_test.h"
 #include "pg/chunk_collector.h"
 
@@ -13,9 +12,8 @@ namespace reckon {
 // One run of a storage node: it registers with the monitors, follows the map, and serves clients
 // and peers. A fatal condition calls Scheduler::stop_with_error(). Not thread-safe.
 //
-// Start-up has four steps: a heartbeat fetches the access keys; the node listens and connects to
-// its peers; it registers and receives a boot id; and the map that contains the boot id creates the
-// PgHost.
+// Start-up has four steps: a heartbeat fetches the access keys; the node listens; it registers and
+// receives a boot id; and the map that contains the boot id creates the PgHost.
 class StorageNode final : private NodeServices, private HeartbeatSender::Handler {
  public:
   // The referenced objects outlive the node. `file_system` is the node's directory, which the store
@@ -58,6 +56,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   void replace_access_keys(const AccessKeySet& key_set);
   Task<void> join_cluster();
   void handle_map(const MapPointer& map);
+  void close_stalled_connections(const ClusterMap& previous_map, const ClusterMap& map);
   void raise_request_floor();
   bool is_disk_stalled() const { return store_.get_write_delay() >= options_.disk_stall_timeout; }
   Member get_member() const;
@@ -75,7 +74,6 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   AccessKeyTable keys_;
   LeaseTracker lease_;
   PeerHealth peer_health_;
-  PeerConnector peer_connector_;
   WitnessFile witness_;
   SelfTest self_test_;
   MonitorClient monitors_;

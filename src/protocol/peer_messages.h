@@ -26,14 +26,6 @@ struct PgView {
   Sequence committed = 0;
 };
 
-// Establishes a connection and, unless `return_address` is empty, one in the other direction.
-struct ConnectRequest {
-  static constexpr MessageType kType{230};
-  struct Reply {};
-
-  Address return_address;
-};
-
 // Replication.
 
 struct AppendReply {
