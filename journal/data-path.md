@@ -65,6 +65,7 @@ lasted 1 or 2 s, are comparable. The flat profile had one cause, memory latency 
 | Uncached writes in a bulk load | See `disk-io.md` | |
 | Prefetching keys in the merge of a checkpoint, share of the profile | 11.6% | 2.3% |
 | All together, cached get | 620,000 and 635,000/s, 9.4 and 9.7 us | 1,361,000 and 1,469,000/s, 4.1 and 4.4 us |
+| All together, 3,000 connections, one run; bare TCP 393,000/s | 237,000/s, 24.5 us | 329,000/s, 18.0 us |
 | All together, put | 63,900 and 66,600/s, 120 and 127 us | 82,100 and 88,500/s, 73 and 78 us |
 
 The first pass rejected the early send on a busy machine, while `preadv2` still dominated. Without

@@ -59,6 +59,8 @@ it reports the sustained rate.
 | At most 32 reads in the ring, so that submission never waits for the device's queue | Uncached get 58,000 and 72,000/s against 76,000 and 80,000/s. Presumably refilling after each completion loses the batching. |
 | `IORING_SETUP_COOP_TASKRUN` | Uncached get 72,000 and 74,000/s against 71,000 and 75,000/s. No change at depth 1. |
 | Running the kernel's write worker on the loop's core | Depth-1 put p50 1.09 ms against 1.07 and 1.17 ms. |
+| Zero fill of 2 MiB at a time | Depth-1 put p99 1.23 and 1.46 ms against 1.34 and 1.42 ms; p99.9 12 ms against 1.6 ms. |
+| Submitting the primary's write after its sends | Depth-1 put p50 0.79 and 0.90 ms against 0.73 and 0.81 ms. |
 | Direct writes at depth 1 | p50 0.84 ms against 1.07 and 1.17 ms, but a put then takes 8 KiB of log and its first read goes to the disk. |
 
 ## Zero fill
