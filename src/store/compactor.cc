@@ -26,15 +26,16 @@ Compactor::Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log,
       scrubber_(scrubber),
       throttle_(throttle),
       task_(scheduler, [this] { return run_check(); }),
-      throttle_task_(scheduler, [this]() -> Task<void> { co_return update_throttle(0); }),
       removal_task_(scheduler, [this] { return remove_unused_segments(); }) {}
 
 void Compactor::request_check() {
   task_.request_run();
   const uint64_t used_bytes = get_used_bytes();
   if (std::exchange(last_used_bytes_, used_bytes) == used_bytes) return;
-  throttle_task_.request_run();
-  scheduler_.defer(check_due_.get_callback());
+  scheduler_.defer(guard_.bind([this] {
+    update_throttle(0);
+    check_due_.get_callback()();
+  }));
 }
 
 Task<void> Compactor::run_check() {

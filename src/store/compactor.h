@@ -56,8 +56,8 @@ class Compactor {
   Future<> check_due_;
   // Completes when the copies of the last step are durable.
   std::optional<Future<>> last_step_sync_;
+  LifetimeGuard guard_;
   OnDemandTask task_;
-  OnDemandTask throttle_task_;
   OnDemandTask removal_task_;
 };
 

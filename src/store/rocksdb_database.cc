@@ -57,6 +57,8 @@ rocksdb::Options make_database_options() {
   options.allow_fallocate = false;
   options.bytes_per_sync = kMiB;
   options.max_manifest_file_size = 4 * kMiB;
+  // Ingested files have no id in the manifest, about which the check would warn in every process.
+  options.verify_sst_unique_id_in_manifest = false;
   options.info_log_level = rocksdb::WARN_LEVEL;
   options.info_log = std::make_shared<WarningLogger>();
   return options;
@@ -80,6 +82,8 @@ Result<void> RocksDbDatabase::open_if_present() {
 }
 
 Result<void> RocksDbDatabase::open_handle() {
+  // RocksDB would create it too, but only after it has logged an error.
+  RECKON_RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
   rocksdb::DB* handle = nullptr;
   RECKON_RETURN_IF_ERROR(
       convert_status(rocksdb::DB::Open(make_database_options(), directory_, &handle)));
