@@ -31,4 +31,9 @@ varied between 403 and 718 ns from run to run, so the figures are indicative.
 | Filter and score block by block, then `std::sort` | 554, 543, 545 ns |
 | Filter all blocks first, and sort by counting predecessors (not timed separately) | 457, 458, 473 ns |
 
+The loop over each block's candidates still mispredicted about once per block. Collecting the
+non-empty masks first, and then scoring in one loop of known length, took 260, 232 and 233 ns against
+285, 392 and 277 ns in alternating runs on a quiet machine, and 350 and 352 against 520 and 404 ns on
+a busy one. The filter is unchanged, so the scalar and vector paths still agree.
+
 Adding one node to 600 moves exactly the replicas that it receives (`moved_ratio` 1.0).

@@ -37,10 +37,7 @@ void add_all_commands(Command root) {
 }  // namespace reckon
 
 int main(int argument_count, char** arguments) {
-  // Freeing OpenSSL's tables at exit would only lengthen each command. Its legacy algorithm names
-  // are unused, and each handshake scans all names several times (journal/handshakes.md).
-  OPENSSL_init_crypto(
-      OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_ADD_ALL_CIPHERS | OPENSSL_INIT_NO_ADD_ALL_DIGESTS,
-      nullptr);
+  // Freeing OpenSSL's tables at exit would only lengthen each command.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   return reckon::run_command_line(argument_count, arguments, reckon::add_all_commands);
 }

@@ -8,9 +8,11 @@
 namespace reckon {
 namespace {
 
-// Bounds how long handshakes delay established connections in each loop iteration.
-constexpr Duration kMaxHandshakeDuration = 1ms;
-// The same for the steps of Bulk connections, of which at least one runs.
+// While handshakes wait, they get as much time as the rest of the loop iteration, within these
+// bounds.
+constexpr Duration kMinHandshakeDuration = 1ms;
+constexpr Duration kMaxHandshakeDuration = 8ms;
+// Bounds the steps of Bulk connections in each loop iteration. At least one runs.
 constexpr Duration kMaxBulkDuration = 100us;
 // While this many handshakes wait for their next step, no connection is accepted.
 constexpr size_t kMaxHandshakeQueueSize = 32;
@@ -176,12 +178,16 @@ void TlsTransport::schedule_handshake_step(Connection& connection) {
 }
 
 void TlsTransport::run_handshake_steps() {
-  const MonotonicTime deadline = loop_.get_time() + kMaxHandshakeDuration;
+  const MonotonicTime start_time = loop_.get_time();
+  const MonotonicTime deadline =
+      start_time + std::clamp(start_time - last_handshake_step_time_, kMinHandshakeDuration,
+                              kMaxHandshakeDuration);
   do {
     Connection* connection = connections_.find(handshake_queue_.front());
     handshake_queue_.pop_front();
     if (connection != nullptr) run_handshake_step(*connection);
-  } while (!handshake_queue_.empty() && loop_.get_time() < deadline);
+    last_handshake_step_time_ = loop_.get_time();
+  } while (!handshake_queue_.empty() && last_handshake_step_time_ < deadline);
 }
 
 // Opening the socket is paced too: connect() takes milliseconds when local ports are scarce.

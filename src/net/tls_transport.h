@@ -78,6 +78,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
 
   net::StreamCounters counters_;
   uint64_t handshake_count_ = 0;
+  MonotonicTime last_handshake_step_time_;
   MonotonicTime next_refusal_log_time_;
   net::ConnectionTable connections_;
   // Declared after `connections_`, which its threads use.
