@@ -58,9 +58,7 @@ void Operation::handle_map_change() {
 void Operation::cancel() {
   const MonotonicTime time = session_->context.scheduler.get_time();
   window_waiter_.unlink();
-  for (const Send& send : sends_in_flight_) {
-    get_send_window(send.node).record_failure(send.window_entry, time);
-  }
+  for (const Send& send : sends_in_flight_) release_windows(send, false, time);
   session_ = nullptr;
   mark_finished();
 }
@@ -78,12 +76,12 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
   const Send send = remove_send(send_number);
   const NodeId node = send.node;
   session_->context.node_health.record_reply(node, time);
-  // A mutation that fails late has waited for a failover, not in a queue.
-  if (header.error && kind_ == Kind::Mutation) {
-    get_send_window(node).record_failure(send.window_entry, time);
-  } else {
-    get_send_window(node).record_reply(send.window_entry, time);
+  if (header.error && header.error->code == ErrorCode::Overloaded &&
+      send_options_.channel == Channel::Data) {
+    get_send_window(node).record_overload(time);
   }
+  // A mutation that fails late has waited for a failover, not in a queue.
+  release_windows(send, kind_ == Kind::Read || !header.error, time);
 
   // The map update must not make this operation send again before its reply is evaluated.
   boost::intrusive_ptr<Operation> self = std::exchange(self_, nullptr);
@@ -109,16 +107,36 @@ void Operation::handle_call_error(uint32_t send_number, const Error& error) {
   const Send send = remove_send(send_number);
   const NodeId node = send.node;
   // Only a queue delays a read for this long. A mutation may be waiting for a failed replica.
-  if (error.code == ErrorCode::Timeout && kind_ == Kind::Read) {
-    get_send_window(node).record_reply(send.window_entry, time);
-  } else {
-    get_send_window(node).record_failure(send.window_entry, time);
-  }
+  release_windows(send, kind_ == Kind::Read && error.code == ErrorCode::Timeout, time);
   if (!self_) return;
   session_->context.node_health.mark_suspect(node, time);
   if (error.code == ErrorCode::Timeout) send_options_.timeout *= 2;
   record_failure(node, {error.code, fmt::format("storage node {}: {}", node, error.message)});
   if (!fail_if_final(time)) ensure_send(time);
+}
+
+SendWindow& Operation::get_send_window(NodeId node) const {
+  NodeHealth& health = session_->context.node_health;
+  return kind_ == Kind::Read ? health.get_read_window(node) : health.get_mutation_window(node);
+}
+
+SendWindow* Operation::find_closed_window(NodeId node, MonotonicTime time) const {
+  for (SendWindow* window :
+       {&get_send_window(node), &session_->context.node_health.get_read_window(node)}) {
+    if (!window->is_open(time)) return window;
+  }
+  return nullptr;
+}
+
+void Operation::release_windows(const Send& send, bool is_latency_sample,
+                                MonotonicTime time) const {
+  const auto release_window = [&](SendWindow& window, const SendWindow::Send& entry, Kind kind) {
+    if (is_latency_sample && kind == kind_) return window.record_reply(entry, time);
+    window.record_failure(entry, time);
+  };
+  NodeHealth& health = session_->context.node_health;
+  release_window(health.get_mutation_window(send.node), send.mutation_window_entry, Kind::Mutation);
+  release_window(health.get_read_window(send.node), send.read_window_entry, Kind::Read);
 }
 
 Operation::Send Operation::remove_send(uint32_t send_number) {
@@ -153,6 +171,10 @@ bool Operation::is_last_error_final(MonotonicTime time) const {
   }
 }
 
+bool Operation::is_awaiting_admission() const {
+  return send_count_ == 0 && last_error_ && last_error_->code == ErrorCode::Overloaded;
+}
+
 bool Operation::fail_if_final(MonotonicTime time) {
   const MapTracker& map_tracker = session_->map_tracker;
   Error error;
@@ -164,8 +186,7 @@ bool Operation::fail_if_final(MonotonicTime time) {
     error = *last_error_;
   } else if (time >= schedule_.get_deadline()) {
     error = schedule_.make_timeout_error(last_error_);
-  } else if (send_count_ == 0 && last_error_ && last_error_->code == ErrorCode::Overloaded &&
-             time >= schedule_.get_admission_deadline()) {
+  } else if (is_awaiting_admission() && time >= schedule_.get_admission_deadline()) {
     RECKON_COUNT_EVENT("client_operation_shed");
     error = {ErrorCode::Unavailable,
              fmt::format("not sent within {} ms: {}", (time - get_start_time()) / 1ms,
@@ -269,12 +290,12 @@ void Operation::wait_for_send_window(NodeId node, MonotonicTime time) {
   if (!last_error_) {
     last_error_ = {ErrorCode::Overloaded, fmt::format("storage node {} is overloaded", node)};
   }
-  get_send_window(node).add_waiter(window_waiter_,
-                                   [this] { ensure_send(session_->context.scheduler.get_time()); });
+  find_closed_window(node, time)->add_waiter(window_waiter_, [this] {
+    ensure_send(session_->context.scheduler.get_time());
+  });
   // The timer covers the deadlines, the other targets and a limit that expires without a reply.
-  const MonotonicTime deadline = send_count_ == 0 && last_error_->code == ErrorCode::Overloaded
-                                     ? schedule_.get_admission_deadline()
-                                     : schedule_.get_deadline();
+  const MonotonicTime deadline =
+      is_awaiting_admission() ? schedule_.get_admission_deadline() : schedule_.get_deadline();
   const ClientCoreOptions& options = session_->context.options;
   const Duration delay = std::clamp(3 * (time - get_start_time()), options.failover_retry_delay,
                                     options.max_retry_delay);
@@ -288,7 +309,7 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
     // Successive sends start from successive targets, so that retries reach each of them.
     const NodeId node = targets[(send_count_ + index) % targets.size()];
     if (absl::c_linear_search(failed_nodes_, node) || find_useful_send({node}) != nullptr) continue;
-    if (!get_send_window(node).is_open(time)) continue;
+    if (find_closed_window(node, time) != nullptr) continue;
     if (session_->context.node_health.try_select_node(node, time)) return node;
     if (!suspect_target) suspect_target = node;
   }
@@ -301,7 +322,9 @@ void Operation::send_to_node(NodeId node, MonotonicTime time) {
   sends_in_flight_.push_back({++send_count_, node, map.get_liveness(node).boot_id});
   if (send_options_.channel == Channel::Data) {
     SendWindow& window = get_send_window(node);
-    sends_in_flight_.back().window_entry = window.record_send(time);
+    Send& send = sends_in_flight_.back();
+    send.read_window_entry = session_->context.node_health.get_read_window(node).record_send(time);
+    if (kind_ == Kind::Mutation) send.mutation_window_entry = window.record_send(time);
     // A timeout in the queue of an overloaded node would waste the reply and add a duplicate.
     send_options_.timeout =
         std::max(send_options_.timeout, session_->context.options.send_timeout +

@@ -81,7 +81,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
     uint32_t number = 0;
     NodeId node;
     BootId boot_id;
-    SendWindow::Send window_entry;
+    SendWindow::Send read_window_entry;
+    SendWindow::Send mutation_window_entry;
   };
 
   // Returns whether the reply is the result of the operation.
@@ -90,13 +91,16 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_timer();
   void handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time);
 
-  SendWindow& get_send_window(NodeId node) const {
-    NodeHealth& health = session_->context.node_health;
-    return kind_ == Kind::Read ? health.get_read_window(node) : health.get_mutation_window(node);
-  }
+  // Returns the window whose limit this kind of operation sets.
+  SendWindow& get_send_window(NodeId node) const;
+  // Returns a window that keeps this operation from sending to `node`, or null.
+  SendWindow* find_closed_window(NodeId node, MonotonicTime time) const;
+  // `is_latency_sample` is false if something other than a queue may have delayed the result.
+  void release_windows(const Send& send, bool is_latency_sample, MonotonicTime time) const;
   Send remove_send(uint32_t send_number);
   void record_failure(NodeId node, const Error& error);
   bool is_last_error_final(MonotonicTime time) const;
+  bool is_awaiting_admission() const;
   // Returns whether the operation has failed for good.
   bool fail_if_final(MonotonicTime time);
   void mark_finished();

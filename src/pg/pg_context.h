@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "pg/append_pacer.h"
 #include "pg/node_services.h"
 #include "pg/peering_pacer.h"
 #include "pg/recovery_throttle.h"
@@ -24,14 +25,7 @@ struct PgContext {
   absl::flat_hash_set<NodeId> full_peers;
   RecoveryThrottle recovery_throttle{scheduler, options};
   PeeringPacer peering_pacer{scheduler, options};
-  // For Channel::Data. An append in flight shares ownership, because it may outlive its pg.
-  absl::flat_hash_map<NodeId, std::shared_ptr<SendWindow>> append_windows;
-
-  std::shared_ptr<SendWindow> get_append_window(NodeId peer) {
-    std::shared_ptr<SendWindow>& window = append_windows[peer];
-    if (!window) window = std::make_shared<SendWindow>(options.append_window);
-    return window;
-  }
+  AppendPacer append_pacer{scheduler, options};
 
   // `peer` must be in the map, as every member of a current replica set is.
   const Address& get_address(NodeId peer) const { return map->find_node(peer)->address; }

@@ -27,9 +27,8 @@ struct PgOptions {
   // Limits on one pg's pending entries. They keep a seal reply within one frame.
   size_t max_pending_count = 1024;
   size_t max_pending_bytes = 8 * kMiB;
-  // Limits the entries that all pgs have queued at one peer, so that the latency of a saturated
-  // peer stays below `peer_timeout` and PeerHealthOptions::min_slow_latency.
-  SendWindowOptions append_window{.max_queue_delay = 40ms, .min_limit = 16};
+  // For AppendPacer, in entries. The delay is well below PeerHealthOptions::min_slow_latency.
+  SendWindowOptions append_window{.max_queue_delay = 40ms, .min_limit = 64};
 
   size_t request_page_row_count = 32768;
   // The copy pages that one node has in flight, and their size without and with client traffic.

@@ -11,15 +11,6 @@ Channel choose_channel(const std::vector<LogEntry>& entries) {
   return has_large_object ? Channel::Bulk : Channel::Data;
 }
 
-void record_append_result(SendWindow& window, const SendWindow::Send& send,
-                          const Result<AppendReply>& reply, MonotonicTime time) {
-  if (reply || has_error_code(reply, ErrorCode::Timeout)) {
-    window.record_reply(send, time);
-  } else {
-    window.record_failure(send, time);
-  }
-}
-
 }  // namespace
 
 Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
@@ -62,10 +53,10 @@ void Replicator::flush_entries() {
 
 void Replicator::send_entries(Follower& follower) {
   while (follower.sent_end < context_.replica.get_state().get_end()) {
-    if (!follower.window->is_open(node_.scheduler.get_time())) {
+    if (!follower.window.is_open(node_.scheduler.get_time())) {
       RECKON_COUNT_EVENT("pg_append_delayed");
-      return follower.window->add_waiter(follower.window_waiter,
-                                         [this, &follower] { send_entries(follower); });
+      return follower.window.add_waiter(follower.window_waiter,
+                                        [this, &follower] { send_entries(follower); });
     }
     send_append(follower);
   }
@@ -78,7 +69,9 @@ void Replicator::send_append(Follower& follower) {
       .pg = context_.get_pg(), .activation = context_.activation.id, .committed = state.committed};
   if (!follower.has_replied) request.record = context_.replica.get_record();
   size_t entry_count = state.get_end() - follower.sent_end;
-  if (follower.window->is_limited(time)) {
+  if (!follower.window.is_open(time)) {
+    entry_count = 0;
+  } else if (follower.window.is_limited(time)) {
     entry_count = std::min(entry_count, node_.options.append_window.min_limit);
   }
   const auto first_entry = state.pending.begin() + (follower.sent_end - state.committed);
@@ -89,17 +82,17 @@ void Replicator::send_append(Follower& follower) {
   if (follower.in_flight_count++ == 0) follower.channel = choose_channel(request.entries);
 
   const SentAppend sent{follower.sent_end, follower.rewind_count, time};
-  const SendWindow::Send window_entry = follower.channel == Channel::Data
-                                            ? follower.window->record_send(time, entry_count)
-                                            : SendWindow::Send{};
+  // The window relies on the order of one connection.
+  auto record_result = node_.append_pacer.record_append(
+      follower.window, follower.channel == Channel::Data ? entry_count : 0);
   auto on_reply = guard_.bind([this, &follower, sent](const Result<AppendReply>& reply) {
     handle_append_reply(follower, sent, reply);
   });
   node_.messenger.call(node_.get_address(follower.node_id), request,
                        {node_.options.peer_timeout, follower.channel},
-                       [&scheduler = node_.scheduler, window = follower.window, window_entry,
+                       [record_result = std::move(record_result),
                         on_reply = std::move(on_reply)](const Result<AppendReply>& reply) mutable {
-                         record_append_result(*window, window_entry, reply, scheduler.get_time());
+                         record_result(reply);
                          on_reply(reply);
                        });
 }

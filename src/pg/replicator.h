@@ -26,7 +26,7 @@ class Replicator {
           durable_end(end),
           sent_watermark(end),
           probe_timer(node.scheduler),
-          window(node.get_append_window(id)) {}
+          window(node.append_pacer.get_window(id)) {}
 
     NodeId node_id;
     Sequence sent_end;
@@ -39,7 +39,7 @@ class Replicator {
     Channel channel = Channel::Data;
     Backoff probe_backoff{10ms, 500ms};
     Timer probe_timer;
-    std::shared_ptr<SendWindow> window;
+    SendWindow& window;
     SendWindow::Waiter window_waiter;
   };
 

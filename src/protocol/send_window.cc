@@ -19,9 +19,9 @@ void SendWindow::add_waiter(Waiter& waiter, Callback<> on_open) {
   if (!waiter.is_linked()) waiters_.push_back(waiter);
 }
 
-void SendWindow::record_reply(const Send& send, MonotonicTime time) {
+void SendWindow::record_reply(const Send& send, MonotonicTime time, Duration min_target_latency) {
   if (!is_queued(send)) return;
-  update_limit(send, time);
+  update_limit(send, time, min_target_latency);
   dequeue_send(send, time);
 }
 
@@ -29,14 +29,20 @@ void SendWindow::record_failure(const Send& send, MonotonicTime time) {
   if (is_queued(send)) dequeue_send(send, time);
 }
 
-bool SendWindow::is_queued(const Send& send) const {
-  return send.number > (options_.is_ordered ? dequeued_count_ : 0);
+void SendWindow::record_overload(MonotonicTime time) {
+  limit_ = std::max(options_.min_limit, get_queued_count() / 2);
+  extend_limit(time, options_.max_queue_delay);
 }
 
-void SendWindow::update_limit(const Send& send, MonotonicTime time) {
+bool SendWindow::is_queued(const Send& send) const {
+  return send.request_count > 0 && (!options_.is_ordered || send.number > dequeued_count_);
+}
+
+void SendWindow::update_limit(const Send& send, MonotonicTime time, Duration min_target_latency) {
   const Duration latency = time - send.time;
   min_latency_ = std::min(min_latency_, latency);
-  const Duration target_latency = min_latency_ + options_.max_queue_delay;
+  const Duration target_latency =
+      std::max(min_latency_ + options_.max_queue_delay, min_target_latency);
   if (latency <= target_latency) {
     limit_ += kLimitIncrement * send.request_count;
     // If the limit expired now, all waiters would send at once.
@@ -46,8 +52,12 @@ void SendWindow::update_limit(const Send& send, MonotonicTime time) {
     // The latency is proportional to the length of the queue.
     limit_ = std::max<double>(options_.min_limit, send.queued_count * target_latency / latency);
   }
-  const Duration duration = kLimitDurationFactor * std::max(latency, target_latency);
-  limit_expiry_time_ = std::max(limit_expiry_time_, time + std::min(duration, kMaxLimitDuration));
+  extend_limit(time, std::max(latency, target_latency));
+}
+
+void SendWindow::extend_limit(MonotonicTime time, Duration latency) {
+  const Duration duration = std::min(kLimitDurationFactor * latency, kMaxLimitDuration);
+  limit_expiry_time_ = std::max(limit_expiry_time_, time + duration);
 }
 
 void SendWindow::dequeue_send(const Send& send, MonotonicTime time) {

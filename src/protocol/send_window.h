@@ -56,20 +56,25 @@ class SendWindow {
     return {sent_count_, request_count, get_queued_count(), time};
   }
 
-  // Call one of these, once, for each send. They ignore a default Send.
-  void record_reply(const Send& send, MonotonicTime time);
+  // Call one of these, once, for each send. They ignore a Send without requests. A reply within
+  // `min_target_latency` is never late.
+  void record_reply(const Send& send, MonotonicTime time, Duration min_target_latency = 0s);
   void record_failure(const Send& send, MonotonicTime time);
+  // Halves the queue, because the node has refused a request as overloaded.
+  void record_overload(MonotonicTime time);
 
  private:
   bool is_queued(const Send& send) const;
-  void update_limit(const Send& send, MonotonicTime time);
+  void update_limit(const Send& send, MonotonicTime time, Duration min_target_latency);
+  void extend_limit(MonotonicTime time, Duration latency);
   void dequeue_send(const Send& send, MonotonicTime time);
 
   const SendWindowOptions options_;
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
   uint64_t sent_count_ = 0;
   uint64_t dequeued_count_ = 0;
-  Duration min_latency_ = Duration::max();
+  // Starts above any network's round trip, but finite, because even the first reply may be late.
+  Duration min_latency_ = 400ms;
   double limit_ = 0;
   MonotonicTime limit_expiry_time_ = MonotonicTime::min();
 };

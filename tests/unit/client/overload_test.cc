@@ -15,6 +15,17 @@ TEST_F(ScriptedClusterTest, PutsForAnOverloadedNodeWaitInTheClient) {
   for (const auto& put : puts) EXPECT_EQ(get_outcome(simulation.wait_for(put)), "ok");
 }
 
+TEST_F(ScriptedClusterTest, SlowPutsDoNotDelayReads) {
+  ASSERT_TRUE(put_key());
+  get_primary().reply_delay = 600ms;
+  ASSERT_TRUE(put_key());
+  const std::array puts = {start_put(), start_put(), start_put()};
+  EXPECT_FALSE(
+      context.node_health.get_mutation_window(get_members().front()).is_open(process.get_time()));
+  EXPECT_TRUE(
+      context.node_health.get_read_window(get_members().front()).is_open(process.get_time()));
+}
+
 TEST_F(ScriptedClusterTest, UnsentPutFailsAfterAThirdOfItsTimeout) {
   ASSERT_TRUE(put_key());
   get_primary().reply_delay = 600ms;

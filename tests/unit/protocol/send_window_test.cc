@@ -60,6 +60,14 @@ TEST(SendWindow, TimelyRepliesRenewTheLimitWhileRequestsWait) {
   EXPECT_FALSE(window.is_open(kStart + 1500ms));
 }
 
+TEST(SendWindow, OverloadErrorHalvesTheQueue) {
+  SendWindow window(SendWindowOptions{});
+  const auto sends = fill_window(window, kStart, 100);
+  window.record_overload(kStart);
+  window.record_failure(sends.back(), kStart);
+  EXPECT_EQ(fill_window(window, kStart, 1000).size(), 50);
+}
+
 TEST(SendWindow, DoesNotLimitAConnectionWithALongRoundTrip) {
   SendWindow window(SendWindowOptions{});
   record_base_latency(window, 300ms);

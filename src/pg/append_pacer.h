@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "pg/pg_options.h"
+#include "protocol/peer_messages.h"
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+// Limits the entries that the pgs of one node have queued at a peer that is much slower than the
+// others. A saturated peer then answers soon enough not to be reported as failing, and a faulty one
+// is slow nevertheless. See journal/overload.md.
+class AppendPacer {
+ public:
+  AppendPacer(const Scheduler& scheduler, const PgOptions& options)
+      : scheduler_(scheduler), options_(options) {}
+
+  // The window lives as long as the pacer.
+  SendWindow& get_window(NodeId peer) {
+    return windows_.try_emplace(peer, options_.append_window).first->second;
+  }
+
+  // Counts `entry_count` entries in `window` until the returned function gets the append's result.
+  auto record_append(SendWindow& window, size_t entry_count) {
+    return guard_.bind(
+        [this, &window, send = window.record_send(scheduler_.get_time(), entry_count)](
+            const Result<AppendReply>& result) { record_result(window, send, result); });
+  }
+
+ private:
+  void record_result(SendWindow& window, const SendWindow::Send& send,
+                     const Result<AppendReply>& result);
+
+  const Scheduler& scheduler_;
+  const PgOptions& options_;
+  std::map<NodeId, SendWindow> windows_;
+  // A running estimate of the lower quartile over all peers.
+  Duration typical_latency_ = 1ms;
+  LifetimeGuard guard_;
+};
+
+}  // namespace reckon
