@@ -13,8 +13,8 @@ namespace {
 constexpr uint64_t kLargeSegmentDivisor = 32;
 constexpr uint64_t kSmallSegmentDivisor = 128;
 constexpr uint64_t kSmallSegmentGarbageDivisor = 8;
-// Each segment keeps a file descriptor.
-constexpr size_t kMaxSmallSegmentCount = 384;
+// Each segment keeps a file descriptor. With this limit, 10 TB of data need fewer than 900.
+constexpr size_t kMaxSmallSegmentCount = 288;
 constexpr uint64_t kOversizeFactor = 3;
 // Large segments: one for accepted puts and deletes, one for the output of compaction, and one that
 // is preallocated.
