@@ -72,7 +72,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   MonotonicTime get_start_time() const { return schedule_.get_start_time(); }
   Duration get_remaining_time() const { return schedule_.get_remaining_time(); }
   // Whether the latest send is on Channel::Data, behind requests that have no reply yet.
-  bool is_pipelined() const { return sends_in_flight_.back().window_entry.queued_count > 1; }
+  bool is_pipelined() const { return sends_in_flight_.back().read_window_entry.queued_count > 1; }
   // False if every send so far is known to have had no effect.
   bool may_have_executed() const { return unrefused_send_count_ > 0; }
 
