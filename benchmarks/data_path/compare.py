@@ -18,14 +18,14 @@ from benchmarks.data_path.measurement import MIB, CsvPrinter, Load, Row, measure
 from benchmarks.data_path.systems import Ceph, Reckon, System
 
 COMMON_LOADS = {
-    "put-depth-1": Load("put", 1),
-    "get-depth-1": Load("get", 1, object_count=300),
+    "put-depth-1": Load("put", 1, duration_s=2),
+    "get-depth-1": Load("get", 1, object_count=300, duration_s=2),
     "get-cached": Load("get", object_count=6000),
     "get-uncached": Load("get", object_count=150_000, is_cached=False),
     # The warm-up outlasts `store.page_cache_budget`, so that the rate is the sustained one.
     "put": Load("put", warm_up_s=3, duration_s=4),
-    "get-1m-cached": Load("get", 96, MIB, 600, warm_up_s=3),
-    "get-1m-uncached": Load("get", 96, MIB, 2000, is_cached=False),
+    "get-1m-cached": Load("get", 96, MIB, 600, warm_up_s=2),
+    "get-1m-uncached": Load("get", 96, MIB, 1500, is_cached=False),
     "put-1m": Load("put", 96, MIB),
 }
 # The fio load that bounds a load, and the operations that one of its requests corresponds to.

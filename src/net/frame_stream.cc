@@ -83,6 +83,7 @@ Result<void> FrameStream::write_ciphertext(std::string_view ciphertext, StreamCo
 
 Result<std::string_view> FrameStream::read_plaintext(StreamCounters& counters) {
   ThreadBuffers& buffers = get_thread_buffers();
+  // NOLINTNEXTLINE(clang-analyzer-unix.BlockInCriticalSection): the socket is non-blocking.
   const ssize_t status = ::recv(socket_.get(), buffers.received_ciphertext.data(), kBatchSize, 0);
   if (status == 0) return make_error(ErrorCode::IoError, "closed by the peer");
   if (status < 0 && errno != EAGAIN) return make_socket_error(errno);
