@@ -43,6 +43,10 @@ with no holder up.
 
 ## State
 
-Suspicions, penalties and the time spent down are not replicated. A new leader starts every timeout
-afresh, which also prevents false failures after an election. The cost is that an election restarts
-the 10 minutes before `out`, and releases held-down nodes.
+Suspicions are not replicated. A new leader starts every heartbeat timeout afresh, which also prevents
+false failures after an election. At first nothing else was replicated either, so an election restarted
+the 10 minutes before `out` and released held-down nodes. The penalty now commits with each "down", and
+the time spent down every 10 s. A timestamp would be cheaper, but the timer excludes maintenance and the
+failure of a whole rack. An election thus delays `out` by at most 10 s, and restarts a running hold-down.
+
+See also [rack-failure.md](rack-failure.md) and [degraded-nodes.md](degraded-nodes.md).

@@ -25,6 +25,10 @@ lease expires proposes "down". A new boot id seals activations too, so a registr
 same way. If the suspicion ends first, renewals resume and no epoch is spent. Safety does not depend
 on this order: the swap still checks the leases, for drains, reweights and returning nodes.
 
+Eight or more suspects do not wait, and leases have since become 300 ms; see
+[rack-failure.md](rack-failure.md). One node still waits: its peering is short, so the overlap would
+save writes little, while reads of its keys with a pending write would stall for the whole lease.
+
 A stopping node promises not to use its lease again, so it is marked down at once.
 
 ## Details that the first sketch lacked

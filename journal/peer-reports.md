@@ -16,7 +16,7 @@ nodes down adds load.
 - An exchange went unanswered, and the peer has answered nothing since that exchange began.
 - In two consecutive 1 s windows, its mean latency exceeded both 100 ms (the steady write SLO) and
   8 times the median over the node's peers. The mean is used because packet loss gives a heavy tail
-  and a normal median.
+  and a normal median. Those windows must also hold four slow exchanges that do not overlap.
 
 It discards any exchange that overlaps a stall of the node's own event loop, or a change in the
 peer's liveness. Without the second rule, a timeout from a killed process is charged to its
@@ -24,3 +24,27 @@ successor. Reports are part of each heartbeat and lapse after 1 s, so none has t
 
 The thresholds come from reasoning and unit tests; docs/scale.md has one run each with a slow disk
 and a lossy link. overload.md records the false reports that were seen, and their cause.
+
+## False reports on a noisy network
+
+Three steady runs on 150 machines had 0, 56 and 32 epochs a minute with no fault. Their logs were not
+examined, so these causes come from reading the code:
+
+- At 400,000 operations a second, a node has about one exchange a second with each peer. "Two slow
+  windows" was therefore two slow samples, or one pause across a window boundary. Hence the four
+  exchanges: one pause delays only exchanges that overlap. A window with no exchange no longer resets
+  the count, so a rarely used peer can still be reported.
+- One timeout was reported for a full second if no later exchange refuted it, as after a seal. That
+  outlasted the monitors' delay. A first failure is now reported for 500 ms, and a repeated one for 1 s.
+- A node whose heartbeat was late moved to a monitor to which it had no connection, and could pass
+  through four handshakes before it came back. It now keeps a connection to each monitor.
+
+`detection_benchmark none --stalls 0.006 --pauses 1 --duration 20 --seed 1..3`, the three changes together:
+
+| | Slow-peer reports | Healthy nodes marked down |
+|---|---|---|
+| Before | 34, 69, 63 | 0, 1, 0 |
+| After | 2, 0, 0 | 0, 0, 0 |
+
+The first model had only independent frame delays. It gave 3 to 8 reports and no false failure; a
+false failure needed pauses that affect all links of one node.

@@ -100,6 +100,23 @@ TEST_F(AdminTest, DelayedHeartbeatDoesNotBringALostNodeBack) {
   EXPECT_TRUE(get_map()->get_liveness(node).is_lost);
 }
 
+TEST_F(AdminTest, HeartbeatThatArrivesWhileALossCommitsDoesNotUndoIt) {
+  const NodeId node{0};
+  kill_nodes_until_down({node});
+  const HeartbeatRequest heartbeat{
+      .node_id = node, .boot_id = BootId{1}, .map_stamp = get_map()->get_stamp()};
+  for (SimulatedMachine* machine : monitor_machines_) {
+    machine->get_disk().get_options() = {.min_latency = 100ms, .max_latency = 100ms};
+  }
+  Timer timer(*callers_[Role::Node]);
+  timer.start(20ms, [&] {
+    std::ignore = callers_[Role::Node]->get_messenger().call(monitor_addresses_[0], heartbeat, {});
+  });
+  ASSERT_TRUE(change_nodes(NodeAction::DeclareLost, {node}));
+  simulation_.run_for(2s);
+  EXPECT_TRUE(get_map()->get_liveness(node).is_lost);
+}
+
 TEST_F(AdminTest, RemovesANodeOnlyAfterItsDataHasMoved) {
   const NodeId node = activate_pg().back();
   EXPECT_THAT(change_nodes(NodeAction::Remove, {node}), fails_with(ErrorCode::Unsafe));

@@ -96,6 +96,20 @@ TEST_F(RackFailureTest, PausedMonitorCausesNoRackFailure) {
   EXPECT_EQ(get_map()->get_epoch(), initial_epoch_);
 }
 
+TEST_F(RackFailureTest, BurstOfEpochsReachesEveryNodeWithoutAPause) {
+  for (uint32_t weight = 2; weight < 6; ++weight) {
+    size_t reply_count = 0;
+    for (SimulatedMachine* machine : node_machines_) {
+      machine->get_process().get_messenger().call(
+          monitor_addresses_[0], WatchMapRequest{get_map()->get_stamp()}, {},
+          [&](const auto& reply) { reply_count += reply.has_value(); });
+    }
+    simulation_.run_for(3ms);
+    ASSERT_TRUE(call_leader(SetWeightsRequest{.weights = {{NodeId{0}, weight * kUnitWeight}}}));
+    EXPECT_LT(wait_until([&] { return reply_count == nodes_.size(); }), 3ms);
+  }
+}
+
 TEST_F(RackFailureTest, RackReturnsInSteps) {
   pause_nodes(rack_);
   wait_for_up_count(0);

@@ -29,6 +29,13 @@ class ReplicatedStateTest : public testing::Test {
     first_members_ = get_record().writable.members;
   }
 
+  // Each change to a record must also reach the encoding that snapshots use.
+  void TearDown() override {
+    ReplicatedState restored;
+    ASSERT_TRUE(restored.load_snapshot(state_.save_snapshot()));
+    EXPECT_EQ(restored.get_pg_records().get_records(), state_.get_pg_records().get_records());
+  }
+
   void apply_command(const MonitorCommand& command) { ASSERT_TRUE(state_.apply_command(command)); }
   const PgRecord& get_record() const { return *state_.get_pg_records().find_record(kPg); }
 

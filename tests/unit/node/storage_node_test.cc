@@ -75,6 +75,24 @@ TEST_F(StorageNodeTest, StopsWhenAMajorityOfMonitorsRejectsItsKey) {
   EXPECT_EQ(machine_.get_process().get_stop_error().value().code, ErrorCode::AccessDenied);
 }
 
+TEST_F(StorageNodeTest, MovesToAnotherMonitorWithoutAHandshake) {
+  constexpr Duration kLatency = 20ms;
+  start_node_and_wait_for_lease();
+  simulation_.get_network().get_options() = {.min_latency = kLatency, .max_latency = kLatency};
+  simulation_.run_for(11s);
+  std::optional<Duration> send_time;
+  simulation_.get_network().set_frame_filter([&](const SentFrame& sent) {
+    if (sent.destination == monitors_[1] && !send_time) send_time = simulation_.get_time();
+    return FrameAction::Deliver;
+  });
+
+  monitors_[0]->get_process().pause();
+  last_heartbeat_ = {};
+  ASSERT_TRUE(simulation_.run_until([&] { return last_heartbeat_.boot_id != BootId{}; }));
+  EXPECT_LT(simulation_.get_time() - send_time.value(), 2 * kLatency);
+  simulation_.get_network().set_frame_filter(nullptr);
+}
+
 TEST_F(StorageNodeTest, ServesNoMapBeforeTheOneWithItsBootId) {
   start_node_and_wait_for_lease();
   machine_.crash();
