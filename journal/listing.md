@@ -17,8 +17,9 @@ so the client asks for the mean plus three standard deviations plus two. For 1,0
 about 1,250 rows from 6 nodes and 4,200 from 600, instead of 6,000 and 600,000. A node that ends
 before the last key of the page is asked again, for four times as many.
 
-**A scan stops after 1,024 rows or 1 ms**, and returns where to continue. The row limit alone does
-not bound seeks that miss the cache. The time limit alone would never apply in the simulator.
+**A step of a scan stops after 1,024 rows or 1 ms**, and a node takes steps for up to 50 ms before it
+replies with where to continue. The row limit alone does not bound seeks. The time limit alone would
+never apply in the simulator.
 
 **During recovery the member merges raw rows**, tombstones included, from enough holders to cover
 the history. Skipping to the next common prefix at each source is wrong there: the one key that
@@ -36,10 +37,54 @@ The machine was busy with builds, so the figures are indicative.
 | 10,000 | 2.4, 4.0, 3.8 |
 | 1,010,000 | 2.6, 2.6, 2.4 |
 
+## Deleted keys
+
+A page over a freshly deleted range scanned every tombstone in it, in one round trip per step.
+
+| Option | Outcome |
+|---|---|
+| Keep tombstones in their own table | Not built. Each erased row leaves a RocksDB deletion marker that an iterator passes until a full compaction, so the cost stays linear. The same holds after a purge. |
+| Keep a count of live keys per key range | Not built. Every put and delete would update it, and ranges would have to be split and persisted. |
+| Cache the ranges that have no live key (`EmptyRangeTable`) | Chosen |
+
+Every 256th deletion starts a background scan to the next live key, and the deletion of the key at
+the end of a range extends that range. So a listing passes about 256 tombstones before it can skip
+the rest, in any order of deletion. Creating a key splits its range. The cost on the write path is
+one lookup among at most 4,096 ranges per creation and deletion; it was not measured.
+
+At first the search fell far behind a mass deletion, and the first page was as slow as before
+(354-411 ms). Two guesses were wrong or minor: that a saturated loop gave it too few turns, and that
+its pauses counted disk waits (245 and 247 ms after fixing each). The cause was that a continued scan
+opened a cursor at its old start and then sought past the known range. A seek searches each of up to
+120 sorted runs in the change buffer, which left little of the 1 ms step. Requests now move to the
+end of their range first.
+
+## Large common prefixes
+
+Every node has keys under a large prefix, so each returned the whole page. Each must still seek once
+per prefix, because only it knows whether it has a small prefix between two large ones. A digest of
+the page would confirm only nodes that have exactly the same prefixes, which fails for prefixes of a
+few keys per node. So once replies repeat each other, the client asks 8 nodes, then 128, then the
+rest, and sends a seeded 64-bit fingerprint of each prefix that it has. Nodes omit those.
+
+`benchmarks.data_path.listing --objects 200000` on a machine busy with builds, in ms. The last
+change to the search came later than the alternating runs, so the six-node deletion row is not
+alternated. The 100-node rows are single runs.
+
+| Page of 1,000 | Before | After |
+|---|---|---|
+| First after 199,000 deletions, 6 nodes | 460, 480, 392 | 6, 23, 12 |
+| The same, 100 nodes | 218 | 21 |
+| Common prefixes, 6 nodes (several steps per request, and forward seeks) | 57, 60, 44 | 20, 28, 27 |
+| Common prefixes, 100 nodes | 156 (client CPU 56) | 69 (client CPU 15) |
+
+The first page of prefixes was slower in those runs, 92-149 ms against 47-71, probably because each
+uncached seek now goes to a background thread and loads a whole step.
+
 ## Limits
 
-- Every node has keys under a large common prefix, so a page of 1,000 such prefixes does fetch
-  1,000 rows from each node.
-- Tombstones are scanned until they are purged, so a page over a freshly deleted range costs time in
-  proportion to that range.
+- A page of common prefixes costs each node one seek, and the client about 10 bytes to each node, per
+  prefix.
+- The empty ranges are in memory, so the first listing after a restart scans the tombstones once. A
+  member that lacks part of a pg's history scans them for every page.
 - One unavailable pg fails the page.

@@ -38,7 +38,16 @@ A checkpoint adds one index row per pg with the requests since the last one, and
 that have expired, so its cost does not depend on the size of the table. The hash table over request
 ids is built by the first lookup, so replicas and start-up do not pay for it.
 
+## Scans do not wait for the disk
+
+Cursors used to read uncached blocks on the loop. Running a whole scan on another thread would need a
+snapshot of the change buffer, and a holder must read its keys and its claims from one state. So a
+cursor reads only the block cache and stops at a miss; a background thread loads the next 1,024 rows,
+and the step starts again (`IndexScanner`). Listing, recovery, scrubbing, chunk collection, purging
+and the removal of dropped pgs all scan this way. A cursor also stops after 256 deletion markers,
+because one `Next()` could otherwise pass millions.
+
 ## What can still block the loop
 
-Cursors and `list_by_sequence` are synchronous and read uncached index blocks. A commit looks up the
-old version; the append prefetches it, but the commit does not wait for that prefetch.
+A commit looks up the old version; the append prefetches it, but the commit does not wait for that
+prefetch. The list of corrupt objects also looks its rows up without a prefetch.

@@ -40,9 +40,10 @@ def kill_node(cluster: LocalCluster, node: Daemon) -> None:
     time.sleep(1)
 
 
-def measure_append_mib_per_s() -> float:
+def measure_append_mib_per_s(writer_count: int) -> float:
+    options = FIO_OPTIONS[f"durable-append-{APPEND_SIZE_MIB}m"] + f" --numjobs={writer_count}"
     with TemporaryDirectory() as directory:
-        row = measure_disk(Path(directory), FIO_OPTIONS[f"durable-append-{APPEND_SIZE_MIB}m"])
+        row = measure_disk(Path(directory), options)
     return APPEND_SIZE_MIB * row["ops_per_s"]
 
 
@@ -118,12 +119,14 @@ def add_rebuild_arguments(parser: argparse.ArgumentParser) -> None:
 def measure_rebuilds(options: argparse.Namespace) -> None:
     printer = CsvPrinter()
     for size in options.sizes:
-        limit = measure_append_mib_per_s()
+        limit = measure_append_mib_per_s(writer_count=6)
+        one_writer_limit = measure_append_mib_per_s(writer_count=1)
+        printer.print_row({"disk_mib_per_s": limit, "one_writer_mib_per_s": one_writer_limit})
         load = replace(LOADS[size], object_count=int(LOADS[size].object_count * options.scale))
         with Reckon("--nodes", options.nodes) as system:
             system.start_cluster()
             rebuild = Rebuild(system, options.nodes, load)
             for case in options.cases:
                 row = rebuild.measure_case(case)
-                row |= {"disk_mib_per_s": limit, "disk_share": row["copy_mib_per_s"] / limit}
+                row["disk_share"] = row["copy_mib_per_s"] / limit
                 printer.print_row(row, size=size, case=case)
