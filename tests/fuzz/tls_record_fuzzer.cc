@@ -9,6 +9,9 @@ namespace {
 
 using namespace std::string_view_literals;
 
+constexpr size_t kMaxRecordCount = net::TlsRecordLayer::kMaxKeyUpdatesPerCall;
+constexpr size_t kMaxContentSize = net::TlsRecordLayer::kMaxContentSize;
+
 struct RecordStream {
   std::string ciphertext;
   std::string expected_plaintext;
@@ -18,20 +21,19 @@ struct RecordStream {
 RecordStream consume_records(FuzzedDataProvider& input, const net::TrafficSecret& secret) {
   net::TlsRecordBuilder builder(secret);
   RecordStream stream;
-  size_t key_update_count = 0;
-  while (input.remaining_bytes() > 0) {
+  for (size_t count = 0; count < kMaxRecordCount && input.remaining_bytes() > 0; ++count) {
     std::string content = input.ConsumeRandomLengthString();
     if (input.ConsumeIntegral<uint8_t>() == 1) {
       stream.ciphertext += content;
       stream.is_valid &= content.empty();
       continue;
     }
-    const size_t padding_size = input.ConsumeIntegralInRange<size_t>(0, 17 * kKiB);
+    const auto padding_size =
+        input.PickValueInArray<size_t>({0, 0, 0, 1, 2, 16, 255, kMaxContentSize - 4});
     stream.ciphertext += builder.build_record(content + std::string(padding_size, '\0'));
-    stream.is_valid &= content.size() + padding_size <= net::TlsRecordLayer::kMaxContentSize + 1;
+    stream.is_valid &= content.size() + padding_size <= kMaxContentSize + 1;
     content.erase(content.find_last_not_of('\0') + 1);
     if (content == "\x18\0\0\1\0\x16"sv || content == "\x18\0\0\1\1\x16"sv) {
-      if (++key_update_count == net::TlsRecordLayer::kMaxKeyUpdatesPerCall) break;
       builder.update_key();
     } else if (!content.ends_with('\x17')) {
       stream.is_valid = false;
@@ -45,12 +47,13 @@ RecordStream consume_records(FuzzedDataProvider& input, const net::TrafficSecret
 }  // namespace
 
 void check_input(FuzzedDataProvider& input) {
-  const auto read_size = input.ConsumeIntegralInRange<size_t>(1, 20 * kKiB);
+  const auto read_count = input.ConsumeIntegralInRange<size_t>(1, 128);
   const net::TrafficSecret secret{{1}};
   const RecordStream stream = consume_records(input, secret);
 
   net::TlsRecordLayer receiver({{2}}, secret);
-  std::vector<char> buffer(read_size + net::TlsRecordLayer::kMaxContentSize);
+  const size_t read_size = stream.ciphertext.size() / read_count + 1;
+  std::vector<char> buffer(read_size + kMaxContentSize);
   std::string plaintext;
   Result<size_t> size = 0;
   for (size_t offset = 0; size && offset < stream.ciphertext.size(); offset += read_size) {
