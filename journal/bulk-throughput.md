@@ -66,12 +66,30 @@ write 414, so here the limit is the disk that its three replicas share.
 Creating the next segment when a batch ends, not starts, in the second half of the current one broke
 the bound of 1.5 on disk use in `StoreMaintenanceTest`, and was dropped without a measurement.
 
+## Against the disk, and what the changes cost
+
+With all changes, `compare.py` gave 11,863 MiB/s cached, 1,518 uncached (99% of fio) and 355 for puts
+(93% of fio). The latency of large requests became less even, probably because each node's limit lets
+a closed loop collect at the busiest node: puts have a p50 and p99 of 87 and 737 ms, against 324 and
+455 ms in an earlier run without the window.
+
+| Uncached 1 MiB get | MiB/s | p99, ms | Device requests per get |
+|---|---|---|---|
+| Before | 1,720 and 1,590 | 209 and 197 | 2.0 |
+| 4 large reads in flight (chosen) | 1,577 and 1,456 | 295 and 303 | 2.6 |
+| 8 in flight | 1,466 | 209 | 2.6 |
+
+Both pairs lose 8%. Eight reads would also stop small reads from probing the page cache. Direct reads
+would make one device request each, but need a policy for what to cache, and were not built.
+
 ## Single operations
 
 | Operation, ms | Before | After | Change |
 |---|---|---|---|
 | Depth-1 put of 1 MiB, p50 and p99 | 5.6 and 12.5 | 4.7 and 5.9 | The transport changes above |
 | `get` of 256 MiB, and the streaming get | 210 and 157 | 157 and 143 | Background threads take the page faults of the result |
+| The same for 1 GiB | | 661 and 524 | |
+| Streaming put of 1 GiB | | 2,583 | |
 | S3 put of 128 MiB, median of 3 | 508 | 369 | Each checksum runs on a background thread |
 | The same with SHA-256 and CRC-32 | 893 | 407 | |
 | S3 get of 128 MiB, to a file with curl | 229 | 204 | |
