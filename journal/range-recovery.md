@@ -60,6 +60,11 @@ that the pg purges no tombstones and releases no holder until the key is repaire
 deleted. A read through holders used to report a corrupt last copy as `unavailable`; it now says
 `corrupt`.
 
+The first version said so whenever all copies that were up were corrupt. One simulator seed in about
+1,500 then gave a client a final `corrupt` while two intact holders were down for a second. A member with
+a placeholder therefore reads through holders, and answers `unavailable` until every holder is up or
+lost.
+
 ## The bound on a holder's ranges was soft
 
 Above 16 ranges a member closes its gaps first, which bounds nothing if activations end before a page

@@ -13,8 +13,8 @@ ActiveMember::ActiveMember(ActivationContext context, std::optional<KeySet> unde
 }
 
 bool ActiveMember::can_read_locally(std::string_view key) const {
-  return context_.has_whole_history() && read_barrier_.is_open(key) &&
-         context_.node.store.is_lookup_cached(context_.get_pg(), key);
+  return context_.has_whole_history() && !recovery_.may_have_placeholders() &&
+         read_barrier_.is_open(key) && context_.node.store.is_lookup_cached(context_.get_pg(), key);
 }
 
 void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completion on_done) {

@@ -3,6 +3,24 @@
 #include "common/event_counter.h"
 
 namespace reckon {
+namespace {
+
+// Corrupt is final for a client, so it requires that no holder can return with an intact copy.
+tl::unexpected<Error> make_corruption_error(const ClusterMap& map, const PgView& view) {
+  for (const Holder& holder : view.record.holders) {
+    if (!is_store_up(map, holder.node_id, holder.store_id) &&
+        !is_store_lost(map, holder.node_id, holder.store_id)) {
+      return make_error(ErrorCode::Unavailable,
+                        "the object is corrupt on every node of pg {} that is up; start node {}, "
+                        "which may have an intact copy",
+                        view.pg, holder.node_id);
+    }
+  }
+  return make_error(ErrorCode::Corrupt, "no node of pg {} has an intact copy of the object",
+                    view.pg);
+}
+
+}  // namespace
 
 Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor) {
   return std::max(purge_floor, claims.get_prefix_end());
@@ -69,10 +87,7 @@ Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view,
     needed.remove(reply->claims);
     if (needed.is_empty()) co_return latest;
   }
-  if (has_corrupt_copy && !has_unusable_holder) {
-    co_return make_error(ErrorCode::Corrupt,
-                         "no node that is up has an intact copy of the object (pg {})", view.pg);
-  }
+  if (has_corrupt_copy && !has_unusable_holder) co_return make_corruption_error(*context.map, view);
   RECKON_COUNT_EVENT("pg_range_without_holder");
   co_return make_error(ErrorCode::Unavailable,
                        "no reachable node holds sequence numbers {} to {} of pg {}",

@@ -16,13 +16,19 @@ constexpr size_t kMaxPageScale = 4;
 Recovery::Recovery(ActivationContext& context)
     : context_(context),
       node_(context.node),
+      may_have_placeholders_(has_placeholders()),
       next_purge_report_time_(node_.scheduler.get_time() +
                               apply_jitter(node_.scheduler, node_.options.purge_interval)) {}
 
 void Recovery::start_due_work() {
+  if (may_have_placeholders_) may_have_placeholders_ = has_placeholders();
   if (tasks_.get_task_count() == 0 && (plan_copy() || is_report_due())) {
     tasks_.spawn(run_recovery());
   }
+}
+
+bool Recovery::has_placeholders() const {
+  return !node_.store.list_placeholders(context_.get_pg()).is_empty();
 }
 
 std::optional<Recovery::CopyPlan> Recovery::plan_copy() const {
@@ -162,6 +168,7 @@ Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
   for (StoredObject& object : page.objects) node_.store.insert_copy(pg, std::move(object));
   for (StoredObject& corrupt : page.corrupt_objects) {
     RECKON_COUNT_EVENT("pg_placeholder_copied");
+    may_have_placeholders_ = true;
     node_.store.insert_placeholder(pg, std::move(corrupt.key), std::move(corrupt.info));
   }
   node_.store.add_claim(pg, {page.after, through});

@@ -17,6 +17,9 @@ class Recovery {
   // Starts any work that is due under the current map.
   void start_due_work();
 
+  // Returns false only if the store has no placeholder in this pg. Cheap enough for every read.
+  bool may_have_placeholders() const { return may_have_placeholders_; }
+
  private:
   struct CopyPlan {
     SequenceRange gap;
@@ -26,6 +29,7 @@ class Recovery {
     bool is_urgent = false;
   };
 
+  bool has_placeholders() const;
   std::optional<CopyPlan> plan_copy() const;
   size_t count_fewest_copies(const RangeSet& ranges) const;
   bool has_unreported_copies() const;
@@ -42,6 +46,7 @@ class Recovery {
 
   ActivationContext& context_;
   PgContext& node_;
+  bool may_have_placeholders_;
   MonotonicTime next_purge_report_time_;
   // Of the last page, if that was left to be written while the next one is fetched.
   std::optional<Future<>> pending_sync_;

@@ -112,6 +112,12 @@ class CorruptCopy : public Scenario {
     }
   }
 
+  void replace_disks(const Nodes& nodes) {
+    wipe_nodes(nodes);
+    start_nodes(nodes);
+    cluster.run_for(5s);
+  }
+
   // Moves the pg to {d, e, f} while the intact copies on `b` and `c` are down.
   void copy_from_corrupt_holder() {
     crash_nodes({b, c});
@@ -125,8 +131,7 @@ class CorruptCopy : public Scenario {
 
 TEST_F(CorruptCopy, OlderDataIsRecoveredAndTheKeyStaysCorrupt) {
   copy_from_corrupt_holder();
-  a.crash();
-  wait_until([&] { return !cluster.get_latest_map()->get_liveness(a.get_id()).is_up; });
+  replace_disks({a, b, c});
   crash_nodes({d, e, f}, CrashMode::PowerLoss);
   start_nodes({d, e, f});
   wait_for_activation({d, e, f});
@@ -136,10 +141,12 @@ TEST_F(CorruptCopy, OlderDataIsRecoveredAndTheKeyStaysCorrupt) {
     EXPECT_EQ(read_value(node, "absent"), "not_found");
   }
   EXPECT_EQ(run_mutation(d, make_put_if_absent("key", "new")), "condition_failed");
+  put_value(d, "key", "new");
 }
 
 TEST_F(CorruptCopy, FormerHolderKeepsItsIntactCopyAndRepairsTheMembers) {
   copy_from_corrupt_holder();
+  EXPECT_EQ(read_value(d, "key"), "unavailable");
   b.start();
   wait_until([&] { return get_record().holders.size() == 3; });
   for (SimulatedNode& node : Nodes{d, e, f}) EXPECT_EQ(read_value(node, "key"), value);
@@ -155,9 +162,10 @@ TEST_F(CorruptCopy, DeletingTheKeyReleasesTheFormerHolders) {
 
 TEST_F(CorruptCopy, MemberWithoutTheRangeReportsCorruption) {
   holds.hold_messages<CopyRequest>();
-  crash_nodes({b, c});
-  wait_for_activation({a, d, e});
-  EXPECT_EQ(read_value(d, "key"), "corrupt");
+  replace_disks({b, c});
+  wait_for_activation({a, b, c});
+  EXPECT_EQ(read_value(b, "key"), "corrupt");
+  put_value(a, "key", "new");
 }
 
 TEST_F(CorruptCopy, AnotherHolderSuppliesTheObjectBeforeTheRangeIsClaimed) {
