@@ -188,7 +188,7 @@ uint32_t FrameStream::get_awaited_events() const {
   uint32_t events = 0;
   if (!is_congested()) events |= EPOLLIN;
   // Delivery of `undelivered_plaintext_` resumes when the socket has space for the replies.
-  if (has_output || has_undelivered_input()) events |= EPOLLOUT;
+  if (has_output || (has_undelivered_input() && !is_congested())) events |= EPOLLOUT;
   return events;
 }
 

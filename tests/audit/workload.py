@@ -6,10 +6,13 @@ import uuid
 
 from audit.values import Condition, Value
 
+KIB = 1 << 10
 MIB = 1 << 20
 # Group 0 receives half of the calls on shared keys. A listing covers one group.
 GROUP_COUNT = 32
 KEY_NAMES = ["a", "a b", "a+b", "a/b", "a%2Fb", "b&<c>", "é", "視頻"]
+# The object cache, uncopied frames, the bulk connection and direct writes each have one of these.
+THRESHOLD_SIZES = [16 * KIB, 32 * KIB, 128 * KIB, 256 * KIB]
 LARGE_SIZES = [MIB - 1, MIB, MIB + 1, 2 * MIB, 3 * MIB + 17]
 MIN_UNIQUE_SIZE = 16
 CALL_INTERVAL_S = 0.005
@@ -39,8 +42,9 @@ class Workload:
     def generate_value(self):
         # S3 derives the tag from the content, so only other interfaces can identify an empty put.
         smallest_size = 0 if self.interface.HAS_VERSIONS else MIN_UNIQUE_SIZE
-        sizes = [smallest_size, random.randint(MIN_UNIQUE_SIZE, 20_000), random.choice(LARGE_SIZES)]
-        size = random.choices(sizes, [2, 95, 3])[0]
+        sizes = [smallest_size, random.randint(MIN_UNIQUE_SIZE, 20_000),
+                 random.choice(THRESHOLD_SIZES) + random.randint(-1, 1), random.choice(LARGE_SIZES)]
+        size = random.choices(sizes, [2, 90, 5, 3])[0]
         return Value(uuid.uuid4().hex, size, random.choice(self.interface.PUT_VARIANTS))
 
     def list_delete_conditions(self, key):

@@ -1,5 +1,6 @@
 #include "net/frame_stream.h"
 
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include "unit/net/transport_fixture.h"
@@ -82,6 +83,15 @@ TEST_F(FrameStreamTest, DeliversOneBulkReadForEachReplyOnceSeveralAreInProgress)
   server_.enqueue({FrameKind::Reply, frames_[3].type, frames_[3].call_id});
   ASSERT_TRUE(receive_frames(server_));
   EXPECT_EQ(frames_.size(), 9);
+}
+
+TEST_F(FrameStreamTest, AwaitsNoEventWhileBufferedBulkReadsCannotBeDelivered) {
+  for (int call_id = 1; call_id <= 100; ++call_id) client_.enqueue(make_request(call_id));
+  ASSERT_TRUE(client_.flush() && receive_frames(server_));
+  EXPECT_EQ(server_.get_awaited_events(), 0);
+  server_.enqueue({FrameKind::Reply, frames_[0].type, frames_[0].call_id});
+  ASSERT_TRUE(server_.flush());
+  EXPECT_EQ(server_.get_awaited_events(), EPOLLIN | EPOLLOUT);
 }
 
 TEST_F(FrameStreamTest, CloseCancelsATransferThatHasNotRun) {
