@@ -60,14 +60,34 @@ that 15 s runs did not show:
   flight, 1,464 starved until their 3 s timeout. An operation older than 1 s may now exceed the limit
   by half; with a 10 s timeout none failed, and p99 was 3.1 s at a mean of about 1.2 s.
 
+Those runs were not a real overload: a closed loop on 3,000 connections reached 10,900 to 23,600 ops/s
+where an open loop was served 40,600. `benchmarks/scale` now raises the rate until goodput stops
+rising. An operation that was never sent fails after a third of its timeout, which bounds the backlog.
+
+## A true overload
+
+Six nodes on one core, 3,000 connections, single runs of 11 to 18 s. The offered rate rose as the
+peak did, which other changes also raised meanwhile. Each row adds to those above; changes in one row
+were not measured separately. Rows marked * ran on a busy machine.
+
+| Change | `video`: offered, goodput | `put`: offered, goodput | Observation |
+|---|---|---|---|
+| Waiters in a FIFO queue instead of on timers; a window for appends | 54,000, 19,700 | 12,000, 2,900 | An expiring limit released seconds of backlog at once. A node was marked down. |
+| Waiters renew the limit; a separate window counts each mutation until its reply; longer send timeouts while limited | 54,000, 34,300 | 12,000, 6,600 | Most writes of `video` timed out: with a fixed 40 ms target, every append window shrank to its minimum. |
+| The append target is 4 times the lower quartile over all peers | 68,000, 20,000 | 16,000, 7,900 | Writes, with their own window, displaced reads. A node was marked down. |
+| Mutations also pass the read window; a target of 500 ms, which batches better | 68,000, 51,200 | 18,000, 2,500 | Every append timed out at the onset. Two nodes were marked down. |
+| A refusal halves the window; at least 64 entries for each peer* | | 16,000, 13,300; 28,000, 11,400 | Goodput was 300 for 2 s at the onset. With 2,048 mutations admitted instead of 8,192: 5,300, and a node down. |
+| One client socket for each iteration while replication has a backlog* | 110,000, 48,000 | 28,000, 6,000 | No peer was reported, but replies came after the send timeout, so windows stayed open. |
+| The same with 200 us of client sockets (rejected)* | | 26,000, about 200; with the next row's changes, 5,100 | Appends timed out again. |
+| Timeouts of many mutations at a silent node limit the window, and a late reply never raises a limit* | | 26,000, 10,900 | No peer was reported. |
+
+"Replication first" had been incomplete. An iteration moves at most 128 KiB on each peer connection,
+about 30 entries, but 2 ms of client sockets admit more puts than that replicates.
+
 ## What remains
 
-- An operation that waits for a window retries on a timer. That costs client CPU: the load generator
-  used 4 cores for 20,000 offered ops/s.
-- After an overload of only 1.2x, the clients' backlog kept latency high for 4 s, against a target of
-  5 s. An operation that was never sent therefore now fails after a third of its timeout. The gain is
-  unmeasured: a closed loop on 3,000 connections reached only 10,900 to 23,600 ops/s where an open
-  loop was served 40,600, so twice that "peak" was no real overload. `benchmarks/scale` now takes the
-  peak from both. The table above has the same flaw.
-- One put-only run at twice the peak, at a load average of 127, marked a node down for 0.4 s on peer
-  reports. The cause was not identified; nodes now log their own stalls and each report.
+- Windows have no limit before the first late reply, so a sudden write overload loses about half of
+  its goodput for 3 s to timeouts and duplicates.
+- Windows share a saturated node by connection, not by demand. While 19,000 light clients saturated
+  one node, a client that sent 1,000 operations a second on one connection was held to its minimum
+  window, and most of its operations failed.

@@ -7,6 +7,8 @@
 namespace reckon {
 namespace {
 
+constexpr uint64_t kMinOverloadMutationCount = 6;
+
 // Returns whether `code` proves that one send had no effect.
 bool is_refusal(ErrorCode code) {
   switch (code) {
@@ -106,8 +108,13 @@ void Operation::handle_call_error(uint32_t send_number, const Error& error) {
   const MonotonicTime time = session_->context.scheduler.get_time();
   const Send send = remove_send(send_number);
   const NodeId node = send.node;
-  // Only a queue delays a read for this long. A mutation may be waiting for a failed replica.
-  release_windows(send, kind_ == Kind::Read && error.code == ErrorCode::Timeout, time);
+  // Only a queue delays a read for this long. A mutation may be waiting for a failed replica,
+  // unless it is one of many and the node has answered nothing else either.
+  const SendWindow::Send& entry = send.mutation_window_entry;
+  const bool was_queued =
+      kind_ == Kind::Read || (entry.queued_count >= kMinOverloadMutationCount &&
+                              !session_->context.node_health.has_replied_since(node, entry.time));
+  release_windows(send, error.code == ErrorCode::Timeout && was_queued, time);
   if (!self_) return;
   session_->context.node_health.mark_suspect(node, time);
   if (error.code == ErrorCode::Timeout) send_options_.timeout *= 2;

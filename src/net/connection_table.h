@@ -26,6 +26,7 @@ struct Connection : boost::intrusive::list_base_hook<> {
   ConnectionId id;
   State state = State::Opening;
 
+  bool is_high_priority = false;
   bool is_flush_scheduled = false;
   bool is_bulk_step_scheduled = false;
   FrameStream stream;

@@ -111,7 +111,8 @@ void EventLoop::arm_timer_descriptor() {
 void EventLoop::dispatch_descriptors() {
   while (!has_failed() && poller_.dispatch_next(Priority::High)) {
   }
-  const MonotonicTime deadline = get_time() + kMaxDispatchDuration;
+  const MonotonicTime deadline =
+      get_time() + (std::exchange(is_normal_dispatch_limited_, false) ? 0s : kMaxDispatchDuration);
   while (!has_failed() && poller_.dispatch_next(Priority::Normal) && get_time() < deadline) {
   }
 }

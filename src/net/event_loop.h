@@ -56,6 +56,9 @@ class EventLoop final : public PollingScheduler {
   // High-priority descriptors are served first in each iteration, however many others are ready.
   // They must be level-triggered.
   void set_watch_priority(int descriptor, Priority priority);
+  // Makes the next dispatch of normal descriptors serve only one, because high-priority work
+  // remains.
+  void limit_normal_dispatch() { is_normal_dispatch_limited_ = true; }
   void unwatch_descriptor(int descriptor) override;
   // Watches for EPOLLIN with high priority, so that disk completions precede new requests.
   void watch_descriptor(int descriptor, Callback<> on_readable) override;
@@ -87,6 +90,7 @@ class EventLoop final : public PollingScheduler {
   void arm_timer_descriptor();
 
   net::Poller poller_;
+  bool is_normal_dispatch_limited_ = false;
   net::SpinPolicy spin_policy_;
   net::TimerQueue timers_;
   FileDescriptor timer_descriptor_;

@@ -192,6 +192,10 @@ uint32_t FrameStream::get_awaited_events() const {
   return events;
 }
 
+bool FrameStream::has_pending_batch() const {
+  return last_read_size_ == kBatchSize || (get_queued_size() > 0 && unsent_ciphertext_.empty());
+}
+
 bool FrameStream::can_receive(uint32_t ready_events) const {
   return !is_congested() && (ready_events != EPOLLOUT || has_undelivered_input());
 }

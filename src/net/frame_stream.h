@@ -56,6 +56,8 @@ class FrameStream {
   // Returns the epoll events after which receive() or flush() can make progress.
   uint32_t get_awaited_events() const;
   bool can_receive(uint32_t ready_events) const;
+  // After flush(), returns whether only the size of a batch limited that call or the last read.
+  bool has_pending_batch() const;
 
   const FileDescriptor& get_socket() const { return socket_; }
   const TlsSession& get_session() const { return session_; }

@@ -218,7 +218,8 @@ void TlsTransport::finish_handshake(Connection& connection) {
   const bool is_replication =
       key_.role == Role::Node && session.get_channel() == Channel::Data &&
       (!connection.is_inbound() || session.get_peer_key()->role == Role::Node);
-  if (connection.is_control() || is_replication) {
+  connection.is_high_priority = connection.is_control() || is_replication;
+  if (connection.is_high_priority) {
     loop_.set_watch_priority(connection.stream.get_socket().get(), EventLoop::Priority::High);
   }
 }
@@ -256,6 +257,9 @@ void TlsTransport::flush_connection(Connection& connection) {
   if (const Result<void> result = connection.stream.flush(); !result) {
     return close_connection(connection, result.error());
   }
+  // Otherwise one iteration could admit more writes than its one batch for each peer replicates.
+  if (connection.is_high_priority && connection.stream.has_pending_batch())
+    loop_.limit_normal_dispatch();
   uint32_t events = connection.stream.get_awaited_events();
   if (connection.state == State::Opening) events |= EPOLLONESHOT;
   loop_.set_watched_events(connection.stream.get_socket().get(), events);

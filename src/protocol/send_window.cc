@@ -48,9 +48,12 @@ void SendWindow::update_limit(const Send& send, MonotonicTime time, Duration min
     // If the limit expired now, all waiters would send at once.
     if (waiters_.empty()) return;
   } else {
-    if (!is_limited(time)) RECKON_COUNT_EVENT("send_window_limited");
     // The latency is proportional to the length of the queue.
-    limit_ = std::max<double>(options_.min_limit, send.queued_count * target_latency / latency);
+    const double limit =
+        std::max<double>(options_.min_limit, send.queued_count * target_latency / latency);
+    if (!is_limited(time)) RECKON_COUNT_EVENT("send_window_limited");
+    // A node reads a batch at once, so the batch's last request understates the delay.
+    limit_ = is_limited(time) ? std::min(limit_, limit) : limit;
   }
   extend_limit(time, std::max(latency, target_latency));
 }

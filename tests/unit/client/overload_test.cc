@@ -26,6 +26,17 @@ TEST_F(ScriptedClusterTest, SlowPutsDoNotDelayReads) {
       context.node_health.get_read_window(get_members().front()).is_open(process.get_time()));
 }
 
+TEST_F(ScriptedClusterTest, ManyPutsThatTimeOutAtASilentNodeAreNotAllSentAgain) {
+  ASSERT_TRUE(put_key());
+  simulation.run_for(1ms);
+  get_primary().reply_delay = 1h;
+  for (int index = 0; index < 100; ++index) std::ignore = start_put();
+  simulation.run_for(1s);
+  get_primary().request_ids.clear();
+  simulation.run_for(3s);
+  EXPECT_LT(get_primary().request_ids.size(), 10);
+}
+
 TEST_F(ScriptedClusterTest, UnsentPutFailsAfterAThirdOfItsTimeout) {
   ASSERT_TRUE(put_key());
   get_primary().reply_delay = 600ms;

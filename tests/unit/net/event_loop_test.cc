@@ -149,6 +149,25 @@ TEST(EventLoop, RunsACallbackPostedDuringAFullBatchOfHighPriorityEvents) {
   EXPECT_TRUE(has_run);
 }
 
+TEST(EventLoop, LimitedDispatchReturnsToHighPriorityDescriptorsSooner) {
+  EventLoop loop;
+  const std::array descriptors = {create_readable_descriptor(), create_readable_descriptor(),
+                                  create_readable_descriptor()};
+  std::string order;
+  loop.watch_descriptor(descriptors[0].get(), [&] {
+    order += 'H';
+    loop.limit_normal_dispatch();
+  });
+  const auto serve_descriptor = [&](char name) {
+    order += name;
+    std::this_thread::sleep_for(300us);
+  };
+  loop.watch_descriptor(descriptors[1].get(), EPOLLIN, [&](uint32_t) { serve_descriptor('a'); });
+  loop.watch_descriptor(descriptors[2].get(), EPOLLIN, [&](uint32_t) { serve_descriptor('b'); });
+  loop.run_until([&] { return order.size() >= 8; });
+  EXPECT_EQ(order, "HaHbHaHb");
+}
+
 TEST(EventLoop, ServesBusyDescriptorsRoundRobinWithoutDelayingHighPriorityOnes) {
   EventLoop loop;
   std::vector<FileDescriptor> descriptors;

@@ -68,6 +68,16 @@ TEST(SendWindow, OverloadErrorHalvesTheQueue) {
   EXPECT_EQ(fill_window(window, kStart, 1000).size(), 50);
 }
 
+TEST(SendWindow, OldestRequestOfABatchSetsTheLimit) {
+  SendWindow window(SendWindowOptions{});
+  record_base_latency(window, 0s);
+  const SendWindow::Send oldest_send = window.record_send(kStart, 100);
+  const SendWindow::Send newest_send = window.record_send(kStart + 1700ms);
+  window.record_reply(oldest_send, kStart + 2s);
+  window.record_reply(newest_send, kStart + 2s);
+  EXPECT_EQ(fill_window(window, kStart + 2s, 1000).size(), 10);
+}
+
 TEST(SendWindow, DoesNotLimitAConnectionWithALongRoundTrip) {
   SendWindow window(SendWindowOptions{});
   record_base_latency(window, 300ms);
