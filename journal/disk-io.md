@@ -32,6 +32,16 @@ uncached reads from 31,000/s to 41,000/s.
 | 4 KiB puts on 6 nodes, 512 in flight | 22,400-24,500/s, 140-162 us of node CPU | 20,800-34,700/s, 114-131 us |
 | The same, 1 in flight, p50 | 2.3-3.3 ms | 2.0-2.9 ms |
 
+On an idle machine, with `load --direct-write-size 1` against the default:
+
+| 4 KiB appends | Buffered | Direct |
+|---|---|---|
+| Depth 1 | p50 185-314 us, p99 1.0-1.2 ms, 176-248 us CPU | p50 202-240 us, p99 1.5-2.5 ms, 131-138 us |
+| Depth 16 | 19,100-21,400/s, 28-32 us CPU | 25,500-30,600/s, 14-20 us |
+| Depth 256 | 59,400-62,400/s, 13.0-13.5 us CPU | 61,100-77,000/s, 9.4-11.9 us |
+
+At depth 1, padding to pages makes half of a direct log garbage, so compaction runs during a pure load.
+
 The cost of a buffered write is mostly the allocation of page cache, which is slow in this guest.
 Large objects are written directly. Small ones stay buffered outside a bulk load, because 90% of operations are reads
 and a direct write sends the first read of every object to the disk. `store.direct_write_size`

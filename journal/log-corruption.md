@@ -22,6 +22,9 @@ written only after the log is durable up to that batch, so it is also the proof 
 many writes are in flight. It comes at the end of the later batch. At the start, it would share a page
 with the end of the batch that it protects.
 
+A saturated log writes 4,313 bytes per 4 KiB append with summaries (`store_benchmark load`, three runs).
+Their CPU cost was not measured alone.
+
 ## Details that mattered
 
 - The last batch before an idle period has no successor, and could stay unprotected for days. A timer

@@ -20,15 +20,20 @@ Meanwhile each primary admits 8,192 writes and all are on disk as pending entrie
 | Before | 1.39, 41 ms | 1.48, 59,300 | 1.73 on 6 cores |
 | Delay syncs until compaction has freed space | 1.42, 22 ms | 1.48, 50,200 | |
 | Also join a running checkpoint; limit 1.49 | | 1.49, 46,600 | 1.98 on 3 cores |
-| Also keep one entry per pg pending | | | 1.49 on 6 cores |
+| Also keep one entry per pg pending | | 1.47, 65,200 | 1.49 on 6 cores |
 
 Delayed acknowledgements pace a closed loop, but an open loop just fills the admission limit, hence the
 last row. Credit comes from freed bytes, not from a rate, so it needs no estimate of the disk's speed.
 We rejected a hard stop at the limit: after a large deletion it would block puts for hours. Overload
 still fails the operations that exceed capacity.
 
-The price is throughput on a small saturated store. Two margins, 13 MB here, are all that emptied
-segments may take, and removing them needs a checkpoint of about 55 ms. Margins grow with the store.
+The price is tail latency at saturation: a write p99 of 162 ms instead of 48 with 768 operations in
+flight, although the median fell from 24 to 13 ms. We did not profile this. The writes probably collect
+at whichever node is waiting for a checkpoint, which takes about 50 ms, to remove its emptied segments.
+
+To save file descriptors, a store with many segments briefly went back to large ones. One of those,
+preallocated near the limit, took `SpaceBoundTest` to 1.5075. The rule is gone, and the limit went from
+1.49 to 1.48 after the runs on this page.
 
 ## Write amplification
 
@@ -38,6 +43,14 @@ and 1.8 if all of the bound were garbage. That floor is 23 kB per overwrite with
 in spending the bound on garbage: thresholds on total use instead of a fixed fifth, and segments of
 1/128 instead of 1/32, which waste less on preallocation. Together they cut device writes per overwrite
 from 42.9 to 35.2 kB at 30,000 ops/s, and from 39.7 to 33.6 kB when saturated.
+
+| Other loads | Device bytes per write | Write p99, ms | Peak ratio |
+|---|---|---|---|
+| `--size 1048576 --objects 400 --rate 120` | 6.7 to 4.1 MB | 30 to 18 | 1.35 to 1.41 |
+| `--mixed --objects 12000 --rate 4000` | 237 to 162 kB | 30 to 11 | 1.35 to 1.41 |
+| `--objects 400000`, saturated at 48,600 and 49,800 ops/s | 43.8 to 31.2 kB | 73 to 201 | 1.38 to 1.45 |
+
+These runs overwrite each object only once or twice, so they include time before compaction starts.
 
 Weighting a segment's garbage by its age gained nothing, because copies and new writes share one log.
 Writes per byte in `SpaceBoundTest`:

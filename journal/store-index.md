@@ -14,6 +14,20 @@ for writes. These are single runs at a load average of 30 to 145 on 32 cores, so
 | Loop CPU per new object | 13 us | 16 us | 17 us | 25 us |
 | Loop CPU per uniform read, cold index cache | 10 us | 9 us | 22 us | |
 
+A later pair of single runs at 15 million objects of 16 bytes filled the gaps, at a load average of 60
+to 200. Both loads were suspended at times, so they have no valid throughput.
+
+| | RocksDB | Memory |
+|---|---|---|
+| Peak resident while loading, and after reopening and 500,000 reads | 1,255 and 1,036 MiB | 3,228 and 2,896 MiB |
+| Open after a kill | 1.3 s | 113 s, about 85 s of it CPU time |
+| CPU per new object: loop, and all threads | 15.8 and 21.5 us | 25.1 and 29.2 us |
+| CPU per uniform read after reopening: loop, and all threads | 27.7 and 46.5 us | 11.1 and 11.1 us |
+| Disk use, with the same log | 4,523 MiB | 5,986 MiB |
+| Device bytes per new object | 525 | 486 |
+
+Memory wins clearly only on reads that miss RocksDB's caches, and misses both targets.
+
 RocksDB is the default. The in-memory index is not even faster for writes, because a B-tree of that
 size misses the CPU cache and the TLB at every level. It remains for the simulator, which needs
 determinism. Sorted checkpoint files would load much faster, but would not fix the memory use.

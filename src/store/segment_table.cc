@@ -13,8 +13,6 @@ namespace {
 constexpr uint64_t kLargeSegmentDivisor = 32;
 constexpr uint64_t kSmallSegmentDivisor = 128;
 constexpr uint64_t kSmallSegmentGarbageDivisor = 8;
-// Each segment keeps a file descriptor. With this limit, 10 TB of data need fewer than 900.
-constexpr size_t kMaxSmallSegmentCount = 288;
 constexpr uint64_t kOversizeFactor = 3;
 // Large segments: one for accepted puts and deletes, one for the output of compaction, and one that
 // is preallocated.
@@ -183,8 +181,7 @@ uint64_t SegmentTable::get_available_disk_bytes() const {
 }
 
 uint64_t SegmentTable::choose_segment_size() const {
-  const bool is_small = live_bytes_ + total_bytes_ / kSmallSegmentGarbageDivisor < total_bytes_ &&
-                        segments_.size() < kMaxSmallSegmentCount;
+  const bool is_small = live_bytes_ + total_bytes_ / kSmallSegmentGarbageDivisor < total_bytes_;
   return compute_segment_size(is_small ? kSmallSegmentDivisor : kLargeSegmentDivisor);
 }
 

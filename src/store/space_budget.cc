@@ -4,7 +4,7 @@ namespace reckon {
 namespace {
 
 // Of the object data. It leaves slack for the files that the index writes while it merges.
-constexpr uint64_t kLimitPercent = 149;
+constexpr uint64_t kLimitPercent = 148;
 // The thresholds lie whole margins below the limit. A margin is this fraction of the live bytes,
 // which is about three segments, and at least this many of the smallest segments.
 constexpr uint64_t kMarginDivisor = 32;
