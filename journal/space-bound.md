@@ -62,3 +62,9 @@ Writes per byte in `SpaceBoundTest`:
 | Weighted by its age | 1.95 | 2.37 | 1.48 |
 
 A separate log for copies would segregate cold objects. It is not built.
+
+## Ten overwrites
+
+`--rate 30000 --duration 68` with the limit at 1.48 overwrote each object 10.2 times, with no error and
+a peak ratio of 1.46. Other jobs shared the machine (load average 37). The write p99 was 315 ms over the
+run, which misses the SLO: up to 1.2 s in the first six seconds, and 12 to 128 ms in each later second.
