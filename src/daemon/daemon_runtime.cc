@@ -10,11 +10,17 @@ Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(std::string_view role
                                                            const DaemonArguments& arguments,
                                                            const DaemonConfig& config) {
   configure_logging(config.log, fmt::format("{}-{}", role, arguments.id));
-  std::unique_ptr<DaemonRuntime> runtime(new DaemonRuntime(arguments, config.connection.key));
+  std::unique_ptr<DaemonRuntime> runtime(new DaemonRuntime(arguments));
   auto file_system = open_posix_file_system(runtime->loop_, arguments.directory, config.disk);
   RECKON_RETURN_IF_ERROR(file_system);
   runtime->file_system_ = std::move(*file_system);
   runtime->reserve_file_.emplace(runtime->loop_, *runtime->file_system_);
+  const Result<DiskSpace> space = runtime->file_system_->get_space();
+  RECKON_RETURN_IF_ERROR(space);
+  const TlsTransportOptions transport_options{
+      .max_connection_count =
+          TlsTransportOptions::get_process_connection_limit(space->capacity_bytes)};
+  runtime->transport_.emplace(runtime->loop_, config.connection.key, transport_options);
   return runtime;
 }
 
@@ -37,7 +43,7 @@ Result<void> DaemonRuntime::run_loop(MetricsSource source) {
 }
 
 void DaemonRuntime::add_transport_metrics(MetricSet& metrics) const {
-  const TransportStatistics statistics = transport_.get_statistics();
+  const TransportStatistics statistics = transport_->get_statistics();
   metrics.add_gauge("reckon_connections", "Open connections.", statistics.connection_count);
   metrics.add_counter("reckon_handshakes_total", "TLS handshakes.", statistics.handshake_count);
   metrics.add_counter("reckon_received_bytes_total", "Bytes received.", statistics.received_bytes);

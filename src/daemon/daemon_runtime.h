@@ -17,22 +17,21 @@ class DaemonRuntime {
                                                      const DaemonConfig& config);
 
   EventLoop& get_loop() { return loop_; }
-  Transport& get_transport() { return transport_; }
+  Transport& get_transport() { return *transport_; }
   FileSystem& get_file_system() { return *file_system_; }
 
   // Starts the metrics endpoint, writes the files "metrics-address" and "pid", and runs the loop.
   Result<void> run_loop(MetricsSource source);
 
  private:
-  DaemonRuntime(DaemonArguments arguments, const AccessKey& key)
-      : arguments_(std::move(arguments)), transport_(loop_, key) {}
+  explicit DaemonRuntime(DaemonArguments arguments) : arguments_(std::move(arguments)) {}
 
   void add_transport_metrics(MetricSet& metrics) const;
   void write_status_file(const std::string& name, const std::string& line) const;
 
   DaemonArguments arguments_;
   EventLoop loop_;
-  TlsTransport transport_;
+  std::optional<TlsTransport> transport_;
   std::unique_ptr<FileSystem> file_system_;
   std::optional<ReserveFile> reserve_file_;
 };

@@ -6,14 +6,16 @@
 
 namespace reckon {
 
-size_t TlsTransportOptions::get_process_connection_limit() {
+size_t TlsTransportOptions::get_process_connection_limit(uint64_t disk_capacity_bytes) {
   // For log segments, index files and everything else that is not a connection.
-  constexpr rlim_t kReservedDescriptorCount = 896;
+  constexpr rlim_t kMinReservedCount = 896;
+  constexpr uint64_t kDiskBytesPerDescriptor = 4 * kGiB;
+  const rlim_t reserved_count = kMinReservedCount + disk_capacity_bytes / kDiskBytesPerDescriptor;
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
   if (::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0) limit = raised_limit;
-  return limit.rlim_cur - std::min(kReservedDescriptorCount, limit.rlim_cur / 2);
+  return limit.rlim_cur - std::min(reserved_count, limit.rlim_cur / 2);
 }
 
 }  // namespace reckon

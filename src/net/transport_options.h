@@ -24,7 +24,8 @@ struct TlsTransportOptions {
   Duration handshake_timeout = 10s;
 
   // Raises the soft descriptor limit to the hard limit and returns the share for connections.
-  static size_t get_process_connection_limit();
+  // The rest is for files, whose number grows with the capacity of the process's data disk.
+  static size_t get_process_connection_limit(uint64_t disk_capacity_bytes = 0);
 };
 
 }  // namespace reckon
