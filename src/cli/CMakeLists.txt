@@ -15,11 +15,11 @@ file(GLOB abseil_archives ${abseil_directory}/libabsl_*.a)
 target_link_libraries(reckon PRIVATE ${abseil_archives} bz2.a lz4.a pugixml.a snappy.a uring.a z.a
                                      zstd.a)
 # The last option groups the static initializers, which would otherwise touch most pages of the code.
-target_link_options(reckon PRIVATE
-  LINKER:--as-needed,--gc-sections,--icf=safe,-z,keep-text-section-prefix)
-# A sanitizer has its own allocator, and intercepts calls into the shared C++ runtime.
+target_link_options(reckon PRIVATE LINKER:--as-needed,--gc-sections,-z,keep-text-section-prefix)
+# A sanitizer has its own allocator, and intercepts calls into the shared C++ runtime. mold crashes
+# when it folds identical code under ThreadSanitizer.
 if(NOT RECKON_SANITIZERS)
-  target_link_options(reckon PRIVATE -static-libgcc -static-libstdc++)
+  target_link_options(reckon PRIVATE -static-libgcc -static-libstdc++ LINKER:--icf=safe)
   target_link_libraries(reckon PRIVATE jemalloc_pic)
 endif()
 
