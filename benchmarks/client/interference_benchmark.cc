@@ -51,8 +51,9 @@ class Requester {
       // A request counts toward the rate by the fraction of it that is inside the window.
       const Duration overlap =
           std::min(end_time, window_start + duration) - std::max(start_time, window_start);
-      if (overlap > 0s)
+      if (overlap > 0s) {
         transferred_bytes_ += 1.0 * data_.size() * overlap / (end_time - start_time);
+      }
       if (end_time >= window_start + duration) return;
       std::this_thread::sleep_for(interval);
     }

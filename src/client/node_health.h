@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "client/node_send_windows.h"
 #include "map/cluster_map.h"
-#include "protocol/send_window.h"
 #include "runtime/transport.h"
 
 namespace reckon {
@@ -16,9 +16,6 @@ class NodeHealth {
   // A node that has just come up is avoided for this long, because its pgs are still peering or
   // reading through other members.
   static constexpr Duration kRejoinDuration = 2s;
-  // Well below the send timeout, but long enough for an overloaded node to read requests in
-  // batches.
-  static constexpr Duration kMaxQueueDelay = 500ms;
 
   explicit NodeHealth(Transport& transport) : transport_(transport) {}
 
@@ -39,11 +36,7 @@ class NodeHealth {
   // uses up the probe of this interval.
   bool try_select_node(NodeId node, MonotonicTime time);
 
-  // These apply to Channel::Data. Only reads set the limit of the read window, so that a slow disk
-  // does not delay them. Mutations pass through both windows, so that an overload delays both kinds
-  // alike.
-  SendWindow& get_read_window(NodeId node) { return get_state(node).read_window; }
-  SendWindow& get_mutation_window(NodeId node) { return get_state(node).mutation_window; }
+  NodeSendWindows& get_send_windows(NodeId node) { return get_state(node).send_windows; }
 
  private:
   struct State {
@@ -51,9 +44,7 @@ class NodeHealth {
     bool is_suspect = false;
     MonotonicTime next_probe_time;
     MonotonicTime rejoin_end_time = MonotonicTime::min();
-    SendWindow read_window{{.max_queue_delay = kMaxQueueDelay}};
-    // Mutations also queue inside the node, behind the slowest member of their pg.
-    SendWindow mutation_window{{.max_queue_delay = kMaxQueueDelay, .is_ordered = false}};
+    NodeSendWindows send_windows;
   };
 
   State& get_state(NodeId node);

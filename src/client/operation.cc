@@ -7,6 +7,7 @@
 namespace reckon {
 namespace {
 
+// With fewer mutations in flight at a node, their timeout is no sign of overload.
 constexpr uint64_t kMinOverloadMutationCount = 6;
 
 // Returns whether `code` proves that one send had no effect.
@@ -28,19 +29,20 @@ bool is_refusal(ErrorCode code) {
   }
 }
 
-Duration get_reply_delay(const ClientContext& context, bool is_read, Channel channel) {
+Duration get_reply_delay(const ClientContext& context, RequestKind kind, Channel channel) {
   if (channel == Channel::Bulk) return context.options.bulk_hedge_delay;
-  return is_read ? context.hedge_delay.get_delay() : context.options.mutation_poll_delay;
+  return kind == RequestKind::Read ? context.hedge_delay.get_delay()
+                                   : context.options.mutation_poll_delay;
 }
 
 }  // namespace
 
-Operation::Operation(ClientSession& session, Kind kind, PgId pg, CallOptions options)
+Operation::Operation(ClientSession& session, RequestKind kind, PgId pg, CallOptions options)
     : session_(&session),
       kind_(kind),
       pg_(pg),
       send_options_{session.context.options.send_timeout, options.channel},
-      reply_delay_(get_reply_delay(session.context, kind == Kind::Read, options.channel)),
+      reply_delay_(get_reply_delay(session.context, kind, options.channel)),
       schedule_(session.context, options.timeout),
       timer_(session.context.scheduler) {}
 
@@ -60,7 +62,10 @@ void Operation::handle_map_change() {
 void Operation::cancel() {
   const MonotonicTime time = session_->context.scheduler.get_time();
   window_waiter_.unlink();
-  for (const Send& send : sends_in_flight_) release_windows(send, false, time);
+  for (const Send& send : sends_in_flight_) {
+    get_send_windows(send.node).release_send(kind_, send.window_entries,
+                                             /*is_latency_sample=*/false, time);
+  }
   session_ = nullptr;
   mark_finished();
 }
@@ -80,10 +85,11 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
   session_->context.node_health.record_reply(node, time);
   if (header.error && header.error->code == ErrorCode::Overloaded &&
       send_options_.channel == Channel::Data) {
-    get_send_window(node).record_overload(time);
+    get_send_windows(node).get_window(kind_).record_overload(time);
   }
   // A mutation that fails late has waited for a failover, not in a queue.
-  release_windows(send, kind_ == Kind::Read || !header.error, time);
+  const bool is_latency_sample = kind_ == RequestKind::Read || !header.error;
+  get_send_windows(node).release_send(kind_, send.window_entries, is_latency_sample, time);
 
   // The map update must not make this operation send again before its reply is evaluated.
   boost::intrusive_ptr<Operation> self = std::exchange(self_, nullptr);
@@ -92,7 +98,7 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
   if (!self_) return false;
 
   if (!header.error && !map_tracker.get_fatal_error()) {
-    if (kind_ == Kind::Read && send_options_.channel == Channel::Data) {
+    if (kind_ == RequestKind::Read && send_options_.channel == Channel::Data) {
       session_->context.hedge_delay.record_latency(time - get_start_time());
     }
     mark_finished();
@@ -108,13 +114,8 @@ void Operation::handle_call_error(uint32_t send_number, const Error& error) {
   const MonotonicTime time = session_->context.scheduler.get_time();
   const Send send = remove_send(send_number);
   const NodeId node = send.node;
-  // Only a queue delays a read for this long. A mutation may be waiting for a failed replica,
-  // unless it is one of many and the node has answered nothing else either.
-  const SendWindow::Send& entry = send.mutation_window_entry;
-  const bool was_queued =
-      kind_ == Kind::Read || (entry.queued_count >= kMinOverloadMutationCount &&
-                              !session_->context.node_health.has_replied_since(node, entry.time));
-  release_windows(send, error.code == ErrorCode::Timeout && was_queued, time);
+  const bool is_latency_sample = error.code == ErrorCode::Timeout && has_timed_out_in_queue(send);
+  get_send_windows(node).release_send(kind_, send.window_entries, is_latency_sample, time);
   if (!self_) return;
   session_->context.node_health.mark_suspect(node, time);
   if (error.code == ErrorCode::Timeout) send_options_.timeout *= 2;
@@ -122,28 +123,13 @@ void Operation::handle_call_error(uint32_t send_number, const Error& error) {
   if (!fail_if_final(time)) ensure_send(time);
 }
 
-SendWindow& Operation::get_send_window(NodeId node) const {
-  NodeHealth& health = session_->context.node_health;
-  return kind_ == Kind::Read ? health.get_read_window(node) : health.get_mutation_window(node);
-}
-
-SendWindow* Operation::find_closed_window(NodeId node, MonotonicTime time) const {
-  for (SendWindow* window :
-       {&get_send_window(node), &session_->context.node_health.get_read_window(node)}) {
-    if (!window->is_open(time)) return window;
-  }
-  return nullptr;
-}
-
-void Operation::release_windows(const Send& send, bool is_latency_sample,
-                                MonotonicTime time) const {
-  const auto release_window = [&](SendWindow& window, const SendWindow::Send& entry, Kind kind) {
-    if (is_latency_sample && kind == kind_) return window.record_reply(entry, time);
-    window.record_failure(entry, time);
-  };
-  NodeHealth& health = session_->context.node_health;
-  release_window(health.get_mutation_window(send.node), send.mutation_window_entry, Kind::Mutation);
-  release_window(health.get_read_window(send.node), send.read_window_entry, Kind::Read);
+// Only a queue delays a read for that long. A mutation may be waiting for a failed replica, unless
+// it is one of many and the node has answered nothing else either.
+bool Operation::has_timed_out_in_queue(const Send& send) const {
+  if (kind_ == RequestKind::Read) return true;
+  const SendWindow::Send& entry = send.window_entries.mutation_entry;
+  return entry.queued_count >= kMinOverloadMutationCount &&
+         !session_->context.node_health.has_replied_since(send.node, entry.time);
 }
 
 Operation::Send Operation::remove_send(uint32_t send_number) {
@@ -167,7 +153,8 @@ bool Operation::is_last_error_final(MonotonicTime time) const {
   if (!last_error_) return false;
   switch (last_error_->code) {
     case ErrorCode::Corrupt:
-      return kind_ == Kind::Read && std::ranges::all_of(get_current_targets(), [&](NodeId node) {
+      return kind_ == RequestKind::Read &&
+             std::ranges::all_of(get_current_targets(), [&](NodeId node) {
                return absl::c_linear_search(corrupt_nodes_, node);
              });
     case ErrorCode::RequestExpired:
@@ -201,7 +188,7 @@ bool Operation::fail_if_final(MonotonicTime time) {
   } else {
     return false;
   }
-  if (kind_ == Kind::Mutation && may_have_executed()) {
+  if (kind_ == RequestKind::Mutation && may_have_executed()) {
     RECKON_COUNT_EVENT("client_outcome_unknown");
     error = {ErrorCode::OutcomeUnknown,
              fmt::format("the write to pg {} may have been applied: {}", pg_, error.message)};
@@ -240,9 +227,9 @@ void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, Monoto
   }
   // A node that answers other requests is probably busy. For a read, an early poll would add the
   // load that the budget has just refused.
-  const bool should_poll = (is_silent && kind_ == Kind::Mutation) ||
+  const bool should_poll = (is_silent && kind_ == RequestKind::Mutation) ||
                            time - get_start_time() >= context.options.poll_timeout / 2;
-  if (should_poll && (!get_send_window(node).is_limited(time) ||
+  if (should_poll && (!get_send_windows(node).get_window(kind_).is_limited(time) ||
                       context.slow_node_budget.try_spend_credit(time))) {
     session_->map_tracker.poll_map();
   }
@@ -297,7 +284,7 @@ void Operation::wait_for_send_window(NodeId node, MonotonicTime time) {
   if (!last_error_) {
     last_error_ = {ErrorCode::Overloaded, fmt::format("storage node {} is overloaded", node)};
   }
-  find_closed_window(node, time)->add_waiter(window_waiter_, [this] {
+  get_send_windows(node).find_closed_window(kind_, time)->add_waiter(window_waiter_, [this] {
     ensure_send(session_->context.scheduler.get_time());
   });
   // The timer covers the deadlines, the other targets and a limit that expires without a reply.
@@ -316,7 +303,7 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
     // Successive sends start from successive targets, so that retries reach each of them.
     const NodeId node = targets[(send_count_ + index) % targets.size()];
     if (absl::c_linear_search(failed_nodes_, node) || find_useful_send({node}) != nullptr) continue;
-    if (find_closed_window(node, time) != nullptr) continue;
+    if (get_send_windows(node).find_closed_window(kind_, time) != nullptr) continue;
     if (session_->context.node_health.try_select_node(node, time)) return node;
     if (!suspect_target) suspect_target = node;
   }
@@ -328,14 +315,12 @@ void Operation::send_to_node(NodeId node, MonotonicTime time) {
   window_waiter_.unlink();
   sends_in_flight_.push_back({++send_count_, node, map.get_liveness(node).boot_id});
   if (send_options_.channel == Channel::Data) {
-    SendWindow& window = get_send_window(node);
-    Send& send = sends_in_flight_.back();
-    send.read_window_entry = session_->context.node_health.get_read_window(node).record_send(time);
-    if (kind_ == Kind::Mutation) send.mutation_window_entry = window.record_send(time);
+    NodeSendWindows& windows = get_send_windows(node);
+    sends_in_flight_.back().window_entries = windows.record_send(kind_, time);
     // A timeout in the queue of an overloaded node would waste the reply and add a duplicate.
-    send_options_.timeout =
-        std::max(send_options_.timeout, session_->context.options.send_timeout +
-                                            window.get_remaining_limit_duration(time));
+    send_options_.timeout = std::max(
+        send_options_.timeout, session_->context.options.send_timeout +
+                                   windows.get_window(kind_).get_remaining_limit_duration(time));
   }
   send_request(map.find_node(node)->address, time);
   ++unrefused_send_count_;

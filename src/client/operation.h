@@ -42,9 +42,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void cancel();
 
  protected:
-  enum class Kind : uint8_t { Read, Mutation };
-
-  Operation(ClientSession& session, Kind kind, PgId pg, CallOptions options);
+  Operation(ClientSession& session, RequestKind kind, PgId pg, CallOptions options);
 
   // Returns the nodes that can serve the request, best first.
   virtual ReplicaSet get_targets(const RoutingMap& map) const = 0;
@@ -72,7 +70,9 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   MonotonicTime get_start_time() const { return schedule_.get_start_time(); }
   Duration get_remaining_time() const { return schedule_.get_remaining_time(); }
   // Whether the latest send is on Channel::Data, behind requests that have no reply yet.
-  bool is_pipelined() const { return sends_in_flight_.back().read_window_entry.queued_count > 1; }
+  bool is_pipelined() const {
+    return sends_in_flight_.back().window_entries.read_entry.queued_count > 1;
+  }
   // False if every send so far is known to have had no effect.
   bool may_have_executed() const { return unrefused_send_count_ > 0; }
 
@@ -81,8 +81,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
     uint32_t number = 0;
     NodeId node;
     BootId boot_id;
-    SendWindow::Send read_window_entry;
-    SendWindow::Send mutation_window_entry;
+    NodeSendWindows::Send window_entries;
   };
 
   // Returns whether the reply is the result of the operation.
@@ -91,12 +90,11 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_timer();
   void handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time);
 
-  // Returns the window whose limit this kind of operation sets.
-  SendWindow& get_send_window(NodeId node) const;
-  // Returns a window that keeps this operation from sending to `node`, or null.
-  SendWindow* find_closed_window(NodeId node, MonotonicTime time) const;
-  // `is_latency_sample` is false if something other than a queue may have delayed the result.
-  void release_windows(const Send& send, bool is_latency_sample, MonotonicTime time) const;
+  NodeSendWindows& get_send_windows(NodeId node) const {
+    return session_->context.node_health.get_send_windows(node);
+  }
+  // Returns whether a queue at the node is the likely reason that `send` has timed out.
+  bool has_timed_out_in_queue(const Send& send) const;
   Send remove_send(uint32_t send_number);
   void record_failure(NodeId node, const Error& error);
   bool is_last_error_final(MonotonicTime time) const;
@@ -118,7 +116,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   ClientSession* session_;
   // Null once the operation has finished.
   boost::intrusive_ptr<Operation> self_;
-  const Kind kind_;
+  const RequestKind kind_;
   const PgId pg_;
   CallOptions send_options_;
   // How long a reply may take before it is late.

@@ -17,7 +17,8 @@ uint64_t avoid_long_queue(ClientSession& session, PgId pg, uint64_t selector) {
   const auto count_queued_requests = [&](uint64_t candidate) -> uint64_t {
     const ReplicaSet members = session.map_tracker.get_routing_map()->get_read_order(pg, candidate);
     if (members.empty()) return 0;
-    return session.context.node_health.get_read_window(members.front()).get_queued_count();
+    NodeSendWindows& windows = session.context.node_health.get_send_windows(members.front());
+    return windows.get_window(RequestKind::Read).get_queued_count();
   };
   const uint64_t queued_count = count_queued_requests(selector);
   const bool is_long = queued_count > kMaxShortQueueCount &&
@@ -32,7 +33,7 @@ class ReadOperation final : public Operation {
  public:
   ReadOperation(RequestRouter& router, PgId pg, uint64_t member_selector, ReadRequest request,
                 CallOptions options, Callback<Result<ReadResult>> on_done)
-      : Operation(router.get_session(), Kind::Read, pg, options),
+      : Operation(router.get_session(), RequestKind::Read, pg, options),
         router_(router),
         request_(std::move(request)),
         member_selector_(member_selector),
@@ -81,7 +82,7 @@ class MutateOperation final : public Operation {
  public:
   MutateOperation(ClientSession& session, PgId pg, Mutation mutation, CallOptions options,
                   Callback<Result<MutationResult>> on_done)
-      : Operation(session, Kind::Mutation, pg, options),
+      : Operation(session, RequestKind::Mutation, pg, options),
         request_{.pool = pg.pool, .mutation = std::move(mutation)},
         on_done_(std::move(on_done)) {}
 

@@ -23,7 +23,7 @@ S3Result<std::string> AwsChunkedDecoder::decode_input(std::string_view input) {
     }
     if (++framing_size_ > kMaxFramingSize) {
       return make_http_error(kInvalidRequest, "a chunk header or the trailers exceed {} bytes",
-                           kMaxFramingSize);
+                             kMaxFramingSize);
     }
     partial_line_ += input.front();
     input.remove_prefix(1);

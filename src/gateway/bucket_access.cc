@@ -24,8 +24,8 @@ S3Result<void> check_permission(const S3Request& request, Permission permission,
   }
   if (!identity.access_key) return make_http_error(kAccessDenied, "the request has no credentials");
   return make_http_error(kAccessDenied, "{}key {:?} does not permit this operation on {:?}",
-                       identity.token ? "the token of " : "", identity.access_key->name,
-                       path.pool + "/" + path.key);
+                         identity.token ? "the token of " : "", identity.access_key->name,
+                         path.pool + "/" + path.key);
 }
 
 Task<S3Result<BucketInfo>> find_bucket(Services& services, const std::string& name) {
@@ -69,7 +69,7 @@ S3Result<std::optional<bool>> parse_public_access(const S3Request& request) {
   if (acl.empty() || acl == "bucket-owner-full-control") return std::nullopt;
   if (acl == "private" || acl == "public-read") return acl == "public-read";
   return make_http_error(kNotImplemented,
-                       "x-amz-acl {:?} is not supported; use private or public-read", acl);
+                         "x-amz-acl {:?} is not supported; use private or public-read", acl);
 }
 
 }  // namespace reckon::gateway

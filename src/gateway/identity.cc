@@ -61,15 +61,15 @@ S3Result<Identity> authenticate_request(const HttpRequest& request,
   const FieldList& query = request.target.query;
   if (query.contains("AWSAccessKeyId")) {
     return make_http_error(kInvalidRequest,
-                         "Signature Version 2 is not supported; use AWS4-HMAC-SHA256 (in boto3, "
-                         "signature_version=\"s3v4\")");
+                           "Signature Version 2 is not supported; use AWS4-HMAC-SHA256 (in boto3, "
+                           "signature_version=\"s3v4\")");
   }
   const bool has_header = request.headers.contains("authorization");
   const bool is_presigned = query.contains("X-Amz-Credential") || query.contains("X-Amz-Signature");
   if (!has_header && !is_presigned) return Identity();
   if (has_header && is_presigned) {
     return make_http_error(kInvalidArgument,
-                         "a presigned request cannot have an Authorization header");
+                           "a presigned request cannot have an Authorization header");
   }
   std::string_view credentials = request.headers.get_value("authorization");
   return to_lower_case(take_field(credentials, ' ')) == "bearer"

@@ -36,8 +36,8 @@ class MemoryReservation {
     if (budget_->used_bytes.fetch_add(increase) + increase > budget_->limit_bytes) {
       budget_->used_bytes -= increase;
       return make_http_error(kSlowDown,
-                           "transfers occupy gateway.memory_limit, {} bytes; retry later",
-                           budget_->limit_bytes);
+                             "transfers occupy gateway.memory_limit, {} bytes; retry later",
+                             budget_->limit_bytes);
     }
     size_bytes_ = size_bytes;
     return {};

@@ -71,11 +71,12 @@ S3Result<PartSelection> select_parts(const std::vector<CompletedPart>& requested
     if (part == stored_parts.end() || part->number != number || get_part_md5(*part) != md5_hex ||
         (!checksum.empty() && part->stat.tag != make_part_tag(md5_hex, checksum))) {
       return make_http_error(kInvalidPart,
-                           "part {} was not uploaded, or has another ETag or checksum", number);
+                             "part {} was not uploaded, or has another ETag or checksum", number);
     }
     if (number != requested_parts.back().number && part->stat.size_bytes < kMinPartSize) {
-      return make_http_error(kEntityTooSmall, "part {} has {} bytes; only the last may have under {}",
-                           number, part->stat.size_bytes, kMinPartSize);
+      return make_http_error(kEntityTooSmall,
+                             "part {} has {} bytes; only the last may have under {}", number,
+                             part->stat.size_bytes, kMinPartSize);
     }
     selection.parts.push_back({number, part->stat.tag});
     digests += decode_hex(md5_hex).value_or("");
@@ -96,7 +97,7 @@ ResponseTask handle_create_upload(const S3Request& request) {
   const auto algorithm = request.http.headers.find_value("x-amz-checksum-algorithm");
   if (algorithm && !Hasher::create(to_lower_case(*algorithm))) {
     co_return make_http_error(kNotImplemented, "the checksum algorithm {:?} is not supported",
-                            *algorithm);
+                              *algorithm);
   }
   const Result<MultipartUpload> upload =
       co_await create_upload(request.services.client.get_router(), request.path,

@@ -95,8 +95,8 @@ S3Result<Metadata> parse_metadata(const FieldList& headers) {
   size_t size_bytes = 0;
   for (const auto& [name, value] : metadata) size_bytes += name.size() + value.size();
   if (size_bytes <= kMaxMetadataSize) return metadata;
-  return make_http_error(kMetadataTooLarge, "the metadata has {} bytes; the limit is {}", size_bytes,
-                       kMaxMetadataSize);
+  return make_http_error(kMetadataTooLarge, "the metadata has {} bytes; the limit is {}",
+                         size_bytes, kMaxMetadataSize);
 }
 
 void add_metadata_headers(FieldList& headers, const Metadata& metadata,

@@ -36,7 +36,7 @@ S3Result<void> PayloadChecksums::select_checksum(const FieldList& headers) {
     if (!is_checksum_header(name)) continue;
     if (!checksum_name_.empty()) {
       return make_http_error(kInvalidRequest, "{:?} and {:?} exclude each other", checksum_name_,
-                           name);
+                             name);
     }
     checksum_name_ = name;
     checksum_.expected_digest = decode_base64(value).value_or("");
@@ -44,7 +44,7 @@ S3Result<void> PayloadChecksums::select_checksum(const FieldList& headers) {
   const std::string algorithm = to_lower_case(headers.get_value("x-amz-sdk-checksum-algorithm"));
   if (!checksum_name_.ends_with(algorithm)) {
     return make_http_error(kInvalidRequest,
-                         "the request has no checksum of the declared algorithm {:?}", algorithm);
+                           "the request has no checksum of the declared algorithm {:?}", algorithm);
   }
   if (checksum_name_.empty()) return {};
   if (!is_checksum_header(checksum_name_)) {
@@ -76,7 +76,7 @@ S3Result<PayloadDigests> PayloadChecksums::verify_digests(const FieldList& trail
   for (const auto& [name, value] : trailers) {
     if (name != checksum_name_ || checksum_.expected_digest) {
       return make_http_error(kInvalidRequest, "x-amz-trailer does not declare the trailer {:?}",
-                           name);
+                             name);
     }
     checksum_.expected_digest = decode_base64(value);
   }

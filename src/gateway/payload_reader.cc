@@ -24,8 +24,9 @@ S3Result<void> PayloadReader::select_decoder(const Input& input) {
     decoder_.emplace(std::nullopt);
   } else if (format == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" ||
              format == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER") {
-    if (!input.verifier)
+    if (!input.verifier) {
       return make_http_error(kInvalidRequest, "{} needs a signed request", format);
+    }
     decoder_.emplace(input.verifier);
   } else {
     return make_http_error(kNotImplemented, "x-amz-content-sha256 {:?} is not supported", format);

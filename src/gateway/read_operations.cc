@@ -21,7 +21,8 @@ S3Result<RequestedRange> parse_read_request(const S3Request& request) {
   // Otherwise anyone could make a link that serves a public object as HTML.
   if (!request.identity.access_key &&
       has_field_with_prefix(request.http.target.query, "response-")) {
-    return make_http_error(kInvalidRequest, "an anonymous request cannot have response-* parameters");
+    return make_http_error(kInvalidRequest,
+                           "an anonymous request cannot have response-* parameters");
   }
   return parse_range(request.get_header("range"));
 }
@@ -47,7 +48,7 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
     const auto [offset, length] = range.resolve(stat.size_bytes);
     if (length == 0) {
       return make_http_error(kInvalidRange, "the range {:?} is outside the object's {} bytes",
-                           request.get_header("range"), stat.size_bytes);
+                             request.get_header("range"), stat.size_bytes);
     }
     response.status = 206;
     response.stream_size = length;

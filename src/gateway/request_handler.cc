@@ -28,7 +28,7 @@ S3Result<ObjectPath> parse_object_path(const HttpRequest& http, const std::strin
   if (bucket.empty()) bucket = take_field(key, '/');
   if (key.size() > kMaxNameSize) {
     return make_http_error(kKeyTooLongError, "the key has {} bytes; the limit is {}", key.size(),
-                         kMaxNameSize);
+                           kMaxNameSize);
   }
   return ObjectPath{std::move(bucket), std::string(key)};
 }

@@ -87,7 +87,7 @@ S3Result<void> check_features(const HttpRequest& request, const Route& route) {
                            matches_pattern(name, kCommonParameters);
     if (!is_listed || (is_object_read && matches_pattern(name, kUnsupportedReadParameters))) {
       return make_http_error(kNotImplemented, "the subresource or parameter {:?} is not supported",
-                           name);
+                             name);
     }
   }
   for (const auto& [name, value] : request.headers) {
@@ -95,7 +95,7 @@ S3Result<void> check_features(const HttpRequest& request, const Route& route) {
     if (matches_name(kCheckedHeaders) && !matches_name(kCommonHeaders) &&
         !matches_name(route.selectors) && std::ranges::none_of(route.headers, matches_name)) {
       return make_http_error(kNotImplemented, "{} does not support the header {:?}",
-                           route.operation_name, name);
+                             route.operation_name, name);
     }
   }
   return {};
@@ -115,7 +115,7 @@ S3Result<const Route*> find_route(const HttpRequest& request, Resource resource)
   }
   const bool is_s3_method = request.method == "POST" || request.method == "OPTIONS";
   return make_http_error(is_s3_method ? kNotImplemented : kMethodNotAllowed,
-                       "this {} request is not supported", request.method);
+                         "this {} request is not supported", request.method);
 }
 
 }  // namespace reckon::gateway

@@ -7,8 +7,8 @@ namespace gateway {
 
 inline constexpr HttpErrorCode kAccessDenied{"AccessDenied", 403};
 inline constexpr HttpErrorCode kAuthorizationHeaderMalformed{"AuthorizationHeaderMalformed", 400};
-inline constexpr HttpErrorCode kAuthorizationQueryParametersError{"AuthorizationQueryParametersError",
-                                                                400};
+inline constexpr HttpErrorCode kAuthorizationQueryParametersError{
+    "AuthorizationQueryParametersError", 400};
 inline constexpr HttpErrorCode kBadDigest{"BadDigest", 400};
 inline constexpr HttpErrorCode kBucketAlreadyOwnedByYou{"BucketAlreadyOwnedByYou", 409};
 inline constexpr HttpErrorCode kBucketNotEmpty{"BucketNotEmpty", 409};

@@ -14,7 +14,7 @@ S3Result<uint64_t> S3Request::parse_integer_parameter(std::string_view name,
   if (!text) return default_value;
   if (const std::optional<uint64_t> value = parse_integer(*text)) return *value;
   return make_http_error(kInvalidArgument, "{} is {:?}; expected a non-negative integer", name,
-                       *text);
+                         *text);
 }
 
 S3Result<PayloadReader> S3Request::open_payload(PayloadLimit limit) const {

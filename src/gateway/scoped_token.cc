@@ -22,17 +22,18 @@ S3Result<ScopedToken> parse_token(std::string_view text) {
   Result<ScopedToken> token = decode<ScopedToken>(std::string_view(claims));
   if (version == kFormatVersion && token) return std::move(*token);
   return make_http_error(kInvalidToken,
-                       "the token is malformed; create one with `reckon gateway token`");
+                         "the token is malformed; create one with `reckon gateway token`");
 }
 
 S3Result<void> verify_token(const ScopedToken& token, std::string_view text,
                             std::string_view s3_secret, WallTime current_time) {
   if (!are_signatures_equal(sign_token(token, s3_secret), text)) {
-    return make_http_error(kSignatureDoesNotMatch, "key {:?} did not sign the token", token.key_name);
+    return make_http_error(kSignatureDoesNotMatch, "key {:?} did not sign the token",
+                           token.key_name);
   }
   if (current_time < token.expiry_time) return {};
   return make_http_error(kExpiredToken, "the token expired at {}",
-                       format_iso_date(token.expiry_time));
+                         format_iso_date(token.expiry_time));
 }
 
 }  // namespace reckon::gateway

@@ -46,7 +46,7 @@ S3Result<SignatureClaim> parse_header_signature(const FieldList& headers, HttpTi
   std::string_view fields = headers.get_value("authorization");
   if (take_field(fields, ' ') != kAlgorithm) {
     return make_http_error(kInvalidRequest, "the authorization scheme is not supported; use {}",
-                         kAlgorithm);
+                           kAlgorithm);
   }
   SignatureClaim claim{.timestamp = headers.get_value("x-amz-date")};
   while (!fields.empty()) {
@@ -61,15 +61,15 @@ S3Result<SignatureClaim> parse_header_signature(const FieldList& headers, HttpTi
   const std::optional<HttpTime> time = validate_claim(claim);
   if (!time) {
     return make_http_error(kAuthorizationHeaderMalformed,
-                         "expected Credential=KEY/DATE/REGION/s3/aws4_request, SignedHeaders, "
-                         "Signature and a matching x-amz-date header");
+                           "expected Credential=KEY/DATE/REGION/s3/aws4_request, SignedHeaders, "
+                           "Signature and a matching x-amz-date header");
   }
   if (!headers.contains("x-amz-content-sha256")) {
     return make_http_error(kInvalidRequest, "the header x-amz-content-sha256 is required");
   }
   if (abs(*time - current_time) > kMaxClockSkew) {
     return make_http_error(kRequestTimeTooSkewed, "x-amz-date is {}, but the gateway's time is {}",
-                         claim.timestamp, format_http_date(current_time));
+                           claim.timestamp, format_http_date(current_time));
   }
   return claim;
 }
@@ -84,10 +84,11 @@ S3Result<SignatureClaim> parse_query_signature(const FieldList& query, HttpTime 
   const std::optional<uint64_t> expiry_seconds = parse_integer(query.get_value("X-Amz-Expires"));
   if (query.get_value("X-Amz-Algorithm") != kAlgorithm || !time || !expiry_seconds ||
       *expiry_seconds > kMaxExpirySeconds) {
-    return make_http_error(kAuthorizationQueryParametersError,
-                         "expected the parameters of Signature Version 4 ({}), with X-Amz-Expires "
-                         "at most {}",
-                         kAlgorithm, kMaxExpirySeconds);
+    return make_http_error(
+        kAuthorizationQueryParametersError,
+        "expected the parameters of Signature Version 4 ({}), with X-Amz-Expires "
+        "at most {}",
+        kAlgorithm, kMaxExpirySeconds);
   }
   if (*time > current_time + kMaxClockSkew) {
     return make_http_error(kAccessDenied, "the presigned URL is not yet valid");
@@ -102,7 +103,8 @@ S3Result<SignatureClaim> parse_query_signature(const FieldList& query, HttpTime 
 S3Result<void> check_headers_are_signed(const FieldList& headers,
                                         const std::vector<std::string_view>& signed_names) {
   if (std::ranges::adjacent_find(signed_names, std::greater_equal()) != signed_names.end()) {
-    return make_http_error(kAuthorizationHeaderMalformed, "SignedHeaders is not in ascending order");
+    return make_http_error(kAuthorizationHeaderMalformed,
+                           "SignedHeaders is not in ascending order");
   }
   for (const auto& [name, value] : headers) {
     const bool needs_signature =

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "http/http_connection.h"
 #include "gateway/request_statistics.h"
 #include "gateway/services.h"
+#include "http/http_connection.h"
 #include "sdk/call_dispatcher.h"
 
 namespace reckon::gateway {

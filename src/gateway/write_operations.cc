@@ -53,7 +53,7 @@ ResponseTask handle_copy_object(const S3Request& request) {
   if (source->path.pool == request.path.pool && source->path.key == request.path.key) {
     if (directive == "COPY") {
       co_return make_http_error(kInvalidRequest,
-                              "a copy onto itself needs x-amz-metadata-directive: REPLACE");
+                                "a copy onto itself needs x-amz-metadata-directive: REPLACE");
     }
     // A change of metadata must not restore the old content over a concurrent write.
     options->if_version = options->if_version.value_or(source->object.stat.version);

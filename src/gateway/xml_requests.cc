@@ -83,7 +83,7 @@ S3Result<DeleteDocument> parse_delete_document(std::string_view text) {
   }
   if (request.entries.empty() || request.entries.size() > kMaxDeleteCount) {
     return make_http_error(kMalformedXml, "Delete has {} objects; it must have 1 to {}",
-                         request.entries.size(), kMaxDeleteCount);
+                           request.entries.size(), kMaxDeleteCount);
   }
   return request;
 }
@@ -98,7 +98,7 @@ S3Result<std::vector<CompletedPart>> parse_completion_document(std::string_view 
     RECKON_RETURN_IF_ERROR(part);
     if (!parts.empty() && part->number <= parts.back().number) {
       return make_http_error(kInvalidPartOrder, "part {} follows part {}", part->number,
-                           parts.back().number);
+                             parts.back().number);
     }
     parts.push_back(std::move(*part));
   }

@@ -117,7 +117,7 @@ Task<Result<void>> ClientSocket::wait_for_event(uint32_t event) {
   timer.start(remaining_time_, [this] { std::exchange(on_wait_done_, nullptr)(false); });
   const MonotonicTime start_time = loop_.get_time();
   if (!co_await is_ready) {
-    RECKON_COUNT_EVENT("gateway_client_timeout");
+    RECKON_COUNT_EVENT("http_client_timeout");
     co_return make_error(ErrorCode::Timeout, "the client transferred less than {} bytes in {} ms",
                          kMinSizePerTimeout, timeout_ / 1ms);
   }

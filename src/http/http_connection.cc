@@ -21,8 +21,8 @@ constexpr size_t kMaxCoalescedSize = 32 * kKiB;
 
 tl::unexpected<HttpError> make_head_size_error() {
   return make_http_error(kRequestHeaderSectionTooLarge,
-                       "a request may have {} headers of {} bytes in total", kMaxHeaderCount,
-                       kMaxHeadSize);
+                         "a request may have {} headers of {} bytes in total", kMaxHeaderCount,
+                         kMaxHeadSize);
 }
 
 }  // namespace
@@ -93,7 +93,7 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   if (const auto encoding = request.headers.find_value("transfer-encoding")) {
     if (to_lower_case(*encoding) != "chunked") {
       co_return make_http_error(kNotImplemented, "Transfer-Encoding {:?} is not supported",
-                              *encoding);
+                                *encoding);
     }
     request.body_size.reset();
   }

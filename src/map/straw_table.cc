@@ -83,8 +83,9 @@ Ranking StrawTable::rank_nodes(PgId pg, int depth) const {
   size_t candidate_count = 0;
   for (size_t block_index = 0, mask_count = 0; block_index < blocks_.size(); ++block_index) {
     uint64_t lanes = filter_block(blocks_[block_index], pg_seed, depth);
-    if (block_index + 1 == blocks_.size())
+    if (block_index + 1 == blocks_.size()) {
       lanes &= UINT64_MAX >> (-nodes_.size() % StrawBlock::kSize);
+    }
     masks[mask_count] = {block_index, lanes};
     mask_count += lanes != 0;
     candidate_count += std::popcount(lanes);

@@ -95,8 +95,8 @@ std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica) {
   return monitors;
 }
 
-ClusterAdminService::ClusterAdminService(const MonitorContext& context, CommitConfirmer& edits)
-    : context_(context), edits_(edits) {
+ClusterAdminService::ClusterAdminService(const MonitorContext& context, CommitConfirmer& confirmer)
+    : context_(context), confirmer_(confirmer) {
   // The previous leader may have failed between the two steps of a replacement.
   if (list_monitors(context.replica) != context.state.get_map()->get_settings().monitors) {
     std::ignore = start_task(tasks_, publish_monitor_addresses(std::nullopt));
@@ -105,7 +105,7 @@ ClusterAdminService::ClusterAdminService(const MonitorContext& context, CommitCo
 
 Task<Result<PoolInfo>> ClusterAdminService::handle_request(CreatePoolRequest request) {
   PoolInfo pool;
-  const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) {
+  const Result<Epoch> epoch = co_await confirmer_.commit_edit([&](StateDraft& draft) {
     return create_pool(draft.edit_map(), request, context_.state.get_map()->get_nodes().size())
         .map([&](const PoolInfo& created) { pool = created; });
   });
@@ -114,7 +114,7 @@ Task<Result<PoolInfo>> ClusterAdminService::handle_request(CreatePoolRequest req
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(DeletePoolRequest request) {
-  co_return co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+  co_return co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
     const std::vector<PoolInfo>& pools = draft.get_map().get_settings().pools;
     if (std::ranges::count(pools, request.pool, &PoolInfo::id) == 0) return {};
     return draft.edit_map().delete_pool(request.pool);
@@ -126,13 +126,14 @@ Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettings
     RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     co_return context_.state.get_settings();
   }
-  const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
-    if (request.is_in_maintenance) draft.edit_map().set_maintenance(*request.is_in_maintenance);
-    if (request.is_damping_enabled) {
-      draft.edit_cluster_record().is_damping_enabled = *request.is_damping_enabled;
-    }
-    return {};
-  });
+  const Result<Epoch> epoch =
+      co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
+        if (request.is_in_maintenance) draft.edit_map().set_maintenance(*request.is_in_maintenance);
+        if (request.is_damping_enabled) {
+          draft.edit_cluster_record().is_damping_enabled = *request.is_damping_enabled;
+        }
+        return {};
+      });
   RECKON_CO_RETURN_IF_ERROR(epoch);
   co_return context_.state.get_settings();
 }
@@ -160,7 +161,7 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(RevokeKeyRequest request
 }
 
 Task<Result<Epoch>> ClusterAdminService::change_keys(KeyEdit edit) {
-  const Result<Epoch> epoch = co_await edits_.commit_edit(
+  const Result<Epoch> epoch = co_await confirmer_.commit_edit(
       [&](StateDraft& draft) { return edit(draft.edit_cluster_record().access_keys); });
   // Heartbeat replies carry the keys, so every node with a lease has them when the caller
   // continues.
@@ -188,7 +189,7 @@ Task<Result<Epoch>> ClusterAdminService::publish_monitor_addresses(
   const auto set_monitors = [this](StateDraft& draft) {
     return draft.edit_map().set_monitors(list_monitors(context_.replica));
   };
-  return edits_.commit_edit(set_monitors, replaced_monitor);
+  return confirmer_.commit_edit(set_monitors, replaced_monitor);
 }
 
 }  // namespace reckon

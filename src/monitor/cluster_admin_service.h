@@ -8,7 +8,7 @@ namespace reckon {
 // Administers pools, settings, access keys and monitor addresses, on the leader.
 class ClusterAdminService {
  public:
-  ClusterAdminService(const MonitorContext& context, CommitConfirmer& edits);
+  ClusterAdminService(const MonitorContext& context, CommitConfirmer& confirmer);
 
   Task<Result<PoolInfo>> handle_request(CreatePoolRequest request);
   Task<Result<Epoch>> handle_request(DeletePoolRequest request);
@@ -26,7 +26,7 @@ class ClusterAdminService {
   Task<Result<Epoch>> publish_monitor_addresses(std::optional<MonitorId> replaced_monitor);
 
   const MonitorContext& context_;
-  CommitConfirmer& edits_;
+  CommitConfirmer& confirmer_;
   TaskScope tasks_;
 };
 

@@ -54,8 +54,8 @@ Task<Result<GetDirectoryRequest::Reply>> GatewayService::handle_request(
 }
 
 Task<Result<Epoch>> GatewayService::handle_request(UpdateBucketRequest request) {
-  const Result<Epoch> epoch =
-      co_await edits_.commit_edit([&](StateDraft& draft) { return update_bucket(draft, request); });
+  const Result<Epoch> epoch = co_await confirmer_.commit_edit(
+      [&](StateDraft& draft) { return update_bucket(draft, request); });
   // As with keys, every connected gateway polls before the caller continues.
   if (epoch) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);
   co_return epoch;

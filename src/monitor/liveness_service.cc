@@ -149,6 +149,7 @@ void LivenessService::mark_suspects_down(const ClusterMap& map) {
     std::erase_if(suspects, has_lease);
   } else if (now < last_suspicion_time_ + options_.mass_failure_delay &&
              std::ranges::all_of(suspects, has_lease)) {
+    // Further nodes of the same failure may follow, and should share the epoch.
     return;
   } else {
     RECKON_COUNT_EVENT("monitor_mass_failure");
@@ -214,8 +215,9 @@ void LivenessService::save_node_state(StateDraft& draft, NodeId id, const NodeSt
   const Duration down_duration = draft.get_map().get_liveness(id).is_up ? 0s : state.down_duration;
   const NodeRecord saved = draft.get_node_record(id);
   if (saved.flap_penalty != penalty) draft.edit_node_record(id).flap_penalty = penalty;
-  if (saved.down_duration != down_duration)
+  if (saved.down_duration != down_duration) {
     draft.edit_node_record(id).down_duration = down_duration;
+  }
 }
 
 void LivenessService::record_failure(StateDraft& draft, NodeId id, DownReason reason) {

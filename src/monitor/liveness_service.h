@@ -67,7 +67,7 @@ class LivenessService {
   LeaseTable& leases_;
   FailureDetector detector_;
   ReturnLimiter return_limiter_;
-  // The suspects that were up at the last tick, and when their number last rose.
+  // The number of suspects that were up at the last tick, and when it last rose.
   size_t suspect_count_ = 0;
   MonotonicTime last_suspicion_time_;
   std::map<NodeId, NodeState> node_states_;

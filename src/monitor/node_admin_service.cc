@@ -51,10 +51,10 @@ Result<void> set_node_field(MapEditor& map, uint32_t NodeInfo::* field,
 
 }  // namespace
 
-NodeAdminService::NodeAdminService(const MonitorContext& context, CommitConfirmer& edits,
+NodeAdminService::NodeAdminService(const MonitorContext& context, CommitConfirmer& confirmer,
                                    const LivenessService& liveness)
     : context_(context),
-      edits_(edits),
+      confirmer_(confirmer),
       liveness_(liveness),
       stored_data_scans_(context, [this](const auto& request, MonotonicTime /*arrival_time*/) {
         return check_stored_data(request);
@@ -66,7 +66,7 @@ Task<Result<Epoch>> NodeAdminService::handle_request(ChangeNodesRequest request)
     allowed = co_await stored_data_scans_.wait_for_scan(request);
   }
   RECKON_CO_RETURN_IF_ERROR(allowed);
-  co_return co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+  co_return co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
     RECKON_RETURN_IF_ERROR(check_node_states(draft.get_map(), request));
     for (const NodeId id : request.node_ids) apply_action(draft, request.action, id);
     return {};
@@ -74,7 +74,7 @@ Task<Result<Epoch>> NodeAdminService::handle_request(ChangeNodesRequest request)
 }
 
 Task<Result<Epoch>> NodeAdminService::handle_request(SetWeightsRequest request) {
-  co_return co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+  co_return co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
     MapEditor map = draft.get_map();
     RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::weight, request.weights));
     RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::correction, request.corrections));

@@ -10,7 +10,7 @@ namespace reckon {
 // Drains, reweights and retires storage nodes, on the leader.
 class NodeAdminService {
  public:
-  NodeAdminService(const MonitorContext& context, CommitConfirmer& edits,
+  NodeAdminService(const MonitorContext& context, CommitConfirmer& confirmer,
                    const LivenessService& liveness);
 
   Task<Result<Epoch>> handle_request(ChangeNodesRequest request);
@@ -22,7 +22,7 @@ class NodeAdminService {
   Task<Result<void>> check_stored_data(const ChangeNodesRequest& request) const;
 
   const MonitorContext& context_;
-  CommitConfirmer& edits_;
+  CommitConfirmer& confirmer_;
   const LivenessService& liveness_;
   ScanQueue<ChangeNodesRequest, void> stored_data_scans_;
 };

@@ -43,8 +43,9 @@ void start_writable_activation(PgRecord& record, const ActivatePgRequest& reques
 Sequence get_replicated_prefix_end(const PgRecord& record) {
   Sequence prefix_end = std::numeric_limits<Sequence>::max();
   for (const Holder& holder : record.holders) {
-    if (is_member(record, holder))
+    if (is_member(record, holder)) {
       prefix_end = std::min(prefix_end, holder.ranges.get_prefix_end());
+    }
   }
   return prefix_end;
 }
@@ -133,18 +134,18 @@ void PgRecordTable::raise_purge_floor(const PurgeFloorChange& change) {
 }
 
 void PgRecordTable::restore_purge_floors() {
-  for (auto& [pool, records] : records_) {
-    for (PgId pg{pool, 0}; pg.index < records.size(); ++pg.index) {
-      records[pg.index].purge_floor = compute_max_purge_floor(records[pg.index]);
-      encode_record(pg);
-    }
-  }
+  change_all_records(
+      [](PgRecord& record) { record.purge_floor = compute_max_purge_floor(record); });
 }
 
 void PgRecordTable::skip_versions(uint64_t count) {
+  change_all_records([count](PgRecord& record) { record.version += count; });
+}
+
+void PgRecordTable::change_all_records(const std::function<void(PgRecord&)>& change_record) {
   for (auto& [pool, records] : records_) {
     for (PgId pg{pool, 0}; pg.index < records.size(); ++pg.index) {
-      records[pg.index].version += count;
+      change_record(records[pg.index]);
       encode_record(pg);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "protocol/pg_record_messages.h"
@@ -47,6 +48,7 @@ class PgRecordTable {
   void skip_versions(uint64_t count);
 
  private:
+  void change_all_records(const std::function<void(PgRecord&)>& change_record);
   void encode_record(PgId pg);
 
   Records records_;

@@ -8,14 +8,8 @@
 namespace reckon {
 namespace {
 
-// While handshakes wait, they get as much time as the rest of the loop iteration, within these
-// bounds.
-constexpr Duration kMinHandshakeDuration = 1ms;
-constexpr Duration kMaxHandshakeDuration = 8ms;
 // Bounds the steps of Bulk connections in each loop iteration. At least one runs.
 constexpr Duration kMaxBulkDuration = 100us;
-// While this many handshakes wait for their next step, no connection is accepted.
-constexpr size_t kMaxHandshakeQueueSize = 32;
 // Small frames are sent once they total this size, while they are in the CPU cache. The count per
 // iteration is limited, so that backpressure still ends the turn of a peer that reads quickly.
 constexpr size_t kEarlyFlushSize = 60 * kKiB;
@@ -131,9 +125,7 @@ TransportStatistics TlsTransport::get_statistics() const {
           counters_.sent_bytes};
 }
 
-size_t TlsTransport::get_accept_limit() const {
-  return kMaxHandshakeQueueSize - std::min(kMaxHandshakeQueueSize, handshake_queue_.size());
-}
+size_t TlsTransport::get_accept_limit() const { return handshake_queue_.get_accept_limit(); }
 
 void TlsTransport::handle_accept(FileDescriptor socket, Address peer_address) {
   if (connections_.get_count() >= options_.max_connection_count && !evict_connection()) return;
@@ -164,30 +156,9 @@ void TlsTransport::start_handshake(Connection& connection, FileDescriptor socket
   schedule_handshake_step(connection);
 }
 
-// Started handshakes go first, so that under overload some finish instead of all timing out.
 void TlsTransport::schedule_handshake_step(Connection& connection) {
-  const bool has_started = connection.is_inbound() ? connection.stream.get_session().has_started()
-                                                   : connection.stream.get_socket().is_open();
-  const bool is_urgent = has_started || connection.is_control();
-  if (is_urgent) {
-    handshake_queue_.push_front(connection.id);
-  } else {
-    handshake_queue_.push_back(connection.id);
-  }
+  handshake_queue_.add_connection(connection);
   schedule_output();
-}
-
-void TlsTransport::run_handshake_steps() {
-  const MonotonicTime start_time = loop_.get_time();
-  const MonotonicTime deadline =
-      start_time + std::clamp(start_time - last_handshake_step_time_, kMinHandshakeDuration,
-                              kMaxHandshakeDuration);
-  do {
-    Connection* connection = connections_.find(handshake_queue_.front());
-    handshake_queue_.pop_front();
-    if (connection != nullptr) run_handshake_step(*connection);
-    last_handshake_step_time_ = loop_.get_time();
-  } while (!handshake_queue_.empty() && last_handshake_step_time_ < deadline);
 }
 
 // Opening the socket is paced too: connect() takes milliseconds when local ports are scarce.
@@ -248,8 +219,9 @@ void TlsTransport::receive_frames(Connection& connection) {
 
 void TlsTransport::flush_connection(Connection& connection) {
   if (connection.state == State::Closed || loop_.has_failed() ||
-      connection.stream.is_transferring())
+      connection.stream.is_transferring()) {
     return;
+  }
   connections_.mark_used(connection);
   if (connection.stream.should_transfer(!bulk_queue_.empty()) && !connection.is_control()) {
     return start_transfer(connection);
@@ -258,8 +230,9 @@ void TlsTransport::flush_connection(Connection& connection) {
     return close_connection(connection, result.error());
   }
   // Otherwise one iteration could admit more writes than its one batch for each peer replicates.
-  if (connection.is_high_priority && connection.stream.has_pending_batch())
+  if (connection.is_high_priority && connection.stream.has_pending_batch()) {
     loop_.limit_normal_dispatch();
+  }
   uint32_t events = connection.stream.get_awaited_events();
   if (connection.state == State::Opening) events |= EPOLLONESHOT;
   loop_.set_watched_events(connection.stream.get_socket().get(), events);
@@ -280,9 +253,11 @@ void TlsTransport::run_output() {
     }
   }
   flush_queue_.clear();
-  if (!handshake_queue_.empty()) run_handshake_steps();
+  handshake_queue_.run_steps([this](ConnectionId id) {
+    if (Connection* connection = connections_.find(id)) run_handshake_step(*connection);
+  });
   if (!bulk_queue_.empty()) run_bulk_steps();
-  if (!handshake_queue_.empty() || !bulk_queue_.empty()) schedule_output();
+  if (!handshake_queue_.is_empty() || !bulk_queue_.empty()) schedule_output();
 }
 
 void TlsTransport::schedule_bulk_step(Connection& connection) {

@@ -4,6 +4,7 @@
 
 #include "net/connection_table.h"
 #include "net/event_loop.h"
+#include "net/handshake_queue.h"
 #include "net/listener.h"
 #include "net/transport_options.h"
 #include "runtime/transport.h"
@@ -46,7 +47,6 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void start_connector(Connection& connection);
   void start_handshake(Connection& connection, FileDescriptor socket);
   void schedule_handshake_step(Connection& connection);
-  void run_handshake_steps();
   void run_handshake_step(Connection& connection);
   void finish_handshake(Connection& connection);
 
@@ -78,14 +78,13 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
 
   net::StreamCounters counters_;
   uint64_t handshake_count_ = 0;
-  MonotonicTime last_handshake_step_time_;
   MonotonicTime next_refusal_log_time_;
   net::ConnectionTable connections_;
   // Declared after `connections_`, which its threads use.
   net::ThreadPool transfer_threads_{options_.max_transfer_thread_count};
 
   // The work of run_output(). A connection is in each queue at most once.
-  std::deque<ConnectionId> handshake_queue_;
+  net::HandshakeQueue handshake_queue_{loop_};
   std::deque<ConnectionId> flush_queue_;
   std::deque<ConnectionId> bulk_queue_;
   bool is_output_scheduled_ = false;

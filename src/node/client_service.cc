@@ -131,7 +131,8 @@ ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, M
       reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads},
       mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
                  statistics_.mutations},
-      bulk_mutations_(mutations_),
+      bulk_mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
+                      statistics_.mutations},
       bulk_window_(options.bulk_write, scheduler),
       map_waits_(options.map_wait_limits) {
   register_request<ReadRequest>(messenger);

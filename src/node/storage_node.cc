@@ -162,8 +162,9 @@ void StorageNode::close_stalled_connections(const ClusterMap& previous_map, cons
     }
   }
   if (!has_returned) return;
-  for (const Address& address : monitors_.get_addresses())
+  for (const Address& address : monitors_.get_addresses()) {
     transport.close_stalled_connections(address);
+  }
 }
 
 void StorageNode::raise_request_floor() {

@@ -12,8 +12,9 @@ constexpr int kEstimateStepDivisor = 16;
 void AppendPacer::record_result(SendWindow& window, const SendWindow::Send& send,
                                 const Result<AppendReply>& result) {
   const MonotonicTime time = scheduler_.get_time();
-  if (!result && !has_error_code(result, ErrorCode::Timeout))
+  if (!result && !has_error_code(result, ErrorCode::Timeout)) {
     return window.record_failure(send, time);
+  }
   // The steps cancel when one sample in four is below the estimate.
   const Duration step = typical_latency_ / kEstimateStepDivisor;
   typical_latency_ += time - send.time > typical_latency_ ? step + 1us : -3 * step;

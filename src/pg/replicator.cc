@@ -5,10 +5,10 @@
 namespace reckon {
 namespace {
 
-Channel choose_channel(const std::vector<LogEntry>& entries) {
-  const bool has_large_object = std::ranges::any_of(
-      entries, [](const LogEntry& entry) { return entry.object.data.size() >= kMinBulkSize; });
-  return has_large_object ? Channel::Bulk : Channel::Data;
+Channel choose_append_channel(const std::vector<LogEntry>& entries) {
+  size_t max_size = 0;
+  for (const LogEntry& entry : entries) max_size = std::max(max_size, entry.object.data.size());
+  return choose_channel(max_size);
 }
 
 }  // namespace
@@ -79,7 +79,7 @@ void Replicator::send_append(Follower& follower) {
   follower.sent_end += entry_count;
   follower.sent_watermark = state.committed;
   // Channels are not ordered with each other, so the channel changes only when it is idle.
-  if (follower.in_flight_count++ == 0) follower.channel = choose_channel(request.entries);
+  if (follower.in_flight_count++ == 0) follower.channel = choose_append_channel(request.entries);
 
   const SentAppend sent{follower.sent_end, follower.rewind_count, time};
   // The window relies on the order of one connection.

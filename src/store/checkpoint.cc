@@ -83,8 +83,9 @@ Task<void> Checkpointer::write_checkpoint() {
   // Freeing the captured rows takes milliseconds.
   scheduler_.run_in_background([write_index] { *write_index = nullptr; }, [] {});
 
-  if (!unused_segments.empty())
+  if (!unused_segments.empty()) {
     co_await state_.segments.remove_segments(std::move(unused_segments));
+  }
   is_running_ = false;
   for (Callback<>& on_finished : std::exchange(waiters_, {})) on_finished();
 }

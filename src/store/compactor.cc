@@ -33,7 +33,7 @@ void Compactor::request_check() {
   const uint64_t used_bytes = get_used_bytes();
   if (std::exchange(last_used_bytes_, used_bytes) == used_bytes) return;
   scheduler_.defer(guard_.bind([this] {
-    update_throttle(0);
+    update_throttle(/*freed_bytes=*/0);
     check_due_.get_callback()();
   }));
 }
@@ -67,17 +67,21 @@ Task<bool> Compactor::reclaim_space() {
                               budget.removal_wait_bytes
                         : get_used_bytes() > budget.throttle_bytes;
   if (needs_removal && survey.unused_bytes > 0) {
-    update_throttle(0);
-    const uint64_t initial_bytes = get_used_bytes();
-    co_await checkpointer_.wait_for_checkpoint();
-    // Segments that deletions emptied earn no credit from compaction.
-    if (!std::exchange(has_compacted_, false)) {
-      update_throttle(initial_bytes - std::min(initial_bytes, get_used_bytes()));
-    }
+    co_await wait_for_removal();
     co_return true;
   }
   if (is_compaction_due) co_await compact_segment(*survey.emptiest);
   co_return is_compaction_due;
+}
+
+Task<void> Compactor::wait_for_removal() {
+  update_throttle(/*freed_bytes=*/0);
+  const uint64_t initial_bytes = get_used_bytes();
+  co_await checkpointer_.wait_for_checkpoint();
+  // Segments that deletions emptied earn no credit from compaction.
+  if (!std::exchange(has_compacted_, false)) {
+    update_throttle(initial_bytes - std::min(initial_bytes, get_used_bytes()));
+  }
 }
 
 Compactor::SegmentSurvey Compactor::survey_segments() {

@@ -30,6 +30,8 @@ class Compactor {
   Task<void> run_check();
   // Returns false if there was nothing to do.
   Task<bool> reclaim_space();
+  // Waits for a checkpoint to remove the unused segments.
+  Task<void> wait_for_removal();
   SegmentSurvey survey_segments();
   bool should_compact(const SegmentSurvey& survey, const SpaceBudget& budget);
   Task<void> compact_segment(SegmentNumber number);
@@ -48,7 +50,7 @@ class Compactor {
   std::set<SegmentNumber> damaged_segments_;
   // From the last budget. Unset if there is too little garbage to reclaim.
   std::optional<uint64_t> admission_bytes_;
-  // Since reclaim_space() last waited for a checkpoint.
+  // Whether a segment was compacted since the last wait_for_removal().
   bool has_compacted_ = false;
   // The disk use at the last request_check().
   uint64_t last_used_bytes_ = 0;

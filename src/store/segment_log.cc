@@ -44,8 +44,9 @@ RecordLocation SegmentLog::append_record(LogRecord& record) {
   const RecordLocation location = buffer_record(record);
   changes_.push_back({record, location});
   // Recovery copies are unlikely to be read soon.
-  if (std::holds_alternative<log_record::InsertCopy>(record)) copied_bytes_ += location.data_size;
-  bypasses_cache_ |= copied_bytes_ >= options_.direct_write_bytes;
+  if (std::holds_alternative<log_record::InsertCopy>(record))
+    recovery_data_bytes_ += location.data_size;
+  bypasses_cache_ |= recovery_data_bytes_ >= options_.direct_write_bytes;
   end_batch_if_full();
   return location;
 }
@@ -127,11 +128,11 @@ void SegmentLog::end_segment() {
 void SegmentLog::enqueue_batch(bool must_end_segment) {
   encode_summaries();
   const auto [segment, offset] = buffer_position_;
-  const bool is_busy = average_batch_size_ >= kLargeBatchSize;
-  if (is_busy && !bypasses_cache_) {
+  const bool has_large_batches = average_batch_size_ >= kLargeBatchSize;
+  if (has_large_batches && !bypasses_cache_) {
     bypasses_cache_ = !page_cache_budget_.try_spend_bytes(buffer_.size());
   }
-  const uint16_t alignment = is_busy || bypasses_cache_ ? File::kPageSize : kSectorSize;
+  const uint16_t alignment = has_large_batches || bypasses_cache_ ? File::kPageSize : kSectorSize;
   LocatedRecord end{log_record::EndBatch{
       alignment, must_end_segment ||
                      offset + buffer_.size() + alignment >= segments_.reserve_segment(segment)}};
@@ -146,7 +147,7 @@ void SegmentLog::enqueue_batch(bool must_end_segment) {
        std::exchange(bypasses_cache_, false),
        summarize_batch(buffer_position_, end.get_next_position(), std::exchange(changes_, {}))});
   buffer_position_ = end.get_next_position();
-  copied_bytes_ = 0;
+  recovery_data_bytes_ = 0;
 }
 
 void SegmentLog::request_write() {

@@ -97,8 +97,9 @@ class SegmentLog {
   // The batch that is accepting records.
   LogPosition buffer_position_;
   Buffer buffer_;
+  // The records that its summary will list.
   std::vector<LocatedRecord> changes_;
-  uint64_t copied_bytes_ = 0;
+  uint64_t recovery_data_bytes_ = 0;
   bool bypasses_cache_ = false;
   uint64_t average_batch_size_ = 0;
   // Ended and not yet durable, in log order.

@@ -14,7 +14,8 @@ constexpr uint32_t kStoreFormatVersion = 1;
 
 Result<void> write_checksummed_file(FileSystem& file_system, const std::string& name,
                                     std::string_view contents) {
-  return replace_file(file_system, name, make_checksummed_record(kStoreFormatVersion, contents).view());
+  return replace_file(file_system, name,
+                      make_checksummed_record(kStoreFormatVersion, contents).view());
 }
 
 Result<Bytes> read_checksummed_file(FileSystem& file_system, const std::string& name) {

@@ -49,14 +49,12 @@ class UringQueue final : public DiskQueue {
 
   void start_read(std::shared_ptr<DiskDescriptor> file, uint64_t offset, size_t size,
                   Callback<Result<Bytes>> on_done) override {
-    if (size >= kMinLargeSize)
-      return start_large_read({std::move(file), offset, size, std::move(on_done)});
+    Read read{std::move(file), offset, size, std::move(on_done)};
+    if (size >= kMinLargeSize) return start_large_read(std::move(read));
     // A probe that misses sends its own request to the device. While many reads miss, the ring
     // sends them in batches instead.
-    if (active_count_ + backlog_.size() < kMaxQueueDepthForProbe) {
-      if (auto data = file->read_cached_range(offset, size)) return on_done(std::move(*data));
-    }
-    start_ring_read({std::move(file), offset, size, std::move(on_done)});
+    if (active_count_ + backlog_.size() < kMaxQueueDepthForProbe && try_cached_read(read)) return;
+    start_ring_read(std::move(read));
   }
 
   void start_durable_write(std::shared_ptr<DiskDescriptor> file, uint64_t offset, Bytes data,
@@ -82,13 +80,19 @@ class UringQueue final : public DiskQueue {
     Callback<Result<Bytes>> on_done;
   };
 
+  // Completes `read` and returns true if its whole range is in the page cache.
+  static bool try_cached_read(Read& read) {
+    auto data = read.file->read_cached_range(read.offset, read.size);
+    if (!data) return false;
+    read.on_done(std::move(*data));
+    return true;
+  }
+
   void start_large_read(Read read) {
     const MonotonicTime time = scheduler_.get_time();
     if (time >= std::exchange(next_large_probe_time_, time + kMinLargeProbeInterval) &&
-        large_read_count_ == 0) {
-      if (auto data = read.file->read_cached_range(read.offset, read.size)) {
-        return read.on_done(std::move(*data));
-      }
+        large_read_count_ == 0 && try_cached_read(read)) {
+      return;
     }
     read.on_done = [this, on_done = std::move(read.on_done)](Result<Bytes> data) mutable {
       --large_read_count_;

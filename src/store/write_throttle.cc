@@ -4,7 +4,7 @@ namespace reckon {
 namespace {
 
 // Even if compaction is stuck, writers get a fraction of the smallest segment in each interval, so
-// that deletes and peering, which queue behind puts, are never blocked for good.
+// that deletes and peering, which queue behind puts, are never blocked indefinitely.
 constexpr Duration kRefillInterval = 50ms;
 constexpr uint64_t kRefillDivisor = 32;
 

@@ -28,6 +28,14 @@ class ColdStart : public Scenario {
     stopped_follower.start();
   }
 
+  // Afterwards all nodes run, and only `stopped_follower` runs on a current monitor disk.
+  void restart_without_leader(const DiskSnapshot& old_disk) {
+    stopped_follower.crash(CrashMode::PowerLoss);
+    old_disk_ = old_disk;
+    restart_followers();
+    start_nodes({a, b, c, d, e, f});
+  }
+
   Result<PoolInfo> create_pool() {
     return cluster.wait_for(cluster.call_admin(CreatePoolRequest{.name = "new", .pg_count = 1}));
   }
@@ -100,12 +108,7 @@ TEST_F(ColdStart, ActivationNeedsNoWitnessIfEveryMonitorHasIt) {
   EXPECT_EQ(count_events("node_activation_witnessed"), 0);
 
   crash_nodes({a, b, d, e, f}, CrashMode::PowerLoss);
-  stopped_follower.crash(CrashMode::PowerLoss);
-  leader.crash(CrashMode::PowerLoss);
-  restored_follower.restore_disk(old_disk);
-  restored_follower.start();
-  stopped_follower.start();
-  start_nodes({a, b, c, d, e, f});
+  restart_without_leader(old_disk);
   wait_for_activation({a, b, c});
   EXPECT_EQ(read_value(c, "key"), "acknowledged");
 }
@@ -150,12 +153,7 @@ TEST_F(ColdStart, AdminChangeNeedsNoWitnessIfEveryMonitorHasIt) {
   stopped_follower.get_disk().get_options() = {.min_latency = 40ms, .max_latency = 40ms};
   const PoolId pool = create_pool().value().id;
 
-  stopped_follower.crash(CrashMode::PowerLoss);
-  leader.crash(CrashMode::PowerLoss);
-  restored_follower.restore_disk(old_disk);
-  restored_follower.start();
-  stopped_follower.start();
-  start_nodes({a, b, c, d, e, f});
+  restart_without_leader(old_disk);
   ASSERT_TRUE(elects_leader());
   EXPECT_NE(cluster.get_latest_map()->find_pool(pool), nullptr);
 }

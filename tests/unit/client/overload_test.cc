@@ -20,10 +20,9 @@ TEST_F(ScriptedClusterTest, SlowPutsDoNotDelayReads) {
   get_primary().reply_delay = 600ms;
   ASSERT_TRUE(put_key());
   const std::array puts = {start_put(), start_put(), start_put()};
-  EXPECT_FALSE(
-      context.node_health.get_mutation_window(get_members().front()).is_open(process.get_time()));
-  EXPECT_TRUE(
-      context.node_health.get_read_window(get_members().front()).is_open(process.get_time()));
+  NodeSendWindows& windows = context.node_health.get_send_windows(get_members().front());
+  EXPECT_FALSE(windows.get_window(RequestKind::Mutation).is_open(process.get_time()));
+  EXPECT_TRUE(windows.get_window(RequestKind::Read).is_open(process.get_time()));
 }
 
 TEST_F(ScriptedClusterTest, ManyPutsThatTimeOutAtASilentNodeAreNotAllSentAgain) {

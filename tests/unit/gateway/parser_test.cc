@@ -2,9 +2,9 @@
 
 #include "gateway/object_headers.h"
 #include "gateway/preconditions.h"
-#include "http/text_encoding.h"
 #include "gateway/xml_requests.h"
 #include "gateway/xml_writer.h"
+#include "http/text_encoding.h"
 #include "unit/gateway/test_requests.h"
 
 namespace reckon::gateway {

@@ -103,8 +103,9 @@ TEST_P(IndexTest, FindsTheRowsBetweenLongRunsOfErasedKeys) {
   reopen_index();
   const auto make_key = [](size_t number) { return fmt::format("o{:06}", number); };
   constexpr size_t kKeyCount = 50'000;
-  for (size_t number = 0; number < kKeyCount; ++number)
+  for (size_t number = 0; number < kKeyCount; ++number) {
     index_->put_value(make_key(number), "value");
+  }
   write_checkpoint();
   // The runs have every length up to about 300.
   for (size_t number = 0; number < kKeyCount; number += expected_.size()) {

@@ -1,5 +1,5 @@
-#include "store/log_record.h"
 #include "common/checksummed_record.h"
+#include "store/log_record.h"
 #include "store/store_files.h"
 #include "unit/store/simulated_store_test.h"
 
@@ -32,8 +32,8 @@ TEST_F(StoreRecoveryTest, RefusesAnotherClusterNodeOrIndex) {
 }
 
 TEST_F(StoreRecoveryTest, RefusesAnotherFormatVersion) {
-  ASSERT_TRUE(
-      replace_file(machine.get_process().get_file_system(), "store-identity", make_checksummed_record(2, "").view()));
+  ASSERT_TRUE(replace_file(machine.get_process().get_file_system(), "store-identity",
+                           make_checksummed_record(2, "").view()));
   EXPECT_THAT(restart_store().error().message, HasSubstr("format version 2"));
 }
 
