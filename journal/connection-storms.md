@@ -14,7 +14,7 @@ a fault in the listener. Sampling the counters of the node and the monitors show
 | Handshakes had 1 ms in each iteration, so their rate fell from 1,400 to 200 a second as the clients returned. | They get as much time as the rest of the iteration, up to 8 ms. |
 
 With the first two changes, 96% had reconnected after 32 s; they were not measured separately. With
-the last, 99% had after 16.5 s. The cost is that connected clients have half of the node meanwhile.
+the last, 99% had after 16.5 and 15.6 s. The cost is that connected clients have half of the node meanwhile.
 
 ## Full maps among running clients
 

@@ -64,4 +64,4 @@ not have shortened clang-tidy runs.
 With 200 idle nodes, each had 4 threads, 0.24% of a core, and 24.3 MiB resident, of which 6.1 MiB
 was its proportional share; the rest is code shared by all the processes. The metrics endpoint uses
 Beast on one sleeping thread and prometheus-cpp's serializer, because that library's own server
-cannot add a `/health` path.
+cannot add a `/health` path. The serializer was later replaced; see `process-footprint.md`.

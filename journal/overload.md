@@ -86,8 +86,18 @@ about 30 entries, but 2 ms of client sockets admit more puts than that replicate
 
 ## What remains
 
-- Windows have no limit before the first late reply, so a sudden write overload loses about half of
-  its goodput for 3 s to timeouts and duplicates.
+- **The target is missed.** Two longer runs of the last row, side by side on a quiet machine, collapsed.
+  `put` at 27,000 ops/s marked nodes down within seconds, served under 150 ops/s for 22 s,
+  and recovered to about 11,000 in the last 11 of 60 s. `video` at 110,000 fell from 49,000 to a mean of
+  18,300, while the nodes still answered about 60,000 reads a second; its generator was saturated too.
+- Both runs made 1,000 to 2,600 monitor requests a second, each of which follows six unanswered map
+  polls. Polls bypass the windows, and each of the 20,000 logical clients sends its own. The next
+  steps are to back off unanswered polls, and to accept a reply that arrives after its send timeout.
+- A lasting replication backlog starves a node's client sockets, for over 10 s in the `put` run. The
+  limit costs no saturated throughput: 54,200, 64,200 and 72,400 puts a second with it, against 43,400,
+  61,100 and 73,800 without, alternating on a busy machine.
+- Windows have no limit before the first late reply, so a sudden write overload first
+  fills the sockets.
 - Windows share a saturated node by connection, not by demand. While 19,000 light clients saturated
   one node, a client that sent 1,000 operations a second on one connection was held to its minimum
   window, and most of its operations failed.

@@ -17,7 +17,7 @@ batches of 25 runs on a quiet machine, whose speed varied between batches.
 | Before | 26.8 | 13.2, 11.1, 13.0 | 22.6, 19.4, 21.9 |
 | Group the static initializers, fold identical code | 23.8 | 10.7, 9.6, 10.4 | 15.0, 18.7, 20.2 |
 | Call the AES-GCM functions without the library's manager | 21.2 | 9.0, 10.0, 8.6 | 14.4, 18.1, 15.9 |
-| Link nine more libraries statically | 19.5 | 6.4, 6.1, 7.5 | 13.1, 14.5, 15.5 |
+| Replace nine more shared libraries | 19.5 | 6.4, 6.1, 7.5 | 13.1, 14.5, 15.5 |
 
 - 298 static initializers, mostly RocksDB's, lay in 124 different 64 KiB ranges. The compilers
   already put them in `.text.startup`, but mold merges that into `.text` unless told otherwise.
