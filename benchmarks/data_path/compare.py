@@ -50,6 +50,8 @@ def make_video_load(ops_per_s: int) -> Load:
 
 
 RECKON_LOADS = {
+    # Three times the object caches of six nodes. The warm-up reads the objects into the page cache.
+    "get-page-cached": Load("get", object_count=600_000, warm_up_s=14),
     "put-1m-depth-1": Load("put", 1, MIB, duration_s=2),
     **{f"unbatched-{count}": make_unbatched_load(count) for count in (500, 2000)},
     **{f"video-{rate}k": make_video_load(1000 * rate) for rate in range(200, 1201, 100)},

@@ -18,6 +18,8 @@ from harness.local_cluster import LocalCluster
 OVERWRITE_WORKLOAD = str(Path(__file__).with_name("overwrite.toml"))
 MIXED_WORKLOAD = str(Path(__file__).with_name("mixed.toml"))
 DISK_SAMPLE_INTERVAL_S = 0.2
+# This many objects of 4 KiB exceed the default `store.object_cache_size`.
+CACHE_FILL_OBJECTS_PER_NODE = 40_000
 
 
 def count_allocated_bytes(directory: Path) -> int:
@@ -68,7 +70,12 @@ class Scenarios:
 
     def measure_restart(self) -> None:
         """Loads the cluster, kills a node and times it until every pg serves with it again."""
+        # Uniform reads of many objects leave the object cache empty, which understates memory use.
+        fill_load = Load("get", object_count=CACHE_FILL_OBJECTS_PER_NODE * len(self.cluster.nodes))
+        fill_command = fill_load.get_command(self.system)
+        preload_objects(fill_command)
         for run in range(3):
+            run_timed_phase(self.system, fill_load, fill_command)
             report, _ = run_timed_phase(self.system, self.load, self.load_command)
             peak_kib = read_process_field(self.cluster.get_pid(self.node), "status", "VmHWM")
             kill_node(self.cluster, self.node)
