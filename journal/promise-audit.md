@@ -66,12 +66,52 @@ header (5990cf4). The assertions are unchanged and the old expectation was the d
 showed that batches discarded after corrupt data never return. `TruncatesAtAPendingEntryWithCorruptData`
 now does. As a side effect of the fifth fix, a failed condition renews a multipart upload's expiry.
 
-Documented, not fixed:
+Two findings were first only documented. A corrupt record header rolled a store back, which batch
+summaries now prevent, and a corrupt last copy stopped its pg's recovery, which placeholders now
+prevent.
 
-- A corrupt record header after the checkpoint still rolls that store back. On all R replicas at one
-  restart, that is a silent loss.
-- If the last copy of an object is corrupt, recovery of its pg copies nothing older until the object
-  is overwritten or deleted. The other objects stay readable.
+## Review of the changes after ab18cd2
+
+A third model, which wrote none of the product, read the changes to the pg, store, monitor, Paxos,
+node, client and transport code for interleavings that lose data, give a wrong answer or block a pg.
+It found no lost write, stale read or blocked pg. It fixed these itself:
+
+| Finding | Fix | Test |
+|---|---|---|
+| With fewer than R hosts up, a member with a corrupt copy answered `corrupt`. If it was the only one up, the client took that as final, although the intact copies were merely down. | A read-only activation reads through holders. | `CorruptCopy.LastMemberThatIsUp*` |
+| A bulk connection with 8 unanswered reads and more buffered waited for `EPOLLOUT`, so the node's loop spun until a reply was ready. | It waits for no event. | `FrameStreamTest.AwaitsNoEvent*` |
+| The program did not link under ThreadSanitizer: mold crashed on `--icf=safe`. | Sanitizer builds omit the option. | That build |
+
+The simulator has neither RocksDB nor transfer threads, so two one-off tests checked those against a
+model on a local cluster, while all nodes were killed, or two wiped, in turn. Neither found an error:
+
+- 576 listings of 30,000 keys, with prefixes and delimiters, after mass deletions and re-creations.
+- 47,960 gets and ranges of 100 bytes to 5 MiB from 48 threads of one client, and 6,250 more with the
+  daemons under ThreadSanitizer.
+
+The audit's workload had no size between 20 kB and 1 MiB, where the data path now has three
+thresholds. It now draws 5% of its sizes around the thresholds.
+
+### Changed tests
+
+No fault test has a raised limit, a longer timeout, a lighter workload or a replaced seed. The new
+faults and options change what each simulator seed does; no test or mutation names a single seed.
+These tests changed in more than names:
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TruncatesAtAnUnrestorableRecord*` | Also corrupts the summary | Same assertions and one more. `LosesNoChangeWhicheverByte*` covers the old case for every byte. |
+| `TruncatesAtAPendingEntry*` | Expects the later commit to survive | It permits less loss. The test above shows that discarded batches never return. |
+| `TruncatesOnlyThePg*` | The entry stays pending | `CommitsACorruptEntry*` has the old case, and permits less loss. |
+| `CommitsAndRequestFloorsStartNoWrite` | First waits for the idle summary | Same assertion |
+| `StoreCrashTest.*` | Scans suspend, so a crash may end a check, and a tombstone may vanish during one | Only at or below the purge floor. Every second corruption round now requires the last state. |
+| `LostMessage.*` | A monitor is also down | Otherwise no witness message exists to lose. |
+| `ColdStart.*LostPurgeFloor*` | Losing a floor now needs a second lost monitor | Same assertions; a new test covers the restored floor. |
+| `RangeLimit.SubstituteCloses*` | Distinct keys | Same bounds and timing, with more to copy |
+| `ScanOfManyTombstones*` | Nodes are recovering | Otherwise they skip the 8,000 tombstones. |
+| `CorruptCopy.*` | `corrupt` is expected once the other copies are lost, not down | The old expectation was a defect; `unavailable` is asserted for that case. |
+| `SendWindow.Scales*` | No priority by age | The feature is gone; `ResumesWaitersInOrder*` tests its replacement. |
+| `PeerHealthTest.WithdrawsAReport*` | A first report lapses in 500 ms | A tighter bound, and the old one for a repeated failure |
 
 ## Promises
 
@@ -96,7 +136,14 @@ Documented, not fixed:
 | Blocking, asyncio and stream calls agree; `get_object` and readers return one version; `UnavailableError` has no effect; `epoch` never decreases | python-client.md | Histories |
 | Only `finish()` or a clean `with` block commits; a failed stream cannot continue; a seek after an overwrite fails | python-client.md | Second model, with one-off commands |
 | Keys that are not UTF-8, bytes-like data, exception classes, timeouts, `close()` during a call, `fork()`, the list of shared libraries | python-client.md | Second model, with one-off commands |
+| Cached objects are current; large reads that move to the bulk connection are complete | architecture.md | Histories; third model, with a one-off test |
+| Listings that skip deleted keys miss no existing one | cpp-client.md | Third model, with a one-off test |
+| Reads stay linearizable while peering is delayed; activations without witnesses survive a cold start | architecture.md, guarantees.md | Histories |
+| `corrupt` is final only if no holder of a copy is down | operations.md | Third model's first finding |
 
 Not checked here, so these rest on their authors' tests: P6, P7, the SLO and all other speed and memory
 figures, a 5 GiB transfer, a file system filled by another program, packages, metrics and alerts,
 `make demo`, and Python's installation, signals, task cancellation and interpreter exit.
+The third model only read the code and tests for these: nodes marked down before their leases expire,
+which needs 8 failures at once; admin changes and purge floors across a cold start; restored log
+batches; the limit of 32 ranges; the space bound under load; and feature levels.

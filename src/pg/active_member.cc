@@ -13,7 +13,9 @@ ActiveMember::ActiveMember(ActivationContext context, std::optional<KeySet> unde
 }
 
 bool ActiveMember::can_read_locally(std::string_view key) const {
-  return context_.has_whole_history() && !recovery_.may_have_placeholders() &&
+  // In a read-only activation, or with placeholders, the only intact copies of an object may be
+  // down, so a local Corrupt error must not reach the client.
+  return is_writable_ && context_.has_whole_history() && !recovery_.may_have_placeholders() &&
          read_barrier_.is_open(key) && context_.node.store.is_lookup_cached(context_.get_pg(), key);
 }
 

@@ -168,6 +168,16 @@ TEST_F(CorruptCopy, MemberWithoutTheRangeReportsCorruption) {
   put_value(a, "key", "new");
 }
 
+TEST_F(CorruptCopy, LastMemberThatIsUpReportsUnavailableWhileIntactCopiesAreDown) {
+  crash_nodes({b, c, d, e, f});
+  wait_for_activation({a});
+  EXPECT_EQ(read_value(a, "older"), "intact");
+  EXPECT_EQ(read_value(a, "key"), "unavailable");
+  b.start();
+  wait_for_activation({a, b});
+  EXPECT_EQ(read_value(a, "key"), value);
+}
+
 TEST_F(CorruptCopy, AnotherHolderSuppliesTheObjectBeforeTheRangeIsClaimed) {
   holds.hold_messages<CopyRequest>({.destination = &b});
   holds.hold_messages<CopyRequest>({.destination = &c});
