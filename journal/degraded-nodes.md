@@ -25,10 +25,10 @@ A node that stays degraded for 10 minutes is marked out.
 
 ## Measured
 
-One run each of `benchmarks/scale/run.sh degraded-node FAULT --duration 25 --rate 2000 --clients 2000
---objects 3000`, all four at once on a machine that other work overloaded:
+One run each of `benchmarks/scale/run.sh degraded-node FAULT --duration 60 --rate 3000 --clients 2000
+--objects 3000`, all four at once on a machine busy with other work:
 
-| Before / after | Times marked down | Write p99, ms | Longest write, ms |
+| Before / after | Times marked down | Seconds outside the SLO | Longest write, ms |
 |---|---|---|---|
-| `packet-loss` | 3 / 1 | 1,163 / 154 | 2,743 / 1,388 |
-| `slow-disk` | 2 / 1 | 2,097 / 141 | 3,342 / 1,549 |
+| `packet-loss` | 3 / 1 | 7 / 2 | 1,664 / 1,399 |
+| `slow-disk` | 3 / 1 | 10 / 2 | 3,977 / 1,234 |

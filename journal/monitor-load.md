@@ -37,4 +37,14 @@ On their own loop they reach the rates below.
   28,000 run gave 44,000, but that is one noisy pair.
 - Heartbeats queue behind pg requests, which share their connection. With all 32,768 pgs peering at
   once instead of 4,096, the slowest heartbeat took about 1 s, longer than a lease.
-- A snapshot encodes every record on the loop: 3% of the samples, in a few long pauses.
+
+## Snapshots, and an error in the benchmark
+
+A snapshot encoded every record on the loop: up to 58 ms of CPU with 32,768 pgs, by the samples of one
+profile. Each record is now encoded when it changes, and a snapshot copies those bytes: at most 9 ms.
+The cost is a second, encoded copy of the records in memory.
+
+The benchmark used glibc's allocator, while the product uses jemalloc. With jemalloc and 600 nodes, one
+run reached 83,000 pg requests/s with the leader at 96% of a core. Another, on an earlier commit and an
+overloaded machine, reached 33,000 with the leader at 54%. Sending replies was the largest cost in that
+profile. The request path was not optimized.

@@ -45,7 +45,12 @@ columns precede the pacing of idle pgs in [rack-peering.md](rack-peering.md); th
 | Without 1 | 647 / 55 | | |
 | Without 5 | 487 / 46 | 598 / 44 | 291 / 28, 287 / 26 |
 
-Changes 2 to 4 were not measured one at a time.
+The gains of changes 2 to 4 were not measured one at a time.
+
+The shorter lease costs more confirmation rounds in an election. `election pause --nodes 120 --pgs 4096
+--objects 10000 --rate 30000 --duration 12` had 11,886, 12,562 and 14,083, against 7,262 and 7,958 with
+400 ms, and marked no node down. Read p99 was 455, 479 and 127 ms against 2 and 116 ms. Other work
+overloaded the machine, so whether the lease caused that difference is open.
 
 **Wrong guess:** that the stepped return would lower write p99. It does not, because the failure sets
 it. It stays for the lower read p99 of the last column, which is weak evidence.
