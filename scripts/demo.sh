@@ -47,8 +47,8 @@ How to read the report:
   errors         Requests that failed or timed out. Expected: 0, despite the faults.
   wrong replies  Every reply is verified, and every written key is read back. Expected: 0.
   SLO            The latency targets (p99 of reads / writes): 50 / 100 ms with no fault ("steady"),
-                 and 100 / 500 ms while a rack flaps ("flapping"). This run can miss both: three
-                 quarters of its objects have a replica in rack1, and a write to one of them waits
-                 until the paused rack is marked down.
+                 and 100 / 500 ms while a rack flaps ("flapping"). This run is expected to miss the
+                 first: three quarters of its objects have a replica in rack1, and a write to one of
+                 them waits until the failed rack is marked down and its read leases have expired.
 END
 ((exit_code == 0))
