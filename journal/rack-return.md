@@ -35,9 +35,23 @@ and 80 client machines gave 3.6 ms.
 - 80 machines that polled `reckon status` deposed the monitor leader for minutes, because each request
   scanned every pg record. Scans are now shared and bounded.
 
-## Open
+## A whole rack, before and after
 
-- In one run with damping off, one operation took 7.3 s. The cause is not known.
-- A paused rack misses the write SLO by design while detection takes 0.7 s. A shorter timeout would
-  raise the false failures that the steady runs already show. The next idea is to detect a whole
-  silent rack sooner than a single node, since 40 silences at once are strong evidence.
+Write p99 at 400,000 ops/s on 600 nodes, in two deployments on different machines. The changes between
+them are in [rack-failure.md](rack-failure.md) and [rack-peering.md](rack-peering.md).
+
+| Fault | 1903927 | 6229b42 |
+|---|---|---|
+| Kill every 4 s, damping off | 582 ms | 246, 240, 219 ms |
+| Pause | 795 ms, every 4 s with damping on | 307, 303, 287 ms, every 2 s with damping off |
+| Epochs a minute with no fault | 0, 56, 32 | 0, 0, 0 |
+
+One operation of the first deployment took 7.3 s. We never found the cause; the longest at that rate
+in the second was 1.3 s.
+
+## A run that was void
+
+A run on 1,000 nodes counted 2.2 million wrong replies, 23% of its reads. Our deployment script had
+given 25 of the 80 preload commands a shard index out of range. They refused it, so 31% of the keys
+were never written, and `reckon bench --skip-preload` counts a missing key as wrong. Check the exit
+status of every preload.

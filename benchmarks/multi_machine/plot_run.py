@@ -24,7 +24,7 @@ def plot_report(report_path: Path, output_path: Path, first_second: int) -> None
             seconds, [point[kind]["p99_ms"] for point in series], label=kind)
         latency_axes.axhline(limit_ms, color=line.get_color(), linestyle=":")
     latency_axes.set(ylabel="p99 per second, ms", ylim=(0, None))
-    latency_axes.legend(loc="center left")
+    latency_axes.legend(loc="center left", bbox_to_anchor=(0, 0.7))
     epoch_axes.step(seconds, [point["epoch"] for point in series], color="black")
     epoch_axes.set(ylabel="Epoch", xlabel="Seconds")
     figure.savefig(output_path, metadata={"Date": None})
