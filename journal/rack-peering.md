@@ -4,11 +4,11 @@ Single runs of `benchmarks/scale/run.sh flap` on a quiet 32-core machine; docs/s
 
 ## Problem
 
-When a rack of 40 among 600 nodes fails, 6,500 pgs peer. Each needs about ten calls, three stage
+When a rack of 40 among 600 nodes fails, 6,500 pgs peer. Each needed about ten calls, three stage
 syncs and three witness syncs, and the first time two or three TLS handshakes. All nodes share 26
-cores and one disk, so this takes 1 to 2 s, and write p99 misses 500 ms. It still does.
+cores and one disk, so this took 1 to 2 s, and write p99 missed 500 ms.
 
-## Changes
+## First changes
 
 Each row also includes whatever else was committed in between, so no gain is isolated.
 
@@ -23,11 +23,79 @@ heartbeats and Paxos. Starting an activation had cost each member a second sync,
 only repeats the install from the durable stage. The first version never wrote the install by itself,
 and the simulator's disk check refused that; it is now written within a second.
 
-Not built: the leader could have any R nodes witness each Paxos batch, which would replace every pg's
-witness syncs and two of its calls. That is the next step. It would not meet the SLO for a rack that
-fails every 2 s: detection alone then delays 2.5% of the writes beyond 500 ms.
+## The timeline
+
+A temporary log line in each attempt gave these times for a paused rack, with connections already open.
+
+| Step | Median, ms | 90th percentile, ms |
+|---|---|---|
+| Fault to start of peering | 709 | 833 |
+| Seal | 36 | 98 |
+| Stage | 274 | 505 |
+| Swap and witnesses | 404 | 512 |
+
+The two slow steps are the two that sync. The cores were 45% idle in the profile, with 12% in `send`
+and 10% in disk writes. 6,500 pgs need 39,000 syncs, and the disk does about 21,000 a second, so no
+tuning could bring this near 100 ms. Batching per peer was not built: a node shares about one affected
+pg with each peer.
+
+But only about 100 of the 6,500 pgs have a waiting write. The rest need not peer soon, because their
+remaining members [serve reads](reads-during-peering.md).
+
+## Idle pgs peer later
+
+A pg that has changed one member waits for a turn from `PeeringPacer`, unless a request waits for it at
+any member. Each node takes an equal share of a cluster-wide rate, so a small cluster notices no delay.
+A pg that has changed two members, or is short of members, never waits. If the rack returns before a
+pg's turn, one activation is saved, so a faster flap adds little work.
+
+**Wrong guess:** that pacing alone would do, at 2,000 pgs a second within 3 s. Pacing also loses the
+shared syncs, so the disk stayed saturated and a stage still took 120 ms. Write p99 of `pause --period
+6` fell only from 1,769 to 958 ms. The rate is now 1,000 a second within 5 s, and the
+[witness syncs](activation-witnesses.md) are gone. The medians are now under 1 ms for the seal, 1 to
+4 ms for the stage and 2 to 10 ms for the swap.
+
+The same log showed wasted attempts. A returning primary trusted its old record (4,390 refused stages
+in two cycles), and about 770 swaps were lost, probably to a purge floor that another member had raised.
+The primary now always reads the record first, and 5 to 18 swaps are lost in such a run.
+
+The costs: `reckon status` shows idle pgs as peering for up to 5 s; a handover in a cluster of 600
+takes seconds; a returning node starts to copy up to 5 s later; and for that long a power loss needs
+the failed node, or `reckon node lost`.
+
+## Each change alone
+
+600 nodes, damping off, `--min-epoch-rate 300`, with the [faster detection](rack-failure.md). The link
+rows are three alternating runs, with one change disabled by a temporary switch.
+
+| Flap | Variant | Write p99, ms | Longest stall, ms | Disk writes/s |
+|---|---|---|---|---|
+| `kill --duration 20` | All changes | 90 | 366 | 27,300 |
+| | `node.max_idle_peering_delay=0s` | 860 | 1,716 | 16,700 |
+| `link --period 3 --duration 12` | All changes | 365, 365, 324 | 1,208, 823, 613 | 24,300 |
+| | Always witness | 401, 418, 336 | 987, 1,039, 796 | 34,300 |
+| | TCP's backoff left alone | 356, 365, 373 | 1,360, 1,505, 1,842 | 24,400 |
+
+The last row disables two things: closing a returned node's stalled connections, and linear
+retransmission timeouts. TCP doubles its interval, so after an outage of 1.5 s it retries at 3 s.
+They shorten only the longest stall. The client's [immediate resend](client-retries.md) and the record
+read were not measured alone.
+
+## The long independent flap
+
+An earlier 10-minute run had a write p99 of 2.9 s and 164 failures, which suggested that something
+accumulates. Nothing was found. That run shared its machine with other work. On a quiet one, with the
+changes above, the longest stall of each minute stayed between 376 and 486 ms. The old code was not
+rerun, so the two explanations are not separated.
+
+A contended host does ruin these runs. In one virtual machine whose cores waited for the host 30 to 80%
+as long as they ran, before the faster detection, two `kill` runs had 384 and 674 failed operations, and
+`link --period 2` had a write p99 of 4 s. In the first, the median write took 1.4 s, so writes outside
+the rack stalled too, which points to the disk. That was not confirmed.
 
 ## Damping
+
+These runs precede the pacing.
 
 | 600 nodes, period 10 s | Damping | Seconds | Epochs/min | Read p99 | Write p99 |
 |---|---|---|---|---|---|
