@@ -10,8 +10,8 @@ namespace {
 
 // These three are limits for the whole process.
 constexpr size_t kScanConcurrency = 512;
-constexpr size_t kMaxOpenLoopConcurrency = 256 * 1024;
-constexpr uint64_t kMaxInFlightBytes = kGiB;
+constexpr size_t kMaxOpenLoopConcurrency = 1024 * 1024;
+constexpr uint64_t kMaxInFlightBytes = 4 * kGiB;
 
 constexpr uint64_t kMaxLoggedWrongCount = 10;
 

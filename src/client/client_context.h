@@ -6,6 +6,7 @@
 #include "client/hedge_delay.h"
 #include "client/hot_key_detector.h"
 #include "client/node_health.h"
+#include "client/poll_throttle.h"
 #include "client/routing_map.h"
 #include "protocol/messenger.h"
 
@@ -45,6 +46,7 @@ struct ClientContext {
   // Separate, so that slow nodes cannot use up the credit for leaving one that has stopped.
   HedgeBudget slow_node_budget{scheduler.get_time()};
   HedgeBudget silent_node_budget{scheduler.get_time()};
+  PollThrottle poll_throttle;
   ClientCounters counters;
   // Setting this makes every deadline expire.
   bool is_closed = false;

@@ -81,6 +81,7 @@ void MapTracker::poll_map() {
   if (!seed_addresses_.empty()) return request_map_from_seed();
   if (!routing_map_ || routing_map_->get_map()->get_nodes().empty()) return request_addresses();
   if (are_all_nodes_silent(time)) request_addresses();
+  if (!context_.poll_throttle.try_start_poll(time)) return;
   if (unanswered_poll_count_++ == 0) first_unanswered_poll_time_ = time;
   const NodeInfo& node = select_node(time);
   request_map(node.address, node.id);
@@ -171,6 +172,7 @@ void MapTracker::request_map(const Address& address, std::optional<NodeId> node)
   const auto handle_reply = [this, address, node, send_time,
                              request_epoch = stamp_.epoch](const Result<ReplyHeader>& reply) {
     const MonotonicTime time = context_.scheduler.get_time();
+    context_.poll_throttle.record_result(time - send_time);
     if (!reply) {
       if (node) context_.node_health.mark_suspect(*node, time);
       return record_poll_error(address, reply.error());

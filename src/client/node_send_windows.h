@@ -11,6 +11,10 @@ enum class RequestKind : uint8_t { Read, Mutation };
 // windows, so that an overload delays both kinds alike. See journal/overload.md.
 class NodeSendWindows {
  public:
+  // Well below the send timeout, but long enough for an overloaded node to read requests in
+  // batches.
+  static constexpr Duration kMaxQueueDelay = 500ms;
+
   // The default value is in neither window.
   struct Send {
     SendWindow::Send read_entry;
@@ -29,10 +33,6 @@ class NodeSendWindows {
   void release_send(RequestKind kind, const Send& send, bool is_latency_sample, MonotonicTime time);
 
  private:
-  // Well below the send timeout, but long enough for an overloaded node to read requests in
-  // batches.
-  static constexpr Duration kMaxQueueDelay = 500ms;
-
   SendWindow read_window_{{.max_queue_delay = kMaxQueueDelay}};
   // Mutations also queue inside the node, behind the slowest member of their pg.
   SendWindow mutation_window_{{.max_queue_delay = kMaxQueueDelay, .is_ordered = false}};

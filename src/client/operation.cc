@@ -9,6 +9,8 @@ namespace {
 
 // With fewer mutations in flight at a node, their timeout is no sign of overload.
 constexpr uint64_t kMinOverloadMutationCount = 6;
+// Bounds how long a send that has timed out keeps its operation in memory.
+constexpr Duration kMaxLateReplyTimeout = 8s;
 
 // Returns whether `code` proves that one send had no effect.
 bool is_refusal(ErrorCode code) {
@@ -76,20 +78,13 @@ void Operation::mark_finished() {
   self_.reset();
 }
 
-bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
+bool Operation::handle_reply(uint32_t send_number, NodeId node, const ReplyHeader& header) {
   if (session_ == nullptr) return false;
   MapTracker& map_tracker = session_->map_tracker;
   const MonotonicTime time = session_->context.scheduler.get_time();
-  const Send send = remove_send(send_number);
-  const NodeId node = send.node;
+  const std::optional<Send> send = remove_send(send_number);
   session_->context.node_health.record_reply(node, time);
-  if (header.error && header.error->code == ErrorCode::Overloaded &&
-      send_options_.channel == Channel::Data) {
-    get_send_windows(node).get_window(kind_).record_overload(time);
-  }
-  // A mutation that fails late has waited for a failover, not in a queue.
-  const bool is_latency_sample = kind_ == RequestKind::Read || !header.error;
-  get_send_windows(node).release_send(kind_, send.window_entries, is_latency_sample, time);
+  if (send) release_answered_send(*send, header, time);
 
   // The map update must not make this operation send again before its reply is evaluated.
   boost::intrusive_ptr<Operation> self = std::exchange(self_, nullptr);
@@ -104,18 +99,32 @@ bool Operation::handle_reply(uint32_t send_number, const ReplyHeader& header) {
     mark_finished();
     return true;
   }
-  if (header.error) record_failure(node, *header.error);
+  // A timeout has already counted as the failure of its send.
+  if (header.error && send) record_failure(node, *header.error);
   if (!fail_if_final(time)) ensure_send(time);
   return false;
+}
+
+void Operation::release_answered_send(const Send& send, const ReplyHeader& header,
+                                      MonotonicTime time) {
+  NodeSendWindows& windows = get_send_windows(send.node);
+  if (header.error && header.error->code == ErrorCode::Overloaded &&
+      send_options_.channel == Channel::Data) {
+    windows.get_window(kind_).record_overload(time);
+  }
+  // A mutation that fails late has waited for a failover, not in a queue.
+  const bool is_latency_sample = kind_ == RequestKind::Read || !header.error;
+  windows.release_send(kind_, send.window_entries, is_latency_sample, time);
 }
 
 void Operation::handle_call_error(uint32_t send_number, const Error& error) {
   if (session_ == nullptr) return;
   const MonotonicTime time = session_->context.scheduler.get_time();
-  const Send send = remove_send(send_number);
-  const NodeId node = send.node;
-  const bool is_latency_sample = error.code == ErrorCode::Timeout && has_timed_out_in_queue(send);
-  get_send_windows(node).release_send(kind_, send.window_entries, is_latency_sample, time);
+  const std::optional<Send> send = remove_send(send_number);
+  if (!send) return;
+  const NodeId node = send->node;
+  const bool is_latency_sample = error.code == ErrorCode::Timeout && has_timed_out_in_queue(*send);
+  get_send_windows(node).release_send(kind_, send->window_entries, is_latency_sample, time);
   if (!self_) return;
   session_->context.node_health.mark_suspect(node, time);
   if (error.code == ErrorCode::Timeout) send_options_.timeout *= 2;
@@ -132,8 +141,9 @@ bool Operation::has_timed_out_in_queue(const Send& send) const {
          !session_->context.node_health.has_replied_since(send.node, entry.time);
 }
 
-Operation::Send Operation::remove_send(uint32_t send_number) {
+std::optional<Operation::Send> Operation::remove_send(uint32_t send_number) {
   auto* const send = std::ranges::find(sends_in_flight_, send_number, &Send::number);
+  if (send == sends_in_flight_.end()) return std::nullopt;
   const Send removed_send = *send;
   sends_in_flight_.erase(send);
   return removed_send;
@@ -218,6 +228,14 @@ void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, Monoto
   ClientContext& context = session_->context;
   const bool is_silent = !context.node_health.has_replied_since(node, time - reply_delay_ / 2);
   if (is_silent) context.node_health.mark_suspect(node, time);
+  // At the onset of an overload, the first late reply may come only after seconds of further sends.
+  SendWindow& window = get_send_windows(node).get_window(kind_);
+  if (context.poll_throttle.are_all_nodes_slow(time) && !window.is_limited(time) &&
+      send_options_.channel == Channel::Data &&
+      time - last_send_time_ >= NodeSendWindows::kMaxQueueDelay) {
+    RECKON_COUNT_EVENT("client_window_limited_before_reply");
+    window.record_overload(time);
+  }
 
   HedgeBudget& budget = is_silent ? context.silent_node_budget : context.slow_node_budget;
   const std::optional<NodeId> target = select_target(targets, time);
@@ -229,13 +247,13 @@ void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, Monoto
   // load that the budget has just refused.
   const bool should_poll = (is_silent && kind_ == RequestKind::Mutation) ||
                            time - get_start_time() >= context.options.poll_timeout / 2;
-  if (should_poll && (!get_send_windows(node).get_window(kind_).is_limited(time) ||
-                      context.slow_node_budget.try_spend_credit(time))) {
+  if (should_poll &&
+      (!window.is_limited(time) || context.slow_node_budget.try_spend_credit(time))) {
     session_->map_tracker.poll_map();
   }
   Duration delay = std::max(schedule_.get_next_delay(), reply_delay_);
   // Thousands of operations may wait for a busy node, and their timers must not saturate the loop.
-  if (!is_silent) {
+  if (!is_silent || context.poll_throttle.are_all_nodes_slow(time)) {
     delay = std::max(delay, std::min(time - get_start_time(), context.options.max_retry_delay));
   }
   start_timer(std::min(delay, schedule_.get_deadline() - time));
@@ -322,6 +340,8 @@ void Operation::send_to_node(NodeId node, MonotonicTime time) {
         send_options_.timeout, session_->context.options.send_timeout +
                                    windows.get_window(kind_).get_remaining_limit_duration(time));
   }
+  send_options_.late_reply_timeout =
+      std::min(schedule_.get_deadline() - time - send_options_.timeout, kMaxLateReplyTimeout);
   send_request(map.find_node(node)->address, time);
   ++unrefused_send_count_;
   last_send_time_ = time;

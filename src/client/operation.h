@@ -56,10 +56,10 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
     request.header = operation->session_->make_request_header();
     operation->session_->context.messenger.call(
         address, request, operation->send_options_,
-        [operation = boost::intrusive_ptr(operation),
-         send_number = operation->send_count_](Result<typename Request::Reply> reply) {
+        [operation = boost::intrusive_ptr(operation), send_number = operation->send_count_,
+         node = operation->sends_in_flight_.back().node](Result<typename Request::Reply> reply) {
           if (!reply) return operation->handle_call_error(send_number, reply.error());
-          if (operation->handle_reply(send_number, reply->header)) {
+          if (operation->handle_reply(send_number, node, reply->header)) {
             operation->report_success(std::move(reply->body));
           }
         });
@@ -84,8 +84,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
     NodeSendWindows::Send window_entries;
   };
 
-  // Returns whether the reply is the result of the operation.
-  bool handle_reply(uint32_t send_number, const ReplyHeader& header);
+  // Returns whether the reply is the result of the operation. The send may have timed out.
+  bool handle_reply(uint32_t send_number, NodeId node, const ReplyHeader& header);
   void handle_call_error(uint32_t send_number, const Error& error);
   void handle_timer();
   void handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time);
@@ -95,7 +95,9 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   }
   // Returns whether a queue at the node is the likely reason that `send` has timed out.
   bool has_timed_out_in_queue(const Send& send) const;
-  Send remove_send(uint32_t send_number);
+  // Returns nothing if the send has timed out before.
+  std::optional<Send> remove_send(uint32_t send_number);
+  void release_answered_send(const Send& send, const ReplyHeader& header, MonotonicTime time);
   void record_failure(NodeId node, const Error& error);
   bool is_last_error_final(MonotonicTime time) const;
   bool is_awaiting_admission() const;

@@ -21,6 +21,10 @@ class AppendPacer {
     return windows_.try_emplace(peer, options_.append_window).first->second;
   }
 
+  bool are_most_peers_slow() const {
+    return typical_latency_ > options_.append_window.max_queue_delay;
+  }
+
   // Counts `entry_count` entries in `window` until the returned function gets the append's result.
   auto record_append(SendWindow& window, size_t entry_count) {
     return guard_.bind(

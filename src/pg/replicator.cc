@@ -5,6 +5,8 @@
 namespace reckon {
 namespace {
 
+constexpr int kLateReplyTimeoutFactor = 4;
+
 Channel choose_append_channel(const std::vector<LogEntry>& entries) {
   size_t max_size = 0;
   for (const LogEntry& entry : entries) max_size = std::max(max_size, entry.object.data.size());
@@ -85,16 +87,30 @@ void Replicator::send_append(Follower& follower) {
   // The window relies on the order of one connection.
   auto record_result = node_.append_pacer.record_append(
       follower.window, follower.channel == Channel::Data ? entry_count : 0);
-  auto on_reply = guard_.bind([this, &follower, sent](const Result<AppendReply>& reply) {
-    handle_append_reply(follower, sent, reply);
-  });
+  auto on_reply =
+      guard_.bind([this, &follower, sent](const Result<AppendReply>& reply, bool has_timed_out) {
+        if (has_timed_out) return handle_late_reply(follower, sent);
+        handle_append_reply(follower, sent, reply);
+      });
   node_.messenger.call(node_.get_address(follower.node_id), request,
-                       {node_.options.peer_timeout, follower.channel},
-                       [record_result = std::move(record_result),
-                        on_reply = std::move(on_reply)](const Result<AppendReply>& reply) mutable {
-                         record_result(reply);
-                         on_reply(reply);
+                       {.timeout = node_.options.peer_timeout,
+                        .channel = follower.channel,
+                        .late_reply_timeout = kLateReplyTimeoutFactor * node_.options.peer_timeout},
+                       [record_result = std::move(record_result), on_reply = std::move(on_reply),
+                        has_timed_out = false](const Result<AppendReply>& reply) mutable {
+                         if (!has_timed_out) record_result(reply);
+                         on_reply(reply, has_timed_out);
+                         has_timed_out = has_error_code(reply, ErrorCode::Timeout);
                        });
+}
+
+// In a general overload, a peer that answers late must not be reported as silent. A peer that alone
+// is so slow is faulty, and its timeouts stand.
+void Replicator::handle_late_reply(const Follower& follower, const SentAppend& sent) {
+  if (!node_.append_pacer.are_most_peers_slow()) return;
+  RECKON_COUNT_EVENT("pg_late_append_reply");
+  node_.services.record_peer_response(follower.node_id, node_.scheduler.get_time() - sent.send_time,
+                                      /*has_answered=*/true);
 }
 
 void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,

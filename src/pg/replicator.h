@@ -55,6 +55,7 @@ class Replicator {
   void send_append(Follower& follower);
   void handle_append_reply(Follower& follower, const SentAppend& sent,
                            const Result<AppendReply>& reply);
+  void handle_late_reply(const Follower& follower, const SentAppend& sent);
   void schedule_probe(Follower& follower);
   void advance_watermark();
   void send_commit_notices();

@@ -27,23 +27,39 @@ void Messenger::add_route(MessageType type, Route route) {
 
 void Messenger::start_call(const Address& address, Frame request, CallOptions options,
                            Callback<const Result<Bytes>&> on_reply) {
-  const uint64_t call_id = request.call_id;
   const ConnectionId connection = transport_.connect(address, options.channel);
-  const TimerId timer = scheduler_.start_timer(options.timeout, [this, call_id] {
-    finish_call(call_id, make_error(ErrorCode::Timeout, "no reply before the timeout"));
-  });
-  pending_calls_.emplace(call_id, PendingCall{connection, timer, std::move(on_reply)});
-  ++pending_call_counts_[connection];
+  add_call(request.call_id, connection, options, std::move(on_reply));
   transport_.send(connection, std::move(request));
 }
 
-void Messenger::finish_call(uint64_t call_id, const Result<Bytes>& body) {
-  auto node = pending_calls_.extract(call_id);
-  if (node.empty()) return;
-  PendingCall& call = node.mapped();
+void Messenger::add_call(uint64_t call_id, ConnectionId connection, CallOptions options,
+                         Callback<const Result<Bytes>&> on_reply) {
+  const TimerId timer =
+      scheduler_.start_timer(options.timeout, [this, call_id] { handle_timeout(call_id); });
+  pending_calls_.emplace(
+      call_id, PendingCall{connection, timer, options.late_reply_timeout, std::move(on_reply)});
+  ++pending_call_counts_[connection];
+}
+
+Messenger::PendingCall Messenger::remove_call(uint64_t call_id) {
+  PendingCall call = std::move(pending_calls_.extract(call_id).mapped());
   scheduler_.cancel_timer(call.timer);
   if (--pending_call_counts_[call.connection] == 0) pending_call_counts_.erase(call.connection);
-  call.on_reply(body);
+  return call;
+}
+
+void Messenger::finish_call(uint64_t call_id, const Result<Bytes>& body) {
+  remove_call(call_id).on_reply(body);
+}
+
+void Messenger::handle_timeout(uint64_t call_id) {
+  PendingCall call = remove_call(call_id);
+  call.on_reply(make_error(ErrorCode::Timeout, "no reply before the timeout"));
+  if (call.late_reply_timeout <= 0s) return;
+  add_call(call_id, call.connection, {.timeout = call.late_reply_timeout},
+           [on_reply = std::move(call.on_reply)](const Result<Bytes>& body) mutable {
+             if (body) on_reply(body);
+           });
 }
 
 void Messenger::handle_frame(ConnectionId connection, const PeerKey& peer_key, Frame frame) {

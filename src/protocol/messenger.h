@@ -20,6 +20,8 @@ namespace reckon {
 struct CallOptions {
   Duration timeout = 1s;
   Channel channel = Channel::Data;
+  // A reply that arrives within this long after `timeout` is still delivered, as a second result.
+  Duration late_reply_timeout = 0s;
 };
 
 // Answers one request, now or later. If it is dropped unused, the caller times out. It must not be
@@ -69,8 +71,9 @@ class Messenger final : private TransportHandler {
   Messenger(Scheduler& scheduler, Transport& transport);
   ~Messenger() override;
 
-  // Calls `on_reply` exactly once with a Result<Request::Reply>: the reply, the peer's error, or
+  // Calls `on_reply` once with a Result<Request::Reply>: the reply, the peer's error, or
   // Timeout, ConnectFailed, ConnectionLost, AccessDenied or ProtocolError. Never retries.
+  // Only `options.late_reply_timeout` can cause a second call.
   template <typename Request, typename Function>
   void call(const Address& address, const Request& request, CallOptions options,
             Function on_reply) {
@@ -130,6 +133,7 @@ class Messenger final : private TransportHandler {
   struct PendingCall {
     ConnectionId connection;
     TimerId timer;
+    Duration late_reply_timeout;
     Callback<const Result<Bytes>&> on_reply;
   };
 
@@ -141,7 +145,11 @@ class Messenger final : private TransportHandler {
   void reject_frame(ConnectionId connection, const Frame& frame, const Error& error);
   void start_call(const Address& address, Frame request, CallOptions options,
                   Callback<const Result<Bytes>&> on_reply);
+  void add_call(uint64_t call_id, ConnectionId connection, CallOptions options,
+                Callback<const Result<Bytes>&> on_reply);
+  PendingCall remove_call(uint64_t call_id);
   void finish_call(uint64_t call_id, const Result<Bytes>& body);
+  void handle_timeout(uint64_t call_id);
 
   Scheduler& scheduler_;
   Transport& transport_;

@@ -45,7 +45,7 @@ void SendWindow::update_limit(const Send& send, MonotonicTime time, Duration min
       std::max(min_latency_ + options_.max_queue_delay, min_target_latency);
   if (latency <= target_latency) {
     limit_ += kLimitIncrement * send.request_count;
-    // If the limit expired now, all waiters would send at once.
+    // Waiters show that the demand still exceeds the limit.
     if (waiters_.empty()) return;
   } else {
     // The latency is proportional to the length of the queue.

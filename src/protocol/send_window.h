@@ -39,7 +39,10 @@ class SendWindow {
   explicit SendWindow(SendWindowOptions options) : options_(options) {}
 
   uint64_t get_queued_count() const { return sent_count_ - dequeued_count_; }
-  bool is_limited(MonotonicTime time) const { return time < limit_expiry_time_; }
+  // The limit does not expire while there are waiters, because all of them would send at once.
+  bool is_limited(MonotonicTime time) const {
+    return time < limit_expiry_time_ || !waiters_.empty();
+  }
   Duration get_remaining_limit_duration(MonotonicTime time) const {
     return std::max(limit_expiry_time_, time) - time;
   }

@@ -28,6 +28,18 @@ TEST_F(DegradedNodeScenario, NodeStaysDownWhileItsDiskIsSlow) {
   EXPECT_TRUE(cluster.run_until([&] { return is_up(c); }, 4s));
 }
 
+TEST_F(DegradedNodeScenario, NodeWhoseAppendsTimeOutStaysUpIfAllNodesAreSlow) {
+  const SimulatedDiskOptions busy_disk{.min_latency = 200ms, .max_latency = 200ms};
+  a.get_machine().get_disk().get_options() = b.get_machine().get_disk().get_options() = busy_disk;
+  for (const Duration latency : {200ms, 600ms}) {
+    c.get_machine().get_disk().get_options() = {.min_latency = latency, .max_latency = latency};
+    for (int index = 0; index < 100; ++index) {
+      std::ignore = start_mutation(a, make_put(fmt::to_string(index), "value"));
+      ASSERT_FALSE(cluster.run_until([&] { return !is_up(c); }, 50ms));
+    }
+  }
+}
+
 TEST_F(DegradedNodeScenario, NodeStaysDownWhileItsHeartbeatsNeedRetransmissions) {
   SimulatedNetwork& network = cluster.get_network();
   for (int failure_count = 0; failure_count < 2; ++failure_count) {

@@ -48,5 +48,65 @@ TEST_F(ScriptedClusterTest, UnsentPutFailsAfterAThirdOfItsTimeout) {
   EXPECT_LT(process.get_time() - start_time, 400ms);
 }
 
+TEST_F(ScriptedClusterTest, ReplyAfterTheSendTimeoutCompletesThePut) {
+  ASSERT_TRUE(put_key());
+  get_primary().reply_delay = context.options.send_timeout + 500ms;
+  EXPECT_EQ(get_outcome(put_key(/*timeout=*/context.options.send_timeout + 1s)), "ok");
+}
+
+TEST_F(ScriptedClusterTest, RefusalAfterTheSendTimeoutLeavesTheOutcomeUnknown) {
+  ASSERT_TRUE(put_key());
+  get_primary().reply_delay = context.options.send_timeout + 500ms;
+  get_primary().error_code = ErrorCode::Overloaded;
+  EXPECT_EQ(get_outcome(put_key(/*timeout=*/context.options.send_timeout + 1s)), "outcome_unknown");
+}
+
+class SilentNodesTest : public ScriptedClusterTest {
+ protected:
+  void SetUp() override { ASSERT_TRUE(put_key()); }
+
+  // Starts 100 puts a second.
+  void start_puts(Duration duration) {
+    for (Duration offset = 0s; offset < duration; offset += 10ms) {
+      puts_.push_back(start_put());
+      simulation.run_for(10ms);
+    }
+  }
+
+  uint64_t count_sent_puts() {
+    NodeSendWindows& windows = context.node_health.get_send_windows(get_members().front());
+    return windows.get_window(RequestKind::Mutation).get_queued_count();
+  }
+
+  void expect_puts_succeed() {
+    for (const auto& put : puts_) EXPECT_EQ(get_outcome(simulation.wait_for(put)), "ok");
+  }
+
+ private:
+  std::vector<Future<Result<Version>>> puts_;
+};
+
+TEST_F(SilentNodesTest, PutsAndPollsAreLimitedBeforeTheFirstReply) {
+  for (ScriptedNode& node : nodes) node.machine->get_process().pause();
+  start_puts(900ms);
+  const uint64_t put_count = count_sent_puts();
+  const uint64_t poll_count = context.counters.map_poll_count;
+  start_puts(1s);
+  EXPECT_EQ(count_sent_puts(), put_count);
+  EXPECT_LE(context.counters.map_poll_count - poll_count, 1s / PollThrottle::kInterval);
+  for (ScriptedNode& node : nodes) node.machine->get_process().resume();
+  expect_puts_succeed();
+}
+
+TEST_F(SilentNodesTest, OneSilentPrimaryIsNotTakenForOverload) {
+  get_primary().machine->get_process().pause();
+  start_puts(1900ms);
+  EXPECT_EQ(count_sent_puts(), 190);
+  set_node_up(get_members().front(), false);
+  const MonotonicTime failover_time = process.get_time();
+  expect_puts_succeed();
+  EXPECT_LT(process.get_time() - failover_time, 100ms);
+}
+
 }  // namespace
 }  // namespace reckon

@@ -97,6 +97,21 @@ TEST_F(MessengerTest, ReturnsErrorOfPeer) {
   EXPECT_EQ(reply.error().message, "pg is sealed");
 }
 
+TEST_F(MessengerTest, DeliversAReplyOnlyUntilTheLateReplyTimeout) {
+  std::vector<std::string> results;
+  for (int index = 0; index < 2; ++index) {
+    client_.get_messenger().call(
+        address_, DeferredRequest{}, {.timeout = 100ms, .late_reply_timeout = 1s},
+        [&](Result<EchoReply> reply) { results.push_back(reply ? reply->text : "error"); });
+  }
+  simulation_.run_for(1s);
+  responders_.at(0).send_reply({"late"});
+  simulation_.run_for(1s);
+  responders_.at(1).send_reply({"expired"});
+  simulation_.run_for(1s);
+  EXPECT_THAT(results, ElementsAre("error", "error", "late"));
+}
+
 TEST_F(MessengerTest, IgnoresReplyAfterTimeout) {
   std::vector<Result<EchoReply>> replies;
   client_.get_messenger().call(address_, DeferredRequest{}, {.timeout = 100ms},

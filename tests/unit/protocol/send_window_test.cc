@@ -60,6 +60,17 @@ TEST(SendWindow, TimelyRepliesRenewTheLimitWhileRequestsWait) {
   EXPECT_FALSE(window.is_open(kStart + 1500ms));
 }
 
+TEST(SendWindow, LimitDoesNotExpireWhileRequestsWait) {
+  SendWindow window(SendWindowOptions{});
+  window.record_overload(kStart);
+  fill_window(window, kStart, 1000);
+  SendWindow::Waiter waiter;
+  window.add_waiter(waiter, [] {});
+  EXPECT_FALSE(window.is_open(kStart + 1min));
+  waiter.unlink();
+  EXPECT_TRUE(window.is_open(kStart + 1min));
+}
+
 TEST(SendWindow, OverloadErrorHalvesTheQueue) {
   SendWindow window(SendWindowOptions{});
   const auto sends = fill_window(window, kStart, 100);
