@@ -84,20 +84,70 @@ were not measured separately. Rows marked * ran on a busy machine.
 "Replication first" had been incomplete. An iteration moves at most 128 KiB on each peer connection,
 about 30 entries, but 2 ms of client sockets admit more puts than that replicates.
 
+The limit on client sockets costs no saturated throughput: 54,200, 64,200 and 72,400 puts a second
+with it, against 43,400, 61,100 and 73,800 without, alternating on a busy machine.
+
+## A whole minute
+
+Longer runs of that last row collapsed, to 29% (`put`) and 33% (`video`) of the peak. The nodes'
+counters showed that they worked at full speed for nobody: in one run of 17 s at 36,000 puts a second,
+they took 314,000 puts, of which 75,000 were duplicates, while 83,000 succeeded and 186,000 ended with
+an unknown outcome. TCP also aborted 1,586 connections, presumably those that stayed unread for 4 s.
+
+| Cause | Change |
+|---|---|
+| A node serves its sockets in turn, and each round at the onset takes several times as long as the last. A connection got no late reply, and so no limit, until seconds of requests were queued. | A window closes once a request is 500 ms old and 16 consecutive map polls have had no reply within 100 ms. In a failover, other nodes answer polls at once, so the window stays open. |
+| Each late operation polled for a map, outside the windows. | In that same state, a pool of connections sends at most ten polls a second (`PollThrottle`), and timers back off. |
+| A reply after the 2 s send timeout was discarded, and the operation queued again. | The reply completes the operation. Timeouts and retries keep their timing. |
+| A limit could expire while requests waited, which released all of them. | It lasts while there are waiters. |
+| When all appends were slow, a peer whose replies all took over 500 ms was reported as silent. | A late reply counts as an answer if the lower quartile over all peers exceeds 40 ms. One slow disk is reported as before. |
+| The generator's limit of 262,144 operations in flight was below 3.3 s of arrivals, so it kept a backlog of its own. | The limit is four times as high. |
+
+Each run below had its own 8-core virtual machine: six nodes on one core, the monitors on one, and six
+generator threads, all in one network namespace. The machines' speeds differed by up to a factor of two,
+and varied within a run. A peak marked * was given with `--rate`; the others were measured just before,
+in trials of 4 s. No history had a violation.
+
+| Code | Workload | Peak | Goodput over 60 s | Worst second | Marked down | Normal after |
+|---|---|---|---|---|---|---|
+| Before | `put` | 13,500* | 1% | 0% | no | over 7 s |
+| Before | `video` | 45,000* | 68% | 22% | no | over 7 s |
+| Without the rule for appends | `put` | 13,500* | 80%, 73% | 0%, 18% | twice, no | 4, 5 s |
+| Without the rule for appends | `video` | 45,000* | 113% | 59% | no | 5 s |
+| After | `put` | 13,500* | 98%, 93%, 67% | 50%, 37%, 39% | no | 4, 4, 5 s |
+| After | `put` | 11,900, 11,200, 8,600 | 103%, 113%, 111% | 50%, 66%, 44% | no, no, once | 5 s |
+| After | `video` | 45,000* | 114%, 95% | 72%, 63% | no | 5, 4 s |
+| After | `video` | 35,600, 26,400 | 125%, 130% | 55%, 81% | no | 4 s |
+
+The 67% is from the machine with a peak of 8,600, which also ran unit tests for 13 s of that run.
+Writes with an unknown outcome fell from 678,000 (`put`) and 88,000 (`video`) to none.
+
+With one change disabled at a time, in single runs of 15 to 17 s on different machines, none collapsed,
+and goodput differed by no more than the machines do. Retries show what each change saves:
+
+| Disabled | Retries: `put` at 32,000 | `video` at 100,000 |
+|---|---|---|
+| Nothing | 1 | 1 |
+| Late replies | 5,198 | 2,865 |
+| Closing before the first reply | 1,411 | 90 |
+| That and the poll throttle | 2,643 | 859 |
+| The limit that lasts while requests wait (no measured gain) | 0 | 0 |
+
+Wrong guesses: without the limit on client sockets, `put` was no better (6,700 against 7,000 ops/s).
+Admitting 1,024 mutations instead of 8,192 caused up to 97,000 refusals in 13 s, and unknown outcomes.
+Serving the newest waiter first was not built: a waiter is sent with two thirds of its timeout left.
+
 ## What remains
 
-- **The target is missed.** Two longer runs of the last row, side by side on a quiet machine, collapsed.
-  `put` at 27,000 ops/s marked nodes down within seconds, served under 150 ops/s for 22 s,
-  and recovered to about 11,000 in the last 11 of 60 s. `video` at 110,000 fell from 49,000 to a mean of
-  18,300, while the nodes still answered about 60,000 reads a second; its generator was saturated too.
-- Both runs made 1,000 to 2,600 monitor requests a second, each of which follows six unanswered map
-  polls. Polls bypass the windows, and each of the 20,000 logical clients sends its own. The next
-  steps are to back off unanswered polls, and to accept a reply that arrives after its send timeout.
-- A lasting replication backlog starves a node's client sockets, for over 10 s in the `put` run. The
-  limit costs no saturated throughput: 54,200, 64,200 and 72,400 puts a second with it, against 43,400,
-  61,100 and 73,800 without, alternating on a busy machine.
-- Windows have no limit before the first late reply, so a sudden write overload first
-  fills the sockets.
+- **Single seconds fall below 80%**, although almost no request is repeated. The nodes' core stays
+  saturated; the cause of the variation was not profiled.
+- **One node was marked down in ten runs**, by a heartbeat timeout on the slowest machine. Other runs
+  there logged event loop stalls of 300 to 400 ms.
+- Waiters are served in order, so an operation that succeeds during an overload takes up to about 4 s,
+  and the backlog takes as long to drain. That leaves no slack against the 5 s target.
+- A client that is cut off from every node, or more than 100 ms from all of them, cannot tell a
+  failover from an overload. Its window to a silent node closes after 0.5 s instead of 2 s, and it may
+  then poll only once a second.
 - Windows share a saturated node by connection, not by demand. While 19,000 light clients saturated
   one node, a client that sent 1,000 operations a second on one connection was held to its minimum
   window, and most of its operations failed.
