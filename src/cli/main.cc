@@ -1,4 +1,6 @@
 #include <openssl/crypto.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/command_groups.h"
 
@@ -39,5 +41,7 @@ void add_all_commands(Command root) {
 int main(int argument_count, char** arguments) {
   // Freeing OpenSSL's tables at exit would only lengthen each command.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  // The default logger would mix its lines into the result on standard output.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("reckon"));
   return reckon::run_command_line(argument_count, arguments, reckon::add_all_commands);
 }

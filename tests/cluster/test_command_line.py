@@ -1,5 +1,6 @@
 """Exit codes and error messages of the command line."""
 
+import json
 import os
 import re
 
@@ -141,3 +142,12 @@ def test_directory_or_key_of_another_cluster_is_refused(cluster, start_cluster, 
     config_path = write_config(cluster, re.sub("monitors = .*", monitors_line, other_text))
     error = get_node_error(cluster, config_path, 3, tmp_path / "foreign", ExitCode.DENIED)
     assert "another cluster" in error
+
+
+def test_bench_logs_wrong_replies_on_standard_error_and_prints_valid_json(cluster):
+    result = cluster.run_cli(
+        "bench", "--workload=get", "--prefix=absent", "--skip-preload", "--concurrency=1",
+        "--duration=1s", "--json", expected_exit_code=ExitCode.ERROR,
+    )
+    assert json.loads(result.stdout)["wrong_count"] > 0
+    assert b"wrong reply for key absent" in result.stderr
