@@ -55,3 +55,18 @@ A run on 1,000 nodes counted 2.2 million wrong replies, 23% of its reads. Our de
 given 25 of the 80 preload commands a shard index out of range. They refused it, so 31% of the keys
 were never written, and `reckon bench --skip-preload` counts a missing key as wrong. Check the exit
 status of every preload.
+
+## Wrong guess: connecting before registering
+
+Change 1 above is gone again; 1e5d01e removed it. A returning rack made about 26,000 handshakes at
+once, which kept all 26 cores of the one-machine cluster busy for 2 to 3 s, with a fifth of the samples
+in OpenSSL. Peering began 1.2 to 2.9 s after the restart. Now that [idle pgs peer
+later](rack-peering.md), connections open on demand, and peering begins after 0.1 to 0.6 s. Connecting
+to substitutes ahead of need was not built, for the same reason.
+
+## The stall of 7.3 s
+
+In one run with damping off, one operation took 7.3 s. Its cause is not known. The `RackFlap` scenario
+tests found no lost wake-up in 60 runs of each fault, with 20 outages of random length each. Their
+longest stall was 1.21 s, before the [faster detection](rack-failure.md). A candidate is the client's
+former [retry delay](client-retries.md), which could outlast the healthy part of a cycle.

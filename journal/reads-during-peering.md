@@ -42,3 +42,15 @@ heartbeat connection, so the two gains are not separated.
 A key that was written between the failure and the seal still waits, and such keys are the hot ones.
 Answering from the pending entry would be wrong even if both survivors have it: the primary may not
 have synced it, and both survivors may lose their disks.
+
+## A write in flight at a failed primary
+
+Such a read misses the 0.1 s target, and cannot meet it. Suppose both survivors have the entry pending,
+and the primary is cut off from them but not from clients. If their acknowledgements reached it, it has
+confirmed the write, and only the new value is right. If not, it serves the old value under its lease,
+and the new one would be wrong. The survivors cannot tell which, so they must wait for the lease.
+
+The primary could instead hold its own reads of a pending key. Then the failure of any member would
+stall them, not only that of the primary, every read of a hot key would wait for a sync, and the lost
+disks above would still forbid an early answer. So the wait stays. It ends with the failover, because a
+waiting read makes its pg peer at once.
