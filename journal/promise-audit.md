@@ -23,6 +23,7 @@ falsified records are rejected.
 | Local runbook, 3648c19 | Drain and remove a rack, add, reweight, balance, rolling restart | 19,323 | 0 |
 | Separate machines, 2a83a38 | Below | 417,494 | 0 |
 | Separate machines, d27f1a0 | The same, repeated by the second model | 119,925 | 0 |
+| Separate machines, f80c42d | The same, repeated by the third model | 282,327 | 0, after 2 false reports |
 
 The run at 2a83a38 took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
 with 18 clients and two gateways on a seventh machine. Checkpoints, scrubs and purges ran far more
@@ -47,6 +48,16 @@ The run at d27f1a0 followed the last product fix. It applied the same seven step
 141 s, so the old disks were about 80 s old. 15,218 puts and 2,855 deletes were acknowledged, 76 writes
 had an unknown outcome, and the history has 5,608 keys; each written one was read back. The longest call
 took 4.3 s. The logs have one hash for each of 50 epochs. It found no defect.
+
+The run at f80c42d followed the changes reviewed below, with the same steps and layout in 280 s. 35,999
+puts and 6,610 deletes were acknowledged, 65 writes had an unknown outcome, and all 12,875 keys were
+read back. The longest call took 3.4 s. The logs have one hash for each of 52 epochs.
+
+That run reported two violations, both errors of the audit. Two S3 requests were signed just before
+their machine's clock advanced by 3 h, and the gateway rightly answered `RequestTimeTooSkewed`. The
+audit now accepts that error only if the clock stepped by over 15 minutes during the call, and then
+requires that the call had no effect. The run was not repeated; its records pass under that rule.
+deployment.md had said without this exception that clocks need no synchronization.
 
 ## Findings
 

@@ -1,26 +1,38 @@
 """The S3 gateways, through boto3. Each call goes to a random gateway and is never retried."""
 
 import random
+import time
 from contextlib import contextmanager
 
 from botocore import exceptions
 from botocore.credentials import Credentials
 
+from audit.recorder import get_time_ns
 from audit.values import CallError, Stat, WrongAnswer
 from harness.gateway import create_s3_client
 
 # A 503 promises that the request had no effect. A range past the end (416) shows no object.
 RESULTS = {404: "not_found", 409: "refused", 412: "condition_failed", 416: "refused",
            500: "unknown", 503: "refused", 507: "refused"}
+MAX_CLOCK_SKEW_NS = 15 * 60 * 10**9
+
+
+def get_wall_clock_offset_ns():
+    return time.time_ns() - get_time_ns()
 
 
 @contextmanager
 def translate_errors():
+    initial_offset_ns = get_wall_clock_offset_ns()
     try:
         yield
     except exceptions.ClientError as error:
         status = error.response["ResponseMetadata"]["HTTPStatusCode"]
         code = error.response["Error"]["Code"]
+        # A step of the wall clock invalidates the signature of a request in flight.
+        clock_step_ns = abs(get_wall_clock_offset_ns() - initial_offset_ns)
+        if code == "RequestTimeTooSkewed" and clock_step_ns > MAX_CLOCK_SKEW_NS:
+            raise CallError("refused", str(error)) from error
         if status not in RESULTS or code in ("NoSuchBucket", "NoSuchUpload"):
             raise WrongAnswer(str(error)) from error
         raise CallError(RESULTS[status], str(error)) from error
