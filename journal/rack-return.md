@@ -49,9 +49,9 @@ them are in [rack-failure.md](rack-failure.md) and [rack-peering.md](rack-peerin
 One operation of the first deployment took 7.3 s. We never found the cause; the longest at that rate
 in the second was 1.3 s.
 
-## A run that was void
+## Two spoiled runs on 1,000 nodes
 
-A run on 1,000 nodes counted 2.2 million wrong replies, 23% of its reads. Our deployment script had
+The first counted 2.2 million wrong replies, 23% of its reads. Our deployment script had
 given 25 of the 80 preload commands a shard index out of range. They refused it, so 31% of the keys
 were never written, and `reckon bench --skip-preload` counts a missing key as wrong. Check the exit
 status of every preload.
@@ -70,3 +70,20 @@ In one run with damping off, one operation took 7.3 s. Its cause is not known. T
 tests found no lost wake-up in 60 runs of each fault, with 20 outages of random length each. Their
 longest stall was 1.21 s, before the [faster detection](rack-failure.md). A candidate is the client's
 former [retry delay](client-retries.md), which could outlast the healthy part of a cycle.
+
+In the next deployment the preload ended 18 s after the start time that we had given to the load. Each
+machine started its load when its own shard was done, up to 2 s before the last shard. That load
+counted 7 wrong replies, all of them reads in the first second of such a machine, which fits keys that
+were not yet written. We could not confirm the keys: `reckon bench` logged them on standard output,
+which the script discarded. It now logs on standard error. The following load, 10 million operations on
+the same keys, had none.
+
+The late load also overlapped that following one for 12 s, so the cluster got 800,000 ops/s. Over their
+whole windows, read and write p99 were 426 and 541 ms, and 180 and 332 ms. Set the start time only
+after the preload has ended.
+
+## Next for throughput per core
+
+The nodes' own CPU per operation doubles from 60 to 600 nodes, so even a free network would leave the
+ratio near 50%. One connection per pair of hosts, instead of per pair of processes, would let more
+messages share a packet where a host runs several nodes. It is not built.
