@@ -24,6 +24,7 @@ falsified records are rejected.
 | Separate machines, 2a83a38 | Below | 417,494 | 0 |
 | Separate machines, d27f1a0 | The same, repeated by the second model | 119,925 | 0 |
 | Separate machines, f80c42d | The same, repeated by the third model | 282,327 | 0, after 2 false reports |
+| Separate machines, 7f3e2dc | The same, repeated by a fourth model | 134,907 | 0 |
 
 The run at 2a83a38 took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
 with 18 clients and two gateways on a seventh machine. Checkpoints, scrubs and purges ran far more
@@ -56,8 +57,21 @@ read back. The longest call took 3.4 s. The logs have one hash for each of 52 ep
 That run reported two violations, both errors of the audit. Two S3 requests were signed just before
 their machine's clock advanced by 3 h, and the gateway rightly answered `RequestTimeTooSkewed`. The
 audit now accepts that error only if the clock stepped by over 15 minutes during the call, and then
-requires that the call had no effect. The run was not repeated; its records pass under that rule.
+requires that the call had no effect. That run's records pass under the new rule.
 deployment.md had said without this exception that clocks need no synchronization.
+
+A model that wrote neither the product nor that rule checked it. The old rule was wrong: S3 rejects a
+signature that is over 15 minutes from the server's time, and `Signature.RejectsChangedAndOldRequests`
+requires the same of the gateway. The new rule is as strict in every other case. Against a mock server,
+the error was still a violation after steps of 0 and ±14 minutes, and `SignatureDoesNotMatch` and
+`AccessDenied` after every step tried. An accepted error counts as `refused`, so reading that put's
+value is a violation. One false report remains possible: a reply to `HEAD` has no error code, so a
+step during a `HEAD` request is still reported.
+
+The run at 7f3e2dc followed the last product change (4a94d70) and used the new rule, with the same
+steps and layout in 150 s. 17,231 puts and 3,138 deletes were acknowledged, 73 writes had an unknown
+outcome, and all 6,344 keys were read back. The longest call took 4.1 s. The logs have one hash for each
+of 51 epochs. The new rule applied to one put, signed just before the clock went back by 3 h.
 
 ## Findings
 
