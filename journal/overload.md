@@ -137,6 +137,14 @@ Wrong guesses: without the limit on client sockets, `put` was no better (6,700 a
 Admitting 1,024 mutations instead of 8,192 caused up to 97,000 refusals in 13 s, and unknown outcomes.
 Serving the newest waiter first was not built: a waiter is sent with two thirds of its timeout left.
 
+## Lost requests kept a window closed
+
+After the changes above, 5 of 90,000 simulator seeds ended with a healthy, idle node that a client
+called overloaded. Timeouts during a partition had cut the window to two requests and raised the send
+timeout to 8 s. Two more were lost, and nothing could be sent until they timed out. A full window now
+admits one request after 2 s without a send, like TCP's persist timer, and its reply empties the
+queue. The overload runs were not repeated with it.
+
 ## What remains
 
 - **Single seconds fall below 80%**, although almost no request is repeated. The nodes' core stays

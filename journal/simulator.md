@@ -46,6 +46,9 @@ ignores partitions, was added for that reason.
 | An idle store's index outgrew a capacity measured while the disk was nearly full. It refused puts, so no write started a new measurement (seed 16743) | 1 seed | Reporting a full store requests a measurement |
 | A node that registered twice saw its new boot id in the map before the reply, and stopped as superseded | 1 of 20,000 | It forgets its boot id before it registers again |
 | A follower's delayed fetch reached a leader that had restarted from an old disk with the same promise. The follower installed its older snapshot, lost commits and kept voting | Seed 72619 | A monitor refuses a fetch if its log ends before the requested position, or lacks the first entry of its own ballot |
+| Lost requests kept a client's send window closed for 8 s | 5 of 90,000 | See [overload.md](overload.md) |
+| A new activation refused a put because a member had been full 18 s earlier | Seed 48276 | It discards reports older than 2 s |
+| The leader stopped on an assertion when it released a held-down node that had just been removed | Seeds 84551, 93826 | A queued edit applies only to a node that is in the map |
 
 A registration that a node sent just before its destruction could undo `node lost`; see
 [node-registration.md](node-registration.md).

@@ -248,7 +248,10 @@ Task<void> LivenessService::commit_node_edit(NodeId id, Callback<StateDraft&> ed
   get_node_state(id).has_edit_in_flight = true;
   // If the edit fails, a later tick repeats it.
   std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
-    if (draft.get_map().get_liveness(id) == liveness) edit(draft);
+    // A node that was removed before this call has the same, empty liveness.
+    if (draft.get_map().find_node(id) != nullptr && draft.get_map().get_liveness(id) == liveness) {
+      edit(draft);
+    }
     return {};
   });
   get_node_state(id).has_edit_in_flight = false;

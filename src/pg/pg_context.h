@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "pg/append_pacer.h"
 #include "pg/node_services.h"
@@ -21,8 +21,8 @@ struct PgContext {
   Store& store;
   NodeServices& services;
   MapPointer map;
-  // The peers whose last append reply reported a full store.
-  absl::flat_hash_set<NodeId> full_peers;
+  // The peers whose last append reply reported a full store, and the time of that reply.
+  absl::flat_hash_map<NodeId, MonotonicTime> full_peers;
   RecoveryThrottle recovery_throttle{scheduler, options};
   PeeringPacer peering_pacer{scheduler, options};
   AppendPacer append_pacer{scheduler, options};

@@ -6,6 +6,7 @@ namespace reckon {
 namespace {
 
 constexpr int kLateReplyTimeoutFactor = 4;
+constexpr Duration kFullReportLifetime = 2s;
 
 Channel choose_append_channel(const std::vector<LogEntry>& entries) {
   size_t max_size = 0;
@@ -22,6 +23,13 @@ Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
       local_durable_end_(context.activation.start_after),
       commit_notice_timer_(node_.scheduler) {
   for (const Member& member : std::span(context.activation.members).subspan(1)) {
+    // Puts that waited for peering run before the first reply, and no probe has renewed this
+    // report.
+    const auto report = node_.full_peers.find(member.node_id);
+    if (report != node_.full_peers.end() &&
+        node_.scheduler.get_time() - report->second > kFullReportLifetime) {
+      node_.full_peers.erase(report);
+    }
     send_append(followers_.emplace_back(member.node_id, local_durable_end_, node_));
   }
 }
@@ -123,7 +131,7 @@ void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,
 
   follower.has_replied = true;
   if (reply->is_store_full) {
-    node_.full_peers.insert(follower.node_id);
+    node_.full_peers[follower.node_id] = node_.scheduler.get_time();
     schedule_probe(follower);
   } else {
     node_.full_peers.erase(follower.node_id);

@@ -46,8 +46,10 @@ class SendWindow {
   Duration get_remaining_limit_duration(MonotonicTime time) const {
     return std::max(limit_expiry_time_, time) - time;
   }
+  // The queued requests may have been lost, so one more may follow every kProbeInterval.
   bool is_open(MonotonicTime time) const {
-    return !is_limited(time) || get_queued_count() < limit_;
+    return !is_limited(time) || get_queued_count() < limit_ ||
+           time >= last_send_time_ + kProbeInterval;
   }
 
   // Requires that the window is closed. The reply or failure that opens it calls `on_open` of the
@@ -56,6 +58,7 @@ class SendWindow {
 
   Send record_send(MonotonicTime time, uint64_t request_count = 1) {
     sent_count_ += request_count;
+    last_send_time_ = time;
     return {sent_count_, request_count, get_queued_count(), time};
   }
 
@@ -67,6 +70,9 @@ class SendWindow {
   void record_overload(MonotonicTime time);
 
  private:
+  // The send timeout of a client whose window has no limit.
+  static constexpr Duration kProbeInterval = 2s;
+
   bool is_queued(const Send& send) const;
   void update_limit(const Send& send, MonotonicTime time, Duration min_target_latency);
   void extend_limit(MonotonicTime time, Duration latency);
@@ -76,6 +82,7 @@ class SendWindow {
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
   uint64_t sent_count_ = 0;
   uint64_t dequeued_count_ = 0;
+  MonotonicTime last_send_time_;
   // Starts above any network's round trip, but finite, because even the first reply may be late.
   Duration min_latency_ = 400ms;
   double limit_ = 0;

@@ -53,6 +53,30 @@ TEST_F(Admission, FullStoreRefusesPutsAndAcceptsOnlyDeletesWithoutData) {
   EXPECT_EQ(run_mutation(a, make_delete("0")), "applied");
 }
 
+TEST_F(Admission, NewActivationIgnoresAnOldReportOfAFullStore) {
+  b.crash();
+  b.get_store_options().capacity_bytes = kMiB;
+  b.start();
+  wait_for_activation({a, b, c});
+  const std::string value(16 * kKiB, 'x');
+  std::string outcome = "applied";
+  for (int index = 0; outcome == "applied"; ++index) {
+    outcome = run_mutation(a, make_put(std::to_string(index), value));
+  }
+  ASSERT_EQ(outcome, "no_space");
+  b.crash();
+  cluster.run_for(3s);
+
+  FrameHold& appends = holds.hold_messages<AppendRequest>({.destination = &b});
+  b.get_store_options().capacity_bytes = 0;
+  b.start();
+  wait_for_frame(appends);
+  const MutateFuture put = start_mutation(a, make_put("key", "value"));
+  cluster.run_for(10ms);
+  holds.release_frames(appends);
+  EXPECT_EQ(wait_for_outcome(put), "applied");
+}
+
 class AppendWindow : public Scenario {
  protected:
   AppendWindow()

@@ -66,9 +66,21 @@ TEST(SendWindow, LimitDoesNotExpireWhileRequestsWait) {
   fill_window(window, kStart, 1000);
   SendWindow::Waiter waiter;
   window.add_waiter(waiter, [] {});
-  EXPECT_FALSE(window.is_open(kStart + 1min));
+  EXPECT_EQ(fill_window(window, kStart + 1min, 1000).size(), 1);
   waiter.unlink();
-  EXPECT_TRUE(window.is_open(kStart + 1min));
+  EXPECT_EQ(fill_window(window, kStart + 1min, 1000).size(), 1000);
+}
+
+TEST(SendWindow, ProbeReopensAWindowThatIsFullOfLostRequests) {
+  SendWindow window(SendWindowOptions{});
+  window.record_reply(window.record_send(kStart - 2s), kStart);
+  ASSERT_EQ(fill_window(window, kStart, 1000).size(), 2);
+  EXPECT_FALSE(window.is_open(kStart + 1999ms));
+
+  const auto probes = fill_window(window, kStart + 2s, 1000);
+  ASSERT_EQ(probes.size(), 1);
+  window.record_reply(probes[0], kStart + 2001ms);
+  EXPECT_TRUE(window.is_open(kStart + 2001ms));
 }
 
 TEST(SendWindow, OverloadErrorHalvesTheQueue) {
