@@ -52,6 +52,14 @@ The shorter lease costs more confirmation rounds in an election. `election pause
 400 ms, and marked no node down. Read p99 was 455, 479 and 127 ms against 2 and 116 ms. Other work
 overloaded the machine, so whether the lease caused that difference is open.
 
+On an idle machine with 600 nodes the cost is clear. One run from before this work had 6,690 rounds and
+a longest operation of 122 ms; three runs after it had 12,279 to 14,453 and 489 to 678 ms. We did not
+separate the lease from the other changes. In a profile, OpenSSL's share of the busy samples rose from
+under 2% to 29% and 22% in the half seconds of the two elections. It handles only handshakes, so
+confirmations appear to open connections that replication never needed: a non-primary asks both other
+members. Next: let a member without a lease ask only the primary, which confirms over its existing
+connections, or lengthen the lease again at the cost of up to 100 ms in each failover.
+
 **Wrong guess:** that the stepped return would lower write p99. It does not, because the failure sets
 it. It stays for the lower read p99 of the last column, which is weak evidence.
 
