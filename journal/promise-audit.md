@@ -25,6 +25,7 @@ falsified records are rejected.
 | Separate machines, d27f1a0 | The same, repeated by the second model | 119,925 | 0 |
 | Separate machines, f80c42d | The same, repeated by the third model | 282,327 | 0, after 2 false reports |
 | Separate machines, 7f3e2dc | The same, repeated by a fourth model | 134,907 | 0 |
+| Separate machines, fdc489a | The same, repeated by a fifth model | 106,199 | 1 reported, diagnosed as false |
 
 The run at 2a83a38 took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
 with 18 clients and two gateways on a seventh machine. Checkpoints, scrubs and purges ran far more
@@ -72,6 +73,17 @@ The run at 7f3e2dc followed the last product change (4a94d70) and used the new r
 steps and layout in 150 s. 17,231 puts and 3,138 deletes were acknowledged, 73 writes had an unknown
 outcome, and all 6,344 keys were read back. The longest call took 4.1 s. The logs have one hash for each
 of 51 epochs. The new rule applied to one put, signed just before the clock went back by 3 h.
+
+The run at fdc489a followed that commit's three fixes, with the same steps and layout in 139 s. 13,887
+puts and 2,541 deletes were acknowledged, 72 writes had an unknown outcome, and the history of 4,968
+keys is linearizable; each written key was read back. The longest call took 4.3 s. The logs have one
+hash for each of 48 epochs.
+
+The audit failed that run with one report: a `HEAD` request got status 403. This matches the false
+report predicted above. The 4 ms call lay within the 0.5 s in which its machine's clock was advanced by
+3 h, the same client's previous and next calls succeeded, and no other call got a 403. The cause is
+inferred from that timing, because neither the reply nor the gateway's log has the error code. The run
+was not repeated and the rule is unchanged, so this report can recur.
 
 ## Findings
 
@@ -137,6 +149,19 @@ These tests changed in more than names:
 | `CorruptCopy.*` | `corrupt` is expected once the other copies are lost, not down | The old expectation was a defect; `unavailable` is asserted for that case. |
 | `SendWindow.Scales*` | No priority by age | The feature is gone; `ResumesWaitersInOrder*` tests its replacement. |
 | `PeerHealthTest.WithdrawsAReport*` | A first report lapses in 500 ms | A tighter bound, and the old one for a repeated failure |
+
+## Review of fdc489a
+
+A model that wrote none of the product read the three fixes and found no error that loses data or gives
+a wrong answer. The send window's probe has one limitation: its reply empties the queue only of an
+ordered window. A client's mutation window is unordered, so it counts lost requests until they time
+out. In a one-off test with a limit of 2, the reply reopened that window after 2 lost requests, but not
+after 10. That costs time only, and no more than before the fix.
+
+`SendWindow.LimitDoesNotExpireWhileRequestsWait` required a closed window after a minute with a waiter,
+which the probe rightly contradicts. It now requires exactly one send with the waiter, and 1,000 rather
+than one without it, so it is as strict. It fails under each of four mutations: the limit expires
+despite a waiter, the limit never expires, no probe is admitted, and probes are unlimited.
 
 ## Promises
 
