@@ -143,7 +143,7 @@ After the changes above, 5 of 90,000 simulator seeds ended with a healthy, idle 
 called overloaded. Timeouts during a partition had cut the window to two requests and raised the send
 timeout to 8 s. Two more were lost, and nothing could be sent until they timed out. A full window now
 admits one request after 2 s without a send, like TCP's persist timer, and its reply empties the
-queue. The overload runs were not repeated with it.
+read window. Lost requests stay in the unordered mutation window until they time out. The overload runs were not repeated with it.
 
 ## What remains
 
