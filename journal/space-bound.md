@@ -68,3 +68,9 @@ A separate log for copies would segregate cold objects. It is not built.
 `--rate 30000 --duration 68` with the limit at 1.48 overwrote each object 10.2 times, with no error and
 a peak ratio of 1.46. Other jobs shared the machine (load average 37). The write p99 was 315 ms over the
 run, which misses the SLO: up to 1.2 s in the first six seconds, and 12 to 128 ms in each later second.
+
+## File descriptors
+
+With small segments, a 10 TB store keeps an estimated 750 to 1,650 files open, and connections left
+only 896 descriptors. A larger fixed reserve would keep a small node with a limit of 20,000 below
+19,000 connections, so the reserve grows by one for each 4 GiB of the disk. No store of that size was run.
