@@ -21,6 +21,7 @@ class ReplayTransport final : public Transport {
   void close(ConnectionId) override {}
   void close_revoked_connections() override {}
   void close_stalled_connections(const Address&) override {}
+  bool is_open(ConnectionId) const override { return true; }
 
   void deliver_reply(const Bytes& body) {
     handler_->handle_frame({}, nullptr, {FrameKind::Reply, {}, call_id_, body});

@@ -27,6 +27,9 @@ void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completi
 }
 
 void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> responder) {
+  if (choose_append_channel(request) == Channel::Data) {
+    context_.primary_connection = responder.get_connection();
+  }
   Store& store = context_.node.store;
   context_.replica.apply_watermark(request.activation, request.committed);
   Sequence end = context_.replica.get_state().get_end();
@@ -42,6 +45,17 @@ void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> r
   // The reply is safe even after a seal, because the seal reply includes every entry up to `end`.
   store.sync_changes([&store, end, responder = std::move(responder)] {
     responder.send_reply({end, store.get_usage().is_full});
+  });
+}
+
+void ActiveMember::handle_confirm(const ConfirmRequest& request,
+                                  const Responder<ConfirmReply>& responder) {
+  if (!request.needs_verification || read_barrier_.is_open(kAllKeys)) {
+    return responder.send_reply({context_.get_committed()});
+  }
+  read_barrier_.confirm_activation([this, responder](const Result<void>& confirmation) {
+    responder.send_result(
+        confirmation.map([this] { return ConfirmReply{context_.get_committed()}; }));
   });
 }
 

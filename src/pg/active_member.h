@@ -24,6 +24,7 @@ class ActiveMember {
   void submit_mutation(Mutation mutation, MutationExecutor::Completion on_done);
 
   void handle_append(AppendRequest request, Responder<AppendReply> responder);
+  void handle_confirm(const ConfirmRequest& request, const Responder<ConfirmReply>& responder);
 
   void run_maintenance();
 

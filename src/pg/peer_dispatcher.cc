@@ -69,8 +69,9 @@ void PeerDispatcher::register_replication_handlers() {
       [this](const ConfirmRequest& request, const Responder<ConfirmReply>& responder) {
         const Result<ActiveMember*> member = find_active_member(request.pg, request.activation);
         if (!member) return responder.send_result(forward_error(member));
-        responder.send_reply({(*member)->get_context().get_committed()});
+        (*member)->handle_confirm(request, responder);
       });
+  messenger.allow_reverse_calls<ConfirmRequest>();
 }
 
 void PeerDispatcher::apply_view(const PgView& view) {

@@ -45,18 +45,23 @@ Task<void> ReadBarrier::run_rounds() {
 Task<Result<void>> ReadBarrier::ask_members() {
   PgContext& node = context_.node;
   std::span<const Member> members = context_.activation.members;
-  if (node.services.has_read_lease()) {
+  const bool has_lease = node.services.has_read_lease();
+  if (has_lease || !context_.is_primary()) {
     RECKON_COUNT_EVENT("pg_watermark_query");
     members = members.first(1);
   } else {
     RECKON_COUNT_EVENT("pg_confirmation_round");
   }
 
-  const ConfirmRequest request{context_.get_pg(), context_.activation.id};
+  const ConfirmRequest request{.pg = context_.get_pg(),
+                               .activation = context_.activation.id,
+                               .needs_verification = !has_lease && !context_.is_primary()};
   std::vector<Future<Result<ConfirmReply>>> calls;
   for (const Member& member : members) {
     if (member != node.self) {
-      calls.push_back(node.call_peer(member.node_id, request, {node.options.peer_timeout}));
+      calls.push_back(node.call_peer(member.node_id, request,
+                                     {.timeout = node.options.peer_timeout,
+                                      .reverse_connection = context_.primary_connection}));
     }
   }
   for (const auto& call : calls) {

@@ -22,8 +22,9 @@ class ReadBarrier {
   // Returns whether a read of `key` can pass without a message.
   bool is_open(std::string_view key) const;
 
-  // For a read that cannot. Asks the primary for its watermark if the node has a lease, and
-  // otherwise has every member confirm the activation. Concurrent reads share a round.
+  // For a read that cannot. The primary has every member confirm the activation. Another member
+  // asks only the primary, on the connection of its appends (journal/read-paths.md).
+  // Concurrent reads share a round.
   void confirm_activation(Callback<Result<void>> on_done);
 
   // Completes every confirmation with an error, because the activation has ended.

@@ -8,12 +8,6 @@ namespace {
 constexpr int kLateReplyTimeoutFactor = 4;
 constexpr Duration kFullReportLifetime = 2s;
 
-Channel choose_append_channel(const std::vector<LogEntry>& entries) {
-  size_t max_size = 0;
-  for (const LogEntry& entry : entries) max_size = std::max(max_size, entry.object.data.size());
-  return choose_channel(max_size);
-}
-
 }  // namespace
 
 Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
@@ -89,7 +83,7 @@ void Replicator::send_append(Follower& follower) {
   follower.sent_end += entry_count;
   follower.sent_watermark = state.committed;
   // Channels are not ordered with each other, so the channel changes only when it is idle.
-  if (follower.in_flight_count++ == 0) follower.channel = choose_append_channel(request.entries);
+  if (follower.in_flight_count++ == 0) follower.channel = choose_append_channel(request);
 
   const SentAppend sent{follower.sent_end, follower.rewind_count, time};
   // The window relies on the order of one connection.

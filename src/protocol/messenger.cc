@@ -27,7 +27,10 @@ void Messenger::add_route(MessageType type, Route route) {
 
 void Messenger::start_call(const Address& address, Frame request, CallOptions options,
                            Callback<const Result<Bytes>&> on_reply) {
-  const ConnectionId connection = transport_.connect(address, options.channel);
+  const ConnectionId connection =
+      options.reverse_connection != ConnectionId{} && transport_.is_open(options.reverse_connection)
+          ? options.reverse_connection
+          : transport_.connect(address, options.channel);
   add_call(request.call_id, connection, options, std::move(on_reply));
   transport_.send(connection, std::move(request));
 }
@@ -72,7 +75,10 @@ void Messenger::handle_frame(ConnectionId connection, const PeerKey& peer_key, F
         connection, frame,
         {ErrorCode::ProtocolError, fmt::format("unsupported message type {}", frame.type)});
   }
-  if (!peer_key || std::ranges::count(route->second.allowed_roles, peer_key->role) == 0) {
+  const bool is_allowed = peer_key
+                              ? std::ranges::count(route->second.allowed_roles, peer_key->role) > 0
+                              : route->second.allows_reverse_calls;
+  if (!is_allowed) {
     return reject_frame(
         connection, frame,
         {ErrorCode::AccessDenied,

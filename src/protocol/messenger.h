@@ -22,6 +22,9 @@ struct CallOptions {
   Channel channel = Channel::Data;
   // A reply that arrives within this long after `timeout` is still delivered, as a second result.
   Duration late_reply_timeout = 0s;
+  // A connection from the peer. While it is open, the call uses it and so needs no handshake. The
+  // peer must allow_reverse_calls() for the request.
+  ConnectionId reverse_connection;
 };
 
 // Answers one request, now or later. If it is dropped unused, the caller times out. It must not be
@@ -117,6 +120,13 @@ class Messenger final : private TransportHandler {
                }});
   }
 
+  // Makes the registered handler of `Request` also serve outbound connections, whose peer has
+  // proved that it has this process's key. The handler must not call Responder::get_peer_key().
+  template <typename Request>
+  void allow_reverse_calls() {
+    routes_.at(Request::kType).allows_reverse_calls = true;
+  }
+
   // `listener` learns of every closed connection, inbound or outbound.
   void add_disconnect_listener(Callback<ConnectionId> listener);
 
@@ -128,6 +138,7 @@ class Messenger final : private TransportHandler {
   struct Route {
     std::vector<Role> allowed_roles;
     Callback<ConnectionId, const PeerKey&, const Frame&> handler;
+    bool allows_reverse_calls = false;
   };
 
   struct PendingCall {

@@ -47,6 +47,14 @@ struct AppendRequest {
   std::vector<LogEntry> entries;
 };
 
+inline Channel choose_append_channel(const AppendRequest& request) {
+  size_t max_size = 0;
+  for (const LogEntry& entry : request.entries) {
+    max_size = std::max(max_size, entry.object.data.size());
+  }
+  return choose_channel(max_size);
+}
+
 // From an idle primary to a member.
 struct CommitNotice {
   static constexpr MessageType kType{201};
@@ -67,6 +75,9 @@ struct ConfirmRequest {
 
   PgId pg;
   ActivationId activation;
+  // From a member without a lease to its primary, which must then also verify that `activation` is
+  // still current, as it does for its own reads.
+  bool needs_verification = false;
 };
 
 // Peering.

@@ -81,6 +81,8 @@ class Transport {
   // Returns the open or opening connection to `address` on `channel`, starting one if none exists.
   virtual ConnectionId connect(const Address& address, Channel channel) = 0;
 
+  virtual bool is_open(ConnectionId connection) const = 0;
+
   // May queue `frame` until the end of the loop iteration. Has no effect on a closed connection.
   virtual void send(ConnectionId connection, Frame frame) = 0;
 

@@ -17,6 +17,9 @@ class SimulatedTransport final : public Transport {
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   Result<void> listen(const Address& address, KeyLookup key_lookup) override;
   ConnectionId connect(const Address& address, Channel channel) override;
+  bool is_open(ConnectionId connection) const override {
+    return find_open_socket(connection) != nullptr;
+  }
   void send(ConnectionId connection, Frame frame) override;
   void close(ConnectionId connection) override;
   void close_revoked_connections() override;

@@ -67,6 +67,33 @@ TEST_F(Reads, S11RestartedMemberDoesNotConfirmItsOldActivation) {
   EXPECT_GT(count_events("pg_confirmation_round"), round_count);
 }
 
+TEST_F(Reads, FollowerWithoutALeaseDoesNotAskTheOtherFollower) {
+  put_value(a, "key", "value");
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.crash();
+  cluster.run_for(1s);
+  const FrameHold& direct_requests = holds.hold_messages<ConfirmRequest>({&b, &c});
+  const uint64_t round_count = count_events("pg_confirmation_round");
+
+  EXPECT_EQ(read_value(b, "key"), "value");
+  EXPECT_EQ(direct_requests.frame_count, 0);
+  EXPECT_EQ(count_events("pg_confirmation_round"), round_count + 1);
+}
+
+TEST_F(Reads, FollowerWithoutALeaseDoesNotTrustASupersededPrimary) {
+  put_value(a, "key", "old");
+  wait_for_convergence();
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+    cluster.get_network().partition_machines({&monitor.get_machine()},
+                                             {&a.get_machine(), &c.get_machine()});
+  }
+  holds.hold_messages<SealRequest>({.destination = &a});
+  holds.hold_messages<SealRequest>({.destination = &c});
+  wait_for_activation({b, d, e});
+  put_value(b, "key", "new");
+
+  EXPECT_EQ(read_value(c, "key"), "unavailable");
+}
+
 // See journal/reads-during-peering.md.
 TEST_F(Reads, SealedMemberServesOnlyKeysWithoutAnUndecidedWrite) {
   put_value(a, "unchanged", "old");

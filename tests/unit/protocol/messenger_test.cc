@@ -162,6 +162,26 @@ TEST_F(MessengerTest, DeniesRequestFromOtherRole) {
   EXPECT_TRUE(has_error_code(call_server(caller, EchoRequest{}), ErrorCode::AccessDenied));
 }
 
+TEST_F(MessengerTest, ReverseCallNeedsPermissionAndAnOpenConnection) {
+  client_.get_messenger().register_handler<EchoRequest>(
+      {Role::Node},
+      [](EchoRequest request, auto responder) { responder.send_reply({request.text}); });
+  std::ignore = start_deferred_call();
+  const ConnectionId connection = responders_.at(0).get_connection();
+  const auto call_client = [&] {
+    return simulation_.wait_for(server_.get_messenger().call(client_.get_machine().get_address(),
+                                                             EchoRequest{"text"},
+                                                             {.reverse_connection = connection}));
+  };
+
+  EXPECT_TRUE(has_error_code(call_client(), ErrorCode::AccessDenied));
+  client_.get_messenger().allow_reverse_calls<EchoRequest>();
+  EXPECT_EQ(call_client().value().text, "text");
+  // The call now needs a new connection, and the client does not listen.
+  server_.get_transport().close(connection);
+  EXPECT_TRUE(has_error_code(call_client(), ErrorCode::ConnectFailed));
+}
+
 TEST_F(MessengerTest, ClosesConnectionOnNoticeFromOtherRole) {
   Messenger& sender = start_process("sender", make_test_key(Role::Client)).get_messenger();
   bool is_disconnected = false;
