@@ -17,6 +17,12 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
+def read_steal_seconds() -> float:
+    """Returns the mean time that each virtual core has waited for the host."""
+    steal_ticks = int(Path("/proc/stat").read_text().split()[8])
+    return steal_ticks / os.sysconf("SC_CLK_TCK") / os.sysconf("SC_NPROCESSORS_ONLN")
+
+
 def count_disk_writes(path: Path) -> int:
     """Returns the completed write requests of the device that holds `path`."""
     device = path.stat().st_dev
@@ -56,6 +62,7 @@ class UsageMeter:
         self.start_time = time.monotonic()
         self.initial_cpu_seconds = {process.pid: read_cpu_seconds(process.pid)
                                     for process in cluster.processes.values()}
+        self.initial_steal_seconds = read_steal_seconds()
         self.initial_write_count = count_disk_writes(cluster.directory)
         self.initial_down_reasons = count_down_reasons(cluster)
 
@@ -68,8 +75,11 @@ class UsageMeter:
 
     def get_report(self) -> Report:
         write_count = count_disk_writes(self.cluster.directory) - self.initial_write_count
+        steal_seconds = read_steal_seconds() - self.initial_steal_seconds
+        elapsed_seconds = time.monotonic() - self.start_time
         return {
-            "disk_writes_per_s": round(write_count / (time.monotonic() - self.start_time)),
+            "steal_percent": round(100 * steal_seconds / elapsed_seconds),
+            "disk_writes_per_s": round(write_count / elapsed_seconds),
             "monitor_cpu_percent": [round(self.get_cpu_percent(monitor), 1)
                                     for monitor in self.cluster.monitors],
             "node_cpu_percent": round(mean(map(self.get_cpu_percent, self.cluster.nodes)), 2),
