@@ -299,6 +299,13 @@ void Operation::ensure_send(MonotonicTime time) {
 }
 
 void Operation::wait_for_send_window(NodeId node, MonotonicTime time) {
+  ClientContext& context = session_->context;
+  const ClientCoreOptions& options = context.options;
+  // Requests to a failed node close its window too, and no reply then brings the newer map.
+  if (!context.node_health.has_replied_since(node, time - options.poll_timeout) &&
+      !context.poll_throttle.are_all_nodes_slow(time)) {
+    session_->map_tracker.poll_map();
+  }
   if (!last_error_) {
     last_error_ = {ErrorCode::Overloaded, fmt::format("storage node {} is overloaded", node)};
   }
@@ -308,7 +315,6 @@ void Operation::wait_for_send_window(NodeId node, MonotonicTime time) {
   // The timer covers the deadlines, the other targets and a limit that expires without a reply.
   const MonotonicTime deadline =
       is_awaiting_admission() ? schedule_.get_admission_deadline() : schedule_.get_deadline();
-  const ClientCoreOptions& options = session_->context.options;
   const Duration delay = std::clamp(3 * (time - get_start_time()), options.failover_retry_delay,
                                     options.max_retry_delay);
   start_timer(std::min(delay, std::max(deadline, time) - time));

@@ -108,5 +108,20 @@ TEST_F(SilentNodesTest, OneSilentPrimaryIsNotTakenForOverload) {
   EXPECT_LT(process.get_time() - failover_time, 100ms);
 }
 
+TEST_F(SilentNodesTest, PutBehindTheWindowOfAFailedPrimaryPollsForAMap) {
+  ClientCore idle_client(context);
+  ASSERT_TRUE(simulation.wait_for(start_put(idle_client)));
+  const NodeId failed_node = get_members().front();
+  get_primary().machine->get_process().pause();
+  start_puts(context.options.send_timeout + 500ms);
+  set_node_up(failed_node, false);
+  NodeSendWindows& windows = context.node_health.get_send_windows(failed_node);
+  ASSERT_NE(windows.find_closed_window(RequestKind::Mutation, process.get_time()), nullptr);
+
+  const MonotonicTime start_time = process.get_time();
+  EXPECT_EQ(get_outcome(simulation.wait_for(start_put(idle_client))), "ok");
+  EXPECT_LT(process.get_time() - start_time, 100ms);
+}
+
 }  // namespace
 }  // namespace reckon

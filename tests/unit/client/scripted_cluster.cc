@@ -80,9 +80,9 @@ void ScriptedClusterTest::start_node(NodeId id) {
       });
 }
 
-Future<Result<Version>> ScriptedClusterTest::start_put(Duration timeout) {
+Future<Result<Version>> ScriptedClusterTest::start_put(ClientCore& sender, Duration timeout) {
   Future<Result<Version>> result;
-  client->put(kPool, kKey, {}, {.timeout = timeout}, result.get_callback());
+  sender.put(kPool, kKey, {}, {.timeout = timeout}, result.get_callback());
   return result;
 }
 

@@ -30,7 +30,8 @@ class ScriptedClusterTest : public testing::Test {
 
   ScriptedClusterTest();
 
-  Future<Result<Version>> start_put(Duration timeout = 10s);
+  static Future<Result<Version>> start_put(ClientCore& sender, Duration timeout = 10s);
+  Future<Result<Version>> start_put(Duration timeout = 10s) { return start_put(*client, timeout); }
   Future<Result<Object>> start_get(std::string_view key = kKey, Duration timeout = 10s);
   Result<Version> put_key(Duration timeout = 10s) {
     return simulation.wait_for(start_put(timeout));
