@@ -10,6 +10,16 @@ namespace {
 constexpr Duration kInitialRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
+std::set<NodeId> list_up_members(const ClusterMap& map, const PgRecord& record) {
+  std::set<NodeId> node_ids;
+  for (const Activation* const activation : {&record.writable, &record.get_latest_activation()}) {
+    for (const Member& member : activation->members) {
+      if (is_store_up(map, member.node_id, member.store_id)) node_ids.insert(member.node_id);
+    }
+  }
+  return node_ids;
+}
+
 }  // namespace
 
 void Peering::start_attempts() {
@@ -43,6 +53,7 @@ Task<Result<void>> Peering::run_attempt() {
   if (!knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
   const bool is_delayed = can_delay_attempt();
   if (is_delayed) co_await wait_for_pacer();
+  // A record that was read before the delay may be outdated too.
   if (is_delayed || knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
 
   const PgRecord record = membership_.get_replica().get_record();
@@ -117,32 +128,39 @@ Task<void> Peering::probe_peer(NodeId peer) {
   }
 }
 
-// Waits for every member that is up, because each seal saves the wait for that member's lease.
+Task<Result<SealReply>> Peering::seal_member(NodeId peer, const SealRequest& request) {
+  TaskScope scope;
+  Result<SealReply> reply =
+      co_await call_member(scope, peer, request, context_.options.peering_timeout);
+  if (is_unanswered(reply)) tasks_.spawn(probe_peer(peer));
+  co_return reply;
+}
+
+// Each seal saves the wait for that member's lease. But a former member may have failed, and no new
+// replica set would then end the wait for it.
 Task<Result<std::vector<SealReply>>> Peering::seal_members(const PgRecord& record) {
   const SealRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
-  TaskScope scope;
-  std::map<NodeId, Future<Result<SealReply>>> calls;
-  for (const Activation* const activation : {&record.writable, &record.get_latest_activation()}) {
-    for (const Member& member : activation->members) {
-      if (calls.contains(member.node_id) ||
-          !is_store_up(*context_.map, member.node_id, member.store_id)) {
-        continue;
-      }
-      calls.emplace(member.node_id,
-                    call_member(scope, member.node_id, request, context_.options.peering_timeout));
-    }
-  }
-
+  const std::set<NodeId> node_ids = list_up_members(*context_.map, record);
+  size_t pending_count = node_ids.size();
   std::vector<SealReply> replies;
   std::vector<SealResponse> responses;
-  for (const auto& [node_id, call] : calls) {
-    Result<SealReply> reply = co_await call;
-    if (is_unanswered(reply)) tasks_.spawn(probe_peer(node_id));
-    if (!reply) continue;
-    responses.push_back(reply->response);
-    replies.push_back(std::move(*reply));
+  Future<> wake_up;
+  TaskScope scope;
+  for (const NodeId node_id : node_ids) {
+    scope.spawn(forward_result(seal_member(node_id, request), [&](Result<SealReply> reply) {
+      if (reply) responses.push_back(replies.emplace_back(std::move(*reply)).response);
+      if (--pending_count == 0) wake_up.get_callback()();
+    }));
   }
-  if (is_seal_quorum(*context_.map, record.writable, responses)) co_return replies;
+
+  const auto has_quorum = [&] { return is_seal_quorum(*context_.map, record.writable, responses); };
+  for (Timer timer(context_.scheduler); pending_count > 0;) {
+    wake_up = {};
+    timer.start(context_.options.optional_seal_timeout, wake_up.get_callback());
+    co_await wake_up;
+    if (has_quorum()) break;
+  }
+  if (has_quorum()) co_return replies;
   RECKON_COUNT_EVENT("pg_seal_quorum_missing");
   co_return make_error(ErrorCode::Unavailable,
                        "too few members of activation {} replied to the seal", record.writable.id);

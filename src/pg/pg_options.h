@@ -9,6 +9,8 @@ struct PgOptions {
   Duration peer_timeout = 500ms;
   // For seals, stages and request table pages.
   Duration peering_timeout = 1s;
+  // After this long, peering continues without the seals that its quorum does not need.
+  Duration optional_seal_timeout = 100ms;
   // For copy pages and repeated stages.
   Duration transfer_timeout = 5s;
   // How long a request waits for its pg to finish peering before it is refused.

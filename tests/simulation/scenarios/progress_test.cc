@@ -71,6 +71,20 @@ INSTANTIATE_TEST_SUITE_P(
       return fmt::format("{}{}", info.param.is_for_replies ? "Reply" : "Message", info.param.type);
     });
 
+using SilentFormerMember = Scenario;
+
+TEST_F(SilentFormerMember, DelaysPeeringOnlyUntilItsLeaseExpires) {
+  put_value(a, "key", "value");
+  const FrameHold& seals = holds.hold_messages<SealRequest>({.destination = &c});
+  const Duration start_time = cluster.get_time();
+  change_nodes(NodeAction::Drain, {c});
+  wait_for_activation({a, b, d});
+
+  EXPECT_LT(cluster.get_time() - start_time, 500ms);
+  EXPECT_EQ(seals.frame_count, 1);
+  EXPECT_GT(count_events("monitor_activation_waited_for_lease"), 0);
+}
+
 class Expansion : public Scenario {
  protected:
   static constexpr int kKeyCount = 32;
