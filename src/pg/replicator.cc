@@ -6,6 +6,7 @@ namespace reckon {
 namespace {
 
 constexpr int kLateReplyTimeoutFactor = 4;
+// Probes renew a report several times in this period, but only while their activation lasts.
 constexpr Duration kFullReportLifetime = 2s;
 
 }  // namespace
@@ -17,13 +18,6 @@ Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
       local_durable_end_(context.activation.start_after),
       commit_notice_timer_(node_.scheduler) {
   for (const Member& member : std::span(context.activation.members).subspan(1)) {
-    // Puts that waited for peering run before the first reply, and no probe has renewed this
-    // report.
-    const auto report = node_.full_peers.find(member.node_id);
-    if (report != node_.full_peers.end() &&
-        node_.scheduler.get_time() - report->second > kFullReportLifetime) {
-      node_.full_peers.erase(report);
-    }
     send_append(followers_.emplace_back(member.node_id, local_durable_end_, node_));
   }
 }
@@ -38,7 +32,9 @@ void Replicator::append_entry(LogEntry entry) {
 std::optional<NodeId> Replicator::find_full_member() {
   if (node_.store.get_usage().is_full) return node_.self.node_id;
   for (Follower& follower : followers_) {
-    if (node_.full_peers.contains(follower.node_id)) {
+    const auto report = node_.full_peers.find(follower.node_id);
+    if (report != node_.full_peers.end() &&
+        node_.scheduler.get_time() - report->second < kFullReportLifetime) {
       schedule_probe(follower);
       return follower.node_id;
     }
