@@ -62,6 +62,8 @@ void read_node_options(ConfigReader& reader, NodeOptions& options) {
   reader.read("cluster_id", options.cluster_id.value);
   reader.read("node.read_leases", options.uses_read_leases);
   reader.read("node.max_idle_peering_delay", options.pg.max_idle_peering_delay);
+  options.handover_timeout =
+      std::max(options.handover_timeout, options.pg.max_idle_peering_delay + 1s);
   reader.read("node.handover_timeout", options.handover_timeout);
   read_positive(reader, "node.disk_stall_timeout", options.disk_stall_timeout);
   read_positive(reader, "node.max_read_count", options.read_limits.max_request_count);
