@@ -31,7 +31,10 @@ def translate_errors():
         code = error.response["Error"]["Code"]
         # A step of the wall clock invalidates the signature of a request in flight.
         clock_step_ns = abs(get_wall_clock_offset_ns() - initial_offset_ns)
-        if code == "RequestTimeTooSkewed" and clock_step_ns > MAX_CLOCK_SKEW_NS:
+        # The response to a HEAD request has no body, so its code is only the status.
+        may_be_skewed = (code == "RequestTimeTooSkewed"
+                         or (error.operation_name, code) == ("HeadObject", "403"))
+        if may_be_skewed and clock_step_ns > MAX_CLOCK_SKEW_NS:
             raise CallError("refused", str(error)) from error
         if status not in RESULTS or code in ("NoSuchBucket", "NoSuchUpload"):
             raise WrongAnswer(str(error)) from error
