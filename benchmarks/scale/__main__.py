@@ -85,7 +85,7 @@ def create_parser() -> argparse.ArgumentParser:
                         help="sets of connections that the clients share")
     parser.add_argument("--workload", default="video", help="as for `reckon bench`")
     add_scenario("reconnect", overload.measure_reconnect, node_count=1, pg_count=64,
-                 client_count=19_000, object_count=1000, rate=19_000, duration_s=3,
+                 client_count=19_000, object_count=1000, rate=4000, duration_s=3,
                  node_core_count=2)
     add_scenario("client-startup", overload.measure_client_startup, node_count=100, pg_count=4096,
                  object_count=100, rate=100, duration_s=1, node_core_count=10)

@@ -1,6 +1,7 @@
 """Scenarios with more requests or connections than the nodes can take."""
 
 import math
+import signal
 import time
 from dataclasses import replace
 
@@ -88,6 +89,22 @@ def measure_client_startup(options: Options) -> Report:
         }
 
 
+def reset_connections(cluster: LargeCluster, loads: list[CheckedLoad], pause_s: float) -> float:
+    """Resets every connection while `loads` are paused, and returns the time of their resumption.
+
+    The operations that became due in the pause are then sent at once.
+    """
+    for load in loads:
+        load.process.send_signal(signal.SIGSTOP)
+    resume_time = time.time() + pause_s
+    run_command(*cluster.get_command_prefix("load"), "ss", "--kill", "--tcp", "--numeric",
+                f"dport = :{BASE_PORTS['node']}")
+    time.sleep(max(0, resume_time - time.time()))
+    for load in loads:
+        load.process.send_signal(signal.SIGCONT)
+    return time.time()
+
+
 def measure_reconnect(options: Options) -> Report:
     """One node whose clients, each with its own connection, are all disconnected at once."""
     with start_cluster(options) as cluster:
@@ -102,9 +119,8 @@ def measure_reconnect(options: Options) -> Report:
         before = cluster.sum_metrics(cluster.nodes)
         footprint = measure_footprint(cluster, cluster.nodes)
 
-        start_time = time.time()
-        run_command(*cluster.get_command_prefix("load"), "ss", "--kill", "--tcp", "--numeric",
-                    f"dport = :{BASE_PORTS['node']}")
+        # In this time, an operation becomes due for every client.
+        start_time = reset_connections(cluster, loads, pause_s=options.client_count / options.rate)
         expected_count = before["reckon_handshakes_total"] + 0.99 * options.client_count
         wait_until(lambda: count_handshakes(cluster, cluster.nodes) >= expected_count,
                    "99% of the clients to reconnect")
