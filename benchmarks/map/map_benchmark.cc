@@ -2,7 +2,9 @@
 
 #include <benchmark/benchmark.h>
 
+#include "common/assertion.h"
 #include "map/assignment_tracker.h"
+#include "map/map_editor.h"
 #include "map/map_history.h"
 #include "map/synthetic_map.h"
 
@@ -45,6 +47,19 @@ void apply_full_map(benchmark::State& state) {
   state.counters["bytes"] = update.encoded.size();
 }
 
+// Each epoch changes a setting, and one client is one epoch behind.
+void make_client_update(benchmark::State& state) {
+  MapHistory history;
+  RECKON_ASSERT(history.append_delta(make_full_delta(*make_map(state))));
+  for ([[maybe_unused]] auto iteration : state) {
+    const MapPointer map = history.get_map();
+    MapEditor editor(map);
+    editor.set_maintenance(!map->get_settings().is_in_maintenance);
+    RECKON_ASSERT(history.append_delta(editor.build_delta()));
+    benchmark::DoNotOptimize(history.make_client_update(map->get_epoch()));
+  }
+}
+
 void add_node(benchmark::State& state) {
   const MapPointer map = make_map(state);
   for ([[maybe_unused]] auto iteration : state) {
@@ -77,6 +92,7 @@ void add_node_counts(benchmark::internal::Benchmark* benchmark) {
 BENCHMARK(place_pg)->Apply(add_node_counts);
 BENCHMARK(apply_rack_update)->Apply(add_node_counts);
 BENCHMARK(apply_full_map)->Apply(add_node_counts);
+BENCHMARK(make_client_update)->Apply(add_node_counts);
 BENCHMARK(add_node)->Apply(add_node_counts);
 BENCHMARK(track_first_map)->Apply(add_node_counts);
 BENCHMARK(track_rack_flap)->Apply(add_node_counts);

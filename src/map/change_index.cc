@@ -10,8 +10,8 @@ void ChangeIndex::record_delta(const MapDelta& delta) {
   if (delta.settings) settings_epoch = epoch;
   if (delta.retained_nodes) {
     removal_epoch = epoch;
-    std::erase_if(nodes,
-                  [&](const auto& entry) { return !delta.retained_nodes->contains(entry.first); });
+    absl::erase_if(nodes,
+                   [&](const auto& entry) { return !delta.retained_nodes->contains(entry.first); });
   }
   for (const NodeInfo& node : delta.nodes) nodes[node.id] = {epoch, epoch};
   for (const auto& [id, liveness] : delta.liveness) nodes[id].liveness = epoch;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "map/map_delta.h"
 
 namespace reckon {
@@ -14,7 +16,8 @@ struct ChangeIndex {
 
   Epoch settings_epoch;
   Epoch removal_epoch;
-  std::map<NodeId, NodeEpochs> nodes;
+  // Each merged delta scans this, usually with a cold CPU cache.
+  absl::btree_map<NodeId, NodeEpochs> nodes;
 
   void record_delta(const MapDelta& delta);
 

@@ -150,9 +150,9 @@ MapUpdate MapHistory::get_cached_update(UpdateKind kind, Epoch base_epoch,
 MapUpdate MapHistory::build_merged_update(Epoch base_epoch) const {
   const MapUpdateContent content{.deltas = {change_index_.make_merged_delta(*map_, base_epoch)}};
   MapUpdate merged = encode_map_update(content);
-  // Liveness alone is always smaller than the full map, which then need not be encoded.
+  // A delta that omits most nodes is smaller than the full map, which then need not be encoded.
   const MapDelta& delta = content.deltas.front();
-  if (delta.nodes.empty() && !delta.settings && !delta.retained_nodes) return merged;
+  if (2 * delta.nodes.size() < map_->get_nodes().size() && !delta.retained_nodes) return merged;
   const MapUpdate full = make_client_update({});
   return full.encoded.size() < merged.encoded.size() ? full : merged;
 }
