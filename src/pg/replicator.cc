@@ -9,6 +9,12 @@ constexpr int kLateReplyTimeoutFactor = 4;
 // Probes renew a report several times in this period, but only while their activation lasts.
 constexpr Duration kFullReportLifetime = 2s;
 
+Channel choose_append_channel(const std::vector<LogEntry>& entries) {
+  size_t max_size = 0;
+  for (const LogEntry& entry : entries) max_size = std::max(max_size, entry.object.data.size());
+  return choose_channel(max_size);
+}
+
 }  // namespace
 
 Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
@@ -32,14 +38,18 @@ void Replicator::append_entry(LogEntry entry) {
 std::optional<NodeId> Replicator::find_full_member() {
   if (node_.store.get_usage().is_full) return node_.self.node_id;
   for (Follower& follower : followers_) {
-    const auto report = node_.full_peers.find(follower.node_id);
-    if (report != node_.full_peers.end() &&
-        node_.scheduler.get_time() - report->second < kFullReportLifetime) {
+    if (is_reported_full(follower)) {
       schedule_probe(follower);
       return follower.node_id;
     }
   }
   return std::nullopt;
+}
+
+bool Replicator::is_reported_full(const Follower& follower) const {
+  const auto report = node_.full_peers.find(follower.node_id);
+  return report != node_.full_peers.end() &&
+         node_.scheduler.get_time() - report->second < kFullReportLifetime;
 }
 
 void Replicator::flush_entries() {
@@ -79,7 +89,7 @@ void Replicator::send_append(Follower& follower) {
   follower.sent_end += entry_count;
   follower.sent_watermark = state.committed;
   // Channels are not ordered with each other, so the channel changes only when it is idle.
-  if (follower.in_flight_count++ == 0) follower.channel = choose_append_channel(request);
+  if (follower.in_flight_count++ == 0) follower.channel = choose_append_channel(request.entries);
 
   const SentAppend sent{follower.sent_end, follower.rewind_count, time};
   // The window relies on the order of one connection.
@@ -117,11 +127,14 @@ void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,
   --follower.in_flight_count;
   node_.services.record_peer_response(follower.node_id, node_.scheduler.get_time() - sent.send_time,
                                       reply.has_value());
+  // A full store may answer too late to renew its report.
+  if (reply ? reply->is_store_full : is_reported_full(follower)) {
+    node_.full_peers[follower.node_id] = node_.scheduler.get_time();
+  }
   if (!reply) return schedule_probe(follower);
 
   follower.has_replied = true;
   if (reply->is_store_full) {
-    node_.full_peers[follower.node_id] = node_.scheduler.get_time();
     schedule_probe(follower);
   } else {
     node_.full_peers.erase(follower.node_id);

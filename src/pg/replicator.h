@@ -49,6 +49,7 @@ class Replicator {
     MonotonicTime send_time;
   };
 
+  bool is_reported_full(const Follower& follower) const;
   void flush_entries();
   // Sends the unsent entries as the window permits.
   void send_entries(Follower& follower);

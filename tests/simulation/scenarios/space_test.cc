@@ -29,5 +29,36 @@ TEST_F(SmallSegments, BurstOfOverwritesWaitsInMemoryInsteadOfOnDisk) {
   for (const MutateFuture& put : puts) EXPECT_EQ(wait_for_outcome(put), "applied");
 }
 
+class FullFollower : public Scenario {
+ protected:
+  FullFollower()
+      : Scenario([](ClusterOptions& options) {
+          options.store.min_segment_bytes = 8 * kKiB;
+          options.monitor.failure_detector.single_report_delay = 1min;
+        }) {}
+
+  void SetUp() override {
+    c.crash();
+    c.get_disk().get_options().capacity_bytes = 4 * kMiB;
+    c.start();
+    wait_for_activation({a, b, c});
+    const std::string value(16 * kKiB, 'x');
+    for (int index = 0; run_mutation(a, make_put(std::to_string(index), value)) != "no_space";) {
+      ASSERT_LT(++index, 300);
+    }
+  }
+};
+
+TEST_F(FullFollower, GetsNoPutWhileItsRepliesAreLate) {
+  FrameHold& replies = holds.hold_replies<AppendRequest>({.source = &c});
+  cluster.run_for(3s);
+  EXPECT_EQ(run_mutation(a, make_put("key", "value")), "no_space");
+
+  replies.stop_holding();
+  c.get_disk().get_options() = {};
+  cluster.run_for(5s);
+  put_value(a, "key", "value");
+}
+
 }  // namespace
 }  // namespace reckon::simulation
