@@ -125,7 +125,8 @@ inline check_reads() {
     }
     if
     :: last != 0 && IS_WRITABLE(last) ->
-      /* By confirmation of all members. */
+      /* By confirmation of all members. A follower without a lease takes the watermark from a primary
+         that has passed one of these checks. */
       assert(node_set != MEMBERS(last) || watermark == highest_commit);
       if
       :: node[i].epoch >= node[i].lease_epoch ->

@@ -21,7 +21,8 @@ class ReplayTransport final : public Transport {
   void close(ConnectionId) override {}
   void close_revoked_connections() override {}
   void close_stalled_connections(const Address&) override {}
-  bool is_open(ConnectionId) const override { return true; }
+  void set_reverse_connection(const Address&, ConnectionId) override {}
+  std::optional<ConnectionId> find_reverse_connection(const Address&) const override { return {}; }
 
   void deliver_reply(const Bytes& body) {
     handler_->handle_frame({}, nullptr, {FrameKind::Reply, {}, call_id_, body});

@@ -219,12 +219,12 @@ void Operation::handle_timer() {
   failed_nodes_.clear();
   const ReplicaSet targets = get_current_targets();
   if (const Send* send = find_useful_send(targets)) {
-    return handle_late_reply(send->node, targets, time);
+    return handle_overdue_send(send->node, targets, time);
   }
   ensure_send(time);
 }
 
-void Operation::handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time) {
+void Operation::handle_overdue_send(NodeId node, const ReplicaSet& targets, MonotonicTime time) {
   ClientContext& context = session_->context;
   const bool is_silent = !context.node_health.has_replied_since(node, time - reply_delay_ / 2);
   if (is_silent) context.node_health.mark_suspect(node, time);

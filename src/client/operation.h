@@ -23,7 +23,7 @@ struct ClientSession {
 //
 //   a send fails          try the next target, or all again after a delay, polling for a newer map
 //   a reply is late       hedge to the next target within the budget, or poll for a newer map
-//   no window is open     wait in the queue of the first target
+//   no window is open     wait in the queue of the first target, polling if that node is silent
 //   the map changes       send at once, unless a send to one of the new targets is in flight
 //
 // It owns itself until it has finished, and its sends keep it alive, because a late reply may carry
@@ -88,7 +88,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   bool handle_reply(uint32_t send_number, NodeId node, const ReplyHeader& header);
   void handle_call_error(uint32_t send_number, const Error& error);
   void handle_timer();
-  void handle_late_reply(NodeId node, const ReplicaSet& targets, MonotonicTime time);
+  void handle_overdue_send(NodeId node, const ReplicaSet& targets, MonotonicTime time);
 
   NodeSendWindows& get_send_windows(NodeId node) const {
     return session_->context.node_health.get_send_windows(node);

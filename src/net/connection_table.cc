@@ -26,6 +26,10 @@ void ConnectionTable::mark_used(Connection& connection) {
   established_.splice(established_.end(), established_, established_.iterator_to(connection));
 }
 
+void ConnectionTable::set_reverse(const Address& address, const Connection& connection) {
+  reverse_connection_ids_[address] = connection.id;
+}
+
 std::unique_ptr<Connection> ConnectionTable::remove(Connection& connection) {
   unlink(connection);
   connection.state = Connection::State::Closed;
@@ -47,6 +51,11 @@ Connection* ConnectionTable::find_outbound(const Address& address, Channel chann
   const auto& index = outbound_connections_[static_cast<size_t>(channel)];
   const auto entry = index.find(address);
   return entry == index.end() ? nullptr : entry->second;
+}
+
+Connection* ConnectionTable::find_reverse(const Address& address) const {
+  const auto entry = reverse_connection_ids_.find(address);
+  return entry == reverse_connection_ids_.end() ? nullptr : find(entry->second);
 }
 
 Connection* ConnectionTable::find_eviction_candidate() {

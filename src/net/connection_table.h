@@ -42,11 +42,14 @@ class ConnectionTable {
   Connection& add(std::unique_ptr<Connection> connection);
   void mark_established(Connection& connection);
   void mark_used(Connection& connection);
+  // `address` is where the peer of the inbound `connection` listens.
+  void set_reverse(const Address& address, const Connection& connection);
   std::unique_ptr<Connection> remove(Connection& connection);
 
   // Each returns null if there is no such connection.
   Connection* find(ConnectionId id) const;
   Connection* find_outbound(const Address& address, Channel channel) const;
+  Connection* find_reverse(const Address& address) const;
   // Returns the least recently used connection, other than a Control connection. While more than a
   // quarter of all connections are opening, returns the oldest of those instead, so that peers
   // without a key cannot displace the rest.
@@ -65,6 +68,8 @@ class ConnectionTable {
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   // Indexed by channel.
   std::array<absl::flat_hash_map<Address, Connection*>, 3> outbound_connections_;
+  // An entry outlives its connection. There is at most one for each storage node address.
+  absl::flat_hash_map<Address, ConnectionId> reverse_connection_ids_;
   // The evictable connections, oldest first.
   List opening_;
   List established_;

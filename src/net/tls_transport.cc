@@ -61,6 +61,18 @@ void TlsTransport::start_connector(Connection& connection) {
                                        });
 }
 
+void TlsTransport::set_reverse_connection(const Address& address, ConnectionId id) {
+  const Connection* connection = connections_.find(id);
+  if (connection != nullptr && connection->stream.get_session().get_channel() == Channel::Data) {
+    connections_.set_reverse(address, *connection);
+  }
+}
+
+std::optional<ConnectionId> TlsTransport::find_reverse_connection(const Address& address) const {
+  const Connection* connection = connections_.find_reverse(address);
+  return connection != nullptr ? std::optional(connection->id) : std::nullopt;
+}
+
 void TlsTransport::send(ConnectionId id, Frame frame) {
   Connection* connection = connections_.find(id);
   if (connection == nullptr) return;
@@ -110,8 +122,10 @@ void TlsTransport::close_revoked_connections() {
 }
 
 void TlsTransport::close_stalled_connections(const Address& address) {
-  for (const Channel channel : {Channel::Control, Channel::Data, Channel::Bulk}) {
-    Connection* const connection = connections_.find_outbound(address, channel);
+  for (Connection* const connection :
+       {connections_.find_outbound(address, Channel::Control),
+        connections_.find_outbound(address, Channel::Data),
+        connections_.find_outbound(address, Channel::Bulk), connections_.find_reverse(address)}) {
     if (connection == nullptr) continue;
     if (connection->connector || net::is_retransmitting(connection->stream.get_socket())) {
       RECKON_COUNT_EVENT("net_stalled_connection_closed");

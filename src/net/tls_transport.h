@@ -30,7 +30,8 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   // Call it once, at start-up: unlike connect(), it blocks while it resolves a host name.
   Result<void> listen(const Address& address, KeyLookup key_lookup) override;
   ConnectionId connect(const Address& address, Channel channel) override;
-  bool is_open(ConnectionId id) const override { return connections_.find(id) != nullptr; }
+  void set_reverse_connection(const Address& address, ConnectionId id) override;
+  std::optional<ConnectionId> find_reverse_connection(const Address& address) const override;
   void send(ConnectionId id, Frame frame) override;
   void close(ConnectionId id) override;
   void close_revoked_connections() override;

@@ -15,8 +15,6 @@ struct ActivationContext {
   // Seals the activation, which destroys this context and its components. The caller returns
   // without touching them again.
   std::function<void()> seal_activation;
-  // The connection that carried the primary's latest small append. Unset on the primary.
-  ConnectionId primary_connection;
 
   PgId get_pg() const { return replica.get_pg(); }
   NodeId get_primary() const { return activation.members.front().node_id; }

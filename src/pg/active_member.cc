@@ -27,9 +27,11 @@ void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completi
 }
 
 void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> responder) {
-  if (choose_append_channel(request) == Channel::Data) {
-    context_.primary_connection = responder.get_connection();
+  if (std::exchange(append_connection_, responder.get_connection()) != responder.get_connection()) {
+    context_.node.messenger.get_transport().set_reverse_connection(
+        context_.node.get_address(context_.get_primary()), append_connection_);
   }
+
   Store& store = context_.node.store;
   context_.replica.apply_watermark(request.activation, request.committed);
   Sequence end = context_.replica.get_state().get_end();

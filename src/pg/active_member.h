@@ -39,6 +39,8 @@ class ActiveMember {
   std::unique_ptr<MutationExecutor> executor_;
   Recovery recovery_;
   Sequence end_at_last_maintenance_ = 0;
+  // The connection that carried the primary's latest append.
+  ConnectionId append_connection_;
 };
 
 }  // namespace reckon

@@ -128,7 +128,7 @@ Task<void> Peering::probe_peer(NodeId peer) {
   }
 }
 
-Task<Result<SealReply>> Peering::seal_member(NodeId peer, const SealRequest& request) {
+Task<Result<SealReply>> Peering::seal_member(NodeId peer, SealRequest request) {
   TaskScope scope;
   Result<SealReply> reply =
       co_await call_member(scope, peer, request, context_.options.peering_timeout);
@@ -137,29 +137,32 @@ Task<Result<SealReply>> Peering::seal_member(NodeId peer, const SealRequest& req
 }
 
 // Each seal saves the wait for that member's lease. But a former member may have failed, and no new
-// replica set would then end the wait for it.
+// replica set would then end the wait for it. A current member that stays silent is reported in the
+// stage.
 Task<Result<std::vector<SealReply>>> Peering::seal_members(const PgRecord& record) {
   const SealRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
   const std::set<NodeId> node_ids = list_up_members(*context_.map, record);
   size_t pending_count = node_ids.size();
   std::vector<SealReply> replies;
   std::vector<SealResponse> responses;
-  Future<> wake_up;
+  const auto has_quorum = [&] { return is_seal_quorum(*context_.map, record.writable, responses); };
+
+  const Future<> completion;
+  Timer timer(context_.scheduler);
+  const auto check_completion = [&] {
+    if (pending_count == 0 || (!timer.is_running() && has_quorum())) completion.get_callback()();
+  };
+  timer.start(context_.options.optional_seal_timeout, check_completion);
   TaskScope scope;
   for (const NodeId node_id : node_ids) {
     scope.spawn(forward_result(seal_member(node_id, request), [&](Result<SealReply> reply) {
       if (reply) responses.push_back(replies.emplace_back(std::move(*reply)).response);
-      if (--pending_count == 0) wake_up.get_callback()();
+      --pending_count;
+      check_completion();
     }));
   }
+  if (pending_count > 0) co_await completion;
 
-  const auto has_quorum = [&] { return is_seal_quorum(*context_.map, record.writable, responses); };
-  for (Timer timer(context_.scheduler); pending_count > 0;) {
-    wake_up = {};
-    timer.start(context_.options.optional_seal_timeout, wake_up.get_callback());
-    co_await wake_up;
-    if (has_quorum()) break;
-  }
   if (has_quorum()) co_return replies;
   RECKON_COUNT_EVENT("pg_seal_quorum_missing");
   co_return make_error(ErrorCode::Unavailable,

@@ -25,7 +25,7 @@ class Peering {
   bool can_delay_attempt() const;
   Task<void> wait_for_pacer();
   Task<void> probe_peer(NodeId peer);
-  Task<Result<SealReply>> seal_member(NodeId peer, const SealRequest& request);
+  Task<Result<SealReply>> seal_member(NodeId peer, SealRequest request);
   Task<Result<std::vector<SealReply>>> seal_members(const PgRecord& record);
   StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies);
   Task<Result<std::vector<RangeSet>>> stage_members(const StageRequest& request);

@@ -47,7 +47,7 @@ Task<Result<void>> ReadBarrier::ask_members() {
   std::span<const Member> members = context_.activation.members;
   const bool has_lease = node.services.has_read_lease();
   if (has_lease || !context_.is_primary()) {
-    RECKON_COUNT_EVENT("pg_watermark_query");
+    RECKON_COUNT_EVENT("pg_primary_query");
     members = members.first(1);
   } else {
     RECKON_COUNT_EVENT("pg_confirmation_round");
@@ -56,12 +56,14 @@ Task<Result<void>> ReadBarrier::ask_members() {
   const ConfirmRequest request{.pg = context_.get_pg(),
                                .activation = context_.activation.id,
                                .needs_verification = !has_lease && !context_.is_primary()};
+  // To verify the activation, the primary may have to finish its current round and run another.
+  const CallOptions options{
+      .timeout = (request.needs_verification ? 3 : 1) * node.options.peer_timeout,
+      .prefers_reverse_connection = !context_.is_primary()};
   std::vector<Future<Result<ConfirmReply>>> calls;
   for (const Member& member : members) {
     if (member != node.self) {
-      calls.push_back(node.call_peer(member.node_id, request,
-                                     {.timeout = node.options.peer_timeout,
-                                      .reverse_connection = context_.primary_connection}));
+      calls.push_back(node.call_peer(member.node_id, request, options));
     }
   }
   for (const auto& call : calls) {

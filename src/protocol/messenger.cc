@@ -27,10 +27,11 @@ void Messenger::add_route(MessageType type, Route route) {
 
 void Messenger::start_call(const Address& address, Frame request, CallOptions options,
                            Callback<const Result<Bytes>&> on_reply) {
+  const std::optional<ConnectionId> reverse_connection =
+      options.prefers_reverse_connection ? transport_.find_reverse_connection(address)
+                                         : std::nullopt;
   const ConnectionId connection =
-      options.reverse_connection != ConnectionId{} && transport_.is_open(options.reverse_connection)
-          ? options.reverse_connection
-          : transport_.connect(address, options.channel);
+      reverse_connection ? *reverse_connection : transport_.connect(address, options.channel);
   add_call(request.call_id, connection, options, std::move(on_reply));
   transport_.send(connection, std::move(request));
 }

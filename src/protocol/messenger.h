@@ -22,9 +22,9 @@ struct CallOptions {
   Channel channel = Channel::Data;
   // A reply that arrives within this long after `timeout` is still delivered, as a second result.
   Duration late_reply_timeout = 0s;
-  // A connection from the peer. While it is open, the call uses it and so needs no handshake. The
-  // peer must allow_reverse_calls() for the request.
-  ConnectionId reverse_connection;
+  // Uses the transport's reverse connection, if there is one, which may save a handshake. The peer
+  // must allow_reverse_calls() for the request.
+  bool prefers_reverse_connection = false;
 };
 
 // Answers one request, now or later. If it is dropped unused, the caller times out. It must not be

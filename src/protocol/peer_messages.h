@@ -47,14 +47,6 @@ struct AppendRequest {
   std::vector<LogEntry> entries;
 };
 
-inline Channel choose_append_channel(const AppendRequest& request) {
-  size_t max_size = 0;
-  for (const LogEntry& entry : request.entries) {
-    max_size = std::max(max_size, entry.object.data.size());
-  }
-  return choose_channel(max_size);
-}
-
 // From an idle primary to a member.
 struct CommitNotice {
   static constexpr MessageType kType{201};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "common/ids.h"
@@ -81,7 +82,11 @@ class Transport {
   // Returns the open or opening connection to `address` on `channel`, starting one if none exists.
   virtual ConnectionId connect(const Address& address, Channel channel) = 0;
 
-  virtual bool is_open(ConnectionId connection) const = 0;
+  // Records that the peer of the inbound `connection` listens on `address`. Has no effect unless
+  // the connection is open and on Channel::Data.
+  virtual void set_reverse_connection(const Address& address, ConnectionId connection) = 0;
+  // Returns the connection that was last recorded for `address`, if it is still open.
+  virtual std::optional<ConnectionId> find_reverse_connection(const Address& address) const = 0;
 
   // May queue `frame` until the end of the loop iteration. Has no effect on a closed connection.
   virtual void send(ConnectionId connection, Frame frame) = 0;
@@ -91,8 +96,8 @@ class Transport {
   // Closes each inbound connection whose key the KeyLookup no longer returns with equal contents.
   virtual void close_revoked_connections() = 0;
 
-  // Closes each outbound connection to `address` that is still connecting or is retransmitting. TCP
-  // doubles its retry interval, so after an outage a new connection is up to seconds faster.
+  // Closes each outbound or reverse connection to `address` that is connecting or retransmitting.
+  // TCP doubles its retry interval, so after an outage a new connection is up to seconds faster.
   virtual void close_stalled_connections(const Address& address) = 0;
 };
 

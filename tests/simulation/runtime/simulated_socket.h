@@ -13,6 +13,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   SimulatedSocket(SimulatedTransport& transport, ConnectionId id);
 
   ConnectionId get_id() const { return id_; }
+  Channel get_channel() const { return channel_; }
   bool is_open() const { return is_open_; }
   // Returns whether the handshake is incomplete or a frame is overdue.
   bool is_stalled() const {

@@ -24,6 +24,20 @@ ConnectionId SimulatedTransport::connect(const Address& address, Channel channel
   return connection;
 }
 
+void SimulatedTransport::set_reverse_connection(const Address& address, ConnectionId connection) {
+  const SimulatedSocket* const socket = find_open_socket(connection);
+  if (socket != nullptr && socket->get_channel() == Channel::Data) {
+    reverse_connections_[address] = connection;
+  }
+}
+
+std::optional<ConnectionId> SimulatedTransport::find_reverse_connection(
+    const Address& address) const {
+  const auto entry = reverse_connections_.find(address);
+  if (entry == reverse_connections_.end() || find_open_socket(entry->second) == nullptr) return {};
+  return entry->second;
+}
+
 void SimulatedTransport::send(ConnectionId connection, Frame frame) {
   if (!frame.continuation.empty()) {
     std::string body(frame.body.view());
@@ -49,10 +63,12 @@ void SimulatedTransport::close_revoked_connections() {
 }
 
 void SimulatedTransport::close_stalled_connections(const Address& address) {
-  for (const ConnectionId connection : outbound_connections_[address]) {
+  const auto close_if_stalled = [this](ConnectionId connection) {
     SimulatedSocket* const socket = find_open_socket(connection);
     if (socket != nullptr && socket->is_stalled()) socket->close_with_reset();
-  }
+  };
+  std::ranges::for_each(outbound_connections_[address], close_if_stalled);
+  if (const auto connection = find_reverse_connection(address)) close_if_stalled(*connection);
 }
 
 void SimulatedTransport::reset_connections() {

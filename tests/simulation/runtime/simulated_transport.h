@@ -17,9 +17,8 @@ class SimulatedTransport final : public Transport {
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   Result<void> listen(const Address& address, KeyLookup key_lookup) override;
   ConnectionId connect(const Address& address, Channel channel) override;
-  bool is_open(ConnectionId connection) const override {
-    return find_open_socket(connection) != nullptr;
-  }
+  void set_reverse_connection(const Address& address, ConnectionId connection) override;
+  std::optional<ConnectionId> find_reverse_connection(const Address& address) const override;
   void send(ConnectionId connection, Frame frame) override;
   void close(ConnectionId connection) override;
   void close_revoked_connections() override;
@@ -50,6 +49,7 @@ class SimulatedTransport final : public Transport {
   absl::btree_map<ConnectionId, std::shared_ptr<SimulatedSocket>> sockets_;
   // The latest connection to each address, by channel.
   absl::flat_hash_map<Address, std::array<ConnectionId, 3>> outbound_connections_;
+  std::map<Address, ConnectionId> reverse_connections_;
 };
 
 // Returns a key with `role` and rights to every pool, which find_test_key() accepts.

@@ -67,16 +67,19 @@ TEST_F(Reads, S11RestartedMemberDoesNotConfirmItsOldActivation) {
   EXPECT_GT(count_events("pg_confirmation_round"), round_count);
 }
 
-TEST_F(Reads, FollowerWithoutALeaseDoesNotAskTheOtherFollower) {
+TEST_F(Reads, ConfirmationUsesOnlyTheConnectionsOfReplication) {
+  const auto connections = std::make_shared<std::map<MessageType, std::set<uint64_t>>>();
+  cluster.get_network().add_frame_observer([connections](const SentFrame& sent) {
+    (*connections)[sent.frame.type].insert(sent.connection_number);
+  });
   put_value(a, "key", "value");
+  const std::set<uint64_t> data_connections = (*connections)[AppendRequest::kType];
+  put_value(a, "large", std::string(kMinBulkSize, 'x'));
   for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.crash();
   cluster.run_for(1s);
-  const FrameHold& direct_requests = holds.hold_messages<ConfirmRequest>({&b, &c});
-  const uint64_t round_count = count_events("pg_confirmation_round");
 
   EXPECT_EQ(read_value(b, "key"), "value");
-  EXPECT_EQ(direct_requests.frame_count, 0);
-  EXPECT_EQ(count_events("pg_confirmation_round"), round_count + 1);
+  EXPECT_EQ((*connections)[ConfirmRequest::kType], data_connections);
 }
 
 TEST_F(Reads, FollowerWithoutALeaseDoesNotTrustASupersededPrimary) {

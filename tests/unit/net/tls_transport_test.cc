@@ -50,6 +50,23 @@ TEST_F(TlsTransportTest, SendsABoundedPartOfManySmallFramesBeforeTheIterationEnd
   EXPECT_TRUE(std::ranges::is_sorted(client.frames, {}, &Frame::call_id));
 }
 
+TEST_F(TlsTransportTest, ReverseConnectionIsAnOpenDataConnection) {
+  RecordingPeer& server = add_server();
+  RecordingPeer& client = add_client();
+  const Address client_address = "client:7000";
+  exchange_frames(client, Channel::Bulk);
+  server.transport.set_reverse_connection(client_address, server.last_connection);
+  EXPECT_EQ(server.transport.find_reverse_connection(client_address), std::nullopt);
+
+  exchange_frames(client, Channel::Data);
+  server.transport.set_reverse_connection(client_address, server.last_connection);
+  server.transport.close_stalled_connections(client_address);
+  EXPECT_EQ(server.transport.find_reverse_connection(client_address), server.last_connection);
+
+  server.transport.close(server.last_connection);
+  EXPECT_EQ(server.transport.find_reverse_connection(client_address), std::nullopt);
+}
+
 TEST_F(TlsTransportTest, ResolvesHostNames) {
   const RecordingPeer& server = add_server("localhost");
   exchange_frames(add_client());

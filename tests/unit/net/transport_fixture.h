@@ -29,6 +29,7 @@ struct RecordingPeer final : TransportHandler {
 
   void handle_frame(ConnectionId connection, const std::shared_ptr<const AccessKey>& peer_key,
                     Frame frame) override {
+    last_connection = connection;
     last_peer_key = peer_key;
     frames.push_back(frame);
     if (frame.kind != FrameKind::Request) return;
@@ -43,6 +44,7 @@ struct RecordingPeer final : TransportHandler {
   TlsTransport transport;
   std::optional<Bytes> reply_body;
   std::vector<Frame> frames;
+  ConnectionId last_connection;
   std::shared_ptr<const AccessKey> last_peer_key;
   std::map<ConnectionId, Error> disconnects;
 };

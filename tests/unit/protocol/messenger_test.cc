@@ -168,10 +168,11 @@ TEST_F(MessengerTest, ReverseCallNeedsPermissionAndAnOpenConnection) {
       [](EchoRequest request, auto responder) { responder.send_reply({request.text}); });
   std::ignore = start_deferred_call();
   const ConnectionId connection = responders_.at(0).get_connection();
+  const Address client_address = client_.get_machine().get_address();
+  server_.get_transport().set_reverse_connection(client_address, connection);
   const auto call_client = [&] {
-    return simulation_.wait_for(server_.get_messenger().call(client_.get_machine().get_address(),
-                                                             EchoRequest{"text"},
-                                                             {.reverse_connection = connection}));
+    return simulation_.wait_for(server_.get_messenger().call(client_address, EchoRequest{"text"},
+                                                             {.prefers_reverse_connection = true}));
   };
 
   EXPECT_TRUE(has_error_code(call_client(), ErrorCode::AccessDenied));
