@@ -65,6 +65,12 @@ The first version said so whenever all copies that were up were corrupt. One sim
 a placeholder therefore reads through holders, and answers `unavailable` until every holder is up or
 lost.
 
+One seed in 100,000 (39287 at d335adf) gave a false `corrupt` in another way. A returning member had an
+intact copy, but lacked a later range, and the only holder of that range had a placeholder of the same
+version. Its error did not say which version was corrupt, so the member could not rule out a newer one.
+A holder now replies with its claims and the version even if the object is corrupt, and the read fails
+only if the highest version has no intact copy.
+
 ## The bound on a holder's ranges was soft
 
 Above 16 ranges a member closes its gaps first, which bounds nothing if activations end before a page

@@ -66,28 +66,29 @@ Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view,
 
   RECKON_COUNT_EVENT("pg_read_through");
   const LookupRequest request{view, key, range};
-  bool has_corrupt_copy = !latest;
+  // `latest` is the object of this version, or an error while only corrupt copies of it are known.
+  Sequence latest_version = local_version;
   bool has_unusable_holder = false;
   for (const NodeId holder : rank_holders(context, view, needed)) {
     Result<LookupReply> reply =
         co_await context.call_peer(holder, request, {context.options.peer_timeout});
-    if (has_error_code(reply, ErrorCode::Corrupt)) {
-      has_corrupt_copy = true;
-      continue;
-    }
     // Above `known_tombstones_end`, the holder may have purged a deletion of the local version.
     if (!reply || reply->purge_floor > known_tombstones_end) {
       has_unusable_holder = true;
       continue;
     }
-    const Sequence version = reply->object.info.sequence;
-    if (latest ? version > latest->info.sequence : version >= local_version) {
-      latest = std::move(reply->object);
+    if (reply->object && reply->version >= latest_version) {
+      latest = std::move(*reply->object);
+    } else if (reply->version > latest_version) {
+      latest = make_error(ErrorCode::Corrupt, "the object is corrupt on node {}", holder);
     }
+    latest_version = std::max(latest_version, reply->version);
     needed.remove(reply->claims);
-    if (needed.is_empty()) co_return latest;
+    needed.remove(SequenceRange{0, latest_version});
+    if (latest && needed.is_empty()) co_return latest;
   }
-  if (has_corrupt_copy && !has_unusable_holder) co_return make_corruption_error(*context.map, view);
+  if (!latest && !has_unusable_holder) co_return make_corruption_error(*context.map, view);
+  if (!latest) needed.add(SequenceRange{latest_version - 1, latest_version});
   RECKON_COUNT_EVENT("pg_range_without_holder");
   co_return make_error(ErrorCode::Unavailable,
                        "no reachable node holds sequence numbers {} to {} of pg {}",

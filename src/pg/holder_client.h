@@ -16,8 +16,8 @@ std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const R
 
 // Returns a committed version of `key` that is the latest as of `view.committed`, or later. Asks
 // other holders about each range above the local version that this store lacks, and for the local
-// version itself if it is corrupt. Fails with Corrupt if only corrupt copies are left, and with
-// Unavailable if a holder that it needs is unreachable.
+// version itself if it is corrupt. Fails with Corrupt if the highest version has no intact copy,
+// and with Unavailable if a holder that it needs is unreachable.
 Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view, std::string key,
                                                 ByteRange range);
 

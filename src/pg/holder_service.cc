@@ -67,13 +67,15 @@ Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
 Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest request) {
   co_await context.prefetch_object(request.view.pg, request.key);
   const ReplicaState& state = context.store.get_replica(request.view.pg);
-  LookupReply reply{state.claims, state.purge_floor};
+  LookupReply reply{state.claims, state.purge_floor,
+                    context.store.find_object(request.view.pg, request.key).sequence};
   const Future<Result<StoredObject>> read;
   context.store.read_object(request.view.pg, request.key, request.range, read.get_callback());
   Result<StoredObject> object = co_await read;
+  if (has_error_code(object, ErrorCode::Corrupt)) co_return reply;
   RECKON_CO_RETURN_IF_ERROR(object);
   reply.object = std::move(*object);
-  reply.object.key = std::move(request.key);
+  reply.object->key = std::move(request.key);
   co_return reply;
 }
 

@@ -157,10 +157,12 @@ struct FetchRequestRowsRequest {
 // Recovery.
 
 struct LookupReply {
-  // The ranges that `object` accounts for.
+  // The ranges that `version` accounts for.
   RangeSet claims;
   Sequence purge_floor = 0;
-  StoredObject object;
+  // The holder's highest committed version, and its object unless that is corrupt.
+  Sequence version = 0;
+  std::optional<StoredObject> object;
 };
 
 // Asks a holder for its highest committed version of `key`.

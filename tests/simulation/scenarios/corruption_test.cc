@@ -58,5 +58,38 @@ TEST_F(Corruption, S13TruncatedMembersDoNotDecideTheEndOfTheLog) {
   EXPECT_EQ(read_value(a, "third"), "value");
 }
 
+TEST_F(Corruption, MemberWithAGapServesItsCopyIfTheHoldersOfTheGapHaveACorruptOne) {
+  corrupt_key({b, c}, "second");
+  holds.hold_messages<LookupRequest>({.destination = &a});
+  holds.hold_messages<CopyRequest>();
+  start_nodes({a, b, c});
+  wait_for_activation({a, b, c});
+  a.crash();
+  wait_for_activation({b, c, d});
+  put_value(b, "missed", "value");
+  d.crash();
+  a.start();
+  wait_for_activation({a, b, c});
+
+  EXPECT_EQ(read_value(a, "second"), "value");
+}
+
+TEST_F(Corruption, MemberWithAGapDoesNotServeThePredecessorOfACorruptVersion) {
+  start_nodes({a, b, c});
+  wait_for_activation({a, b, c});
+  holds.hold_messages<CopyRequest>();
+  a.crash();
+  wait_for_activation({b, c, d});
+  put_value(b, "missed", "value");
+  cluster.run_for(3s);
+  crash_nodes({b, c, d}, CrashMode::PowerLoss);
+  corrupt_key({b, c, d}, "missed");
+  start_nodes({a, b, c, d});
+  wait_for_activation({a, b, c});
+
+  EXPECT_EQ(read_value(a, "missed"), "corrupt");
+  put_value(a, "missed", "replacement");
+}
+
 }  // namespace
 }  // namespace reckon::simulation
