@@ -25,7 +25,8 @@ falsified records are rejected.
 | Separate machines, d27f1a0 | The same, repeated by the second model | 119,925 | 0 |
 | Separate machines, f80c42d | The same, repeated by the third model | 282,327 | 0, after 2 false reports |
 | Separate machines, 7f3e2dc | The same, repeated by a fourth model | 134,907 | 0 |
-| Separate machines, fdc489a | The same, repeated by a fifth model | 106,199 | 1 reported, diagnosed as false |
+| Separate machines, fdc489a | The same, repeated by a fifth model | 106,199 | Failed: 1 report, inferred to be false |
+| Separate machines, cb61cde | The same, a paused monitor majority and short partitions, by a sixth model | 200,933 | 0 |
 
 The run at 2a83a38 took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
 with 18 clients and two gateways on a seventh machine. Checkpoints, scrubs and purges ran far more
@@ -66,8 +67,8 @@ signature that is over 15 minutes from the server's time, and `Signature.Rejects
 requires the same of the gateway. The new rule is as strict in every other case. Against a mock server,
 the error was still a violation after steps of 0 and ±14 minutes, and `SignatureDoesNotMatch` and
 `AccessDenied` after every step tried. An accepted error counts as `refused`, so reading that put's
-value is a violation. One false report remains possible: a reply to `HEAD` has no error code, so a
-step during a `HEAD` request is still reported.
+value is a violation. One false report remained possible: a reply to `HEAD` has no error code, so a
+step during a `HEAD` request was still reported.
 
 The run at 7f3e2dc followed the last product change (4a94d70) and used the new rule, with the same
 steps and layout in 150 s. 17,231 puts and 3,138 deletes were acknowledged, 73 writes had an unknown
@@ -83,7 +84,30 @@ The audit failed that run with one report: a `HEAD` request got status 403. This
 report predicted above. The 4 ms call lay within the 0.5 s in which its machine's clock was advanced by
 3 h, the same client's previous and next calls succeeded, and no other call got a 403. The cause is
 inferred from that timing, because neither the reply nor the gateway's log has the error code. The run
-was not repeated and the rule is unchanged, so this report can recur.
+was not repeated and stays recorded as failed.
+
+Since e060a29 the audit accepts a bodiless 403 for a `HEAD` request that overlaps a clock step. A model
+that wrote neither the product nor the rule approved it: the gateway drops the body for `HEAD` and
+botocore then sets the code to "403", so the old rule could never match a correct reply. The one newly
+accepted case is a false denial of a `HEAD` request during the step, which other operations would still
+report.
+
+The run at cb61cde followed a campaign in which all 100,000 simulator seeds passed. It had the same
+layout and took 220 s, with these further faults between steps 4 and 5:
+
+- Three of the five monitors, including the leader, were paused for 14 s. After 8 s of that, one server
+  was partitioned from the other servers for 3 s.
+- One server was partitioned for 4 s from three servers that held a monitor majority.
+- One server was partitioned for 3 s from the other servers, and then another from the clients too.
+
+25,719 puts and 4,751 deletes were acknowledged, 104 writes had an unknown outcome, and all 9,289 keys
+were read back. The longest call took 3.6 s. The logs have one hash for each of 55 epochs. In step 6 the
+epoch jumped from 48 to over 11,000,000, as P2 in guarantees.md permits after a cold start.
+
+In 6.5 s of the monitors' pause, after the leases had expired and before the partition, clients made
+5,090 calls. None timed out or was unavailable, and their epoch stayed at 35. The added faults caused
+about 192,000 confirmation rounds, 8,300 queries from followers to primaries, 63 read-throughs and 23
+closures of stalled connections. The run had no corrupt object and no full disk.
 
 ## Findings
 
@@ -163,6 +187,16 @@ which the probe rightly contradicts. It now requires exactly one send with the w
 than one without it, so it is as strict. It fails under each of four mutations: the limit expires
 despite a waiter, the limit never expires, no probe is admitted, and probes are unlimited.
 
+## Review of 2e18f83, d335adf and cb61cde
+
+The sixth model, which wrote none of the product, read the changes to full-disk reports, reverse
+connections, the seal wait and read-through with corrupt holders. It found no interleaving that loses
+data or gives a wrong answer, and no lifetime error.
+
+`ConfirmRequest` (f0c4abe) and `LookupReply` (cb61cde) gained fields while the wire version stayed at 1,
+although formats.md requires a new version for that. The handshake therefore does not refuse a node
+built before those commits. The audit ran one build only.
+
 ## Promises
 
 | Promise | Source | Checked by |
@@ -190,6 +224,9 @@ despite a waiter, the limit never expires, no probe is admitted, and probes are 
 | Listings that skip deleted keys miss no existing one | cpp-client.md | Third model, with a one-off test |
 | Reads stay linearizable while peering is delayed; activations without witnesses survive a cold start | architecture.md, guarantees.md | Histories |
 | `corrupt` is final only if no holder of a copy is down | operations.md | Third model's first finding |
+| A pg whose members all keep running serves without a monitor majority; a follower without a lease confirms through its primary | guarantees.md, architecture.md | Histories at cb61cde |
+| Peering waits at most 100 ms for seals that it does not need | architecture.md | Sixth model, by reading only |
+| A change to an encoded struct gets a new format version | formats.md | Sixth model, by reading; not kept for two wire messages |
 
 Not checked here, so these rest on their authors' tests: P6, P7, the SLO and all other speed and memory
 figures, a 5 GiB transfer, a file system filled by another program, packages, metrics and alerts,
@@ -197,3 +234,5 @@ figures, a 5 GiB transfer, a file system filled by another program, packages, me
 The third model only read the code and tests for these: nodes marked down before their leases expire,
 which needs 8 failures at once; admin changes and purge floors across a cold start; restored log
 batches; the limit of 32 ranges; the space bound under load; and feature levels.
+Also not checked here: the default of `node.handover_timeout`, the scope and revocation of S3 tokens,
+a put that is concurrent with DeleteBucket, and a rolling upgrade between different builds.
