@@ -16,6 +16,21 @@ a fault in the listener. Sampling the counters of the node and the monitors show
 With the first two changes, 96% had reconnected after 32 s; they were not measured separately. With
 the last, 99% had after 16.5 and 15.6 s. The cost is that connected clients have half of the node meanwhile.
 
+## Reconnection without overload
+
+A connected client had failures for 5 to 10 s of that scenario. But the scenario made each client send
+every second only so that all would reconnect at once, and those 19,000 requests a second saturate the
+node with no handshake at all. A production node gets about 700.
+
+The scenario now pauses the clients until each has an operation due, so they reconnect at once at any
+rate. The product did not change between these rows.
+
+| Requests a second | 99% reconnected after | Failures | Connected client, worst second's read p99 |
+|---|---|---|---|
+| 4,000 (the new default) | 7.6, 11.5, 11.8, 9.2 s | none | 14, 9, 9, 8 ms |
+| 8,000 | 7.9 s | none | 14 ms |
+| 19,000 | 16.8 s | 8,879 | 10 s, the timeout |
+
 ## Full maps among running clients
 
 Four runs on many machines counted 10 to 325 full maps. Those runs skipped the preload, so their

@@ -57,8 +57,7 @@ a longest operation of 122 ms; three runs after it had 12,279 to 14,453 and 489 
 separate the lease from the other changes. In a profile, OpenSSL's share of the busy samples rose from
 under 2% to 29% and 22% in the half seconds of the two elections. It handles only handshakes, so
 confirmations appear to open connections that replication never needed: a non-primary asks both other
-members. Next: let a member without a lease ask only the primary, which confirms over its existing
-connections, or lengthen the lease again at the cost of up to 100 ms in each failover.
+members. The lease stayed, and [confirmations now use the existing connections](read-paths.md).
 
 **Wrong guess:** that the stepped return would lower write p99. It does not, because the failure sets
 it. It stays for the lower read p99 of the last column, which is weak evidence.

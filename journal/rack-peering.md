@@ -93,6 +93,31 @@ as long as they ran, before the faster detection, two `kill` runs had 384 and 67
 `link --period 2` had a write p99 of 4 s. In the first, the median write took 1.4 s, so writes outside
 the rack stalled too, which points to the disk. That was not confirmed.
 
+## Stalls of 2 s when nodes fail silently
+
+Each minute of an independent `pause` or `link` flap had a write of 1.5 to 3 s. We suspected the 1 s
+peering timeout. A temporary trace of each slow operation showed that this was the smaller of two causes.
+
+1. **The slowest writes had not been sent at all.** Timeouts had closed the send window of the failed
+   primary. A client with an older map on the same connections waited for that window, and a waiting
+   operation never polled for a map. It now does if the node has been silent for 1 s, unless all
+   nodes are slow.
+2. **Peering waited 1 s for the seal of a former member that had just failed.** Marking that node down
+   does not change the new replica set, so nothing restarted the attempt. The primary now continues
+   after 100 ms if it has a seal quorum, and the swap waits for the lease instead.
+
+Three alternating runs of `flap link --independent --damping off --duration 40`, with 0 to 10% CPU steal:
+
+| Version | Write p99, ms | Write p99.9, ms | Longest write, ms |
+|---|---|---|---|
+| Before | 365, 360, 356 | 1,024, 1,049, 1,130 | 2,058, 2,028, 2,064 |
+| With 1 | 262, 262, 258 | 737, 721, 721 | 1,259, 1,537, 1,153 |
+| With 1 and 2 | 244, 307, 252 | 705, 721, 713 | 1,084, 1,024, 949 |
+
+The slowest writes that remained in a trace had met two failures in a row: the substitute was in the
+flapping rack too, and each detection takes 0.7 s. The slowest reads were of a pg whose primary had
+failed with a write in flight.
+
 ## Damping
 
 These runs precede the pacing.

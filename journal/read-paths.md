@@ -18,3 +18,32 @@ all three, so hedging cannot help. Leases stay the default. The switch remains f
 clock can stop.
 
 Primary reads lost on every measure. They remain only as a flag of `reckon bench`.
+
+## Confirmations in a monitor election
+
+An election outlasts the leases, so for a few hundred milliseconds every read needs a confirmation. A
+follower asked both other members. Connections are directional, and replication opens them only from
+the primary, so among 600 nodes most of those requests began with a handshake
+([the profile](rack-failure.md)).
+
+Three alternating runs of `election pause --rate 30000 --duration 12`, with two elections each:
+
+| A follower without a lease | Read p99, ms | Longest operation, ms |
+|---|---|---|
+| Asks both other members | 201, 201, 141 | 435, 525, 401 |
+| Asks only the primary, which asks all members | 75, 168, 82 | 369, 461, 326 |
+| The same, on the connection of the primary's appends (chosen) | 11, 1, 1 | 77, 8, 10 |
+
+The first run of the last row had 11% CPU steal, and the others at most 3%. The cost is a second
+sequential round trip and a third call for each follower's round. The `read_leases=false` column above
+precedes this change.
+
+**Wrong guess:** that asking only the primary would do. That still opened one connection instead of two.
+
+A fourth variant ran once by accident, when the primary refused the reverse call. Clients then moved on
+to the primary, and read p99 was 1 ms too. It needs no code in the transport, but sends all reads of a
+hot key to one node for as long as the monitors have no quorum, so we did not choose it.
+
+A model's review found two faults in the first version, which kept the connection in the activation.
+It could be the Bulk connection, and nothing closed it when an outage had stalled it. The transport
+now tracks it.
