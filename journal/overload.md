@@ -143,12 +143,31 @@ After the changes above, 5 of 90,000 simulator seeds ended with a healthy, idle 
 called overloaded. Timeouts during a partition had cut the window to two requests and raised the send
 timeout to 8 s. Two more were lost, and nothing could be sent until they timed out. A full window now
 admits one request after 2 s without a send, like TCP's persist timer, and its reply empties the
-read window. Lost requests stay in the unordered mutation window until they time out. The overload runs were not repeated with it.
+read window. Lost requests stay in the unordered mutation window until they time out.
+
+## Why single seconds vary
+
+Four more runs at 0527c7c, on one core of a 32-core machine, marked no node down. Their goodput was
+48,500 and 57,400 ops/s for `video`, against measured peaks of 29,600 and 65,600, and 11,300 and 12,600
+for `put`, against 15,200 and 15,400.
+
+- In a profile by second, the shares of network, file system, RocksDB and other user code stayed nearly
+  constant while `video`'s goodput moved between 24,000 and 57,000. That run had 4 retries.
+- A fixed loop on the nodes' core took between 1.7 and 3.6 ms of CPU time, with no steal. Goodput reached
+  91,000 in the seconds around the fastest samples, and was mostly 40,000 to 66,000 otherwise. The host
+  probably runs other work on the core's second hardware thread.
+- Offering only the peak of `put`, 15,200 a second, gave 11,300 over a minute too. So the second half of
+  the load cost nothing measurable, and the best 4 s trial overstates what is sustainable.
+- One dip of `put` to 6,600 was near the only seconds in which RocksDB ran. All six nodes share the core,
+  and reach their first checkpoint together.
+
+The first 8 s of `video` are slower at the same core speed, while the generator's threads are saturated.
+That part is not explained.
 
 ## What remains
 
 - **Single seconds fall below 80%**, although almost no request is repeated. The nodes' core stays
-  saturated; the cause of the variation was not profiled.
+  saturated.
 - **One node was marked down in ten runs**, by a heartbeat timeout on the slowest machine. Other runs
   there logged event loop stalls of 300 to 400 ms.
 - Waiters are served in order, so an operation that succeeds during an overload takes up to about 4 s,

@@ -47,3 +47,7 @@ the program's code, including 2 MiB of RocksDB that only its initializers call. 
 from a profile would compact that, but mold 1.10 takes none. The profile of a command is flat: 11% is
 OpenSSL's initialization, 11% three handshakes, 5% building the command tree, and most of the rest
 is `exec`, relocation, page faults and exit.
+
+By symbol and `/proc/PID/pagemap`, an idle node has 2.8 of RocksDB's 5.5 MiB of code resident, and about
+2.5 MiB of ours. Loading RocksDB at the first checkpoint would meet the target, but it would add a
+plugin and save no memory, because all nodes of a machine share those pages. It was not built.

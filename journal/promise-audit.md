@@ -195,7 +195,8 @@ data or gives a wrong answer, and no lifetime error.
 
 `ConfirmRequest` (f0c4abe) and `LookupReply` (cb61cde) gained fields while the wire version stayed at 1,
 although formats.md requires a new version for that. The handshake therefore does not refuse a node
-built before those commits. The audit ran one build only.
+built before those commits. The audit ran one build only. Nothing had been released, so we kept
+version 1; formats.md now says that the rule applies between releases.
 
 ## Promises
 

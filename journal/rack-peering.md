@@ -131,8 +131,25 @@ These runs precede the pacing.
 
 The expectation that damping would help within a minute was wrong. The hold-down exceeds 5 s only
 after a node's fifth failure, so in the 60 s run the rack was still marked down five times. Damping
-stays on because it bounds that count, where without it the misses last as long as the flap. No run
-was long enough to show that gain. A first hold-down longer than 1 s deserves a measurement.
+stays on because it bounds that count, where without it the misses last as long as the flap. None of
+those runs was long enough to show that gain. A first hold-down longer than 1 s deserves a measurement.
+
+Three alternating runs of `flap pause --independent --duration 110` at cb61cde do show it:
+
+| Damping | Nodes marked down | Write p99, ms | Longest operation after 60 s, ms | Disk writes/s | CPU of a node |
+|---|---|---|---|---|---|
+| off | 439 | 229, 217, 270 | 840, 1,143, 1,011 | 28,000 | 1.31 to 1.38% |
+| on | 200 | 104, 105, 102 | 7, 11, 7 | 16,800 | 0.91 to 0.96% |
+
+The cost is that a rack that has stopped flapping stays down for up to a minute, during which its older
+objects have one copy fewer that is up.
+
+## Earlier results
+
+At 9ee72d9 and shortly before, 26 of 32 flap runs met the SLO. Killing a whole rack among 1,000 nodes
+had a write p99 of 1,802 ms over 20 s, and of 819 ms over 10 minutes, with three healthy nodes marked
+down; [map-deltas.md](map-deltas.md) has that fix. Four short independent flaps missed it on a contended
+host. The longest write of a 10-minute independent pause of 600 nodes took 2,958 ms.
 
 ## False failure reports
 
