@@ -27,6 +27,29 @@ class FaultyPeer : public TransportFixture {
     ASSERT_EQ(::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
   }
 
+  // The filter passes only segments that are no longer than a TCP header.
+  static void drop_incoming_data(int socket) {
+    std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_LEN, 0),
+                                       BPF_JUMP(BPF_JMP | BPF_JGT, 60, 0, 1), BPF_STMT(BPF_RET, 0),
+                                       BPF_STMT(BPF_RET, UINT32_MAX)}};
+    const sock_fprog program{filter.size(), filter.data()};
+    ASSERT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  }
+
+  // Returns the descriptor of this process that is connected to `address_`, or -1.
+  int find_client_socket() const {
+    net::Endpoint server = get_endpoint();
+    for (int socket = 0; socket < FD_SETSIZE; ++socket) {
+      sockaddr_storage peer{};
+      socklen_t size = sizeof peer;
+      if (::getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+          std::memcmp(&peer, server.get_sockaddr(), server.size) == 0) {
+        return socket;
+      }
+    }
+    return -1;
+  }
+
   // Passes what has arrived on `socket` to `session_`, which appends its answer to `output_`.
   Result<size_t> advance_session(const FileDescriptor& socket) {
     std::string input(kKiB, '\0');
@@ -111,14 +134,10 @@ TEST_F(FaultyPeer, ConnectionIsStalledOnlyWhileItsPacketsAreLost) {
   served_client.transport.close_stalled_connections(address_);
   EXPECT_EQ(exchange_frames(served_client), connection);
 
-  // The filter passes only segments with at most a TCP header, so the ClientHello is lost.
+  // The ClientHello is lost.
   peers_.clear();
   const FileDescriptor server = net::open_listening_socket(address_, 60s).value();
-  std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_LEN, 0),
-                                     BPF_JUMP(BPF_JMP | BPF_JGT, 60, 0, 1), BPF_STMT(BPF_RET, 0),
-                                     BPF_STMT(BPF_RET, UINT32_MAX)}};
-  const sock_fprog program{filter.size(), filter.data()};
-  ASSERT_EQ(::setsockopt(server.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  drop_incoming_data(server.get());
   RecordingPeer& client = add_client();
   client.transport.connect(address_, Channel::Data);
   run_until([&] { return client.transport.get_statistics().sent_bytes > 0; });
@@ -127,6 +146,22 @@ TEST_F(FaultyPeer, ConnectionIsStalledOnlyWhileItsPacketsAreLost) {
     return !client.disconnects.empty();
   });
   EXPECT_THAT(wait_for_disconnect(client).message, HasSubstr("unreachable"));
+}
+
+TEST_F(FaultyPeer, StalledReverseConnectionIsClosed) {
+  const Address client_address = "client:7000";
+  RecordingPeer& server = add_server();
+  exchange_frames(add_client());
+  server.transport.set_reverse_connection(client_address, server.last_connection);
+
+  drop_incoming_data(find_client_socket());
+  server.transport.send(server.last_connection, make_request(2, kKiB));
+  run_until([&] {
+    server.transport.close_stalled_connections(client_address);
+    return !server.disconnects.empty();
+  });
+  EXPECT_THAT(wait_for_disconnect(server).message, HasSubstr("unreachable"));
+  EXPECT_EQ(server.transport.find_reverse_connection(client_address), std::nullopt);
 }
 
 TEST_F(FaultyPeer, UnauthenticatedConnectionsEvictEachOther) {
