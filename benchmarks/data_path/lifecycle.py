@@ -12,8 +12,8 @@ from benchmarks.data_path.measurement import (
 )
 from benchmarks.data_path.rebuild import add_rebuild_arguments, kill_node, measure_rebuilds
 from benchmarks.data_path.systems import Reckon, repeat_in_background
-from benchmarks.scale.usage import read_process_field
 from harness.local_cluster import LocalCluster
+from harness.processes import read_process_field
 
 OVERWRITE_WORKLOAD = str(Path(__file__).with_name("overwrite.toml"))
 MIXED_WORKLOAD = str(Path(__file__).with_name("mixed.toml"))

@@ -8,6 +8,7 @@ from pathlib import Path
 from statistics import mean
 
 from harness.cluster import Daemon
+from harness.processes import read_process_field
 from .large_cluster import LargeCluster
 from .options import Report
 
@@ -28,10 +29,6 @@ def count_disk_writes(path: Path) -> int:
     device = path.stat().st_dev
     statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     return int(statistics.read_text().split()[4]) if statistics.exists() else 0
-
-
-def read_process_field(pid: int, file_name: str, field: str) -> int:
-    return int(Path(f"/proc/{pid}/{file_name}").read_text().split(f"\n{field}:")[1].split()[0])
 
 
 def measure_footprint(cluster: LargeCluster, daemons: list[Daemon]) -> Report:

@@ -4,6 +4,10 @@
 
 #include "cli/command_groups.h"
 
+// jemalloc reads this variable. Without a background thread, it releases freed pages only during
+// further allocations, so an idle daemon would keep them (journal/process-footprint.md).
+const char* malloc_conf = "background_thread:true,max_background_threads:1";
+
 namespace reckon {
 namespace {
 

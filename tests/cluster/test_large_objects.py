@@ -1,11 +1,11 @@
 """Streamed puts and gets are atomic under faults, use little memory and leave no chunks behind."""
 
 import os
-import re
 import subprocess
-from pathlib import Path
 
-from harness.processes import RECKON, TIMEOUT_S, ExitCode, start_process, wait_until
+from harness.processes import (
+    RECKON, TIMEOUT_S, ExitCode, is_sanitized, read_memory_bytes, start_process, wait_until,
+)
 
 MIB = 1 << 20
 KEY = "film"
@@ -18,15 +18,6 @@ def start_stream(cluster, subcommand):
     ))
 
 
-def read_peak_memory_bytes(pid):
-    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
-
-
-def is_sanitized(pid):
-    """A sanitizer reserves terabytes of address space, and delays the reuse of freed memory."""
-    return int(Path(f"/proc/{pid}/statm").read_text().split()[0]) > 1 << 28
-
-
 def test_put_and_get_survive_the_loss_of_every_original_member(cluster):
     content = os.urandom(150 * MIB + 1)
     members = cluster.locate_replicas(KEY)
@@ -35,7 +26,7 @@ def test_put_and_get_survive_the_loss_of_every_original_member(cluster):
         put.stdin.write(content[index * 50 * MIB:(index + 1) * 50 * MIB])
         cluster.start_daemons(members[index - 1:index])
         cluster.kill_daemons([member])
-    assert is_sanitized(put.pid) or read_peak_memory_bytes(put.pid) < 128 * MIB
+    assert is_sanitized(put.pid) or read_memory_bytes(put.pid, "VmHWM") < 128 * MIB
     cluster.run_cli("stat", f"default/{KEY}", expected_exit_code=ExitCode.NOT_FOUND)
     errors = put.communicate(content[-1:], TIMEOUT_S)[1]
     assert put.returncode == 0, errors

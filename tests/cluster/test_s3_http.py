@@ -1,16 +1,14 @@
 """Invalid input, limits and process behavior of the S3 gateway."""
 
-import re
 import socket
 from base64 import b64encode
 from contextlib import suppress
 from hashlib import md5, sha256
 from http.client import HTTPResponse
-from pathlib import Path
 from select import select
 
 from harness.gateway import Gateway, get_error_code
-from harness.processes import TIMEOUT_S, wait_until
+from harness.processes import TIMEOUT_S, read_memory_bytes, wait_until
 
 MIB = 1 << 20
 TARGET = "/default/object"
@@ -133,8 +131,7 @@ def test_large_objects_are_streamed(gateway, s3):
     for piece in s3.get_object(Bucket="default", Key="object")["Body"].iter_chunks(MIB):
         digest.update(piece)
     assert response.headers["ETag"] == f'"{digest.hexdigest()}"'
-    status = Path(f"/proc/{gateway.process.pid}/status").read_text()
-    assert int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * 1024 < piece_count * MIB / 2
+    assert read_memory_bytes(gateway.process.pid, "VmHWM") < piece_count * MIB / 2
 
 
 def test_pipelined_uploads_survive_the_exit_of_the_client(cluster, gateway, s3):

@@ -45,6 +45,19 @@ def start_process(*arguments: object, **popen_options: Any) -> Iterator[subproce
             process.kill()
 
 
+def read_process_field(pid: int, file_name: str, field: str) -> int:
+    return int(Path(f"/proc/{pid}/{file_name}").read_text().split(f"\n{field}:")[1].split()[0])
+
+
+def read_memory_bytes(pid: int, field: str) -> int:
+    return 1024 * read_process_field(pid, "status", field)
+
+
+def is_sanitized(pid: int) -> bool:
+    """A sanitizer reserves terabytes of address space, and delays the reuse of freed memory."""
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[0]) > 1 << 28
+
+
 def wait_until(get_value: Callable[[], Any], description: str) -> Any:
     """Returns the first true result of `get_value`."""
     deadline = time.monotonic() + TIMEOUT_S
