@@ -27,6 +27,7 @@ falsified records are rejected.
 | Separate machines, 7f3e2dc | The same, repeated by a fourth model | 134,907 | 0 |
 | Separate machines, fdc489a | The same, repeated by a fifth model | 106,199 | Failed: 1 report, inferred to be false |
 | Separate machines, cb61cde | The same, a paused monitor majority and short partitions, by a sixth model | 200,933 | 0 |
+| Separate machines, 87ad13a | The seven steps in two histories, with no writes during step 6's recovery, by a seventh model | 235,977 | 0 |
 
 The run at 2a83a38 took eight minutes on six 2-core servers in three racks (12 nodes, 5 monitors, 256 pgs),
 with 18 clients and two gateways on a seventh machine. Checkpoints, scrubs and purges ran far more
@@ -108,6 +109,14 @@ In 6.5 s of the monitors' pause, after the leases had expired and before the par
 5,090 calls. None timed out or was unavailable, and their epoch stayed at 35. The added faults caused
 about 192,000 confirmation rounds, 8,300 queries from followers to primaries, 63 read-throughs and 23
 closures of stalled connections. The run had no corrupt object and no full disk.
+
+The run at 87ad13a followed the change that enables jemalloc's background thread, with the same layout.
+In step 6, an error in the seventh model's restart script left five servers down for 5 minutes. The load
+ended meanwhile, so only the read-back ran during that recovery, which took 9 s. Step 7 ran under a second
+load of 50 s, after which the keys of both histories, 10,356 in all, were read back from the other four
+servers. 27,802 puts and 5,087 deletes were acknowledged, and 98 writes had an unknown outcome. The
+longest call took 5.0 s. The logs have one hash for each of 47 epochs. The same model read the test
+edits from bfe026a to 87ad13a: they share utility functions, add two tests and change no limit.
 
 ## Findings
 
@@ -228,6 +237,9 @@ version 1; formats.md now says that the rule applies between releases.
 | A pg whose members all keep running serves without a monitor majority; a follower without a lease confirms through its primary | guarantees.md, architecture.md | Histories at cb61cde |
 | Peering waits at most 100 ms for seals that it does not need | architecture.md | Sixth model, by reading only |
 | A change to an encoded struct gets a new format version | formats.md | Sixth model, by reading; not kept for two wire messages |
+| A token covers one prefix, has at most its key's rights, expires, and is revoked with its key | s3.md | Seventh model: 133 requests to two local gateways, with 10 revocations |
+| A put that is concurrent with DeleteBucket is never lost | s3.md | Seventh model: 12 puts whose bodies ended after the deletion were readable, and the bucket reappeared; in 89 other races exactly one request succeeded |
+| `node.handover_timeout` defaults to 6 s, and to at least 1 s more than `node.max_idle_peering_delay` | configuration.md | Seventh model: with the monitors paused, nodes exited 6.0, 6.0 and 9.1 s after SIGTERM for delays of 0, 5 and 8 s |
 
 Not checked here, so these rest on their authors' tests: P6, P7, the SLO and all other speed and memory
 figures, a 5 GiB transfer, a file system filled by another program, packages, metrics and alerts,
@@ -235,5 +247,7 @@ figures, a 5 GiB transfer, a file system filled by another program, packages, me
 The third model only read the code and tests for these: nodes marked down before their leases expire,
 which needs 8 failures at once; admin changes and purge floors across a cold start; restored log
 batches; the limit of 32 ranges; the space bound under load; and feature levels.
-Also not checked here: the default of `node.handover_timeout`, the scope and revocation of S3 tokens,
-a put that is concurrent with DeleteBucket, and a rolling upgrade between different builds.
+Also not checked here: a rolling upgrade between different builds; `monitor replace` and `monitor lost`;
+rotation of daemon keys; refusal of a second process or of another node's directory; the expiry of idle
+uploads; and the gateway's presigned URLs, anonymous access, rejection of wrong checksums, HTTPS and
+shutdown on SIGTERM.
