@@ -13,12 +13,12 @@ def test_idle_node_releases_freed_memory(start_cluster):
     if is_sanitized(pids[0]):
         pytest.skip("a sanitizer replaces the allocator")
 
-    def read_max_resident_bytes():
-        return max(read_memory_bytes(pid, "VmRSS") for pid in pids)
+    def read_max_bytes(field):
+        return max(read_memory_bytes(pid, field) for pid in pids)
 
-    limit_bytes = read_max_resident_bytes() + 16 * MIB
-    # The reply buffers of this load take over 50 MiB on each node.
+    limit_bytes = read_max_bytes("VmRSS") + 16 * MIB
     cluster.run_cli("bench", "--workload=get", "--size=1MiB", "--objects=64", "--duration=1s",
                     "--connection-pools=32", "--concurrency=256", "--timeout=60s")
-    wait_until(lambda: read_max_resident_bytes() < limit_bytes,
+    assert read_max_bytes("VmHWM") > limit_bytes
+    wait_until(lambda: read_max_bytes("VmRSS") < limit_bytes,
                f"every node's resident size to fall below {limit_bytes} bytes")
