@@ -164,6 +164,10 @@ for `put`, against 15,200 and 15,400.
 The first 8 s of `video` are slower at the same core speed, while the generator's threads are saturated.
 That part is not explained.
 
+Six runs at 87ad13a, with no steal and no change to the overload logic, all met the goal over the minute.
+Goodput was 48,200, 50,400 and 72,500 ops/s for `video`, against peaks of 38,800, 42,300 and 64,900, and
+13,600, 14,600 and 17,000 for `put`, against 11,900, 16,700 and 14,000. Their worst seconds had 64 to 83%.
+
 ## What remains
 
 - **Single seconds fall below 80%**, although almost no request is repeated. The nodes' core stays

@@ -144,6 +144,23 @@ Three alternating runs of `flap pause --independent --duration 110` at cb61cde d
 The cost is that a rack that has stopped flapping stays down for up to a minute, during which its older
 objects have one copy fewer that is up.
 
+## A contended host
+
+These 30 s runs at cb61cde had damping on. The three that missed the SLO met it at 87ad13a, over 60 s with
+1 to 14% steal, and only the allocator's configuration differs between those commits.
+
+| Nodes | Fault | Read p99, ms | Write p99, ms | Longest write, ms | Steal |
+|---|---|---|---|---|---|
+| 600 | link, independent | 9 | 248 | 1,118 | 11% |
+| 1,000 | link, together | 22 | 137 | 506 | 16% |
+| 600 | pause, independent | 12 | 311 | 999 | 21% |
+| 600 | kill, independent | 28 | **2,048** | 5,842 | 30% |
+| 1,000 | kill, together | 42 | **2,228** | 3,675 | 32% |
+| 1,000 | pause, together | 32 | **573** | 2,014 | 33% |
+
+Shortly before cb61cde, two 20 s runs that killed a whole rack among 1,000 nodes also missed it, with 20
+to 22% steal.
+
 ## Earlier results
 
 At 9ee72d9 and shortly before, 26 of 32 flap runs met the SLO. Killing a whole rack among 1,000 nodes
