@@ -161,6 +161,19 @@ These 30 s runs at cb61cde had damping on. The three that missed the SLO met it 
 Shortly before cb61cde, two 20 s runs that killed a whole rack among 1,000 nodes also missed it, with 20
 to 22% steal.
 
+Two of six 10-minute runs at 87ad13a missed it, both with 600 nodes and damping off. Neither was repeated.
+
+| Fault | Longest operation in each minute, s |
+|---|---|
+| link, independent | 1.2, 1.4, 3.5, 3.5, 1.4, 2.1, 9.4, 10.0, 1.5, 2.5 |
+| kill, together | 0.5, 0.5, 0.4, 0.5, 0.4, 0.5, 0.3, 0.5, 0.4, 10.0 |
+
+In 2 s samples around the minutes with stalls over 3 s, steal peaked at 25 to 31%, and disk writes fell
+from about 95 MiB/s to 43 to 65. That is a correlation, not a profile. Three of the six runs had their
+longest stall in the tenth minute, when `node.purge_interval` first elapses. But an 80 s run of the second
+flap with that interval at 60 s had no operation over 0.56 s. It had a fifth of the objects, so a cost that
+grows with the stores is not excluded. The next step is to record steal and fsync latency for each second.
+
 ## Earlier results
 
 At 9ee72d9 and shortly before, 26 of 32 flap runs met the SLO. Killing a whole rack among 1,000 nodes
