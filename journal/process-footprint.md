@@ -86,7 +86,7 @@ only during further allocations.
 | One background thread (chosen) | 11, 36 s | 20.2, 19.4 | 5.4, 4.5 |
 
 The two middle rows would add system calls and locks to the data path, and were not timed. The background
-thread gains more after a load: in 25 idle seconds, each of 6 nodes released 24 to 25 MiB with it and
+thread gains more after a load: in 25 idle seconds, 6 nodes released a mean of 24 to 25 MiB with it and
 nothing without it, in three runs each.
 
 Those three pairs had slower 4 KiB gets with the thread (422,000, 966,000 and 1,034,000 ops/s against

@@ -38,6 +38,9 @@ The first run of the last row had 11% CPU steal, and the others at most 3%. The 
 sequential round trip and a third call for each follower's round. The `read_leases=false` column above
 precedes this change.
 
+One further election run at that rate collapsed, with 9,022 errors. The host probably had about 40% steal
+at the time, but the cause was not confirmed.
+
 **Wrong guess:** that asking only the primary would do. That still opened one connection instead of two.
 
 A fourth variant ran once by accident, when the primary refused the reverse call. Clients then moved on
