@@ -7,9 +7,9 @@ function(reckon_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# Builds the current directory as library reckon_<name>. Further arguments are its dependencies.
+# Builds the current directory tree as library reckon_<name>. Further arguments are its dependencies.
 function(reckon_add_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_library(reckon_${name} STATIC ${sources})
   target_link_libraries(reckon_${name} PUBLIC ${ARGN})
 endfunction()

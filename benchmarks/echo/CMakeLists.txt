@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 add_executable(echo_benchmark echo_benchmark.cc)
-target_link_libraries(echo_benchmark PRIVATE reckon_config reckon_net reckon_protocol CLI11::CLI11)
+target_link_libraries(echo_benchmark PRIVATE reckon_config reckon_net reckon_rpc CLI11::CLI11)
 
 add_executable(tcp_limit tcp_limit.cc)
 target_link_libraries(tcp_limit PRIVATE reckon_net)

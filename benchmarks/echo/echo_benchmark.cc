@@ -11,7 +11,7 @@
 #include "common/assertion.h"
 #include "config/secret.h"
 #include "net/tls_transport.h"
-#include "protocol/messenger.h"
+#include "rpc/messenger.h"
 
 namespace reckon {
 namespace {

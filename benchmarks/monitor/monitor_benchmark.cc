@@ -8,13 +8,13 @@
 
 #include "common/assertion.h"
 #include "config/secret.h"
+#include "disk/posix_file_system.h"
 #include "map/placement.h"
 #include "monitor/monitor.h"
 #include "net/tls_transport.h"
 #include "protocol/admin_messages.h"
-#include "protocol/leader_connection.h"
 #include "protocol/pg_record_messages.h"
-#include "store/posix_file_system.h"
+#include "rpc/leader_connection.h"
 
 namespace reckon {
 namespace {

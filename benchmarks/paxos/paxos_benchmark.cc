@@ -5,9 +5,9 @@
 #include <list>
 
 #include "common/assertion.h"
+#include "disk/posix_file_system.h"
 #include "net/tls_transport.h"
 #include "paxos/replica.h"
-#include "store/posix_file_system.h"
 
 namespace reckon::paxos {
 namespace {

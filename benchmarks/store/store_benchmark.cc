@@ -10,10 +10,10 @@
 #include "common/assertion.h"
 #include "common/file_descriptor.h"
 #include "common/result.h"
+#include "disk/posix_file_system.h"
 #include "map/placement.h"
 #include "net/event_loop.h"
 #include "store/open_store.h"
-#include "store/posix_file_system.h"
 
 namespace reckon {
 namespace {

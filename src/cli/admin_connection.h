@@ -4,7 +4,7 @@
 #include "config/client_config.h"
 #include "net/tls_transport.h"
 #include "protocol/admin_messages.h"
-#include "protocol/leader_connection.h"
+#include "rpc/leader_connection.h"
 
 namespace reckon {
 

@@ -4,7 +4,7 @@
 #include "cli/object_argument.h"
 #include "config/client_config.h"
 #include "daemon/run_daemon.h"
-#include "gateway/scoped_token.h"
+#include "gateway/auth/scoped_token.h"
 #include "http/text_encoding.h"
 
 namespace reckon {

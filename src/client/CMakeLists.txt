@@ -1,1 +1,1 @@
-reckon_add_module(client reckon_protocol)
+reckon_add_module(client reckon_rpc)

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/messenger.h"
 #include "protocol/monitor_messages.h"
+#include "rpc/messenger.h"
 
 namespace reckon {
 

@@ -8,7 +8,7 @@
 #include "client/node_health.h"
 #include "client/poll_throttle.h"
 #include "client/routing_map.h"
-#include "protocol/messenger.h"
+#include "rpc/messenger.h"
 
 namespace reckon {
 

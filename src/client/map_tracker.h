@@ -2,8 +2,8 @@
 
 #include "client/retry_schedule.h"
 #include "protocol/client_messages.h"
-#include "protocol/key_denial_tracker.h"
 #include "protocol/monitor_messages.h"
+#include "rpc/key_denial_tracker.h"
 
 namespace reckon {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/send_window.h"
+#include "rpc/send_window.h"
 
 namespace reckon {
 

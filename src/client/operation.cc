@@ -218,7 +218,7 @@ void Operation::handle_timer() {
   if (fail_if_final(time)) return;
   failed_nodes_.clear();
   const ReplicaSet targets = get_current_targets();
-  if (const Send* send = find_useful_send(targets)) {
+  if (const Send* send = find_in_flight_send(targets)) {
     return handle_overdue_send(send->node, targets, time);
   }
   ensure_send(time);
@@ -263,7 +263,7 @@ ReplicaSet Operation::get_current_targets() const {
   return get_targets(*session_->map_tracker.get_routing_map());
 }
 
-const Operation::Send* Operation::find_useful_send(const ReplicaSet& targets) const {
+const Operation::Send* Operation::find_in_flight_send(const ReplicaSet& targets) const {
   const ClusterMap& map = *session_->map_tracker.get_routing_map()->get_map();
   const Send* latest_send = nullptr;
   for (const Send& send : sends_in_flight_) {
@@ -278,7 +278,7 @@ const Operation::Send* Operation::find_useful_send(const ReplicaSet& targets) co
 void Operation::ensure_send(MonotonicTime time) {
   if (time >= schedule_.get_deadline()) return start_timer(0s);
   const ReplicaSet targets = get_current_targets();
-  if (find_useful_send(targets) != nullptr) return;
+  if (find_in_flight_send(targets) != nullptr) return;
 
   ClientContext& context = session_->context;
   const bool was_shed = !failed_nodes_.empty() && last_error_->code == ErrorCode::Overloaded;
@@ -326,7 +326,8 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
   for (size_t index = 0; index < targets.size(); ++index) {
     // Successive sends start from successive targets, so that retries reach each of them.
     const NodeId node = targets[(send_count_ + index) % targets.size()];
-    if (absl::c_linear_search(failed_nodes_, node) || find_useful_send({node}) != nullptr) continue;
+    if (absl::c_linear_search(failed_nodes_, node) || find_in_flight_send({node}) != nullptr)
+      continue;
     if (get_send_windows(node).find_closed_window(kind_, time) != nullptr) continue;
     if (session_->context.node_health.try_select_node(node, time)) return node;
     if (!suspect_target) suspect_target = node;

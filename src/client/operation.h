@@ -107,7 +107,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
 
   ReplicaSet get_current_targets() const;
   // Returns the latest send in flight to the current process of one of `targets`, or null.
-  const Send* find_useful_send(const ReplicaSet& targets) const;
+  const Send* find_in_flight_send(const ReplicaSet& targets) const;
   void ensure_send(MonotonicTime time);
   void wait_for_send_window(NodeId node, MonotonicTime time);
   std::optional<NodeId> select_target(const ReplicaSet& targets, MonotonicTime time) const;

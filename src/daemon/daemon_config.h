@@ -5,10 +5,10 @@
 
 #include "config/client_config.h"
 #include "daemon/logging.h"
+#include "disk/posix_file_system.h"
 #include "gateway/gateway_options.h"
 #include "monitor/monitor_options.h"
 #include "node/node_options.h"
-#include "store/posix_file_system.h"
 #include "store/store_options.h"
 
 namespace reckon {

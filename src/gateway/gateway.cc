@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
-#include "gateway/worker.h"
+#include "gateway/server/worker.h"
 #include "net/listener.h"
 
 namespace reckon::gateway {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "client/client_core.h"
-#include "gateway/directory_cache.h"
+#include "gateway/auth/directory_cache.h"
 #include "gateway/gateway_options.h"
-#include "gateway/transfer_cache.h"
+#include "gateway/payload/transfer_cache.h"
 #include "net/event_loop.h"
 
 namespace reckon::gateway {

@@ -29,21 +29,21 @@ std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map) 
   std::vector<PgAssignment> changes;
   drop_deleted_pools(*map, changes);
 
-  // An ineligible node only leaves its pgs. The witnesses are checked when it returns.
+  // An ineligible node only leaves its pgs. The last members are checked when it returns.
   const bool is_eligible = find_eligible_node(*map, node_id_) != nullptr;
-  std::vector<NodeId> failed_witnesses;
+  std::vector<NodeId> failed_members;
   if (is_eligible) {
-    failed_witnesses = find_failed_witnesses(*map);
-    witness_map_ = map;
+    failed_members = find_failed_members(*map);
+    last_eligible_map_ = map;
   }
   is_eligible_ = is_eligible;
 
   for (const PoolInfo& pool : map->get_pools()) {
     PoolState& state = pools_.try_emplace(pool.id, pool).first->second;
-    std::vector<uint32_t> unwitnessed_pgs;
-    if (is_eligible) unwitnessed_pgs = state.witnesses.find_unwitnessed_pgs(failed_witnesses);
+    std::vector<uint32_t> affected_pgs;
+    if (is_eligible) affected_pgs = state.last_members.find_affected_pgs(failed_members);
     std::vector<uint32_t> pg_indexes;
-    std::ranges::set_union(unwitnessed_pgs, std::views::keys(state.memberships),
+    std::ranges::set_union(affected_pgs, std::views::keys(state.memberships),
                            std::back_inserter(pg_indexes));
     for (const uint32_t pg_index : pg_indexes) place_pg(*map, {pool.id, pg_index}, state, changes);
   }
@@ -51,20 +51,20 @@ std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map) 
   return changes;
 }
 
-std::vector<NodeId> AssignmentTracker::find_failed_witnesses(const ClusterMap& map) const {
-  if (!witness_map_) return {};
-  std::vector<NodeId> failed_witnesses;
-  // A node that returns is a witness of exactly the pgs that it had before.
-  if (!is_eligible_) failed_witnesses.push_back(node_id_);
-  const bool has_improved = !ranks_as_high(*find_eligible_node(*witness_map_, node_id_),
+std::vector<NodeId> AssignmentTracker::find_failed_members(const ClusterMap& map) const {
+  if (!last_eligible_map_) return {};
+  std::vector<NodeId> failed_members;
+  // A node that returns is a last member of exactly the pgs that it had before.
+  if (!is_eligible_) failed_members.push_back(node_id_);
+  const bool has_improved = !ranks_as_high(*find_eligible_node(*last_eligible_map_, node_id_),
                                            *find_eligible_node(map, node_id_));
-  for (const StrawNode& previous : witness_map_->get_straw_table().get_nodes()) {
+  for (const StrawNode& previous : last_eligible_map_->get_straw_table().get_nodes()) {
     const StrawNode* current = find_eligible_node(map, previous.id);
     if (has_improved || current == nullptr || !ranks_as_high(*current, previous)) {
-      failed_witnesses.push_back(previous.id);
+      failed_members.push_back(previous.id);
     }
   }
-  return failed_witnesses;
+  return failed_members;
 }
 
 void AssignmentTracker::drop_deleted_pools(const ClusterMap& map,
@@ -83,7 +83,7 @@ void AssignmentTracker::place_pg(const ClusterMap& map, PgId pg, PoolState& stat
                                  std::vector<PgAssignment>& changes) {
   ++placement_count_;
   const ReplicaSet replica_set = compute_replica_set(map, pg);
-  if (is_eligible_) state.witnesses.set_witnesses(pg.index, replica_set);
+  if (is_eligible_) state.last_members.set_members(pg.index, replica_set);
 
   if (!absl::c_linear_search(replica_set, node_id_)) {
     if (state.memberships.erase(pg.index) > 0) changes.push_back({pg, replica_set});

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "map/last_member_table.h"
 #include "map/placement.h"
-#include "map/witness_table.h"
 
 namespace reckon {
 
@@ -17,8 +17,8 @@ struct PgAssignment {
 //
 // A node outside a replica set can enter it only if one of its members becomes worse (it goes down
 // or out, loses weight, moves or is removed) or the node itself becomes better. The tracker
-// therefore remembers the members that each pg had when it was last placed, as witnesses, and
-// places a pg of other nodes again only when a witness fails (journal/assignment-tracking.md).
+// therefore remembers the members that each pg had when it was last placed, and
+// places a pg of other nodes again only when one of them fails (journal/assignment-tracking.md).
 class AssignmentTracker {
  public:
   explicit AssignmentTracker(NodeId node_id);
@@ -39,23 +39,23 @@ class AssignmentTracker {
   };
 
   struct PoolState {
-    explicit PoolState(const PoolInfo& pool) : witnesses(pool) {}
+    explicit PoolState(const PoolInfo& pool) : last_members(pool) {}
 
-    WitnessTable witnesses;
+    LastMemberTable last_members;
     // The pgs that contain the node, by index.
     std::map<uint32_t, Membership> memberships;
   };
 
   // Requires that the node is eligible in `map`.
-  std::vector<NodeId> find_failed_witnesses(const ClusterMap& map) const;
+  std::vector<NodeId> find_failed_members(const ClusterMap& map) const;
   void drop_deleted_pools(const ClusterMap& map, std::vector<PgAssignment>& changes);
   void place_pg(const ClusterMap& map, PgId pg, PoolState& state,
                 std::vector<PgAssignment>& changes);
 
   NodeId node_id_;
   bool is_eligible_ = false;
-  // The newest map in which the node was eligible. Every witness is valid in it.
-  MapPointer witness_map_;
+  // The newest map in which the node was eligible. Every last member is valid in it.
+  MapPointer last_eligible_map_;
   std::map<PoolId, PoolState> pools_;
   uint64_t placement_count_ = 0;
 };

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "monitor/cluster_admin_service.h"
-#include "monitor/gateway_service.h"
-#include "monitor/node_admin_service.h"
-#include "monitor/pg_record_service.h"
-#include "monitor/registration_service.h"
-#include "monitor/status_service.h"
+#include "monitor/admin/cluster_admin_service.h"
+#include "monitor/admin/gateway_service.h"
+#include "monitor/admin/node_admin_service.h"
+#include "monitor/admin/status_service.h"
+#include "monitor/liveness/registration_service.h"
+#include "monitor/pg_records/pg_record_service.h"
 
 namespace reckon {
 

@@ -1,9 +1,9 @@
 #include "monitor/monitor.h"
 
-#include "monitor/heartbeat_service.h"
 #include "monitor/leader_router.h"
-#include "monitor/map_publisher.h"
-#include "monitor/witness_set.h"
+#include "monitor/liveness/heartbeat_service.h"
+#include "monitor/state/map_publisher.h"
+#include "monitor/state/witness_set.h"
 
 namespace reckon {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "common/event_counter.h"
 #include "monitor/monitor_options.h"
-#include "monitor/replicated_state.h"
+#include "monitor/state/replicated_state.h"
 #include "paxos/replica.h"
 
 namespace reckon {

@@ -1,1 +1,1 @@
-reckon_add_module(node reckon_pg reckon_protocol)
+reckon_add_module(node reckon_pg reckon_rpc)

@@ -2,7 +2,7 @@
 
 #include "node/map_follower.h"
 #include "node/monitor_client.h"
-#include "protocol/key_denial_tracker.h"
+#include "rpc/key_denial_tracker.h"
 
 namespace reckon {
 

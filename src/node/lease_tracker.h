@@ -16,16 +16,16 @@ class LeaseTracker {
   void advance_epoch(Epoch epoch);
 
   // No lease is usable afterwards, whenever it is granted.
-  void surrender_leases() { has_surrendered_ = true; }
+  void release_leases() { has_released_ = true; }
 
-  bool has_lease(MonotonicTime now) const { return now < expiry_time_ && !has_surrendered_; }
+  bool has_lease(MonotonicTime now) const { return now < expiry_time_ && !has_released_; }
 
  private:
   Epoch applied_epoch_;
   MonotonicTime expiry_time_ = MonotonicTime::min();
   // The expiry times of the leases that name an epoch after `applied_epoch_`.
   std::map<Epoch, MonotonicTime> pending_leases_;
-  bool has_surrendered_ = false;
+  bool has_released_ = false;
 };
 
 }  // namespace reckon

@@ -2,8 +2,8 @@
 
 #include "node/node_options.h"
 #include "node/witness_file.h"
-#include "protocol/leader_connection.h"
 #include "protocol/pg_record.h"
+#include "rpc/leader_connection.h"
 
 namespace reckon {
 

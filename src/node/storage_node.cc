@@ -179,7 +179,7 @@ Member StorageNode::get_member() const {
 void StorageNode::hand_over(Callback<> on_done) { tasks_.spawn(run_handover(std::move(on_done))); }
 
 Task<void> StorageNode::run_handover(Callback<> on_done) {
-  lease_.surrender_leases();
+  lease_.release_leases();
   const Future<bool> has_moved;
   Timer timer(scheduler_);
   timer.start(options_.handover_timeout, std::bind_front(has_moved.get_callback(), false));

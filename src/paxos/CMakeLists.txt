@@ -1,1 +1,1 @@
-reckon_add_module(paxos reckon_protocol absl::function_ref)
+reckon_add_module(paxos reckon_rpc absl::function_ref)

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "paxos/applier.h"
-#include "protocol/messenger.h"
+#include "rpc/messenger.h"
 
 namespace reckon::paxos {
 

@@ -6,7 +6,7 @@
 #include "paxos/options.h"
 #include "paxos/state_machine.h"
 #include "paxos/status.h"
-#include "protocol/messenger.h"
+#include "rpc/messenger.h"
 #include "runtime/file_system.h"
 
 namespace reckon::paxos {

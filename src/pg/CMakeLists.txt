@@ -1,1 +1,1 @@
-reckon_add_module(pg reckon_protocol)
+reckon_add_module(pg reckon_rpc)

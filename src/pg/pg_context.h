@@ -6,8 +6,8 @@
 #include "pg/node_services.h"
 #include "pg/peering_pacer.h"
 #include "pg/recovery_throttle.h"
-#include "protocol/messenger.h"
 #include "protocol/peer_messages.h"
+#include "rpc/messenger.h"
 #include "store/store.h"
 
 namespace reckon {

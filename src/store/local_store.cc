@@ -1,7 +1,7 @@
 #include "store/local_store.h"
 
 #include "common/assertion.h"
-#include "store/compactor.h"
+#include "store/maintenance/compactor.h"
 
 namespace reckon {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/segment_log.h"
+#include "store/log/segment_log.h"
 #include "store/store_state.h"
 
 namespace reckon {

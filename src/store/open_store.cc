@@ -1,10 +1,10 @@
 #include "store/open_store.h"
 
 #include "common/result.h"
+#include "store/index/memory_index.h"
+#include "store/index/rocksdb_index.h"
 #include "store/local_store.h"
-#include "store/memory_index.h"
-#include "store/recovery.h"
-#include "store/rocksdb_index.h"
+#include "store/log_replay.h"
 
 namespace reckon {
 namespace {
@@ -19,7 +19,7 @@ Result<std::unique_ptr<Store>> load_store(Scheduler& scheduler, FileSystem& file
   RECKON_RETURN_IF_ERROR(index);
   auto state =
       std::make_unique<StoreState>(scheduler, file_system, options, *identity, std::move(*index));
-  const auto log_end = recover_state(*state);
+  const auto log_end = replay_log(*state);
   RECKON_RETURN_IF_ERROR(log_end);
   return create_local_store(scheduler, std::move(state), *log_end);
 }

@@ -1,6 +1,6 @@
 #include "store/store_identity.h"
 
-#include "store/segment_table.h"
+#include "store/log/segment_table.h"
 #include "store/store_files.h"
 
 namespace reckon {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/page_cache_budget.h"
-#include "store/replica_table.h"
+#include "store/log/page_cache_budget.h"
+#include "store/replica/replica_table.h"
 #include "store/store_identity.h"
 
 namespace reckon {

@@ -1,7 +1,7 @@
 // Reading a monitor's directory fails, or gives a log that contains its commit index.
 
 #include "fuzz/fuzz_target.h"
-#include "monitor/replicated_state.h"
+#include "monitor/state/replicated_state.h"
 #include "paxos/disk_format.h"
 #include "simulation/runtime/simulation.h"
 

@@ -2,10 +2,10 @@
 // is a valid sample with some parts replaced, so that most get past the first check.
 
 #include "fuzz/fuzz_target.h"
-#include "gateway/aws_chunked_decoder.h"
-#include "gateway/preconditions.h"
-#include "gateway/scoped_token.h"
-#include "gateway/xml_requests.h"
+#include "gateway/auth/scoped_token.h"
+#include "gateway/operations/preconditions.h"
+#include "gateway/payload/aws_chunked_decoder.h"
+#include "gateway/s3/xml_requests.h"
 
 namespace reckon {
 namespace gateway {

@@ -1,7 +1,7 @@
 // The store's record decoder is safe on any bytes, and accepts a record only if it is unchanged.
 
 #include "fuzz/fuzz_target.h"
-#include "store/log_record.h"
+#include "store/log/log_record.h"
 
 namespace reckon {
 namespace {

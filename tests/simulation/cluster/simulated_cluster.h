@@ -5,7 +5,7 @@
 #include "client/client_core.h"
 #include "map/placement.h"
 #include "protocol/admin_messages.h"
-#include "protocol/leader_connection.h"
+#include "rpc/leader_connection.h"
 #include "simulation/cluster/simulated_server.h"
 
 namespace reckon::simulation {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/messenger.h"
+#include "rpc/messenger.h"
 #include "simulation/runtime/simulated_file_system.h"
 #include "simulation/runtime/simulated_transport.h"
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "gateway/object_headers.h"
-#include "gateway/preconditions.h"
-#include "gateway/xml_requests.h"
-#include "gateway/xml_writer.h"
+#include "gateway/operations/object_headers.h"
+#include "gateway/operations/preconditions.h"
+#include "gateway/s3/xml_requests.h"
+#include "gateway/s3/xml_writer.h"
 #include "http/text_encoding.h"
 #include "unit/gateway/test_requests.h"
 

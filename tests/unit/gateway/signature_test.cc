@@ -3,7 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
-#include "gateway/payload_reader.h"
+#include "gateway/payload/payload_reader.h"
 #include "net/event_loop.h"
 #include "unit/gateway/test_requests.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/s3_error.h"
+#include "gateway/s3/s3_error.h"
 #include "http/http_message.h"
 
 namespace reckon::gateway {

@@ -1,4 +1,4 @@
-#include "gateway/transfer_cache.h"
+#include "gateway/payload/transfer_cache.h"
 
 #include <gmock/gmock.h>
 

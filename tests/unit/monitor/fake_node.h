@@ -1,7 +1,7 @@
 #pragma once
 
 #include "map/map_history.h"
-#include "protocol/leader_connection.h"
+#include "rpc/leader_connection.h"
 #include "simulation/runtime/simulation.h"
 
 namespace reckon {

@@ -1,11 +1,11 @@
-#include "monitor/replicated_state.h"
+#include "monitor/state/replicated_state.h"
 
 #include <gmock/gmock.h>
 
 #include "map/placement.h"
 #include "map/synthetic_map.h"
-#include "monitor/pg_health.h"
-#include "monitor/state_draft.h"
+#include "monitor/pg_records/pg_health.h"
+#include "monitor/state/state_draft.h"
 
 namespace reckon {
 namespace {

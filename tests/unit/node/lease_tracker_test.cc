@@ -43,7 +43,7 @@ TEST(LeaseTracker, IgnoresLeasesAfterSurrender) {
   LeaseTracker tracker;
   tracker.advance_epoch(Epoch{5});
   tracker.add_lease({Epoch{5}, 400ms}, kStart);
-  tracker.surrender_leases();
+  tracker.release_leases();
   tracker.add_lease({Epoch{5}, 400ms}, kStart + 100ms);
   EXPECT_FALSE(tracker.has_lease(kStart + 150ms));
 }

@@ -1,1 +1,1 @@
-reckon_add_unit_test(protocol reckon_protocol reckon_simulation_runtime)
+reckon_add_unit_test(protocol reckon_rpc reckon_simulation_runtime)

@@ -1,4 +1,4 @@
-#include "protocol/frame_builder.h"
+#include "rpc/frame_builder.h"
 
 #include <gtest/gtest.h>
 

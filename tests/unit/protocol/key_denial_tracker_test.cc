@@ -1,4 +1,4 @@
-#include "protocol/key_denial_tracker.h"
+#include "rpc/key_denial_tracker.h"
 
 #include <gtest/gtest.h>
 

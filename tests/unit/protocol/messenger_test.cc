@@ -1,4 +1,4 @@
-#include "protocol/messenger.h"
+#include "rpc/messenger.h"
 
 #include <gmock/gmock.h>
 

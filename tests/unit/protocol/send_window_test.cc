@@ -1,4 +1,4 @@
-#include "protocol/send_window.h"
+#include "rpc/send_window.h"
 
 #include <gmock/gmock.h>
 

@@ -1,1 +1,1 @@
-reckon_add_unit_test(store reckon_net reckon_simulation_runtime reckon_store)
+reckon_add_unit_test(store reckon_disk reckon_net reckon_simulation_runtime reckon_store)

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "disk/posix_file_system.h"
 #include "net/event_loop.h"
-#include "store/posix_file_system.h"
 #include "unit/store/store_harness.h"
 #include "unit/temporary_directory.h"
 

@@ -2,9 +2,9 @@
 
 #include "protocol/key_range.h"
 #include "simulation/runtime/simulation.h"
-#include "store/memory_index.h"
-#include "store/rocksdb_index.h"
-#include "store/row_cache.h"
+#include "store/index/memory_index.h"
+#include "store/index/rocksdb_index.h"
+#include "store/index/row_cache.h"
 #include "store/store_options.h"
 #include "unit/temporary_directory.h"
 

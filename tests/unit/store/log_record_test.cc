@@ -1,4 +1,4 @@
-#include "store/log_record.h"
+#include "store/log/log_record.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "store/page_cache_budget.h"
+#include "store/log/page_cache_budget.h"
 
 #include <gtest/gtest.h>
 

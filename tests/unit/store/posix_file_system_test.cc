@@ -1,4 +1,4 @@
-#include "store/posix_file_system.h"
+#include "disk/posix_file_system.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,67 @@
+#include "disk/disk_descriptor.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <system_error>
+
+namespace reckon {
+
+tl::unexpected<Error> make_file_error(int error_number, std::string_view operation,
+                                      std::string_view path) {
+  ErrorCode code = ErrorCode::IoError;
+  if (error_number == ENOENT) code = ErrorCode::NotFound;
+  if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::NoSpace;
+  return make_error(code, "{} failed on {}: {}", operation, path,
+                    std::generic_category().message(error_number));
+}
+
+Result<std::shared_ptr<DiskDescriptor>> DiskDescriptor::open_path(std::string path, int flags) {
+  const int number = ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (number < 0) return make_file_error(errno, "open", path);
+  return std::make_shared<DiskDescriptor>(number, std::move(path));
+}
+
+Result<void> DiskDescriptor::check_status(int64_t status, std::string_view operation) const {
+  if (status < 0) return make_file_error(errno, operation, path_);
+  return {};
+}
+
+Result<Bytes> DiskDescriptor::read_range(uint64_t offset, size_t size) const {
+  size_t read_size = 0;
+  ssize_t status = 0;
+  const Bytes buffer = Bytes::create(size, [&](char* data) {
+    while (read_size < size) {
+      status = ::pread(get_number(), data + read_size, size - read_size, offset + read_size);
+      if (status <= 0) return;
+      read_size += status;
+    }
+  });
+  RECKON_RETURN_IF_ERROR(check_status(status, "read"));
+  return buffer.slice(0, read_size);
+}
+
+std::optional<Bytes> DiskDescriptor::read_cached_range(uint64_t offset, size_t size) const {
+  ssize_t read_size = 0;
+  Bytes buffer = Bytes::create(size, [&](char* data) {
+    const iovec vector{data, size};
+    read_size = ::preadv2(get_number(), &vector, 1, offset, RWF_NOWAIT);
+  });
+  if (std::cmp_not_equal(read_size, size)) return std::nullopt;
+  return buffer;
+}
+
+Result<void> DiskDescriptor::write_range(uint64_t offset, std::string_view data, int flags) const {
+  while (!data.empty()) {
+    const iovec vector{const_cast<char*>(data.data()), data.size()};
+    const ssize_t status = ::pwritev2(get_number(), &vector, 1, offset, flags);
+    RECKON_RETURN_IF_ERROR(check_status(status, "write"));
+    offset += status;
+    data.remove_prefix(status);
+  }
+  return {};
+}
+
+}  // namespace reckon

@@ -1,0 +1,165 @@
+#include "disk/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include "disk/disk_descriptor.h"
+#include "disk/disk_queue.h"
+
+namespace reckon {
+namespace {
+
+class PosixFile final : public File {
+ public:
+  PosixFile(DiskQueue& queue, std::shared_ptr<DiskDescriptor> descriptor)
+      : queue_(queue), descriptor_(std::move(descriptor)) {}
+
+  Result<uint64_t> get_size() override {
+    struct stat attributes{};
+    RECKON_RETURN_IF_ERROR(
+        descriptor_->check_status(::fstat(descriptor_->get_number(), &attributes), "fstat"));
+    return attributes.st_size;
+  }
+
+  Result<Bytes> read(uint64_t offset, size_t size) override {
+    return descriptor_->read_range(offset, size);
+  }
+
+  Result<void> write(uint64_t offset, std::string_view data) override {
+    return descriptor_->write_range(offset, data, 0);
+  }
+
+  Result<void> resize(uint64_t size) override {
+    const auto old_size = get_size();
+    RECKON_RETURN_IF_ERROR(old_size);
+    const int number = descriptor_->get_number();
+    if (size <= *old_size) return descriptor_->check_status(::ftruncate(number, size), "ftruncate");
+    const int error_number = ::posix_fallocate(number, *old_size, size - *old_size);
+    if (error_number == 0) return {};
+    return make_file_error(error_number, "fallocate", descriptor_->get_path());
+  }
+
+  Result<void> sync() override {
+    return descriptor_->check_status(::fdatasync(descriptor_->get_number()), "fdatasync");
+  }
+
+  void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
+    queue_.start_read(descriptor_, offset, size, std::move(on_done));
+  }
+
+  void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
+    queue_.start_durable_write(descriptor_, offset, std::move(data), std::move(on_done));
+  }
+
+  void write_uncached_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
+    auto descriptor = descriptor_;
+    if ((offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % kPageSize == 0) {
+      descriptor = DiskDescriptor::open_path(descriptor_->get_path(), O_WRONLY | O_DIRECT)
+                       .value_or(descriptor_);
+    }
+    queue_.start_durable_write(std::move(descriptor), offset, std::move(data), std::move(on_done));
+  }
+
+ private:
+  DiskQueue& queue_;
+  std::shared_ptr<DiskDescriptor> descriptor_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  PosixFileSystem(std::shared_ptr<DiskDescriptor> directory, std::unique_ptr<DiskQueue> queue)
+      : directory_(std::move(directory)), queue_(std::move(queue)) {}
+
+  Result<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
+    const int flags = O_RDWR | (mode == OpenMode::CreateIfAbsent ? O_CREAT : 0);
+    auto descriptor = DiskDescriptor::open_path(get_path(name), flags);
+    RECKON_RETURN_IF_ERROR(descriptor);
+    // Callers read exactly what they need, so readahead would waste disk bandwidth.
+    ::posix_fadvise((*descriptor)->get_number(), 0, 0, POSIX_FADV_RANDOM);
+    return std::make_shared<PosixFile>(*queue_, std::move(*descriptor));
+  }
+
+  Result<std::vector<std::string>> list_files() override {
+    std::vector<std::string> names;
+    try {
+      for (const auto& entry : std::filesystem::directory_iterator(directory_->get_path())) {
+        if (entry.is_regular_file()) names.push_back(entry.path().filename());
+      }
+    } catch (const std::filesystem::filesystem_error& error) {
+      return make_file_error(error.code().value(), "readdir", directory_->get_path());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
+    const std::string old_path = get_path(old_name);
+    const std::string new_path = get_path(new_name);
+    if (::rename(old_path.c_str(), new_path.c_str()) == 0) return {};
+    return make_file_error(errno, "rename", old_path);
+  }
+
+  Result<void> remove_file(const std::string& name) override {
+    const std::string path = get_path(name);
+    if (::unlink(path.c_str()) == 0) return {};
+    return make_file_error(errno, "unlink", path);
+  }
+
+  Result<void> sync_directory() override {
+    return directory_->check_status(::fsync(directory_->get_number()), "fsync");
+  }
+
+  Result<DiskSpace> get_space() override {
+    struct statvfs volume{};
+    RECKON_RETURN_IF_ERROR(
+        directory_->check_status(::fstatvfs(directory_->get_number(), &volume), "fstatvfs"));
+    return DiskSpace{volume.f_blocks * volume.f_frsize, volume.f_bavail * volume.f_frsize};
+  }
+
+ private:
+  std::string get_path(const std::string& name) const {
+    return directory_->get_path() + "/" + name;
+  }
+
+  std::shared_ptr<DiskDescriptor> directory_;
+  // Destroyed first, so that no write is in flight when the lock is released.
+  std::unique_ptr<DiskQueue> queue_;
+};
+
+// Creates the absolute path `directory` and its missing ancestors, durably.
+Result<void> create_directory_durably(const std::filesystem::path& directory) {
+  if (::access(directory.c_str(), F_OK) == 0) return {};
+  RECKON_RETURN_IF_ERROR(create_directory_durably(directory.parent_path()));
+  if (::mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return make_file_error(errno, "mkdir", directory.native());
+  }
+  const auto parent = DiskDescriptor::open_path(directory.parent_path(), O_DIRECTORY);
+  RECKON_RETURN_IF_ERROR(parent);
+  return (*parent)->check_status(::fsync((*parent)->get_number()), "fsync");
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(PollingScheduler& scheduler,
+                                                           const std::filesystem::path& directory,
+                                                           const PosixFileSystemOptions& options) {
+  RECKON_RETURN_IF_ERROR(create_directory_durably(std::filesystem::current_path() / directory));
+  auto descriptor = DiskDescriptor::open_path(directory, O_DIRECTORY);
+  RECKON_RETURN_IF_ERROR(descriptor);
+  const int status = ::flock((*descriptor)->get_number(), LOCK_EX | LOCK_NB);
+  if (status != 0 && errno == EWOULDBLOCK) {
+    return make_error(ErrorCode::AlreadyExists,
+                      "data directory {} is locked by another process; stop that process first",
+                      directory.native());
+  }
+  RECKON_RETURN_IF_ERROR((*descriptor)->check_status(status, "flock"));
+  auto queue = options.backend == DiskBackend::IoUring ? create_uring_queue(scheduler)
+                                                       : create_thread_queue(scheduler);
+  RECKON_RETURN_IF_ERROR(queue);
+  return std::make_unique<PosixFileSystem>(std::move(*descriptor), std::move(*queue));
+}
+
+}  // namespace reckon

@@ -1,0 +1,75 @@
+#include "gateway/auth/bucket_access.h"
+
+#include "client/key_lister.h"
+#include "common/event_counter.h"
+
+namespace reckon::gateway {
+namespace {
+
+std::optional<BucketInfo> find_cached_bucket(const Services& services, const std::string& name) {
+  const DirectoryPointer directory = services.shared.directory.get_directory();
+  const auto entry = directory->buckets.find(name);
+  return entry == directory->buckets.end() ? std::nullopt : std::optional(entry->second);
+}
+
+}  // namespace
+
+S3Result<void> check_permission(const S3Request& request, Permission permission,
+                                const ObjectPath& path) {
+  const Identity& identity = request.identity;
+  if (identity.has_permission(permission, path.pool, path.key)) return {};
+  if (permission == Permission::Read || permission == Permission::Inspect) {
+    const std::optional<BucketInfo> bucket = find_cached_bucket(request.services, path.pool);
+    if (bucket && bucket->settings.is_public) return {};
+  }
+  if (!identity.access_key) return make_http_error(kAccessDenied, "the request has no credentials");
+  return make_http_error(kAccessDenied, "{}key {:?} does not permit this operation on {:?}",
+                         identity.token ? "the token of " : "", identity.access_key->name,
+                         path.pool + "/" + path.key);
+}
+
+Task<S3Result<BucketInfo>> find_bucket(Services& services, const std::string& name) {
+  std::optional<BucketInfo> bucket = find_cached_bucket(services, name);
+  if (!bucket) {
+    // `reckon pool create` may have returned since the last poll.
+    co_await sleep_for(services.loop, 2 * kDirectoryPollInterval);
+    bucket = find_cached_bucket(services, name);
+  }
+  if (bucket && bucket->settings.is_deleted) {
+    const Result<bool> is_in_use = co_await has_objects(services, name);
+    RECKON_CO_RETURN_IF_ERROR(is_in_use);
+    if (*is_in_use) {
+      RECKON_COUNT_EVENT("gateway_bucket_restored");
+      RECKON_CO_RETURN_IF_ERROR(
+          co_await update_bucket(services, {.pool = bucket->pool, .is_deleted = false}));
+      bucket->settings.is_deleted = false;
+    }
+  }
+  if (bucket && !bucket->settings.is_deleted) co_return *bucket;
+  co_return make_http_error(kNoSuchBucket, "bucket {:?} does not exist", name);
+}
+
+Task<Result<bool>> has_objects(Services& services, const std::string& pool) {
+  const Result<ListPage> page = co_await list_objects(
+      services.client.get_router(), pool, {.limit = 1, .timeout = services.get_timeout()});
+  RECKON_CO_RETURN_IF_ERROR(page);
+  co_return !page->objects.empty();
+}
+
+Task<Result<void>> update_bucket(Services& services, UpdateBucketRequest request) {
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await services.leader.call_leader(request, {services.get_timeout()}));
+  co_return co_await services.shared.directory.refresh_directory(services.leader,
+                                                                 services.get_timeout());
+}
+
+S3Result<std::optional<bool>> parse_public_access(const S3Request& request) {
+  const std::string_view acl = request.get_header("x-amz-acl");
+  // Objects have no owner apart from their bucket.
+  if (acl.empty() || acl == "bucket-owner-full-control") return std::nullopt;
+  if (acl == "private" || acl == "public-read") return acl == "public-read";
+  return make_http_error(kNotImplemented,
+                         "x-amz-acl {:?} is not supported; use private or public-read", acl);
+}
+
+}  // namespace reckon::gateway

@@ -1,0 +1,80 @@
+#include "gateway/auth/identity.h"
+
+namespace reckon::gateway {
+namespace {
+
+S3Result<std::shared_ptr<const AccessKey>> find_key(const DirectoryPointer& directory,
+                                                    std::string_view name) {
+  const auto entry = directory->keys.find(std::string(name));
+  if (entry == directory->keys.end()) {
+    return make_http_error(kInvalidAccessKeyId, "there is no client or admin key {:?}", name);
+  }
+  return std::shared_ptr<const AccessKey>(directory, &entry->second);
+}
+
+S3Result<Identity> authenticate_token(std::string_view text, const DirectoryPointer& directory,
+                                      WallTime current_time) {
+  S3Result<ScopedToken> token = parse_token(text);
+  RECKON_RETURN_IF_ERROR(token);
+  auto key = find_key(directory, token->key_name);
+  RECKON_RETURN_IF_ERROR(key);
+  RECKON_RETURN_IF_ERROR(verify_token(*token, text, (*key)->secret, current_time));
+  return Identity{.access_key = std::move(*key), .token = std::move(*token)};
+}
+
+S3Result<Identity> authenticate_signature(const HttpRequest& request,
+                                          const DirectoryPointer& directory,
+                                          WallTime current_time) {
+  const S3Result<SignatureClaim> claim = parse_signature(request, to_http_time(current_time));
+  RECKON_RETURN_IF_ERROR(claim);
+  auto key = find_key(directory, claim->access_key_id);
+  RECKON_RETURN_IF_ERROR(key);
+  auto verifier = SignatureVerifier::verify_request(request, *claim, (*key)->secret);
+  RECKON_RETURN_IF_ERROR(verifier);
+  return Identity{.access_key = std::move(*key), .verifier = std::move(*verifier)};
+}
+
+}  // namespace
+
+bool Identity::has_permission(Permission permission, std::string_view bucket,
+                              std::string_view key_prefix) const {
+  if (!access_key || (token && token->rights.pool_name != bucket)) return false;
+  const bool can_read =
+      access_key->has_pool_access(bucket, PoolAccess::Read) && (!token || token->rights.can_read);
+  const bool can_write =
+      access_key->has_pool_access(bucket, PoolAccess::Write) && (!token || token->rights.can_write);
+  const bool is_in_scope = !token || key_prefix.starts_with(token->key_prefix);
+  switch (permission) {
+    case Permission::Read:
+      return can_read && is_in_scope;
+    case Permission::Write:
+      return can_write && is_in_scope;
+    case Permission::Inspect:
+      return can_read || can_write;
+    case Permission::Manage:
+      return can_read && can_write && !token;
+  }
+}
+
+S3Result<Identity> authenticate_request(const HttpRequest& request,
+                                        const DirectoryPointer& directory, WallTime current_time) {
+  const FieldList& query = request.target.query;
+  if (query.contains("AWSAccessKeyId")) {
+    return make_http_error(kInvalidRequest,
+                           "Signature Version 2 is not supported; use AWS4-HMAC-SHA256 (in boto3, "
+                           "signature_version=\"s3v4\")");
+  }
+  const bool has_header = request.headers.contains("authorization");
+  const bool is_presigned = query.contains("X-Amz-Credential") || query.contains("X-Amz-Signature");
+  if (!has_header && !is_presigned) return Identity();
+  if (has_header && is_presigned) {
+    return make_http_error(kInvalidArgument,
+                           "a presigned request cannot have an Authorization header");
+  }
+  std::string_view credentials = request.headers.get_value("authorization");
+  return to_lower_case(take_field(credentials, ' ')) == "bearer"
+             ? authenticate_token(trim_whitespace(credentials), directory, current_time)
+             : authenticate_signature(request, directory, current_time);
+}
+
+}  // namespace reckon::gateway

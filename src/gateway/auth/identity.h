@@ -1,0 +1,35 @@
+#pragma once
+
+#include "gateway/auth/directory_cache.h"
+#include "gateway/auth/scoped_token.h"
+#include "gateway/auth/signature_v4.h"
+
+namespace reckon::gateway {
+
+// What an operation requires on its bucket.
+enum class Permission : uint8_t {
+  Read,
+  Write,
+  // Either right, on any key: for learning that the bucket exists.
+  Inspect,
+  // Both rights, without a token: for creating, deleting and publishing the bucket.
+  Manage,
+};
+
+// The authenticated sender of a request.
+struct Identity {
+  // Ignores whether the bucket is public. `key_prefix` is an object's key or a listing's prefix.
+  bool has_permission(Permission permission, std::string_view bucket,
+                      std::string_view key_prefix) const;
+
+  // Null for an anonymous request.
+  std::shared_ptr<const AccessKey> access_key;
+  std::optional<ScopedToken> token;
+  std::optional<SignatureVerifier> verifier;
+};
+
+// A request with invalid credentials fails; it is never treated as anonymous.
+S3Result<Identity> authenticate_request(const HttpRequest& request,
+                                        const DirectoryPointer& directory, WallTime current_time);
+
+}  // namespace reckon::gateway

@@ -1,0 +1,63 @@
+#include "gateway/operations/operations.h"
+#include "gateway/payload/object_writing.h"
+#include "gateway/s3/xml_requests.h"
+#include "gateway/s3/xml_writer.h"
+
+namespace reckon::gateway {
+namespace {
+
+constexpr size_t kMaxConcurrentDeleteCount = 128;
+
+// Without `etags`, deleting an absent key succeeds.
+Task<S3Result<void>> delete_object(Services& services, ObjectPath path,
+                                   std::optional<std::string_view> etags) {
+  RemoveOptions options{.timeout = services.get_timeout()};
+  if (etags) {
+    const S3Result<Version> version = co_await find_matching_version(services, path, *etags);
+    RECKON_CO_RETURN_IF_ERROR(version);
+    options.if_version = *version;
+  }
+  const Future<Result<Version>> removal;
+  services.client.remove(path.pool, path.key, options, removal.get_callback());
+  Result<Version> result = co_await removal;
+  if (!etags && has_error_code(result, ErrorCode::NotFound)) co_return {};
+  co_return co_await check_mutation(services, path, etags, std::move(result));
+}
+
+}  // namespace
+
+ResponseTask handle_delete_object(const S3Request& request) {
+  RECKON_CO_RETURN_IF_ERROR(co_await delete_object(request.services, request.path,
+                                                   request.http.headers.find_value("if-match")));
+  co_return HttpResponse{.status = 204};
+}
+
+ResponseTask handle_delete_objects(const S3Request& request) {
+  const S3Result<DeleteDocument> document =
+      (co_await request.read_document()).and_then(parse_delete_document);
+  RECKON_CO_RETURN_IF_ERROR(document);
+  const std::vector<DeleteDocument::Entry>& entries = document->entries;
+
+  XmlWriter xml("DeleteResult");
+  TaskScope tasks;
+  std::vector<Future<S3Result<void>>> deletions;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    while (deletions.size() < std::min(entries.size(), index + kMaxConcurrentDeleteCount)) {
+      const auto& [key, etag] = entries[deletions.size()];
+      deletions.push_back(
+          start_task(tasks, delete_object(request.services, {request.path.pool, key}, etag)));
+    }
+    const S3Result<void> result = co_await deletions[index];
+    if (result && document->is_quiet) continue;
+    xml.open_element(result ? "Deleted" : "Error");
+    xml.add_text("Key", entries[index].key);
+    if (!result) {
+      xml.add_text("Code", result.error().code.name);
+      xml.add_text("Message", result.error().message);
+    }
+    xml.close_element();
+  }
+  co_return xml.finish_response();
+}
+
+}  // namespace reckon::gateway

@@ -1,0 +1,201 @@
+#include "client/key_lister.h"
+#include "client/multipart.h"
+#include "gateway/operations/object_headers.h"
+#include "gateway/operations/operations.h"
+#include "gateway/s3/xml_writer.h"
+
+namespace reckon::gateway {
+namespace {
+
+// The parameters and elements that the three listings have in common.
+class Listing : public XmlWriter {
+ public:
+  struct Names {
+    const char* root_element;
+    const char* limit_parameter;
+    const char* limit_element;
+  };
+
+  static S3Result<Listing> open(const S3Request& request, const Names& names) {
+    const std::string encoding = request.get_parameter("encoding-type");
+    if (!encoding.empty() && encoding != "url") {
+      return make_http_error(kInvalidArgument, "encoding-type must be \"url\", not {:?}", encoding);
+    }
+    const S3Result<uint64_t> limit =
+        request.parse_integer_parameter(names.limit_parameter, kMaxPageSize);
+    RECKON_RETURN_IF_ERROR(limit);
+    return Listing(request, names, std::min(*limit, kMaxPageSize));
+  }
+
+  const ListOptions& get_options() const { return options_; }
+
+  void add_key(std::string_view name, std::string_view key) {
+    if (!uses_url_encoding_ && !is_xml_text(key)) {
+      status_ = make_http_error(
+          kInvalidArgument, "XML cannot represent the key {:?}; list with encoding-type=url", key);
+    }
+    add_text(name, uses_url_encoding_ ? encode_percent(key, "/") : key);
+  }
+
+  void add_common_prefixes(const std::vector<std::string>& prefixes) {
+    for (const std::string& prefix : prefixes) {
+      open_element("CommonPrefixes");
+      add_key("Prefix", prefix);
+      close_element();
+    }
+  }
+
+  S3Result<HttpResponse> finish_listing(bool is_truncated) {
+    RECKON_RETURN_IF_ERROR(status_);
+    add_value("IsTruncated", is_truncated);
+    return finish_response();
+  }
+
+ private:
+  Listing(const S3Request& request, const Names& names, size_t limit)
+      : XmlWriter(names.root_element),
+        options_{.prefix = request.get_parameter("prefix"),
+                 .delimiter = request.get_parameter("delimiter"),
+                 .limit = limit,
+                 .timeout = request.services.get_timeout()},
+        uses_url_encoding_(request.get_parameter("encoding-type") == "url") {
+    add_key("Prefix", options_.prefix);
+    if (!options_.delimiter.empty()) add_key("Delimiter", options_.delimiter);
+    if (uses_url_encoding_) add_text("EncodingType", "url");
+    add_value(names.limit_element, limit);
+  }
+
+  ListOptions options_;
+  bool uses_url_encoding_;
+  HttpResult<void> status_;
+};
+
+constexpr Listing::Names kObjectListNames{"ListBucketResult", "max-keys", "MaxKeys"};
+constexpr Listing::Names kUploadListNames{"ListMultipartUploadsResult", "max-uploads",
+                                          "MaxUploads"};
+
+Task<Result<ListPage>> add_object_page(const S3Request& request, Listing& listing,
+                                       std::string start_after) {
+  listing.add_text("Name", request.path.pool);
+  ListOptions options = listing.get_options();
+  if (options.limit == 0) co_return ListPage();
+  options.start_after = std::move(start_after);
+  Result<ListPage> page =
+      co_await list_objects(request.services.client.get_router(), request.path.pool, options);
+  RECKON_CO_RETURN_IF_ERROR(page);
+  for (const auto& [key, stat] : page->objects) {
+    listing.open_element("Contents");
+    listing.add_key("Key", key);
+    listing.add_text("LastModified", format_iso_date(stat.modified_time));
+    listing.add_text("ETag", format_etag(stat));
+    listing.add_value("Size", stat.size_bytes);
+    listing.add_text("StorageClass", "STANDARD");
+    listing.close_element();
+  }
+  listing.add_common_prefixes(page->common_prefixes);
+  co_return page;
+}
+
+struct UploadPage {
+  std::vector<ListedUpload> uploads;
+  std::vector<std::string> common_prefixes;
+  bool is_truncated = false;
+  // The last entry. A common prefix has no upload id.
+  MultipartUpload marker;
+};
+
+UploadPage select_upload_page(std::vector<ListedUpload> uploads, const ListOptions& options,
+                              MultipartUpload marker) {
+  // Sorting by id, not by time, keeps the marker meaningful after its upload is aborted.
+  std::ranges::sort(uploads, {}, [](const ListedUpload& listed) {
+    return std::tie(listed.upload.key, listed.upload.upload_id);
+  });
+  UploadPage page{.marker = std::move(marker)};
+  for (const ListedUpload& listed : uploads) {
+    MultipartUpload entry = listed.upload;
+    const size_t delimiter_index = entry.key.find(options.delimiter, options.prefix.size());
+    const bool is_prefix = !options.delimiter.empty() && delimiter_index != std::string::npos;
+    if (is_prefix) entry = {.key = entry.key.substr(0, delimiter_index + options.delimiter.size())};
+
+    const bool is_after_marker = entry.key > page.marker.key ||
+                                 (entry.key == page.marker.key && !page.marker.upload_id.empty() &&
+                                  entry.upload_id > page.marker.upload_id);
+    if (!is_after_marker) continue;
+    page.is_truncated = page.uploads.size() + page.common_prefixes.size() == options.limit;
+    if (page.is_truncated) break;
+    if (is_prefix) {
+      page.common_prefixes.push_back(entry.key);
+    } else {
+      page.uploads.push_back(listed);
+    }
+    page.marker = entry;
+  }
+  return page;
+}
+
+}  // namespace
+
+ResponseTask handle_list_objects(const S3Request& request) {
+  S3Result<Listing> listing = Listing::open(request, kObjectListNames);
+  RECKON_CO_RETURN_IF_ERROR(listing);
+  const std::string marker = request.get_parameter("marker");
+  listing->add_key("Marker", marker);
+  const Result<ListPage> page = co_await add_object_page(request, *listing, marker);
+  RECKON_CO_RETURN_IF_ERROR(page);
+  if (page->next_start_after) listing->add_key("NextMarker", *page->next_start_after);
+  co_return listing->finish_listing(page->next_start_after.has_value());
+}
+
+ResponseTask handle_list_objects_v2(const S3Request& request) {
+  if (request.get_parameter("list-type") != "2") {
+    co_return make_http_error(kInvalidArgument, "list-type must be 2");
+  }
+  S3Result<Listing> listing = Listing::open(request, kObjectListNames);
+  RECKON_CO_RETURN_IF_ERROR(listing);
+  std::optional<std::string> start_after = request.get_parameter("start-after");
+  if (!start_after->empty()) listing->add_key("StartAfter", *start_after);
+  if (const std::string token = request.get_parameter("continuation-token"); !token.empty()) {
+    start_after = decode_hex(token);
+    if (!start_after) {
+      co_return make_http_error(kInvalidArgument, "invalid continuation-token {:?}", token);
+    }
+    listing->add_text("ContinuationToken", token);
+  }
+  const Result<ListPage> page = co_await add_object_page(request, *listing, *start_after);
+  RECKON_CO_RETURN_IF_ERROR(page);
+  listing->add_value("KeyCount", page->objects.size() + page->common_prefixes.size());
+  if (page->next_start_after) {
+    listing->add_text("NextContinuationToken", encode_hex(*page->next_start_after));
+  }
+  co_return listing->finish_listing(page->next_start_after.has_value());
+}
+
+ResponseTask handle_list_uploads(const S3Request& request) {
+  S3Result<Listing> listing = Listing::open(request, kUploadListNames);
+  RECKON_CO_RETURN_IF_ERROR(listing);
+  const ListOptions& options = listing->get_options();
+  auto uploads = co_await list_uploads(request.services.client.get_router(), request.path.pool,
+                                       options.prefix, options.timeout);
+  RECKON_CO_RETURN_IF_ERROR(uploads);
+  const MultipartUpload marker{.key = request.get_parameter("key-marker"),
+                               .upload_id = request.get_parameter("upload-id-marker")};
+  const UploadPage page = select_upload_page(std::move(*uploads), options, marker);
+
+  listing->add_text("Bucket", request.path.pool);
+  listing->add_key("KeyMarker", marker.key);
+  listing->add_text("UploadIdMarker", marker.upload_id);
+  listing->add_key("NextKeyMarker", page.marker.key);
+  listing->add_text("NextUploadIdMarker", page.marker.upload_id);
+  for (const auto& [upload, creation_time] : page.uploads) {
+    listing->open_element("Upload");
+    listing->add_key("Key", upload.key);
+    listing->add_text("UploadId", upload.upload_id);
+    listing->add_text("Initiated", format_iso_date(creation_time));
+    listing->add_text("StorageClass", "STANDARD");
+    listing->close_element();
+  }
+  listing->add_common_prefixes(page.common_prefixes);
+  co_return listing->finish_listing(page.is_truncated);
+}
+
+}  // namespace reckon::gateway

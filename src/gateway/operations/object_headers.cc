@@ -1,0 +1,126 @@
+#include "gateway/operations/object_headers.h"
+
+#include <absl/strings/ascii.h>
+
+#include "gateway/payload/payload_checksums.h"
+#include "http/text_encoding.h"
+
+namespace reckon::gateway {
+namespace {
+
+constexpr std::string_view kUserPrefix = "x-amz-meta-";
+constexpr std::string_view kStandardHeaders[] = {"cache-control",    "content-disposition",
+                                                 "content-encoding", "content-language",
+                                                 "content-type",     "expires"};
+// Leaves room for a checksum within the cluster's limit of 8 KiB.
+constexpr size_t kMaxMetadataSize = 8 * kKiB - 128;
+
+bool is_standard_header(std::string_view name) {
+  return std::ranges::count(kStandardHeaders, name) > 0;
+}
+
+bool is_md5_tag(std::string_view tag) {
+  const bool has_part_count = tag.find('-') != std::string_view::npos;
+  const std::string_view digest = take_field(tag, '-');
+  return digest.size() == 2 * kMd5Size && std::ranges::all_of(digest, absl::ascii_isxdigit) &&
+         (!has_part_count || parse_integer(tag));
+}
+
+bool is_header_name(std::string_view name) {
+  return !name.empty() && encode_percent(name, "!#$%&'*+^`|") == name;
+}
+
+// Uses an RFC 2047 encoded word, as S3 does, for a value that a header cannot carry.
+std::string encode_header_value(std::string_view value, bool allows_non_ascii) {
+  const bool is_plain = std::ranges::all_of(value, [&](char byte) {
+    return absl::ascii_isprint(byte) || byte == '\t' ||
+           (allows_non_ascii && !absl::ascii_isascii(byte));
+  });
+  return is_plain ? std::string(value) : fmt::format("=?UTF-8?B?{}?=", encode_base64(value));
+}
+
+// aws-chunked describes the request, not the object.
+std::string remove_aws_chunked(std::string_view encodings) {
+  std::string remaining;
+  while (!encodings.empty()) {
+    const std::string_view encoding = trim_whitespace(take_field(encodings, ','));
+    if (encoding != "aws-chunked") remaining.append(remaining.empty() ? "" : ", ").append(encoding);
+  }
+  return remaining;
+}
+
+void add_user_headers(FieldList& headers, const Metadata& metadata) {
+  size_t omitted_count = 0;
+  for (const auto& [name, value] : metadata) {
+    if (is_standard_header(to_lower_case(name)) || is_checksum_header(name)) continue;
+    if (!is_header_name(name)) {
+      ++omitted_count;
+      continue;
+    }
+    headers.add_field(fmt::format("{}{}", name.starts_with(kUserPrefix) ? "" : kUserPrefix, name),
+                      encode_header_value(value, false));
+  }
+  if (omitted_count > 0) headers.add_field("x-amz-missing-meta", std::to_string(omitted_count));
+}
+
+}  // namespace
+
+std::string format_etag(const ObjectStat& stat) {
+  if (is_md5_tag(stat.tag)) return quote_etag(stat.tag);
+  return fmt::format("\"{:016x}{:016x}-1\"", stat.version,
+                     stat.modified_time.time_since_epoch().count());
+}
+
+std::string quote_etag(std::string_view tag) { return fmt::format("\"{}\"", tag); }
+
+std::string_view unquote_etag(std::string_view etag) {
+  etag = trim_whitespace(etag);
+  const bool is_quoted = etag.size() >= 2 && etag.starts_with('"') && etag.ends_with('"');
+  return is_quoted ? etag.substr(1, etag.size() - 2) : etag;
+}
+
+S3Result<Metadata> parse_metadata(const FieldList& headers) {
+  Metadata metadata;
+  for (const auto& [name, value] : headers) {
+    if (name.starts_with(kUserPrefix)) {
+      const std::string short_name = name.substr(kUserPrefix.size());
+      const bool is_ambiguous =
+          short_name.empty() || is_standard_header(short_name) || short_name.starts_with("x-amz-");
+      metadata[is_ambiguous ? name : short_name] = value;
+    } else if (is_standard_header(name)) {
+      std::string stored_value = name == "content-encoding" ? remove_aws_chunked(value) : value;
+      if (!stored_value.empty()) metadata[name] = std::move(stored_value);
+    }
+  }
+  size_t size_bytes = 0;
+  for (const auto& [name, value] : metadata) size_bytes += name.size() + value.size();
+  if (size_bytes <= kMaxMetadataSize) return metadata;
+  return make_http_error(kMetadataTooLarge, "the metadata has {} bytes; the limit is {}",
+                         size_bytes, kMaxMetadataSize);
+}
+
+void add_metadata_headers(FieldList& headers, const Metadata& metadata,
+                          const FieldList& overrides) {
+  const auto add_standard_header = [&](std::string name, std::string_view value) {
+    if (is_standard_header(name) && !headers.contains(name)) {
+      headers.add_field(std::move(name), encode_header_value(value, true));
+    }
+  };
+  constexpr std::string_view kOverridePrefix = "response-";
+  for (const auto& [name, value] : overrides) {
+    if (name.starts_with(kOverridePrefix)) {
+      add_standard_header(name.substr(kOverridePrefix.size()), value);
+    }
+  }
+  for (const auto& [name, value] : metadata) add_standard_header(to_lower_case(name), value);
+  add_standard_header("content-type", "binary/octet-stream");
+  add_user_headers(headers, metadata);
+}
+
+void add_checksum_headers(FieldList& headers, const Metadata& metadata) {
+  for (const auto& [name, value] : metadata) {
+    if (is_checksum_header(name)) headers.add_field(name, encode_header_value(value, false));
+  }
+}
+
+}  // namespace reckon::gateway

@@ -1,0 +1,23 @@
+#pragma once
+
+// The mapping between HTTP headers and an object's tag and metadata; see docs/s3.md.
+
+#include "gateway/s3/s3_error.h"
+#include "http/http_message.h"
+#include "reckon/types.h"
+
+namespace reckon::gateway {
+
+// Returns the quoted ETag. That is the tag if it has the form "MD5" or "MD5-PARTS". Otherwise it
+// is derived from the version, in the second form, which clients do not compare with the content.
+std::string format_etag(const ObjectStat& stat);
+std::string quote_etag(std::string_view tag);
+std::string_view unquote_etag(std::string_view etag);
+
+S3Result<Metadata> parse_metadata(const FieldList& headers);
+
+// Parameters such as response-content-type in `overrides` replace the stored values.
+void add_metadata_headers(FieldList& headers, const Metadata& metadata, const FieldList& overrides);
+void add_checksum_headers(FieldList& headers, const Metadata& metadata);
+
+}  // namespace reckon::gateway

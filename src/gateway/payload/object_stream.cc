@@ -1,0 +1,160 @@
+#include "gateway/payload/object_stream.h"
+
+#include "client/stream_reader.h"
+#include "common/event_counter.h"
+
+namespace reckon::gateway {
+namespace {
+
+// The first attempt may find an old version, and the second then joins the transfer of the new one.
+constexpr int kMaxJoinCount = 2;
+
+class SharedSource final : public ByteSource {
+ public:
+  explicit SharedSource(SharedObjectPointer object) : object_(std::move(object)) {}
+
+  Task<HttpResult<Bytes>> read_piece() override {
+    co_return piece_index_ < object_->pieces.size() ? object_->pieces[piece_index_++] : Bytes();
+  }
+
+ private:
+  SharedObjectPointer object_;
+  size_t piece_index_ = 0;
+};
+
+class ClusterSource final : public ByteSource {
+ public:
+  ClusterSource(StreamReader reader, uint64_t skipped_size, MemoryReservation reservation)
+      : reader_(std::move(reader)),
+        skipped_size_(skipped_size),
+        reservation_(std::move(reservation)) {}
+
+  Task<HttpResult<Bytes>> read_piece() override {
+    while (true) {
+      const Result<Bytes> piece = co_await reader_.read();
+      if (!piece) co_return tl::unexpected(S3Error(piece.error()));
+      if (piece->empty() || piece->size() > skipped_size_) {
+        co_return piece->slice(std::exchange(skipped_size_, 0));
+      }
+      skipped_size_ -= piece->size();
+    }
+  }
+
+ private:
+  StreamReader reader_;
+  uint64_t skipped_size_;
+  MemoryReservation reservation_;
+};
+
+ObjectStream make_shared_stream(const SharedObjectPointer& object) {
+  return {object->stat, std::make_unique<SharedSource>(object)};
+}
+
+S3Result<ObjectStream> make_cluster_stream(Services& services, StreamReader reader,
+                                           uint64_t skipped_size) {
+  MemoryReservation reservation(services.shared.memory);
+  RECKON_RETURN_IF_ERROR(reservation.grow_to(std::min(reader.get_range_size(), kStreamMemorySize)));
+  ObjectStream stream{.stat = reader.get_stat()};
+  stream.content =
+      std::make_unique<ClusterSource>(std::move(reader), skipped_size, std::move(reservation));
+  return stream;
+}
+
+// The offset of a suffix depends on the size, which may change between the stat and the read.
+Task<S3Result<ObjectStream>> open_suffix(Services& services, const ObjectPath& path,
+                                         RequestedRange range) {
+  const Result<ObjectStat> stat = co_await stat_object(services, path);
+  RECKON_CO_RETURN_IF_ERROR(stat);
+  uint64_t offset = range.resolve(stat->size_bytes).offset;
+  while (true) {
+    Result<StreamReader> reader = co_await StreamReader::open(
+        services.client.get_router(), path, {.offset = offset, .timeout = services.get_timeout()});
+    RECKON_CO_RETURN_IF_ERROR(reader);
+    const uint64_t suffix_offset = range.resolve(reader->get_stat().size_bytes).offset;
+    if (suffix_offset >= offset) {
+      co_return make_cluster_stream(services, std::move(*reader), suffix_offset - offset);
+    }
+    offset = suffix_offset;
+  }
+}
+
+Task<S3Result<ObjectStream>> open_range(Services& services, const ObjectPath& path,
+                                        RequestedRange range) {
+  const auto [offset, length] = range.resolve(std::numeric_limits<uint64_t>::max());
+  Result<StreamReader> reader = co_await StreamReader::open(
+      services.client.get_router(), path, {offset, length, services.get_timeout()});
+  RECKON_CO_RETURN_IF_ERROR(reader);
+  co_return make_cluster_stream(services, std::move(*reader), 0);
+}
+
+// Returns null, without reading, if the object is too large to hold in memory.
+Task<Result<SharedObjectPointer>> load_object(Services& services, Result<StreamReader>& reader) {
+  RECKON_CO_RETURN_IF_ERROR(reader);
+  const uint64_t size_bytes = reader->get_range_size();
+  MemoryReservation reservation(services.shared.memory);
+  if (size_bytes > services.shared.options.max_shared_size_bytes ||
+      !reservation.grow_to(size_bytes)) {
+    co_return nullptr;
+  }
+  auto object = std::make_shared<SharedObject>(reader->get_stat(), std::move(reservation));
+  for (uint64_t offset = 0; offset < size_bytes; offset += object->pieces.back().size()) {
+    Result<Bytes> piece = co_await reader->read();
+    RECKON_CO_RETURN_IF_ERROR(piece);
+    object->pieces.push_back(std::move(*piece));
+  }
+  co_return object;
+}
+
+Task<S3Result<ObjectStream>> run_transfer(Services& services, const ObjectPath& path,
+                                          const std::string& name) {
+  Result<StreamReader> reader = co_await StreamReader::open(services.client.get_router(), path,
+                                                            {.timeout = services.get_timeout()});
+  const Result<SharedObjectPointer> object = co_await load_object(services, reader);
+  services.shared.transfers.finish_transfer(name, object.value_or(nullptr));
+  RECKON_CO_RETURN_IF_ERROR(object);
+  if (*object) co_return make_shared_stream(*object);
+  co_return make_cluster_stream(services, std::move(*reader), 0);
+}
+
+Task<S3Result<ObjectStream>> open_whole_object(Services& services, const ObjectPath& path) {
+  const std::string name = path.pool + "/" + path.key;
+  SharedObjectPointer object;
+  for (int join_count = 0; join_count < kMaxJoinCount; ++join_count) {
+    const Future<SharedObjectPointer> transfer;
+    const auto on_done = [&loop = services.loop,
+                          set_result = transfer.get_callback()](SharedObjectPointer result) {
+      loop.post(std::bind_front(set_result, std::move(result)));
+    };
+    if (!services.shared.transfers.join_transfer(name, object, on_done)) {
+      co_return co_await run_transfer(services, path, name);
+    }
+    // The transfer began before this request, so it may have missed an acknowledged write.
+    const Result<ObjectStat> stat = co_await stat_object(services, path);
+    RECKON_CO_RETURN_IF_ERROR(stat);
+    object = co_await transfer;
+    if (!object) break;
+    // The time distinguishes the versions of two successive pools with one name.
+    if (object->stat.version == stat->version &&
+        object->stat.modified_time == stat->modified_time) {
+      RECKON_COUNT_EVENT("gateway_transfer_shared");
+      co_return make_shared_stream(object);
+    }
+  }
+  co_return co_await open_range(services, path, {});
+}
+
+}  // namespace
+
+Future<Result<ObjectStat>> stat_object(Services& services, const ObjectPath& path) {
+  Future<Result<ObjectStat>> stat;
+  services.client.stat(path.pool, path.key, {services.get_timeout()}, stat.get_callback());
+  return stat;
+}
+
+Task<S3Result<ObjectStream>> open_object(Services& services, const ObjectPath& path,
+                                         RequestedRange range) {
+  if (!range.last && range.first.value_or(0) == 0) return open_whole_object(services, path);
+  return range.first ? open_range(services, path, range) : open_suffix(services, path, range);
+}
+
+}  // namespace reckon::gateway

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "client/upload.h"
+#include "gateway/operations/preconditions.h"
+#include "gateway/services.h"
+
+namespace reckon::gateway {
+
+// A range of one version of an object.
+struct ObjectStream {
+  ObjectStat stat;
+  std::unique_ptr<ByteSource> content;
+};
+
+Future<Result<ObjectStat>> stat_object(Services& services, const ObjectPath& path);
+
+// Linearizable. Readers of a whole object share one transfer (journal/s3-shared-transfers.md).
+Task<S3Result<ObjectStream>> open_object(Services& services, const ObjectPath& path,
+                                         RequestedRange range);
+
+}  // namespace reckon::gateway

@@ -1,0 +1,153 @@
+#include "gateway/payload/object_writing.h"
+
+#include "gateway/auth/bucket_access.h"
+#include "gateway/operations/object_headers.h"
+#include "gateway/s3/xml_writer.h"
+
+namespace reckon::gateway {
+namespace {
+
+constexpr PayloadLimit kObjectLimit{kMaxPutSize, kEntityTooLarge};
+
+S3Result<ObjectPath> parse_copy_path(std::string_view header) {
+  const S3Result<RequestTarget> target = parse_request_target(header);
+  RECKON_RETURN_IF_ERROR(target);
+  if (target->query.size() > 0) {
+    return make_http_error(kNotImplemented, "x-amz-copy-source cannot name a version");
+  }
+  std::string_view key = target->path;
+  if (key.starts_with('/')) key.remove_prefix(1);
+  const std::string_view bucket = take_field(key, '/');
+  if (!bucket.empty() && !key.empty()) return ObjectPath{std::string(bucket), std::string(key)};
+  return make_http_error(kInvalidArgument, "x-amz-copy-source is {:?}; expected BUCKET/KEY",
+                         header);
+}
+
+S3Result<RequestedRange> parse_copy_range(std::string_view header) {
+  const S3Result<RequestedRange> range = parse_range(header);
+  if (header.empty() || (range && range->first && range->last)) return *range;
+  return make_http_error(kInvalidArgument,
+                         "x-amz-copy-source-range is {:?}; expected bytes=FIRST-LAST", header);
+}
+
+}  // namespace
+
+S3Result<Metadata> parse_object_settings(const S3Request& request) {
+  const auto is_public = parse_public_access(request);
+  RECKON_RETURN_IF_ERROR(is_public);
+  const bool is_bucket_public = request.bucket.settings.is_public;
+  if (is_public->value_or(is_bucket_public) != is_bucket_public) {
+    return make_http_error(kNotImplemented, "an object's x-amz-acl must be that of its bucket, {}",
+                           is_bucket_public ? "public-read" : "private");
+  }
+  const std::string_view storage_class = request.get_header("x-amz-storage-class");
+  if (!storage_class.empty() && storage_class != "STANDARD") {
+    return make_http_error(kNotImplemented, "the storage class {:?} is not supported",
+                           storage_class);
+  }
+  return parse_metadata(request.http.headers);
+}
+
+Task<S3Result<Version>> find_matching_version(Services& services, const ObjectPath& path,
+                                              std::string_view etags) {
+  const Result<ObjectStat> stat = co_await stat_object(services, path);
+  RECKON_CO_RETURN_IF_ERROR(stat);
+  if (matches_etag(etags, *stat)) co_return stat->version;
+  co_return make_http_error(kPreconditionFailed, "the object's ETag is not {:?}", etags);
+}
+
+Task<S3Result<PutOptions>> resolve_write_conditions(const S3Request& request) {
+  const auto required_etags = request.http.headers.find_value("if-match");
+  const auto excluded_etags = request.http.headers.find_value("if-none-match");
+  if (excluded_etags && (excluded_etags != "*" || required_etags)) {
+    co_return make_http_error(kNotImplemented,
+                              "a write supports either If-Match or If-None-Match: *");
+  }
+  PutOptions options{.if_absent = excluded_etags.has_value(),
+                     .timeout = request.services.get_timeout()};
+  if (required_etags) {
+    const S3Result<Version> version =
+        co_await find_matching_version(request.services, request.path, *required_etags);
+    RECKON_CO_RETURN_IF_ERROR(version);
+    options.if_version = *version;
+  }
+  co_return options;
+}
+
+Task<S3Result<void>> check_mutation(Services& services, const ObjectPath& path,
+                                    std::optional<std::string_view> etags, Result<Version> result) {
+  if (result) co_return {};
+  if (!etags || result.error().code != ErrorCode::ConditionFailed) co_return forward_error(result);
+  RECKON_CO_RETURN_IF_ERROR(co_await find_matching_version(services, path, *etags));
+  co_return make_http_error(kConditionalRequestConflict,
+                            "the object was rewritten during the request; retry");
+}
+
+S3Result<PayloadReader> open_upload_payload(const S3Request& request) {
+  if (request.http.body_size && !request.http.headers.contains("content-length")) {
+    return make_http_error(kMissingContentLength,
+                           "an upload needs Content-Length or Transfer-Encoding: chunked");
+  }
+  return request.open_payload(kObjectLimit);
+}
+
+Task<S3Result<void>> write_payload(PayloadReader& payload, StreamWriter& writer) {
+  while (true) {
+    HttpResult<Bytes> piece = co_await payload.read_piece();
+    if (piece && piece->empty()) co_return {};
+    if (piece) {
+      const Result<void> written = co_await writer.write(std::move(*piece));
+      if (written) continue;
+      piece = tl::unexpected<HttpError>(S3Error(written.error()));
+    }
+    co_await writer.abort();
+    co_return forward_error(piece);
+  }
+}
+
+HttpResponse make_upload_response(const PayloadDigests& digests) {
+  HttpResponse response;
+  response.headers.add_field("ETag", quote_etag(digests.md5_hex));
+  if (digests.checksum) {
+    response.headers.add_field(digests.checksum->first, digests.checksum->second);
+  }
+  return response;
+}
+
+Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
+  const S3Result<ObjectPath> path = parse_copy_path(request.get_header("x-amz-copy-source"));
+  RECKON_CO_RETURN_IF_ERROR(path);
+  const S3Result<RequestedRange> range =
+      parse_copy_range(request.get_header("x-amz-copy-source-range"));
+  RECKON_CO_RETURN_IF_ERROR(range);
+  RECKON_CO_RETURN_IF_ERROR(check_permission(request, Permission::Read, *path));
+  RECKON_CO_RETURN_IF_ERROR(co_await find_bucket(request.services, path->pool));
+
+  S3Result<ObjectStream> object = co_await open_object(request.services, *path, *range);
+  RECKON_CO_RETURN_IF_ERROR(object);
+  const uint64_t size_bytes = object->stat.size_bytes;
+  if (evaluate_read_conditions(request.http.headers, "x-amz-copy-source-", object->stat) !=
+      ReadCondition::Holds) {
+    co_return make_http_error(kPreconditionFailed,
+                              "an x-amz-copy-source-if-* header does not hold");
+  }
+  if (range->last >= size_bytes) {
+    co_return make_http_error(kInvalidRange, "the range ends after the source's {} bytes",
+                              size_bytes);
+  }
+  S3Result<PayloadReader> payload =
+      PayloadReader::open({*object->content, range->resolve(size_bytes).length, {}, {}},
+                          kObjectLimit, request.services.shared.memory, request.services.loop);
+  RECKON_CO_RETURN_IF_ERROR(payload);
+  co_return CopySource{*path, std::move(*object), std::move(*payload)};
+}
+
+HttpResponse make_copy_response(const S3Request& request, const char* root_name,
+                                const PayloadDigests& digests) {
+  XmlWriter xml(root_name);
+  xml.add_text("ETag", quote_etag(digests.md5_hex));
+  xml.add_text("LastModified", format_iso_date(request.services.loop.get_wall_time()));
+  return xml.finish_response();
+}
+
+}  // namespace reckon::gateway

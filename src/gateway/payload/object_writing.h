@@ -1,0 +1,48 @@
+#pragma once
+
+// The steps that puts, copies, deletes and multipart uploads share.
+
+#include "client/stream_writer.h"
+#include "gateway/payload/object_stream.h"
+#include "gateway/s3/s3_request.h"
+
+namespace reckon::gateway {
+
+// Returns the metadata of a new object, after checking its ACL and storage class.
+S3Result<Metadata> parse_object_settings(const S3Request& request);
+
+// Returns the version of the object if it has one of `etags`.
+Task<S3Result<Version>> find_matching_version(Services& services, const ObjectPath& path,
+                                              std::string_view etags);
+
+// Turns If-Match and If-None-Match into conditions that the pg's primary checks atomically.
+Task<S3Result<PutOptions>> resolve_write_conditions(const S3Request& request);
+
+// Translates the result of a mutation that was conditional on a version with one of `etags`, if
+// any. A newer version can have the same ETag; that is a conflict, not a failed precondition.
+Task<S3Result<void>> check_mutation(Services& services, const ObjectPath& path,
+                                    std::optional<std::string_view> etags, Result<Version> result);
+
+S3Result<PayloadReader> open_upload_payload(const S3Request& request);
+
+// Writes all of `payload`, without finishing `writer`. Aborts `writer` on failure.
+Task<S3Result<void>> write_payload(PayloadReader& payload, StreamWriter& writer);
+
+// Has the ETag and the checksum.
+HttpResponse make_upload_response(const PayloadDigests& digests);
+
+// The object in x-amz-copy-source.
+struct CopySource {
+  ObjectPath path;
+  ObjectStream object;
+  // Reads `object`.
+  PayloadReader payload;
+};
+
+// Checks the right to read the source, its conditions and its range.
+Task<S3Result<CopySource>> open_copy_source(const S3Request& request);
+
+HttpResponse make_copy_response(const S3Request& request, const char* root_name,
+                                const PayloadDigests& digests);
+
+}  // namespace reckon::gateway

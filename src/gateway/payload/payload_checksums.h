@@ -1,0 +1,50 @@
+#pragma once
+
+#include "gateway/payload/digest.h"
+#include "gateway/s3/s3_error.h"
+#include "http/http_message.h"
+#include "runtime/task.h"
+
+namespace reckon::gateway {
+
+inline constexpr std::string_view kChecksumPrefix = "x-amz-checksum-";
+
+// Returns whether `name` is a header such as x-amz-checksum-crc32, with a supported algorithm.
+bool is_checksum_header(std::string_view name);
+
+struct PayloadDigests {
+  std::string md5_hex;
+  // The x-amz-checksum-* header or trailer of the request.
+  std::optional<FieldList::Field> checksum;
+};
+
+// Computes the MD5 of a payload, and verifies Content-MD5, x-amz-content-sha256 and
+// x-amz-checksum-*.
+class PayloadChecksums {
+ public:
+  // Fails if the headers are malformed.
+  static S3Result<PayloadChecksums> create(const FieldList& headers);
+
+  // Large `data` is hashed on background threads, one for each checksum, and this returns before
+  // they finish. Call wait_for_hashers() before verify_digests().
+  Task<void> add_data(Scheduler& scheduler, Bytes data);
+  Task<void> wait_for_hashers();
+  S3Result<PayloadDigests> verify_digests(const FieldList& trailers);
+
+ private:
+  struct Check {
+    // Null if the request has no such checksum.
+    std::shared_ptr<Hasher> hasher;
+    std::optional<std::string> expected_digest;
+  };
+
+  S3Result<void> select_checksum(const FieldList& headers);
+
+  Check md5_{Hasher::create("md5")};
+  Check content_sha256_;
+  Check checksum_;
+  std::string checksum_name_;
+  std::vector<Future<>> running_hashers_;
+};
+
+}  // namespace reckon::gateway

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <mutex>
+
+#include "gateway/payload/memory_budget.h"
+#include "reckon/types.h"
+#include "runtime/callback.h"
+
+namespace reckon::gateway {
+
+// The whole content of one version of an object.
+struct SharedObject {
+  ObjectStat stat;
+  MemoryReservation reservation;
+  std::vector<Bytes> pieces;
+};
+
+using SharedObjectPointer = std::shared_ptr<const SharedObject>;
+
+// Lets the readers of an object share one transfer from the cluster, and keeps the most recently
+// used results. Any of them may be stale, so a reader must compare versions. Thread-safe.
+class TransferCache {
+ public:
+  explicit TransferCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // If `name` is cached or in transfer, returns true and passes the result to `on_done`, on any
+  // thread. Otherwise, or if the cached object is `stale_object`, returns false, and the caller
+  // must call finish_transfer().
+  bool join_transfer(const std::string& name, const SharedObjectPointer& stale_object,
+                     Callback<SharedObjectPointer> on_done);
+  // `object` is null if the transfer failed or is too large to share.
+  void finish_transfer(const std::string& name, const SharedObjectPointer& object);
+
+ private:
+  using Entry = std::pair<std::string, SharedObjectPointer>;
+  using Waiters = std::vector<Callback<SharedObjectPointer>>;
+
+  void insert_entry(const std::string& name, const SharedObjectPointer& object);
+  void erase_entry(std::list<Entry>::iterator entry);
+
+  const uint64_t capacity_bytes_;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, Waiters> transfers_;
+  // Least recently used first.
+  std::list<Entry> entries_;
+  absl::flat_hash_map<std::string, std::list<Entry>::iterator> entry_index_;
+  uint64_t size_bytes_ = 0;
+};
+
+}  // namespace reckon::gateway

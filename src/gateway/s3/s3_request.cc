@@ -1,0 +1,31 @@
+#include "gateway/s3/s3_request.h"
+
+namespace reckon::gateway {
+namespace {
+
+// Enough for 10,000 parts with SHA-256 checksums.
+constexpr PayloadLimit kDocumentLimit{2 * kMiB, kMaxMessageLengthExceeded};
+
+}  // namespace
+
+S3Result<uint64_t> S3Request::parse_integer_parameter(std::string_view name,
+                                                      uint64_t default_value) const {
+  const std::optional<std::string_view> text = http.target.query.find_value(name);
+  if (!text) return default_value;
+  if (const std::optional<uint64_t> value = parse_integer(*text)) return *value;
+  return make_http_error(kInvalidArgument, "{} is {:?}; expected a non-negative integer", name,
+                         *text);
+}
+
+S3Result<PayloadReader> S3Request::open_payload(PayloadLimit limit) const {
+  return PayloadReader::open({body, http.body_size, http.headers, identity.verifier}, limit,
+                             services.shared.memory, services.loop);
+}
+
+Task<S3Result<std::string>> S3Request::read_document() const {
+  S3Result<PayloadReader> payload = open_payload(kDocumentLimit);
+  RECKON_CO_RETURN_IF_ERROR(payload);
+  co_return co_await payload->read_to_end();
+}
+
+}  // namespace reckon::gateway

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "client/upload.h"
+#include "gateway/auth/identity.h"
+#include "gateway/payload/payload_reader.h"
+#include "gateway/services.h"
+
+namespace reckon::gateway {
+
+// An authenticated and authorized request, as an operation receives it.
+struct S3Request {
+  std::string_view get_header(std::string_view name) const { return http.headers.get_value(name); }
+  std::string get_parameter(std::string_view name) const {
+    return std::string(http.target.query.get_value(name));
+  }
+  // Returns `default_value` if the query has no such parameter.
+  S3Result<uint64_t> parse_integer_parameter(std::string_view name, uint64_t default_value) const;
+
+  S3Result<PayloadReader> open_payload(PayloadLimit limit) const;
+  // Reads the whole body, which may be empty.
+  Task<S3Result<std::string>> read_document() const;
+
+  Services& services;
+  const HttpRequest& http;
+  ByteSource& body;
+  // The pool is the bucket. Both fields may be empty.
+  ObjectPath path;
+  Identity identity;
+  // Not set for ListBuckets and CreateBucket.
+  BucketInfo bucket;
+};
+
+}  // namespace reckon::gateway

@@ -1,0 +1,93 @@
+#include "gateway/server/request_handler.h"
+
+#include "gateway/auth/bucket_access.h"
+#include "gateway/s3/xml_writer.h"
+#include "gateway/server/routes.h"
+
+namespace reckon::gateway {
+namespace {
+
+constexpr std::string_view kSignatureParameters[] = {"X-Amz-Algorithm", "X-Amz-Credential",
+                                                     "X-Amz-Date",      "X-Amz-Expires",
+                                                     "X-Amz-Signature", "X-Amz-SignedHeaders"};
+
+// Returns the bucket of a virtual-hosted request, or no text.
+std::string parse_host_bucket(std::string_view host_and_port, const std::string& domain) {
+  if (domain.empty()) return {};
+  const std::string host = to_lower_case(take_field(host_and_port, ':'));
+  return host.ends_with("." + to_lower_case(domain))
+             ? host.substr(0, host.size() - domain.size() - 1)
+             : "";
+}
+
+S3Result<ObjectPath> parse_object_path(const HttpRequest& http, const std::string& domain) {
+  std::string_view key = http.target.path;
+  if (!key.starts_with('/')) return make_http_error(kInvalidUri, "the path must start with '/'");
+  key.remove_prefix(1);
+  std::string bucket = parse_host_bucket(http.headers.get_value("host"), domain);
+  if (bucket.empty()) bucket = take_field(key, '/');
+  if (key.size() > kMaxNameSize) {
+    return make_http_error(kKeyTooLongError, "the key has {} bytes; the limit is {}", key.size(),
+                           kMaxNameSize);
+  }
+  return ObjectPath{std::move(bucket), std::string(key)};
+}
+
+Resource get_resource(const ObjectPath& path) {
+  if (!path.key.empty()) return Resource::Object;
+  return path.pool.empty() ? Resource::Service : Resource::Bucket;
+}
+
+// Some SDKs move the x-amz-* headers into the query of a presigned URL.
+void copy_parameters_to_headers(HttpRequest& http) {
+  for (const auto& [name, value] : http.target.query) {
+    std::string header_name = to_lower_case(name);
+    if (header_name.starts_with("x-amz-") && std::ranges::count(kSignatureParameters, name) == 0 &&
+        !http.headers.contains(header_name)) {
+      http.headers.add_field(std::move(header_name), value);
+    }
+  }
+}
+
+}  // namespace
+
+ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& body,
+                            std::string_view& operation_name) {
+  S3Result<Identity> identity = authenticate_request(
+      http, services.shared.directory.get_directory(), services.loop.get_wall_time());
+  RECKON_CO_RETURN_IF_ERROR(identity);
+  copy_parameters_to_headers(http);
+  S3Result<ObjectPath> path = parse_object_path(http, services.shared.options.domain);
+  RECKON_CO_RETURN_IF_ERROR(path);
+  const S3Result<const Route*> found_route = find_route(http, get_resource(*path));
+  RECKON_CO_RETURN_IF_ERROR(found_route);
+  const Route& route = **found_route;
+  operation_name = route.operation_name;
+
+  S3Request request{services, http, body, std::move(*path), std::move(*identity)};
+  if (route.resource == Resource::Object) {
+    RECKON_CO_RETURN_IF_ERROR(check_permission(request, route.permission, request.path));
+  } else if (route.resource == Resource::Bucket) {
+    // Only the listings accept the parameter.
+    RECKON_CO_RETURN_IF_ERROR(check_permission(
+        request, route.permission, {request.path.pool, request.get_parameter("prefix")}));
+  }
+  if (route.resource != Resource::Service && route.handle_request != handle_create_bucket) {
+    const S3Result<BucketInfo> bucket = co_await find_bucket(services, request.path.pool);
+    RECKON_CO_RETURN_IF_ERROR(bucket);
+    request.bucket = *bucket;
+  }
+  co_return co_await route.handle_request(request);
+}
+
+HttpResponse make_error_response(const S3Error& error, std::string_view request_id) {
+  XmlWriter xml("Error", "");
+  xml.add_text("Code", error.code.name);
+  xml.add_text("Message", error.message);
+  xml.add_text("RequestId", request_id);
+  HttpResponse response = xml.finish_response();
+  response.status = error.code.http_status;
+  return response;
+}
+
+}  // namespace reckon::gateway

@@ -1,0 +1,121 @@
+#include "gateway/server/routes.h"
+
+namespace reckon::gateway {
+namespace {
+
+using Patterns = Route::Patterns;
+using enum Resource;
+using enum Permission;
+
+// Other headers belong to HTTP, proxies or browsers, and do not change what a request means.
+const Patterns kCheckedHeaders{"x-amz-*", "if-*", "content-range"};
+const Patterns kCommonHeaders{"x-amz-date",       "x-amz-content-sha256",
+                              "x-amz-user-agent", "x-amz-api-version",
+                              "x-amz-te",         "x-amz-cf-id"};
+const Patterns kCommonParameters{"x-id", "X-Amz-*", "x-amz-*"};
+
+// A read accepts any other parameter, because CDNs and players add their own.
+const Patterns kUnsupportedReadParameters{"acl",     "attributes", "legal-hold", "partNumber",
+                                          "restore", "retention",  "select",     "tagging",
+                                          "torrent", "uploadId",   "uploads",    "versionId"};
+
+const Patterns kReadHeaders{"if-*", "x-amz-checksum-mode"};
+const Patterns kWriteConditions{"if-match", "if-none-match"};
+const Patterns kSettings{"x-amz-meta-*", "x-amz-acl", "x-amz-storage-class"};
+const Patterns kChecksums{
+    "x-amz-checksum-crc32", "x-amz-checksum-crc32c",       "x-amz-checksum-crc64nvme",
+    "x-amz-checksum-sha1",  "x-amz-checksum-sha256",       "x-amz-sdk-checksum-algorithm",
+    "x-amz-trailer",        "x-amz-decoded-content-length"};
+const Patterns kCopyConditions{"x-amz-copy-source-if-*"};
+
+// The first match applies.
+// clang-format off
+const std::vector<Route> kRoutes{
+    {"ListParts", "GET", Object, {"uploadId"}, handle_list_parts, Write,
+     {"max-parts", "part-number-marker"}},
+    {"GetObjectTagging", "GET", Object, {"tagging"}, handle_get_object_tagging, Read},
+    {"GetObject", "GET", Object, {}, handle_get_object, Read, {"*"}, {kReadHeaders}},
+    {"HeadObject", "HEAD", Object, {}, handle_head_object, Read, {"*"}, {kReadHeaders}},
+    {"UploadPartCopy", "PUT", Object, {"uploadId", "x-amz-copy-source"}, handle_upload_part_copy,
+     Write, {"partNumber"}, {kCopyConditions, {"x-amz-copy-source-range"}}},
+    {"UploadPart", "PUT", Object, {"uploadId"}, handle_upload_part, Write,
+     {"partNumber"}, {kChecksums}},
+    {"CopyObject", "PUT", Object, {"x-amz-copy-source"}, handle_copy_object, Write,
+     {}, {kCopyConditions, kSettings, kWriteConditions, {"x-amz-metadata-directive"}}},
+    {"PutObject", "PUT", Object, {}, handle_put_object, Write,
+     {}, {kChecksums, kSettings, kWriteConditions}},
+    {"CreateMultipartUpload", "POST", Object, {"uploads"}, handle_create_upload, Write,
+     {}, {kSettings, {"x-amz-checksum-algorithm"}}},
+    {"CompleteMultipartUpload", "POST", Object, {"uploadId"}, handle_complete_upload, Write,
+     {}, {kWriteConditions}},
+    {"AbortMultipartUpload", "DELETE", Object, {"uploadId"}, handle_abort_upload, Write},
+    {"DeleteObject", "DELETE", Object, {}, handle_delete_object, Write, {}, {{"if-match"}}},
+
+    {"ListObjectsV2", "GET", Bucket, {"list-type"}, handle_list_objects_v2, Read,
+     {"prefix", "delimiter", "encoding-type", "max-keys", "start-after", "continuation-token",
+      "fetch-owner"}},
+    {"ListMultipartUploads", "GET", Bucket, {"uploads"}, handle_list_uploads, Write,
+     {"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
+    {"GetBucketLocation", "GET", Bucket, {"location"}, handle_get_bucket_location, Inspect},
+    {"GetBucketAcl", "GET", Bucket, {"acl"}, handle_get_bucket_acl, Manage},
+    {"ListObjects", "GET", Bucket, {}, handle_list_objects, Read,
+     {"prefix", "delimiter", "encoding-type", "max-keys", "marker"}},
+    {"HeadBucket", "HEAD", Bucket, {}, handle_head_bucket, Inspect},
+    {"PutBucketAcl", "PUT", Bucket, {"acl"}, handle_put_bucket_acl, Manage,
+     {}, {kChecksums, {"x-amz-acl"}}},
+    {"CreateBucket", "PUT", Bucket, {}, handle_create_bucket, Manage, {}, {{"x-amz-acl"}}},
+    {"DeleteObjects", "POST", Bucket, {"delete"}, handle_delete_objects, Write, {}, {kChecksums}},
+    {"DeleteBucket", "DELETE", Bucket, {}, handle_delete_bucket, Manage},
+
+    {"ListBuckets", "GET", Service, {}, handle_list_buckets, Inspect, {"prefix"}},
+};
+// clang-format on
+
+bool matches_pattern(std::string_view name, const Patterns& patterns) {
+  return std::ranges::any_of(patterns, [&](std::string_view pattern) {
+    return pattern.ends_with('*') ? name.starts_with(pattern.substr(0, pattern.size() - 1))
+                                  : name == pattern;
+  });
+}
+
+S3Result<void> check_features(const HttpRequest& request, const Route& route) {
+  const bool is_object_read =
+      route.handle_request == handle_get_object || route.handle_request == handle_head_object;
+  for (const auto& [name, value] : request.target.query) {
+    const bool is_listed = matches_pattern(name, route.selectors) ||
+                           matches_pattern(name, route.parameters) ||
+                           matches_pattern(name, kCommonParameters);
+    if (!is_listed || (is_object_read && matches_pattern(name, kUnsupportedReadParameters))) {
+      return make_http_error(kNotImplemented, "the subresource or parameter {:?} is not supported",
+                             name);
+    }
+  }
+  for (const auto& [name, value] : request.headers) {
+    const auto matches_name = std::bind_front(matches_pattern, std::string_view(name));
+    if (matches_name(kCheckedHeaders) && !matches_name(kCommonHeaders) &&
+        !matches_name(route.selectors) && std::ranges::none_of(route.headers, matches_name)) {
+      return make_http_error(kNotImplemented, "{} does not support the header {:?}",
+                             route.operation_name, name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+S3Result<const Route*> find_route(const HttpRequest& request, Resource resource) {
+  const auto is_present = [&](std::string_view name) {
+    return (name.starts_with("x-amz-") ? request.headers : request.target.query).contains(name);
+  };
+  for (const Route& route : kRoutes) {
+    if (route.resource == resource && route.method == request.method &&
+        std::ranges::all_of(route.selectors, is_present)) {
+      return check_features(request, route).map([&] { return &route; });
+    }
+  }
+  const bool is_s3_method = request.method == "POST" || request.method == "OPTIONS";
+  return make_http_error(is_s3_method ? kNotImplemented : kMethodNotAllowed,
+                         "this {} request is not supported", request.method);
+}
+
+}  // namespace reckon::gateway

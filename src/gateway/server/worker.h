@@ -1,0 +1,44 @@
+#pragma once
+
+#include "gateway/server/request_statistics.h"
+#include "gateway/services.h"
+#include "http/http_connection.h"
+#include "sdk/call_dispatcher.h"
+
+namespace reckon::gateway {
+
+// A thread that serves HTTP connections and runs a client on the same event loop, so that a request
+// never changes threads (journal/s3-gateway-threads.md). The public methods are for other threads.
+class Worker {
+ public:
+  // `tls_context` is null for plain HTTP.
+  Worker(const ClientConfig& config, SharedState& shared, SSL_CTX* tls_context);
+
+  // Decrements SharedState::connection_count when the connection ends.
+  void add_connection(FileDescriptor socket, Address peer_address);
+
+  // Ends the thread once it has no request in progress, or after `timeout`.
+  void request_stop(Duration timeout);
+  // Must precede the destruction of any worker, because workers post to each other's loops.
+  void join_thread() { thread_.join(); }
+
+  const RequestStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  Task<void> serve_connection(FileDescriptor descriptor, Address peer_address);
+  Task<void> serve_request(HttpConnection& connection, const Address& peer_address);
+  Task<void> stop_when_idle(Duration timeout);
+
+  ClientLoop client_;
+  EventLoop& loop_ = client_.event_loop;
+  LeaderConnection leader_;
+  Services services_;
+  SSL_CTX* tls_context_;
+  RequestStatistics statistics_;
+  size_t active_request_count_ = 0;
+  bool is_stopping_ = false;
+  TaskScope tasks_;
+  std::thread thread_;
+};
+
+}  // namespace reckon::gateway

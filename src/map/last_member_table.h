@@ -1,0 +1,27 @@
+#pragma once
+
+#include "map/placement.h"
+
+namespace reckon {
+
+// For each pg of one pool, the members that it had when it was last placed. Takes two bytes for
+// each replica.
+class LastMemberTable {
+ public:
+  explicit LastMemberTable(const PoolInfo& pool);
+
+  void set_members(uint32_t pg_index, const ReplicaSet& members);
+
+  // Returns the sorted indexes of the pgs that have a member in `failed_nodes`, or fewer members
+  // than replicas.
+  std::vector<uint32_t> find_affected_pgs(std::span<const NodeId> failed_nodes) const;
+
+ private:
+  uint32_t replica_count_;
+  // `replica_count_` slots for each pg: 0 if empty, otherwise a node id plus 1.
+  std::vector<uint16_t> slots_;
+  // The number of slots with each value. It saves the scan if no member has failed.
+  std::vector<uint32_t> slot_counts_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,137 @@
+#include "monitor/admin/node_admin_service.h"
+
+#include "monitor/pg_records/pg_health.h"
+
+namespace reckon {
+namespace {
+
+bool declares_store_lost(NodeAction action) {
+  return action == NodeAction::Replace || action == NodeAction::DeclareLost;
+}
+
+Result<NodeInfo> get_node(const MapEditor& map, NodeId id) {
+  if (const NodeInfo* const node = map.find_node(id)) return *node;
+  return make_error(ErrorCode::NotFound, "node {} is not in the map", id);
+}
+
+// Makes the compare-and-swap of every registration that is in flight for a node with `liveness`
+// fail. Its sender may be dead, and must then not bring the node back.
+void invalidate_registrations(StateDraft& draft, NodeLiveness liveness) {
+  BootId& floor = draft.edit_cluster_record().boot_id_floor;
+  floor = BootId{std::max(floor, liveness.boot_id).value + 1};
+}
+
+void apply_action(StateDraft& draft, NodeAction action, NodeId id) {
+  NodeLiveness liveness = draft.get_map().get_liveness(id);
+  if (action == NodeAction::Remove) {
+    if (draft.edit_map().remove_node(id)) invalidate_registrations(draft, liveness);
+    return;
+  }
+  if (declares_store_lost(action)) {
+    invalidate_registrations(draft, liveness);
+    liveness.is_lost = true;
+    liveness.is_in = liveness.is_in && action == NodeAction::Replace;
+  } else {
+    draft.edit_node_record(id).is_drained = action == NodeAction::Drain;
+    liveness.is_in = action == NodeAction::CancelDrain && !liveness.is_lost;
+  }
+  draft.set_liveness(id, liveness);
+}
+
+Result<void> set_node_field(MapEditor& map, uint32_t NodeInfo::* field,
+                            const std::map<NodeId, uint32_t>& values) {
+  for (const auto& [id, value] : values) {
+    Result<NodeInfo> node = get_node(map, id);
+    RECKON_RETURN_IF_ERROR(node);
+    (*node).*field = value;
+    RECKON_RETURN_IF_ERROR(map.set_node(*node));
+  }
+  return {};
+}
+
+}  // namespace
+
+NodeAdminService::NodeAdminService(const MonitorContext& context, CommitConfirmer& confirmer,
+                                   const LivenessService& liveness)
+    : context_(context),
+      confirmer_(confirmer),
+      liveness_(liveness),
+      stored_data_scans_(context, [this](const auto& request, MonotonicTime /*arrival_time*/) {
+        return check_stored_data(request);
+      }) {}
+
+Task<Result<Epoch>> NodeAdminService::handle_request(ChangeNodesRequest request) {
+  Result<void> allowed = check_node_states(MapEditor(context_.state.get_map()), request);
+  if (allowed && (request.action == NodeAction::Remove || declares_store_lost(request.action))) {
+    allowed = co_await stored_data_scans_.wait_for_scan(request);
+  }
+  RECKON_CO_RETURN_IF_ERROR(allowed);
+  co_return co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    RECKON_RETURN_IF_ERROR(check_node_states(draft.get_map(), request));
+    for (const NodeId id : request.node_ids) apply_action(draft, request.action, id);
+    return {};
+  });
+}
+
+Task<Result<Epoch>> NodeAdminService::handle_request(SetWeightsRequest request) {
+  co_return co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    MapEditor map = draft.get_map();
+    RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::weight, request.weights));
+    RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::correction, request.corrections));
+    draft.edit_map() = std::move(map);
+    return {};
+  });
+}
+
+Result<void> NodeAdminService::check_node_states(const MapEditor& map,
+                                                 const ChangeNodesRequest& request) const {
+  for (const NodeId id : request.node_ids) {
+    const NodeLiveness liveness = map.get_liveness(id);
+    if (request.action == NodeAction::Remove) {
+      if (!liveness.is_in || liveness.is_lost) continue;
+      return make_error(ErrorCode::Unsafe,
+                        "node {0} is in; run `reckon node drain {0}` first, or `reckon node lost "
+                        "{0}` if its disk is gone",
+                        id);
+    }
+    RECKON_RETURN_IF_ERROR(get_node(map, id));
+    if (declares_store_lost(request.action) &&
+        (liveness.is_up || liveness_.get_held_down_nodes().contains(id))) {
+      return make_error(ErrorCode::Unsafe,
+                        "node {0} is running; stop it first, or use `reckon node drain {0}`", id);
+    }
+  }
+  return {};
+}
+
+Task<Result<void>> NodeAdminService::check_stored_data(const ChangeNodesRequest& request) const {
+  const bool is_removal = request.action == NodeAction::Remove;
+  std::set<NodeId> undrained_nodes;
+  std::set<NodeId> sole_holders;
+  co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId, const PgRecord& record) {
+    const ClusterMap& map = *context_.state.get_map();
+    for (const Holder& holder : record.holders) {
+      if (!is_holder_among(map, holder, request.node_ids)) continue;
+      if (is_removal && !map.get_liveness(holder.node_id).is_lost) {
+        undrained_nodes.insert(holder.node_id);
+      } else if (holds_unreachable_data(map, record, holder)) {
+        sole_holders.insert(holder.node_id);
+      }
+    }
+  });
+
+  if (!sole_holders.empty()) {
+    co_return make_error(ErrorCode::Unsafe,
+                         "the last copy of some data may be on {}: no node that is up holds it; "
+                         "`reckon status` names the nodes to bring back",
+                         format_node_ids(sole_holders));
+  }
+  if (!undrained_nodes.empty()) {
+    co_return make_error(ErrorCode::Unsafe,
+                         "some pgs have not yet moved off {}; wait for `reckon node drain`",
+                         format_node_ids(undrained_nodes));
+  }
+  co_return {};
+}
+
+}  // namespace reckon

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "monitor/admin/scan_queue.h"
+#include "monitor/liveness/liveness_service.h"
+#include "monitor/state/commit_confirmer.h"
+#include "protocol/admin_messages.h"
+
+namespace reckon {
+
+// Drains, reweights and retires storage nodes, on the leader.
+class NodeAdminService {
+ public:
+  NodeAdminService(const MonitorContext& context, CommitConfirmer& confirmer,
+                   const LivenessService& liveness);
+
+  Task<Result<Epoch>> handle_request(ChangeNodesRequest request);
+  Task<Result<Epoch>> handle_request(SetWeightsRequest request);
+
+ private:
+  // These fail with Unsafe unless the action is allowed.
+  Result<void> check_node_states(const MapEditor& map, const ChangeNodesRequest& request) const;
+  Task<Result<void>> check_stored_data(const ChangeNodesRequest& request) const;
+
+  const MonitorContext& context_;
+  CommitConfirmer& confirmer_;
+  const LivenessService& liveness_;
+  ScanQueue<ChangeNodesRequest, void> stored_data_scans_;
+};
+
+}  // namespace reckon

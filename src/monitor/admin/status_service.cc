@@ -1,0 +1,238 @@
+#include "monitor/admin/status_service.h"
+
+#include "map/placement.h"
+#include "monitor/pg_records/pg_health.h"
+
+namespace reckon {
+namespace {
+
+std::string describe_pg_state(PgState state, const PgSummary& summary) {
+  switch (state) {
+    case PgState::Blocked:
+      if (summary.needed_nodes.empty()) return "blocked: no node that is not lost can serve them";
+      return "blocked: waiting for " + format_node_ids(summary.needed_nodes);
+    case PgState::ReadOnly:
+      return "read-only: waiting for as many hosts as the pool has replicas";
+    case PgState::Peering:
+      return "peering";
+    case PgState::Degraded:
+      return "degraded: some data has too few copies on nodes that are up";
+    default:
+      return "moving data to a new replica set";
+  }
+}
+
+std::vector<std::string> list_pg_warnings(const PgSummary& summary) {
+  std::vector<std::string> warnings;
+  for (const auto& [state, count] : summary.counts) {
+    if (state == PgState::Healthy) continue;
+    std::string warning = fmt::format("{} {} {}", count, count == 1 ? "pg is" : "pgs are",
+                                      describe_pg_state(state, summary));
+    if (const auto examples = summary.examples.find(state); examples != summary.examples.end()) {
+      warning += fmt::format(" (pg {}{})", fmt::join(examples->second, ", "),
+                             examples->second.size() < count ? ", ..." : "");
+    }
+    warnings.insert(warnings.begin(), std::move(warning));
+  }
+  return warnings;
+}
+
+NodeUsage sum_usage(const ClusterMap& map, const FailureDetector& detector) {
+  NodeUsage total;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const FailureDetector::Heartbeat* const heartbeat = detector.find_heartbeat(node.id);
+    if (heartbeat == nullptr || !map.get_liveness(node.id).is_up) continue;
+    const NodeUsage& usage = heartbeat->report.usage;
+    total.capacity_bytes += usage.capacity_bytes;
+    total.used_bytes += usage.used_bytes;
+    total.live_bytes += usage.live_bytes;
+    total.object_count += usage.object_count;
+    total.is_full |= usage.is_full;
+  }
+  return total;
+}
+
+}  // namespace
+
+StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness)
+    : context_(context),
+      liveness_(liveness),
+      status_scans_(context,
+                    [this](const auto& /*request*/, MonotonicTime arrival_time) {
+                      return build_status(arrival_time);
+                    }),
+      node_list_scans_(context,
+                       [this](const auto& /*request*/, MonotonicTime arrival_time) {
+                         return list_nodes(arrival_time);
+                       }),
+      preview_scans_(context, [this](const auto& request, MonotonicTime /*arrival_time*/) {
+        return preview_stop(request);
+      }) {
+  tasks_.spawn(refresh_summary());
+}
+
+Task<Result<ClusterStatus>> StatusService::handle_request(GetStatusRequest request) {
+  return status_scans_.wait_for_scan(request);
+}
+
+Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_time) {
+  co_await wait_for_reports(arrival_time);
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+
+  const MapPointer map = context_.state.get_map();
+  ClusterStatus status{.map = encode_full_map(*map),
+                       .leader = context_.options.id,
+                       .quorum = context_.replica.get_status().quorum,
+                       .usage = sum_usage(*map, liveness_.get_detector()),
+                       .settings = context_.state.get_settings()};
+  const std::vector<std::string> node_warnings = list_node_warnings(*map);
+  status.pgs = co_await summarize_pgs(map);
+
+  status.warnings = list_pg_warnings(status.pgs);
+  for (const MonitorInfo& monitor : map->get_monitors()) {
+    if (std::ranges::count(status.quorum, monitor.id) > 0) continue;
+    status.warnings.push_back(
+        fmt::format("monitor {} ({}) is not in the quorum", monitor.id, monitor.address));
+  }
+  std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
+  if (status.pgs.get_unavailable_count() == 0) {
+    status.health = status.warnings.empty() ? Health::Ok : Health::Degraded;
+  }
+  co_return status;
+}
+
+Task<Result<MapUpdate>> StatusService::handle_request(ReadMapRequest request) {
+  if (!request.epoch) co_return encode_full_map(*context_.state.get_map());
+  const Result<MapPointer> map = context_.state.get_archive().build_map(*request.epoch);
+  RECKON_CO_RETURN_IF_ERROR(map);
+  co_return encode_full_map(**map);
+}
+
+Task<Result<ListNodesRequest::Reply>> StatusService::handle_request(ListNodesRequest request) {
+  return node_list_scans_.wait_for_scan(request);
+}
+
+Task<Result<ListNodesRequest::Reply>> StatusService::list_nodes(MonotonicTime arrival_time) {
+  co_await wait_for_reports(arrival_time);
+  absl::flat_hash_map<StoreId, uint64_t> held_pg_counts;
+  co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId, const PgRecord& record) {
+    for (const Holder& holder : record.holders) ++held_pg_counts[holder.store_id];
+  });
+
+  const ClusterMap& map = *context_.state.get_map();
+  ListNodesRequest::Reply reply{.map = encode_full_map(map)};
+  for (const NodeInfo& node : map.get_nodes()) {
+    const NodeRecord record = context_.state.get_node_record(node.id);
+    NodeStatus& status = reply.nodes[node.id];
+    status = {.is_drained = record.is_drained,
+              .is_held_down = liveness_.get_held_down_nodes().contains(node.id),
+              .last_down_event = record.last_down_event,
+              .held_pg_count = held_pg_counts[node.store_id]};
+    if (const auto* heartbeat = liveness_.get_detector().find_heartbeat(node.id)) {
+      status.applied_epoch = heartbeat->applied_epoch;
+      status.report = heartbeat->report;
+    }
+  }
+  co_return reply;
+}
+
+Task<Result<PgSummary>> StatusService::handle_request(PreviewStopRequest request) {
+  return preview_scans_.wait_for_scan(std::move(request));
+}
+
+Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& request) {
+  MapEditor editor(context_.state.get_map());
+  for (const NodeId id : request.node_ids) {
+    NodeLiveness liveness = editor.get_liveness(id);
+    liveness.is_up = false;
+    RECKON_CO_RETURN_IF_ERROR(editor.set_liveness(id, liveness));
+  }
+  const MapPointer map = editor.build_map();
+  PgSummary summary;
+  co_await context_.scan_pg_records(map, [&](PgId pg, const PgRecord& record) {
+    if (!has_holder_among(*map, record, request.node_ids)) return;
+    add_pg_to_summary(summary, *map, pg, record, /*is_peering=*/false);
+  });
+  co_return summary;
+}
+
+Task<void> StatusService::refresh_summary() {
+  while (true) {
+    co_await wait_for_reports(context_.scheduler.get_time());
+    recent_summary_ = co_await summarize_pgs(context_.state.get_map());
+    co_await sleep_for(context_.scheduler, context_.options.statistics_interval);
+  }
+}
+
+Task<PgSummary> StatusService::summarize_pgs(MapPointer map) {
+  PgSummary summary;
+  co_await context_.scan_pg_records(map, [&](PgId pg, const PgRecord& record) {
+    const ClusterMap& current_map = *context_.state.get_map();
+    add_pg_to_summary(summary, current_map, pg, record, is_pg_peering(current_map, pg, record));
+  });
+  co_return summary;
+}
+
+bool StatusService::is_pg_peering(const ClusterMap& map, PgId pg, const PgRecord& record) const {
+  const std::vector<Member>& members = record.get_latest_activation().members;
+  if (members.empty() || members != get_members(map, compute_replica_set(map, pg))) return true;
+  // Only the primary knows whether an activation with the right members has been sealed.
+  const auto* const heartbeat = liveness_.get_detector().find_heartbeat(members.front().node_id);
+  return heartbeat != nullptr && std::ranges::binary_search(heartbeat->report.peering_pgs, pg);
+}
+
+std::set<NodeId> StatusService::find_lagging_nodes(const ClusterMap& map) const {
+  std::set<NodeId> lagging_nodes;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (!map.get_liveness(node.id).is_up) continue;
+    const auto* const heartbeat = liveness_.get_detector().find_heartbeat(node.id);
+    if (heartbeat == nullptr || heartbeat->applied_epoch < map.get_epoch()) {
+      lagging_nodes.insert(node.id);
+    }
+  }
+  return lagging_nodes;
+}
+
+Task<void> StatusService::wait_for_reports(MonotonicTime start_time) {
+  const MapPointer map = context_.state.get_map();
+  const MonotonicTime deadline = start_time + context_.options.lease_duration;
+  while (!find_lagging_nodes(*map).empty() && context_.scheduler.get_time() < deadline) {
+    co_await sleep_for(context_.scheduler, context_.options.failure_detector.tick_interval);
+  }
+}
+
+std::vector<std::string> StatusService::list_node_warnings(const ClusterMap& map) const {
+  const FailureDetector& detector = liveness_.get_detector();
+  const std::set<NodeId> lagging_nodes = find_lagging_nodes(map);
+  std::map<std::string, std::set<NodeId>> nodes_by_condition;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const auto add_condition = [&](const std::string& text) {
+      nodes_by_condition[text].insert(node.id);
+    };
+    if (const NodeLiveness liveness = map.get_liveness(node.id); !liveness.is_up) {
+      const auto event = context_.state.get_node_record(node.id).last_down_event;
+      if (!liveness.is_in || !event) continue;
+      const bool is_held_down = liveness_.get_held_down_nodes().contains(node.id);
+      add_condition(fmt::format("{} in {} ({})", is_held_down ? "held down" : "down", node.rack,
+                                describe_down_reason(event->reason)));
+    } else if (const std::optional<DownReason> reason = detector.get_suspicion(node.id)) {
+      add_condition(fmt::format("about to be marked down ({})", describe_down_reason(*reason)));
+    } else if (lagging_nodes.contains(node.id)) {
+      add_condition(fmt::format("not yet at epoch {}", map.get_epoch()));
+    } else {
+      const NodeReport& report = detector.find_heartbeat(node.id)->report;
+      if (report.usage.is_full) add_condition("full and refusing puts");
+      if (report.has_corrupt_objects) add_condition("holding corrupt objects that await repair");
+      if (report.is_disk_stalled) add_condition("reporting a stalled disk");
+    }
+  }
+  std::vector<std::string> warnings;
+  warnings.reserve(nodes_by_condition.size());
+  for (const auto& [condition, node_ids] : nodes_by_condition) {
+    warnings.push_back(fmt::format("{} {} {}", format_node_ids(node_ids),
+                                   node_ids.size() == 1 ? "is" : "are", condition));
+  }
+  return warnings;
+}
+
+}  // namespace reckon

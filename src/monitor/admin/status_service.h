@@ -1,0 +1,48 @@
+#pragma once
+
+#include "monitor/admin/scan_queue.h"
+#include "monitor/liveness/liveness_service.h"
+#include "protocol/admin_messages.h"
+
+namespace reckon {
+
+// Answers the admin requests that change nothing, on the leader. Pg states are computed on demand,
+// never per epoch.
+class StatusService {
+ public:
+  StatusService(const MonitorContext& context, const LivenessService& liveness);
+
+  Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
+  Task<Result<MapUpdate>> handle_request(ReadMapRequest request);
+  Task<Result<ListNodesRequest::Reply>> handle_request(ListNodesRequest request);
+  Task<Result<PgSummary>> handle_request(PreviewStopRequest request);
+
+  // At most MonitorOptions::statistics_interval old. Absent early in a leadership.
+  const std::optional<PgSummary>& get_recent_summary() const { return recent_summary_; }
+
+ private:
+  Task<Result<ClusterStatus>> build_status(MonotonicTime arrival_time);
+  Task<Result<ListNodesRequest::Reply>> list_nodes(MonotonicTime arrival_time);
+  Task<Result<PgSummary>> preview_stop(const PreviewStopRequest& request);
+
+  Task<void> refresh_summary();
+  Task<PgSummary> summarize_pgs(MapPointer map);
+  bool is_pg_peering(const ClusterMap& map, PgId pg, const PgRecord& record) const;
+
+  // Returns the nodes that are up in `map` but have not yet reported on their pgs under it.
+  std::set<NodeId> find_lagging_nodes(const ClusterMap& map) const;
+  // Waits until no node lags behind the current map, or a lease duration after `start_time`.
+  Task<void> wait_for_reports(MonotonicTime start_time);
+
+  std::vector<std::string> list_node_warnings(const ClusterMap& map) const;
+
+  const MonitorContext& context_;
+  const LivenessService& liveness_;
+  std::optional<PgSummary> recent_summary_;
+  ScanQueue<GetStatusRequest> status_scans_;
+  ScanQueue<ListNodesRequest> node_list_scans_;
+  ScanQueue<PreviewStopRequest> preview_scans_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon

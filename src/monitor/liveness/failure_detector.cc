@@ -1,0 +1,237 @@
+#include "monitor/liveness/failure_detector.h"
+
+#include "common/event_counter.h"
+#include "monitor/pg_records/pg_health.h"
+
+namespace reckon {
+namespace {
+
+constexpr int kOverloadTimeoutFactor = 4;
+// Hosts pause independently, so the simultaneous silence of this many has a common cause.
+constexpr size_t kMinSilentHostCount = 3;
+// The share of the nodes, beyond one rack, whose symptoms indicate overload. It is lower for
+// reports, because a mistake removes a working node, and the peering that follows causes further
+// reports.
+constexpr size_t kWidespreadSilencePercent = 5;
+constexpr size_t kWidespreadReportPercent = 1;
+
+// Returns whether `node_ids` are more than one failed rack and a few failed nodes explain. The
+// likely cause is then overload or the monitors' own network, which marking nodes down would
+// worsen.
+bool is_widespread(const ClusterMap& map, const std::set<NodeId>& node_ids, size_t percent) {
+  std::map<std::string_view, size_t> rack_counts;
+  size_t max_rack_count = 0;
+  for (const NodeId id : node_ids) {
+    max_rack_count = std::max(max_rack_count, ++rack_counts[map.find_node(id)->rack]);
+  }
+  const size_t node_count = map.get_nodes().size();
+  const size_t unexplained_count = node_ids.size() - std::min(max_rack_count, node_count / 2);
+  return unexplained_count >= std::max<size_t>(2, node_count * percent / 100);
+}
+
+}  // namespace
+
+bool is_partial_failure(DownReason reason) {
+  return reason == DownReason::PeerReports || reason == DownReason::DiskStalled;
+}
+
+void FailureDetector::record_heartbeat(NodeId id, Heartbeat heartbeat) {
+  Observation& observation = get_observation(id);
+  observation.heartbeat = std::move(heartbeat);
+  observation.heartbeat_time = now_;
+  observation.process_fault.reset();
+}
+
+void FailureDetector::record_exit(NodeId id) {
+  get_observation(id).process_fault = DownReason::ProcessExited;
+}
+
+void FailureDetector::ignore_reports(NodeId id, Duration duration) {
+  Observation& observation = get_observation(id);
+  observation.reports_ignored_until = now_ + duration;
+  observation.reported_fault.reset();
+}
+
+std::optional<DownReason> FailureDetector::get_suspicion(NodeId id) const {
+  const auto entry = observations_.find(id);
+  if (entry == observations_.end()) return std::nullopt;
+  return entry->second.get_suspicion();
+}
+
+std::vector<std::pair<NodeId, DownReason>> FailureDetector::list_suspicions() const {
+  std::vector<std::pair<NodeId, DownReason>> suspicions;
+  for (const auto& [id, observation] : observations_) {
+    if (const auto reason = observation.get_suspicion()) suspicions.emplace_back(id, *reason);
+  }
+  return suspicions;
+}
+
+const FailureDetector::Heartbeat* FailureDetector::find_heartbeat(NodeId id) const {
+  const auto entry = observations_.find(id);
+  if (entry == observations_.end()) return nullptr;
+  const Observation& observation = entry->second;
+  return observation.heartbeat && !observation.process_fault ? &*observation.heartbeat : nullptr;
+}
+
+FailureDetector::Observation& FailureDetector::get_observation(NodeId id) {
+  const auto [entry, is_new] = observations_.try_emplace(id);
+  if (is_new) entry->second.heartbeat_time = now_;
+  return entry->second;
+}
+
+bool FailureDetector::is_late(const Observation& observation) const {
+  return now_ - observation.heartbeat_time > options_.heartbeat_timeout / 2;
+}
+
+void FailureDetector::advance_time(Duration elapsed, const ClusterMap& map) {
+  now_ += elapsed;
+  std::erase_if(observations_, [&](const auto& entry) { return !map.find_node(entry.first); });
+  evaluate_reports(map, detect_silence(map));
+}
+
+bool FailureDetector::detect_silence(const ClusterMap& map) {
+  std::set<NodeId> late_nodes;
+  for (const NodeInfo& node : map.get_nodes()) {
+    Observation& observation = get_observation(node.id);
+    if (observation.process_fault) continue;
+    if (is_late(observation)) observation.late_until = now_ + options_.overload_duration;
+    if (now_ < observation.late_until && map.get_liveness(node.id).is_up) {
+      late_nodes.insert(node.id);
+    }
+  }
+
+  const bool is_overloaded = is_widespread(map, late_nodes, kWidespreadSilencePercent);
+  const int timeout_factor = is_overloaded ? kOverloadTimeoutFactor : 1;
+  for (auto& [id, observation] : observations_) {
+    if (!observation.process_fault &&
+        now_ - observation.heartbeat_time > options_.heartbeat_timeout * timeout_factor) {
+      observation.record_timeout();
+    }
+  }
+  detect_silent_rack(map, options_.rack_timeout * timeout_factor);
+  return is_overloaded;
+}
+
+void FailureDetector::detect_silent_rack(const ClusterMap& map, Duration timeout) {
+  // The last heartbeats of nodes that failed together are up to one heartbeat interval apart.
+  const Duration min_silence = timeout * 2 / 3;
+  std::set<NodeId> silent_nodes;
+  std::map<std::string_view, std::vector<Observation*>> observations_by_rack;
+  for (auto& [id, observation] : observations_) {
+    if (observation.process_fault || now_ - observation.heartbeat_time <= min_silence) continue;
+    silent_nodes.insert(id);
+    observations_by_rack[map.find_node(id)->rack].push_back(&observation);
+  }
+  if (is_widespread(map, silent_nodes, kWidespreadSilencePercent)) return;
+  for (const auto& [rack, observations] : observations_by_rack) {
+    if (!is_rack_silent(map, rack, timeout)) continue;
+    RECKON_COUNT_EVENT("monitor_silent_rack_detected");
+    for (Observation* const observation : observations) observation->record_timeout();
+  }
+}
+
+bool FailureDetector::is_rack_silent(const ClusterMap& map, std::string_view rack,
+                                     Duration timeout) const {
+  size_t node_count = 0;
+  size_t silent_count = 0;
+  std::set<std::string_view> silent_hosts;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (node.rack != rack) continue;
+    const Duration silence = now_ - observations_.at(node.id).heartbeat_time;
+    // An earlier failure is no evidence against the rest of the rack.
+    if (silence > 2 * timeout) continue;
+    ++node_count;
+    if (silence < timeout) continue;
+    ++silent_count;
+    silent_hosts.insert(node.host);
+  }
+  return 2 * silent_count > node_count && silent_hosts.size() >= kMinSilentHostCount;
+}
+
+void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeats_late) {
+  std::map<NodeId, FaultyNode> suspected;
+  if (!are_heartbeats_late) suspected = find_suspected_nodes(map);
+  if (!suspected.empty() && !can_exclude_nodes(map, suspected)) suspected.clear();
+
+  for (auto& [id, observation] : observations_) {
+    if (suspected.contains(id)) continue;
+    observation.suspected_since.reset();
+    if (observation.reported_fault && map.get_liveness(id).is_up) {
+      observation.reported_fault.reset();
+    }
+  }
+  for (const auto& [id, node] : suspected) record_suspected_fault(node);
+}
+
+std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const ClusterMap& map) const {
+  const auto is_eligible = [&](NodeId id) {
+    return map.get_liveness(id).is_up && find_heartbeat(id) != nullptr &&
+           now_ >= observations_.at(id).reports_ignored_until;
+  };
+  std::map<NodeId, FaultyNode> suspected;
+  std::vector<PeerReport> reports;
+  std::set<NodeId> distrusted_nodes;
+  for (const auto& [id, observation] : observations_) {
+    if (now_ < observation.distrusted_until) distrusted_nodes.insert(id);
+    if (!observation.heartbeat || is_late(observation)) continue;
+    const NodeReport& report = observation.heartbeat->report;
+    if (report.is_disk_stalled && is_eligible(id)) {
+      suspected[id] = {.id = id, .is_corroborated = true};
+    }
+    for (const NodeId peer : report.failing_peers) {
+      if (peer != id && is_eligible(id) && is_eligible(peer)) reports.push_back({id, peer});
+    }
+  }
+  // A stalled disk explains the reports by and about its node.
+  std::erase_if(reports, [&](const PeerReport& report) {
+    return suspected.contains(report.reporter) || suspected.contains(report.peer);
+  });
+  for (const FaultyNode& node : select_faulty_nodes(map, reports, distrusted_nodes)) {
+    suspected[node.id] = node;
+  }
+  return suspected;
+}
+
+bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
+                                        const std::map<NodeId, FaultyNode>& suspected) {
+  // Overload makes a few nodes suspect at a time, so recently suspected nodes count too, as do
+  // those that are already down because of reports.
+  std::set<NodeId> excluded_nodes;
+  std::set<NodeId> recent_nodes;
+  for (auto& [id, observation] : observations_) {
+    if (observation.process_fault) continue;
+    if (suspected.contains(id) || observation.reported_fault) {
+      excluded_nodes.insert(id);
+      observation.recently_suspected_until = now_ + options_.overload_duration;
+    }
+    if (now_ < observation.recently_suspected_until) recent_nodes.insert(id);
+  }
+  if (is_widespread(map, recent_nodes, kWidespreadReportPercent)) {
+    if (now_ >= reports_suppressed_until_) RECKON_COUNT_EVENT("monitor_reports_suppressed");
+    reports_suppressed_until_ = now_ + options_.overload_duration;
+  }
+  return now_ >= reports_suppressed_until_ && has_enough_hosts(map, excluded_nodes);
+}
+
+void FailureDetector::record_suspected_fault(const FaultyNode& node) {
+  Observation& observation = observations_.at(node.id);
+  if (!observation.suspected_since) observation.suspected_since = now_;
+  const Duration delay =
+      node.is_corroborated ? options_.corroborated_report_delay : options_.single_report_delay;
+  if (now_ - *observation.suspected_since < delay) return;
+
+  if (is_late(observation)) {
+    observation.reported_fault = DownReason::HeartbeatTimeout;
+    return;
+  }
+  observation.reported_fault =
+      node.neighbors.empty() ? DownReason::DiskStalled : DownReason::PeerReports;
+  // Distrusting both ends, or neither, keeps the outcome of this tie-break stable.
+  if (node.is_corroborated || now_ < observation.distrusted_until) return;
+  observation.distrusted_until = now_ + options_.max_hold_down;
+  for (const NodeId neighbor : node.neighbors) {
+    observations_.at(neighbor).distrusted_until = observation.distrusted_until;
+  }
+}
+
+}  // namespace reckon

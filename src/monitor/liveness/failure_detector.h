@@ -1,0 +1,87 @@
+#pragma once
+
+#include "monitor/liveness/peer_reports.h"
+#include "monitor/monitor_options.h"
+#include "protocol/cluster_status.h"
+
+namespace reckon {
+
+// Decides which storage nodes have failed, from what one leader hears. Pure: its time is the sum of
+// the intervals passed to advance_time(). See journal/failure-detection.md.
+class FailureDetector {
+ public:
+  struct Heartbeat {
+    Epoch applied_epoch;
+    NodeReport report;
+  };
+
+  explicit FailureDetector(const FailureDetectorOptions& options) : options_(options) {}
+
+  // These describe the process that has the node's boot id in the current map.
+  void record_heartbeat(NodeId id, Heartbeat heartbeat);
+  void record_exit(NodeId id);
+
+  // Ignores reports by and about the node for `duration`.
+  void ignore_reports(NodeId id, Duration duration);
+
+  // Evaluates every node of `map`. The timeout of a node starts when it first appears.
+  void advance_time(Duration elapsed, const ClusterMap& map);
+
+  // Returns why the node should be, or was, marked down; or nothing if it seems healthy.
+  std::optional<DownReason> get_suspicion(NodeId id) const;
+  std::vector<std::pair<NodeId, DownReason>> list_suspicions() const;
+  // Returns the last heartbeat of a node that is sending them, and otherwise null.
+  const Heartbeat* find_heartbeat(NodeId id) const;
+
+ private:
+  struct Observation {
+    std::optional<Heartbeat> heartbeat;
+    Duration heartbeat_time{};
+    // ProcessExited or HeartbeatTimeout. The next heartbeat clears it.
+    std::optional<DownReason> process_fault;
+    // Derived from reports, and kept while the node is down.
+    std::optional<DownReason> reported_fault;
+    // Since when reports have continuously named the node.
+    std::optional<Duration> suspected_since;
+    // The node counts as a sign of overload for a while after a late heartbeat.
+    Duration late_until{};
+    Duration recently_suspected_until{};
+    Duration reports_ignored_until{};
+    // The node was one end of a tie-break, and loses the next one against any other node.
+    Duration distrusted_until{};
+
+    std::optional<DownReason> get_suspicion() const {
+      return process_fault ? process_fault : reported_fault;
+    }
+
+    void record_timeout() {
+      process_fault = DownReason::HeartbeatTimeout;
+      late_until = {};
+    }
+  };
+
+  Observation& get_observation(NodeId id);
+  bool is_late(const Observation& observation) const;
+
+  // Returns whether heartbeats are late throughout the cluster.
+  bool detect_silence(const ClusterMap& map);
+  // Suspects the silent nodes of a rack in which most nodes have been silent for `timeout`.
+  void detect_silent_rack(const ClusterMap& map, Duration timeout);
+  bool is_rack_silent(const ClusterMap& map, std::string_view rack, Duration timeout) const;
+
+  void evaluate_reports(const ClusterMap& map, bool are_heartbeats_late);
+  std::map<NodeId, FaultyNode> find_suspected_nodes(const ClusterMap& map) const;
+  // Returns whether the cluster is better off with the `suspected` nodes down.
+  bool can_exclude_nodes(const ClusterMap& map, const std::map<NodeId, FaultyNode>& suspected);
+  void record_suspected_fault(const FaultyNode& node);
+
+  FailureDetectorOptions options_;
+  Duration now_{};
+  Duration reports_suppressed_until_{};
+  std::map<NodeId, Observation> observations_;
+};
+
+// Returns whether a node that is down for `reason` still sends heartbeats.
+bool is_partial_failure(DownReason reason);
+
+}  // namespace reckon

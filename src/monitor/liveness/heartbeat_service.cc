@@ -1,0 +1,113 @@
+#include "monitor/liveness/heartbeat_service.h"
+
+#include "common/event_counter.h"
+#include "monitor/liveness/process_probe.h"
+#include "monitor/liveness/registration_service.h"
+
+namespace reckon {
+
+HeartbeatService::HeartbeatService(const MonitorContext& context, LocalLeader local_leader)
+    : context_(context),
+      local_leader_(std::move(local_leader)),
+      clock_(context.scheduler),
+      batch_timer_(context.scheduler) {
+  context.messenger.register_handler<HeartbeatRequest>(
+      {Role::Node}, std::bind_front(&HeartbeatService::handle_heartbeat, this));
+  context.messenger.register_handler<RelayRequest>(
+      {Role::Monitor}, std::bind_front(&HeartbeatService::handle_relay, this));
+  context.messenger.add_disconnect_listener(
+      [this](ConnectionId connection) { tasks_.spawn(handle_disconnect(connection)); });
+}
+
+void HeartbeatService::handle_heartbeat(HeartbeatRequest request,
+                                        Responder<HeartbeatReply> responder) {
+  const Result<void> accepted = context_.check_recovered().and_then([&] {
+    return check_cluster_id(*context_.state.get_map(), request.node_id, request.cluster_id);
+  });
+  if (!accepted) return responder.send_result(forward_error(accepted));
+
+  clock_.advance_time(request.cluster_time);
+  senders_[responder.get_connection()] = {request.node_id, request.boot_id};
+  batch_.heartbeats.emplace(request.node_id,
+                            RelayedHeartbeat{request.boot_id, request.map_stamp.epoch,
+                                             std::exchange(request.report, {})});
+  batch_heartbeats_.push_back({std::move(request), std::move(responder)});
+  schedule_batch();
+}
+
+void HeartbeatService::handle_relay(RelayRequest request,
+                                    Responder<RelayRequest::Reply> responder) {
+  clock_.advance_time(request.cluster_time);
+  local_leader_(std::move(request), [this, responder](Result<RelayRequest::Reply> reply) {
+    if (reply) reply->cluster_time = clock_.get_time();
+    responder.send_result(reply);
+  });
+}
+
+Task<void> HeartbeatService::handle_disconnect(ConnectionId connection) {
+  const auto sender = senders_.extract(connection);
+  if (sender.empty()) co_return;
+  const auto [node_id, boot_id] = sender.mapped();
+  if (co_await probe_process(context_, node_id, boot_id) != ProcessState::Exited) co_return;
+  RECKON_COUNT_EVENT("monitor_node_exit_detected");
+  batch_.exited_processes[node_id] = boot_id;
+  schedule_batch();
+}
+
+void HeartbeatService::schedule_batch() {
+  if (batch_timer_.is_running()) return;
+  batch_timer_.start(context_.options.heartbeat_batch_interval, [this] {
+    batch_.cluster_time = clock_.get_time();
+    tasks_.spawn(relay_batch(std::exchange(batch_, {}), std::exchange(batch_heartbeats_, {})));
+  });
+}
+
+Task<void> HeartbeatService::relay_batch(RelayRequest request,
+                                         std::vector<PendingHeartbeat> heartbeats) {
+  const MonotonicTime deadline =
+      context_.scheduler.get_time() + context_.options.lease_duration / 2;
+  RelayRequest::Reply grant =
+      (co_await send_to_leader(std::move(request))).value_or(RelayRequest::Reply{});
+  clock_.advance_time(grant.cluster_time);
+
+  // A lease is useless without its epoch, which a follower learns slightly after the leader.
+  while (context_.state.get_map()->get_epoch() < grant.lease.epoch) {
+    co_await sleep_for(context_.scheduler, context_.options.heartbeat_batch_interval / 4);
+    if (context_.scheduler.get_time() >= deadline) grant = {};
+  }
+
+  const Result<void> recovered = context_.check_recovered();
+  for (const auto& [heartbeat, responder] : heartbeats) {
+    responder.send_result(recovered.map([&] {
+      HeartbeatReply reply = make_reply(heartbeat);
+      const auto holder = grant.lease_holders.find(heartbeat.node_id);
+      if (holder != grant.lease_holders.end() && holder->second == heartbeat.boot_id) {
+        reply.lease = grant.lease;
+      }
+      return reply;
+    }));
+  }
+}
+
+Future<Result<RelayRequest::Reply>> HeartbeatService::send_to_leader(RelayRequest request) {
+  if (const Address leader = context_.get_remote_leader_address(); !leader.empty()) {
+    return context_.messenger.call(leader, request,
+                                   {context_.options.lease_duration / 2, Channel::Control});
+  }
+  Future<Result<RelayRequest::Reply>> reply;
+  local_leader_(std::move(request), reply.get_callback());
+  return reply;
+}
+
+HeartbeatReply HeartbeatService::make_reply(const HeartbeatRequest& request) const {
+  const MapHistory& history = context_.state.get_history();
+  HeartbeatReply reply{.commit_stamp = context_.replica.get_commit_stamp(),
+                       .map_stamp = history.get_stamp(),
+                       .map_update = history.make_node_update(request.map_stamp.epoch),
+                       .cluster_time = clock_.get_time()};
+  const AccessKeySet& access_keys = context_.state.get_cluster_record().access_keys;
+  if (access_keys.version > request.access_key_version) reply.access_keys = access_keys;
+  return reply;
+}
+
+}  // namespace reckon

@@ -1,0 +1,260 @@
+#include "monitor/liveness/liveness_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "monitor/pg_records/pg_health.h"
+
+namespace reckon {
+namespace {
+
+// A heartbeat proves that a node is still alive only if it follows the epoch that marked the node
+// down or lost. A delayed earlier one would bring a dead node back, and undo `reckon node lost`.
+bool can_return(const ReplicatedState& state, NodeId id, Epoch heartbeat_epoch) {
+  const NodeRecord& record = state.get_node_record(id);
+  if (record.is_stopped) return false;
+  const ClusterMap& map = *state.get_map();
+  if (map.get_liveness(id).is_lost) return heartbeat_epoch == map.get_epoch();
+  return !record.last_down_event || heartbeat_epoch >= record.last_down_event->epoch;
+}
+
+bool is_rack_down(const ClusterMap& map, std::string_view rack) {
+  return std::ranges::none_of(map.get_nodes(), [&](const NodeInfo& node) {
+    return node.rack == rack && map.get_liveness(node.id).is_up;
+  });
+}
+
+}  // namespace
+
+LivenessService::LivenessService(const MonitorContext& context, EditQueue& edits,
+                                 LeaseTable& leases)
+    : context_(context),
+      options_(context.options.failure_detector),
+      edits_(edits),
+      leases_(leases),
+      detector_(options_),
+      return_limiter_(options_) {
+  tasks_.spawn(run_ticks());
+  tasks_.spawn(release_needed_nodes());
+  tasks_.spawn(save_node_states());
+}
+
+Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest request) {
+  const MonotonicTime arrival_time = context_.scheduler.get_time();
+  for (auto& [id, heartbeat] : request.heartbeats) {
+    if (!is_current_process(id, heartbeat.boot_id)) continue;
+    detector_.record_heartbeat(id, {heartbeat.applied_epoch, std::move(heartbeat.report)});
+  }
+  for (const auto& [id, boot_id] : request.exited_processes) {
+    if (is_current_process(id, boot_id)) detector_.record_exit(id);
+  }
+
+  // The round proves that no later leader existed when the heartbeats were sent. Such a leader
+  // waits one full period, which therefore covers these leases.
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+
+  const ClusterMap& map = *context_.state.get_map();
+  RelayRequest::Reply reply{.lease = {map.get_epoch(), context_.options.lease_duration}};
+  for (const auto& [id, heartbeat] : request.heartbeats) {
+    if (is_current_process(id, heartbeat.boot_id) && map.get_liveness(id).is_up &&
+        !detector_.get_suspicion(id)) {
+      leases_.record_lease(id, heartbeat.boot_id, map.get_epoch(), arrival_time);
+      reply.lease_holders[id] = heartbeat.boot_id;
+    }
+  }
+  co_return reply;
+}
+
+void LivenessService::admit_process(StateDraft& draft, NodeId id) {
+  const bool was_up = draft.get_map().get_liveness(id).is_up;
+  if (was_up) record_failure(draft, id, DownReason::ProcessExited);
+  detector_.record_heartbeat(id, {});
+  detector_.ignore_reports(id, options_.single_report_delay);
+  if (is_holding_down(id)) return;
+  const bool is_returning = !was_up && draft.get_node_record(id).last_down_event;
+  if (!is_returning || return_limiter_.admit_node(draft.get_map().find_node(id)->rack,
+                                                  context_.scheduler.get_time())) {
+    draft.mark_node_up(id);
+  }
+}
+
+LivenessService::NodeState& LivenessService::get_node_state(NodeId id) {
+  if (const auto entry = node_states_.find(id); entry != node_states_.end()) return entry->second;
+  const NodeRecord record = context_.state.get_node_record(id);
+  return node_states_.try_emplace(id, FlapDamper(options_, record), record.down_duration)
+      .first->second;
+}
+
+bool LivenessService::is_current_process(NodeId id, BootId boot_id) const {
+  return boot_id != BootId{} && context_.state.get_map()->get_liveness(id).boot_id == boot_id;
+}
+
+bool LivenessService::is_holding_down(NodeId id) {
+  return get_node_state(id).damper.is_holding_down(
+      context_.state.get_cluster_record().is_damping_enabled);
+}
+
+Task<void> LivenessService::run_ticks() {
+  while (true) {
+    const MonotonicTime start_time = context_.scheduler.get_time();
+    co_await sleep_for(context_.scheduler, options_.tick_interval);
+    // While this process was paused or starved it could not hear the nodes, so that time is
+    // omitted.
+    const Duration elapsed =
+        std::min(context_.scheduler.get_time() - start_time, 2 * options_.tick_interval);
+
+    const ClusterMap& map = *context_.state.get_map();
+    detector_.advance_time(elapsed, map);
+    held_down_nodes_.clear();
+    for (const NodeInfo& node : map.get_nodes()) evaluate_return(map, node, elapsed);
+    mark_suspects_down(map);
+    if (!map.get_settings().is_in_maintenance) mark_absent_nodes_out(map, elapsed);
+  }
+}
+
+void LivenessService::evaluate_return(const ClusterMap& map, const NodeInfo& node,
+                                      Duration elapsed) {
+  NodeState& state = get_node_state(node.id);
+  const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(node.id);
+  const bool can_serve = heartbeat != nullptr && !heartbeat->report.is_disk_stalled;
+  state.damper.advance_time(elapsed, can_serve && !heartbeat->report.is_degraded);
+  if (state.has_edit_in_flight) return;
+
+  if (map.get_liveness(node.id).is_up) {
+    state.down_duration = {};
+  } else if (heartbeat != nullptr &&
+             can_return(context_.state, node.id, heartbeat->applied_epoch)) {
+    if (can_serve && !is_holding_down(node.id) &&
+        return_limiter_.admit_node(node.rack, context_.scheduler.get_time())) {
+      mark_node_up(node.id, options_.single_report_delay);
+    } else {
+      held_down_nodes_.insert(node.id);
+    }
+  }
+}
+
+void LivenessService::mark_suspects_down(const ClusterMap& map) {
+  std::vector<std::pair<NodeId, DownReason>> suspects = detector_.list_suspicions();
+  std::erase_if(suspects, [&](const auto& suspect) {
+    return !map.get_liveness(suspect.first).is_up ||
+           get_node_state(suspect.first).has_edit_in_flight;
+  });
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (std::exchange(suspect_count_, suspects.size()) < suspects.size()) last_suspicion_time_ = now;
+
+  const auto has_lease = [&](const auto& suspect) {
+    return now < leases_.get_expiry(suspect.first, map.get_liveness(suspect.first).boot_id);
+  };
+  if (suspects.size() < options_.mass_failure_node_count) {
+    std::erase_if(suspects, has_lease);
+  } else if (now < last_suspicion_time_ + options_.mass_failure_delay &&
+             std::ranges::all_of(suspects, has_lease)) {
+    // Further nodes of the same failure may follow, and should share the epoch.
+    return;
+  } else {
+    RECKON_COUNT_EVENT("monitor_mass_failure");
+  }
+  for (const auto& [id, reason] : suspects) mark_node_down(id, reason);
+}
+
+void LivenessService::mark_absent_nodes_out(const ClusterMap& map, Duration elapsed) {
+  std::map<std::string_view, std::vector<NodeId>> absent_nodes_by_rack;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const NodeLiveness liveness = map.get_liveness(node.id);
+    if (liveness.is_in && !liveness.is_up) absent_nodes_by_rack[node.rack].push_back(node.id);
+  }
+  for (const auto& [rack, absent_nodes] : absent_nodes_by_rack) {
+    if (is_rack_down(map, rack)) continue;
+    for (const NodeId id : absent_nodes) {
+      NodeState& state = get_node_state(id);
+      state.down_duration += elapsed;
+      if (state.down_duration < options_.out_timeout || state.has_edit_in_flight) continue;
+      RECKON_COUNT_EVENT("monitor_node_marked_out");
+      spdlog::warn("marking node {} out: it has been down for longer than out_timeout", id);
+      tasks_.spawn(commit_node_edit(id, [id](StateDraft& draft) { draft.mark_node_out(id); }));
+    }
+  }
+}
+
+Task<void> LivenessService::release_needed_nodes() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, options_.heartbeat_timeout / 2);
+    if (held_down_nodes_.empty()) continue;
+
+    const MapPointer map = context_.state.get_map();
+    std::set<NodeId> needed_nodes;
+    if (!has_enough_hosts(*map)) needed_nodes = held_down_nodes_;
+    co_await context_.scan_pg_records(map, [&](PgId /*pg*/, const PgRecord& record) {
+      // A record that is newer than `map` may have members that `map` shows as down.
+      const ClusterMap& current_map = *context_.state.get_map();
+      if (!has_holder_among(current_map, record, held_down_nodes_)) return;
+      needed_nodes.merge(assess_availability(current_map, record).needed_nodes);
+    });
+    for (const NodeId id : needed_nodes) {
+      if (held_down_nodes_.erase(id) == 0) continue;
+      RECKON_COUNT_EVENT("monitor_needed_node_released");
+      mark_node_up(id, options_.overload_duration);
+    }
+  }
+}
+
+Task<void> LivenessService::save_node_states() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, options_.node_state_save_interval);
+    std::ignore = co_await edits_.commit_edit([this](StateDraft& draft) -> Result<void> {
+      for (const auto& [id, state] : node_states_) {
+        if (draft.get_map().find_node(id) != nullptr) save_node_state(draft, id, state);
+      }
+      return {};
+    });
+  }
+}
+
+void LivenessService::save_node_state(StateDraft& draft, NodeId id, const NodeState& state) {
+  const uint32_t penalty = state.damper.get_penalty();
+  const Duration down_duration = draft.get_map().get_liveness(id).is_up ? 0s : state.down_duration;
+  const NodeRecord saved = draft.get_node_record(id);
+  if (saved.flap_penalty != penalty) draft.edit_node_record(id).flap_penalty = penalty;
+  if (saved.down_duration != down_duration) {
+    draft.edit_node_record(id).down_duration = down_duration;
+  }
+}
+
+void LivenessService::record_failure(StateDraft& draft, NodeId id, DownReason reason) {
+  NodeState& state = get_node_state(id);
+  state.damper.record_failure(reason);
+  save_node_state(draft, id, state);
+  draft.mark_node_down(id, reason);
+}
+
+void LivenessService::mark_node_up(NodeId id, Duration report_grace_period) {
+  spdlog::info("marking node {} up", id);
+  detector_.ignore_reports(id, report_grace_period);
+  tasks_.spawn(commit_node_edit(id, [id](StateDraft& draft) {
+    if (!draft.get_node_record(id).is_stopped) draft.mark_node_up(id);
+  }));
+}
+
+void LivenessService::mark_node_down(NodeId id, DownReason reason) {
+  tasks_.spawn(commit_node_edit(id, [this, id, reason](StateDraft& draft) {
+    RECKON_COUNT_EVENT("monitor_node_marked_down");
+    spdlog::warn("marking node {} down: {}", id, describe_down_reason(reason));
+    record_failure(draft, id, reason);
+  }));
+}
+
+Task<void> LivenessService::commit_node_edit(NodeId id, Callback<StateDraft&> edit) {
+  const NodeLiveness liveness = context_.state.get_map()->get_liveness(id);
+  get_node_state(id).has_edit_in_flight = true;
+  // If the edit fails, a later tick repeats it.
+  std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    // A node that was removed before this call has the same, empty liveness.
+    if (draft.get_map().find_node(id) != nullptr && draft.get_map().get_liveness(id) == liveness) {
+      edit(draft);
+    }
+    return {};
+  });
+  get_node_state(id).has_edit_in_flight = false;
+}
+
+}  // namespace reckon

@@ -1,0 +1,120 @@
+#include "monitor/liveness/registration_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "monitor/liveness/process_probe.h"
+
+namespace reckon {
+namespace {
+
+Result<void> validate_registration(const ClusterMap& map, const RegisterNodeRequest& request) {
+  RECKON_RETURN_IF_ERROR(check_cluster_id(map, request.node.id, request.cluster_id));
+  RECKON_RETURN_IF_ERROR(validate_node(request.node));
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (node.store_id == request.node.store_id && node.id != request.node.id) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "node {} cannot register store {:016x}, which belongs to node {}",
+                        request.node.id, node.store_id, node.id);
+    }
+  }
+  return {};
+}
+
+// Returns the highest boot id that a node with `liveness` can no longer get.
+BootId get_last_boot_id(NodeLiveness liveness, const ClusterRecord& cluster) {
+  return std::max(liveness.boot_id, cluster.boot_id_floor);
+}
+
+}  // namespace
+
+Result<void> check_cluster_id(const ClusterMap& map, NodeId node_id, ClusterId cluster_id) {
+  if (cluster_id == ClusterId{} || cluster_id == map.get_cluster_id()) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "the directory of node {} belongs to cluster {:016x}, but these monitors "
+                    "serve cluster {:016x}",
+                    node_id, cluster_id, map.get_cluster_id());
+}
+
+Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
+    RegisterNodeRequest request) {
+  RECKON_CO_RETURN_IF_ERROR(validate_registration(*context_.state.get_map(), request));
+  if (const RegisterNodeRequest::Reply reply = make_reply(request);
+      reply.is_registered || reply.boot_id != request.previous_boot_id) {
+    co_return reply;
+  }
+  RECKON_CO_RETURN_IF_ERROR(co_await wait_for_previous_process(request.node.id));
+  const Result<Epoch> epoch = co_await edits_.commit_edit(
+      [&](StateDraft& draft) { return register_process(draft, request); });
+  RECKON_CO_RETURN_IF_ERROR(epoch);
+  co_return make_reply(request);
+}
+
+Task<Result<void>> RegistrationService::wait_for_previous_process(NodeId id) {
+  const BootId boot_id = context_.state.get_map()->get_liveness(id).boot_id;
+  if (!context_.state.get_node_record(id).is_stopped &&
+      co_await probe_process(context_, id, boot_id) == ProcessState::Running) {
+    RECKON_COUNT_EVENT("monitor_duplicate_node_refused");
+    co_return make_error(ErrorCode::AlreadyExists,
+                         "another process is running as node {0}; see `reckon node show {0}`, and "
+                         "stop it or choose another node id",
+                         id);
+  }
+  // A new boot id seals the node's activations, as "down" does, so it waits for the same reason.
+  const Duration remaining = leases_.get_expiry(id, boot_id) - context_.scheduler.get_time();
+  if (context_.state.get_map()->get_liveness(id).is_up && remaining > 0s) {
+    co_await sleep_for(context_.scheduler, remaining);
+  }
+  co_return {};
+}
+
+Result<void> RegistrationService::register_process(StateDraft& draft,
+                                                   const RegisterNodeRequest& request) {
+  NodeInfo node = request.node;
+  NodeLiveness liveness = draft.get_map().get_liveness(node.id);
+  if (get_last_boot_id(liveness, draft.get_cluster_record()) != request.previous_boot_id) return {};
+
+  if (const NodeInfo* const known_node = draft.get_map().find_node(node.id)) {
+    node.weight = known_node->weight;
+    node.correction = known_node->correction;
+  }
+  RECKON_RETURN_IF_ERROR(draft.edit_map().set_node(node));
+  liveness.boot_id = BootId{request.previous_boot_id.value + 1};
+  liveness.is_lost = false;
+  draft.set_liveness(node.id, liveness);
+  NodeRecord& record = draft.edit_node_record(node.id);
+  record.process_nonce = request.process_nonce;
+  record.is_stopped = false;
+  liveness_.admit_process(draft, node.id);
+  spdlog::info("registering node {} with boot id {}", node.id, liveness.boot_id);
+  return {};
+}
+
+RegisterNodeRequest::Reply RegistrationService::make_reply(
+    const RegisterNodeRequest& request) const {
+  const ClusterMap& map = *context_.state.get_map();
+  const NodeId id = request.node.id;
+  const NodeLiveness liveness = map.get_liveness(id);
+  const bool is_registered =
+      map.find_node(id) != nullptr &&
+      context_.state.get_node_record(id).process_nonce == request.process_nonce;
+  return {.is_registered = is_registered,
+          .boot_id = is_registered
+                         ? liveness.boot_id
+                         : get_last_boot_id(liveness, context_.state.get_cluster_record()),
+          .cluster_id = map.get_cluster_id()};
+}
+
+Task<Result<Epoch>> RegistrationService::handle_request(StopNodeRequest request) {
+  const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    if (!draft.has_process(request.node_id, request.boot_id)) return {};
+    spdlog::info("marking node {} down: it is stopping", request.node_id);
+    draft.edit_node_record(request.node_id).is_stopped = true;
+    draft.mark_node_down(request.node_id, DownReason::Stopped);
+    return {};
+  });
+  if (epoch) leases_.release_leases(request.node_id, request.boot_id);
+  co_return epoch;
+}
+
+}  // namespace reckon

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "monitor/liveness/liveness_service.h"
+
+namespace reckon {
+
+// Handles the start and the graceful stop of storage node processes, on the leader.
+class RegistrationService {
+ public:
+  RegistrationService(const MonitorContext& context, EditQueue& edits, LeaseTable& leases,
+                      LivenessService& liveness)
+      : context_(context), edits_(edits), leases_(leases), liveness_(liveness) {}
+
+  Task<Result<RegisterNodeRequest::Reply>> handle_request(RegisterNodeRequest request);
+  Task<Result<Epoch>> handle_request(StopNodeRequest request);
+
+ private:
+  // Fails if the node's registered process is running. Otherwise waits for its lease to expire.
+  Task<Result<void>> wait_for_previous_process(NodeId id);
+  Result<void> register_process(StateDraft& draft, const RegisterNodeRequest& request);
+  RegisterNodeRequest::Reply make_reply(const RegisterNodeRequest& request) const;
+
+  const MonitorContext& context_;
+  EditQueue& edits_;
+  LeaseTable& leases_;
+  LivenessService& liveness_;
+};
+
+// Fails with InvalidArgument unless `cluster_id` is 0 or that of `map`.
+Result<void> check_cluster_id(const ClusterMap& map, NodeId node_id, ClusterId cluster_id);
+
+}  // namespace reckon

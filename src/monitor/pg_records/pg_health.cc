@@ -1,0 +1,153 @@
+#include "monitor/pg_records/pg_health.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "map/placement.h"
+#include "protocol/seal_quorum.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMaxExampleCount = 5;
+
+bool holds_sequence(const PgRecord& record, const Holder& holder, Sequence sequence) {
+  if (sequence > record.writable.start_after) {
+    return record.writable.find_member(holder.store_id) != nullptr;
+  }
+  return holder.ranges.contains(SequenceRange{sequence - 1, sequence});
+}
+
+void add_needed_node(PgAvailability& availability, const ClusterMap& map, NodeId node_id,
+                     StoreId store_id) {
+  if (!map.get_liveness(node_id).is_up && !is_store_lost(map, node_id, store_id)) {
+    availability.needed_nodes.insert(node_id);
+  }
+}
+
+void assess_sequence(PgAvailability& availability, const ClusterMap& map, const PgRecord& record,
+                     Sequence sequence) {
+  const uint32_t copy_count = std::ranges::count_if(record.holders, [&](const Holder& holder) {
+    return holds_sequence(record, holder, sequence) &&
+           is_store_up(map, holder.node_id, holder.store_id);
+  });
+  availability.copy_count = std::min(copy_count, availability.copy_count.value_or(copy_count));
+  if (copy_count > 0) return;
+  availability.is_blocked = true;
+  for (const Holder& holder : record.holders) {
+    if (!holds_sequence(record, holder, sequence)) continue;
+    add_needed_node(availability, map, holder.node_id, holder.store_id);
+  }
+}
+
+void assess_seal_quorum(PgAvailability& availability, const ClusterMap& map,
+                        const Activation& activation) {
+  absl::InlinedVector<SealResponse, kMaxReplicaCount> responses;
+  for (Member member : activation.members) {
+    if (!is_store_up(map, member.node_id, member.store_id)) continue;
+    member.boot_id = map.get_liveness(member.node_id).boot_id;
+    responses.push_back({.member = member, .has_state = true});
+  }
+  if (is_seal_quorum(map, activation, responses)) return;
+  availability.is_blocked = true;
+  for (const Member& member : activation.members) {
+    add_needed_node(availability, map, member.node_id, member.store_id);
+  }
+}
+
+bool is_recovery_complete(const PgRecord& record) {
+  return record.holders.size() == record.writable.members.size() &&
+         std::ranges::all_of(record.holders, [&](const Holder& holder) {
+           return holder.ranges.get_prefix_end() >= record.writable.start_after;
+         });
+}
+
+}  // namespace
+
+PgAvailability assess_availability(const ClusterMap& map, const PgRecord& record) {
+  PgAvailability availability;
+  const Activation& activation = record.writable;
+  if (activation.members.empty()) return availability;
+  assess_seal_quorum(availability, map, activation);
+  // The copy count can only fall at the start of the history or after the end of a range.
+  assess_sequence(availability, map, record, 1);
+  assess_sequence(availability, map, record, activation.start_after + 1);
+  for (const Holder& holder : record.holders) {
+    for (const SequenceRange range : holder.ranges.ranges) {
+      if (range.through >= activation.start_after) break;
+      assess_sequence(availability, map, record, range.through + 1);
+    }
+  }
+  return availability;
+}
+
+void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const PgRecord& record,
+                       bool is_peering) {
+  PgAvailability availability = assess_availability(map, record);
+  const uint32_t replica_count = map.find_pool(pg.pool)->replica_count;
+  const uint32_t copy_count = availability.copy_count.value_or(replica_count);
+  const PgState state = [&] {
+    const size_t member_count = compute_replica_set(map, pg).size();
+    if (availability.is_blocked || member_count == 0) return PgState::Blocked;
+    if (member_count < replica_count) return PgState::ReadOnly;
+    if (is_peering) return PgState::Peering;
+    if (copy_count < replica_count) return PgState::Degraded;
+    return is_recovery_complete(record) ? PgState::Healthy : PgState::Recovering;
+  }();
+
+  if (++summary.counts[state] <= kMaxExampleCount && state >= PgState::Peering) {
+    summary.examples[state].push_back(pg);
+  }
+  summary.min_copy_count = std::min(copy_count, summary.min_copy_count.value_or(copy_count));
+  summary.needed_nodes.merge(availability.needed_nodes);
+}
+
+bool has_enough_hosts(const ClusterMap& map, const std::set<NodeId>& excluded_nodes) {
+  uint32_t max_replica_count = 0;
+  for (const PoolInfo& pool : map.get_pools()) {
+    max_replica_count = std::max(max_replica_count, pool.replica_count);
+  }
+  std::set<std::pair<std::string_view, std::string_view>> hosts;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const NodeLiveness liveness = map.get_liveness(node.id);
+    if (liveness.is_up && liveness.is_in && node.weight > 0 && !excluded_nodes.contains(node.id)) {
+      hosts.emplace(node.rack, node.host);
+    }
+    if (hosts.size() >= max_replica_count) return true;
+  }
+  return max_replica_count == 0;
+}
+
+bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const Holder& holder) {
+  // A member holds all entries of the writable activation, however few of them it has reported.
+  const auto get_ranges = [&](const Holder& owner) {
+    RangeSet ranges = owner.ranges;
+    if (record.writable.find_member(owner.store_id) != nullptr) {
+      ranges.add({record.writable.start_after, std::numeric_limits<Sequence>::max()});
+    }
+    return ranges;
+  };
+  RangeSet unreachable = get_ranges(holder);
+  // The record may omit some of its ranges.
+  if (holder.ranges.ranges.size() == kMaxHolderRangeCount) {
+    unreachable.add({0, holder.ranges.ranges[1].after});
+  }
+  for (const Holder& other : record.holders) {
+    if (is_store_up(map, other.node_id, other.store_id)) unreachable.remove(get_ranges(other));
+  }
+  return !unreachable.is_empty();
+}
+
+bool is_holder_among(const ClusterMap& map, const Holder& holder,
+                     const std::set<NodeId>& node_ids) {
+  if (!node_ids.contains(holder.node_id)) return false;
+  const NodeInfo* const node = map.find_node(holder.node_id);
+  return node != nullptr && node->store_id == holder.store_id;
+}
+
+bool has_holder_among(const ClusterMap& map, const PgRecord& record,
+                      const std::set<NodeId>& node_ids) {
+  return std::ranges::any_of(
+      record.holders, [&](const Holder& holder) { return is_holder_among(map, holder, node_ids); });
+}
+
+}  // namespace reckon

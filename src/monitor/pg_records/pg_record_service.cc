@@ -1,0 +1,54 @@
+#include "monitor/pg_records/pg_record_service.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+Task<Result<PgRecord>> PgRecordService::handle_request(ReadPgRecordRequest request) {
+  co_return read_record(request.pg);
+}
+
+Task<Result<PgRecord>> PgRecordService::handle_request(ActivatePgRequest request) {
+  const PgId pg = request.pg;
+  if (!context_.state.get_pg_records().can_activate_pg(request, *context_.state.get_map())) {
+    RECKON_COUNT_EVENT("monitor_activation_refused");
+    co_return read_record(pg);
+  }
+  const MonotonicTime fence_time = get_fence_time(request);
+  if (const MonotonicTime now = context_.scheduler.get_time(); now < fence_time) {
+    RECKON_COUNT_EVENT("monitor_activation_waited_for_lease");
+    co_await sleep_for(context_.scheduler, fence_time - now);
+  }
+  // Only the wait needs them, so they stay out of the log.
+  request.sealed_members.clear();
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(request)));
+  co_return read_record(pg);
+}
+
+Task<Result<PgRecord>> PgRecordService::handle_request(UpdateHolderRequest request) {
+  const PgId pg = request.pg;
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(request)));
+  co_await purge_floors_.raise_purge_floor(pg);
+  co_return read_record(pg);
+}
+
+Result<PgRecord> PgRecordService::read_record(PgId pg) const {
+  if (const PgRecord* record = context_.state.get_pg_records().find_record(pg)) return *record;
+  return make_error(ErrorCode::PoolNotFound, "pg {} is not in the map of epoch {}", pg,
+                    context_.state.get_map()->get_epoch());
+}
+
+MonotonicTime PgRecordService::get_fence_time(const ActivatePgRequest& request) const {
+  // A member uses a lease for the current epoch or a later one only after it has applied that
+  // epoch, which seals the old activation. Renewals therefore never extend the wait.
+  const Epoch current_epoch = context_.state.get_map()->get_epoch();
+  const PgRecord& record = *context_.state.get_pg_records().find_record(request.pg);
+  MonotonicTime fence_time = MonotonicTime::min();
+  for (const Member& member : list_unsealed_members(record, request)) {
+    fence_time =
+        std::max(fence_time, leases_.get_expiry(member.node_id, member.boot_id, current_epoch));
+  }
+  return fence_time;
+}
+
+}  // namespace reckon

@@ -1,0 +1,178 @@
+#include "monitor/pg_records/pg_record_table.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/codec.h"
+#include "map/placement.h"
+
+namespace reckon {
+namespace {
+
+bool is_member(const PgRecord& record, const Holder& holder) {
+  return record.writable.find_member(holder.store_id) != nullptr;
+}
+
+void add_ranges(Holder& holder, const auto& ranges) {
+  holder.ranges.add(ranges);
+  holder.ranges = truncate_holder_ranges(std::move(holder.ranges));
+}
+
+void end_writable_activation(PgRecord& record, Sequence end) {
+  for (Holder& holder : record.holders) {
+    if (!is_member(record, holder)) continue;
+    add_ranges(holder, SequenceRange{record.writable.start_after, end});
+    holder.last_activation_end = end;
+  }
+}
+
+void start_writable_activation(PgRecord& record, const ActivatePgRequest& request) {
+  record.writable = request.activation;
+  record.read_only.reset();
+  std::erase_if(record.holders, [&](const Holder& holder) { return is_member(record, holder); });
+  for (size_t index = 0; index < request.member_ranges.size(); ++index) {
+    const Member& member = request.activation.members[index];
+    record.holders.push_back({.node_id = member.node_id,
+                              .store_id = member.store_id,
+                              .ranges = truncate_holder_ranges(request.member_ranges[index]),
+                              .last_activation = request.activation.id});
+  }
+}
+
+// Returns the end of the longest prefix of the history that every member has reported.
+Sequence get_replicated_prefix_end(const PgRecord& record) {
+  Sequence prefix_end = std::numeric_limits<Sequence>::max();
+  for (const Holder& holder : record.holders) {
+    if (is_member(record, holder)) {
+      prefix_end = std::min(prefix_end, holder.ranges.get_prefix_end());
+    }
+  }
+  return prefix_end;
+}
+
+// A former member may hold any part of the history up to its end, whatever its `ranges` list.
+void release_holders(PgRecord& record) {
+  const Sequence prefix_end = get_replicated_prefix_end(record);
+  std::erase_if(record.holders, [&](const Holder& holder) {
+    return !is_member(record, holder) && holder.last_activation_end <= prefix_end;
+  });
+}
+
+}  // namespace
+
+Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_records) {
+  PgRecordTable table;
+  for (const auto& [pool, encodings] : encoded_records) {
+    for (const std::string& encoding : encodings) {
+      Result<PgRecord> record = decode<PgRecord>(Bytes::copy_from(encoding));
+      RECKON_RETURN_IF_ERROR(record);
+      table.records_[pool].push_back(std::move(*record));
+    }
+  }
+  table.encoded_records_ = std::move(encoded_records);
+  return table;
+}
+
+void PgRecordTable::update_pools(const ClusterMap& map) {
+  const auto is_deleted = [&](const auto& entry) { return !map.find_pool(entry.first); };
+  std::erase_if(records_, is_deleted);
+  std::erase_if(encoded_records_, is_deleted);
+  for (const PoolInfo& pool : map.get_pools()) {
+    records_[pool.id].resize(pool.pg_count);
+    encoded_records_[pool.id].resize(pool.pg_count, std::string(encode(PgRecord{}).view()));
+  }
+}
+
+const PgRecord* PgRecordTable::find_record(PgId pg) const {
+  const auto pool = records_.find(pg.pool);
+  if (pool == records_.end() || pg.index >= pool->second.size()) return nullptr;
+  return &pool->second[pg.index];
+}
+
+bool PgRecordTable::can_activate_pg(const ActivatePgRequest& request, const ClusterMap& map) const {
+  const PgRecord* const record = find_record(request.pg);
+  return record != nullptr && record->get_latest_activation().id == request.expected_activation &&
+         request.activation.id > request.expected_activation &&
+         record->purge_floor == request.expected_purge_floor &&
+         request.activation.members == get_members(map, compute_replica_set(map, request.pg));
+}
+
+void PgRecordTable::activate_pg(const ActivatePgRequest& request, const ClusterMap& map) {
+  if (!can_activate_pg(request, map)) return;
+  PgRecord& record = records_[request.pg.pool][request.pg.index];
+  ++record.version;
+  if (request.activation.members.size() < map.find_pool(request.pg.pool)->replica_count) {
+    record.read_only = request.activation;
+  } else {
+    end_writable_activation(record, request.activation.start_after);
+    start_writable_activation(record, request);
+    release_holders(record);
+  }
+  encode_record(request.pg);
+}
+
+void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
+  if (find_record(request.pg) == nullptr) return;
+  PgRecord& record = records_[request.pg.pool][request.pg.index];
+  if (record.writable.id != request.activation || !record.writable.find_member(request.store_id)) {
+    return;
+  }
+  ++record.version;
+  add_ranges(*std::ranges::find(record.holders, request.store_id, &Holder::store_id),
+             request.ranges);
+  release_holders(record);
+  encode_record(request.pg);
+}
+
+void PgRecordTable::raise_purge_floor(const PurgeFloorChange& change) {
+  if (find_record(change.pg) == nullptr) return;
+  PgRecord& record = records_[change.pg.pool][change.pg.index];
+  if (record.writable.id != change.activation || record.purge_floor >= change.purge_floor) return;
+  ++record.version;
+  record.purge_floor = change.purge_floor;
+  encode_record(change.pg);
+}
+
+void PgRecordTable::restore_purge_floors() {
+  change_all_records(
+      [](PgRecord& record) { record.purge_floor = compute_max_purge_floor(record); });
+}
+
+void PgRecordTable::skip_versions(uint64_t count) {
+  change_all_records([count](PgRecord& record) { record.version += count; });
+}
+
+void PgRecordTable::change_all_records(const std::function<void(PgRecord&)>& change_record) {
+  for (auto& [pool, records] : records_) {
+    for (PgId pg{pool, 0}; pg.index < records.size(); ++pg.index) {
+      change_record(records[pg.index]);
+      encode_record(pg);
+    }
+  }
+}
+
+void PgRecordTable::encode_record(PgId pg) {
+  const PgRecord& record = *find_record(pg);
+  std::string& encoding = encoded_records_[pg.pool][pg.index];
+  encoding.resize(get_encoded_size(record));
+  encode_to(record, encoding.data());
+}
+
+Sequence compute_max_purge_floor(const PgRecord& record) {
+  if (record.holders.empty() || record.holders.size() != record.writable.members.size()) {
+    return record.purge_floor;
+  }
+  return std::max(record.purge_floor, get_replicated_prefix_end(record));
+}
+
+std::vector<Member> list_unsealed_members(const PgRecord& record,
+                                          const ActivatePgRequest& request) {
+  std::vector<Member> members = record.writable.members;
+  if (record.read_only) std::ranges::copy(record.read_only->members, std::back_inserter(members));
+  std::erase_if(members, [&](const Member& member) {
+    return std::ranges::count(request.sealed_members, member) > 0;
+  });
+  return members;
+}
+
+}  // namespace reckon

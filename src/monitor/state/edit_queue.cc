@@ -1,0 +1,36 @@
+#include "monitor/state/edit_queue.h"
+
+namespace reckon {
+
+Future<Result<Epoch>> EditQueue::commit_edit(Edit edit) {
+  Future<Result<Epoch>> result;
+  pending_edits_.push_back({std::move(edit), result.get_callback()});
+  if (tasks_.get_task_count() == 0) tasks_.spawn(commit_batches());
+  return result;
+}
+
+Task<void> EditQueue::commit_batches() {
+  while (!pending_edits_.empty()) {
+    co_await wait_for_iteration_end(context_.scheduler);
+
+    std::vector<PendingEdit> batch = std::exchange(pending_edits_, {});
+    StateDraft draft(context_.state);
+    for (PendingEdit& pending : batch) pending.result = pending.edit(draft);
+    const Result<Epoch> epoch = co_await commit_draft(draft);
+    for (PendingEdit& pending : batch) {
+      pending.on_done(epoch && !pending.result ? forward_error(pending.result) : epoch);
+    }
+  }
+}
+
+Task<Result<Epoch>> EditQueue::commit_draft(const StateDraft& draft) {
+  if (std::optional<StateChange> change = draft.build_change()) {
+    RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(*change)));
+  } else {
+    // A deposed leader must not answer from stale state that an edit is unnecessary or invalid.
+    RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+  }
+  co_return context_.state.get_map()->get_epoch();
+}
+
+}  // namespace reckon

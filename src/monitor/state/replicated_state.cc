@@ -1,0 +1,113 @@
+#include "monitor/state/replicated_state.h"
+
+#include "common/assertion.h"
+#include "common/codec.h"
+#include "map/map_editor.h"
+#include "monitor/state/witness_set.h"
+
+namespace reckon {
+namespace {
+
+constexpr uint8_t kSnapshotVersion = 1;
+
+struct Snapshot {
+  uint8_t version = kSnapshotVersion;
+  MapUpdate history;
+  std::vector<MapDelta> archive;
+  std::map<NodeId, NodeRecord> node_records;
+  ClusterRecord cluster_record;
+  // PgRecordTable::EncodedRecords. Encoding them separately avoids a copy of every record.
+  Bytes pg_records;
+};
+
+}  // namespace
+
+ReplicatedState::ReplicatedState(MapHistoryOptions history_options)
+    : history_options_(history_options), history_(history_options) {}
+
+Result<void> ReplicatedState::apply_command(const MonitorCommand& command) {
+  if (const auto* change = std::get_if<StateChange>(&command)) return apply_change(*change);
+  if (const auto* activation = std::get_if<ActivatePgRequest>(&command)) {
+    pg_records_.activate_pg(*activation, *get_map());
+  } else if (const auto* update = std::get_if<UpdateHolderRequest>(&command)) {
+    pg_records_.update_holder(*update);
+  } else {
+    for (const PurgeFloorChange& change : std::get<std::vector<PurgeFloorChange>>(command)) {
+      pg_records_.raise_purge_floor(change);
+    }
+  }
+  return {};
+}
+
+Result<void> ReplicatedState::apply_change(const StateChange& change) {
+  for (const auto& [id, record] : change.node_records) node_records_[id] = record;
+  if (change.cluster_record) cluster_record_ = *change.cluster_record;
+  if (!change.map_delta) return {};
+
+  const MapDelta& delta = *change.map_delta;
+  RECKON_RETURN_IF_ERROR(history_.append_delta(delta));
+  archive_.append_delta(delta);
+  cluster_record_.min_witness_count =
+      std::min(cluster_record_.min_witness_count, select_witnesses(*get_map()).nodes.size());
+  if (delta.settings) pg_records_.update_pools(*get_map());
+  if (delta.retained_nodes) {
+    std::erase_if(node_records_,
+                  [&](const auto& entry) { return !get_map()->find_node(entry.first); });
+  }
+  return {};
+}
+
+void ReplicatedState::skip_identifiers(uint64_t count) {
+  ClusterRecord record = cluster_record_;
+  for (const NodeInfo& node : get_map()->get_nodes()) {
+    record.boot_id_floor = std::max(record.boot_id_floor, get_map()->get_liveness(node.id).boot_id);
+  }
+  record.boot_id_floor.value += count;
+  record.access_keys.version += count;
+  const Result<void> result =
+      apply_change({.map_delta = MapEditor(get_map()).build_epoch_jump(count),
+                    .cluster_record = std::move(record)});
+  RECKON_ASSERT(result, "{}", result.error().message);
+  pg_records_.skip_versions(count);
+  pg_records_.restore_purge_floors();
+}
+
+Bytes ReplicatedState::save_snapshot() const {
+  return encode(Snapshot{.history = history_.make_snapshot(),
+                         .archive = archive_.export_deltas(),
+                         .node_records = node_records_,
+                         .cluster_record = cluster_record_,
+                         .pg_records = encode(pg_records_.get_encoded_records())});
+}
+
+Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
+  if (!encoded.view().starts_with(static_cast<char>(kSnapshotVersion))) {
+    return make_error(ErrorCode::ProtocolError,
+                      "the monitor snapshot does not have format version {}", kSnapshotVersion);
+  }
+  Result<Snapshot> snapshot = decode<Snapshot>(encoded);
+  RECKON_RETURN_IF_ERROR(snapshot);
+  auto pg_records = decode<PgRecordTable::EncodedRecords>(snapshot->pg_records)
+                        .and_then(PgRecordTable::decode_records);
+  RECKON_RETURN_IF_ERROR(pg_records);
+
+  ReplicatedState state(history_options_);
+  RECKON_RETURN_IF_ERROR(state.history_.apply_update(snapshot->history));
+  for (MapDelta& delta : snapshot->archive) state.archive_.append_delta(std::move(delta));
+  state.pg_records_ = std::move(*pg_records);
+  state.node_records_ = std::move(snapshot->node_records);
+  state.cluster_record_ = std::move(snapshot->cluster_record);
+  *this = std::move(state);
+  return {};
+}
+
+ClusterSettings ReplicatedState::get_settings() const {
+  return {cluster_record_.is_damping_enabled, get_map()->get_settings().is_in_maintenance};
+}
+
+NodeRecord ReplicatedState::get_node_record(NodeId id) const {
+  const auto record = node_records_.find(id);
+  return record == node_records_.end() ? NodeRecord{} : record->second;
+}
+
+}  // namespace reckon

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "map/map_history.h"
+#include "monitor/pg_records/pg_record_table.h"
+#include "monitor/state/map_archive.h"
+#include "protocol/cluster_status.h"
+#include "protocol/gateway_messages.h"
+
+namespace reckon {
+
+// What the monitors record about a node outside the map.
+struct NodeRecord {
+  // Identifies the process that has the node's boot id.
+  uint64_t process_nonce = 0;
+  bool is_drained = false;
+  // That process has sent a StopNodeRequest.
+  bool is_stopped = false;
+  std::optional<DownEvent> last_down_event;
+  // Copies of the leader's state, from which the next leader starts. See LivenessService.
+  uint32_t flap_penalty = 0;
+  Duration down_duration{};
+};
+
+// The replicated values that are neither in the map nor per node or pg.
+struct ClusterRecord {
+  AccessKeySet access_keys;
+  bool is_damping_enabled = true;
+  // Every new boot id is higher, so that none is reused after a node's removal or a cold start.
+  // Raising it above a node's boot id also invalidates that node's registrations in flight.
+  BootId boot_id_floor;
+  BucketTable buckets;
+  // No map that a cold start could still recover has fewer witnesses. See CommitConfirmer.
+  uint64_t min_witness_count = 0;
+};
+
+// The new values of everything that a batch of edits has changed.
+struct StateChange {
+  std::optional<MapDelta> map_delta;
+  std::map<NodeId, NodeRecord> node_records;
+  std::optional<ClusterRecord> cluster_record;
+};
+
+// One entry of the Paxos log. A new format is a new alternative at the end.
+using MonitorCommand = std::variant<StateChange, ActivatePgRequest, UpdateHolderRequest,
+                                    std::vector<PurgeFloorChange>>;
+
+// The committed state of the monitors. Pure and deterministic.
+class ReplicatedState {
+ public:
+  explicit ReplicatedState(MapHistoryOptions history_options = {});
+
+  // Fails if a map delta does not follow the current map.
+  Result<void> apply_command(const MonitorCommand& command);
+
+  // Advances every counter whose values must never be reused by `count`.
+  void skip_identifiers(uint64_t count);
+
+  Bytes save_snapshot() const;
+  // Changes nothing if it fails.
+  Result<void> load_snapshot(const Bytes& encoded);
+
+  // Null before the first command or snapshot.
+  const MapPointer& get_map() const { return history_.get_map(); }
+  const MapHistory& get_history() const { return history_; }
+  const MapArchive& get_archive() const { return archive_; }
+  const PgRecordTable& get_pg_records() const { return pg_records_; }
+  const ClusterRecord& get_cluster_record() const { return cluster_record_; }
+  ClusterSettings get_settings() const;
+  // Returns the default record for an unknown node.
+  NodeRecord get_node_record(NodeId id) const;
+
+ private:
+  Result<void> apply_change(const StateChange& change);
+
+  MapHistoryOptions history_options_;
+  MapHistory history_;
+  MapArchive archive_;
+  PgRecordTable pg_records_;
+  std::map<NodeId, NodeRecord> node_records_;
+  ClusterRecord cluster_record_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,61 @@
+#include "monitor/state/state_draft.h"
+
+#include "common/assertion.h"
+
+namespace reckon {
+
+NodeRecord StateDraft::get_node_record(NodeId id) const {
+  const auto record = change_.node_records.find(id);
+  return record == change_.node_records.end() ? base_.get_node_record(id) : record->second;
+}
+
+const ClusterRecord& StateDraft::get_cluster_record() const {
+  return change_.cluster_record ? *change_.cluster_record : base_.get_cluster_record();
+}
+
+NodeRecord& StateDraft::edit_node_record(NodeId id) {
+  return change_.node_records.try_emplace(id, base_.get_node_record(id)).first->second;
+}
+
+ClusterRecord& StateDraft::edit_cluster_record() {
+  if (!change_.cluster_record) change_.cluster_record = base_.get_cluster_record();
+  return *change_.cluster_record;
+}
+
+bool StateDraft::has_process(NodeId id, BootId boot_id) const {
+  return map_.find_node(id) != nullptr && map_.get_liveness(id).boot_id == boot_id;
+}
+
+void StateDraft::set_liveness(NodeId id, NodeLiveness liveness) {
+  const Result<void> result = map_.set_liveness(id, liveness);
+  RECKON_ASSERT(result, "{}", result.error().message);
+}
+
+void StateDraft::mark_node_up(NodeId id) {
+  set_liveness(id, {.boot_id = map_.get_liveness(id).boot_id,
+                    .is_up = true,
+                    .is_in = !get_node_record(id).is_drained});
+}
+
+void StateDraft::mark_node_down(NodeId id, DownReason reason) {
+  NodeLiveness liveness = map_.get_liveness(id);
+  if (!liveness.is_up) return;
+  liveness.is_up = false;
+  set_liveness(id, liveness);
+  edit_node_record(id).last_down_event = {Epoch{base_.get_map()->get_epoch().value + 1}, reason};
+}
+
+void StateDraft::mark_node_out(NodeId id) {
+  NodeLiveness liveness = map_.get_liveness(id);
+  liveness.is_in = false;
+  set_liveness(id, liveness);
+}
+
+std::optional<StateChange> StateDraft::build_change() const {
+  StateChange change = change_;
+  if (map_.has_changes()) change.map_delta = map_.build_delta();
+  if (change.map_delta || change.cluster_record || !change.node_records.empty()) return change;
+  return std::nullopt;
+}
+
+}  // namespace reckon

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "map/map_editor.h"
+#include "monitor/state/replicated_state.h"
+
+namespace reckon {
+
+// The committed state plus the edits that will share the next epoch.
+class StateDraft {
+ public:
+  explicit StateDraft(const ReplicatedState& base) : base_(base), map_(base.get_map()) {}
+
+  const MapEditor& get_map() const { return map_; }
+  NodeRecord get_node_record(NodeId id) const;
+  const ClusterRecord& get_cluster_record() const;
+
+  MapEditor& edit_map() { return map_; }
+  NodeRecord& edit_node_record(NodeId id);
+  ClusterRecord& edit_cluster_record();
+
+  // Returns whether the node is in the map with this boot id.
+  bool has_process(NodeId id, BootId boot_id) const;
+
+  // These require a node that is in the map.
+  void set_liveness(NodeId id, NodeLiveness liveness);
+  // Also marks the node in, unless it is drained.
+  void mark_node_up(NodeId id);
+  void mark_node_down(NodeId id, DownReason reason);
+  void mark_node_out(NodeId id);
+
+  // Returns nothing if no edit had an effect.
+  std::optional<StateChange> build_change() const;
+
+ private:
+  const ReplicatedState& base_;
+  MapEditor map_;
+  StateChange change_;
+};
+
+}  // namespace reckon

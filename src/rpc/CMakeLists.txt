@@ -1,0 +1,1 @@
+reckon_add_module(rpc reckon_protocol)

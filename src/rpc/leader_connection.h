@@ -1,0 +1,72 @@
+#pragma once
+
+#include "protocol/monitor_messages.h"
+#include "rpc/key_denial_tracker.h"
+#include "rpc/messenger.h"
+#include "runtime/backoff.h"
+
+namespace reckon {
+
+struct LeaderCallOptions {
+  Duration total_timeout = 10s;
+  // After this long without a reply, the request goes to another monitor.
+  Duration attempt_timeout = 1s;
+};
+
+// Sends requests to whichever monitor is the leader. Not thread-safe.
+class LeaderConnection {
+ public:
+  LeaderConnection(Scheduler& scheduler, Messenger& messenger,
+                   std::vector<Address> monitor_addresses);
+
+  // `monitor_addresses` is not empty.
+  void set_monitor_addresses(std::vector<Address> monitor_addresses);
+
+  // Repeats `request`, which must be idempotent, until a leader answers. Returns the leader's reply
+  // or error, or Unavailable after `options.total_timeout`.
+  template <typename Request>
+  Task<Result<LeaderReply<typename Request::Reply>>> call_leader(Request request,
+                                                                 LeaderCallOptions options) {
+    const LeaderRequest<Request> message{std::move(request)};
+    const MonotonicTime deadline = scheduler_.get_time() + options.total_timeout;
+    Backoff backoff(2ms, 100ms);
+    KeyDenialTracker key_denials(scheduler_);
+    while (true) {
+      const Address address = presumed_leader_;
+      const MonotonicTime send_time = scheduler_.get_time();
+      // Not Channel::Control, where a burst of pg record requests would delay heartbeats and Paxos.
+      auto reply =
+          co_await messenger_.call(address, message, {options.attempt_timeout, Channel::Data});
+      key_denials.record_result(address, send_time, reply);
+      if (!reply) {
+        const bool is_final = has_error_code(reply, ErrorCode::AccessDenied)
+                                  ? key_denials.is_denied_by_majority(monitor_addresses_)
+                                  : !is_unanswered(reply);
+        if (is_final) co_return forward_error(reply);
+        switch_monitor(address, {});
+      } else if (const auto* redirect = std::get_if<LeaderRedirect>(&*reply)) {
+        switch_monitor(address, redirect->leader_address);
+      } else {
+        co_return std::get<1>(std::move(*reply));
+      }
+      if (scheduler_.get_time() >= deadline) {
+        co_return make_error(ErrorCode::Unavailable, "no monitor leader answered; monitor {}: {}",
+                             address, reply ? "not the leader" : reply.error().message);
+      }
+      co_await sleep_for(scheduler_, backoff.get_next_delay(scheduler_));
+    }
+  }
+
+ private:
+  // Moves to `leader_address` or, if that is empty, to the next monitor. Has no effect if another
+  // call has already moved away from `failed_address`.
+  void switch_monitor(const Address& failed_address, const Address& leader_address);
+
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  std::vector<Address> monitor_addresses_;
+  Address presumed_leader_;
+  size_t next_monitor_index_ = 0;
+};
+
+}  // namespace reckon

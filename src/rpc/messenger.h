@@ -1,0 +1,175 @@
+#pragma once
+
+// Typed calls and notices over a Transport.
+//
+// A message is an aggregate with `static constexpr MessageType kType`. A request also has
+// `using Reply = ...`; a notice has none and gets no answer. Ranges of message types:
+//
+//   100-199  client to storage node      400-499  admin or client to monitor
+//   200-299  storage node to storage node  500-599  monitor to monitor
+//   300-399  storage node to monitor     600-699  Paxos
+
+#include <absl/container/flat_hash_map.h>
+
+#include "rpc/frame_builder.h"
+#include "runtime/task.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+struct CallOptions {
+  Duration timeout = 1s;
+  Channel channel = Channel::Data;
+  // A reply that arrives within this long after `timeout` is still delivered, as a second result.
+  Duration late_reply_timeout = 0s;
+  // Uses the transport's reverse connection, if there is one, which may save a handshake. The peer
+  // must allow_reverse_calls() for the request.
+  bool prefers_reverse_connection = false;
+};
+
+// Answers one request, now or later. If it is dropped unused, the caller times out. It must not be
+// used after the transport is destroyed.
+template <typename Reply>
+class Responder {
+ public:
+  Responder(Transport& transport, ConnectionId connection,
+            std::shared_ptr<const AccessKey> peer_key, const Frame& request)
+      : transport_(&transport),
+        connection_(connection),
+        peer_key_(std::move(peer_key)),
+        type_(request.type),
+        call_id_(request.call_id) {}
+
+  void send_reply(const Reply& reply) const {
+    transport_->send(connection_, build_frame(FrameKind::Reply, type_, call_id_, reply));
+  }
+
+  void send_result(const Result<Reply>& result) const {
+    if (result) return send_reply(*result);
+    transport_->send(connection_, {FrameKind::ErrorReply, type_, call_id_, encode(result.error())});
+  }
+
+  ConnectionId get_connection() const { return connection_; }
+  const AccessKey& get_peer_key() const { return *peer_key_; }
+
+ private:
+  Transport* transport_;
+  ConnectionId connection_;
+  std::shared_ptr<const AccessKey> peer_key_;
+  MessageType type_;
+  uint64_t call_id_;
+};
+
+// Returns whether a call failed because its peer was unreachable or silent.
+template <typename Reply>
+bool is_unanswered(const Result<Reply>& reply) {
+  return has_error_code(reply, ErrorCode::Timeout) ||
+         has_error_code(reply, ErrorCode::ConnectFailed) ||
+         has_error_code(reply, ErrorCode::ConnectionLost);
+}
+
+// Not thread-safe. No callback runs inside the call that registers it, or after destruction.
+class Messenger final : private TransportHandler {
+ public:
+  Messenger(Scheduler& scheduler, Transport& transport);
+  ~Messenger() override;
+
+  // Calls `on_reply` once with a Result<Request::Reply>: the reply, the peer's error, or
+  // Timeout, ConnectFailed, ConnectionLost, AccessDenied or ProtocolError. Never retries.
+  // Only `options.late_reply_timeout` can cause a second call.
+  template <typename Request, typename Function>
+  void call(const Address& address, const Request& request, CallOptions options,
+            Function on_reply) {
+    start_call(address, build_frame(FrameKind::Request, Request::kType, ++last_call_id_, request),
+               options, [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
+                 using Reply = typename Request::Reply;
+                 on_reply(body ? decode<Reply>(*body) : Result<Reply>(forward_error(body)));
+               });
+  }
+
+  template <typename Request>
+  Future<Result<typename Request::Reply>> call(const Address& address, const Request& request,
+                                               CallOptions options) {
+    Future<Result<typename Request::Reply>> reply;
+    call(address, request, options, reply.get_callback());
+    return reply;
+  }
+
+  template <typename Notice>
+  void send_notice(const Address& address, const Notice& notice, Channel channel = Channel::Data) {
+    transport_.send(transport_.connect(address, channel),
+                    build_frame(FrameKind::Notice, Notice::kType, 0, notice));
+  }
+
+  // Registers `handler(Message, Responder<Message::Reply>)` for a request, or `handler(Message)`
+  // for a notice. A peer whose key has none of `allowed_roles` gets AccessDenied.
+  template <typename Message, typename Function>
+  void register_handler(std::vector<Role> allowed_roles, Function handler) {
+    add_route(Message::kType,
+              {std::move(allowed_roles),
+               [this, handler = std::move(handler)](
+                   ConnectionId connection, const PeerKey& peer_key, const Frame& frame) mutable {
+                 Result<Message> message = decode<Message>(frame.body);
+                 if (!message) return reject_frame(connection, frame, message.error());
+                 if constexpr (requires { typename Message::Reply; }) {
+                   handler(std::move(*message), Responder<typename Message::Reply>(
+                                                    transport_, connection, peer_key, frame));
+                 } else {
+                   handler(std::move(*message));
+                 }
+               }});
+  }
+
+  // Makes the registered handler of `Request` also serve outbound connections, whose peer has
+  // proved that it has this process's key. The handler must not call Responder::get_peer_key().
+  template <typename Request>
+  void allow_reverse_calls() {
+    routes_.at(Request::kType).allows_reverse_calls = true;
+  }
+
+  // `listener` learns of every closed connection, inbound or outbound.
+  void add_disconnect_listener(Callback<ConnectionId> listener);
+
+  Transport& get_transport() { return transport_; }
+
+ private:
+  using PeerKey = std::shared_ptr<const AccessKey>;
+
+  struct Route {
+    std::vector<Role> allowed_roles;
+    Callback<ConnectionId, const PeerKey&, const Frame&> handler;
+    bool allows_reverse_calls = false;
+  };
+
+  struct PendingCall {
+    ConnectionId connection;
+    TimerId timer;
+    Duration late_reply_timeout;
+    Callback<const Result<Bytes>&> on_reply;
+  };
+
+  void handle_frame(ConnectionId connection, const PeerKey& peer_key, Frame frame) override;
+  void handle_disconnect(ConnectionId connection, const Error& reason) override;
+  void handle_reply(ConnectionId connection, Frame frame);
+
+  void add_route(MessageType type, Route route);
+  void reject_frame(ConnectionId connection, const Frame& frame, const Error& error);
+  void start_call(const Address& address, Frame request, CallOptions options,
+                  Callback<const Result<Bytes>&> on_reply);
+  void add_call(uint64_t call_id, ConnectionId connection, CallOptions options,
+                Callback<const Result<Bytes>&> on_reply);
+  PendingCall remove_call(uint64_t call_id);
+  void finish_call(uint64_t call_id, const Result<Bytes>& body);
+  void handle_timeout(uint64_t call_id);
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  uint64_t last_call_id_ = 0;
+  absl::flat_hash_map<MessageType, Route> routes_;
+  absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;
+  // Lets a disconnect skip the scan of `pending_calls_` for connections without calls.
+  absl::flat_hash_map<ConnectionId, size_t> pending_call_counts_;
+  std::vector<Callback<ConnectionId>> disconnect_listeners_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <set>
+
+#include "store/index/empty_range_table.h"
+#include "store/index/index_scanner.h"
+#include "store/log/segment_table.h"
+#include "store/read/object_cache.h"
+
+namespace reckon {
+
+// Identifies the rows that a pg has added since it was last dropped. Never reused.
+using Generation = uint64_t;
+
+// The value of a row in IndexTable::Objects.
+struct ObjectRow {
+  uint32_t pg_index = 0;
+  Generation generation = 0;
+  ObjectInfo info;
+  // Empty for a tombstone or a placeholder, which exist only in the index.
+  RecordLocation location;
+
+  bool is_placeholder() const { return info.exists() && location.header_size == 0; }
+};
+
+ObjectRow decode_object_row(std::string_view value);
+
+struct IndexedPg {
+  Generation generation = 0;
+  uint64_t object_count = 0;
+  Sequence purge_floor = 0;
+  // The pg has no tombstone below this.
+  Sequence lowest_tombstone = std::numeric_limits<Sequence>::max();
+  // See Store::list_placeholders().
+  RangeSet placeholders;
+};
+
+// The current version of each key, by key and by sequence number. Keeps the live bytes of the
+// segments and the object cache up to date.
+class ObjectIndex {
+ public:
+  // The part of a checkpoint that is not in rows.
+  struct State {
+    absl::btree_map<PgId, IndexedPg> pgs;
+    Generation last_generation = 0;
+    // Their rows are invisible, and not all removed yet.
+    std::set<std::pair<Generation, PoolId>> dropped_generations;
+    // These may have tombstones at or below their purge floor.
+    std::set<PgId> purgeable_pgs;
+    std::set<std::pair<PgId, std::string>> corrupt_keys;
+    uint64_t object_count = 0;
+    // The part of the live bytes that is object data.
+    uint64_t data_bytes = 0;
+  };
+
+  ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, ObjectCache& cache,
+              const StoreOptions& options)
+      : index_(index),
+        scanner_(scanner),
+        segments_(segments),
+        cache_(cache),
+        empty_ranges_(options) {}
+
+  const State& get_state() const { return state_; }
+  void restore_state(State state) { state_ = std::move(state); }
+
+  bool is_row_cached(PgId pg, std::string_view key);
+  void prefetch_row(PgId pg, std::string_view key, Callback<> on_ready);
+  void prefetch_rows(PgId pg, std::span<const StoredObject> objects, Callback<> on_ready);
+  std::optional<ObjectRow> find_row(PgId pg, std::string_view key);
+  Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count);
+  EmptyRangeTable& get_empty_ranges() { return empty_ranges_; }
+  // Returns false if `row`, a row of `pool`, belongs to a pg that has been dropped.
+  bool is_visible(PoolId pool, const ObjectRow& row) const;
+
+  // Makes `object` current, unless its key has a higher version. An empty `location` makes it a
+  // placeholder.
+  void insert_version(PgId pg, const StoredObject& object, const RecordLocation& location);
+  // Returns whether the current version of `key` is at `location`. Removes an invisible row for
+  // `key`, so a false result means that `location` does not count as live.
+  bool check_liveness(PgId pg, std::string_view key, const RecordLocation& location);
+  void set_manifest_listener(Callback<PgId, std::string_view> listener);
+
+  // These two leave obsolete rows.
+  void drop_pg(PgId pg);
+  void set_purge_floor(PgId pg, Sequence floor);
+  bool has_obsolete_rows() const;
+  // Removes up to `max_count` keys of one pg.
+  Task<void> remove_obsolete_rows(size_t max_count);
+
+  // Marks the current version of `key`, until it is replaced.
+  void mark_corrupt(PgId pg, std::string_view key);
+  bool is_corrupt(PgId pg, std::string_view key) const;
+  std::vector<IndexedObject> list_corrupt_objects(size_t max_count);
+  RangeSet list_placeholders(PgId pg) const;
+
+ private:
+  IndexedPg& get_or_create_pg(PgId pg);
+  // Returns 0 for a pg without rows.
+  Generation get_generation(PgId pg) const;
+  std::optional<ObjectRow> find_any_row(PoolId pool, std::string_view key);
+  // Removes everything that `row` contributes, except the row itself.
+  void unlink_row(PoolId pool, const ObjectRow& row);
+  void erase_key(PoolId pool, std::string_view key);
+  void schedule_purge(PgId pg, const IndexedPg& pg_state);
+  Task<void> remove_dropped_rows(size_t max_count);
+  Task<void> purge_tombstones(size_t max_count);
+
+  Index& index_;
+  IndexScanner& scanner_;
+  SegmentTable& segments_;
+  ObjectCache& cache_;
+  State state_;
+  EmptyRangeTable empty_ranges_;
+  // Where the removal of dropped rows continues, so that it need not skip the erased rows.
+  ReferenceRange removal_range_{};
+  // Where list_corrupt_objects() continues, so that irreparable objects do not hide the others.
+  std::pair<PgId, std::string> next_corrupt_key_;
+  Callback<PgId, std::string_view> manifest_listener_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,299 @@
+#include "store/log/segment_log.h"
+
+#include "common/result.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMaxBatchSize = 8 * kMiB;
+// While batches average this size, they spend the PageCacheBudget and are aligned to pages, which
+// an uncached write requires.
+constexpr size_t kLargeBatchSize = 128 * kKiB;
+constexpr size_t kMaxSpareBufferCount = 4;
+constexpr Duration kSpareBufferLifetime = 2s;
+// The first write to a preallocated block also updates the file's metadata, which doubles the
+// latency of a small write. While batches average less than kSmallBatchSize, zeros are therefore
+// written ahead of the log, kZeroFillSize at a time.
+constexpr size_t kSmallBatchSize = 16 * kKiB;
+constexpr size_t kZeroFillSize = 256 * kKiB;
+// The weight of the latest batch in the average size is the inverse of this.
+constexpr size_t kAverageWindow = 16;
+
+}  // namespace
+
+SegmentLog::SegmentLog(Scheduler& scheduler, StoreState& state, const LogEnd& end)
+    : scheduler_(scheduler),
+      options_(state.options),
+      segments_(state.segments),
+      codec_(state.codec),
+      statistics_(state.statistics),
+      page_cache_budget_(state.page_cache_budget),
+      buffer_position_(end.position),
+      spare_buffer_timer_(scheduler),
+      summaries_(end.summaries),
+      last_write_time_(scheduler.get_time()),
+      summary_timer_(scheduler),
+      length_(end.length),
+      durable_record_count_(end.length.record_count),
+      file_creator_(scheduler, [this] { return create_files(); }),
+      writer_(scheduler, [this] { return write_next_batch(); }) {
+  schedule_summary_write();
+}
+
+RecordLocation SegmentLog::append_record(LogRecord& record) {
+  const RecordLocation location = buffer_record(record);
+  changes_.push_back({record, location});
+  // Recovery copies are unlikely to be read soon.
+  if (std::holds_alternative<log_record::InsertCopy>(record))
+    recovery_data_bytes_ += location.data_size;
+  bypasses_cache_ |= recovery_data_bytes_ >= options_.direct_write_bytes;
+  end_batch_if_full();
+  return location;
+}
+
+RecordLocation SegmentLog::append_relocation(LogRecord& record) {
+  const RecordLocation location = buffer_record(record);
+  end_batch_if_full();
+  return location;
+}
+
+RecordLocation SegmentLog::buffer_record(LogRecord& record) {
+  StoredObject* const object = find_record_object(record);
+  Bytes data = object == nullptr ? Bytes() : std::exchange(object->data, {});
+  const RecordLocation location = encode_record(record, data.view());
+  if (object != nullptr) object->data = std::move(data);
+
+  ++length_.record_count;
+  length_.byte_count += location.get_size();
+  bypasses_cache_ |= location.data_size >= options_.direct_write_bytes;
+  return location;
+}
+
+void SegmentLog::end_batch_if_full() {
+  const auto [segment, offset] = buffer_position_;
+  if (buffer_.size() >= kMaxBatchSize ||
+      offset + buffer_.size() >= segments_.reserve_segment(segment)) {
+    end_batch();
+  }
+}
+
+void SegmentLog::encode_summaries() {
+  for (log_record::BatchSummary& summary : summaries_) encode_record(std::move(summary), {});
+  summaries_.clear();
+}
+
+void SegmentLog::schedule_summary_write() {
+  if (summary_timer_.is_running() ||
+      std::ranges::none_of(summaries_, &log_record::BatchSummary::has_changes)) {
+    return;
+  }
+  const Duration delay = last_write_time_ + options_.summary_delay - scheduler_.get_time();
+  summary_timer_.start(std::max<Duration>(delay, 0s), [this, write_time = last_write_time_] {
+    if (summaries_.empty() || write_time != last_write_time_) return schedule_summary_write();
+    encode_summaries();
+    // A batch is written only if it counts a record.
+    ++length_.record_count;
+    request_write();
+  });
+}
+
+RecordLocation SegmentLog::encode_record(const LogRecord& record, std::string_view data) {
+  if (buffer_.empty() && !spare_buffers_.empty()) {
+    buffer_ = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
+  const size_t start = buffer_.size();
+  const RecordLocation location = RecordCodec::compute_location(
+      record, data.size(), {buffer_position_.segment, buffer_position_.offset + start});
+  if (const size_t size = start + location.get_size(); size > buffer_.capacity()) {
+    buffer_.reserve(size + 3 * average_batch_size_ / 2 + File::kPageSize);
+  }
+  buffer_.resize(start + location.header_size);
+  codec_.encode_header(record, data, location, &buffer_[start]);
+  buffer_.append(data);
+  return location;
+}
+
+LogPosition SegmentLog::end_batch() {
+  if (!buffer_.empty()) enqueue_batch(/*must_end_segment=*/false);
+  return buffer_position_;
+}
+
+void SegmentLog::end_segment() {
+  // A batch is written only if it counts a record.
+  ++length_.record_count;
+  enqueue_batch(/*must_end_segment=*/true);
+}
+
+void SegmentLog::enqueue_batch(bool must_end_segment) {
+  encode_summaries();
+  const auto [segment, offset] = buffer_position_;
+  const bool has_large_batches = average_batch_size_ >= kLargeBatchSize;
+  if (has_large_batches && !bypasses_cache_) {
+    bypasses_cache_ = !page_cache_budget_.try_spend_bytes(buffer_.size());
+  }
+  const uint16_t alignment = has_large_batches || bypasses_cache_ ? File::kPageSize : kSectorSize;
+  LocatedRecord end{log_record::EndBatch{
+      alignment, must_end_segment ||
+                     offset + buffer_.size() + alignment >= segments_.reserve_segment(segment)}};
+  end.location = encode_record(end.record, {});
+  buffer_.append((alignment - (offset + buffer_.size()) % alignment) % alignment, '\0');
+  segments_.extend_segment(segment, offset + buffer_.size());
+  average_batch_size_ =
+      (average_batch_size_ * (kAverageWindow - 1) + buffer_.size()) / kAverageWindow;
+
+  batches_.push_back(
+      {buffer_position_, std::make_shared<Buffer>(std::exchange(buffer_, {})), length_.record_count,
+       std::exchange(bypasses_cache_, false),
+       summarize_batch(buffer_position_, end.get_next_position(), std::exchange(changes_, {}))});
+  buffer_position_ = end.get_next_position();
+  recovery_data_bytes_ = 0;
+}
+
+void SegmentLog::request_write() {
+  requested_record_count_ = length_.record_count;
+  writer_.request_run();
+}
+
+void SegmentLog::sync_records(Callback<> on_durable) {
+  waiters_.push_back({length_.record_count, std::move(on_durable)});
+  request_write();
+}
+
+Future<> SegmentLog::sync_records() {
+  Future<> durable;
+  sync_records(durable.get_callback());
+  return durable;
+}
+
+Duration SegmentLog::get_write_delay() const {
+  return write_start_time_ ? scheduler_.get_time() - *write_start_time_ : 0s;
+}
+
+void SegmentLog::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (!is_paused) writer_.request_run();
+}
+
+SegmentNumber SegmentLog::get_active_segment() const {
+  return (batches_.empty() ? buffer_position_ : batches_.front().position).segment;
+}
+
+Task<void> SegmentLog::write_next_batch() {
+  notify_waiters();
+  if (durable_record_count_ >= requested_record_count_) co_return;
+  if (!write_start_time_) write_start_time_ = scheduler_.get_time();
+  if (is_paused_) co_return;
+  if (batches_.empty()) end_batch();
+
+  co_await write_batch(batches_.front());
+  write_start_time_.reset();
+  durable_record_count_ = batches_.front().record_count;
+  summaries_.push_back(std::move(batches_.front().summary));
+  last_write_time_ = scheduler_.get_time();
+  recycle_buffer(std::move(*batches_.front().buffer));
+  batches_.pop_front();
+  if (durable_record_count_ < requested_record_count_) writer_.request_run();
+  segments_.request_space_measurement();
+  notify_waiters();
+}
+
+Task<void> SegmentLog::write_batch(const Batch& batch) {
+  const auto [segment, offset] = batch.position;
+  const bool is_half_full = offset >= segments_.reserve_segment(segment) / 2;
+  if (const SegmentNumber last = is_half_full ? segment + 1 : segment;
+      last > last_requested_file_) {
+    last_requested_file_ = last;
+    file_creator_.request_run();
+  }
+  while (segments_.find_file(segment) == nullptr) {
+    const Future<> created;
+    on_file_created_ = created.get_callback();
+    co_await created;
+  }
+
+  const Bytes contents = add_zero_fill(batch);
+  ++statistics_.log_write_count;
+  statistics_.log_written_bytes += contents.size();
+  File& file = *segments_.find_file(segment);
+  while (true) {
+    const Future<Result<void>> write;
+    if (batch.bypasses_cache) {
+      file.write_uncached_async(offset, contents, write.get_callback());
+    } else {
+      file.write_durably_async(offset, contents, write.get_callback());
+    }
+    const Result<void> written = co_await write;
+    if (written) co_return;
+    segments_.request_space_measurement();
+    co_await wait_for_space_or_stop(scheduler_, written.error());
+  }
+}
+
+// Creates files in order, so that a gap in the numbers after the checkpoint proves damage.
+Task<void> SegmentLog::create_files() {
+  for (SegmentNumber number = get_active_segment(); number <= last_requested_file_; ++number) {
+    co_await segments_.create_file(number);
+    if (on_file_created_) std::exchange(on_file_created_, nullptr)();
+  }
+}
+
+Bytes SegmentLog::add_zero_fill(const Batch& batch) {
+  const LogPosition end{batch.position.segment, batch.position.offset + batch.buffer->size()};
+  if (end <= initialized_end_ || average_batch_size_ >= kSmallBatchSize) {
+    return {batch.buffer, *batch.buffer};
+  }
+  const uint64_t fill_end = (end.offset + kZeroFillSize) / File::kPageSize * File::kPageSize;
+  initialized_end_ = {end.segment, std::min(fill_end, segments_.reserve_segment(end.segment))};
+  const auto contents =
+      std::make_shared<Buffer>(initialized_end_.offset - batch.position.offset, '\0');
+  batch.buffer->copy(contents->data(), contents->size());
+  return {contents, *contents};
+}
+
+void SegmentLog::recycle_buffer(Buffer buffer) {
+  buffer.clear();
+  if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(std::move(buffer));
+  if (!spare_buffer_timer_.is_running()) {
+    spare_buffer_timer_.start(kSpareBufferLifetime, [this] { spare_buffers_.clear(); });
+  }
+}
+
+void SegmentLog::notify_waiters() {
+  // A waiter that a callback adds is left for the next run.
+  for (size_t count = waiters_.size();
+       count > 0 && waiters_.front().record_count <= durable_record_count_; --count) {
+    Callback<> on_durable = std::move(waiters_.front().on_durable);
+    waiters_.pop_front();
+    schedule_summary_write();
+    on_durable();
+  }
+}
+
+std::optional<Bytes> SegmentLog::find_buffered_range(LogPosition position, size_t size) const {
+  if (position >= buffer_position_) {
+    return Bytes::copy_from(
+        std::string_view(buffer_).substr(position.offset - buffer_position_.offset, size));
+  }
+  const auto next = std::ranges::upper_bound(batches_, position, {}, &Batch::position);
+  if (next == batches_.begin()) return std::nullopt;
+  const Batch& batch = *std::prev(next);
+  return Bytes::copy_from(
+      std::string_view(*batch.buffer).substr(position.offset - batch.position.offset, size));
+}
+
+void SegmentLog::read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done) {
+  if (auto buffered = find_buffered_range(position, size)) return on_done(std::move(*buffered));
+  if (File* const file = segments_.find_file(position.segment)) {
+    return file->read_async(position.offset, size, std::move(on_done));
+  }
+  on_done(make_error(ErrorCode::NotFound, "the file of segment {} is missing", position.segment));
+}
+
+Future<Result<Bytes>> SegmentLog::read_range(LogPosition position, size_t size) {
+  Future<Result<Bytes>> contents;
+  read_range(position, size, contents.get_callback());
+  return contents;
+}
+
+}  // namespace reckon

@@ -1,0 +1,230 @@
+#include "store/log/segment_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "store/store_files.h"
+
+namespace reckon {
+namespace {
+
+// A new segment has one of these fractions of the size of the log. The first creates fewer files.
+// The second wastes less of the space budget, and applies once the log has a share of garbage.
+constexpr uint64_t kLargeSegmentDivisor = 32;
+constexpr uint64_t kSmallSegmentDivisor = 128;
+constexpr uint64_t kSmallSegmentGarbageDivisor = 8;
+constexpr uint64_t kOversizeFactor = 3;
+// Large segments: one for accepted puts and deletes, one for the output of compaction, and one that
+// is preallocated.
+constexpr uint64_t kReservedSegmentCount = 3;
+constexpr Duration kSpacePollInterval = 1s;
+
+std::string get_file_name(SegmentNumber number) {
+  return make_numbered_name(kSegmentFilePrefix, number);
+}
+
+// If the disk has no room for `size` bytes, writes extend the file instead.
+Result<void> preallocate_file(File& file, uint64_t size) {
+  const auto resized = file.resize(size);
+  return has_error_code(resized, ErrorCode::NoSpace) ? Result<void>() : resized;
+}
+
+Result<std::shared_ptr<File>> create_segment_file(FileSystem& file_system, SegmentNumber number,
+                                                  uint64_t size) {
+  auto file = file_system.open_file(get_file_name(number), OpenMode::CreateIfAbsent);
+  RECKON_RETURN_IF_ERROR(file);
+  RECKON_RETURN_IF_ERROR(preallocate_file(**file, size));
+  RECKON_RETURN_IF_ERROR((*file)->sync());
+  RECKON_RETURN_IF_ERROR(file_system.sync_directory());
+  return file;
+}
+
+}  // namespace
+
+SegmentTable::SegmentTable(Scheduler& scheduler, FileSystem& file_system, const Index& index,
+                           const StoreOptions& options)
+    : scheduler_(scheduler),
+      file_system_(file_system),
+      index_(index),
+      options_(options),
+      space_monitor_(scheduler, [this] { return measure_space(); }) {}
+
+Result<void> SegmentTable::open_files() {
+  const auto numbers = list_file_numbers(file_system_, kSegmentFilePrefix);
+  RECKON_RETURN_IF_ERROR(numbers);
+  for (const SegmentNumber number : *numbers) {
+    const auto file = file_system_.open_file(get_file_name(number), OpenMode::Existing);
+    RECKON_RETURN_IF_ERROR(file);
+    const auto size = (*file)->get_size();
+    RECKON_RETURN_IF_ERROR(size);
+    segments_[number].file = *file;
+    extend_segment(number, *size);
+  }
+  const auto space = file_system_.get_space();
+  RECKON_RETURN_IF_ERROR(space);
+  set_disk_space(*space, count_allocated_bytes());
+  if (get_usage().is_full) request_space_measurement();
+  return {};
+}
+
+Result<void> SegmentTable::sync_files(SegmentNumber first) {
+  for (const auto& [number, segment] : segments_) {
+    if (number >= first && segment.file) RECKON_RETURN_IF_ERROR(segment.file->sync());
+  }
+  return {};
+}
+
+Result<void> SegmentTable::truncate_log(LogPosition end) {
+  // The truncation comes first: it disconnects the later segments from the log, so a crash that
+  // leaves some of them is harmless.
+  if (File* const file = find_file(end.segment)) {
+    RECKON_RETURN_IF_ERROR(file->resize(end.offset));
+    RECKON_RETURN_IF_ERROR(file->sync());
+    extend_segment(end.segment, std::max(end.offset, options_.min_segment_bytes));
+    RECKON_RETURN_IF_ERROR(preallocate_file(*file, segments_[end.segment].size_bytes));
+  }
+  auto position = segments_.upper_bound(end.segment);
+  if (position == segments_.end()) return {};
+  for (; position != segments_.end(); position = segments_.erase(position)) {
+    RECKON_RETURN_IF_ERROR(file_system_.remove_file(get_file_name(position->first)));
+    total_bytes_ -= position->second.size_bytes;
+  }
+  return file_system_.sync_directory();
+}
+
+File* SegmentTable::find_file(SegmentNumber number) const {
+  const auto position = segments_.find(number);
+  return position == segments_.end() ? nullptr : position->second.file.get();
+}
+
+uint64_t SegmentTable::reserve_segment(SegmentNumber number) {
+  if (segments_[number].size_bytes == 0) extend_segment(number, choose_segment_size());
+  return segments_[number].size_bytes;
+}
+
+void SegmentTable::extend_segment(SegmentNumber number, uint64_t min_size) {
+  uint64_t& size = segments_[number].size_bytes;
+  if (size < min_size) total_bytes_ += min_size - std::exchange(size, min_size);
+}
+
+Task<void> SegmentTable::create_file(SegmentNumber number) {
+  while (find_file(number) == nullptr) {
+    auto file = co_await compute_in_background(
+        scheduler_, [&file_system = file_system_, number, size = reserve_segment(number)] {
+          return create_segment_file(file_system, number, size);
+        });
+    if (file) {
+      segments_[number].file = std::move(*file);
+    } else {
+      co_await wait_for_space_or_stop(scheduler_, file.error());
+    }
+  }
+}
+
+Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
+  std::map<SegmentNumber, std::shared_ptr<File>> files;
+  uint64_t byte_count = 0;
+  for (const SegmentNumber number : numbers) {
+    Segment segment = std::move(segments_.extract(number).mapped());
+    byte_count += segment.size_bytes;
+    if (segment.file) files[number] = std::move(segment.file);
+    RECKON_COUNT_EVENT("store_segment_removed");
+  }
+  // Closing a removed file frees its blocks, so that happens in the background too.
+  const Result<void> removed = co_await compute_in_background(
+      scheduler_,
+      [&file_system = file_system_, files = std::move(files)]() mutable -> Result<void> {
+        for (auto& [number, file] : files) {
+          file.reset();
+          RECKON_RETURN_IF_ERROR(file_system.remove_file(get_file_name(number)));
+        }
+        return {};
+      });
+  if (!removed) scheduler_.stop_with_error(removed.error());
+  total_bytes_ -= byte_count;
+  request_space_measurement();
+}
+
+void SegmentTable::add_live_bytes(SegmentNumber number, int64_t byte_count) {
+  segments_[number].live_bytes += byte_count;
+  live_bytes_ += byte_count;
+}
+
+uint64_t SegmentTable::get_live_bytes(SegmentNumber number) const {
+  const auto position = segments_.find(number);
+  return position == segments_.end() ? 0 : position->second.live_bytes;
+}
+
+uint64_t SegmentTable::get_usable_bytes() const {
+  // The index needs room for a second copy of itself.
+  const uint64_t reserve_bytes =
+      kReservedSegmentCount * compute_segment_size(kLargeSegmentDivisor) + index_.get_disk_bytes();
+  return capacity_bytes_ - std::min(capacity_bytes_, reserve_bytes);
+}
+
+StoreUsage SegmentTable::get_usage() const {
+  const uint64_t used_bytes = total_bytes_ + index_.get_disk_bytes();
+  return {.capacity_bytes = std::max(capacity_bytes_, used_bytes),
+          .used_bytes = used_bytes,
+          .live_bytes = live_bytes_,
+          .is_full = used_bytes > get_usable_bytes()};
+}
+
+bool SegmentTable::is_oversized(SegmentNumber number) const {
+  const auto position = segments_.find(number);
+  return position != segments_.end() &&
+         position->second.size_bytes > kOversizeFactor * compute_segment_size(kLargeSegmentDivisor);
+}
+
+uint64_t SegmentTable::get_available_disk_bytes() const {
+  return disk_capacity_bytes_ - std::min(disk_capacity_bytes_, count_allocated_bytes());
+}
+
+uint64_t SegmentTable::choose_segment_size() const {
+  const bool is_small = live_bytes_ + total_bytes_ / kSmallSegmentGarbageDivisor < total_bytes_;
+  return compute_segment_size(is_small ? kSmallSegmentDivisor : kLargeSegmentDivisor);
+}
+
+uint64_t SegmentTable::compute_segment_size(uint64_t divisor) const {
+  const uint64_t page_count = total_bytes_ / divisor / File::kPageSize;
+  return std::clamp(page_count * File::kPageSize, options_.min_segment_bytes,
+                    options_.max_segment_bytes);
+}
+
+void SegmentTable::set_disk_space(const DiskSpace& space, uint64_t used_bytes) {
+  capacity_bytes_ = disk_capacity_bytes_ = used_bytes + space.available_bytes;
+  if (options_.capacity_bytes > 0) {
+    capacity_bytes_ = std::min(capacity_bytes_, options_.capacity_bytes);
+  }
+}
+
+uint64_t SegmentTable::count_allocated_bytes() const {
+  uint64_t byte_count = index_.get_disk_bytes();
+  for (const auto& [number, segment] : segments_) {
+    if (segment.file) byte_count += segment.size_bytes;
+  }
+  return byte_count;
+}
+
+Task<void> SegmentTable::measure_space() {
+  const uint64_t initial_bytes = count_allocated_bytes();
+  const auto space = co_await compute_in_background(
+      scheduler_, [&file_system = file_system_] { return file_system.get_space(); });
+  if (!space) co_return scheduler_.stop_with_error(space.error());
+  set_disk_space(*space, std::min(initial_bytes, count_allocated_bytes()));
+  // Another program may free space while this store is idle.
+  if (get_usage().is_full) request_space_measurement();
+  co_await sleep_for(scheduler_, kSpacePollInterval);
+}
+
+Task<void> wait_for_space_or_stop(Scheduler& scheduler, Error error) {
+  if (error.code == ErrorCode::NoSpace) {
+    RECKON_COUNT_EVENT("store_waited_for_space");
+    spdlog::warn("{}; retrying until the disk has free space", error.message);
+  } else {
+    scheduler.stop_with_error(std::move(error));
+  }
+  co_await sleep_for(scheduler, kSpacePollInterval);
+}
+
+}  // namespace reckon

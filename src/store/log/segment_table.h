@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "runtime/background.h"
+#include "runtime/file_system.h"
+#include "store/index/index.h"
+#include "store/log/log_record.h"
+#include "store/maintenance/on_demand_task.h"
+#include "store/store.h"
+#include "store/store_options.h"
+
+namespace reckon {
+
+inline constexpr std::string_view kSegmentFilePrefix = "segment-";
+
+// Handles a failed write. After NoSpace, returns when it is time to retry. Any other `error` stops
+// the process, and the task never completes.
+Task<void> wait_for_space_or_stop(Scheduler& scheduler, Error error);
+
+struct Segment {
+  // Null until the file has been created, and if it was missing when the store was opened.
+  std::shared_ptr<File> file;
+  uint64_t size_bytes = 0;
+  // The total size of the records that the index refers to.
+  uint64_t live_bytes = 0;
+};
+
+// The segment files of the log, and the accounting of disk space.
+class SegmentTable {
+ public:
+  using Segments = absl::btree_map<SegmentNumber, Segment>;
+
+  SegmentTable(Scheduler& scheduler, FileSystem& file_system, const Index& index,
+               const StoreOptions& options);
+
+  // These three block, and are for start-up.
+  Result<void> open_files();
+  // Syncs the segments from `first` on, whose last writes may be in the page cache only.
+  Result<void> sync_files(SegmentNumber first);
+  // Durably removes everything from `end` on, so that no later replay can see it.
+  Result<void> truncate_log(LogPosition end);
+
+  const Segments& get_segments() const { return segments_; }
+  File* find_file(SegmentNumber number) const;
+
+  uint64_t choose_segment_size() const;
+  // Returns the size of segment `number`. If it is new, chooses a size and charges its space.
+  uint64_t reserve_segment(SegmentNumber number);
+  void extend_segment(SegmentNumber number, uint64_t min_size);
+  // Durably creates and preallocates the file of segment `number`, unless it exists.
+  Task<void> create_file(SegmentNumber number);
+  Task<void> remove_segments(std::vector<SegmentNumber> numbers);
+
+  void add_live_bytes(SegmentNumber number, int64_t byte_count);
+  uint64_t get_live_bytes(SegmentNumber number) const;
+  // Returns the disk use above which the store is full.
+  uint64_t get_usable_bytes() const;
+  // Leaves `object_count` at zero.
+  StoreUsage get_usage() const;
+  // Returns whether the segment got its size when the log was several times larger.
+  bool is_oversized(SegmentNumber number) const;
+  // The free space of the file system, whatever `capacity_bytes` is.
+  uint64_t get_available_disk_bytes() const;
+  // Starts a measurement of the free disk space, unless one is recent.
+  void request_space_measurement() { space_monitor_.request_run(); }
+
+ private:
+  uint64_t compute_segment_size(uint64_t divisor) const;
+  void set_disk_space(const DiskSpace& space, uint64_t used_bytes);
+  uint64_t count_allocated_bytes() const;
+  Task<void> measure_space();
+
+  Scheduler& scheduler_;
+  FileSystem& file_system_;
+  const Index& index_;
+  const StoreOptions& options_;
+  Segments segments_;
+  uint64_t total_bytes_ = 0;
+  uint64_t live_bytes_ = 0;
+  uint64_t capacity_bytes_ = 0;
+  uint64_t disk_capacity_bytes_ = 0;
+  OnDemandTask space_monitor_;
+};
+
+}  // namespace reckon

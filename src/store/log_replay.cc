@@ -1,0 +1,154 @@
+#include "store/log_replay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/codec.h"
+#include "common/event_counter.h"
+#include "store/index/index_key.h"
+#include "store/log/batch_reader.h"
+#include "store/maintenance/checkpoint.h"
+
+namespace reckon {
+namespace {
+
+// Files are created in order, so a gap means that the index is older than the log or that a file
+// was removed. Truncating there could discard most of the store.
+Result<void> check_no_gap(const SegmentTable& segments, SegmentNumber last_segment) {
+  const SegmentTable::Segments& table = segments.get_segments();
+  if (segments.find_file(last_segment) != nullptr ||
+      table.upper_bound(last_segment) == table.end()) {
+    return {};
+  }
+  return make_error(ErrorCode::Corrupt, "the index needs segment {}, which is missing",
+                    last_segment);
+}
+
+class LogReplay {
+ public:
+  explicit LogReplay(StoreState& state) : state_(state), reader_(state.segments, state.codec) {}
+
+  Result<LogEnd> replay_log() {
+    RECKON_RETURN_IF_ERROR(load_checkpoint());
+    RECKON_RETURN_IF_ERROR(state_.segments.sync_files(end_.position.segment));
+    RECKON_RETURN_IF_ERROR(replay_batches());
+    RECKON_RETURN_IF_ERROR(check_no_gap(state_.segments, end_.position.segment));
+    if (reader_.has_found_corruption() || !corrupt_records_.empty()) {
+      RECKON_RETURN_IF_ERROR(record_damage());
+    }
+    RECKON_RETURN_IF_ERROR(summarize_last_batches());
+    RECKON_RETURN_IF_ERROR(state_.segments.truncate_log(end_.position));
+    return end_;
+  }
+
+ private:
+  struct CorruptRecord {
+    PgId pg;
+    std::string key;
+    LogPosition position;
+  };
+
+  Result<void> load_checkpoint() {
+    const std::string_view value = state_.index->find_value(IndexKey(IndexTable::Checkpoint));
+    if (value.empty()) return {};
+    auto checkpoint = decode<Checkpoint>(value);
+    RECKON_RETURN_IF_ERROR(checkpoint);
+
+    for (const auto& [number, byte_count] : checkpoint->live_bytes) {
+      state_.segments.add_live_bytes(number, byte_count);
+    }
+    state_.objects.restore_state(std::move(checkpoint->objects));
+    state_.scrub = std::move(checkpoint->scrub);
+    for (auto& [position, saved] : checkpoint->replicas.entries) {
+      auto record = reader_.read_record(position);
+      if (LogEntry* const entry = record ? find_record_entry(record->record) : nullptr) {
+        saved.entry = std::move(*entry);
+      } else if (saved.entry.object.info.exists()) {
+        corrupt_records_.push_back({saved.pg, saved.entry.object.key, position});
+      }
+    }
+    state_.replicas.restore_state(checkpoint->replicas);
+    end_.position = summarized_end_ = checkpoint->position;
+    return {};
+  }
+
+  Result<void> replay_batches() {
+    while (true) {
+      RECKON_RETURN_IF_ERROR(state_.index->get_status());
+      auto batch = reader_.recover_batch(end_.position);
+      RECKON_RETURN_IF_ERROR(batch);
+      if (!*batch) return {};
+      apply_batch(std::move(**batch));
+    }
+  }
+
+  void apply_batch(ReplayedBatch batch) {
+    for (const size_t index : batch.corrupt_indexes) {
+      auto& [record, location] = batch.changes[index];
+      corrupt_records_.push_back(
+          {*find_record_pg(record), find_record_object(record)->key, location.position});
+    }
+    for (auto& [record, location] : batch.changes) {
+      ++end_.length.record_count;
+      end_.length.byte_count += location.get_size();
+      state_.replicas.apply_record(std::move(record), location);
+    }
+    end_.position = batch.end;
+    summarized_end_ = std::max(summarized_end_, batch.summarized_end);
+  }
+
+  // Ends with a checkpoint, because truncating the log removes the evidence of the damage.
+  Result<void> record_damage() {
+    if (reader_.is_known_durable(end_.position)) {
+      RECKON_COUNT_EVENT("store_log_truncated");
+      spdlog::error(
+          "the changes at offset {} of segment {} are lost; other nodes must supply the later "
+          "writes of every pg",
+          end_.position.offset, end_.position.segment);
+      state_.replicas.mark_all_truncated();
+    }
+    std::set<LogPosition> positions;
+    for (const auto& [pg, key, position] : corrupt_records_) {
+      RECKON_COUNT_EVENT("store_corrupt_data_replayed");
+      positions.insert(position);
+      const auto row = state_.objects.find_row(pg, key);
+      if (row && row->location.position == position && row->info.exists()) {
+        state_.objects.mark_corrupt(pg, key);
+      }
+    }
+    state_.replicas.remove_unreadable_entries(positions);
+
+    RECKON_RETURN_IF_ERROR(begin_checkpoint(state_, end_.position)());
+    state_.index->finish_checkpoint();
+    end_.length = {};
+    summarized_end_ = end_.position;
+    return {};
+  }
+
+  Result<void> summarize_last_batches() {
+    while (summarized_end_ < end_.position) {
+      auto batch = reader_.read_batch(summarized_end_);
+      RECKON_RETURN_IF_ERROR(batch);
+      if (!*batch) return make_error(ErrorCode::IoError, "the log changed during replay");
+      end_.summaries.push_back(
+          summarize_batch(summarized_end_, (*batch)->end, std::move((*batch)->changes)));
+      summarized_end_ = (*batch)->end;
+    }
+    return {};
+  }
+
+  StoreState& state_;
+  BatchReader reader_;
+  LogEnd end_;
+  // The batches before this position have summaries or precede the checkpoint.
+  LogPosition summarized_end_;
+  std::vector<CorruptRecord> corrupt_records_;
+};
+
+}  // namespace
+
+Result<LogEnd> replay_log(StoreState& state) {
+  RECKON_RETURN_IF_ERROR(state.segments.open_files());
+  return LogReplay(state).replay_log();
+}
+
+}  // namespace reckon

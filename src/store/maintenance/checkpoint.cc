@@ -1,0 +1,93 @@
+#include "store/maintenance/checkpoint.h"
+
+#include "common/codec.h"
+#include "store/index/index_key.h"
+
+namespace reckon {
+
+Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
+  Checkpoint checkpoint{.position = position,
+                        .objects = state.objects.get_state(),
+                        .replicas = state.replicas.save_state(),
+                        .scrub = state.scrub};
+  for (const auto& [number, segment] : state.segments.get_segments()) {
+    if (segment.live_bytes > 0) checkpoint.live_bytes[number] = segment.live_bytes;
+  }
+  state.index->put_value(IndexKey(IndexTable::Checkpoint), encode(checkpoint).view());
+  return state.index->begin_checkpoint();
+}
+
+Checkpointer::Checkpointer(Scheduler& scheduler, StoreState& state, SegmentLog& log)
+    : scheduler_(scheduler),
+      state_(state),
+      log_(log),
+      task_(scheduler, [this] { return write_checkpoint(); }) {}
+
+void Checkpointer::check_interval() {
+  const LogLength length = log_.get_length();
+  const uint64_t byte_count = length.byte_count - checkpoint_length_.byte_count;
+  const uint64_t change_count =
+      length.record_count - checkpoint_length_.record_count + state_.index->get_change_count();
+  if (byte_count < state_.options.checkpoint_interval_bytes &&
+      change_count < state_.options.checkpoint_interval_changes) {
+    return;
+  }
+  if (is_writing_index_) log_.set_paused(true);
+  request_checkpoint();
+}
+
+std::vector<std::pair<SegmentNumber, Segment>> Checkpointer::list_reclaimable_segments() const {
+  const std::set<SegmentNumber> pinned = state_.replicas.list_pinned_segments();
+  std::vector<std::pair<SegmentNumber, Segment>> segments;
+  for (const auto& [number, segment] : state_.segments.get_segments()) {
+    if (number < log_.get_active_segment() && !pinned.contains(number)) {
+      segments.emplace_back(number, segment);
+    }
+  }
+  return segments;
+}
+
+Future<> Checkpointer::wait_for_checkpoint() {
+  Future<> finished;
+  waiters_.emplace_back(finished.get_callback());
+  if (!is_running_) request_checkpoint();
+  return finished;
+}
+
+Task<void> Checkpointer::write_checkpoint() {
+  is_running_ = true;
+  std::vector<SegmentNumber> unused_segments;
+  for (const auto& [number, segment] : list_reclaimable_segments()) {
+    if (segment.live_bytes == 0) unused_segments.push_back(number);
+  }
+  checkpoint_length_ = log_.get_length();
+  const auto write_index =
+      std::make_shared<Index::BlockingWork>(begin_checkpoint(state_, log_.end_batch()));
+  co_await log_.sync_records();
+
+  is_writing_index_ = true;
+  while (true) {
+    const Result<void> written =
+        co_await compute_in_background(scheduler_, [write_index] { return (*write_index)(); });
+    if (written) break;
+    // Deletes must proceed on a full disk. Puts are refused, so the index stays bounded.
+    is_writing_index_ = false;
+    log_.set_paused(false);
+    state_.segments.request_space_measurement();
+    co_await wait_for_space_or_stop(scheduler_, written.error());
+  }
+  is_writing_index_ = false;
+  log_.set_paused(false);
+  state_.index->finish_checkpoint();
+  ++state_.statistics.checkpoint_count;
+  // Freeing the captured rows takes milliseconds.
+  scheduler_.run_in_background([write_index] { *write_index = nullptr; }, [] {});
+
+  if (!unused_segments.empty()) {
+    co_await state_.segments.remove_segments(std::move(unused_segments));
+  }
+  is_running_ = false;
+  for (Callback<>& on_finished : std::exchange(waiters_, {})) on_finished();
+}
+
+}  // namespace reckon

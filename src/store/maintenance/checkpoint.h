@@ -1,0 +1,52 @@
+#pragma once
+
+#include "store/log/segment_log.h"
+#include "store/store_state.h"
+
+namespace reckon {
+
+// The value of the row in IndexTable::Checkpoint.
+struct Checkpoint {
+  // The index reflects exactly the records before this position.
+  LogPosition position;
+  std::map<SegmentNumber, uint64_t> live_bytes;
+  ObjectIndex::State objects;
+  ReplicaTable::State replicas;
+  ScrubProgress scrub;
+};
+
+// Captures `state`, which reflects the log up to `position`. The log must be durable up to there
+// before the returned function is called. See Index::begin_checkpoint().
+Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position);
+
+// Writes checkpoints, and removes the segments that a checkpoint has made unnecessary.
+class Checkpointer {
+ public:
+  Checkpointer(Scheduler& scheduler, StoreState& state, SegmentLog& log);
+
+  // Starts a checkpoint if a checkpoint interval has passed. If the preceding one is still being
+  // written, pauses the log instead, which bounds memory use and replay time.
+  void check_interval();
+  void request_checkpoint() { task_.request_run(); }
+  // Requests a checkpoint unless one is running, and completes once it has removed its unused
+  // segments.
+  Future<> wait_for_checkpoint();
+
+  // Returns the complete segments that hold no pending or staged entry.
+  std::vector<std::pair<SegmentNumber, Segment>> list_reclaimable_segments() const;
+
+ private:
+  Task<void> write_checkpoint();
+
+  Scheduler& scheduler_;
+  StoreState& state_;
+  SegmentLog& log_;
+  // The length of the log when the last checkpoint began.
+  LogLength checkpoint_length_;
+  bool is_running_ = false;
+  bool is_writing_index_ = false;
+  std::vector<Callback<>> waiters_;
+  OnDemandTask task_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "store/log/write_throttle.h"
+#include "store/maintenance/checkpoint.h"
+#include "store/maintenance/scrubber.h"
+#include "store/maintenance/space_budget.h"
+
+namespace reckon {
+
+// Keeps the store within its SpaceBudget. Copies the live records of the emptiest segments to the
+// end of the log, has checkpoints remove those segments, and throttles writers if it falls behind.
+class Compactor {
+ public:
+  Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log, Checkpointer& checkpointer,
+            Scrubber& scrubber, WriteThrottle& throttle);
+
+  // Call after a change that may have left garbage. Checks are rate-limited unless the log grows.
+  void request_check();
+  bool is_over_budget() const { return admission_bytes_ && get_used_bytes() > *admission_bytes_; }
+
+ private:
+  struct SegmentSurvey {
+    // Among the segments that are worth compacting.
+    std::optional<SegmentNumber> emptiest;
+    uint64_t garbage_bytes = 0;
+    // The size of the segments that await removal.
+    uint64_t unused_bytes = 0;
+  };
+
+  Task<void> run_check();
+  // Returns false if there was nothing to do.
+  Task<bool> reclaim_space();
+  // Waits for a checkpoint to remove the unused segments.
+  Task<void> wait_for_removal();
+  SegmentSurvey survey_segments();
+  bool should_compact(const SegmentSurvey& survey, const SpaceBudget& budget);
+  Task<void> compact_segment(SegmentNumber number);
+  Task<void> remove_unused_segments();
+  // Starts or stops throttling, and gives writers their share of `freed_bytes`.
+  void update_throttle(uint64_t freed_bytes);
+  uint64_t get_used_bytes() const { return state_.segments.get_usage().used_bytes; }
+
+  Scheduler& scheduler_;
+  StoreState& state_;
+  SegmentLog& log_;
+  Checkpointer& checkpointer_;
+  Scrubber& scrubber_;
+  WriteThrottle& throttle_;
+  // Their live records are all corrupt, and stay until they are replaced.
+  std::set<SegmentNumber> damaged_segments_;
+  // From the last budget. Unset if there is too little garbage to reclaim.
+  std::optional<uint64_t> admission_bytes_;
+  // Whether a segment was compacted since the last wait_for_removal().
+  bool has_compacted_ = false;
+  // The disk use at the last request_check().
+  uint64_t last_used_bytes_ = 0;
+  // Ends the pause between two checks.
+  Future<> check_due_;
+  // Completes when the copies of the last step are durable.
+  std::optional<Future<>> last_step_sync_;
+  LifetimeGuard guard_;
+  OnDemandTask task_;
+  OnDemandTask removal_task_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,94 @@
+#include "store/maintenance/scrubber.h"
+
+#include "common/event_counter.h"
+#include "common/result.h"
+
+namespace reckon {
+namespace {
+
+// At most 2,000 objects and 64 MiB per second: 15 million objects and 10 TB take two days.
+constexpr Duration kDelayPerObject = 500us;
+constexpr Duration kDelayPerMebibyte = 15625us;
+constexpr size_t kObjectsPerStep = 16;
+
+}  // namespace
+
+Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader,
+                   KeyScanner& key_scanner, Checkpointer& checkpointer)
+    : scheduler_(scheduler),
+      state_(state),
+      reader_(reader),
+      key_scanner_(key_scanner),
+      checkpointer_(checkpointer),
+      timer_(scheduler),
+      task_(scheduler, [this] { return run_scrub(); }) {
+  schedule_scrub();
+}
+
+Duration Scrubber::get_scrub_age() const {
+  return std::max<Duration>(scheduler_.get_wall_time() - state_.scrub.completion_time, 0s);
+}
+
+void Scrubber::schedule_scrub() {
+  const Duration interval = state_.options.scrub_interval;
+  timer_.start(interval - std::min(interval, get_scrub_age()), [this] { request_scrub(); });
+}
+
+Task<void> Scrubber::run_scrub() {
+  timer_.cancel();
+  co_await scrub_objects();
+  co_await scrub_other_files();
+  RECKON_COUNT_EVENT("store_scrub_completed");
+  state_.scrub = {.completion_time = scheduler_.get_wall_time()};
+  // Also moves the start of replay past any corrupt record.
+  checkpointer_.request_checkpoint();
+  schedule_scrub();
+}
+
+Task<void> Scrubber::scrub_objects() {
+  while (true) {
+    const std::vector<IndexedObject> objects = co_await take_next_objects();
+    if (objects.empty()) co_return;
+    uint64_t byte_count = 0;
+    for (const IndexedObject& object : objects) {
+      const Future<Result<StoredObject>> read;
+      reader_.read_from_log(object.pg, object.key, {}, read.get_callback());
+      if (const auto stored = co_await read) byte_count += stored->data.size();
+    }
+    state_.statistics.scrubbed_bytes += byte_count;
+    co_await sleep_for(scheduler_, std::max<Duration>(kDelayPerObject * objects.size(),
+                                                      kDelayPerMebibyte * byte_count / kMiB));
+  }
+}
+
+// Otherwise damage to these could accumulate on many nodes, unnoticed until all of them restart.
+Task<void> Scrubber::scrub_other_files() {
+  const Result<void> scrubbed = co_await compute_in_background(
+      scheduler_,
+      [&file_system = state_.file_system, identity = state_.identity,
+       scrub_index = state_.index->begin_scrub()]() mutable -> Result<void> {
+        RECKON_RETURN_IF_ERROR(scrub_index());
+        return save_identity(file_system, identity);
+      });
+  if (!scrubbed && !has_error_code(scrubbed, ErrorCode::NoSpace)) {
+    scheduler_.stop_with_error(scrubbed.error());
+  }
+}
+
+Task<std::vector<IndexedObject>> Scrubber::take_next_objects() {
+  ScrubProgress& progress = state_.scrub;
+  const auto& pgs = state_.objects.get_state().pgs;
+  while (true) {
+    const auto next_pg = pgs.lower_bound(PgId{progress.pool, 0});
+    if (next_pg == pgs.end()) co_return {};
+    const PoolId pool = next_pg->first.pool;
+    const KeyRange range{.start_key = pool == progress.pool ? progress.key : ""};
+    KeyScan scan = co_await key_scanner_.scan_keys({pool, range, kObjectsPerStep});
+    progress.pool = scan.next_key ? pool : PoolId{pool.value + 1};
+    progress.key = scan.next_key.value_or("");
+    if (!scan.objects.empty()) co_return std::move(scan.objects);
+    co_await sleep_for(scheduler_, kDelayPerObject * kObjectsPerStep);
+  }
+}
+
+}  // namespace reckon

@@ -1,0 +1,48 @@
+#include "store/maintenance/space_budget.h"
+
+namespace reckon {
+namespace {
+
+// Of the object data. It leaves slack for the files that the index writes while it merges.
+constexpr uint64_t kLimitPercent = 148;
+// The thresholds lie whole margins below the limit. A margin is this fraction of the live bytes,
+// which is about three segments, and at least this many of the smallest segments.
+constexpr uint64_t kMarginDivisor = 32;
+constexpr uint64_t kMinMarginSegmentCount = 2;
+constexpr uint64_t kCompactionMarginCount = 4;
+// Whatever the limit, garbage may reach this fraction of the live bytes. For tiny objects it may
+// reach this size for each, which covers the commit record and the summary of its first write.
+constexpr uint64_t kGarbageDivisor = 6;
+constexpr uint64_t kGarbageBytesPerObject = 160;
+
+}  // namespace
+
+SpaceBudget compute_space_budget(const StoreState& state) {
+  const StoreUsage usage = state.segments.get_usage();
+  const ObjectIndex::State& objects = state.objects.get_state();
+  const uint64_t min_margin = kMinMarginSegmentCount * state.options.min_segment_bytes;
+  const uint64_t margin = std::max(usage.live_bytes / kMarginDivisor, min_margin);
+  const uint64_t tolerated_garbage =
+      min_margin +
+      std::max(usage.live_bytes / kGarbageDivisor, objects.object_count * kGarbageBytesPerObject);
+
+  const uint64_t lowest_limit = usage.live_bytes + state.index->get_disk_bytes() +
+                                tolerated_garbage + kCompactionMarginCount * margin;
+  const uint64_t preferred_limit =
+      std::min(objects.data_bytes * kLimitPercent / 100, state.segments.get_usable_bytes());
+  const uint64_t limit = std::max(preferred_limit, lowest_limit);
+  // Pending entries are not garbage, and a throttle that they triggered would keep them pending.
+  const uint64_t pending_bytes = state.replicas.count_pending_bytes();
+
+  SpaceBudget budget{.admission_bytes = limit - 2 * margin};
+  budget.throttle_bytes = budget.admission_bytes + pending_bytes;
+  // The reserve of a full store has room for the copies of one segment.
+  if (usage.is_full) return budget;
+  budget.compaction_bytes = limit - kCompactionMarginCount * margin;
+  budget.removal_wait_bytes = limit - margin + pending_bytes;
+  budget.removal_batch_bytes = margin;
+  budget.min_garbage_bytes = tolerated_garbage / 2;
+  return budget;
+}
+
+}  // namespace reckon

@@ -1,0 +1,106 @@
+#include "store/read/object_reader.h"
+
+#include "common/result.h"
+
+namespace reckon {
+namespace {
+
+ByteRange clamp_range(ByteRange range, uint64_t size) {
+  const uint64_t length = std::min(range.length, size - std::min(range.offset, size));
+  if (length == 0 || length > range.length_limit) return {0, 0};
+  return {range.offset, length};
+}
+
+ByteRange expand_to_blocks(ByteRange range, uint64_t size) {
+  const uint64_t begin = range.offset / kDataBlockSize * kDataBlockSize;
+  const uint64_t end_block = (range.offset + range.length + kDataBlockSize - 1) / kDataBlockSize;
+  return clamp_range({begin, end_block * kDataBlockSize - begin}, size);
+}
+
+}  // namespace
+
+void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
+                               Callback<Result<StoredObject>> on_done) {
+  state_.page_cache_budget.record_read();
+  if (std::optional<StoredObject> object = state_.object_cache.find_object(pg, key)) {
+    ++state_.statistics.object_cache_hit_count;
+    range = clamp_range(range, object->data.size());
+    object->data = object->data.slice(range.offset, range.length);
+    return on_done(std::move(*object));
+  }
+  if (!state_.object_cache.record_miss(pg, key)) {
+    return read_from_log(pg, key, range, std::move(on_done));
+  }
+  read_from_log(pg, key, range,
+                [this, pg, on_done = std::move(on_done)](Result<StoredObject> object) mutable {
+                  if (object) insert_into_cache(pg, *object);
+                  on_done(std::move(object));
+                });
+}
+
+void ObjectReader::insert_into_cache(PgId pg, const StoredObject& object) {
+  if (object.info.kind != ObjectKind::Inline || object.data.size() != object.info.size_bytes ||
+      object.data.size() > ObjectCache::kMaxDataSize) {
+    return;
+  }
+  // The version may have been replaced while it was read.
+  const std::optional<ObjectRow> row = state_.objects.find_row(pg, object.key);
+  if (row && row->info == object.info) state_.object_cache.insert_object(pg, object);
+}
+
+void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
+                                 Callback<Result<StoredObject>> on_done) {
+  ObjectRow row = state_.objects.find_row(pg, key).value_or(ObjectRow());
+  if (!row.info.exists()) return on_done(StoredObject{std::string(key), std::move(row.info)});
+  if (row.is_placeholder()) {
+    state_.objects.mark_corrupt(pg, key);
+    return on_done(make_error(ErrorCode::Corrupt,
+                              "version {} of pg {} was corrupt on the node that it was copied from",
+                              row.info.sequence, pg));
+  }
+
+  const RecordLocation& location = row.location;
+  range =
+      clamp_range(row.info.kind == ObjectKind::Inline ? range : ByteRange(), location.data_size);
+  const ByteRange blocks = expand_to_blocks(range, location.data_size);
+  Read read{pg, std::string(key), row.info.sequence, location, range, blocks, std::move(on_done)};
+  if (blocks.offset > 0) return scope_.spawn(read_header_and_blocks(std::move(read)));
+
+  log_.read_range(location.position, location.header_size + blocks.length,
+                  guard_.bind([this, read = std::move(read)](Result<Bytes> result) mutable {
+                    const Bytes contents = std::move(result).value_or(Bytes());
+                    finish_read(read, contents, contents.slice(read.location.header_size));
+                  }));
+}
+
+Task<void> ObjectReader::read_header_and_blocks(Read read) {
+  const auto [segment, offset] = read.location.position;
+  const uint64_t header_size = read.location.header_size;
+  // Both reads start now, because compaction may remove the segment.
+  const auto header_read = log_.read_range({segment, offset}, header_size);
+  const auto blocks_read =
+      log_.read_range({segment, offset + header_size + read.blocks.offset}, read.blocks.length);
+  const Bytes header = (co_await header_read).value_or(Bytes());
+  const Bytes blocks = (co_await blocks_read).value_or(Bytes());
+  finish_read(read, header, blocks);
+}
+
+void ObjectReader::finish_read(Read& read, const Bytes& header, const Bytes& blocks) {
+  const LogPosition position = read.location.position;
+  auto decoded = state_.codec.decode_header(header, position);
+  StoredObject* const object = decoded ? find_record_object(decoded->record) : nullptr;
+  if (object != nullptr && decoded->location == read.location && object->key == read.key &&
+      object->info.sequence == read.sequence && blocks.size() == read.blocks.length &&
+      RecordCodec::verify_blocks(header.view(), read.blocks.offset, blocks.view())) {
+    object->data = blocks.slice(read.range.offset - read.blocks.offset, read.range.length);
+    return read.on_done(std::move(*object));
+  }
+
+  const auto row = state_.objects.find_row(read.pg, read.key);
+  if (row && row->location == read.location) state_.objects.mark_corrupt(read.pg, read.key);
+  read.on_done(make_error(ErrorCode::Corrupt,
+                          "the record at offset {} of segment {} (pg {}) is unreadable or corrupt",
+                          position.offset, position.segment, read.pg));
+}
+
+}  // namespace reckon

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "store/log/segment_log.h"
+#include "store/store_state.h"
+
+namespace reckon {
+
+// Reads the header of an object and the blocks that a range overlaps. Marks the object as corrupt
+// if they are invalid.
+class ObjectReader {
+ public:
+  ObjectReader(StoreState& state, SegmentLog& log) : state_(state), log_(log) {}
+
+  // See Store::read_object().
+  void read_object(PgId pg, std::string_view key, ByteRange range,
+                   Callback<Result<StoredObject>> on_done);
+  // As above, but neither reads nor fills the object cache.
+  void read_from_log(PgId pg, std::string_view key, ByteRange range,
+                     Callback<Result<StoredObject>> on_done);
+
+ private:
+  struct Read {
+    PgId pg;
+    std::string key;
+    Sequence sequence = 0;
+    RecordLocation location;
+    // Within the data: the clamped range of the caller, and the whole blocks that contain it.
+    ByteRange range;
+    ByteRange blocks;
+    Callback<Result<StoredObject>> on_done;
+  };
+
+  void insert_into_cache(PgId pg, const StoredObject& object);
+  Task<void> read_header_and_blocks(Read read);
+  void finish_read(Read& read, const Bytes& header, const Bytes& blocks);
+
+  StoreState& state_;
+  SegmentLog& log_;
+  LifetimeGuard guard_;
+  TaskScope scope_;
+};
+
+}  // namespace reckon

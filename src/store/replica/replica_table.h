@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "store/index/object_index.h"
+#include "store/replica/request_table.h"
+
+namespace reckon {
+
+// The state machine that log records drive, in operation and in replay alike.
+class ReplicaTable {
+ public:
+  struct SavedStage {
+    Sequence committed = 0;
+    std::vector<RecordLocation> tail;
+  };
+
+  // A ReplicaState whose entries are represented by their locations.
+  struct SavedReplica {
+    ActivationId activation;
+    Sequence committed = 0;
+    std::deque<RecordLocation> pending;
+    std::map<ActivationId, SavedStage> stages;
+    RangeSet claims;
+    Sequence purge_floor = 0;
+    std::optional<ActivationId> truncated_through;
+  };
+
+  // The part of a checkpoint that is not in rows.
+  struct State {
+    ClusterTime request_floor;
+    std::map<PgId, SavedReplica> replicas;
+    // The pending and staged entries without data and metadata, in case their records are corrupt.
+    std::map<LogPosition, log_record::AppendEntry> entries;
+  };
+
+  struct Replica {
+    ReplicaState state;
+    RequestTable requests;
+    // These parallel `state.pending` and `state.stages`.
+    std::deque<RecordLocation> pending_locations;
+    std::map<ActivationId, SavedStage> saved_stages;
+  };
+
+  ReplicaTable(Index& index, ObjectIndex& objects) : index_(index), objects_(objects) {}
+
+  void apply_record(LogRecord&& record, const RecordLocation& location);
+
+  std::vector<PgId> list_pgs() const;
+  bool has_pg(PgId pg) const { return replicas_.contains(pg); }
+  // Returns an empty replica for an unknown pg.
+  const Replica& get_replica(PgId pg) const;
+  ClusterTime get_request_floor() const { return request_floor_; }
+  // Returns the segments that hold pending or staged entries.
+  std::set<SegmentNumber> list_pinned_segments() const;
+  // Returns the size of the records of the pending entries.
+  uint64_t count_pending_bytes() const;
+
+  // Also saves the request tables in the index.
+  State save_state();
+  // The caller has added the data and metadata to `state.entries`.
+  void restore_state(const State& state);
+
+  // Removes each pending entry at one of `positions` with those after it, and marks its pg as
+  // truncated. Removes each stage with an entry at one of `positions`.
+  void remove_unreadable_entries(const std::set<LogPosition>& positions);
+  // Records that any pg may have lost entries.
+  void mark_all_truncated();
+
+ private:
+  void apply_change(Replica& replica, log_record::AppendEntry& change,
+                    const RecordLocation& location);
+  void apply_change(Replica& replica, log_record::InsertCopy& change,
+                    const RecordLocation& location);
+  void apply_change(Replica& replica, const log_record::InsertPlaceholder& change);
+  void apply_change(Replica& replica, const log_record::CommitEntries& change);
+  void apply_change(Replica& replica, const log_record::DiscardPending& change);
+  void apply_change(Replica& replica, const log_record::AddStage& change);
+  void apply_change(Replica& replica, const log_record::InstallStage& change);
+  void apply_change(Replica& replica, const log_record::RemoveStages& change);
+  void apply_change(Replica& replica, const log_record::AddClaim& change);
+  void apply_change(Replica& replica, const log_record::RaisePurgeFloor& change);
+  void apply_change(Replica& replica, const log_record::AddRequests& change);
+  void apply_change(Replica& replica, const log_record::DropPg& change);
+  void raise_request_floor(ClusterTime floor);
+  void commit_entry(PgId pg, ReplicaState& state, const LogEntry& entry,
+                    const RecordLocation& location);
+
+  Index& index_;
+  ObjectIndex& objects_;
+  absl::node_hash_map<PgId, Replica> replicas_;
+  const Replica empty_replica_{};
+  ClusterTime request_floor_;
+  // The StageEntry records that no AddStage has followed yet.
+  std::vector<std::pair<LogEntry, RecordLocation>> stage_entries_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,96 @@
+#include "store/replica/request_table.h"
+
+#include "common/assertion.h"
+#include "common/codec.h"
+#include "store/index/index_key.h"
+
+namespace reckon {
+namespace {
+
+constexpr Sequence kMaxSequence = std::numeric_limits<Sequence>::max();
+
+IndexKey make_chunk_key(PgId pg, Sequence end) {
+  return IndexKey(IndexTable::Requests, pg.pool.value, pg.index, end);
+}
+
+}  // namespace
+
+std::optional<RequestRow> RequestTable::find_row(const RequestId& id) const {
+  for (; hashed_count_ < rows_.size(); ++hashed_count_) {
+    hash_set_.insert(static_cast<RowNumber>(first_row_number_ + hashed_count_));
+  }
+  const auto position = hash_set_.find(id);
+  if (position == hash_set_.end()) return std::nullopt;
+  return get_row(*position).unpack_row();
+}
+
+std::vector<RequestRow> RequestTable::list_rows(SequenceRange range, size_t max_count) const {
+  std::vector<RequestRow> rows;
+  for (auto row = std::ranges::upper_bound(rows_, range.after, {}, &PackedRow::sequence);
+       row != rows_.end() && row->sequence <= range.through && rows.size() < max_count; ++row) {
+    rows.push_back(row->unpack_row());
+  }
+  return rows;
+}
+
+void RequestTable::add_row(const RequestRow& row) {
+  if (!rows_.empty() && row.sequence <= rows_.back().sequence) return;
+  valid_through_ = std::min(valid_through_, row.sequence - 1);
+  const RequestId& id = row.request_id;
+  rows_.push_back({id.client_id, id.number, row.sequence, id.creation_time, row.outcome});
+}
+
+void RequestTable::remove_rows_after(Sequence sequence) {
+  for (; !rows_.empty() && rows_.back().sequence > sequence; rows_.pop_back()) {
+    if (hashed_count_ == rows_.size()) remove_from_hash_set(first_row_number_ + rows_.size() - 1);
+  }
+  valid_through_ = std::min(valid_through_, sequence);
+}
+
+void RequestTable::expire_rows(ClusterTime floor) {
+  for (; !rows_.empty() && rows_.front().creation_time < floor; rows_.pop_front()) {
+    if (hashed_count_ > 0) remove_from_hash_set(first_row_number_);
+    ++first_row_number_;
+  }
+  if (hash_set_.empty()) hash_set_.rehash(0);
+}
+
+void RequestTable::remove_from_hash_set(RowNumber number) {
+  hash_set_.erase(number);
+  --hashed_count_;
+}
+
+void RequestTable::save_rows(Index& index, PgId pg) {
+  const Sequence lowest = rows_.empty() ? kMaxSequence : rows_.front().sequence;
+  std::erase_if(chunk_ends_, [&](Sequence end) {
+    const bool is_obsolete = end < lowest || end > valid_through_;
+    if (is_obsolete) index.erase_value(make_chunk_key(pg, end));
+    return is_obsolete;
+  });
+  const Sequence saved_end = chunk_ends_.empty() ? 0 : chunk_ends_.back();
+  if (const auto rows = list_rows({saved_end, kMaxSequence}, rows_.size()); !rows.empty()) {
+    chunk_ends_.push_back(rows.back().sequence);
+    index.put_value(make_chunk_key(pg, chunk_ends_.back()), encode(rows).view());
+  }
+  valid_through_ = kMaxSequence;
+}
+
+void RequestTable::load_rows(Index& index, PgId pg) {
+  const std::string prefix(IndexKey(IndexTable::Requests, pg.pool.value, pg.index));
+  const auto cursor = index.open_cursor(prefix, CursorMode::Blocking);
+  for (cursor->seek_key(prefix); cursor->has_row(); cursor->advance_key()) {
+    if (cursor->get_value().empty()) continue;
+    const auto rows = decode<std::vector<RequestRow>>(cursor->get_value());
+    RECKON_ASSERT(rows && !rows->empty(), "the index returned a row that the store did not write");
+    for (const RequestRow& row : *rows) add_row(row);
+    chunk_ends_.push_back(rows->back().sequence);
+  }
+  valid_through_ = kMaxSequence;
+}
+
+void RequestTable::erase_saved_rows(Index& index, PgId pg) {
+  for (const Sequence end : chunk_ends_) index.erase_value(make_chunk_key(pg, end));
+  chunk_ends_.clear();
+}
+
+}  // namespace reckon
