@@ -185,7 +185,7 @@ class PageBuilder {
     const MapTracker& map_tracker = session_.map_tracker;
     if (map_tracker.get_fatal_error()) return map_tracker.get_fatal_error();
     if (map_tracker.get_routing_map()->get_map()->find_pool(pool_) == nullptr) {
-      return map_tracker.make_pool_not_found_error(query_.pool);
+      return Error{ErrorCode::PoolNotFound, fmt::format("the pool with id {} was deleted", pool_)};
     }
     return error_ && schedule_.is_permanent_error(*error_) ? error_ : std::nullopt;
   }
@@ -249,14 +249,18 @@ Result<void> validate_list_options(const ListOptions& options) {
 Task<Result<std::vector<KeyEntry>>> list_keys(RequestRouter& router, KeyQuery query,
                                               Duration timeout) {
   const RetrySchedule schedule(router.get_context(), timeout);
-  const Result<PoolInfo> pool =
-      co_await router.get_session().map_tracker.wait_for_pool(query.pool, schedule);
-  RECKON_CO_RETURN_IF_ERROR(pool);
-  std::vector<uint32_t> pg_indexes(query.key_hash ? 1 : pool->pg_count);
-  std::iota(pg_indexes.begin(), pg_indexes.end(),
-            query.key_hash ? get_pg(*pool, *query.key_hash).index : 0);
-  PageBuilder builder(router.get_session(), std::move(query), schedule, pool->id);
-  co_return co_await builder.build_page(std::move(pg_indexes));
+  while (true) {
+    const Result<PoolInfo> pool =
+        co_await router.get_session().map_tracker.wait_for_pool(query.pool, schedule);
+    RECKON_CO_RETURN_IF_ERROR(pool);
+    std::vector<uint32_t> pg_indexes(query.key_hash ? 1 : pool->pg_count);
+    std::iota(pg_indexes.begin(), pg_indexes.end(),
+              query.key_hash ? get_pg(*pool, *query.key_hash).index : 0);
+    PageBuilder builder(router.get_session(), query, schedule, pool->id);
+    Result<std::vector<KeyEntry>> page = co_await builder.build_page(std::move(pg_indexes));
+    // If the pool was deleted, its name may now belong to another one.
+    if (!has_error_code(page, ErrorCode::PoolNotFound)) co_return page;
+  }
 }
 
 Task<Result<ListPage>> list_objects(RequestRouter& router, std::string pool, ListOptions options) {

@@ -1,5 +1,6 @@
 #include "client/map_tracker.h"
 
+#include "client/pool_name.h"
 #include "common/event_counter.h"
 #include "map/map_update.h"
 
@@ -24,12 +25,18 @@ MapTracker::MapTracker(ClientContext& context, Callback<> on_map_change)
       bootstrap_backoff_(context.options.bootstrap_interval, context.options.poll_timeout) {}
 
 const PoolInfo* MapTracker::find_pool(std::string_view name) const {
-  return routing_map_ && !fatal_error_ ? routing_map_->get_map()->find_pool(name) : nullptr;
+  return routing_map_ && !fatal_error_ ? resolve_pool_name(*routing_map_->get_map(), name)
+                                       : nullptr;
 }
 
 Error MapTracker::make_pool_not_found_error(std::string_view name) const {
+  const std::string_view plain_name = unpin_pool_name(name);
+  if (find_pool(plain_name) != nullptr) {
+    return {ErrorCode::Unavailable,
+            fmt::format("pool {:?} was deleted and created again; repeat the request", plain_name)};
+  }
   return {ErrorCode::PoolNotFound,
-          fmt::format("pool {:?} does not exist at epoch {}", name, stamp_.epoch)};
+          fmt::format("pool {:?} does not exist at epoch {}", plain_name, stamp_.epoch)};
 }
 
 ClusterTime MapTracker::get_cluster_time(MonotonicTime time) const {

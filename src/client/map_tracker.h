@@ -38,9 +38,9 @@ class MapTracker {
 
   // Set for good once the client has seen two hashes for one epoch.
   const std::optional<Error>& get_fatal_error() const { return fatal_error_; }
-  Error make_pool_not_found_error(std::string_view name) const;
 
  private:
+  Error make_pool_not_found_error(std::string_view name) const;
   Result<void> apply_update(const ReplyHeader& header);
   bool are_all_nodes_silent(MonotonicTime time) const;
   const NodeInfo& select_node(MonotonicTime time);

@@ -184,7 +184,9 @@ bool Operation::fail_if_final(MonotonicTime time) {
   Error error;
   if (map_tracker.get_fatal_error()) {
     error = *map_tracker.get_fatal_error();
-  } else if (map_tracker.get_routing_map()->get_map()->find_pool(pg_.pool) == nullptr) {
+  } else if (map_tracker.get_routing_map()->get_map()->find_pool(pg_.pool) == nullptr &&
+             (kind_ == RequestKind::Read || sends_in_flight_.empty())) {
+    // A mutation first waits for its sends, whose refusal lets the router resolve the name again.
     error = {ErrorCode::PoolNotFound, fmt::format("the pool with id {} was deleted", pg_.pool)};
   } else if (is_last_error_final(time)) {
     error = *last_error_;

@@ -1,5 +1,7 @@
 #include "client/request_router.h"
 
+#include "common/event_counter.h"
+
 namespace reckon {
 namespace {
 
@@ -31,10 +33,12 @@ uint64_t avoid_long_queue(ClientSession& session, PgId pg, uint64_t selector) {
 // Channel::Bulk.
 class ReadOperation final : public Operation {
  public:
-  ReadOperation(RequestRouter& router, PgId pg, uint64_t member_selector, ReadRequest request,
-                CallOptions options, Callback<Result<ReadResult>> on_done)
+  ReadOperation(RequestRouter& router, std::string_view pool_name, PgId pg,
+                uint64_t member_selector, ReadRequest request, CallOptions options,
+                Callback<Result<ReadResult>> on_done)
       : Operation(router.get_session(), RequestKind::Read, pg, options),
         router_(router),
+        pool_name_(pool_name),
         request_(std::move(request)),
         member_selector_(member_selector),
         on_done_(std::move(on_done)) {
@@ -50,7 +54,7 @@ class ReadOperation final : public Operation {
                                  result.info.size_bytes > request_.range.offset;
     if (!is_data_omitted) return std::exchange(on_done_, nullptr)(std::move(result));
     router_.start_operation(
-        *new ReadOperation(router_, get_pg(), member_selector_, std::move(request_),
+        *new ReadOperation(router_, pool_name_, get_pg(), member_selector_, std::move(request_),
                            {get_remaining_time(), Channel::Bulk}, std::move(on_done_)));
   }
 
@@ -68,10 +72,16 @@ class ReadOperation final : public Operation {
   }
 
   void report_error(Error error) override {
+    if (error.code == ErrorCode::PoolNotFound) {
+      RECKON_COUNT_EVENT("client_read_resolved_again");
+      return router_.read_key(pool_name_, std::move(request_), {get_remaining_time()},
+                              std::move(on_done_));
+    }
     std::exchange(on_done_, nullptr)(tl::unexpected(std::move(error)));
   }
 
   RequestRouter& router_;
+  std::string pool_name_;
   ReadRequest request_;
   uint64_t member_selector_;
   bool was_pipelined_ = false;
@@ -80,9 +90,11 @@ class ReadOperation final : public Operation {
 
 class MutateOperation final : public Operation {
  public:
-  MutateOperation(ClientSession& session, PgId pg, Mutation mutation, CallOptions options,
-                  Callback<Result<MutationResult>> on_done)
-      : Operation(session, RequestKind::Mutation, pg, options),
+  MutateOperation(RequestRouter& router, std::string_view pool_name, PgId pg, Mutation mutation,
+                  CallOptions options, Callback<Result<MutationResult>> on_done)
+      : Operation(router.get_session(), RequestKind::Mutation, pg, options),
+        router_(router),
+        pool_name_(pool_name),
         request_{.pool = pg.pool, .mutation = std::move(mutation)},
         on_done_(std::move(on_done)) {}
 
@@ -105,7 +117,15 @@ class MutateOperation final : public Operation {
     send_message(this, address, request_);
   }
 
-  void report_error(Error error) override { report_result(tl::unexpected(std::move(error))); }
+  void report_error(Error error) override {
+    // If a send may have been executed, the code is OutcomeUnknown instead.
+    if (error.code == ErrorCode::PoolNotFound) {
+      RECKON_COUNT_EVENT("client_mutation_resolved_again");
+      return router_.mutate_key(pool_name_, std::move(request_.mutation), get_remaining_time(),
+                                std::move(on_done_));
+    }
+    report_result(tl::unexpected(std::move(error)));
+  }
 
   void report_result(Result<MutationResult> result) {
     // A send to a silent node keeps this object alive, which must not pin the caller's data.
@@ -113,6 +133,8 @@ class MutateOperation final : public Operation {
     std::exchange(on_done_, nullptr)(std::move(result));
   }
 
+  RequestRouter& router_;
+  std::string pool_name_;
   MutateRequest request_;
   Callback<Result<MutationResult>> on_done_;
 };
@@ -160,7 +182,8 @@ void RequestRouter::read_key(std::string_view pool, ReadRequest request, CallOpt
     member_selector = get_context().scheduler.generate_random();
   }
   const PgId pg = get_pg(*pool_info, key_hash);
-  start_operation(*new ReadOperation(*this, pg, avoid_long_queue(session_, pg, member_selector),
+  start_operation(*new ReadOperation(*this, pool, pg,
+                                     avoid_long_queue(session_, pg, member_selector),
                                      std::move(request), options, std::move(on_done)));
 }
 
@@ -175,7 +198,7 @@ void RequestRouter::mutate_key(std::string_view pool, Mutation mutation, Duratio
   }
   const PgId pg = get_pg(*pool_info, get_key_hash(mutation.object.key));
   const Channel channel = choose_channel(mutation.object.data.size());
-  start_operation(*new MutateOperation(session_, pg, std::move(mutation), {timeout, channel},
+  start_operation(*new MutateOperation(*this, pool, pg, std::move(mutation), {timeout, channel},
                                        std::move(on_done)));
 }
 

@@ -6,7 +6,8 @@
 
 namespace reckon {
 
-// Reads and mutates the stored keys of any pool for one logical client.
+// Reads and mutates the stored keys of any pool for one logical client. If a pool is deleted under
+// a request that has had no effect, the router resolves the pool's name again.
 //
 // Each `on_done` runs once, within `options.timeout` and never inside the call, unless the router
 // is destroyed first. It must not destroy the router.

@@ -15,6 +15,9 @@ class MutationExecutor {
 
   void submit_mutation(Mutation mutation, Completion on_done);
 
+  // Whether every submitted mutation has its result.
+  bool is_idle() const { return loading_.empty() && queued_.empty() && commit_waiters_.empty(); }
+
   // Completes every mutation with an error, because the activation has ended.
   void fail_mutations();
 

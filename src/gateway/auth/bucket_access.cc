@@ -1,6 +1,7 @@
 #include "gateway/auth/bucket_access.h"
 
 #include "client/key_lister.h"
+#include "client/pool_name.h"
 #include "common/event_counter.h"
 
 namespace reckon::gateway {
@@ -12,14 +13,12 @@ std::optional<BucketInfo> find_cached_bucket(const Services& services, const std
   return entry == directory->buckets.end() ? std::nullopt : std::optional(entry->second);
 }
 
-}  // namespace
-
-S3Result<void> check_permission(const S3Request& request, Permission permission,
-                                const ObjectPath& path) {
+S3Result<void> check_bucket_permission(const S3Request& request, Permission permission,
+                                       const ObjectPath& path,
+                                       const std::optional<BucketInfo>& bucket) {
   const Identity& identity = request.identity;
   if (identity.has_permission(permission, path.pool, path.key)) return {};
   if (permission == Permission::Read || permission == Permission::Inspect) {
-    const std::optional<BucketInfo> bucket = find_cached_bucket(request.services, path.pool);
     if (bucket && bucket->settings.is_public) return {};
   }
   if (!identity.access_key) return make_http_error(kAccessDenied, "the request has no credentials");
@@ -28,11 +27,44 @@ S3Result<void> check_permission(const S3Request& request, Permission permission,
                          path.pool + "/" + path.key);
 }
 
+// The directory may have changed since the request was authenticated.
+S3Result<void> check_key_unchanged(const S3Request& request) {
+  const AccessKey* const key = request.identity.access_key.get();
+  if (key == nullptr) return {};
+  const DirectoryPointer directory = request.services.shared.directory.get_directory();
+  const auto entry = directory->keys.find(key->name);
+  if (entry != directory->keys.end() && (&entry->second == key || entry->second == *key)) return {};
+  return make_http_error(kAccessDenied, "key {:?} was changed or revoked during the request",
+                         key->name);
+}
+
+}  // namespace
+
+S3Result<void> check_permission(const S3Request& request, Permission permission,
+                                const ObjectPath& path) {
+  return check_bucket_permission(request, permission, path,
+                                 find_cached_bucket(request.services, path.pool));
+}
+
+Task<S3Result<BucketInfo>> open_bucket(const S3Request& request, Permission permission,
+                                       std::string& name, std::string key_prefix) {
+  const ObjectPath path{name, std::move(key_prefix)};
+  // A sender without rights learns nothing about the bucket, and causes no wait.
+  RECKON_CO_RETURN_IF_ERROR(check_permission(request, permission, path));
+  const S3Result<BucketInfo> bucket = co_await find_bucket(request.services, name);
+  RECKON_CO_RETURN_IF_ERROR(bucket);
+  RECKON_CO_RETURN_IF_ERROR(check_key_unchanged(request));
+  RECKON_CO_RETURN_IF_ERROR(check_bucket_permission(request, permission, path, *bucket));
+  name = pin_pool_name(name, bucket->pool);
+  co_return bucket;
+}
+
 Task<S3Result<BucketInfo>> find_bucket(Services& services, const std::string& name) {
   std::optional<BucketInfo> bucket = find_cached_bucket(services, name);
   if (!bucket) {
     // `reckon pool create` may have returned since the last poll.
-    co_await sleep_for(services.loop, 2 * kDirectoryPollInterval);
+    RECKON_CO_RETURN_IF_ERROR(co_await services.shared.directory.wait_until_current(
+        services.loop, services.get_timeout()));
     bucket = find_cached_bucket(services, name);
   }
   if (bucket && bucket->settings.is_deleted) {

@@ -14,6 +14,12 @@ S3Result<void> check_permission(const S3Request& request, Permission permission,
 // Fails with NoSuchBucket if the pool is absent, or is marked as deleted and empty.
 Task<S3Result<BucketInfo>> find_bucket(Services& services, const std::string& name);
 
+// Checks `permission` on the keys with `key_prefix` in the bucket `name`, and pins `name` to the
+// pool for which the check was made. A public flag or a key from an outdated directory therefore
+// never opens a pool that was created later.
+Task<S3Result<BucketInfo>> open_bucket(const S3Request& request, Permission permission,
+                                       std::string& name, std::string key_prefix);
+
 Task<Result<bool>> has_objects(Services& services, const std::string& pool);
 
 // Returns once the connected gateways have the change.

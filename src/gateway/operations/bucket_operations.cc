@@ -73,7 +73,7 @@ ResponseTask handle_list_buckets(const S3Request& request) {
 
 ResponseTask handle_create_bucket(const S3Request& request) {
   Services& services = request.services;
-  const std::string& name = request.path.pool;
+  const std::string& name = request.bucket_name;
   const auto is_public = parse_public_access(request);
   RECKON_CO_RETURN_IF_ERROR(is_public);
   RECKON_CO_RETURN_IF_ERROR(
@@ -108,7 +108,7 @@ ResponseTask handle_head_bucket(const S3Request& /*request*/) { co_return HttpRe
 // No concurrent put is lost, because find_bucket() restores a deleted bucket that has objects.
 ResponseTask handle_delete_bucket(const S3Request& request) {
   Services& services = request.services;
-  const std::string& name = request.path.pool;
+  const std::string& name = request.bucket_name;
   const auto& [pool, settings] = request.bucket;
   const auto not_empty_error = make_http_error(kBucketNotEmpty, "bucket {:?} has objects", name);
   const Result<bool> is_in_use = co_await has_objects(services, name);

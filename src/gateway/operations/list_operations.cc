@@ -76,7 +76,7 @@ constexpr Listing::Names kUploadListNames{"ListMultipartUploadsResult", "max-upl
 
 Task<Result<ListPage>> add_object_page(const S3Request& request, Listing& listing,
                                        std::string start_after) {
-  listing.add_text("Name", request.path.pool);
+  listing.add_text("Name", request.bucket_name);
   ListOptions options = listing.get_options();
   if (options.limit == 0) co_return ListPage();
   options.start_after = std::move(start_after);
@@ -181,7 +181,7 @@ ResponseTask handle_list_uploads(const S3Request& request) {
                                .upload_id = request.get_parameter("upload-id-marker")};
   const UploadPage page = select_upload_page(std::move(*uploads), options, marker);
 
-  listing->add_text("Bucket", request.path.pool);
+  listing->add_text("Bucket", request.bucket_name);
   listing->add_key("KeyMarker", marker.key);
   listing->add_text("UploadIdMarker", marker.upload_id);
   listing->add_key("NextKeyMarker", page.marker.key);

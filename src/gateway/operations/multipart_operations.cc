@@ -32,7 +32,7 @@ S3Result<void> check_upload_result(const Outcome& result) {
 
 XmlWriter start_upload_document(const char* root_name, const S3Request& request) {
   XmlWriter xml(root_name);
-  xml.add_text("Bucket", request.path.pool);
+  xml.add_text("Bucket", request.bucket_name);
   xml.add_text("Key", request.path.key);
   return xml;
 }

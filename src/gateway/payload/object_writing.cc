@@ -115,13 +115,12 @@ HttpResponse make_upload_response(const PayloadDigests& digests) {
 }
 
 Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
-  const S3Result<ObjectPath> path = parse_copy_path(request.get_header("x-amz-copy-source"));
+  S3Result<ObjectPath> path = parse_copy_path(request.get_header("x-amz-copy-source"));
   RECKON_CO_RETURN_IF_ERROR(path);
   const S3Result<RequestedRange> range =
       parse_copy_range(request.get_header("x-amz-copy-source-range"));
   RECKON_CO_RETURN_IF_ERROR(range);
-  RECKON_CO_RETURN_IF_ERROR(check_permission(request, Permission::Read, *path));
-  RECKON_CO_RETURN_IF_ERROR(co_await find_bucket(request.services, path->pool));
+  RECKON_CO_RETURN_IF_ERROR(co_await open_bucket(request, Permission::Read, path->pool, path->key));
 
   S3Result<ObjectStream> object = co_await open_object(request.services, *path, *range);
   RECKON_CO_RETURN_IF_ERROR(object);

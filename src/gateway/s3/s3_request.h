@@ -23,11 +23,14 @@ struct S3Request {
   Services& services;
   const HttpRequest& http;
   ByteSource& body;
-  // The pool is the bucket. Both fields may be empty.
+  // The pool is the name of `bucket`, pinned to its id; see client/pool_name.h. Both fields may be
+  // empty.
   ObjectPath path;
   Identity identity;
   // Not set for ListBuckets and CreateBucket.
   BucketInfo bucket;
+  // As the user wrote it.
+  std::string bucket_name = path.pool;
 };
 
 }  // namespace reckon::gateway

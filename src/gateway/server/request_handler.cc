@@ -65,15 +65,14 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
   operation_name = route.operation_name;
 
   S3Request request{services, http, body, std::move(*path), std::move(*identity)};
-  if (route.resource == Resource::Object) {
+  if (route.handle_request == handle_create_bucket) {
     RECKON_CO_RETURN_IF_ERROR(check_permission(request, route.permission, request.path));
-  } else if (route.resource == Resource::Bucket) {
+  } else if (route.resource != Resource::Service) {
     // Only the listings accept the parameter.
-    RECKON_CO_RETURN_IF_ERROR(check_permission(
-        request, route.permission, {request.path.pool, request.get_parameter("prefix")}));
-  }
-  if (route.resource != Resource::Service && route.handle_request != handle_create_bucket) {
-    const S3Result<BucketInfo> bucket = co_await find_bucket(services, request.path.pool);
+    const std::string key_prefix =
+        route.resource == Resource::Object ? request.path.key : request.get_parameter("prefix");
+    const S3Result<BucketInfo> bucket =
+        co_await open_bucket(request, route.permission, request.path.pool, key_prefix);
     RECKON_CO_RETURN_IF_ERROR(bucket);
     request.bucket = *bucket;
   }

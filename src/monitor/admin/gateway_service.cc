@@ -47,6 +47,8 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
 
 Task<Result<GetDirectoryRequest::Reply>> GatewayService::handle_request(
     GetDirectoryRequest request) {
+  // A gateway concludes from the reply that a bucket does not exist.
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   const ClusterRecord& record = context_.state.get_cluster_record();
   const MapSettings& settings = context_.state.get_map()->get_settings();
   if (get_directory_version(record, settings) <= request.known_version) co_return std::nullopt;
