@@ -6,7 +6,7 @@ install(TARGETS reckon)
 install(TARGETS reckon_shared EXPORT reckon-targets FILE_SET HEADERS)
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/reckon)
-write_basic_package_version_file(reckon-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(reckon-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT reckon-targets NAMESPACE reckon:: DESTINATION ${config_directory})
 install(FILES ${PROJECT_SOURCE_DIR}/cmake/reckon-config.cmake
               ${CMAKE_CURRENT_BINARY_DIR}/reckon-config-version.cmake

@@ -5,7 +5,7 @@
 namespace reckon::bench {
 namespace {
 
-constexpr std::string_view kFileHeader = "reckon bench result, version 1\n";
+constexpr std::string_view kFileHeader = "reckon bench result, version 2\n";
 
 template <typename Combine>
 BenchCounters& combine_counters(BenchCounters& left, const BenchCounters& right, Combine combine) {

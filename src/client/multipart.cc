@@ -2,6 +2,7 @@
 
 #include "client/key_lister.h"
 #include "client/object_requests.h"
+#include "common/stored_value.h"
 
 namespace reckon {
 namespace {
@@ -119,7 +120,7 @@ Task<Result<std::vector<ListedUpload>>> list_uploads(RequestRouter& router, std:
   std::vector<ListedUpload> uploads;
   for (size_t index = 0; index < keys->size(); ++index) {
     // A marker that was deleted after the listing has no data.
-    const Result<UploadMarker> marker = decode<UploadMarker>((*records)[index].data);
+    const Result<UploadMarker> marker = decode_stored<UploadMarker>((*records)[index].data);
     const std::optional<UploadKeys> upload_keys = UploadKeys::parse_key((*keys)[index]);
     if (!marker || !upload_keys || !marker->object_name.starts_with(prefix)) continue;
     uploads.push_back({{pool, marker->object_name, format_upload_id(upload_keys->upload_id)},

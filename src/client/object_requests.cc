@@ -87,7 +87,7 @@ Result<Version> get_mutation_version(const Result<MutationResult>& result) {
 }
 
 ObjectStat make_object_stat(ObjectInfo info) {
-  return {info.sequence, info.size_bytes, info.modified_time, std::move(info.tag)};
+  return {info.get_version(), info.size_bytes, info.modified_time, std::move(info.tag)};
 }
 
 Result<Object> make_object(Result<ReadResult> result) {

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "client/object_requests.h"
+#include "common/stored_value.h"
 
 namespace reckon {
 
@@ -38,7 +39,7 @@ Task<Result<Upload>> Upload::open(RequestRouter& router, MultipartUpload upload,
   const Result<ReadResult> stored =
       co_await router.read_key(upload.pool, {.key = opened.keys_.make_marker_key()}, {timeout});
   RECKON_CO_RETURN_IF_ERROR(stored);
-  const Result<UploadMarker> marker = decode<UploadMarker>(stored->data);
+  const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
   if (stored->info.tag != kMultipartTag || !marker || marker->object_name != upload.key) {
     co_return opened.make_closed_error();
   }
@@ -67,7 +68,7 @@ Task<Result<void>> Upload::write_marker(ConditionKind condition) {
   Mutation mutation{.object = {keys_.make_marker_key(),
                                {.kind = ObjectKind::Manifest},
                                metadata_,
-                               encode(marker_)},
+                               encode_stored(marker_)},
                     .conditions = {{.kind = condition}}};
   if (kind_ == Kind::Multipart) mutation.object.info.tag = kMultipartTag;
   co_return check_write(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
@@ -96,7 +97,7 @@ Task<Result<Version>> Upload::write_manifest(Mutation mutation, std::vector<Exte
   const Manifest manifest{.upload_id = keys_.upload_id, .extents = std::move(extents)};
   mutation.object.info.kind = ObjectKind::Manifest;
   mutation.object.info.size_bytes = manifest.get_size_bytes();
-  mutation.object.data = encode(manifest);
+  mutation.object.data = encode_stored(manifest);
   mutation.conditions.push_back({keys_.make_marker_key(), ConditionKind::Present});
   const Result<Version> version =
       get_mutation_version(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
@@ -134,7 +135,7 @@ tl::unexpected<Error> Upload::make_closed_error() const {
 std::string format_upload_id(UploadId id) { return fmt::format("{:016x}", id.value); }
 
 Result<Manifest> decode_manifest(const Bytes& data, uint64_t size_bytes) {
-  Result<Manifest> manifest = decode<Manifest>(data);
+  Result<Manifest> manifest = decode_stored<Manifest>(data);
   if (manifest && manifest->get_size_bytes() == size_bytes) return manifest;
   return make_error(ErrorCode::Corrupt, "the manifest is invalid, or not in format version {}",
                     kLargeObjectFormatVersion);

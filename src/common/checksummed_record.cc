@@ -43,9 +43,9 @@ Result<Bytes> take_checksummed_record(Bytes& input, uint32_t format_version,
   if (compute_checksum(record.view()) != header.checksum) {
     return make_error(ErrorCode::Corrupt, "file {} has an invalid checksum", file_name);
   }
-  if (header.format_version != format_version) {
+  if (header.format_version > format_version) {
     return make_error(ErrorCode::InvalidArgument,
-                      "file {} has format version {}, but this release reads only version {}",
+                      "file {} has format version {}, but this release reads at most version {}",
                       file_name, header.format_version.value(), format_version);
   }
   input = input.slice(record.size());

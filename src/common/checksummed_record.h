@@ -16,7 +16,7 @@ Bytes make_checksummed_record(uint32_t format_version, std::string_view body);
 
 // Removes the first record from `input`, which is part of file `file_name`, and returns its body.
 // Fails with Corrupt if the record is truncated or has an invalid checksum, and with
-// InvalidArgument if it is intact but does not have `format_version`.
+// InvalidArgument if it is intact but has a version above `format_version`.
 Result<Bytes> take_checksummed_record(Bytes& input, uint32_t format_version,
                                       std::string_view file_name);
 

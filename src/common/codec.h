@@ -7,16 +7,25 @@
 //   vector, set, map            element count, then the elements
 //   optional                    0, or 1 and the value
 //   variant                     index of the alternative, then its value
-//   pair, aggregate struct      the fields in declaration order
+//   pair                        both values
+//   aggregate struct            size in bytes, then the fields in declaration order
 //
-// The field order of an encoded struct is therefore part of a versioned format. If a struct has
-// `bool is_valid() const`, decoding fails when it returns false.
+// Decoding gives the missing last fields of a struct their defaults, and skips unknown ones.
+// Encoding omits last fields that are zero or empty, if that is their default. Fields and
+// alternatives can therefore be appended, but never removed, reordered or given another default.
+// A struct may declare:
+//
+//   bool is_valid() const       Decoding fails if it returns false.
+//   kHasFixedLayout             The struct never gains a field, so its size is omitted.
+//   kVersion1FieldCount         Release 0.1 stored that many fields of the struct, with no size.
 
+#include <bit>
 #include <boost/pfr/core.hpp>
 #include <chrono>
 #include <cstring>
 #include <optional>
 #include <type_traits>
+#include <utility>
 #include <variant>
 
 #include "common/result.h"
@@ -38,19 +47,76 @@ template <typename T>
 concept Container =
     requires(T container) { container.insert(container.end(), *container.begin()); };
 
+template <typename T>
+concept FixedStruct = T::kHasFixedLayout;
+template <typename T>
+concept Version1Struct = FixedStruct<T> || requires { T::kVersion1FieldCount; };
+
+enum class Layout : uint8_t { Version1, Extensible };
+
+// Calls `function` with each field that `value` has in `kLayout`.
+template <Layout kLayout, typename T, typename Function>
+void visit_fields(T& value, Function function) {
+  boost::pfr::for_each_field(value, [&](auto& field, auto index) {
+    if constexpr (kLayout == Layout::Extensible || FixedStruct<T>) {
+      function(field);
+    } else if constexpr (decltype(index)::value < T::kVersion1FieldCount) {
+      function(field);
+    }
+  });
+}
+
 struct SizeCounter {
+  static constexpr Layout kLayout = Layout::Extensible;
   size_t size = 0;
   void append(const char* /*data*/, size_t length) { size += length; }
 };
 
 struct BufferWriter {
+  static constexpr Layout kLayout = Layout::Extensible;
   char* position;
   void append(const char* data, size_t length) { position = std::copy_n(data, length, position); }
 };
 
+struct Version1Writer {
+  static constexpr Layout kLayout = Layout::Version1;
+  std::string encoding;
+  void append(const char* data, size_t length) { encoding.append(data, length); }
+};
+
+template <typename Output, typename T>
+void write_value(Output& output, const T& value);
+
+template <typename T>
+bool is_zero(const T& value) {
+  if constexpr (Integer<T>) {
+    return value == T{};
+  } else if constexpr (ByteString<T> || Container<T>) {
+    return value.empty();
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    return !value.has_value();
+  } else {
+    return false;
+  }
+}
+
+// Writes the fields through the last one that cannot be omitted.
+template <typename Output, typename T, size_t... Indexes>
+void write_required_fields(Output& output, const T& value,
+                           std::index_sequence<Indexes...> /*indexes*/) {
+  using boost::pfr::get;
+  [[maybe_unused]] const T defaults{};
+  [[maybe_unused]] size_t count = 0;
+  ((count = is_zero(get<Indexes>(value)) && is_zero(get<Indexes>(defaults)) ? count : Indexes + 1),
+   ...);
+  ((Indexes < count ? write_value(output, get<Indexes>(value)) : void()), ...);
+}
+
 template <typename Output, typename T>
 void write_value(Output& output, const T& value) {
-  if constexpr (Integer<T>) {
+  if constexpr (Integer<T> && std::is_base_of_v<SizeCounter, Output>) {
+    output.size += (std::bit_width(static_cast<uint64_t>(value) | 1) + 6) / 7;
+  } else if constexpr (Integer<T>) {
     auto remainder = static_cast<uint64_t>(value);
     do {
       const auto byte = static_cast<char>((remainder & 0x7f) | (remainder > 0x7f ? 0x80 : 0));
@@ -79,17 +145,29 @@ void write_value(Output& output, const T& value) {
   } else if constexpr (Container<T>) {
     write_value(output, value.size());
     for (const auto& element : value) write_value(output, element);
+  } else if constexpr (Output::kLayout == Layout::Version1 || FixedStruct<T>) {
+    visit_fields<Output::kLayout>(value, [&](const auto& field) { write_value(output, field); });
   } else {
     static_assert(std::is_aggregate_v<T>, "the codec does not support this type");
-    boost::pfr::for_each_field(value, [&](const auto& field) { write_value(output, field); });
+    constexpr std::make_index_sequence<boost::pfr::tuple_size_v<T>> kIndexes;
+    SizeCounter counter;
+    write_required_fields(counter, value, kIndexes);
+    write_value(output, counter.size);
+    if constexpr (std::is_same_v<Output, SizeCounter>) {
+      output.size += counter.size;
+    } else {
+      write_required_fields(output, value, kIndexes);
+    }
   }
 }
 
 // Reads values from untrusted input. Memory use is proportional to the size of the input.
+template <Layout kLayout>
 class Reader {
  public:
   // If `owner` is not null, it holds `input` and decoded Bytes share its memory.
-  Reader(std::string_view input, const Bytes* owner) : input_(input), owner_(owner) {}
+  Reader(std::string_view input, const Bytes* owner, size_t offset = 0)
+      : input_(input), owner_(owner), offset_(offset), end_(input.size()) {}
 
   template <typename T>
   Result<T> read_all() {
@@ -100,7 +178,7 @@ class Reader {
   }
 
  private:
-  size_t get_remaining_size() const { return input_.size() - offset_; }
+  size_t get_remaining_size() const { return end_ - offset_; }
 
   bool read_varint(uint64_t& value) {
     value = 0;
@@ -144,6 +222,27 @@ class Reader {
   }
 
   template <typename T>
+  bool read_struct(T& value) {
+    bool is_valid = true;
+    if constexpr (kLayout == Layout::Extensible && !FixedStruct<T>) {
+      uint64_t size = 0;
+      if (!read_length(size)) return false;
+      const size_t outer_end = std::exchange(end_, offset_ + size);
+      visit_fields<kLayout>(value, [&](auto& field) {
+        is_valid = is_valid && (offset_ == end_ || this->read_value(field));
+      });
+      offset_ = std::exchange(end_, outer_end);
+    } else if constexpr (Version1Struct<T>) {
+      visit_fields<kLayout>(value,
+                            [&](auto& field) { is_valid = is_valid && this->read_value(field); });
+    } else {
+      is_valid = false;
+    }
+    if constexpr (requires { value.is_valid(); }) is_valid = is_valid && value.is_valid();
+    return is_valid;
+  }
+
+  template <typename T>
   bool read_value(T& value) {
     if constexpr (Integer<T>) {
       uint64_t integer = 0;
@@ -179,17 +278,15 @@ class Reader {
     } else if constexpr (Container<T>) {
       return read_elements<typename T::value_type>(value);
     } else {
-      bool is_valid = true;
-      boost::pfr::for_each_field(
-          value, [&](auto& field) { is_valid = is_valid && this->read_value(field); });
-      if constexpr (requires { value.is_valid(); }) is_valid = is_valid && value.is_valid();
-      return is_valid;
+      return read_struct(value);
     }
   }
 
   std::string_view input_;
   const Bytes* owner_;
-  size_t offset_ = 0;
+  size_t offset_;
+  // The end of the innermost struct that has a size, or of the input.
+  size_t end_;
 };
 
 }  // namespace codec_internal
@@ -217,13 +314,27 @@ Bytes encode(const T& value) {
 // memory of `input`.
 template <typename T>
 Result<T> decode(const Bytes& input) {
-  return codec_internal::Reader(input.view(), &input).read_all<T>();
+  return codec_internal::Reader<codec_internal::Layout::Extensible>(input.view(), &input)
+      .read_all<T>();
 }
 
 // As above, but fields of type Bytes are copies.
 template <typename T>
 Result<T> decode(std::string_view input) {
-  return codec_internal::Reader(input, nullptr).read_all<T>();
+  return codec_internal::Reader<codec_internal::Layout::Extensible>(input, nullptr).read_all<T>();
+}
+
+// Returns the bytes that release 0.1 produced. Appended fields do not change them.
+template <typename T>
+std::string encode_version1(const T& value) {
+  codec_internal::Version1Writer writer;
+  codec_internal::write_value(writer, value);
+  return std::move(writer.encoding);
+}
+
+template <typename T>
+Result<T> decode_version1(std::string_view input) {
+  return codec_internal::Reader<codec_internal::Layout::Version1>(input, nullptr).read_all<T>();
 }
 
 }  // namespace reckon

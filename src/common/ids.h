@@ -11,6 +11,7 @@ namespace reckon {
 // An integer that does not convert to an integer with another `Tag`.
 template <typename Tag, typename Integer>
 struct TaggedInteger {
+  static constexpr bool kHasFixedLayout = true;
   Integer value = 0;
 
   friend auto operator<=>(TaggedInteger, TaggedInteger) = default;
@@ -35,6 +36,7 @@ using StoreId = TaggedInteger<struct StoreIdTag, uint64_t>;
 using BootId = TaggedInteger<struct BootIdTag, uint64_t>;
 
 struct PgId {
+  static constexpr bool kHasFixedLayout = true;
   PoolId pool;
   uint32_t index = 0;
 

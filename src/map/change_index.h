@@ -9,7 +9,9 @@ namespace reckon {
 // The epoch at which each part of a map last changed. With the current map it yields the merged
 // delta from any older epoch, in space proportional to the node count (journal/map-deltas.md).
 struct ChangeIndex {
+  static constexpr size_t kVersion1FieldCount = 3;
   struct NodeEpochs {
+    static constexpr size_t kVersion1FieldCount = 2;
     Epoch info;
     Epoch liveness;
   };

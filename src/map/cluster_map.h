@@ -12,6 +12,7 @@ namespace reckon {
 
 // Brings a participant's map forward: deltas or a full map, encoded. Empty means no change.
 struct MapUpdate {
+  static constexpr bool kHasFixedLayout = true;
   Bytes encoded;
 };
 

@@ -12,6 +12,7 @@ namespace reckon {
 // absolute, a delta applies to the map of any epoch in that interval. A delta from epoch 0 is a
 // full map. Encodable by common/codec.h.
 struct MapDelta {
+  static constexpr size_t kVersion1FieldCount = 7;
   ClusterId cluster_id;
   // The hash is 0 in a merged delta, whose sender need not know it.
   MapStamp base;

@@ -7,9 +7,8 @@
 namespace reckon {
 namespace {
 
-// The encoding includes the parent's hash. The result is never 0, which means "unknown".
-MapHash compute_hash(const MapDelta& delta) {
-  const Bytes encoded = encode(delta);
+// An `encoded` delta includes the parent's hash. The result is never 0, which means "unknown".
+MapHash compute_hash(std::string_view encoded) {
   return {std::max<uint64_t>(XXH3_64bits(encoded.data(), encoded.size()), 1)};
 }
 
@@ -118,7 +117,7 @@ MapDelta MapEditor::build_delta() const {
       if (find_node(node.id) != nullptr) delta.retained_nodes->insert(node.id);
     }
   }
-  delta.stamp.hash = compute_hash(delta);
+  delta.stamp.hash = compute_hash(encode(delta).view());
   return delta;
 }
 
@@ -127,7 +126,8 @@ MapDelta MapEditor::build_epoch_jump(uint64_t epoch_count) const {
   // The skipped epochs may have assigned pool ids.
   delta.settings->next_pool_id.value += kMaxPoolCount;
   delta.stamp = {.epoch = {base_->get_epoch().value + epoch_count}};
-  delta.stamp.hash = compute_hash(delta);
+  // Each monitor computes this hash when it applies the log, so it must not depend on the release.
+  delta.stamp.hash = compute_hash(encode_version1(delta));
   return delta;
 }
 

@@ -29,6 +29,7 @@ using MapHash = TaggedInteger<struct MapHashTag, uint64_t>;
 
 // Identifies the map that a participant holds. Every operation carries one.
 struct MapStamp {
+  static constexpr bool kHasFixedLayout = true;
   Epoch epoch;
   MapHash hash;
 
@@ -38,6 +39,7 @@ struct MapStamp {
 enum class FailureDomain : uint8_t { Rack = 0, Host = 1 };
 
 struct MonitorInfo {
+  static constexpr size_t kVersion1FieldCount = 2;
   MonitorId id;
   std::string address;
 
@@ -45,6 +47,7 @@ struct MonitorInfo {
 };
 
 struct PoolInfo {
+  static constexpr size_t kVersion1FieldCount = 5;
   PoolId id;
   std::string name;
   // A power of two.
@@ -57,6 +60,7 @@ struct PoolInfo {
 
 // The part of a node's state that changes rarely.
 struct NodeInfo {
+  static constexpr size_t kVersion1FieldCount = 7;
   NodeId id;
   std::string address;
   std::string rack;
@@ -72,6 +76,7 @@ struct NodeInfo {
 };
 
 struct NodeLiveness {
+  static constexpr size_t kVersion1FieldCount = 4;
   BootId boot_id;
   bool is_up = false;
   bool is_in = false;
@@ -83,6 +88,7 @@ struct NodeLiveness {
 
 // Everything in the map that is not per node.
 struct MapSettings {
+  static constexpr size_t kVersion1FieldCount = 5;
   // Gates new formats during a rolling upgrade: apply_delta() refuses a later release's level.
   uint32_t feature_level = 1;
   // While set, the monitors mark no node out automatically.

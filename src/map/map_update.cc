@@ -9,12 +9,13 @@
 namespace reckon {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 constexpr size_t kMinCompressedSize = 96;
 // Exceeds the size of a map with every count and label at its limit.
 constexpr size_t kMaxDecompressedSize = 64 * kMiB;
 
 struct Envelope {
+  static constexpr bool kHasFixedLayout = true;
   uint8_t format_version = kFormatVersion;
   bool is_full_map = false;
   bool is_compressed = false;
@@ -26,11 +27,13 @@ struct Envelope {
 // node, usually one byte each: the gap from the previous node id with the three flags, and the
 // zigzag-coded difference from the previous boot id.
 struct PackedDelta {
+  static constexpr size_t kVersion1FieldCount = 2;
   MapDelta delta_without_liveness;
   std::vector<std::pair<uint32_t, uint64_t>> liveness;
 };
 
 struct PackedContent {
+  static constexpr size_t kVersion1FieldCount = 2;
   std::vector<PackedDelta> deltas;
   std::optional<MapHistorySummary> history;
 };
@@ -105,8 +108,7 @@ Result<Bytes> decompress_bytes(const Bytes& input) {
 }
 
 Result<PackedContent> decode_packed_content(const Bytes& encoded) {
-  if (const auto version = static_cast<uint8_t>(encoded.view().front());
-      version != kFormatVersion) {
+  if (const auto version = static_cast<uint8_t>(encoded.view().front()); version > kFormatVersion) {
     return make_error(ErrorCode::ProtocolError,
                       "a map update has format version {}; this program supports version {}",
                       version, kFormatVersion);
@@ -116,6 +118,8 @@ Result<PackedContent> decode_packed_content(const Bytes& encoded) {
   const Result<Bytes> body =
       envelope->is_compressed ? decompress_bytes(envelope->body) : envelope->body;
   RECKON_RETURN_IF_ERROR(body);
+  // The monitor snapshots of release 0.1 contain a map update.
+  if (envelope->format_version == 1) return decode_version1<PackedContent>(body->view());
   return decode<PackedContent>(*body);
 }
 

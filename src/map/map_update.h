@@ -8,6 +8,7 @@ namespace reckon {
 
 // What lets the receiver of a full map serve updates at once, as if it had seen every epoch.
 struct MapHistorySummary {
+  static constexpr size_t kVersion1FieldCount = 2;
   ChangeIndex change_index;
   // Consecutive and unmerged, ending at the full map's epoch.
   std::vector<MapDelta> recent_deltas;

@@ -1,5 +1,6 @@
 #include "monitor/monitor.h"
 
+#include "common/stored_value.h"
 #include "monitor/leader_router.h"
 #include "monitor/liveness/heartbeat_service.h"
 #include "monitor/state/map_publisher.h"
@@ -72,7 +73,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
 
  private:
   Bytes apply_command(const Bytes& encoded) override {
-    const Result<MonitorCommand> command = decode<MonitorCommand>(encoded);
+    const Result<MonitorCommand> command = decode_stored<MonitorCommand>(encoded);
     const Result<void> result = command ? state_.apply_command(*command) : forward_error(command);
     if (!result) {
       context_.scheduler.stop_with_error(

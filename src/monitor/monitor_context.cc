@@ -1,10 +1,12 @@
 #include "monitor/monitor_context.h"
 
+#include "common/stored_value.h"
+
 namespace reckon {
 
 Future<Result<Bytes>> MonitorContext::commit_command(const MonitorCommand& command) const {
   Future<Result<Bytes>> result;
-  replica.propose(encode(command), result.get_callback());
+  replica.propose(encode_stored(command), result.get_callback());
   return result;
 }
 

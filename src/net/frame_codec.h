@@ -11,7 +11,7 @@
 
 namespace reckon::net {
 
-inline constexpr uint8_t kWireVersion = 1;
+inline constexpr uint8_t kWireVersion = 2;
 
 struct FrameHeader {
   uint8_t version;

@@ -3,24 +3,25 @@
 #include <spdlog/spdlog.h>
 
 #include "common/checksummed_record.h"
-#include "common/codec.h"
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 
 namespace reckon {
 namespace {
 
 constexpr const char* kFileName = "witness";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kSlotSize = 4 * kKiB;
 constexpr size_t kSlotCount = 2;
 
 struct SlotContent {
+  static constexpr size_t kVersion1FieldCount = 2;
   uint64_t write_number = 0;
   WitnessState state;
 };
 
 std::string encode_slot(const SlotContent& content) {
-  std::string slot(make_checksummed_record(kFormatVersion, encode(content).view()).view());
+  std::string slot(make_checksummed_record(kFormatVersion, encode_stored(content).view()).view());
   slot.resize(kSlotSize);
   return slot;
 }
@@ -33,7 +34,7 @@ Result<SlotContent> decode_newest_slot(const Bytes& file_contents) {
     const Result<Bytes> body = take_checksummed_record(slot, kFormatVersion, kFileName);
     if (has_error_code(body, ErrorCode::Corrupt)) continue;
     RECKON_RETURN_IF_ERROR(body);
-    const auto content = decode<SlotContent>(*body);
+    const auto content = decode_stored<SlotContent>(*body);
     RECKON_RETURN_IF_ERROR(content);
     if (!newest || content->write_number > newest->write_number) newest = *content;
   }

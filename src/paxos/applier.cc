@@ -1,13 +1,13 @@
 #include "paxos/applier.h"
 
-#include "common/codec.h"
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 
 namespace reckon::paxos {
 
 Result<void> Applier::load() {
   if (storage_.get_encoded_snapshot().empty()) return {};
-  const Result<Snapshot> snapshot = decode<Snapshot>(storage_.get_encoded_snapshot());
+  const Result<Snapshot> snapshot = decode_stored<Snapshot>(storage_.get_encoded_snapshot());
   RECKON_RETURN_IF_ERROR(snapshot);
   RECKON_RETURN_IF_ERROR(load_snapshot(*snapshot));
   commit(storage_.get_state().commit_index, storage_.get_state().commit_stamp);
@@ -25,7 +25,7 @@ void Applier::commit(uint64_t commit_index, const CommitStamp& stamp, ResultHand
 }
 
 Result<void> Applier::install_snapshot(const Bytes& encoded_snapshot, const CommitStamp& stamp) {
-  const Result<Snapshot> snapshot = decode<Snapshot>(encoded_snapshot);
+  const Result<Snapshot> snapshot = decode_stored<Snapshot>(encoded_snapshot);
   RECKON_RETURN_IF_ERROR(snapshot);
   // A log that reaches the snapshot is kept, because its later entries may have been acknowledged.
   const PaxosPosition& position = snapshot->position;
@@ -68,9 +68,10 @@ void Applier::save_snapshot_if_due() {
   if (bytes_since_snapshot_ <= threshold_bytes || storage_.is_writing_snapshot()) return;
   RECKON_COUNT_EVENT("paxos_snapshot_saved");
   bytes_since_snapshot_ = 0;
-  storage_.save_snapshot(applied_index_,
-                         encode(Snapshot{storage_.get_log().get_position(applied_index_), members_,
-                                         skipped_generation_, state_machine_.save_snapshot()}));
+  storage_.save_snapshot(
+      applied_index_,
+      encode_stored(Snapshot{storage_.get_log().get_position(applied_index_), members_,
+                             skipped_generation_, state_machine_.save_snapshot()}));
 }
 
 }  // namespace reckon::paxos

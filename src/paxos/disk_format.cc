@@ -3,13 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "common/checksummed_record.h"
-#include "common/codec.h"
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 
 namespace reckon::paxos {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 // Returns the bodies of the valid records at the start of file `name`, which may be absent.
 Result<std::vector<Bytes>> read_records(FileSystem& file_system, const char* name) {
@@ -37,7 +37,7 @@ Result<void> replay_log(FileSystem& file_system, DirectoryContents& contents) {
   const auto bodies = read_records(file_system, kLogFileName);
   RECKON_RETURN_IF_ERROR(bodies);
   for (const Bytes& body : *bodies) {
-    Result<LogRecord> record = decode<LogRecord>(body);
+    Result<LogRecord> record = decode_stored<LogRecord>(body);
     RECKON_RETURN_IF_ERROR(record);
     if (&body == &bodies->front()) contents.log.reset(record->previous);
     if (!contents.log.contains(record->previous)) {
@@ -65,7 +65,7 @@ Result<DirectoryContents> read_directory(FileSystem& file_system) {
   RECKON_RETURN_IF_ERROR(bodies);
   PaxosPosition base;
   if (!bodies->empty()) {
-    const Result<Snapshot> snapshot = decode<Snapshot>(bodies->front());
+    const Result<Snapshot> snapshot = decode_stored<Snapshot>(bodies->front());
     RECKON_RETURN_IF_ERROR(snapshot);
     contents.encoded_snapshot = bodies->front();
     base = snapshot->position;

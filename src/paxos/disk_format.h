@@ -15,6 +15,7 @@ inline constexpr const char* kSnapshotFileName = "paxos-snapshot";
 inline constexpr const char* kLogFileName = "paxos-log";
 
 struct AcceptorState {
+  static constexpr size_t kVersion1FieldCount = 4;
   Ballot promised_ballot;
   IncarnationTable incarnations;
   uint64_t commit_index = 0;
@@ -23,6 +24,7 @@ struct AcceptorState {
 };
 
 struct LogRecord {
+  static constexpr size_t kVersion1FieldCount = 3;
   AcceptorState state;
   // `entries` replace everything after this position.
   PaxosPosition previous;

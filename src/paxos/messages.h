@@ -13,11 +13,13 @@ namespace reckon::paxos {
 
 // The first entry of each ballot. Committing it commits the entries of earlier ballots.
 struct LeaderStart {
+  static constexpr size_t kVersion1FieldCount = 1;
   // The ballot was won by a cold start that could not read every monitor's state.
   bool may_have_lost_commits = false;
 };
 
 struct MemberReplacement {
+  static constexpr size_t kVersion1FieldCount = 2;
   MonitorId id;
   Address address;
 };
@@ -26,12 +28,14 @@ struct MemberReplacement {
 using Payload = std::variant<Bytes, LeaderStart, MemberReplacement>;
 
 struct Entry {
+  static constexpr size_t kVersion1FieldCount = 2;
   Ballot ballot;
   Payload payload;
 };
 
 // The result of applying the log through `position`.
 struct Snapshot {
+  static constexpr size_t kVersion1FieldCount = 4;
   PaxosPosition position;
   Members members;
   // The generation of the last LeaderStart with `may_have_lost_commits`.
@@ -41,6 +45,7 @@ struct Snapshot {
 
 // One period in which a monitor votes. A restart ends it.
 struct Incarnation {
+  static constexpr size_t kVersion1FieldCount = 3;
   uint64_t generation = 0;
   uint64_t number = 0;
   // Distinguishes two processes that recover under one monitor id.

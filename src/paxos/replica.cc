@@ -1,5 +1,6 @@
 #include "paxos/replica.h"
 
+#include "common/stored_value.h"
 #include "paxos/candidate.h"
 #include "paxos/leader.h"
 
@@ -19,7 +20,8 @@ Result<void> create_replica_directory(FileSystem& file_system, const Members& me
   }
   // Index 0 means "no state".
   const Snapshot first_snapshot{.position = {.index = 1}, .members = members, .state = snapshot};
-  return replace_file(file_system, kSnapshotFileName, make_record(encode(first_snapshot)).view());
+  return replace_file(file_system, kSnapshotFileName,
+                      make_record(encode_stored(first_snapshot)).view());
 }
 
 Replica::Replica(Scheduler& scheduler, Messenger& messenger, FileSystem& file_system,

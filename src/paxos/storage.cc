@@ -1,7 +1,7 @@
 #include "paxos/storage.h"
 
-#include "common/codec.h"
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 #include "runtime/background.h"
 
 namespace reckon::paxos {
@@ -106,7 +106,7 @@ void Storage::write_log() {
   const bool can_append = log_file_ && log_file_base_index_ == *durable_snapshot_index_ &&
                           submitted_index_ >= log_file_base_index_;
   if (!can_append) submitted_index_ = log_file_base_index_ = *durable_snapshot_index_;
-  Bytes record = make_record(encode(
+  Bytes record = make_record(encode_stored(
       LogRecord{state_, log_.get_position(submitted_index_), log_.read_after(submitted_index_)}));
   submitted_index_ = log_.get_last_index();
   if (!can_append) return replace_log_file(std::move(record));

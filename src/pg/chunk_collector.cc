@@ -1,6 +1,7 @@
 #include "pg/chunk_collector.h"
 
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 #include "protocol/key_range.h"
 #include "runtime/backoff.h"
 
@@ -82,7 +83,7 @@ Task<void> ChunkCollector::examine_uploads(PoolId pool, std::string prefix, Dura
 Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key) {
   const Result<StoredObject> stored = co_await read_key(pg, marker_key);
   if (!stored) co_return;
-  const Result<UploadMarker> marker = decode<UploadMarker>(stored->data);
+  const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
   if (!marker || marker->expiry_time >= context_.services.get_cluster_time()) co_return;
   RECKON_COUNT_EVENT("pg_upload_expired");
   // The condition lets a concurrent renewal win. A deletion calls handle_replaced_manifest().
@@ -105,7 +106,7 @@ Task<void> ChunkCollector::examine_chunks(PgId pg, UploadKeys keys, std::string 
 
   ClosedUpload upload{pg, keys};
   if (object->info.kind == ObjectKind::Manifest) {
-    const Result<Manifest> manifest = decode<Manifest>(object->data);
+    const Result<Manifest> manifest = decode_stored<Manifest>(object->data);
     // A manifest in a newer format may reference anything.
     if (!manifest) co_return;
     if (manifest->upload_id == keys.upload_id) {

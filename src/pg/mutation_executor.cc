@@ -23,7 +23,7 @@ std::vector<std::string> list_input_keys(const Mutation& mutation) {
 bool is_condition_met(const Condition& condition, const ObjectInfo& info) {
   if (condition.kind == ConditionKind::Absent) return !info.exists();
   return info.exists() &&
-         (condition.kind == ConditionKind::Present || info.sequence == condition.version);
+         (condition.kind == ConditionKind::Present || info.get_version() == condition.version);
 }
 
 }  // namespace

@@ -96,7 +96,7 @@ struct Mutation {
   bool is_valid() const {
     // A full store accepts deletes, so a delete must not be able to fill its reserve.
     if (!object.info.exists() && !(object.data.empty() && object.metadata.empty())) return false;
-    return conditions.size() <= kMaxConditionCount &&
+    return conditions.size() <= kMaxConditionCount && object.info.original_version == 0 &&
            (object.info.kind == ObjectKind::Manifest ||
             object.info.size_bytes == object.data.size());
   }

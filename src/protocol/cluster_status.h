@@ -55,6 +55,7 @@ std::string_view describe_down_reason(DownReason reason);
 std::string format_node_ids(const std::set<NodeId>& node_ids);
 
 struct DownEvent {
+  static constexpr size_t kVersion1FieldCount = 2;
   Epoch epoch;
   DownReason reason = DownReason::ProcessExited;
 };

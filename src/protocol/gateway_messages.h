@@ -8,6 +8,7 @@ namespace reckon {
 
 // What S3 adds to a pool. journal/s3-buckets.md explains the fields.
 struct BucketSettings {
+  static constexpr size_t kVersion1FieldCount = 3;
   WallTime creation_time;
   // Anonymous users may read and list.
   bool is_public = false;
@@ -16,6 +17,7 @@ struct BucketSettings {
 };
 
 struct BucketTable {
+  static constexpr size_t kVersion1FieldCount = 2;
   // Increases with every change.
   uint64_t version = 0;
   // A pool without an entry has the default settings.

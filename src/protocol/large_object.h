@@ -26,6 +26,7 @@ inline constexpr ExtentId kPartListExtentId{0};
 
 // The chunks written by one stream. Each has `chunk_size` bytes, except the last.
 struct Extent {
+  static constexpr size_t kVersion1FieldCount = 3;
   ExtentId id;
   uint64_t size_bytes = 0;
   uint64_t chunk_size = 0;
@@ -36,6 +37,7 @@ struct Extent {
 };
 
 struct Manifest {
+  static constexpr size_t kVersion1FieldCount = 3;
   uint8_t format_version = kLargeObjectFormatVersion;
   UploadId upload_id;
   // The content is their concatenation.
@@ -47,6 +49,7 @@ struct Manifest {
 
 // Stored with kind Manifest, so that its deletion notifies the chunk collector.
 struct UploadMarker {
+  static constexpr size_t kVersion1FieldCount = 4;
   uint8_t format_version = kLargeObjectFormatVersion;
   std::string object_name;
   WallTime creation_time;

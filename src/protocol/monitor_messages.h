@@ -94,6 +94,7 @@ struct NodeReport {
 };
 
 struct AccessKeySet {
+  static constexpr size_t kVersion1FieldCount = 2;
   // Increases with every change, from 1.
   uint64_t version = 0;
   // Sorted by name.

@@ -2,6 +2,8 @@
 
 // Objects and log entries, as they appear in messages and on disk.
 
+#include <optional>
+
 #include "common/ids.h"
 #include "common/units.h"
 #include "protocol/range_set.h"
@@ -26,6 +28,7 @@ inline constexpr ClusterTime::duration kRequestLifetime{60};
 
 // Identifies one mutation across all its retries.
 struct RequestId {
+  static constexpr bool kHasFixedLayout = true;
   // Random.
   uint64_t client_id = 0;
   uint64_t number = 0;
@@ -50,6 +53,7 @@ enum class ObjectKind : uint8_t {
 
 // What the index knows about a key. The default value describes a key that was never written.
 struct ObjectInfo {
+  static constexpr size_t kVersion1FieldCount = 5;
   Sequence sequence = 0;
   ObjectKind kind = ObjectKind::Tombstone;
   // The size of the content.
@@ -57,7 +61,12 @@ struct ObjectInfo {
   WallTime modified_time;
   // Chosen by the writer and returned by listings, such as a content digest.
   std::string tag;
+  // Not 0 if the write at `sequence` stored the content of that earlier version again.
+  Sequence original_version = 0;
+  std::optional<WallTime> expiry_time;
 
+  // Returns the version that clients see and that conditions compare.
+  Sequence get_version() const { return original_version != 0 ? original_version : sequence; }
   bool exists() const { return kind != ObjectKind::Tombstone; }
   bool is_valid() const { return kind <= ObjectKind::Manifest && tag.size() <= kMaxTagSize; }
 
@@ -66,6 +75,7 @@ struct ObjectInfo {
 
 // One version of a stored key.
 struct StoredObject {
+  static constexpr size_t kVersion1FieldCount = 4;
   std::string key;
   ObjectInfo info;
   Bytes metadata;
@@ -91,6 +101,7 @@ enum class MutationOutcome : uint8_t { Applied = 0, ConditionFailed = 1, NotFoun
 
 // One mutation in a pg's order, at `object.info.sequence`.
 struct LogEntry {
+  static constexpr size_t kVersion1FieldCount = 3;
   RequestId request_id;
   // Unless it is Applied, the entry records the result and changes no object.
   MutationOutcome outcome = MutationOutcome::Applied;
@@ -104,6 +115,7 @@ struct LogEntry {
 
 // One row of a pg's request table.
 struct RequestRow {
+  static constexpr size_t kVersion1FieldCount = 3;
   RequestId request_id;
   Sequence sequence = 0;
   MutationOutcome outcome = MutationOutcome::Applied;

@@ -10,6 +10,7 @@ namespace reckon {
 // Identifies a peering attempt, and the activation that it starts if it wins. A pg has one primary
 // process in each epoch, so ids are unique. Successive activations of a pg have increasing ids.
 struct ActivationId {
+  static constexpr bool kHasFixedLayout = true;
   // The primary's epoch when it began the attempt; 0 means "no activation".
   Epoch epoch;
   // Counts from 1.
@@ -24,6 +25,7 @@ struct ActivationId {
 };
 
 struct Member {
+  static constexpr size_t kVersion1FieldCount = 3;
   NodeId node_id;
   StoreId store_id;
   BootId boot_id;
@@ -33,6 +35,7 @@ struct Member {
 
 // A period in which one fixed replica set serves a pg.
 struct Activation {
+  static constexpr size_t kVersion1FieldCount = 3;
   ActivationId id;
   // Primary first.
   std::vector<Member> members;
@@ -51,6 +54,7 @@ RangeSet truncate_holder_ranges(RangeSet ranges);
 
 // A store that has been a member of a writable activation and has not been released.
 struct Holder {
+  static constexpr size_t kVersion1FieldCount = 5;
   NodeId node_id;
   StoreId store_id;
   // What the store has reported, after truncate_holder_ranges(). It may hold more, and only its own
@@ -66,6 +70,7 @@ struct Holder {
 
 // The monitors' record of one pg. The default value describes a pg that has never been active.
 struct PgRecord {
+  static constexpr size_t kVersion1FieldCount = 5;
   // Increases with every change.
   uint64_t version = 0;
   Activation writable;

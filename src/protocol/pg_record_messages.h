@@ -29,6 +29,7 @@ struct ReadPgRecordRequest {
 //   - each new member's holder is created or replaced, with its ranges from `member_ranges`;
 //   - `read_only` is cleared, and holders are released as for UpdateHolderRequest.
 struct ActivatePgRequest {
+  static constexpr size_t kVersion1FieldCount = 6;
   static constexpr MessageType kType{351};
   using Reply = PgRecord;
 
@@ -52,6 +53,7 @@ struct ActivatePgRequest {
 //   - if only the members remain, the purge floor rises to the end of the longest prefix that is
 //     listed in the `ranges` of each.
 struct UpdateHolderRequest {
+  static constexpr size_t kVersion1FieldCount = 4;
   static constexpr MessageType kType{352};
   using Reply = PgRecord;
 

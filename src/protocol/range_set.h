@@ -11,6 +11,7 @@ using Sequence = uint64_t;
 
 // The sequence numbers in (after, through].
 struct SequenceRange {
+  static constexpr bool kHasFixedLayout = true;
   Sequence after = 0;
   Sequence through = 0;
 
@@ -21,6 +22,7 @@ struct SequenceRange {
 
 // A set of sequence numbers.
 struct RangeSet {
+  static constexpr bool kHasFixedLayout = true;
   // Ascending, non-empty, and neither overlapping nor adjacent.
   std::vector<SequenceRange> ranges;
 

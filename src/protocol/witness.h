@@ -12,6 +12,7 @@ namespace reckon {
 
 // One attempt of one monitor to become the Paxos leader.
 struct Ballot {
+  static constexpr size_t kVersion1FieldCount = 3;
   // Increases with each cold start, so that the new ballot exceeds ballots that no disk remembers.
   uint64_t generation = 0;
   uint64_t round = 0;
@@ -22,6 +23,7 @@ struct Ballot {
 
 // Identifies one entry of the monitors' log, and thereby every entry before it.
 struct PaxosPosition {
+  static constexpr size_t kVersion1FieldCount = 2;
   // The ballot in which the entry was first proposed.
   Ballot ballot;
   uint64_t index = 0;
@@ -34,6 +36,7 @@ using CommitStamp = PaxosPosition;
 
 // What a storage node persists about the monitors.
 struct WitnessState {
+  static constexpr size_t kVersion1FieldCount = 2;
   CommitStamp highest_commit;
   uint64_t min_generation = 0;
 

@@ -12,6 +12,7 @@ enum class Role : uint8_t { Client = 0, Node = 1, Monitor = 2, Admin = 3, Gatewa
 enum class PoolAccess : uint8_t { Read = 0, Write = 1 };
 
 struct PoolRights {
+  static constexpr size_t kVersion1FieldCount = 3;
   // A pool name, or "*" for every pool.
   std::string pool_name;
   bool can_read = false;
@@ -22,6 +23,7 @@ struct PoolRights {
 
 // A TLS pre-shared key and what its holder may do.
 struct AccessKey {
+  static constexpr size_t kVersion1FieldCount = 4;
   static constexpr size_t kSecretSize = 32;
 
   // The TLS PSK identity.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/codec.h"
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 #include "store/index/index_key.h"
 #include "store/log/batch_reader.h"
 #include "store/maintenance/checkpoint.h"
@@ -50,7 +50,7 @@ class LogReplay {
   Result<void> load_checkpoint() {
     const std::string_view value = state_.index->find_value(IndexKey(IndexTable::Checkpoint));
     if (value.empty()) return {};
-    auto checkpoint = decode<Checkpoint>(value);
+    auto checkpoint = decode_stored<Checkpoint>(value);
     RECKON_RETURN_IF_ERROR(checkpoint);
 
     for (const auto& [number, byte_count] : checkpoint->live_bytes) {

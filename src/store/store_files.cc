@@ -8,7 +8,7 @@ namespace reckon {
 namespace {
 
 // Covers the identity file, the log and the index.
-constexpr uint32_t kStoreFormatVersion = 1;
+constexpr uint32_t kStoreFormatVersion = 2;
 
 }  // namespace
 

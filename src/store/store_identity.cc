@@ -1,5 +1,6 @@
 #include "store/store_identity.h"
 
+#include "common/stored_value.h"
 #include "store/log/segment_table.h"
 #include "store/store_files.h"
 
@@ -30,7 +31,7 @@ Result<StoreIdentity> create_identity(Scheduler& scheduler, FileSystem& file_sys
 }
 
 Result<StoreIdentity> decode_identity(const Bytes& contents, const StoreOptions& options) {
-  auto identity = decode<StoreIdentity>(contents);
+  auto identity = decode_stored<StoreIdentity>(contents);
   RECKON_RETURN_IF_ERROR(identity);
   if (identity->cluster_id != options.cluster_id || identity->node_id != options.node_id) {
     return make_error(ErrorCode::InvalidArgument,
@@ -57,11 +58,18 @@ Result<StoreIdentity> load_identity(Scheduler& scheduler, FileSystem& file_syste
   RECKON_RETURN_IF_ERROR(contents);
   // A killed process may have left directory changes that are visible but not durable.
   RECKON_RETURN_IF_ERROR(file_system.sync_directory());
-  return decode_identity(*contents, options);
+  auto identity = decode_identity(*contents, options);
+  RECKON_RETURN_IF_ERROR(identity);
+  // An earlier release would take this release's log records for a torn write and truncate them, so
+  // the identity gets the new version, which that release refuses, before any other file does.
+  if (get_stored_version(contents->view()) < kStoredValueVersion) {
+    RECKON_RETURN_IF_ERROR(save_identity(file_system, *identity));
+  }
+  return identity;
 }
 
 Result<void> save_identity(FileSystem& file_system, const StoreIdentity& identity) {
-  return write_checksummed_file(file_system, kIdentityFileName, encode(identity).view());
+  return write_checksummed_file(file_system, kIdentityFileName, encode_stored(identity).view());
 }
 
 }  // namespace reckon

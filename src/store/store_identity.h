@@ -7,6 +7,7 @@
 namespace reckon {
 
 struct StoreIdentity {
+  static constexpr size_t kVersion1FieldCount = 6;
   ClusterId cluster_id;
   NodeId node_id;
   StoreId store_id;

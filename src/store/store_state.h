@@ -7,6 +7,7 @@
 namespace reckon {
 
 struct ScrubProgress {
+  static constexpr size_t kVersion1FieldCount = 3;
   // When the last complete scrub ended, or the store was created.
   WallTime completion_time;
   // Where the current scrub continues.

@@ -1,5 +1,6 @@
 // A simulated cluster answers well-formed requests with extreme values, and keeps serving.
 
+#include "common/stored_value.h"
 #include "fuzz/fuzz_target.h"
 #include "protocol/large_object.h"
 #include "protocol/list_messages.h"
@@ -90,7 +91,7 @@ class RequestGenerator {
   Bytes make_data() {
     if (input_.ConsumeBool()) return Bytes::copy_from(make_text());
     if (input_.ConsumeBool()) {
-      return encode(UploadMarker{.object_name = make_text(), .expiry_time = make_time()});
+      return encode_stored(UploadMarker{.object_name = make_text(), .expiry_time = make_time()});
     }
     Manifest manifest{.upload_id = UploadId{make_integer<uint64_t>()}};
     while (input_.ConsumeBool()) {
@@ -98,7 +99,7 @@ class RequestGenerator {
                                   make_integer<uint64_t>(input_.ConsumeBool() ? kMaxPutSize : 1),
                                   make_integer<uint64_t>(1)});
     }
-    return encode(manifest);
+    return encode_stored(manifest);
   }
 
   StoredObject make_object() {
@@ -106,7 +107,7 @@ class RequestGenerator {
     object.metadata = Bytes::copy_from(input_.ConsumeBool() ? kObjectName : make_text());
     object.info = {make_integer<uint64_t>(),
                    ObjectKind{input_.ConsumeIntegralInRange<uint8_t>(0, 3)}};
-    const Result<Manifest> manifest = decode<Manifest>(object.data);
+    const Result<Manifest> manifest = decode_stored<Manifest>(object.data);
     const bool is_manifest = manifest && object.info.kind == ObjectKind::Manifest;
     object.info.size_bytes =
         make_integer<uint64_t>(is_manifest ? manifest->get_size_bytes() : object.data.size());

@@ -21,7 +21,7 @@ void check_round_trip(const Bytes& body) {
   if (!value) return;
   const Bytes encoded = encode(*value);
   const Result<T> copy = decode<T>(encoded);
-  RECKON_ASSERT(encoded.size() <= body.size() && copy && encode(*copy) == encoded);
+  RECKON_ASSERT(copy && encode(*copy) == encoded);
 }
 
 template <typename Message>

@@ -1,5 +1,6 @@
 // Reading a monitor's directory fails, or gives a log that contains its commit index.
 
+#include "common/stored_value.h"
 #include "fuzz/fuzz_target.h"
 #include "monitor/state/replicated_state.h"
 #include "paxos/disk_format.h"
@@ -31,7 +32,7 @@ void check_input(FuzzedDataProvider& input) {
 
   const paxos::Log& log = contents->log;
   RECKON_ASSERT(log.contains(log.get_position(contents->state.commit_index)));
-  if (const auto snapshot = decode<paxos::Snapshot>(contents->encoded_snapshot)) {
+  if (const auto snapshot = decode_stored<paxos::Snapshot>(contents->encoded_snapshot)) {
     ReplicatedState state;
     RECKON_ASSERT(state.load_snapshot(snapshot->state) || !state.get_map());
   }

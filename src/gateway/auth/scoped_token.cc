@@ -12,14 +12,15 @@ constexpr std::string_view kFormatVersion = "rk1";
 }  // namespace
 
 std::string sign_token(const ScopedToken& token, std::string_view s3_secret) {
-  const std::string claims = fmt::format("{}.{}", kFormatVersion, encode_hex(encode(token).view()));
+  const std::string claims =
+      fmt::format("{}.{}", kFormatVersion, encode_hex(encode_version1(token)));
   return fmt::format("{}.{}", claims, encode_hex(compute_hmac_sha256(s3_secret, claims)));
 }
 
 S3Result<ScopedToken> parse_token(std::string_view text) {
   const std::string_view version = take_field(text, '.');
   const std::string claims = decode_hex(take_field(text, '.')).value_or("");
-  Result<ScopedToken> token = decode<ScopedToken>(std::string_view(claims));
+  Result<ScopedToken> token = decode_version1<ScopedToken>(claims);
   if (version == kFormatVersion && token) return std::move(*token);
   return make_http_error(kInvalidToken,
                          "the token is malformed; create one with `reckon gateway token`");

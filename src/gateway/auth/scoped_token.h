@@ -9,6 +9,7 @@ namespace reckon::gateway {
 
 // Grants part of the rights of an access key, until the token expires or the key is revoked.
 struct ScopedToken {
+  static constexpr size_t kVersion1FieldCount = 4;
   std::string key_name;
   PoolRights rights;
   std::string key_prefix;

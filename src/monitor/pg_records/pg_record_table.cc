@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "common/codec.h"
+#include "common/stored_value.h"
 #include "map/placement.h"
 
 namespace reckon {
@@ -64,7 +64,7 @@ Result<PgRecordTable> PgRecordTable::decode_records(EncodedRecords encoded_recor
   PgRecordTable table;
   for (const auto& [pool, encodings] : encoded_records) {
     for (const std::string& encoding : encodings) {
-      Result<PgRecord> record = decode<PgRecord>(Bytes::copy_from(encoding));
+      Result<PgRecord> record = decode_stored<PgRecord>(Bytes::copy_from(encoding));
       RECKON_RETURN_IF_ERROR(record);
       table.records_[pool].push_back(std::move(*record));
     }
@@ -79,7 +79,7 @@ void PgRecordTable::update_pools(const ClusterMap& map) {
   std::erase_if(encoded_records_, is_deleted);
   for (const PoolInfo& pool : map.get_pools()) {
     records_[pool.id].resize(pool.pg_count);
-    encoded_records_[pool.id].resize(pool.pg_count, std::string(encode(PgRecord{}).view()));
+    encoded_records_[pool.id].resize(pool.pg_count, std::string(encode_stored(PgRecord{}).view()));
   }
 }
 
@@ -154,8 +154,8 @@ void PgRecordTable::change_all_records(const std::function<void(PgRecord&)>& cha
 void PgRecordTable::encode_record(PgId pg) {
   const PgRecord& record = *find_record(pg);
   std::string& encoding = encoded_records_[pg.pool][pg.index];
-  encoding.resize(get_encoded_size(record));
-  encode_to(record, encoding.data());
+  encoding.resize(get_stored_size(record));
+  encode_stored_to(record, encoding.data());
 }
 
 Sequence compute_max_purge_floor(const PgRecord& record) {

@@ -9,6 +9,7 @@ namespace reckon {
 
 // Has no effect unless `activation` is still the writable one.
 struct PurgeFloorChange {
+  static constexpr size_t kVersion1FieldCount = 3;
   PgId pg;
   ActivationId activation;
   Sequence purge_floor = 0;

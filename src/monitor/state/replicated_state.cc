@@ -1,7 +1,7 @@
 #include "monitor/state/replicated_state.h"
 
 #include "common/assertion.h"
-#include "common/codec.h"
+#include "common/stored_value.h"
 #include "map/map_editor.h"
 #include "monitor/state/witness_set.h"
 
@@ -11,6 +11,7 @@ namespace {
 constexpr uint8_t kSnapshotVersion = 1;
 
 struct Snapshot {
+  static constexpr size_t kVersion1FieldCount = 6;
   uint8_t version = kSnapshotVersion;
   MapUpdate history;
   std::vector<MapDelta> archive;
@@ -18,6 +19,8 @@ struct Snapshot {
   ClusterRecord cluster_record;
   // PgRecordTable::EncodedRecords. Encoding them separately avoids a copy of every record.
   Bytes pg_records;
+
+  bool is_valid() const { return version == kSnapshotVersion; }
 };
 
 }  // namespace
@@ -73,21 +76,17 @@ void ReplicatedState::skip_identifiers(uint64_t count) {
 }
 
 Bytes ReplicatedState::save_snapshot() const {
-  return encode(Snapshot{.history = history_.make_snapshot(),
-                         .archive = archive_.export_deltas(),
-                         .node_records = node_records_,
-                         .cluster_record = cluster_record_,
-                         .pg_records = encode(pg_records_.get_encoded_records())});
+  return encode_stored(Snapshot{.history = history_.make_snapshot(),
+                                .archive = archive_.export_deltas(),
+                                .node_records = node_records_,
+                                .cluster_record = cluster_record_,
+                                .pg_records = encode_stored(pg_records_.get_encoded_records())});
 }
 
 Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
-  if (!encoded.view().starts_with(static_cast<char>(kSnapshotVersion))) {
-    return make_error(ErrorCode::ProtocolError,
-                      "the monitor snapshot does not have format version {}", kSnapshotVersion);
-  }
-  Result<Snapshot> snapshot = decode<Snapshot>(encoded);
+  Result<Snapshot> snapshot = decode_stored<Snapshot>(encoded);
   RECKON_RETURN_IF_ERROR(snapshot);
-  auto pg_records = decode<PgRecordTable::EncodedRecords>(snapshot->pg_records)
+  auto pg_records = decode_stored<PgRecordTable::EncodedRecords>(snapshot->pg_records)
                         .and_then(PgRecordTable::decode_records);
   RECKON_RETURN_IF_ERROR(pg_records);
 

@@ -10,6 +10,7 @@ namespace reckon {
 
 // What the monitors record about a node outside the map.
 struct NodeRecord {
+  static constexpr size_t kVersion1FieldCount = 6;
   // Identifies the process that has the node's boot id.
   uint64_t process_nonce = 0;
   bool is_drained = false;
@@ -23,6 +24,7 @@ struct NodeRecord {
 
 // The replicated values that are neither in the map nor per node or pg.
 struct ClusterRecord {
+  static constexpr size_t kVersion1FieldCount = 5;
   AccessKeySet access_keys;
   bool is_damping_enabled = true;
   // Every new boot id is higher, so that none is reused after a node's removal or a cold start.
@@ -35,6 +37,7 @@ struct ClusterRecord {
 
 // The new values of everything that a batch of edits has changed.
 struct StateChange {
+  static constexpr size_t kVersion1FieldCount = 3;
   std::optional<MapDelta> map_delta;
   std::map<NodeId, NodeRecord> node_records;
   std::optional<ClusterRecord> cluster_record;

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <map>
 
+#include "common/stored_value.h"
 #include "store/index/index_row.h"
 #include "store/index/row_cursor.h"
 #include "store/store_files.h"
@@ -23,6 +24,7 @@ using Rows = absl::btree_set<IndexRow, KeyOrder>;
 // Holds the changes since the preceding file and the next part of a rolling snapshot. Once a
 // snapshot has covered all keys, the files before its start are obsolete.
 struct CheckpointFile {
+  static constexpr size_t kVersion1FieldCount = 2;
   uint64_t first_required_number = 1;
   // In the order of application. An empty value erases its key.
   std::vector<std::pair<std::string, std::string>> rows;
@@ -31,7 +33,7 @@ struct CheckpointFile {
 Result<void> write_checkpoint_file(FileSystem& file_system, uint64_t number,
                                    const CheckpointFile& file) {
   RECKON_RETURN_IF_ERROR(write_checksummed_file(
-      file_system, make_numbered_name(kFilePrefix, number), encode(file).view()));
+      file_system, make_numbered_name(kFilePrefix, number), encode_stored(file).view()));
   const auto numbers = list_file_numbers(file_system, kFilePrefix);
   RECKON_RETURN_IF_ERROR(numbers);
   for (const uint64_t old_number : *numbers) {
@@ -100,7 +102,7 @@ class MemoryIndex final : public Index {
     } else {
       add_snapshot_rows(next_file_.rows.size());
     }
-    set_file_size(last_number_, get_encoded_size(next_file_));
+    set_file_size(last_number_, get_stored_size(next_file_));
     CheckpointFile file{next_file_.first_required_number, std::exchange(next_file_.rows, {})};
     return [&file_system = file_system_, number = last_number_, file = std::move(file)] {
       return write_checkpoint_file(file_system, number, file);
@@ -139,7 +141,7 @@ class MemoryIndex final : public Index {
     }
     RECKON_RETURN_IF_ERROR(contents);
     set_file_size(number, contents->size());
-    return decode<CheckpointFile>(*contents);
+    return decode_stored<CheckpointFile>(*contents);
   }
 
   void set_file_size(uint64_t number, uint64_t size) {

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/assertion.h"
-#include "common/codec.h"
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 #include "store/index/index_key.h"
 
 namespace reckon {
@@ -25,7 +25,7 @@ IndexKey make_tombstone_row_key(Generation generation, Sequence sequence) {
 }  // namespace
 
 ObjectRow decode_object_row(std::string_view value) {
-  auto row = decode<ObjectRow>(value);
+  auto row = decode_stored<ObjectRow>(value);
   RECKON_ASSERT(row, "the index returned a row that the store did not write");
   return std::move(*row);
 }
@@ -130,7 +130,7 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
     schedule_purge(pg, pg_state);
     empty_ranges_.record_deletion(pg.pool, object.key);
   }
-  index_.put_value(make_object_row_key(pg.pool, object.key), encode(row).view());
+  index_.put_value(make_object_row_key(pg.pool, object.key), encode_stored(row).view());
   index_.put_value(make_sequence_row_key(row.generation, sequence), object.key);
 }
 

@@ -14,6 +14,7 @@ using Generation = uint64_t;
 
 // The value of a row in IndexTable::Objects.
 struct ObjectRow {
+  static constexpr size_t kVersion1FieldCount = 4;
   uint32_t pg_index = 0;
   Generation generation = 0;
   ObjectInfo info;
@@ -26,6 +27,7 @@ struct ObjectRow {
 ObjectRow decode_object_row(std::string_view value);
 
 struct IndexedPg {
+  static constexpr size_t kVersion1FieldCount = 5;
   Generation generation = 0;
   uint64_t object_count = 0;
   Sequence purge_floor = 0;
@@ -41,6 +43,7 @@ class ObjectIndex {
  public:
   // The part of a checkpoint that is not in rows.
   struct State {
+    static constexpr size_t kVersion1FieldCount = 7;
     absl::btree_map<PgId, IndexedPg> pgs;
     Generation last_generation = 0;
     // Their rows are invisible, and not all removed yet.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/codec.h"
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 
 namespace reckon {
 namespace {
@@ -56,7 +56,7 @@ Result<std::optional<ReplayedBatch>> BatchReader::read_batch(LogPosition start) 
 
 Result<ReplayedBatch> BatchReader::restore_batch(const log_record::BatchSummary& summary) {
   RECKON_COUNT_EVENT("store_batch_restored");
-  auto changes = decode<std::vector<LocatedRecord>>(summary.changes);
+  auto changes = decode_stored<std::vector<LocatedRecord>>(summary.changes);
   RECKON_RETURN_IF_ERROR(changes);
   ReplayedBatch batch{.changes = std::move(*changes), .end = summary.end};
   for (size_t index = 0; index < batch.changes.size(); ++index) {

@@ -9,7 +9,7 @@
 #include <boost/endian/arithmetic.hpp>
 
 #include "common/assertion.h"
-#include "common/codec.h"
+#include "common/stored_value.h"
 
 namespace reckon {
 namespace {
@@ -56,6 +56,10 @@ Checksum compute_block_checksum(std::string_view data, size_t offset) {
 
 }  // namespace
 
+bool log_record::BatchSummary::has_changes() const {
+  return changes.size() > get_stored_size(std::vector<LocatedRecord>{});
+}
+
 LogPosition LocatedRecord::get_next_position() const {
   const auto [segment, offset] = location.position;
   const uint64_t end = offset + location.get_size();
@@ -93,12 +97,12 @@ log_record::BatchSummary summarize_batch(LogPosition start, LogPosition end,
       object->metadata = object->data = {};
     }
   }
-  return {start, end, encode(changes)};
+  return {start, end, encode_stored(changes)};
 }
 
 RecordLocation RecordCodec::compute_location(const LogRecord& record, size_t data_size,
                                              LogPosition position) {
-  const size_t header_size = get_body_offset(data_size) + get_encoded_size(record);
+  const size_t header_size = get_body_offset(data_size) + get_stored_size(record);
   RECKON_ASSERT(header_size <= kMaxHeaderSize && data_size <= kMaxInlineSize,
                 "header_size={} data_size={}", header_size, data_size);
   return {position, static_cast<uint32_t>(header_size), static_cast<uint32_t>(data_size)};
@@ -112,7 +116,7 @@ void RecordCodec::encode_header(const LogRecord& record, std::string_view data,
   for (size_t offset = 0; offset < data.size(); offset += kDataBlockSize) {
     store_value(compute_block_checksum(data, offset), destination + get_checksum_offset(offset));
   }
-  encode_to(record, destination + get_body_offset(data.size()));
+  encode_stored_to(record, destination + get_body_offset(data.size()));
   store_value<Checksum>(
       compute_header_checksum({destination, location.header_size}, location.position), destination);
 }
@@ -149,7 +153,7 @@ std::optional<LocatedRecord> RecordCodec::decode_header(const Bytes& input,
     return std::nullopt;
   }
   const size_t body_offset = get_body_offset(location->data_size);
-  auto record = decode<LogRecord>(input.slice(body_offset, header.size() - body_offset));
+  auto record = decode_stored<LogRecord>(input.slice(body_offset, header.size() - body_offset));
   if (!record) return std::nullopt;
   return LocatedRecord{std::move(*record), *location};
 }

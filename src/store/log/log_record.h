@@ -19,6 +19,7 @@ inline constexpr size_t kDataBlockSize = 16 * kKiB;
 inline constexpr size_t kSectorSize = 512;
 
 struct LogPosition {
+  static constexpr bool kHasFixedLayout = true;
   SegmentNumber segment = 1;
   uint64_t offset = 0;
 
@@ -27,6 +28,7 @@ struct LogPosition {
 
 // A record is a header followed by the data of its object, if it has one.
 struct RecordLocation {
+  static constexpr bool kHasFixedLayout = true;
   LogPosition position;
   uint32_t header_size = 0;
   uint32_t data_size = 0;
@@ -41,6 +43,7 @@ namespace log_record {
 
 // Ends the records of one disk write. Replay applies all of a batch or none of it.
 struct EndBatch {
+  static constexpr size_t kVersion1FieldCount = 2;
   // The next batch starts at a multiple of this, or in the next segment.
   uint16_t alignment = kSectorSize;
   bool ends_segment = false;
@@ -49,26 +52,31 @@ struct EndBatch {
 };
 
 struct AppendEntry {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   LogEntry entry;
 };
 
 struct CommitEntries {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   Sequence through = 0;
 };
 
 struct DiscardPending {
+  static constexpr size_t kVersion1FieldCount = 1;
   PgId pg;
 };
 
 // One entry of the tail of the next AddStage.
 struct StageEntry {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   LogEntry entry;
 };
 
 struct AddStage {
+  static constexpr size_t kVersion1FieldCount = 4;
   PgId pg;
   ActivationId activation;
   Sequence committed = 0;
@@ -76,57 +84,66 @@ struct AddStage {
 };
 
 struct InstallStage {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   ActivationId activation;
 };
 
 struct RemoveStages {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   ActivationId through;
 };
 
 // Also written by compaction. Replaces the same version of the key or a lower one.
 struct InsertCopy {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   StoredObject object;
 };
 
 struct AddClaim {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   SequenceRange range;
 };
 
 struct RaisePurgeFloor {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   Sequence floor = 0;
 };
 
 struct AddRequests {
+  static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   std::vector<RequestRow> rows;
 };
 
 struct DropPg {
+  static constexpr size_t kVersion1FieldCount = 1;
   PgId pg;
 };
 
 struct RaiseRequestFloor {
+  static constexpr size_t kVersion1FieldCount = 1;
   ClusterTime floor;
 };
 
 // Proves that the log was durable up to `end`, and lets replay restore the batch from `start` to
 // `end` if that is corrupt.
 struct BatchSummary {
+  static constexpr size_t kVersion1FieldCount = 3;
   LogPosition start;
   LogPosition end;
   // An encoded std::vector<LocatedRecord>: the batch's changes, without object data and metadata.
   Bytes changes;
 
-  // An empty vector is encoded as one byte.
-  bool has_changes() const { return changes.size() > 1; }
+  bool has_changes() const;
 };
 
 struct InsertPlaceholder {
+  static constexpr size_t kVersion1FieldCount = 3;
   PgId pg;
   std::string key;
   ObjectInfo info;
@@ -144,6 +161,7 @@ using LogRecord =
                  log_record::InsertPlaceholder>;
 
 struct LocatedRecord {
+  static constexpr bool kHasFixedLayout = true;
   LogRecord record;
   RecordLocation location;
 

@@ -1,6 +1,6 @@
 #include "store/maintenance/checkpoint.h"
 
-#include "common/codec.h"
+#include "common/stored_value.h"
 #include "store/index/index_key.h"
 
 namespace reckon {
@@ -13,7 +13,7 @@ Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
   for (const auto& [number, segment] : state.segments.get_segments()) {
     if (segment.live_bytes > 0) checkpoint.live_bytes[number] = segment.live_bytes;
   }
-  state.index->put_value(IndexKey(IndexTable::Checkpoint), encode(checkpoint).view());
+  state.index->put_value(IndexKey(IndexTable::Checkpoint), encode_stored(checkpoint).view());
   return state.index->begin_checkpoint();
 }
 

@@ -7,6 +7,7 @@ namespace reckon {
 
 // The value of the row in IndexTable::Checkpoint.
 struct Checkpoint {
+  static constexpr size_t kVersion1FieldCount = 5;
   // The index reflects exactly the records before this position.
   LogPosition position;
   std::map<SegmentNumber, uint64_t> live_bytes;

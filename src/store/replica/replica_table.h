@@ -11,12 +11,14 @@ namespace reckon {
 class ReplicaTable {
  public:
   struct SavedStage {
+    static constexpr size_t kVersion1FieldCount = 2;
     Sequence committed = 0;
     std::vector<RecordLocation> tail;
   };
 
   // A ReplicaState whose entries are represented by their locations.
   struct SavedReplica {
+    static constexpr size_t kVersion1FieldCount = 7;
     ActivationId activation;
     Sequence committed = 0;
     std::deque<RecordLocation> pending;
@@ -28,6 +30,7 @@ class ReplicaTable {
 
   // The part of a checkpoint that is not in rows.
   struct State {
+    static constexpr size_t kVersion1FieldCount = 3;
     ClusterTime request_floor;
     std::map<PgId, SavedReplica> replicas;
     // The pending and staged entries without data and metadata, in case their records are corrupt.

@@ -1,7 +1,7 @@
 #include "store/replica/request_table.h"
 
 #include "common/assertion.h"
-#include "common/codec.h"
+#include "common/stored_value.h"
 #include "store/index/index_key.h"
 
 namespace reckon {
@@ -70,7 +70,7 @@ void RequestTable::save_rows(Index& index, PgId pg) {
   const Sequence saved_end = chunk_ends_.empty() ? 0 : chunk_ends_.back();
   if (const auto rows = list_rows({saved_end, kMaxSequence}, rows_.size()); !rows.empty()) {
     chunk_ends_.push_back(rows.back().sequence);
-    index.put_value(make_chunk_key(pg, chunk_ends_.back()), encode(rows).view());
+    index.put_value(make_chunk_key(pg, chunk_ends_.back()), encode_stored(rows).view());
   }
   valid_through_ = kMaxSequence;
 }
@@ -80,7 +80,7 @@ void RequestTable::load_rows(Index& index, PgId pg) {
   const auto cursor = index.open_cursor(prefix, CursorMode::Blocking);
   for (cursor->seek_key(prefix); cursor->has_row(); cursor->advance_key()) {
     if (cursor->get_value().empty()) continue;
-    const auto rows = decode<std::vector<RequestRow>>(cursor->get_value());
+    const auto rows = decode_stored<std::vector<RequestRow>>(cursor->get_value());
     RECKON_ASSERT(rows && !rows->empty(), "the index returned a row that the store did not write");
     for (const RequestRow& row : *rows) add_row(row);
     chunk_ends_.push_back(rows->back().sequence);

@@ -72,7 +72,7 @@ TEST_F(FaultyPeer, OversizedFrameClosesOnlyItsOwnConnection) {
     send_bytes(socket, std::exchange(output_, ""));
     return session_.is_established();
   });
-  const std::string_view header = "\1\0\1\0\xff\xff\xff\xff\1\0\0\0\0\0\0\0"sv;
+  const std::string_view header = "\2\0\1\0\xff\xff\xff\xff\1\0\0\0\0\0\0\0"sv;
   session_.encrypt(header, output_);
   EXPECT_EQ(output_.find(header), std::string::npos) << "the frame was not encrypted";
   send_bytes(socket, output_);

@@ -12,9 +12,9 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr std::string_view kEncodedFrame = "\1\2\3\4\2\0\0\0\5\0\0\0\0\0\0\0ok"sv;
+constexpr std::string_view kEncodedFrame = "\2\2\3\4\2\0\0\0\5\0\0\0\0\0\0\0ok"sv;
 
-TEST(FrameCodec, KeepsTheVersionOneLayout) {
+TEST(FrameCodec, KeepsTheVersionTwoLayout) {
   FrameEncoder encoder;
   encoder.push({FrameKind::ErrorReply, MessageType{0x403}, 5, Bytes::copy_from("ok")});
   std::string output(100, '\0');

@@ -63,14 +63,14 @@ TEST(WitnessFile, UsesTheOtherSlotWhenOneIsCorrupt) {
 }
 
 TEST(WitnessFile, RefusesAnotherFormatVersion) {
-  const Bytes record = make_checksummed_record(2, "new");
+  const Bytes record = make_checksummed_record(3, "new");
   Simulation simulation;
   SimulatedProcess& process = simulation.add_machine("node").start_process();
   ASSERT_TRUE(replace_file(process.get_file_system(), "witness", record.view()));
   const Result<void> loaded = WitnessFile(process, 2s).load_state(process.get_file_system());
   ASSERT_FALSE(loaded);
   EXPECT_EQ(loaded.error().message,
-            "file witness has format version 2, but this release reads only version 1");
+            "file witness has format version 3, but this release reads at most version 2");
 }
 
 }  // namespace

@@ -187,8 +187,8 @@ TEST(PaxosDirectory, RefusesAnEvenMemberCountAndASecondCreation) {
 TEST(PaxosDirectory, RefusesANewerFormatVersion) {
   Simulation simulation;
   FileSystem& file_system = simulation.add_machine("monitor").start_process().get_file_system();
-  ASSERT_TRUE(replace_file(file_system, kLogFileName, make_checksummed_record(2, "").view()));
-  EXPECT_THAT(read_directory(file_system).error().message, testing::HasSubstr("format version 2"));
+  ASSERT_TRUE(replace_file(file_system, kLogFileName, make_checksummed_record(3, "").view()));
+  EXPECT_THAT(read_directory(file_system).error().message, testing::HasSubstr("format version 3"));
 }
 
 }  // namespace

@@ -33,8 +33,8 @@ TEST_F(StoreRecoveryTest, RefusesAnotherClusterNodeOrIndex) {
 
 TEST_F(StoreRecoveryTest, RefusesAnotherFormatVersion) {
   ASSERT_TRUE(replace_file(machine.get_process().get_file_system(), "store-identity",
-                           make_checksummed_record(2, "").view()));
-  EXPECT_THAT(restart_store().error().message, HasSubstr("format version 2"));
+                           make_checksummed_record(3, "").view()));
+  EXPECT_THAT(restart_store().error().message, HasSubstr("format version 3"));
 }
 
 TEST_F(StoreRecoveryTest, RefusesALogWithoutAnIdentity) {
