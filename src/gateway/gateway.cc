@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/event_counter.h"
 #include "gateway/server/worker.h"
 #include "net/listener.h"
 
@@ -53,7 +52,8 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
     metrics.add_gauge("reckon_gateway_connections", "Open HTTP connections.",
                       shared_.connection_count);
     metrics.add_gauge("reckon_gateway_reserved_bytes",
-                      "Memory reserved for transfers and the cache.", shared_.memory.used_bytes);
+                      "Memory reserved for transfers and the cache.",
+                      shared_.memory.get_used_amount());
     metrics.add_gauge("reckon_gateway_directory_age_seconds",
                       "Time since the monitors confirmed the keys and buckets.",
                       (loop_.get_time() - last_refresh_time_) / 1.0s);
@@ -102,17 +102,9 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
   bool evict_connection() override { return false; }
 
   void handle_accept(FileDescriptor socket, Address peer_address) override {
-    if (shared_.connection_count >= options_.max_connection_count) return refuse_connection(socket);
-    ++shared_.connection_count;
-    workers_[accepted_count_++ % workers_.size()].add_connection(std::move(socket),
-                                                                 std::move(peer_address));
-  }
-
-  void refuse_connection(const FileDescriptor& socket) const {
-    RECKON_COUNT_EVENT("gateway_connection_refused");
-    constexpr std::string_view kResponse =
-        "HTTP/1.1 503 Too Many Connections\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
-    if (!tls_context_) ::send(socket.get(), kResponse.data(), kResponse.size(), 0);
+    const bool exceeds_limit = ++shared_.connection_count > options_.max_connection_count;
+    workers_[accepted_count_++ % workers_.size()].add_connection(
+        std::move(socket), std::move(peer_address), exceeds_limit);
   }
 
   EventLoop& loop_;

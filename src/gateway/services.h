@@ -1,10 +1,11 @@
 #pragma once
 
+#include <functional>
+
 #include "client/client_core.h"
 #include "gateway/auth/directory_cache.h"
 #include "gateway/gateway_options.h"
 #include "gateway/payload/transfer_cache.h"
-#include "net/event_loop.h"
 
 namespace reckon::gateway {
 
@@ -12,7 +13,10 @@ namespace reckon::gateway {
 struct SharedState {
   const GatewayOptions options;
   DirectoryCache directory;
-  MemoryBudget memory{options.memory_limit_bytes};
+  // Small transfers are free, so large ones cannot starve them; `requests` bounds their total.
+  FairBudget memory{"gateway.memory_limit", options.memory_limit_bytes, 64 * kKiB};
+  // Each request in progress holds a connection.
+  FairBudget requests{"gateway.max_connection_count", options.max_connection_count};
   TransferCache transfers{options.cache_size_bytes};
   std::atomic<uint32_t> connection_count = 0;
 };
@@ -22,9 +26,11 @@ struct Services {
   Duration get_timeout() const { return shared.options.cluster_timeout; }
 
   SharedState& shared;
-  EventLoop& loop;
+  Scheduler& loop;
   ClientCore& client;
   LeaderConnection& leader;
+  // Runs its argument on `loop`. Any thread may call it.
+  std::function<void(Callback<>)> post_callback;
 };
 
 }  // namespace reckon::gateway

@@ -71,6 +71,8 @@ void ClientSocket::close_output() {
   ::shutdown(socket_.get(), SHUT_WR);
 }
 
+void ClientSocket::abort_connection() { ::shutdown(socket_.get(), SHUT_RDWR); }
+
 void ClientSocket::restart_timeout() {
   remaining_time_ = timeout_;
   size_since_restart_ = 0;

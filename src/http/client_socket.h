@@ -32,6 +32,8 @@ class ClientSocket {
   Task<Result<size_t>> read_some(std::span<char> buffer);
   Task<Result<void>> write_all(std::string_view data);
   void close_output();
+  // Ends the stream in both directions. Another task may call it.
+  void abort_connection();
 
   void restart_timeout();
 

@@ -25,6 +25,42 @@ tl::unexpected<HttpError> make_head_size_error() {
                          kMaxHeadSize);
 }
 
+bool starts_with_line_end(const auto& input) {
+  const char first = *static_cast<const char*>(input.data().data());
+  return first == '\r' || first == '\n';
+}
+
+// The authority of an absolute target replaces the Host header (RFC 9112, section 3.2).
+HttpResult<HttpRequest> convert_head(const http::request_header<>& head) {
+  HttpRequest request{.method = head.method_string()};
+  std::string_view target_text = head.target();
+  const std::string scheme = to_lower_case(target_text.substr(0, target_text.find('/') + 2));
+  const bool is_absolute = scheme == "http://" || scheme == "https://";
+  if (is_absolute) {
+    target_text.remove_prefix(scheme.size());
+    const std::string_view authority = target_text.substr(0, target_text.find_first_of("/?"));
+    target_text.remove_prefix(authority.size());
+    request.headers.merge_field("host", authority);
+  }
+  for (const auto& header : head) {
+    if (request.headers.size() == kMaxHeaderCount) return make_head_size_error();
+    if (is_absolute && header.name() == http::field::host) continue;
+    request.headers.merge_field(to_lower_case(header.name_string()), header.value());
+  }
+  HttpResult<RequestTarget> target = parse_request_target(target_text);
+  RECKON_RETURN_IF_ERROR(target);
+  request.target = std::move(*target);
+  if (is_absolute && request.target.path.empty()) request.target.path.push_back('/');
+
+  const size_t host_count = head.count(http::field::host);
+  const std::string_view host = request.headers.get_value("host");
+  if (host_count > 1 || (host_count == 0 && head.version() >= 11) ||
+      encode_percent(host, ":[]%!$&'()*+,;=") != host) {
+    return make_http_error(kInvalidRequest, "a request needs exactly one valid Host header");
+  }
+  return request;
+}
+
 }  // namespace
 
 struct HttpConnection::Parser {
@@ -63,9 +99,20 @@ Task<HttpResult<void>> HttpConnection::advance_parser() {
   co_return make_http_error(kInvalidRequest, "invalid HTTP request: {}", error.message());
 }
 
+// RFC 9112, section 2.2.
+Task<HttpResult<void>> HttpConnection::skip_empty_lines() {
+  auto& input = parser_->input;
+  for (size_t skipped_size = 0; skipped_size < kMaxHeadSize; ++skipped_size) {
+    if (input.size() == 0) RECKON_CO_RETURN_IF_ERROR(co_await receive_input());
+    if (!starts_with_line_end(input)) break;
+    input.consume(1);
+  }
+  co_return {};
+}
+
 Task<bool> HttpConnection::wait_for_request() {
   socket_.restart_timeout();
-  co_return is_reusable_ && (parser_->input.size() > 0 || (co_await receive_input()).has_value());
+  co_return is_reusable_ && (co_await skip_empty_lines()).has_value();
 }
 
 Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
@@ -79,26 +126,23 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   parser.body_limit(std::numeric_limits<uint64_t>::max());
   while (!parser.is_header_done()) RECKON_CO_RETURN_IF_ERROR(co_await advance_parser());
 
-  HttpRequest request{.method = parser.get().method_string()};
-  is_head_request_ = request.method == "HEAD";
-  for (const auto& header : parser.get()) {
-    if (request.headers.size() == kMaxHeaderCount) co_return make_head_size_error();
-    request.headers.merge_field(to_lower_case(header.name_string()), header.value());
-  }
-  HttpResult<RequestTarget> target = parse_request_target(parser.get().target());
-  RECKON_CO_RETURN_IF_ERROR(target);
-  request.target = std::move(*target);
+  is_head_request_ = parser.get().method() == http::verb::head;
+  HttpResult<HttpRequest> request = convert_head(parser.get());
+  RECKON_CO_RETURN_IF_ERROR(request);
 
-  request.body_size = parser.content_length().value_or(0);
-  if (const auto encoding = request.headers.find_value("transfer-encoding")) {
+  request->body_size = parser.content_length().value_or(0);
+  if (const auto encoding = request->headers.find_value("transfer-encoding")) {
     if (to_lower_case(*encoding) != "chunked") {
       co_return make_http_error(kNotImplemented, "Transfer-Encoding {:?} is not supported",
                                 *encoding);
     }
-    request.body_size.reset();
+    request->body_size.reset();
   }
-  expects_continue_ = to_lower_case(request.headers.get_value("expect")) == "100-continue";
-  is_reusable_ = parser.keep_alive();
+  // HTTP/1.0 has neither Expect nor chunks (RFC 9110, section 10.1.1; RFC 9112, section 6.1).
+  const bool is_version_1_0 = parser.get().version() < 11;
+  expects_continue_ =
+      !is_version_1_0 && to_lower_case(request->headers.get_value("expect")) == "100-continue";
+  is_reusable_ = parser.keep_alive() && !(is_version_1_0 && parser.chunked());
   co_return request;
 }
 

@@ -36,6 +36,7 @@ class HttpConnection final : public ByteSource {
   struct Parser;
 
   Task<HttpResult<void>> receive_input();
+  Task<HttpResult<void>> skip_empty_lines();
   // Runs the parser once, and receives more input if it needs some.
   Task<HttpResult<void>> advance_parser();
   std::string format_head(const HttpResponse& response) const;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "common/result.h"
 
 namespace reckon {
@@ -22,6 +24,8 @@ inline constexpr HttpErrorCode kRequestTimeout{"RequestTimeout", 400};
 struct HttpError {
   HttpErrorCode code;
   std::string message;
+  // Added to the response.
+  std::vector<std::pair<std::string, std::string>> headers;
 };
 
 template <typename T>

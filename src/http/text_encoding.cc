@@ -101,7 +101,12 @@ std::string format_http_date(HttpTime time) {
 }
 
 std::optional<HttpTime> parse_http_date(std::string_view text) {
-  return parse_time("%a, %d %b %E4Y %H:%M:%S GMT", text);
+  // A recipient also accepts the two obsolete formats (RFC 9110, section 5.6.7).
+  for (const char* format :
+       {"%a, %d %b %E4Y %H:%M:%S GMT", "%A, %d-%b-%y %H:%M:%S GMT", "%a %b %e %H:%M:%S %E4Y"}) {
+    if (const std::optional<HttpTime> time = parse_time(format, text)) return time;
+  }
+  return std::nullopt;
 }
 
 std::string format_iso_date(WallTime time) {

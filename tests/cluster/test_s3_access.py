@@ -96,10 +96,14 @@ def test_each_secret_serves_one_purpose(cluster, gateway):
                     config_path=client_config_path, expected_exit_code=ExitCode.DENIED)
 
 
-def test_anonymous_users_can_only_read_public_buckets(gateway, s3):
+def test_anonymous_users_can_only_read_public_buckets(cluster, gateway, s3):
     s3.put_object(**OBJECT, Body=b"data")
     assert gateway.send_request("GET", "/default/object").status == 403
-    s3.put_bucket_acl(Bucket="default", ACL="public-read")
+    for operation, bucket in ((s3.put_bucket_acl, "default"), (s3.create_bucket, "new")):
+        with expect_error("AccessDenied"):
+            operation(Bucket=bucket, ACL="public-read")
+    assert gateway.send_signed_request("PUT", "/default?acl&x-amz-acl=public-read").status == 403
+    gateway.publish_bucket(cluster, "default")
     assert s3.get_bucket_acl(Bucket="default")["Grants"][1]["Permission"] == "READ"
     assert gateway.send_request("GET", "/default/object").content == b"data"
     for method, target in (("PUT", "/default/object"), ("DELETE", "/default/object"), ("GET", "/"),
@@ -122,6 +126,8 @@ def test_presigned_urls_permit_one_request(gateway, s3):
     response = gateway.send_request("PUT", put_url, headers={"x-amz-copy-source": "default/other"})
     assert get_error_code(response) == "AccessDenied"
 
+    url = get_url.replace("X-Amz-Expires=3600", "X-Amz-Expires=0")
+    assert get_error_code(gateway.send_request("GET", url)) == "AuthorizationQueryParametersError"
     expiring_url = s3.generate_presigned_url("get_object", parameters, ExpiresIn=1)
     wait_until(lambda: b"expired" in gateway.send_request("GET", expiring_url).content, "expiry")
 
@@ -143,6 +149,10 @@ def test_tokens_are_limited_by_scope_expiry_and_key(cluster, gateway):
     for method, target in (("PUT", "/default/archive/1.ts"), ("GET", "/default/live/1.ts"),
                            ("POST", "/default?delete"), ("DELETE", "/default")):
         assert send_with_token(token, method, target) == "AccessDenied"
+
+    for method in ("PUT", "DELETE"):
+        headers = {"Authorization": f"Bearer {token}", "If-Match": '"guess"'}
+        assert gateway.send_request(method, "/default/live/1.ts", b"", headers).status == 403
 
     for code, invalid_token in (
         ("AccessDenied", create_token("default/live/", "--read")),

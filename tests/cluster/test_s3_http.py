@@ -2,12 +2,14 @@
 
 import socket
 from base64 import b64encode
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from hashlib import md5, sha256
 from http.client import HTTPResponse
 from select import select
 
-from harness.gateway import Gateway, get_error_code
+import pytest
+
+from harness.gateway import Gateway, create_credentials, get_error_code
 from harness.processes import TIMEOUT_S, read_memory_bytes, wait_until
 
 MIB = 1 << 20
@@ -53,7 +55,6 @@ def test_unsupported_features_are_refused(gateway):
         ("DELETE", TARGET + "?versionId=1", {}),
         ("DELETE", "/default?policy", {}),
         ("GET", TARGET + "?versionId=1", {}),
-        ("GET", TARGET, {"Range": "bytes=0-1,3-4"}),
         ("GET", "/default?versioning", {}),
         ("POST", "/default", {}),
     ):
@@ -98,6 +99,61 @@ def test_malformed_and_oversized_requests_are_refused(gateway):
     assert gateway.send_signed_request("GET", TARGET).status == 404
 
 
+def test_requests_follow_rfc_9110_and_9112(cluster, gateway, s3):
+    s3.put_object(Bucket="default", Key="object", Body=b"0123456789")
+    gateway.publish_bucket(cluster, "default")
+    head = f"GET {TARGET} HTTP/1.1\r\nHost: s3\r\n"
+    for request, expected_status, expected_headers in (
+        (f"GET HTTP://s3:80{TARGET} HTTP/1.1\r\nHost: other\r\n", 200, {}),
+        (f"GET {TARGET} HTTP/1.0\r\n", 200, {}),
+        (f"GET {TARGET} HTTP/1.1\r\n", 400, {}),
+        (f"GET {TARGET} HTTP/1.1\r\nHost: a/b\r\n", 400, {}),
+        (head + "Host: s3\r\n", 400, {}),
+        ("\r\n\r\n" + head, 200, {}),
+        (head + "If-Unmodified-Since: Sun Nov  6 08:49:37 1994\r\n", 412, {}),
+        (head + "Range: bytes=0-1,4-5\r\n", 200, {"Content-Length": "10"}),
+        (head + "Range: bytes=10-\r\n", 416, {"Content-Range": "bytes */10"}),
+        ("PATCH / HTTP/1.1\r\nHost: s3\r\n", 405, {"Allow": "GET"}),
+    ):
+        with connect_to(gateway) as connection:
+            connection.sendall(f"{request}\r\n".encode())
+            response = read_response(connection)
+        assert response.status == expected_status, request
+        assert {name: response.headers[name] for name in expected_headers} == expected_headers
+
+    put_head = format_head(gateway, "PUT", TARGET,
+                           {"Content-Length": "1", "Expect": "100-continue"})
+    with connect_to(gateway) as connection:
+        connection.sendall(put_head.replace(b"HTTP/1.1", b"HTTP/1.0") + b"x")
+        assert connection.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+
+
+@pytest.mark.parametrize("method, operation", [("PUT", "put_object"), ("GET", "get_object")])
+@pytest.mark.parametrize("limit", ["memory_limit=48MiB", "max_connection_count=60"])
+def test_stalled_transfers_of_one_user_block_no_other_user(cluster, method, operation, limit):
+    gateway = Gateway(cluster, f"gateway.{limit}", "gateway.cache_size=0", "gateway.thread_count=1")
+    s3 = gateway.create_client()
+    content = bytes(40 * MIB)
+    s3.put_object(Bucket="default", Key="object", Body=content)
+    slow_s3 = gateway.create_client(create_credentials(cluster, "slow", "--read=*", "--write=*"))
+    url = slow_s3.generate_presigned_url(operation, {"Bucket": "default", "Key": "object"})
+    ending = f"Content-Length: {len(content)}\r\n\r\nx" if method == "PUT" else "\r\n"
+
+    def is_connection_accepted():
+        with suppress(ConnectionError):
+            return gateway.send_signed_request("HEAD", TARGET).status == 200
+
+    with ExitStack() as stack:
+        for _ in range(59):
+            stack.enter_context(connect_to(gateway)).sendall(
+                f"{method} {url} HTTP/1.1\r\nHost: {gateway.address}\r\n{ending}".encode())
+        refusals = f'requests_total{{operation="{method.title()}Object",status="503"}}'
+        wait_until(lambda: gateway.read_metric(refusals), "the slow user to exhaust its share")
+        assert s3.get_object(Bucket="default", Key="object")["Body"].read() == content
+        s3.put_object(Bucket="default", Key="other", Body=content)
+        wait_until(is_connection_accepted, "a new connection to replace a refused one")
+
+
 def test_slow_clients_time_out(cluster):
     gateway = Gateway(cluster, "gateway.client_timeout=1s")
     with connect_to(gateway) as idle, start_put(gateway, MIB) as slow:
@@ -108,13 +164,14 @@ def test_slow_clients_time_out(cluster):
 
 
 def test_memory_and_connections_are_limited(cluster):
-    gateway = Gateway(cluster, "gateway.memory_limit=12MiB", "gateway.cache_size=0",
+    gateway = Gateway(cluster, "gateway.memory_limit=10MiB", "gateway.cache_size=0",
                       "gateway.max_connection_count=2")
 
     def wait_for_metric(name, expected):
         wait_until(lambda: gateway.read_metric(name) == expected, f"{name} to be {expected}")
 
-    with start_put(gateway, 100 * MIB):
+    with start_put(gateway, 100 * MIB) as first:
+        first.sendall(bytes(20 * MIB))
         wait_for_metric("gateway_reserved_bytes", 10 * MIB)
         assert gateway.send_signed_request("PUT", TARGET, b"small").status == 200
         wait_for_metric("gateway_connections", 1)

@@ -78,7 +78,7 @@ class FixtureWriter:
         s3 = gateway.create_client()
         self.cluster.run_cli("pool", "create", "videos", "--replicas=1", "--pgs=4")
         self.put_object("videos/clip", 1000)
-        s3.put_bucket_acl(Bucket="videos", ACL="public-read")
+        gateway.publish_bucket(self.cluster, "videos")
         upload = {"Bucket": "videos", "Key": "unfinished"}
         upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
         s3.upload_part(**upload, PartNumber=1, Body=b"first part")

@@ -34,13 +34,12 @@ void check_request_target(FuzzedDataProvider& input) {
 
 void check_range(FuzzedDataProvider& input) {
   const auto requested = parse_range(mutate_text(input, "bytes=5-18446744073709551615"));
-  if (!requested) return;
   for (const uint64_t size_bytes : {uint64_t{0}, input.ConsumeIntegral<uint64_t>(), UINT64_MAX}) {
-    const auto [offset, length] = requested->resolve(size_bytes);
+    const auto [offset, length] = requested.resolve(size_bytes);
     RECKON_ASSERT(length == 0 || (offset < size_bytes && length <= size_bytes - offset));
-    if (requested->first && *requested->first < size_bytes) {
-      const uint64_t last = std::min(requested->last.value_or(UINT64_MAX), size_bytes - 1);
-      RECKON_ASSERT(offset == requested->first && offset + length - 1 == last);
+    if (requested.first && *requested.first < size_bytes) {
+      const uint64_t last = std::min(requested.last.value_or(UINT64_MAX), size_bytes - 1);
+      RECKON_ASSERT(offset == requested.first && offset + length - 1 == last);
     }
   }
 }

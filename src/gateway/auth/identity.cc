@@ -53,6 +53,8 @@ bool Identity::has_permission(Permission permission, std::string_view bucket,
       return can_read || can_write;
     case Permission::Manage:
       return can_read && can_write && !token;
+    case Permission::Publish:
+      return access_key->role == Role::Admin && !token;
   }
 }
 

@@ -12,8 +12,10 @@ enum class Permission : uint8_t {
   Write,
   // Either right, on any key: for learning that the bucket exists.
   Inspect,
-  // Both rights, without a token: for creating, deleting and publishing the bucket.
+  // Both rights, without a token: for creating, deleting and configuring the bucket.
   Manage,
+  // An admin key, without a token: for making the bucket public.
+  Publish,
 };
 
 // The authenticated sender of a request.

@@ -83,11 +83,11 @@ S3Result<SignatureClaim> parse_query_signature(const FieldList& query, HttpTime 
   const std::optional<HttpTime> time = validate_claim(claim);
   const std::optional<uint64_t> expiry_seconds = parse_integer(query.get_value("X-Amz-Expires"));
   if (query.get_value("X-Amz-Algorithm") != kAlgorithm || !time || !expiry_seconds ||
-      *expiry_seconds > kMaxExpirySeconds) {
+      *expiry_seconds == 0 || *expiry_seconds > kMaxExpirySeconds) {
     return make_http_error(
         kAuthorizationQueryParametersError,
         "expected the parameters of Signature Version 4 ({}), with X-Amz-Expires "
-        "at most {}",
+        "from 1 to {}",
         kAlgorithm, kMaxExpirySeconds);
   }
   if (*time > current_time + kMaxClockSkew) {

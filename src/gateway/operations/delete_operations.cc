@@ -9,26 +9,26 @@ namespace {
 constexpr size_t kMaxConcurrentDeleteCount = 128;
 
 // Without `etags`, deleting an absent key succeeds.
-Task<S3Result<void>> delete_object(Services& services, ObjectPath path,
+Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
                                    std::optional<std::string_view> etags) {
-  RemoveOptions options{.timeout = services.get_timeout()};
+  RemoveOptions options{.timeout = request.services.get_timeout()};
   if (etags) {
-    const S3Result<Version> version = co_await find_matching_version(services, path, *etags);
+    const S3Result<Version> version = co_await find_matching_version(request, path, *etags);
     RECKON_CO_RETURN_IF_ERROR(version);
     options.if_version = *version;
   }
   const Future<Result<Version>> removal;
-  services.client.remove(path.pool, path.key, options, removal.get_callback());
+  request.services.client.remove(path.pool, path.key, options, removal.get_callback());
   Result<Version> result = co_await removal;
   if (!etags && has_error_code(result, ErrorCode::NotFound)) co_return {};
-  co_return co_await check_mutation(services, path, etags, std::move(result));
+  co_return co_await check_mutation(request, path, etags, std::move(result));
 }
 
 }  // namespace
 
 ResponseTask handle_delete_object(const S3Request& request) {
-  RECKON_CO_RETURN_IF_ERROR(co_await delete_object(request.services, request.path,
-                                                   request.http.headers.find_value("if-match")));
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await delete_object(request, request.path, request.http.headers.find_value("if-match")));
   co_return HttpResponse{.status = 204};
 }
 
@@ -45,7 +45,7 @@ ResponseTask handle_delete_objects(const S3Request& request) {
     while (deletions.size() < std::min(entries.size(), index + kMaxConcurrentDeleteCount)) {
       const auto& [key, etag] = entries[deletions.size()];
       deletions.push_back(
-          start_task(tasks, delete_object(request.services, {request.path.pool, key}, etag)));
+          start_task(tasks, delete_object(request, {request.path.pool, key}, etag)));
     }
     const S3Result<void> result = co_await deletions[index];
     if (result && document->is_quiet) continue;

@@ -171,7 +171,7 @@ ResponseTask handle_complete_upload(const S3Request& request) {
     co_return forward_error(check_upload_result(version));
   }
   RECKON_CO_RETURN_IF_ERROR(co_await check_mutation(
-      request.services, request.path, request.http.headers.find_value("if-match"), version));
+      request, request.path, request.http.headers.find_value("if-match"), version));
   XmlWriter xml = start_upload_document("CompleteMultipartUploadResult", request);
   if (!options->tag.empty()) xml.add_text("ETag", quote_etag(options->tag));
   co_return xml.finish_response();

@@ -46,13 +46,10 @@ ContentRange RequestedRange::resolve(uint64_t size_bytes) const {
   return {*first, std::min(last.value_or(size_bytes), size_bytes - 1) - *first + 1};
 }
 
-S3Result<RequestedRange> parse_range(std::string_view header) {
+RequestedRange parse_range(std::string_view header) {
   if (to_lower_case(take_field(header, '=')) != "bytes" ||
       header.find('-') == std::string_view::npos) {
     return RequestedRange();
-  }
-  if (header.find(',') != std::string_view::npos) {
-    return make_http_error(kNotImplemented, "a request may have only one range, not {:?}", header);
   }
   const std::string_view first = take_field(header, '-');
   const RequestedRange range{parse_integer(first), parse_integer(header)};

@@ -33,7 +33,7 @@ struct RequestedRange {
   std::optional<uint64_t> last;
 };
 
-// As in S3, an empty or malformed `header` selects the whole object.
-S3Result<RequestedRange> parse_range(std::string_view header);
+// As in S3, a `header` that is empty, is malformed or has several ranges selects the whole object.
+RequestedRange parse_range(std::string_view header);
 
 }  // namespace reckon::gateway

@@ -47,8 +47,10 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
   } else if (range.is_present() && is_range_applicable(request, stat)) {
     const auto [offset, length] = range.resolve(stat.size_bytes);
     if (length == 0) {
-      return make_http_error(kInvalidRange, "the range {:?} is outside the object's {} bytes",
-                             request.get_header("range"), stat.size_bytes);
+      auto error = make_http_error(kInvalidRange, "the range {:?} is outside the object's {} bytes",
+                                   request.get_header("range"), stat.size_bytes);
+      error.value().headers = {{"Content-Range", fmt::format("bytes */{}", stat.size_bytes)}};
+      return error;
     }
     response.status = 206;
     response.stream_size = length;
@@ -82,9 +84,9 @@ ResponseTask handle_get_object(const S3Request& request) {
   }
   S3Result<RequestedRange> range = parse_read_request(request);
   RECKON_CO_RETURN_IF_ERROR(range);
-  S3Result<ObjectStream> object = co_await open_object(request.services, request.path, *range);
+  S3Result<ObjectStream> object = co_await open_object(request, request.path, *range);
   if (object && !is_range_applicable(request, object->stat)) {
-    object = co_await open_object(request.services, request.path, {});
+    object = co_await open_object(request, request.path, {});
     range = RequestedRange();
   }
   RECKON_CO_RETURN_IF_ERROR(object);

@@ -13,7 +13,7 @@ Task<S3Result<void>> store_object(const S3Request& request, PayloadReader& paylo
   const PayloadDigests& digests = payload.get_digests();
   if (digests.checksum) metadata.insert(*digests.checksum);
   Result<Version> version = co_await writer.finish({std::move(metadata), digests.md5_hex});
-  co_return co_await check_mutation(request.services, request.path, etags, std::move(version));
+  co_return co_await check_mutation(request, request.path, etags, std::move(version));
 }
 
 Task<S3Result<PutOptions>> prepare_put(const S3Request& request) {
@@ -55,6 +55,7 @@ ResponseTask handle_copy_object(const S3Request& request) {
       co_return make_http_error(kInvalidRequest,
                                 "a copy onto itself needs x-amz-metadata-directive: REPLACE");
     }
+    if (options->if_absent) co_return make_http_error(kPreconditionFailed, "the object exists");
     // A change of metadata must not restore the old content over a concurrent write.
     options->if_version = options->if_version.value_or(source->object.stat.version);
     etags = etags.value_or("*");

@@ -8,6 +8,8 @@ namespace {
 
 // The first attempt may find an old version, and the second then joins the transfer of the new one.
 constexpr int kMaxJoinCount = 2;
+// No key has this name. As one client, the shared objects get at most 9/16 of the memory.
+constexpr std::string_view kSharingUserName = "(shared objects)";
 
 class SharedSource final : public ByteSource {
  public:
@@ -24,7 +26,7 @@ class SharedSource final : public ByteSource {
 
 class ClusterSource final : public ByteSource {
  public:
-  ClusterSource(StreamReader reader, uint64_t skipped_size, MemoryReservation reservation)
+  ClusterSource(StreamReader reader, uint64_t skipped_size, Reservation reservation)
       : reader_(std::move(reader)),
         skipped_size_(skipped_size),
         reservation_(std::move(reservation)) {}
@@ -43,16 +45,16 @@ class ClusterSource final : public ByteSource {
  private:
   StreamReader reader_;
   uint64_t skipped_size_;
-  MemoryReservation reservation_;
+  Reservation reservation_;
 };
 
 ObjectStream make_shared_stream(const SharedObjectPointer& object) {
   return {object->stat, std::make_unique<SharedSource>(object)};
 }
 
-S3Result<ObjectStream> make_cluster_stream(Services& services, StreamReader reader,
+S3Result<ObjectStream> make_cluster_stream(const S3Request& request, StreamReader reader,
                                            uint64_t skipped_size) {
-  MemoryReservation reservation(services.shared.memory);
+  Reservation reservation = request.create_memory_reservation();
   RECKON_RETURN_IF_ERROR(reservation.grow_to(std::min(reader.get_range_size(), kStreamMemorySize)));
   ObjectStream stream{.stat = reader.get_stat()};
   stream.content =
@@ -61,8 +63,9 @@ S3Result<ObjectStream> make_cluster_stream(Services& services, StreamReader read
 }
 
 // The offset of a suffix depends on the size, which may change between the stat and the read.
-Task<S3Result<ObjectStream>> open_suffix(Services& services, const ObjectPath& path,
+Task<S3Result<ObjectStream>> open_suffix(const S3Request& request, const ObjectPath& path,
                                          RequestedRange range) {
+  Services& services = request.services;
   const Result<ObjectStat> stat = co_await stat_object(services, path);
   RECKON_CO_RETURN_IF_ERROR(stat);
   uint64_t offset = range.resolve(stat->size_bytes).offset;
@@ -72,26 +75,30 @@ Task<S3Result<ObjectStream>> open_suffix(Services& services, const ObjectPath& p
     RECKON_CO_RETURN_IF_ERROR(reader);
     const uint64_t suffix_offset = range.resolve(reader->get_stat().size_bytes).offset;
     if (suffix_offset >= offset) {
-      co_return make_cluster_stream(services, std::move(*reader), suffix_offset - offset);
+      co_return make_cluster_stream(request, std::move(*reader), suffix_offset - offset);
     }
     offset = suffix_offset;
   }
 }
 
-Task<S3Result<ObjectStream>> open_range(Services& services, const ObjectPath& path,
+Task<S3Result<ObjectStream>> open_range(const S3Request& request, const ObjectPath& path,
                                         RequestedRange range) {
+  Services& services = request.services;
   const auto [offset, length] = range.resolve(std::numeric_limits<uint64_t>::max());
   Result<StreamReader> reader = co_await StreamReader::open(
       services.client.get_router(), path, {offset, length, services.get_timeout()});
   RECKON_CO_RETURN_IF_ERROR(reader);
-  co_return make_cluster_stream(services, std::move(*reader), 0);
+  co_return make_cluster_stream(request, std::move(*reader), 0);
 }
 
 // Returns null, without reading, if the object is too large to hold in memory.
-Task<Result<SharedObjectPointer>> load_object(Services& services, Result<StreamReader>& reader) {
+Task<Result<SharedObjectPointer>> load_object(const S3Request& request,
+                                              Result<StreamReader>& reader) {
+  Services& services = request.services;
   RECKON_CO_RETURN_IF_ERROR(reader);
   const uint64_t size_bytes = reader->get_range_size();
-  MemoryReservation reservation(services.shared.memory);
+  // Any reader can keep the object in memory, so it must not count against this one's streams.
+  Reservation reservation(services.shared.memory, Account::create(kSharingUserName, "all"));
   if (size_bytes > services.shared.options.max_shared_size_bytes ||
       !reservation.grow_to(size_bytes)) {
     co_return nullptr;
@@ -105,28 +112,30 @@ Task<Result<SharedObjectPointer>> load_object(Services& services, Result<StreamR
   co_return object;
 }
 
-Task<S3Result<ObjectStream>> run_transfer(Services& services, const ObjectPath& path,
+Task<S3Result<ObjectStream>> run_transfer(const S3Request& request, const ObjectPath& path,
                                           const std::string& name) {
+  Services& services = request.services;
   Result<StreamReader> reader = co_await StreamReader::open(services.client.get_router(), path,
                                                             {.timeout = services.get_timeout()});
-  const Result<SharedObjectPointer> object = co_await load_object(services, reader);
+  const Result<SharedObjectPointer> object = co_await load_object(request, reader);
   services.shared.transfers.finish_transfer(name, object.value_or(nullptr));
   RECKON_CO_RETURN_IF_ERROR(object);
   if (*object) co_return make_shared_stream(*object);
-  co_return make_cluster_stream(services, std::move(*reader), 0);
+  co_return make_cluster_stream(request, std::move(*reader), 0);
 }
 
-Task<S3Result<ObjectStream>> open_whole_object(Services& services, const ObjectPath& path) {
+Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const ObjectPath& path) {
+  Services& services = request.services;
   const std::string name = path.pool + "/" + path.key;
   SharedObjectPointer object;
   for (int join_count = 0; join_count < kMaxJoinCount; ++join_count) {
     const Future<SharedObjectPointer> transfer;
-    const auto on_done = [&loop = services.loop,
+    const auto on_done = [&services,
                           set_result = transfer.get_callback()](SharedObjectPointer result) {
-      loop.post(std::bind_front(set_result, std::move(result)));
+      services.post_callback(std::bind_front(set_result, std::move(result)));
     };
     if (!services.shared.transfers.join_transfer(name, object, on_done)) {
-      co_return co_await run_transfer(services, path, name);
+      co_return co_await run_transfer(request, path, name);
     }
     // The transfer began before this request, so it may have missed an acknowledged write.
     const Result<ObjectStat> stat = co_await stat_object(services, path);
@@ -140,7 +149,7 @@ Task<S3Result<ObjectStream>> open_whole_object(Services& services, const ObjectP
       co_return make_shared_stream(object);
     }
   }
-  co_return co_await open_range(services, path, {});
+  co_return co_await open_range(request, path, {});
 }
 
 }  // namespace
@@ -151,10 +160,10 @@ Future<Result<ObjectStat>> stat_object(Services& services, const ObjectPath& pat
   return stat;
 }
 
-Task<S3Result<ObjectStream>> open_object(Services& services, const ObjectPath& path,
+Task<S3Result<ObjectStream>> open_object(const S3Request& request, const ObjectPath& path,
                                          RequestedRange range) {
-  if (!range.last && range.first.value_or(0) == 0) return open_whole_object(services, path);
-  return range.first ? open_range(services, path, range) : open_suffix(services, path, range);
+  if (!range.last && range.first.value_or(0) == 0) return open_whole_object(request, path);
+  return range.first ? open_range(request, path, range) : open_suffix(request, path, range);
 }
 
 }  // namespace reckon::gateway

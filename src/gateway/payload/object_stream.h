@@ -2,7 +2,7 @@
 
 #include "client/upload.h"
 #include "gateway/operations/preconditions.h"
-#include "gateway/services.h"
+#include "gateway/s3/s3_request.h"
 
 namespace reckon::gateway {
 
@@ -15,7 +15,7 @@ struct ObjectStream {
 Future<Result<ObjectStat>> stat_object(Services& services, const ObjectPath& path);
 
 // Linearizable. Readers of a whole object share one transfer (journal/s3-shared-transfers.md).
-Task<S3Result<ObjectStream>> open_object(Services& services, const ObjectPath& path,
+Task<S3Result<ObjectStream>> open_object(const S3Request& request, const ObjectPath& path,
                                          RequestedRange range);
 
 }  // namespace reckon::gateway

@@ -24,8 +24,8 @@ S3Result<ObjectPath> parse_copy_path(std::string_view header) {
 }
 
 S3Result<RequestedRange> parse_copy_range(std::string_view header) {
-  const S3Result<RequestedRange> range = parse_range(header);
-  if (header.empty() || (range && range->first && range->last)) return *range;
+  const RequestedRange range = parse_range(header);
+  if (header.empty() || (range.first && range.last)) return range;
   return make_http_error(kInvalidArgument,
                          "x-amz-copy-source-range is {:?}; expected bytes=FIRST-LAST", header);
 }
@@ -48,9 +48,15 @@ S3Result<Metadata> parse_object_settings(const S3Request& request) {
   return parse_metadata(request.http.headers);
 }
 
-Task<S3Result<Version>> find_matching_version(Services& services, const ObjectPath& path,
+Task<S3Result<Version>> find_matching_version(const S3Request& request, const ObjectPath& path,
                                               std::string_view etags) {
-  const Result<ObjectStat> stat = co_await stat_object(services, path);
+  // The result would confirm a guess of the content's MD5.
+  if (etags != "*" &&
+      !request.identity.has_permission(Permission::Read, request.bucket_name, path.key)) {
+    co_return make_http_error(kAccessDenied, "a condition on the ETag needs the right to read {:?}",
+                              path.key);
+  }
+  const Result<ObjectStat> stat = co_await stat_object(request.services, path);
   RECKON_CO_RETURN_IF_ERROR(stat);
   if (matches_etag(etags, *stat)) co_return stat->version;
   co_return make_http_error(kPreconditionFailed, "the object's ETag is not {:?}", etags);
@@ -67,18 +73,18 @@ Task<S3Result<PutOptions>> resolve_write_conditions(const S3Request& request) {
                      .timeout = request.services.get_timeout()};
   if (required_etags) {
     const S3Result<Version> version =
-        co_await find_matching_version(request.services, request.path, *required_etags);
+        co_await find_matching_version(request, request.path, *required_etags);
     RECKON_CO_RETURN_IF_ERROR(version);
     options.if_version = *version;
   }
   co_return options;
 }
 
-Task<S3Result<void>> check_mutation(Services& services, const ObjectPath& path,
+Task<S3Result<void>> check_mutation(const S3Request& request, const ObjectPath& path,
                                     std::optional<std::string_view> etags, Result<Version> result) {
   if (result) co_return {};
   if (!etags || result.error().code != ErrorCode::ConditionFailed) co_return forward_error(result);
-  RECKON_CO_RETURN_IF_ERROR(co_await find_matching_version(services, path, *etags));
+  RECKON_CO_RETURN_IF_ERROR(co_await find_matching_version(request, path, *etags));
   co_return make_http_error(kConditionalRequestConflict,
                             "the object was rewritten during the request; retry");
 }
@@ -122,7 +128,7 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(range);
   RECKON_CO_RETURN_IF_ERROR(co_await open_bucket(request, Permission::Read, path->pool, path->key));
 
-  S3Result<ObjectStream> object = co_await open_object(request.services, *path, *range);
+  S3Result<ObjectStream> object = co_await open_object(request, *path, *range);
   RECKON_CO_RETURN_IF_ERROR(object);
   const uint64_t size_bytes = object->stat.size_bytes;
   if (evaluate_read_conditions(request.http.headers, "x-amz-copy-source-", object->stat) !=
@@ -136,7 +142,7 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
   }
   S3Result<PayloadReader> payload =
       PayloadReader::open({*object->content, range->resolve(size_bytes).length, {}, {}},
-                          kObjectLimit, request.services.shared.memory, request.services.loop);
+                          kObjectLimit, request.create_memory_reservation(), request.services.loop);
   RECKON_CO_RETURN_IF_ERROR(payload);
   co_return CopySource{*path, std::move(*object), std::move(*payload)};
 }

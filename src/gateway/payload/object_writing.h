@@ -12,7 +12,7 @@ namespace reckon::gateway {
 S3Result<Metadata> parse_object_settings(const S3Request& request);
 
 // Returns the version of the object if it has one of `etags`.
-Task<S3Result<Version>> find_matching_version(Services& services, const ObjectPath& path,
+Task<S3Result<Version>> find_matching_version(const S3Request& request, const ObjectPath& path,
                                               std::string_view etags);
 
 // Turns If-Match and If-None-Match into conditions that the pg's primary checks atomically.
@@ -20,7 +20,7 @@ Task<S3Result<PutOptions>> resolve_write_conditions(const S3Request& request);
 
 // Translates the result of a mutation that was conditional on a version with one of `etags`, if
 // any. A newer version can have the same ETag; that is a conflict, not a failed precondition.
-Task<S3Result<void>> check_mutation(Services& services, const ObjectPath& path,
+Task<S3Result<void>> check_mutation(const S3Request& request, const ObjectPath& path,
                                     std::optional<std::string_view> etags, Result<Version> result);
 
 S3Result<PayloadReader> open_upload_payload(const S3Request& request);

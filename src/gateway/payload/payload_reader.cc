@@ -3,10 +3,10 @@
 namespace reckon::gateway {
 
 S3Result<PayloadReader> PayloadReader::open(const Input& input, PayloadLimit limit,
-                                            MemoryBudget& memory, Scheduler& scheduler) {
+                                            Reservation memory, Scheduler& scheduler) {
   S3Result<PayloadChecksums> checksums = PayloadChecksums::create(input.headers);
   RECKON_RETURN_IF_ERROR(checksums);
-  PayloadReader reader(input, limit, memory, scheduler, std::move(*checksums));
+  PayloadReader reader(input, limit, std::move(memory), scheduler, std::move(*checksums));
   RECKON_RETURN_IF_ERROR(reader.select_decoder(input));
   RECKON_RETURN_IF_ERROR(reader.check_size_limit(reader.declared_size_.value_or(0)));
   return reader;
@@ -14,12 +14,8 @@ S3Result<PayloadReader> PayloadReader::open(const Input& input, PayloadLimit lim
 
 S3Result<void> PayloadReader::select_decoder(const Input& input) {
   const std::string_view format = input.headers.get_value("x-amz-content-sha256");
-  if (!format.starts_with("STREAMING-")) {
-    if (input.headers.get_value("content-encoding").find("aws-chunked") == std::string_view::npos) {
-      return {};
-    }
-    return make_http_error(kInvalidRequest, "aws-chunked needs a STREAMING-* x-amz-content-sha256");
-  }
+  // As in S3, Content-Encoding: aws-chunked alone does not select the decoder.
+  if (!format.starts_with("STREAMING-")) return {};
   if (format == "STREAMING-UNSIGNED-PAYLOAD-TRAILER") {
     decoder_.emplace(std::nullopt);
   } else if (format == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" ||
@@ -45,8 +41,9 @@ S3Result<void> PayloadReader::check_size_limit(uint64_t size_bytes) const {
 }
 
 Task<HttpResult<Bytes>> PayloadReader::read_piece() {
-  RECKON_CO_RETURN_IF_ERROR(reservation_.grow_to(
-      std::min(declared_size_.value_or(decoded_size_ + kMiB), kStreamMemorySize)));
+  // Only what has arrived and the next piece take memory, whatever size the client declares.
+  RECKON_CO_RETURN_IF_ERROR(reservation_.grow_to(std::min(
+      {decoded_size_ + kMiB, declared_size_.value_or(kStreamMemorySize), kStreamMemorySize})));
   while (true) {
     HttpResult<Bytes> input = co_await source_->read_piece();
     RECKON_CO_RETURN_IF_ERROR(input);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "gateway/fair_budget.h"
 #include "gateway/payload/aws_chunked_decoder.h"
-#include "gateway/payload/memory_budget.h"
 #include "gateway/payload/payload_checksums.h"
 
 namespace reckon::gateway {
@@ -25,7 +25,7 @@ class PayloadReader final : public ByteSource {
     const std::optional<SignatureVerifier>& verifier;
   };
 
-  static S3Result<PayloadReader> open(const Input& input, PayloadLimit limit, MemoryBudget& memory,
+  static S3Result<PayloadReader> open(const Input& input, PayloadLimit limit, Reservation memory,
                                       Scheduler& scheduler);
 
   Task<HttpResult<Bytes>> read_piece() override;
@@ -34,12 +34,12 @@ class PayloadReader final : public ByteSource {
   const PayloadDigests& get_digests() const { return digests_; }
 
  private:
-  PayloadReader(const Input& input, PayloadLimit limit, MemoryBudget& memory, Scheduler& scheduler,
+  PayloadReader(const Input& input, PayloadLimit limit, Reservation memory, Scheduler& scheduler,
                 PayloadChecksums checksums)
       : scheduler_(&scheduler),
         source_(&input.source),
         limit_(limit),
-        reservation_(memory),
+        reservation_(std::move(memory)),
         checksums_(std::move(checksums)),
         declared_size_(input.size_bytes) {}
 
@@ -52,7 +52,7 @@ class PayloadReader final : public ByteSource {
   ByteSource* source_;
   PayloadLimit limit_;
   // Covers the pieces that the caller still holds.
-  MemoryReservation reservation_;
+  Reservation reservation_;
   PayloadChecksums checksums_;
   std::optional<AwsChunkedDecoder> decoder_;
   std::optional<uint64_t> declared_size_;

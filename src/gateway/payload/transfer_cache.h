@@ -5,7 +5,7 @@
 #include <list>
 #include <mutex>
 
-#include "gateway/payload/memory_budget.h"
+#include "gateway/fair_budget.h"
 #include "reckon/types.h"
 #include "runtime/callback.h"
 
@@ -14,7 +14,7 @@ namespace reckon::gateway {
 // The whole content of one version of an object.
 struct SharedObject {
   ObjectStat stat;
-  MemoryReservation reservation;
+  Reservation reservation;
   std::vector<Bytes> pieces;
 };
 

@@ -19,7 +19,7 @@ S3Result<uint64_t> S3Request::parse_integer_parameter(std::string_view name,
 
 S3Result<PayloadReader> S3Request::open_payload(PayloadLimit limit) const {
   return PayloadReader::open({body, http.body_size, http.headers, identity.verifier}, limit,
-                             services.shared.memory, services.loop);
+                             create_memory_reservation(), services.loop);
 }
 
 Task<S3Result<std::string>> S3Request::read_document() const {

@@ -16,6 +16,7 @@ struct S3Request {
   // Returns `default_value` if the query has no such parameter.
   S3Result<uint64_t> parse_integer_parameter(std::string_view name, uint64_t default_value) const;
 
+  Reservation create_memory_reservation() const { return {services.shared.memory, account}; }
   S3Result<PayloadReader> open_payload(PayloadLimit limit) const;
   // Reads the whole body, which may be empty.
   Task<S3Result<std::string>> read_document() const;
@@ -27,6 +28,7 @@ struct S3Request {
   // empty.
   ObjectPath path;
   Identity identity;
+  Account account;
   // Not set for ListBuckets and CreateBucket.
   BucketInfo bucket;
   // As the user wrote it.

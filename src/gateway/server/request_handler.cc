@@ -49,10 +49,18 @@ void copy_parameters_to_headers(HttpRequest& http) {
   }
 }
 
+// Anonymous access, a token and a presigned URL serve clients that do not trust each other.
+Account select_account(const Identity& identity, const HttpRequest& http,
+                       std::string_view address) {
+  const bool holds_secret = identity.verifier && http.headers.contains("authorization");
+  return Account::create(identity.access_key ? std::string_view(identity.access_key->name) : "",
+                         holds_secret ? "" : address.substr(0, address.rfind(':')));
+}
+
 }  // namespace
 
 ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& body,
-                            std::string_view& operation_name) {
+                            RequestContext& context) {
   S3Result<Identity> identity = authenticate_request(
       http, services.shared.directory.get_directory(), services.loop.get_wall_time());
   RECKON_CO_RETURN_IF_ERROR(identity);
@@ -62,9 +70,19 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
   const S3Result<const Route*> found_route = find_route(http, get_resource(*path));
   RECKON_CO_RETURN_IF_ERROR(found_route);
   const Route& route = **found_route;
-  operation_name = route.operation_name;
+  context.operation_name = route.operation_name;
 
-  S3Request request{services, http, body, std::move(*path), std::move(*identity)};
+  const Account account = select_account(*identity, http, context.peer_address);
+  Reservation admission(services.shared.requests, account);
+  RECKON_CO_RETURN_IF_ERROR(admission.grow_to(1));
+  context.admission.emplace(std::move(admission));
+
+  S3Request request{services, http, body, std::move(*path), std::move(*identity), account};
+  if (route.resource == Resource::Bucket && parse_public_access(request).value_or(false) == true &&
+      !request.identity.has_permission(Permission::Publish, request.bucket_name, "")) {
+    co_return make_http_error(kAccessDenied, "making bucket {:?} public needs an admin key",
+                              request.bucket_name);
+  }
   if (route.handle_request == handle_create_bucket) {
     RECKON_CO_RETURN_IF_ERROR(check_permission(request, route.permission, request.path));
   } else if (route.resource != Resource::Service) {
@@ -86,6 +104,7 @@ HttpResponse make_error_response(const S3Error& error, std::string_view request_
   xml.add_text("RequestId", request_id);
   HttpResponse response = xml.finish_response();
   response.status = error.code.http_status;
+  for (const auto& [name, value] : error.headers) response.headers.add_field(name, value);
   return response;
 }
 

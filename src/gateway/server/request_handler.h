@@ -4,10 +4,20 @@
 
 namespace reckon::gateway {
 
-// Authenticates, authorizes and executes a request. Sets `operation_name`, to a literal, once it is
-// known.
+// Lives until the response has been sent.
+struct RequestContext {
+  // "HOST:PORT".
+  std::string_view peer_address;
+  // A literal.
+  std::string_view operation_name = "Unknown";
+  // Set once the request counts against its user's share of the connections.
+  std::optional<Reservation> admission;
+};
+
+// Authenticates, authorizes and executes a request. It reaches the network and time only through
+// `services` and `body`, so the simulator runs it too.
 ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& body,
-                            std::string_view& operation_name);
+                            RequestContext& context);
 
 HttpResponse make_error_response(const S3Error& error, std::string_view request_id);
 

@@ -1,5 +1,7 @@
 #include "gateway/server/routes.h"
 
+#include <set>
+
 namespace reckon::gateway {
 namespace {
 
@@ -114,8 +116,14 @@ S3Result<const Route*> find_route(const HttpRequest& request, Resource resource)
     }
   }
   const bool is_s3_method = request.method == "POST" || request.method == "OPTIONS";
-  return make_http_error(is_s3_method ? kNotImplemented : kMethodNotAllowed,
-                         "this {} request is not supported", request.method);
+  auto error = make_http_error(is_s3_method ? kNotImplemented : kMethodNotAllowed,
+                               "this {} request is not supported", request.method);
+  std::set<std::string_view> methods;
+  for (const Route& route : kRoutes) {
+    if (route.resource == resource) methods.insert(route.method);
+  }
+  error.value().headers = {{"Allow", fmt::format("{}", fmt::join(methods, ", "))}};
+  return error;
 }
 
 }  // namespace reckon::gateway

@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "common/assertion.h"
-#include "gateway/server/request_handler.h"
+#include "common/event_counter.h"
 
 namespace reckon::gateway {
 namespace {
+
+// A client has this long to send a request before its connection can be evicted.
+constexpr Duration kMinEvictionAge = 1s;
 
 // HTTP connections may take up to half of the descriptors, and the workers' clients share the rest.
 size_t get_node_connection_limit(const GatewayOptions& options) {
@@ -17,7 +20,7 @@ size_t get_node_connection_limit(const GatewayOptions& options) {
 
 // Leaves out the query, which may hold a signature.
 void log_request(const HttpResult<HttpRequest>& request, std::string_view request_id,
-                 const Address& peer_address, unsigned status, const HttpResult<void>& outcome) {
+                 std::string_view peer_address, unsigned status, const HttpResult<void>& outcome) {
   const bool is_server_error = !outcome && outcome.error().code.http_status >= 500 &&
                                outcome.error().code != kNotImplemented;
   const auto level = is_server_error ? spdlog::level::warn : spdlog::level::debug;
@@ -32,7 +35,8 @@ void log_request(const HttpResult<HttpRequest>& request, std::string_view reques
 Worker::Worker(const ClientConfig& config, SharedState& shared, SSL_CTX* tls_context)
     : client_(config, get_node_connection_limit(shared.options)),
       leader_(loop_, client_.messenger, config.monitor_addresses),
-      services_{shared, loop_, client_.core, leader_},
+      services_{shared, loop_, client_.core, leader_,
+                [this](Callback<> callback) { loop_.post(std::move(callback)); }},
       tls_context_(tls_context),
       thread_([this] {
         // With a map, the first request does not depend on the monitors. After a failure, that
@@ -42,10 +46,34 @@ Worker::Worker(const ClientConfig& config, SharedState& shared, SSL_CTX* tls_con
         RECKON_ASSERT(result, "{}", result.error().message);
       }) {}
 
-void Worker::add_connection(FileDescriptor socket, Address peer_address) {
-  loop_.post([this, socket = std::move(socket), peer_address = std::move(peer_address)]() mutable {
+void Worker::add_connection(FileDescriptor socket, Address peer_address, bool exceeds_limit) {
+  loop_.post([this, socket = std::move(socket), peer_address = std::move(peer_address),
+              exceeds_limit]() mutable {
+    if (exceeds_limit && !evict_idle_connection()) return refuse_connection(socket);
     tasks_.spawn(serve_connection(std::move(socket), std::move(peer_address)));
   });
+}
+
+// Covers every connection that no user is charged for: one that is idle, is sending its headers or
+// has been refused.
+bool Worker::evict_idle_connection() {
+  const auto oldest = std::ranges::find_if(connections_, [](const ConnectionState& state) {
+    return state.socket != nullptr && !state.request.admission;
+  });
+  if (oldest == connections_.end() || loop_.get_time() - oldest->last_use_time < kMinEvictionAge) {
+    return false;
+  }
+  RECKON_COUNT_EVENT("gateway_connection_evicted");
+  std::exchange(oldest->socket, nullptr)->abort_connection();
+  return true;
+}
+
+void Worker::refuse_connection(const FileDescriptor& socket) const {
+  RECKON_COUNT_EVENT("gateway_connection_refused");
+  constexpr std::string_view kResponse =
+      "HTTP/1.1 503 Too Many Connections\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+  if (tls_context_ == nullptr) ::send(socket.get(), kResponse.data(), kResponse.size(), 0);
+  --services_.shared.connection_count;
 }
 
 void Worker::request_stop(Duration timeout) {
@@ -65,22 +93,29 @@ Task<void> Worker::serve_connection(FileDescriptor descriptor, Address peer_addr
   ClientSocket socket(loop_, std::move(descriptor), tls_context_,
                       services_.shared.options.client_timeout);
   HttpConnection connection(socket);
+  const auto state =
+      connections_.insert(connections_.end(), {&socket, loop_.get_time(), {peer_address}});
   while (co_await connection.wait_for_request()) {
     ++active_request_count_;
-    co_await serve_request(connection, peer_address);
+    co_await serve_request(connection, state->request);
     --active_request_count_;
+    if (!state->request.admission) continue;
+    state->request.admission.reset();
+    state->last_use_time = loop_.get_time();
+    connections_.splice(connections_.end(), connections_, state);
   }
   co_await connection.drain_input();
+  connections_.erase(state);
   --services_.shared.connection_count;
 }
 
-Task<void> Worker::serve_request(HttpConnection& connection, const Address& peer_address) {
+Task<void> Worker::serve_request(HttpConnection& connection, RequestContext& context) {
   const MonotonicTime start_time = loop_.get_time();
   const std::string request_id = fmt::format("{:016X}", loop_.generate_random());
-  std::string_view operation_name = "Unknown";
+  context.operation_name = RequestContext().operation_name;
   HttpResult<HttpRequest> request = co_await connection.read_request();
   S3Result<HttpResponse> result =
-      request ? co_await handle_request(services_, *request, connection, operation_name)
+      request ? co_await handle_request(services_, *request, connection, context)
               : forward_error(request);
 
   HttpResponse response =
@@ -91,9 +126,10 @@ Task<void> Worker::serve_request(HttpConnection& connection, const Address& peer
   if (is_stopping_) connection.disable_reuse();
   const HttpResult<void> written = co_await connection.write_response(std::move(response));
 
-  statistics_.record_request(operation_name, status, loop_.get_time() - start_time,
+  statistics_.record_request(context.operation_name, status, loop_.get_time() - start_time,
                              connection.get_body_bytes());
-  log_request(request, request_id, peer_address, status, result ? written : forward_error(result));
+  log_request(request, request_id, context.peer_address, status,
+              result ? written : forward_error(result));
 }
 
 }  // namespace reckon::gateway

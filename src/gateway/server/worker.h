@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/server/request_handler.h"
 #include "gateway/server/request_statistics.h"
 #include "gateway/services.h"
 #include "http/http_connection.h"
@@ -14,8 +15,9 @@ class Worker {
   // `tls_context` is null for plain HTTP.
   Worker(const ClientConfig& config, SharedState& shared, SSL_CTX* tls_context);
 
-  // Decrements SharedState::connection_count when the connection ends.
-  void add_connection(FileDescriptor socket, Address peer_address);
+  // Decrements SharedState::connection_count when the connection ends. If `exceeds_limit`, the
+  // connection replaces an idle one or is refused.
+  void add_connection(FileDescriptor socket, Address peer_address, bool exceeds_limit);
 
   // Ends the thread once it has no request in progress, or after `timeout`.
   void request_stop(Duration timeout);
@@ -25,8 +27,18 @@ class Worker {
   const RequestStatistics& get_statistics() const { return statistics_; }
 
  private:
+  struct ConnectionState {
+    // Null once the connection is evicted.
+    ClientSocket* socket;
+    // When it was accepted or last finished an admitted request.
+    MonotonicTime last_use_time;
+    RequestContext request;
+  };
+
+  bool evict_idle_connection();
+  void refuse_connection(const FileDescriptor& socket) const;
   Task<void> serve_connection(FileDescriptor descriptor, Address peer_address);
-  Task<void> serve_request(HttpConnection& connection, const Address& peer_address);
+  Task<void> serve_request(HttpConnection& connection, RequestContext& context);
   Task<void> stop_when_idle(Duration timeout);
 
   ClientLoop client_;
@@ -35,6 +47,8 @@ class Worker {
   Services services_;
   SSL_CTX* tls_context_;
   RequestStatistics statistics_;
+  // By ascending `last_use_time`.
+  std::list<ConnectionState> connections_;
   size_t active_request_count_ = 0;
   bool is_stopping_ = false;
   TaskScope tasks_;

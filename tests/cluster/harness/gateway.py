@@ -83,6 +83,10 @@ class Gateway:
     def create_client(self, credentials=None):
         return create_s3_client(self.url, credentials or self.credentials, self.certificate_path)
 
+    def publish_bucket(self, cluster, bucket):
+        credentials = create_credentials(cluster, f"gateway-admin-{bucket}", "--role=admin")
+        self.create_client(credentials).put_bucket_acl(Bucket=bucket, ACL="public-read")
+
     def sign_headers(self, method, target, headers=()):
         """Returns `headers` with a signature that, by default, does not cover the payload."""
         headers = {"x-amz-content-sha256": "UNSIGNED-PAYLOAD", **dict(headers)}

@@ -36,6 +36,8 @@ TEST(TextEncoding, ParsesAndFormatsDates) {
   EXPECT_EQ(format_http_date(time), "Thu, 29 Feb 2024 23:59:01 GMT");
   EXPECT_EQ(format_iso_date(time + 42ms), "2024-02-29T23:59:01.042Z");
   EXPECT_EQ(parse_http_date(format_http_date(time)), time);
+  EXPECT_EQ(parse_http_date("Thursday, 29-Feb-24 23:59:01 GMT"), time);
+  EXPECT_EQ(parse_http_date("Fri Mar  1 00:00:01 2024"), time + 1min);
   for (const char* invalid :
        {"", "infinite-future", "20230229T000000Z", "20240101T250000Z", "20240101T000000"}) {
     EXPECT_FALSE(parse_amz_date(invalid)) << invalid;
@@ -44,14 +46,15 @@ TEST(TextEncoding, ParsesAndFormatsDates) {
 }
 
 TEST(Range, ResolvesAgainstTheSize) {
-  const auto resolve_range = [](const char* header) { return parse_range(header)->resolve(10); };
+  const auto resolve_range = [](const char* header) { return parse_range(header).resolve(10); };
   EXPECT_THAT(resolve_range("bytes=2-4"), FieldsAre(2, 3));
   EXPECT_THAT(resolve_range("bytes=9-"), FieldsAre(9, 1));
   EXPECT_THAT(resolve_range("bytes=-3"), FieldsAre(7, 3));
   EXPECT_EQ(resolve_range("bytes=10-").length, 0);
   EXPECT_EQ(resolve_range("bytes=-0").length, 0);
-  for (const char* whole : {"", "bytes=-99", "bytes=0-18446744073709551615", "bytes=4-2",
-                            "bytes=a-3", "bytes=-", "bytes=3", "items=1-2"}) {
+  for (const char* whole :
+       {"", "bytes=-99", "bytes=0-18446744073709551615", "bytes=4-2", "bytes=a-3", "bytes=-",
+        "bytes=3", "items=1-2", "bytes=0-1,4-5", "bytes=0-,-1"}) {
     EXPECT_THAT(resolve_range(whole), FieldsAre(0, 10)) << whole;
   }
 }

@@ -116,10 +116,10 @@ S3Result<std::string> read_payload(const FieldList& headers,
                                    const std::optional<SignatureVerifier>& verifier,
                                    std::string_view body, size_t piece_size = kMiB) {
   SplitSource source(body, piece_size);
-  MemoryBudget memory{kGiB};
+  FairBudget memory("memory", kGiB);
   EventLoop loop;
-  auto reader =
-      PayloadReader::open({source, {}, headers, verifier}, {kMiB, kEntityTooLarge}, memory, loop);
+  auto reader = PayloadReader::open({source, {}, headers, verifier}, {kMiB, kEntityTooLarge},
+                                    {memory, {}}, loop);
   RECKON_RETURN_IF_ERROR(reader);
   std::optional<S3Result<std::string>> content;
   TaskScope tasks;

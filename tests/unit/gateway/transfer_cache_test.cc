@@ -15,13 +15,13 @@ class TransferCacheTest : public testing::Test {
 
   SharedObjectPointer finish_transfer(const std::string& name, Version version) {
     auto object =
-        std::make_shared<SharedObject>(ObjectStat{version, kMiB}, MemoryReservation(memory));
+        std::make_shared<SharedObject>(ObjectStat{version, kMiB}, Reservation(memory, {}));
     EXPECT_TRUE(object->reservation.grow_to(kMiB));
     cache.finish_transfer(name, object);
     return object;
   }
 
-  MemoryBudget memory{kGiB};
+  FairBudget memory{"memory", kGiB};
   TransferCache cache{2 * kMiB};
   std::vector<Version> received_versions;
 };
@@ -49,7 +49,7 @@ TEST_F(TransferCacheTest, EvictsTheLeastRecentlyUsedObject) {
   for (const char* name : {"a", "b", "a", "c"}) {
     if (!join_transfer(name)) finish_transfer(name, 1);
   }
-  EXPECT_EQ(memory.used_bytes, 2 * kMiB);
+  EXPECT_EQ(memory.get_used_amount(), 2 * kMiB);
   EXPECT_TRUE(join_transfer("a"));
   EXPECT_FALSE(join_transfer("b"));
 }

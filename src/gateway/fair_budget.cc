@@ -1,0 +1,76 @@
+#include "gateway/fair_budget.h"
+
+namespace reckon::gateway {
+namespace {
+
+// An account may hold this multiple of what it leaves free.
+constexpr uint64_t kMaxHeldToFreeRatio = 3;
+
+// Returns how much of `free_amount` an account with `charge` may add to a reservation of
+// `held_amount`.
+uint64_t compute_allowance(uint64_t free_amount, uint64_t charge, uint64_t held_amount) {
+  if (charge == held_amount) return free_amount;
+  const uint64_t min_free_amount = (free_amount + charge) / (kMaxHeldToFreeRatio + 1);
+  return free_amount - std::min(min_free_amount, free_amount);
+}
+
+}  // namespace
+
+Account Account::create(std::string_view user_name, std::string_view client_name) {
+  Account account{absl::HashOf(user_name)};
+  if (!client_name.empty()) account.client = absl::HashOf(user_name, client_name);
+  return account;
+}
+
+uint64_t FairBudget::get_used_amount() const {
+  const std::lock_guard lock(mutex_);
+  return used_amount_;
+}
+
+uint64_t FairBudget::get_charge(size_t id) const {
+  const auto entry = charges_.find(id);
+  return entry == charges_.end() ? 0 : entry->second;
+}
+
+S3Result<void> FairBudget::add_charge(const Account& account, uint64_t held_amount,
+                                      uint64_t increase) {
+  const std::lock_guard lock(mutex_);
+  uint64_t allowance =
+      compute_allowance(limit_ - used_amount_, get_charge(account.user), held_amount);
+  if (account.client) {
+    allowance = compute_allowance(allowance, get_charge(*account.client), held_amount);
+  }
+  if (increase > allowance) {
+    return make_http_error(kSlowDown,
+                           "requests in progress occupy this user's share of {}={}; retry later",
+                           setting_name_, limit_);
+  }
+  used_amount_ += increase;
+  charges_[account.user] += increase;
+  if (account.client) charges_[*account.client] += increase;
+  return {};
+}
+
+void FairBudget::remove_charge(const Account& account, uint64_t amount) {
+  const std::lock_guard lock(mutex_);
+  used_amount_ -= amount;
+  for (const std::optional<size_t> id : {std::optional(account.user), account.client}) {
+    if (!id) continue;
+    const auto entry = charges_.find(*id);
+    entry->second -= amount;
+    if (entry->second == 0) charges_.erase(entry);
+  }
+}
+
+Reservation::~Reservation() {
+  if (amount_ > 0) budget_->remove_charge(account_, amount_);
+}
+
+S3Result<void> Reservation::grow_to(uint64_t amount) {
+  if (amount <= std::max(amount_, budget_->max_uncounted_amount_)) return {};
+  RECKON_RETURN_IF_ERROR(budget_->add_charge(account_, amount_, amount - amount_));
+  amount_ = amount;
+  return {};
+}
+
+}  // namespace reckon::gateway
