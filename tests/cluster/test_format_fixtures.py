@@ -1,7 +1,4 @@
-"""This build opens the directories that each release wrote, with write_format_fixture.py.
-
-A fixture has one monitor and one replica, so nothing unreadable can be recovered from a peer.
-"""
+"""This build opens the directories that each release wrote, with write_format_fixture.py."""
 
 import hashlib
 import json
@@ -11,11 +8,13 @@ from pathlib import Path
 
 import pytest
 
-from harness.gateway import Gateway
+from harness.gateway import Gateway, expect_error, get_error_code
 from harness.local_cluster import LocalCluster, reserve_ports
 from harness.processes import ExitCode
+from write_format_fixture import MIB, make_content
 
 ARCHIVE_NAMES = ["0.1.0.tar.xz"]
+DEGRADED_ARCHIVE_NAMES = ["0.1.0-degraded.tar.xz"]
 
 
 class RestoredCluster(LocalCluster):
@@ -41,7 +40,8 @@ def check_monitor_state(cluster, expected):
 
 
 def check_objects(cluster, expected):
-    listed_names = [f"{pool}/{entry['key']}" for pool in ("default", "videos")
+    pools = sorted({name.partition("/")[0] for name in expected["objects"]})
+    listed_names = [f"{pool}/{entry['key']}" for pool in pools
                     for entry in cluster.query_json("list", pool)["objects"]]
     assert listed_names == sorted(expected["objects"])
     for name, expected_object in expected["objects"].items():
@@ -85,3 +85,48 @@ def test_directories_of_a_release_are_read_and_extended(start_cluster, archive_n
     cluster.run_launcher("start")
     check_objects(cluster, expected)
     check_bucket(cluster, expected["upload"])
+
+
+def check_open_uploads(s3, uploads):
+    listed = s3.list_multipart_uploads(Bucket="default")["Uploads"]
+    assert {entry["UploadId"] for entry in listed} == {u["UploadId"] for u in uploads.values()}
+    s3.abort_multipart_upload(**uploads["to-abort"])
+    with expect_error("NoSuchUpload"):
+        s3.list_parts(**uploads["to-abort"])
+
+    upload = uploads["to-complete"]
+    s3.upload_part(**upload, PartNumber=2, Body=b"last part")
+    parts = [{"PartNumber": part["PartNumber"], "ETag": part["ETag"]}
+             for part in s3.list_parts(**upload)["Parts"]]
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    completed = s3.get_object(Bucket="default", Key="to-complete")
+    assert completed["Body"].read() == make_content("to-complete", 5 * MIB) + b"last part"
+    assert completed["ContentType"] == "video/mp4"
+
+
+@pytest.mark.parametrize("archive_name", DEGRADED_ARCHIVE_NAMES)
+def test_killed_degraded_cluster_of_a_release_recovers(start_cluster, archive_name):
+    cluster = start_cluster(archive_name, cluster_type=RestoredCluster, node_count=4)
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    # Two members have the unacknowledged write in their logs, so peering commits it.
+    assert cluster.get_object("pending") == b"new"
+    cluster.run_cli("delete", "default/pending")
+    check_objects(cluster, expected)
+    check_new_writes(cluster, expected)
+    cluster.wait_until_healthy()
+    assert not any(cluster.read_metric(node, "corrupt") for node in cluster.nodes)
+
+    # The logs and indexes now mix both formats. Node 3 was absent, and must have caught up.
+    cluster.kill_daemons(cluster.daemons)
+    cluster.wipe_directories(cluster.nodes[:2])
+    cluster.run_launcher("start")
+    check_objects(cluster, expected)
+
+    gateway = Gateway(cluster)
+    s3 = gateway.create_client()
+    assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == ["default"]
+    check_open_uploads(s3, expected["uploads"])
+    response = gateway.send_request("GET", "/default/healthy/0",
+                                    headers={"Authorization": f"Bearer {expected['token']}"})
+    # The gateway checks the expiry time last, after the syntax and the signature.
+    assert get_error_code(response) == "ExpiredToken"

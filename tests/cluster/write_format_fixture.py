@@ -2,8 +2,8 @@
 
     /usr/bin/python3 tests/cluster/write_format_fixture.py tests/cluster/fixtures/VERSION.tar.xz
 
-The archive has the directories of one monitor and one storage node, as SIGKILL left them, their
-configuration files, and expected.json. Its secrets belong to no other cluster.
+The archive has the directories of the daemons, as SIGKILL left them, their configuration files, and
+expected.json. Its secrets belong to no other cluster.
 """
 
 import argparse
@@ -15,7 +15,7 @@ from tempfile import TemporaryDirectory
 
 from harness.gateway import Gateway
 from harness.local_cluster import BASE_PORTS, LocalCluster
-from harness.processes import wait_until
+from harness.processes import ExitCode, wait_until
 
 MIB = 1 << 20
 # These hold no state, and some name the machine's paths.
@@ -29,9 +29,16 @@ def make_content(name, size):
 
 
 class FixtureWriter:
+    """One monitor and one replica, so that nothing unreadable can be recovered from a peer."""
+
+    MONITOR_COUNT, NODE_COUNT = 1, 1
+    # The monitors' state fixes their ports. Other tests take these ranges last.
+    BASE_PORT = BASE_PORTS[-1]
+    START_ARGUMENTS = []
+
     def __init__(self, cluster):
         self.cluster = cluster
-        [self.monitor], [self.node] = cluster.monitors, cluster.nodes
+        self.monitor, self.node = cluster.monitors[0], cluster.nodes[0]
         self.expected = {"objects": {}, "deleted_versions": {}}
 
     def put_object(self, name, size, *options):
@@ -83,6 +90,9 @@ class FixtureWriter:
         upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
         s3.upload_part(**upload, PartNumber=1, Body=b"first part")
         self.expected["upload"] = upload
+        self.revoke_gateway_keys()
+
+    def revoke_gateway_keys(self):
         for key in self.cluster.query_json("key", "list"):
             if key["name"].startswith("gateway-"):
                 self.cluster.run_cli("key", "revoke", key["name"])
@@ -104,8 +114,64 @@ class FixtureWriter:
         self.write_log_tails()
         self.expected["map"] = self.cluster.query_json("map", "show")
         self.expected["keys"] = self.cluster.query_json("key", "list")
-        self.cluster.kill_daemons(self.cluster.daemons)
-        (self.cluster.directory / "expected.json").write_text(json.dumps(self.expected, indent=2))
+
+
+class DegradedFixtureWriter(FixtureWriter):
+    """A cluster with an absent node and monitor, substitutes, a pending write and open uploads."""
+
+    MONITOR_COUNT, NODE_COUNT = 3, 4
+    BASE_PORT = BASE_PORTS[-2]
+    START_ARGUMENTS = ["--racks=4", "--set=store.index=memory",
+                       "--set=store.checkpoint_interval=1MiB"]
+
+    def put_small_objects(self, prefix):
+        for number in range(30):
+            self.put_object(f"default/{prefix}/{number}", 100 + number)
+
+    def skip_epochs(self):
+        """Leaves an epoch jump in the Paxos log, and monitor 2 without the later entries."""
+        self.cluster.kill_daemons(self.cluster.monitors)
+        self.cluster.start_daemons(self.cluster.monitors[:2])
+        self.cluster.wait_for_status(lambda status: status["epoch"] > 1_000_000, "the epoch jump")
+        self.cluster.wait_for_up_count(4)
+
+    def write_uploads(self):
+        s3 = Gateway(self.cluster).create_client()
+        self.expected["uploads"] = {}
+        for key in ("to-complete", "to-abort"):
+            upload = {"Bucket": "default", "Key": key}
+            created = s3.create_multipart_upload(**upload, ContentType="video/mp4")
+            upload["UploadId"] = created["UploadId"]
+            s3.upload_part(**upload, PartNumber=1, Body=make_content(key, 5 * MIB))
+            self.expected["uploads"][key] = upload
+        s3.create_bucket(Bucket="deleted")
+        s3.delete_bucket(Bucket="deleted")
+        self.revoke_gateway_keys()
+        self.expected["token"] = self.cluster.run_cli(
+            "gateway", "token", "default/healthy/", "--read", "--expires=1ms"
+        ).stdout.decode().strip()
+
+    def write_pending_entry(self):
+        """Without the monitors, a paused member keeps the other two from committing."""
+        member = self.cluster.locate_replicas("pending")[-1]
+        self.cluster.put_object("pending", b"old")
+        self.cluster.kill_daemons(self.cluster.monitors[1:])
+        self.cluster.control_daemons("pause", [member])
+        self.cluster.run_cli("put", "default/pending", "-", "--timeout=5s", stdin=b"new",
+                             expected_exit_code=ExitCode.UNAVAILABLE)
+
+    def write_directories(self):
+        self.put_small_objects("healthy")
+        self.put_object("default/healthy/chunked", 2 * MIB + 1, "--metadata", "codec=h264")
+        self.skip_epochs()
+        self.cluster.kill_daemons(self.cluster.nodes[-1:])
+        self.cluster.wait_for_up_count(3)
+        self.write_uploads()
+        self.put_small_objects("degraded")
+        for number in range(10):
+            self.put_object(f"default/healthy/{number}", 200)
+            self.delete_object(f"default/healthy/{10 + number}")
+        self.write_pending_entry()
 
 
 def select_member(member):
@@ -115,12 +181,18 @@ def select_member(member):
 def main():
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("archive_path", help="must not exist")
-    archive_path = parser.parse_args().archive_path
-    with TemporaryDirectory() as directory, LocalCluster(Path(directory), 1, 1) as cluster:
-        # The monitor's state fixes its port. Other tests take this range last.
-        cluster.create(base_ports=BASE_PORTS[-1:])
-        FixtureWriter(cluster).write_directories()
-        with tarfile.open(archive_path, "x:xz") as archive:
+    parser.add_argument("--degraded", action="store_true", help=DegradedFixtureWriter.__doc__)
+    arguments = parser.parse_args()
+    writer_type = DegradedFixtureWriter if arguments.degraded else FixtureWriter
+    with TemporaryDirectory() as directory, LocalCluster(
+        Path(directory), writer_type.MONITOR_COUNT, writer_type.NODE_COUNT
+    ) as cluster:
+        cluster.create(*writer_type.START_ARGUMENTS, base_ports=[writer_type.BASE_PORT])
+        writer = writer_type(cluster)
+        writer.write_directories()
+        cluster.kill_daemons(cluster.daemons)
+        (cluster.directory / "expected.json").write_text(json.dumps(writer.expected, indent=2))
+        with tarfile.open(arguments.archive_path, "x:xz") as archive:
             for path in sorted(cluster.directory.iterdir()):
                 archive.add(path, path.name, filter=select_member)
 
