@@ -15,14 +15,18 @@ namespace {
 class ReplayTransport final : public Transport {
  public:
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
-  Result<void> listen(const Address&, KeyLookup) override { return {}; }
-  ConnectionId connect(const Address&, Channel) override { return {}; }
+  Result<void> listen(const Destination&, KeyLookup) override { return {}; }
+  ConnectionId connect(const Destination&, Channel) override { return {}; }
+  bool is_connected(const Destination&, Channel) const override { return true; }
   void send(ConnectionId, Frame frame) override { call_id_ = frame.call_id; }
   void close(ConnectionId) override {}
   void close_revoked_connections() override {}
-  void close_stalled_connections(const Address&) override {}
-  void set_reverse_connection(const Address&, ConnectionId) override {}
-  std::optional<ConnectionId> find_reverse_connection(const Address&) const override { return {}; }
+  bool is_stalled(ConnectionId) const override { return false; }
+  void close_stalled_connections(const Destination&) override {}
+  void set_reverse_connection(const Destination&, ConnectionId) override {}
+  std::optional<ConnectionId> find_reverse_connection(const Destination&) const override {
+    return {};
+  }
 
   void deliver_reply(const Bytes& body) {
     handler_->handle_frame({}, nullptr, {FrameKind::Reply, {}, call_id_, body});

@@ -24,7 +24,8 @@ class StatelessMonitor final : public StateMachine {
         replica_(loop, messenger_, *file_system_, *this, options) {
     create_replica_directory(*file_system_, options.seed_members, {}).map_error(abort_on_error);
     transport_
-        .listen(options.seed_members.at(options.id), [this](std::string_view) { return key_; })
+        .listen({options.id, options.seed_members.at(options.id)},
+                [this](std::string_view) { return key_; })
         .map_error(abort_on_error);
     replica_.start().map_error(abort_on_error);
   }

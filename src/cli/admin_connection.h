@@ -36,8 +36,7 @@ class AdminConnection {
     std::vector<Future<Result<typename Request::Reply>>> futures;
     futures.reserve(addresses.size());
     for (const Address& address : addresses) {
-      futures.push_back(
-          messenger_.call(address, request, {get_attempt_timeout(), Channel::Control}));
+      futures.push_back(messenger_.call(address, request, {get_attempt_timeout()}));
     }
     std::vector<Result<typename Request::Reply>> replies;
     replies.reserve(futures.size());

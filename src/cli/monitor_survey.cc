@@ -21,6 +21,10 @@ Result<MonitorSurvey> survey_monitors(AdminConnection& admin) {
         monitor, configured == configured_addresses.end()
                      ? admin.call_monitors({monitor.address}, GetMonitorStatusRequest{}).front()
                      : replies[configured - configured_addresses.begin()]);
+    if (entry.status && entry.status->id != monitor.id) {
+      entry.status = make_error(ErrorCode::ConnectFailed, "{} reaches monitor {}", monitor.address,
+                                entry.status->id);
+    }
     if (!entry.status || entry.status->map.encoded.empty()) continue;
     const Result<MapPointer> map = decode_full_map(entry.status->map);
     RECKON_RETURN_IF_ERROR(map);

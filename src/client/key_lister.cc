@@ -136,7 +136,7 @@ class PageBuilder {
     const ClusterMap& map = *session_.map_tracker.get_routing_map()->get_map();
     const Duration timeout = std::clamp(schedule_.get_remaining_time(), {}, request_timeout_);
     return {node, std::move(cursor),
-            context_.messenger.call(map.find_node(node)->address, message, {timeout})};
+            context_.messenger.call({node, map.find_node(node)->address}, message, {timeout})};
   }
 
   void handle_reply(Request& request, Result<ListRequest::Reply> reply) {

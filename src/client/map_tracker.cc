@@ -85,13 +85,13 @@ void MapTracker::poll_map() {
   if (fatal_error_ || time < next_poll_time_) return;
   next_poll_time_ = time + (routing_map_ ? context_.options.min_poll_interval
                                          : bootstrap_backoff_.get_next_delay(context_.scheduler));
-  if (!seed_addresses_.empty()) return request_map_from_seed();
+  if (!seeds_.empty()) return request_map_from_seed();
   if (!routing_map_ || routing_map_->get_map()->get_nodes().empty()) return request_addresses();
   if (are_all_nodes_silent(time)) request_addresses();
   if (!context_.poll_throttle.try_start_poll(time)) return;
   if (unanswered_poll_count_++ == 0) first_unanswered_poll_time_ = time;
   const NodeInfo& node = select_node(time);
-  request_map(node.address, node.id);
+  request_map({node.id, node.address}, node.id);
 }
 
 bool MapTracker::are_all_nodes_silent(MonotonicTime time) const {
@@ -153,8 +153,8 @@ void MapTracker::handle_addresses(const Address& monitor, MonotonicTime send_tim
     reply.error().code = ErrorCode::Unavailable;
   }
   if (!reply) return record_poll_error(monitor, reply.error());
-  seed_addresses_ = std::move(reply->node_addresses);
-  if (seed_addresses_.empty()) {
+  seeds_ = std::move(reply->seeds);
+  if (seeds_.empty()) {
     return record_poll_error(monitor, {ErrorCode::Unavailable, "the cluster has no storage nodes"});
   }
   monitor_calls_.clear();
@@ -169,14 +169,14 @@ void MapTracker::handle_addresses(const Address& monitor, MonotonicTime send_tim
 }
 
 void MapTracker::request_map_from_seed() {
-  request_map(seed_addresses_.front(), std::nullopt);
-  seed_addresses_.erase(seed_addresses_.begin());
+  request_map({seeds_.front().id, seeds_.front().address}, std::nullopt);
+  seeds_.erase(seeds_.begin());
 }
 
-void MapTracker::request_map(const Address& address, std::optional<NodeId> node) {
+void MapTracker::request_map(const Destination& destination, std::optional<NodeId> node) {
   ++context_.counters.map_poll_count;
   const MonotonicTime send_time = context_.scheduler.get_time();
-  const auto handle_reply = [this, address, node, send_time,
+  const auto handle_reply = [this, address = destination.address, node, send_time,
                              request_epoch = stamp_.epoch](const Result<ReplyHeader>& reply) {
     const MonotonicTime time = context_.scheduler.get_time();
     context_.poll_throttle.record_result(time - send_time);
@@ -193,13 +193,13 @@ void MapTracker::request_map(const Address& address, std::optional<NodeId> node)
     handle_header(*reply, time);
     if (reply->error) return record_poll_error(address, *reply->error);
     if (!routing_map_ || reply->map_stamp.epoch > stamp_.epoch) return;
-    seed_addresses_ = std::vector<Address>();
+    seeds_ = std::vector<BootstrapRequest::Seed>();
     next_monitor_call_time_ = MonotonicTime::min();
     refresh_time_ = std::max(refresh_time_, send_time);
     for (const Future<>& waiter : std::exchange(poll_waiters_, {})) waiter.get_callback()();
   };
   const Duration timeout = (node ? 1 : kBusyTimeoutFactor) * context_.options.poll_timeout;
-  context_.messenger.call(address, GetMapRequest{stamp_}, {.timeout = timeout},
+  context_.messenger.call(destination, GetMapRequest{stamp_}, {.timeout = timeout},
                           guard_.bind(handle_reply));
 }
 

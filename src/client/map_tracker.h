@@ -50,7 +50,7 @@ class MapTracker {
   void handle_addresses(const Address& monitor, MonotonicTime send_time,
                         Result<BootstrapRequest::Reply> reply);
   void request_map_from_seed();
-  void request_map(const Address& address, std::optional<NodeId> node);
+  void request_map(const Destination& destination, std::optional<NodeId> node);
   void record_poll_error(const Address& address, const Error& error);
   Task<void> wait_for_poll(Duration timeout);
 
@@ -74,7 +74,7 @@ class MapTracker {
   std::map<Address, BootstrapCall> monitor_calls_;
   MonotonicTime next_monitor_call_time_ = MonotonicTime::min();
   // Node addresses from a monitor that have not been tried.
-  std::vector<Address> seed_addresses_;
+  std::vector<BootstrapRequest::Seed> seeds_;
   // The failure of the last poll, if no node has answered since.
   std::optional<Error> poll_error_;
   std::vector<Future<>> poll_waiters_;

@@ -21,7 +21,7 @@ void NodeHealth::record_map(const MapPointer& map, MonotonicTime time) {
   for (const NodeInfo& node : map->get_nodes()) {
     if (!has_come_up(*previous_map, *map, node.id)) continue;
     get_state(node.id).rejoin_end_time = time + kRejoinDuration;
-    transport_.close_stalled_connections(node.address);
+    transport_.close_stalled_connections({node.id, node.address});
   }
 }
 

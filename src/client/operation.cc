@@ -351,7 +351,7 @@ void Operation::send_to_node(NodeId node, MonotonicTime time) {
   }
   send_options_.late_reply_timeout =
       std::min(schedule_.get_deadline() - time - send_options_.timeout, kMaxLateReplyTimeout);
-  send_request(map.find_node(node)->address, time);
+  send_request({node, map.find_node(node)->address}, time);
   ++unrefused_send_count_;
   last_send_time_ = time;
   start_timer(std::min(reply_delay_, schedule_.get_deadline() - time));

@@ -47,15 +47,15 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Returns the nodes that can serve the request, best first.
   virtual ReplicaSet get_targets(const RoutingMap& map) const = 0;
   // Calls send_message().
-  virtual void send_request(const Address& address, MonotonicTime time) = 0;
+  virtual void send_request(const Destination& destination, MonotonicTime time) = 0;
   virtual void report_error(Error error) = 0;
 
   // Passes the body of the first successful reply to `operation->report_success()`.
   template <typename Derived, typename Request>
-  static void send_message(Derived* operation, const Address& address, Request& request) {
+  static void send_message(Derived* operation, const Destination& destination, Request& request) {
     request.header = operation->session_->make_request_header();
     operation->session_->context.messenger.call(
-        address, request, operation->send_options_,
+        destination, request, operation->send_options_,
         [operation = boost::intrusive_ptr(operation), send_number = operation->send_count_,
          node = operation->sends_in_flight_.back().node](Result<typename Request::Reply> reply) {
           if (!reply) return operation->handle_call_error(send_number, reply.error());

@@ -64,11 +64,11 @@ class ReadOperation final : public Operation {
     return map.get_read_order(get_pg(), member_selector_);
   }
 
-  void send_request(const Address& address, MonotonicTime /*time*/) override {
+  void send_request(const Destination& destination, MonotonicTime /*time*/) override {
     was_pipelined_ |= is_pipelined();
     request_.range.length_limit =
         is_pipelined() ? get_session().context.options.max_pipelined_read_size : kMaxInlineSize;
-    send_message(this, address, request_);
+    send_message(this, destination, request_);
   }
 
   void report_error(Error error) override {
@@ -105,7 +105,7 @@ class MutateOperation final : public Operation {
     return select_primary(map, get_pg());
   }
 
-  void send_request(const Address& address, MonotonicTime time) override {
+  void send_request(const Destination& destination, MonotonicTime time) override {
     // Safety rule S4 in docs/guarantees.md: the id may change only while no send can have been
     // executed.
     if (!may_have_executed()) {
@@ -114,7 +114,7 @@ class MutateOperation final : public Operation {
       if (id.number == 0) id = {session.client_id, ++session.last_request_number};
       id.creation_time = session.map_tracker.get_cluster_time(time);
     }
-    send_message(this, address, request_);
+    send_message(this, destination, request_);
   }
 
   void report_error(Error error) override {

@@ -48,7 +48,8 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   Result<void> start_serving() {
     RECKON_RETURN_IF_ERROR(replica_.start());
     return messenger_.get_transport().listen(
-        options_.listen_address, [this](std::string_view name) { return find_key(name); });
+        {options_.id, options_.listen_address},
+        [this](std::string_view name) { return find_key(name); });
   }
 
   bool is_leader() const override { return replica_.is_leader(); }

@@ -10,7 +10,7 @@ Connection& ConnectionTable::add(std::unique_ptr<Connection> connection) {
   ++last_id_.value;
   Connection& added = *(connections_[last_id_] = std::move(connection));
   added.id = last_id_;
-  if (!added.is_inbound()) get_outbound_index(added)[added.peer_address] = &added;
+  if (!added.is_inbound()) get_outbound_index(added)[added.peer] = &added;
   if (!added.is_control()) opening_.push_back(added);
   return added;
 }
@@ -26,14 +26,14 @@ void ConnectionTable::mark_used(Connection& connection) {
   established_.splice(established_.end(), established_, established_.iterator_to(connection));
 }
 
-void ConnectionTable::set_reverse(const Address& address, const Connection& connection) {
-  reverse_connection_ids_[address] = connection.id;
+void ConnectionTable::set_reverse(const Destination& destination, const Connection& connection) {
+  reverse_connection_ids_[destination] = connection.id;
 }
 
 std::unique_ptr<Connection> ConnectionTable::remove(Connection& connection) {
   unlink(connection);
   connection.state = Connection::State::Closed;
-  if (!connection.is_inbound()) get_outbound_index(connection).erase(connection.peer_address);
+  if (!connection.is_inbound()) get_outbound_index(connection).erase(connection.peer);
   return std::move(connections_.extract(connection.id).mapped());
 }
 
@@ -47,14 +47,14 @@ Connection* ConnectionTable::find(ConnectionId id) const {
   return entry == connections_.end() ? nullptr : entry->second.get();
 }
 
-Connection* ConnectionTable::find_outbound(const Address& address, Channel channel) const {
+Connection* ConnectionTable::find_outbound(const Destination& destination, Channel channel) const {
   const auto& index = outbound_connections_[static_cast<size_t>(channel)];
-  const auto entry = index.find(address);
+  const auto entry = index.find(destination);
   return entry == index.end() ? nullptr : entry->second;
 }
 
-Connection* ConnectionTable::find_reverse(const Address& address) const {
-  const auto entry = reverse_connection_ids_.find(address);
+Connection* ConnectionTable::find_reverse(const Destination& destination) const {
+  const auto entry = reverse_connection_ids_.find(destination);
   return entry == reverse_connection_ids_.end() ? nullptr : find(entry->second);
 }
 

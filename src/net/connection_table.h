@@ -11,9 +11,9 @@ namespace reckon::net {
 
 struct Connection : boost::intrusive::list_base_hook<> {
   template <typename... StreamArguments>
-  Connection(Scheduler& scheduler, Address address, StreamArguments&&... arguments)
+  Connection(Scheduler& scheduler, Destination destination, StreamArguments&&... arguments)
       : stream(std::forward<StreamArguments>(arguments)...),
-        peer_address(std::move(address)),
+        peer(std::move(destination)),
         handshake_timer(scheduler) {}
 
   bool is_inbound() const { return stream.get_session().is_server(); }
@@ -30,7 +30,8 @@ struct Connection : boost::intrusive::list_base_hook<> {
   bool is_flush_scheduled = false;
   bool is_bulk_step_scheduled = false;
   FrameStream stream;
-  Address peer_address;
+  // Of an inbound connection, only the address is known.
+  Destination peer;
   // Set while an outbound connection has no socket.
   std::unique_ptr<Connector> connector;
   Timer handshake_timer;
@@ -42,14 +43,14 @@ class ConnectionTable {
   Connection& add(std::unique_ptr<Connection> connection);
   void mark_established(Connection& connection);
   void mark_used(Connection& connection);
-  // `address` is where the peer of the inbound `connection` listens.
-  void set_reverse(const Address& address, const Connection& connection);
+  // `destination` is the peer of the inbound `connection`.
+  void set_reverse(const Destination& destination, const Connection& connection);
   std::unique_ptr<Connection> remove(Connection& connection);
 
   // Each returns null if there is no such connection.
   Connection* find(ConnectionId id) const;
-  Connection* find_outbound(const Address& address, Channel channel) const;
-  Connection* find_reverse(const Address& address) const;
+  Connection* find_outbound(const Destination& destination, Channel channel) const;
+  Connection* find_reverse(const Destination& destination) const;
   // Returns the least recently used connection, other than a Control connection. While more than a
   // quarter of all connections are opening, returns the oldest of those instead, so that peers
   // without a key cannot displace the rest.
@@ -67,9 +68,9 @@ class ConnectionTable {
   ConnectionId last_id_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   // Indexed by channel.
-  std::array<absl::flat_hash_map<Address, Connection*>, 3> outbound_connections_;
+  std::array<absl::flat_hash_map<Destination, Connection*>, 3> outbound_connections_;
   // An entry outlives its connection. There is at most one for each storage node address.
-  absl::flat_hash_map<Address, ConnectionId> reverse_connection_ids_;
+  absl::flat_hash_map<Destination, ConnectionId> reverse_connection_ids_;
   // The evictable connections, oldest first.
   List opening_;
   List established_;

@@ -21,15 +21,16 @@ struct StreamCounters {
 class FrameStream {
  public:
   // The client end, which always reads, so that two streams never wait for each other.
-  FrameStream(StreamCounters& counters, const AccessKey& key, Channel channel)
-      : counters_(counters), session_(key, channel) {}
+  FrameStream(StreamCounters& counters, const AccessKey& key, Channel channel,
+              ServerId server_id = {})
+      : counters_(counters), session_(key, channel, server_id) {}
   // The server end, which delivers no frame while its queue exceeds `backpressure_threshold_bytes`,
   // or while a client has several reads in progress on Channel::Bulk.
   FrameStream(StreamCounters& counters, const KeyLookup& key_lookup,
-              size_t backpressure_threshold_bytes)
+              size_t backpressure_threshold_bytes, ServerId server_id = {})
       : counters_(counters),
         backpressure_threshold_bytes_(backpressure_threshold_bytes),
-        session_(key_lookup) {}
+        session_(key_lookup, server_id) {}
 
   void attach_socket(FileDescriptor socket) { socket_ = std::move(socket); }
   // Closes the socket and discards queued frames.

@@ -18,8 +18,14 @@ size_t HandshakeQueue::get_accept_limit() const {
   return kMaxQueueSize - std::min(kMaxQueueSize, connection_ids_.size());
 }
 
+Duration HandshakeQueue::get_delay() const {
+  if (is_empty()) return 0s;
+  return scheduler_.get_time() - backlog_start_time_;
+}
+
 // Started handshakes go first, so that under overload some finish instead of all timing out.
 void HandshakeQueue::add_connection(const Connection& connection) {
+  if (is_empty()) backlog_start_time_ = scheduler_.get_time();
   const bool has_started = connection.is_inbound() ? connection.stream.get_session().has_started()
                                                    : connection.stream.get_socket().is_open();
   if (has_started || connection.is_control()) {

@@ -17,6 +17,8 @@ class HandshakeQueue {
   bool is_empty() const { return connection_ids_.empty(); }
   // Returns how many further connections may be accepted now.
   size_t get_accept_limit() const;
+  // Returns the time since the queue was last empty.
+  Duration get_delay() const;
 
   // Requires that `connection` is not in the queue.
   void add_connection(const Connection& connection);
@@ -27,6 +29,8 @@ class HandshakeQueue {
  private:
   const Scheduler& scheduler_;
   std::deque<ConnectionId> connection_ids_;
+  // When the queue was last empty.
+  MonotonicTime backlog_start_time_;
   MonotonicTime last_step_time_;
 };
 

@@ -59,6 +59,7 @@ struct TlsSession::Context {
     SSL_CTX_set_psk_use_session_callback(ssl_context, provide_client_key);
     SSL_CTX_set_psk_find_session_callback(ssl_context, find_server_key);
     SSL_CTX_set_alpn_select_cb(ssl_context, select_protocol, nullptr);
+    SSL_CTX_set_tlsext_servername_callback(ssl_context, check_server_name);
     SSL_CTX_set_keylog_callback(ssl_context, store_traffic_secret);
     BIO_meth_set_read_ex(bio_method, read_input);
     BIO_meth_set_write_ex(bio_method, write_output);
@@ -118,6 +119,13 @@ struct TlsSession::Context {
         secret;
   }
 
+  static int check_server_name(SSL* ssl, int* /*alert*/, void* /*argument*/) {
+    const char* const name = SSL_get_servername(ssl, TLSEXT_NAMETYPE_host_name);
+    return name != nullptr && get_session(ssl).server_id_.matches_name(name)
+               ? SSL_TLSEXT_ERR_OK
+               : SSL_TLSEXT_ERR_ALERT_FATAL;
+  }
+
   static int select_protocol(SSL* ssl, const uint8_t** selected, uint8_t* selected_size,
                              const uint8_t* offered, unsigned offered_size, void* /*argument*/) {
     for (const Channel channel : {Channel::Control, Channel::Data, Channel::Bulk}) {
@@ -143,17 +151,20 @@ TlsSession::TlsSession() {
   SSL_set_bio(ssl_, bio, bio);
 }
 
-TlsSession::TlsSession(const AccessKey& key, Channel channel) : TlsSession() {
+TlsSession::TlsSession(const AccessKey& key, Channel channel, ServerId server_id) : TlsSession() {
   own_key_ = &key;
+  server_id_ = server_id;
   channel_ = channel;
   const std::string protocols = encode_protocol_list(channel);
   SSL_set_alpn_protos(ssl_, get_bytes(protocols), protocols.size());
+  SSL_set_tlsext_host_name(ssl_, server_id.format_name().c_str());
   // No certificate is trusted, so a server that offers one instead of the key is refused.
   SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl_);
 }
 
-TlsSession::TlsSession(const KeyLookup& key_lookup) : TlsSession() {
+TlsSession::TlsSession(const KeyLookup& key_lookup, ServerId server_id) : TlsSession() {
+  server_id_ = server_id;
   key_lookup_ = &key_lookup;
   SSL_set_accept_state(ssl_);
 }
@@ -191,6 +202,10 @@ Result<void> TlsSession::finish_handshake() {
                       "the peer did not negotiate a pre-shared key and wire version {}",
                       kWireVersion);
   }
+  if (is_server() && !may_open_channel(peer_key_->role, channel_)) {
+    return make_error(ErrorCode::AccessDenied, "key {:?} may not open the control channel",
+                      peer_key_->name);
+  }
   // Session tickets are off, so OpenSSL has used neither secret.
   records_.emplace(*send_secret_, *receive_secret_);
   send_secret_ = receive_secret_ = std::nullopt;
@@ -206,6 +221,9 @@ Error TlsSession::take_error() const {
       reason == SSL_AD_REASON_OFFSET + SSL_AD_NO_APPLICATION_PROTOCOL) {
     return {ErrorCode::ProtocolError,
             fmt::format("the peer does not support wire version {}", kWireVersion)};
+  }
+  if (reason == SSL_R_CALLBACK_FAILED || reason == SSL_R_TLSV1_UNRECOGNIZED_NAME) {
+    return {ErrorCode::ProtocolError, "the address reaches another server than the expected one"};
   }
   // OpenSSL answers an unknown identity with the first alert, and a wrong secret with either of
   // the others, depending on its version.

@@ -11,15 +11,15 @@
 namespace reckon::net {
 
 // One end of a TLS 1.3 connection with an external pre-shared key, X25519 and AES-128-GCM. The ALPN
-// protocol name carries the wire version and the channel. OpenSSL runs the handshake, and is then
-// replaced by a TlsRecordLayer. Performs no I/O.
+// protocol name carries the wire version and the channel, and the server name the ServerId. OpenSSL
+// runs the handshake, and is then replaced by a TlsRecordLayer. Performs no I/O.
 class TlsSession {
  public:
   static constexpr size_t kMaxRecordSize = TlsRecordLayer::kMaxContentSize;
 
   // The client end and the server end. `key` or `key_lookup` must outlive the session.
-  TlsSession(const AccessKey& key, Channel channel);
-  explicit TlsSession(const KeyLookup& key_lookup);
+  TlsSession(const AccessKey& key, Channel channel, ServerId server_id = {});
+  explicit TlsSession(const KeyLookup& key_lookup, ServerId server_id = {});
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
@@ -62,6 +62,7 @@ class TlsSession {
 
   // The remaining members serve only the handshake.
   SSL* ssl_;
+  ServerId server_id_;
   std::optional<TrafficSecret> send_secret_;
   std::optional<TrafficSecret> receive_secret_;
   // What OpenSSL reads and writes during the current call.

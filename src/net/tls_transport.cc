@@ -30,28 +30,35 @@ TlsTransport::~TlsTransport() {
   }
 }
 
-Result<void> TlsTransport::listen(const Address& address, KeyLookup key_lookup) {
-  Result<FileDescriptor> socket = net::open_listening_socket(address, options_.dead_peer_timeout);
+Result<void> TlsTransport::listen(const Destination& self, KeyLookup key_lookup) {
+  Result<FileDescriptor> socket =
+      net::open_listening_socket(self.address, options_.dead_peer_timeout);
   RECKON_RETURN_IF_ERROR(socket);
+  server_id_ = self.server_id;
   key_lookup_ = std::move(key_lookup);
   listener_.emplace(loop_, std::move(*socket), static_cast<Handler&>(*this));
   return {};
 }
 
-ConnectionId TlsTransport::connect(const Address& address, Channel channel) {
-  if (const Connection* existing = connections_.find_outbound(address, channel)) {
+ConnectionId TlsTransport::connect(const Destination& destination, Channel channel) {
+  if (const Connection* existing = connections_.find_outbound(destination, channel)) {
     return existing->id;
   }
   if (connections_.get_count() >= options_.max_connection_count) evict_connection();
-  Connection& connection =
-      connections_.add(std::make_unique<Connection>(loop_, address, counters_, key_, channel));
+  Connection& connection = connections_.add(std::make_unique<Connection>(
+      loop_, destination, counters_, key_, channel, destination.server_id));
   schedule_handshake_step(connection);
   return connection.id;
 }
 
+bool TlsTransport::is_connected(const Destination& destination, Channel channel) const {
+  const Connection* connection = connections_.find_outbound(destination, channel);
+  return connection != nullptr && connection->state == State::Established;
+}
+
 void TlsTransport::start_connector(Connection& connection) {
   connection.connector =
-      std::make_unique<net::Connector>(loop_, resolver_threads_, options_, connection.peer_address,
+      std::make_unique<net::Connector>(loop_, resolver_threads_, options_, connection.peer.address,
                                        [this, &connection](Result<FileDescriptor> socket) {
                                          if (!socket) {
                                            return close_connection(connection, socket.error());
@@ -61,15 +68,16 @@ void TlsTransport::start_connector(Connection& connection) {
                                        });
 }
 
-void TlsTransport::set_reverse_connection(const Address& address, ConnectionId id) {
+void TlsTransport::set_reverse_connection(const Destination& destination, ConnectionId id) {
   const Connection* connection = connections_.find(id);
   if (connection != nullptr && connection->stream.get_session().get_channel() == Channel::Data) {
-    connections_.set_reverse(address, *connection);
+    connections_.set_reverse(destination, *connection);
   }
 }
 
-std::optional<ConnectionId> TlsTransport::find_reverse_connection(const Address& address) const {
-  const Connection* connection = connections_.find_reverse(address);
+std::optional<ConnectionId> TlsTransport::find_reverse_connection(
+    const Destination& destination) const {
+  const Connection* connection = connections_.find_reverse(destination);
   return connection != nullptr ? std::optional(connection->id) : std::nullopt;
 }
 
@@ -121,13 +129,18 @@ void TlsTransport::close_revoked_connections() {
   }
 }
 
-void TlsTransport::close_stalled_connections(const Address& address) {
-  for (Connection* const connection :
-       {connections_.find_outbound(address, Channel::Control),
-        connections_.find_outbound(address, Channel::Data),
-        connections_.find_outbound(address, Channel::Bulk), connections_.find_reverse(address)}) {
-    if (connection == nullptr) continue;
-    if (connection->connector || net::is_retransmitting(connection->stream.get_socket())) {
+bool TlsTransport::is_stalled(ConnectionId id) const {
+  const Connection* connection = connections_.find(id);
+  return connection != nullptr &&
+         (connection->connector || net::is_retransmitting(connection->stream.get_socket()));
+}
+
+void TlsTransport::close_stalled_connections(const Destination& destination) {
+  for (Connection* const connection : {connections_.find_outbound(destination, Channel::Control),
+                                       connections_.find_outbound(destination, Channel::Data),
+                                       connections_.find_outbound(destination, Channel::Bulk),
+                                       connections_.find_reverse(destination)}) {
+    if (connection != nullptr && is_stalled(connection->id)) {
       RECKON_COUNT_EVENT("net_stalled_connection_closed");
       close_connection(*connection, {ErrorCode::Timeout, "the peer was unreachable"});
     }
@@ -145,7 +158,7 @@ void TlsTransport::handle_accept(FileDescriptor socket, Address peer_address) {
   if (connections_.get_count() >= options_.max_connection_count && !evict_connection()) return;
   start_handshake(connections_.add(std::make_unique<Connection>(
                       loop_, std::move(peer_address), counters_, key_lookup_,
-                      options_.backpressure_threshold_bytes)),
+                      options_.backpressure_threshold_bytes, server_id_)),
                   std::move(socket));
 }
 
@@ -330,7 +343,7 @@ void TlsTransport::close_longest_queue() {
 void TlsTransport::close_connection(Connection& connection, const Error& cause) {
   Error reason{ErrorCode::ConnectFailed,
                fmt::format("connection {} {}: {}", connection.is_inbound() ? "from" : "to",
-                           connection.peer_address, cause.message)};
+                           connection.peer.address, cause.message)};
   if (connection.stream.get_session().is_established()) {
     reason.code = ErrorCode::ConnectionLost;
   } else if (cause.code == ErrorCode::AccessDenied) {

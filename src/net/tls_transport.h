@@ -28,14 +28,18 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
 
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   // Call it once, at start-up: unlike connect(), it blocks while it resolves a host name.
-  Result<void> listen(const Address& address, KeyLookup key_lookup) override;
-  ConnectionId connect(const Address& address, Channel channel) override;
-  void set_reverse_connection(const Address& address, ConnectionId id) override;
-  std::optional<ConnectionId> find_reverse_connection(const Address& address) const override;
+  Result<void> listen(const Destination& self, KeyLookup key_lookup) override;
+  ConnectionId connect(const Destination& destination, Channel channel) override;
+  bool is_connected(const Destination& destination, Channel channel) const override;
+  void set_reverse_connection(const Destination& destination, ConnectionId id) override;
+  std::optional<ConnectionId> find_reverse_connection(
+      const Destination& destination) const override;
   void send(ConnectionId id, Frame frame) override;
   void close(ConnectionId id) override;
   void close_revoked_connections() override;
-  void close_stalled_connections(const Address& address) override;
+  bool is_stalled(ConnectionId id) const override;
+  Duration get_handshake_delay() const override { return handshake_queue_.get_delay(); }
+  void close_stalled_connections(const Destination& destination) override;
 
   TransportStatistics get_statistics() const;
 
@@ -73,6 +77,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   const AccessKey key_;
   const TlsTransportOptions options_;
   TransportHandler* handler_ = nullptr;
+  ServerId server_id_;
   KeyLookup key_lookup_;
   std::optional<net::Listener> listener_;
   // Separate from the loop's threads, so that an unreachable name server cannot delay disk I/O.

@@ -104,7 +104,7 @@ Task<void> MapFollower::fetch_updates(NodeId peer) {
   while (const NodeInfo* node = map_->find_node(peer)) {
     RECKON_COUNT_EVENT("node_map_fetched_from_peer");
     const auto reply = co_await messenger_.call(
-        node->address, GetMapRequest{history_.get_stamp(), /*needs_every_epoch=*/true}, {});
+        {peer, node->address}, GetMapRequest{history_.get_stamp(), /*needs_every_epoch=*/true}, {});
     if (!reply || reply->map_update.encoded.empty()) break;
     apply_update(reply->map_update);
     if (waiters_.empty() || get_epoch() < reply->map_stamp.epoch) break;

@@ -56,8 +56,8 @@ Task<Result<void>> MonitorClient::replicate_commit_stamp(MapPointer map,
   std::vector<Future<Result<PersistCommitStampRequest::Reply>>> calls;
   for (const Member& member : members) {
     if (member.node_id == options_.node_id) continue;
-    calls.push_back(messenger_.call(map->find_node(member.node_id)->address, request,
-                                    {options_.pg.peering_timeout}));
+    calls.push_back(messenger_.call({member.node_id, map->find_node(member.node_id)->address},
+                                    request, {options_.pg.peering_timeout}));
   }
   for (const auto& call : calls) {
     const auto reply = co_await call;

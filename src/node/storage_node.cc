@@ -118,7 +118,8 @@ void StorageNode::replace_access_keys(const AccessKeySet& key_set) {
 Task<void> StorageNode::join_cluster() {
   // A node that listened before it had the keys would refuse valid clients with AccessDenied.
   const Result<void> listening = messenger_.get_transport().listen(
-      options_.listen_address, [this](std::string_view name) { return keys_.find_key(name); });
+      {options_.node_id, options_.listen_address},
+      [this](std::string_view name) { return keys_.find_key(name); });
   if (!listening) co_return scheduler_.stop_with_error(listening.error());
 
   // A monitor cold start can undo a registration before its map arrives.
@@ -158,7 +159,7 @@ void StorageNode::close_stalled_connections(const ClusterMap& previous_map, cons
   const bool has_returned = has_come_up(previous_map, map, options_.node_id);
   for (const NodeInfo& node : map.get_nodes()) {
     if (has_returned || has_come_up(previous_map, map, node.id)) {
-      transport.close_stalled_connections(node.address);
+      transport.close_stalled_connections({node.id, node.address});
     }
   }
   if (!has_returned) return;

@@ -94,7 +94,8 @@ void Acceptor::handle_request(AcceptRequest request, Callback<AcceptReply> on_re
 
 Task<void> Acceptor::catch_up(Address leader_address, Ballot ballot) {
   RECKON_COUNT_EVENT("paxos_catch_up");
-  const Result<void> result = co_await fetch_log(context_, leader_address, ballot);
+  const Destination source{ballot.proposer, leader_address};
+  const Result<void> result = co_await fetch_log(context_, source, ballot);
   if (!result) {
     spdlog::debug("fetching the log from {} failed: {}", leader_address, result.error().message);
   }

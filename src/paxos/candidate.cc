@@ -58,7 +58,8 @@ Future<Candidate::Replies> Candidate::broadcast(const Request& request, Duration
     if (id == context_.options.id) {
       acceptor_.handle_request(request, std::move(on_reply));
     } else {
-      context_.messenger.call(address, request, {timeout, Channel::Control}, std::move(on_reply));
+      context_.messenger.call({id, address}, request, {timeout, Channel::Control},
+                              std::move(on_reply));
     }
   }
   return round->result;
@@ -124,8 +125,8 @@ Task<Result<void>> Candidate::run_election(Ballot ballot) {
   const StateReply& source = find_most_recent(promises);
   if (source.last_position > context_.get_log().get_last_position()) {
     RECKON_COUNT_EVENT("paxos_candidate_adopted_log");
-    const Result<void> fetched =
-        co_await fetch_log(context_, context_.applier.get_members().at(source.vote.id), ballot);
+    const Result<void> fetched = co_await fetch_log(
+        context_, {source.vote.id, context_.applier.get_members().at(source.vote.id)}, ballot);
     if (!fetched) {
       co_return make_error(ErrorCode::Unavailable, "waiting for the log of monitor {}: {}",
                            source.vote.id, fetched.error().message);

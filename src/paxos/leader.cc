@@ -141,7 +141,7 @@ void Leader::send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries) {
       request.entries.empty() ? peer.pending_heartbeat_count : peer.pending_batch_count;
   ++pending_count;
   context_.messenger.call(
-      members.at(id), request, {context_.options.call_timeout, Channel::Control},
+      {id, members.at(id)}, request, {context_.options.call_timeout, Channel::Control},
       guard_.bind([this, id, &peer, &pending_count, round = round_](Result<AcceptReply> reply) {
         --pending_count;
         peer.is_reachable = reply && reply->vote.id == id;

@@ -41,7 +41,7 @@ Result<PaxosPosition> store_batch(Context& context, const PaxosPosition& previou
 
 }  // namespace
 
-Task<Result<void>> fetch_log(Context& context, Address source, Ballot ballot) {
+Task<Result<void>> fetch_log(Context& context, Destination source, Ballot ballot) {
   FetchRequest request{context.options.id, ballot, get_commit_position(context)};
   std::string snapshot;
   while (true) {

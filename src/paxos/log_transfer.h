@@ -9,7 +9,7 @@ namespace reckon::paxos {
 
 // Makes the log of the monitor at `source` a prefix of the local log. Fails if a call fails, or if
 // either monitor's promise is no longer `ballot`.
-Task<Result<void>> fetch_log(Context& context, Address source, Ballot ballot);
+Task<Result<void>> fetch_log(Context& context, Destination source, Ballot ballot);
 
 Result<FetchReply> make_fetch_reply(const Context& context, const FetchRequest& request);
 

@@ -60,8 +60,9 @@ void Pg::notify_waiters(const Result<void>& result) {
 }
 
 void Pg::send_sealed_notice(bool is_urgent) {
-  context_.messenger.send_notice(context_.get_address(membership_.get_members().front().node_id),
-                                 SealedNotice{id_, membership_.get_sealed_through(), is_urgent});
+  context_.messenger.send_notice(
+      context_.get_destination(membership_.get_members().front().node_id),
+      SealedNotice{id_, membership_.get_sealed_through(), is_urgent});
 }
 
 void Pg::handle_sealed_notice(const SealedNotice& notice) {
@@ -79,7 +80,8 @@ void Pg::announce_read_only_activation() {
   const PgRecord& record = membership_.get_replica().get_record();
   if (!is_primary() || !record.read_only) return;
   for (const Member& member : std::span(membership_.get_members()).subspan(1)) {
-    context_.messenger.send_notice(context_.get_address(member.node_id), RecordNotice{id_, record});
+    context_.messenger.send_notice(context_.get_destination(member.node_id),
+                                   RecordNotice{id_, record});
   }
 }
 

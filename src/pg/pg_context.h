@@ -28,13 +28,13 @@ struct PgContext {
   AppendPacer append_pacer{scheduler, options};
 
   // `peer` must be in the map, as every member of a current replica set is.
-  const Address& get_address(NodeId peer) const { return map->find_node(peer)->address; }
+  Destination get_destination(NodeId peer) const { return {peer, map->find_node(peer)->address}; }
 
   template <typename Request>
   Future<Result<typename Request::Reply>> call_peer(NodeId peer, const Request& request,
                                                     CallOptions call_options) {
     if (map->find_node(peer) != nullptr) {
-      return messenger.call(get_address(peer), request, call_options);
+      return messenger.call(get_destination(peer), request, call_options);
     }
     Future<Result<typename Request::Reply>> reply;
     reply.get_callback()(make_error(ErrorCode::Unavailable, "node {} is not in the map", peer));

@@ -100,7 +100,7 @@ void Replicator::send_append(Follower& follower) {
         if (has_timed_out) return handle_late_reply(follower, sent);
         handle_append_reply(follower, sent, reply);
       });
-  node_.messenger.call(node_.get_address(follower.node_id), request,
+  node_.messenger.call(node_.get_destination(follower.node_id), request,
                        {.timeout = node_.options.peer_timeout,
                         .channel = follower.channel,
                         .late_reply_timeout = kLateReplyTimeoutFactor * node_.options.peer_timeout},
@@ -178,7 +178,7 @@ void Replicator::send_commit_notices() {
   const CommitNotice notice{context_.get_pg(), context_.activation.id, context_.get_committed()};
   for (Follower& follower : followers_) {
     if (std::exchange(follower.sent_watermark, notice.committed) < notice.committed) {
-      node_.messenger.send_notice(node_.get_address(follower.node_id), notice);
+      node_.messenger.send_notice(node_.get_destination(follower.node_id), notice);
     }
   }
 }

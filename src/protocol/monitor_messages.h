@@ -165,10 +165,14 @@ struct ProbeRequest {
 // From a starting client. Any monitor that has a map answers, with or without a quorum.
 struct BootstrapRequest {
   static constexpr MessageType kType{400};
+  struct Seed {
+    NodeId id;
+    Address address;
+  };
   struct Reply {
     ClusterId cluster_id;
     // A random sample of the storage nodes, those that are up first.
-    std::vector<Address> node_addresses;
+    std::vector<Seed> seeds;
   };
 };
 

@@ -25,13 +25,13 @@ void Messenger::add_route(MessageType type, Route route) {
   RECKON_ASSERT(is_new, "message type {} has two handlers", type);
 }
 
-void Messenger::start_call(const Address& address, Frame request, CallOptions options,
+void Messenger::start_call(const Destination& destination, Frame request, CallOptions options,
                            Callback<const Result<Bytes>&> on_reply) {
   const std::optional<ConnectionId> reverse_connection =
-      options.prefers_reverse_connection ? transport_.find_reverse_connection(address)
+      options.prefers_reverse_connection ? transport_.find_reverse_connection(destination)
                                          : std::nullopt;
   const ConnectionId connection =
-      reverse_connection ? *reverse_connection : transport_.connect(address, options.channel);
+      reverse_connection ? *reverse_connection : transport_.connect(destination, options.channel);
   add_call(request.call_id, connection, options, std::move(on_reply));
   transport_.send(connection, std::move(request));
 }

@@ -78,26 +78,28 @@ class Messenger final : private TransportHandler {
   // Timeout, ConnectFailed, ConnectionLost, AccessDenied or ProtocolError. Never retries.
   // Only `options.late_reply_timeout` can cause a second call.
   template <typename Request, typename Function>
-  void call(const Address& address, const Request& request, CallOptions options,
+  void call(const Destination& destination, const Request& request, CallOptions options,
             Function on_reply) {
-    start_call(address, build_frame(FrameKind::Request, Request::kType, ++last_call_id_, request),
-               options, [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
+    start_call(destination,
+               build_frame(FrameKind::Request, Request::kType, ++last_call_id_, request), options,
+               [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
                  using Reply = typename Request::Reply;
                  on_reply(body ? decode<Reply>(*body) : Result<Reply>(forward_error(body)));
                });
   }
 
   template <typename Request>
-  Future<Result<typename Request::Reply>> call(const Address& address, const Request& request,
-                                               CallOptions options) {
+  Future<Result<typename Request::Reply>> call(const Destination& destination,
+                                               const Request& request, CallOptions options) {
     Future<Result<typename Request::Reply>> reply;
-    call(address, request, options, reply.get_callback());
+    call(destination, request, options, reply.get_callback());
     return reply;
   }
 
   template <typename Notice>
-  void send_notice(const Address& address, const Notice& notice, Channel channel = Channel::Data) {
-    transport_.send(transport_.connect(address, channel),
+  void send_notice(const Destination& destination, const Notice& notice,
+                   Channel channel = Channel::Data) {
+    transport_.send(transport_.connect(destination, channel),
                     build_frame(FrameKind::Notice, Notice::kType, 0, notice));
   }
 
@@ -154,7 +156,7 @@ class Messenger final : private TransportHandler {
 
   void add_route(MessageType type, Route route);
   void reject_frame(ConnectionId connection, const Frame& frame, const Error& error);
-  void start_call(const Address& address, Frame request, CallOptions options,
+  void start_call(const Destination& destination, Frame request, CallOptions options,
                   Callback<const Result<Bytes>&> on_reply);
   void add_call(uint64_t call_id, ConnectionId connection, CallOptions options,
                 Callback<const Result<Bytes>&> on_reply);

@@ -9,11 +9,10 @@
 #include "reckon/bytes.h"
 #include "reckon/error.h"
 #include "runtime/access_key.h"
+#include "runtime/destination.h"
 
 namespace reckon {
 
-// "HOST:PORT", where HOST is a name, an IPv4 address or a bracketed IPv6 address.
-using Address = std::string;
 // Never reused by one transport.
 using ConnectionId = TaggedInteger<struct ConnectionIdTag, uint64_t>;
 using MessageType = TaggedInteger<struct MessageTypeTag, uint16_t>;
@@ -43,6 +42,10 @@ struct Frame {
 // requests. Both ends serve Control connections first and never evict them, and serve Bulk
 // connections last.
 enum class Channel : uint8_t { Control = 0, Data = 1, Bulk = 2 };
+
+inline bool may_open_channel(Role role, Channel channel) {
+  return channel != Channel::Control || role == Role::Node || role == Role::Monitor;
+}
 
 // Object data of this size would noticeably delay the small requests behind it on Channel::Data.
 inline constexpr size_t kMinBulkSize = 128 * kKiB;
@@ -77,16 +80,22 @@ class Transport {
   // Events are discarded while `handler` is null.
   virtual void set_handler(TransportHandler* handler) = 0;
 
-  virtual Result<void> listen(const Address& address, KeyLookup key_lookup) = 0;
+  // Refuses a connection that was opened for another server than `self.server_id`, or whose key
+  // fails may_open_channel().
+  virtual Result<void> listen(const Destination& self, KeyLookup key_lookup) = 0;
 
-  // Returns the open or opening connection to `address` on `channel`, starting one if none exists.
-  virtual ConnectionId connect(const Address& address, Channel channel) = 0;
+  // Returns the open or opening connection to `destination` on `channel`, starting one if none
+  // exists.
+  virtual ConnectionId connect(const Destination& destination, Channel channel) = 0;
+  // Returns whether a frame to `destination` on `channel` would need no handshake.
+  virtual bool is_connected(const Destination& destination, Channel channel) const = 0;
 
-  // Records that the peer of the inbound `connection` listens on `address`. Has no effect unless
+  // Records that the peer of the inbound `connection` is `destination`. Has no effect unless
   // the connection is open and on Channel::Data.
-  virtual void set_reverse_connection(const Address& address, ConnectionId connection) = 0;
-  // Returns the connection that was last recorded for `address`, if it is still open.
-  virtual std::optional<ConnectionId> find_reverse_connection(const Address& address) const = 0;
+  virtual void set_reverse_connection(const Destination& destination, ConnectionId connection) = 0;
+  // Returns the connection that was last recorded for `destination`, if it is still open.
+  virtual std::optional<ConnectionId> find_reverse_connection(
+      const Destination& destination) const = 0;
 
   // May queue `frame` until the end of the loop iteration. Has no effect on a closed connection.
   virtual void send(ConnectionId connection, Frame frame) = 0;
@@ -96,9 +105,15 @@ class Transport {
   // Closes each inbound connection whose key the KeyLookup no longer returns with equal contents.
   virtual void close_revoked_connections() = 0;
 
-  // Closes each outbound or reverse connection to `address` that is connecting or retransmitting.
-  // TCP doubles its retry interval, so after an outage a new connection is up to seconds faster.
-  virtual void close_stalled_connections(const Address& address) = 0;
+  // Returns whether `connection` is open, and TCP is connecting or retransmitting on it.
+  virtual bool is_stalled(ConnectionId connection) const = 0;
+  // Returns for how long handshakes have continuously been waiting for this process's CPU.
+  virtual Duration get_handshake_delay() const { return 0s; }
+
+  // Closes each outbound or reverse connection to `destination` that is connecting or
+  // retransmitting. TCP doubles its retry interval, so after an outage a new connection is up to
+  // seconds faster.
+  virtual void close_stalled_connections(const Destination& destination) = 0;
 };
 
 }  // namespace reckon

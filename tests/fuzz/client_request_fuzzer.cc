@@ -127,8 +127,8 @@ void call_every_server(SimulatedCluster& cluster, SimulatedClient& client, const
   std::vector<Future<Result<typename Request::Reply>>> replies;
   replies.reserve(cluster.get_servers().size());
   for (const SimulatedServer* const server : cluster.get_servers()) {
-    replies.push_back(client.get_process().get_messenger().call(server->get_machine().get_address(),
-                                                                request, {}));
+    replies.push_back(
+        client.get_process().get_messenger().call(server->get_destination(), request, {}));
   }
   for (const auto& reply : replies) {
     RECKON_ASSERT(!has_error_code(cluster.wait_for(reply), ErrorCode::Timeout),

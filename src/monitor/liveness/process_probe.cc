@@ -9,8 +9,9 @@ Task<ProcessState> probe_process(const MonitorContext& context, NodeId node_id, 
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const NodeInfo* const node = context.state.get_map()->find_node(node_id);
     if (node == nullptr) break;
-    const auto reply = co_await context.messenger.call(
-        node->address, ProbeRequest{}, {context.options.probe_timeout, Channel::Control});
+    const auto reply =
+        co_await context.messenger.call({node_id, node->address}, ProbeRequest{},
+                                        {context.options.probe_timeout, Channel::Control});
     if (reply && reply->node_id == node_id && reply->boot_id == boot_id) {
       co_return ProcessState::Running;
     }

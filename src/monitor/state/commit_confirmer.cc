@@ -73,7 +73,7 @@ Task<void> CommitConfirmer::send_commit_stamp(NodeId id, Address address) {
   witness.has_pending_call = true;
   const PersistCommitStampRequest request{context_.replica.get_commit_stamp()};
   const auto reply = co_await context_.messenger.call(
-      address, request, {context_.options.confirmation_timeout, Channel::Control});
+      {id, address}, request, {context_.options.confirmation_timeout, Channel::Control});
   if (reply && reply->is_admitted) witness.persisted_index = request.stamp.index;
   witness.has_pending_call = false;
 }

@@ -74,9 +74,9 @@ Result<BootstrapRequest::Reply> MapPublisher::make_bootstrap_reply() const {
   }
   BootstrapRequest::Reply reply{.cluster_id = map->get_cluster_id()};
   for (auto* const nodes : {&up_nodes, &down_nodes}) {
-    while (!nodes->empty() && reply.node_addresses.size() < kBootstrapAddressCount) {
+    while (!nodes->empty() && reply.seeds.size() < kBootstrapAddressCount) {
       std::swap(nodes->at(context_.scheduler.generate_random() % nodes->size()), nodes->back());
-      reply.node_addresses.push_back(nodes->back()->address);
+      reply.seeds.push_back({nodes->back()->id, nodes->back()->address});
       nodes->pop_back();
     }
   }

@@ -112,7 +112,7 @@ Future<Result<ObjectStat>> History::stat_object_at_node(SimulatedProcess& sender
   Future<Result<ObjectStat>> result;
   Operation& read = begin_operation(name, {});
   sender.get_messenger().call(
-      node.get_machine().get_address(), request, {}, [=, this, &read](const auto& reply) {
+      node.get_destination(), request, {}, [=, this, &read](const auto& reply) {
         result.get_callback()(finish_stat(name, read, convert_read_reply(reply)));
       });
   return result;

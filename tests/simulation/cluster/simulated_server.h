@@ -24,6 +24,8 @@ class SimulatedServer {
   void crash(CrashMode mode = CrashMode::Kill) { machine_.crash(mode); }
   // Null unless a process is running and has a map.
   virtual MapPointer get_map() const = 0;
+  virtual ServerId get_server_id() const = 0;
+  Destination get_destination() const { return {get_server_id(), machine_.get_address()}; }
 
   // These mark the disk as damaged, which exempts it from the durability check. The first two also
   // kill the process.
@@ -45,6 +47,7 @@ class SimulatedMonitor final : public SimulatedServer {
 
   void start() override;
   MapPointer get_map() const override { return get_monitor() ? monitor_->get_map() : nullptr; }
+  ServerId get_server_id() const override { return options_.id; }
 
   // Changes apply at the next start.
   MonitorOptions& get_options() { return options_; }
@@ -66,6 +69,7 @@ class SimulatedNode final : public SimulatedServer {
 
   void start() override;
   MapPointer get_map() const override { return get_storage_node() ? node_->get_map() : nullptr; }
+  ServerId get_server_id() const override { return options_.node_id; }
 
   NodeId get_id() const { return options_.node_id; }
   // Changes apply at the next start.

@@ -76,7 +76,9 @@ Duration SimulatedNetwork::draw_latency() {
 }
 
 SimulatedTransport* SimulatedNetwork::find_listener(const Address& address) const {
-  const auto listener = listeners_.find(address);
+  const auto rule = forwarded_addresses_.find(address);
+  const auto listener =
+      listeners_.find(rule == forwarded_addresses_.end() ? address : rule->second);
   return listener == listeners_.end() ? nullptr : listener->second;
 }
 

@@ -66,6 +66,12 @@ class SimulatedNetwork {
   void exempt_machine(const SimulatedMachine& machine) { exempt_machine_ = &machine; }
   bool is_reachable(const SimulatedMachine& source, const SimulatedMachine& destination) const;
 
+  // New connections to `address` reach the listener on `target`, as with a wrong forwarding rule.
+  // A `target` equal to `address` ends the fault.
+  void forward_address(const Address& address, const Address& target) {
+    forwarded_addresses_[address] = target;
+  }
+
   // Observers and then the filter see each frame inside Transport::send().
   void add_frame_observer(FrameObserver observer) { observers_.push_back(std::move(observer)); }
   // `observer` sees each frame directly before its receiver does.
@@ -96,6 +102,7 @@ class SimulatedNetwork {
   SimulatedNetworkOptions options_;
   uint64_t last_connection_number_ = 0;
   absl::flat_hash_map<Address, SimulatedTransport*> listeners_;
+  absl::flat_hash_map<Address, Address> forwarded_addresses_;
   absl::flat_hash_set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> blocked_links_;
   absl::flat_hash_set<const SimulatedMachine*> isolated_machines_;
   const SimulatedMachine* exempt_machine_ = nullptr;

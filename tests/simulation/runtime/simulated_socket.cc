@@ -7,10 +7,11 @@ namespace reckon {
 SimulatedSocket::SimulatedSocket(SimulatedTransport& transport, ConnectionId id)
     : transport_(transport), network_(transport.network_), events_(network_.events_), id_(id) {}
 
-void SimulatedSocket::start_handshake(Address address, Channel channel) {
+void SimulatedSocket::start_handshake(const Destination& destination, Channel channel) {
   channel_ = channel;
   connection_number_ = ++network_.last_connection_number_;
-  peer_address_ = std::move(address);
+  peer_address_ = destination.address;
+  peer_id_ = destination.server_id;
   connect_deadline_ = events_.get_time() + network_.options_.connect_timeout;
   schedule_call(2 * network_.draw_latency(), &SimulatedSocket::attempt_handshake);
 }
@@ -79,8 +80,11 @@ void SimulatedSocket::attempt_handshake() {
                          &SimulatedSocket::attempt_handshake);
   }
   if (!listener->is_listening()) return fail_handshake(ErrorCode::ConnectFailed, "refused");
+  if (!listener->server_id_.matches_name(peer_id_.format_name())) {
+    return fail_handshake(ErrorCode::ConnectFailed, "the address reaches another server");
+  }
   std::shared_ptr<const AccessKey> key = listener->key_lookup_(transport_.key_.name);
-  if (!key || key->secret != transport_.key_.secret) {
+  if (!key || key->secret != transport_.key_.secret || !may_open_channel(key->role, channel_)) {
     return fail_handshake(ErrorCode::AccessDenied, "the key was rejected");
   }
   const std::shared_ptr<SimulatedSocket> peer = listener->create_socket();

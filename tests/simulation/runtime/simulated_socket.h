@@ -15,6 +15,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   ConnectionId get_id() const { return id_; }
   Channel get_channel() const { return channel_; }
   bool is_open() const { return is_open_; }
+  bool is_established() const { return peer_transport_ != nullptr; }
   // Returns whether the handshake is incomplete or a frame is overdue.
   bool is_stalled() const {
     return peer_transport_ == nullptr ||
@@ -23,7 +24,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   // Null on an outbound connection.
   const std::shared_ptr<const AccessKey>& get_peer_key() const { return peer_key_; }
 
-  void start_handshake(Address address, Channel channel);
+  void start_handshake(const Destination& destination, Channel channel);
   void send_frame(Frame frame);
 
   // The peer sees the disconnect after the frames in flight.
@@ -57,6 +58,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   uint64_t connection_number_ = 0;
   Channel channel_ = Channel::Data;
   Address peer_address_;
+  ServerId peer_id_;
   Duration connect_deadline_{};
   // Null until the handshake completes.
   SimulatedTransport* peer_transport_ = nullptr;

@@ -4,36 +4,45 @@
 
 namespace reckon {
 
-Result<void> SimulatedTransport::listen(const Address& address, KeyLookup key_lookup) {
-  SimulatedTransport*& listener = network_.listeners_[address];
+Result<void> SimulatedTransport::listen(const Destination& self, KeyLookup key_lookup) {
+  SimulatedTransport*& listener = network_.listeners_[self.address];
   if (listener != nullptr && listener->is_listening()) {
-    return make_error(ErrorCode::IoError, "cannot listen on {}: address in use", address);
+    return make_error(ErrorCode::IoError, "cannot listen on {}: address in use", self.address);
   }
   listener = this;
+  server_id_ = self.server_id;
   key_lookup_ = std::move(key_lookup);
   return {};
 }
 
-ConnectionId SimulatedTransport::connect(const Address& address, Channel channel) {
-  ConnectionId& connection = outbound_connections_[address].at(static_cast<size_t>(channel));
+ConnectionId SimulatedTransport::connect(const Destination& destination, Channel channel) {
+  ConnectionId& connection = outbound_connections_[destination].at(static_cast<size_t>(channel));
   if (find_open_socket(connection) == nullptr) {
     const std::shared_ptr<SimulatedSocket> socket = create_socket();
     connection = socket->get_id();
-    if (process_.is_running()) socket->start_handshake(address, channel);
+    if (process_.is_running()) socket->start_handshake(destination, channel);
   }
   return connection;
 }
 
-void SimulatedTransport::set_reverse_connection(const Address& address, ConnectionId connection) {
+bool SimulatedTransport::is_connected(const Destination& destination, Channel channel) const {
+  const auto entry = outbound_connections_.find(destination);
+  if (entry == outbound_connections_.end()) return false;
+  const SimulatedSocket* socket = find_open_socket(entry->second.at(static_cast<size_t>(channel)));
+  return socket != nullptr && socket->is_established();
+}
+
+void SimulatedTransport::set_reverse_connection(const Destination& destination,
+                                                ConnectionId connection) {
   const SimulatedSocket* const socket = find_open_socket(connection);
   if (socket != nullptr && socket->get_channel() == Channel::Data) {
-    reverse_connections_[address] = connection;
+    reverse_connections_[destination] = connection;
   }
 }
 
 std::optional<ConnectionId> SimulatedTransport::find_reverse_connection(
-    const Address& address) const {
-  const auto entry = reverse_connections_.find(address);
+    const Destination& destination) const {
+  const auto entry = reverse_connections_.find(destination);
   if (entry == reverse_connections_.end() || find_open_socket(entry->second) == nullptr) return {};
   return entry->second;
 }
@@ -62,13 +71,17 @@ void SimulatedTransport::close_revoked_connections() {
   }
 }
 
-void SimulatedTransport::close_stalled_connections(const Address& address) {
+bool SimulatedTransport::is_stalled(ConnectionId connection) const {
+  const SimulatedSocket* const socket = find_open_socket(connection);
+  return socket != nullptr && socket->is_stalled();
+}
+
+void SimulatedTransport::close_stalled_connections(const Destination& destination) {
   const auto close_if_stalled = [this](ConnectionId connection) {
-    SimulatedSocket* const socket = find_open_socket(connection);
-    if (socket != nullptr && socket->is_stalled()) socket->close_with_reset();
+    if (is_stalled(connection)) find_open_socket(connection)->close_with_reset();
   };
-  std::ranges::for_each(outbound_connections_[address], close_if_stalled);
-  if (const auto connection = find_reverse_connection(address)) close_if_stalled(*connection);
+  std::ranges::for_each(outbound_connections_[destination], close_if_stalled);
+  if (const auto connection = find_reverse_connection(destination)) close_if_stalled(*connection);
 }
 
 void SimulatedTransport::reset_connections() {

@@ -15,14 +15,17 @@ class SimulatedTransport final : public Transport {
       : process_(process), network_(network), key_(std::move(key)) {}
 
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
-  Result<void> listen(const Address& address, KeyLookup key_lookup) override;
-  ConnectionId connect(const Address& address, Channel channel) override;
-  void set_reverse_connection(const Address& address, ConnectionId connection) override;
-  std::optional<ConnectionId> find_reverse_connection(const Address& address) const override;
+  Result<void> listen(const Destination& self, KeyLookup key_lookup) override;
+  ConnectionId connect(const Destination& destination, Channel channel) override;
+  bool is_connected(const Destination& destination, Channel channel) const override;
+  void set_reverse_connection(const Destination& destination, ConnectionId connection) override;
+  std::optional<ConnectionId> find_reverse_connection(
+      const Destination& destination) const override;
   void send(ConnectionId connection, Frame frame) override;
   void close(ConnectionId connection) override;
   void close_revoked_connections() override;
-  void close_stalled_connections(const Address& address) override;
+  bool is_stalled(ConnectionId connection) const override;
+  void close_stalled_connections(const Destination& destination) override;
 
   // Closes every connection and loses some of the frames in flight.
   void reset_connections();
@@ -42,14 +45,15 @@ class SimulatedTransport final : public Transport {
   SimulatedProcess& process_;
   SimulatedNetwork& network_;
   AccessKey key_;
+  ServerId server_id_;
   KeyLookup key_lookup_;
   TransportHandler* handler_ = nullptr;
   ConnectionId last_connection_;
   // A socket stays here until its disconnect is reported.
   absl::btree_map<ConnectionId, std::shared_ptr<SimulatedSocket>> sockets_;
-  // The latest connection to each address, by channel.
-  absl::flat_hash_map<Address, std::array<ConnectionId, 3>> outbound_connections_;
-  std::map<Address, ConnectionId> reverse_connections_;
+  // The latest connection to each destination, by channel.
+  absl::flat_hash_map<Destination, std::array<ConnectionId, 3>> outbound_connections_;
+  std::map<Destination, ConnectionId> reverse_connections_;
 };
 
 // Returns a key with `role` and rights to every pool, which find_test_key() accepts.

@@ -81,7 +81,7 @@ class Scenario : public testing::Test {
   auto call_node(const SimulatedNode& node, const Request& request) {
     SimulatedProcess& client =
         cluster.add_machine("script").start_process(make_test_key(Role::Client));
-    return client.get_messenger().call(node.get_machine().get_address(), request, {30s});
+    return client.get_messenger().call(node.get_destination(), request, {30s});
   }
 
   RequestId last_request_id_{.client_id = 1};

@@ -105,7 +105,7 @@ TEST_F(MapTrackerTest, MonitorsThatWereEmptyAtDifferentTimesDoNotDenyTheKey) {
     monitor.get_messenger().register_handler<BootstrapRequest>(
         {Role::Client}, [this](BootstrapRequest, auto responder) {
           responder.send_reply(
-              {.node_addresses = {history.get_map()->get_nodes().front().address}});
+              {.seeds = {{NodeId{0}, history.get_map()->get_nodes().front().address}}});
         });
   }
   ClientCore other_client(other_context);

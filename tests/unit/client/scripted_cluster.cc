@@ -25,7 +25,7 @@ void ScriptedClusterTest::start_monitor() {
       {Role::Client}, [this](BootstrapRequest, const auto& responder) {
         BootstrapRequest::Reply reply;
         for (const NodeInfo& node : history.get_map()->get_nodes()) {
-          reply.node_addresses.push_back(node.address);
+          reply.seeds.push_back({node.id, node.address});
         }
         responder.send_reply(reply);
       });
@@ -52,7 +52,7 @@ void ScriptedClusterTest::send_reply(NodeId id, MapStamp request_stamp,
 void ScriptedClusterTest::start_node(NodeId id) {
   SimulatedProcess& node = nodes[id.value].machine->start_process();
   EXPECT_TRUE(
-      node.get_transport().listen(history.get_map()->find_node(id)->address, find_test_key));
+      node.get_transport().listen({id, history.get_map()->find_node(id)->address}, find_test_key));
   node.get_messenger().register_handler<GetMapRequest>(
       {Role::Client}, [this, id](const GetMapRequest& request, const auto& responder) {
         responder.send_reply(make_header(id, request.map_stamp));

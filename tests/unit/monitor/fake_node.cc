@@ -8,7 +8,8 @@ FakeNode::FakeNode(SimulatedProcess& process, RegisterNodeRequest registration,
       registration_(std::move(registration)),
       monitor_addresses_(std::move(monitor_addresses)),
       leader_(process, process.get_messenger(), monitor_addresses_) {
-  RECKON_ASSERT(process.get_transport().listen(registration_.node.address, find_test_key));
+  RECKON_ASSERT(process.get_transport().listen({registration_.node.id, registration_.node.address},
+                                               find_test_key));
   process.get_messenger().register_handler<ProbeRequest>(
       {Role::Monitor}, [this](ProbeRequest /*request*/, const auto& responder) {
         responder.send_reply({registration_.node.id, boot_id_});

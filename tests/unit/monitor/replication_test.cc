@@ -42,8 +42,8 @@ TEST_F(ReplicationTest, BootstrapNeedsNoQuorumAndListsDownNodesLast) {
   simulation_.run_for(2s);
   const auto reply = simulation_.wait_for(
       callers_[Role::Client]->get_messenger().call(monitor_addresses_[2], BootstrapRequest{}, {}));
-  ASSERT_EQ(reply.value().node_addresses.size(), kNodeCount);
-  EXPECT_EQ(reply->node_addresses.back(), node_machines_[2]->get_address());
+  ASSERT_EQ(reply.value().seeds.size(), kNodeCount);
+  EXPECT_EQ(reply->seeds.back().address, node_machines_[2]->get_address());
 }
 
 TEST_F(ReplicationTest, HighestClusterTimeReachesEveryNode) {

@@ -20,9 +20,10 @@ class OpenSslPeerTest : public testing::Test {
   OpenSslPeerTest() {
     // As a later release would, it prefers another wire version.
     const std::string protocols =
-        fmt::format("\x0areckon/{}/0\x0areckon/{}/0", kWireVersion + 1, kWireVersion);
+        fmt::format("\x0areckon/{}/1\x0areckon/{}/1", kWireVersion + 1, kWireVersion);
     SSL_set_alpn_protos(client_, reinterpret_cast<const uint8_t*>(protocols.data()),
                         protocols.size());
+    SSL_set_tlsext_host_name(client_, "monitor");
     SSL_set_psk_client_callback(client_, provide_key);
     SSL_set_bio(client_, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     for (int round = 0; round < 3 && SSL_connect(client_) != 1; ++round) receive_on_server();

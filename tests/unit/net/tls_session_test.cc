@@ -28,7 +28,7 @@ class TlsSessionTest : public testing::Test {
 
   const AccessKey key_ = make_key("alice", 'a');
   const KeyLookup key_lookup_ = [this](auto) { return std::make_shared<AccessKey>(key_); };
-  TlsSession client_{key_, Channel::Control};
+  TlsSession client_{key_, Channel::Bulk};
   TlsSession server_{key_lookup_};
   std::array<char, 1 + TlsSession::kMaxRecordSize> buffer_{};
   std::string client_output_;
@@ -40,7 +40,7 @@ TEST_F(TlsSessionTest, DeliversDataAcrossAKeyUpdate) {
   client_.schedule_key_update();
   client_.encrypt("after", client_output_);
   EXPECT_EQ(transfer_bytes(client_output_, server_, server_output_).value(), "before after");
-  EXPECT_EQ(server_.get_channel(), Channel::Control);
+  EXPECT_EQ(server_.get_channel(), Channel::Bulk);
 }
 
 TEST_F(TlsSessionTest, RefusesACorruptRecord) {

@@ -128,6 +128,7 @@ TEST_F(TlsTransportTest, ClosesOnlyConnectionsWhoseKeyWasRevokedOrChanged) {
 }
 
 TEST_F(TlsTransportTest, EvictsTheLeastRecentlyUsedConnectionButNeverControl) {
+  keys_[0].role = Role::Monitor;
   options_.max_connection_count = 3;
   add_server();
   RecordingPeer& active = add_client();
@@ -144,6 +145,7 @@ TEST_F(TlsTransportTest, EvictsTheLeastRecentlyUsedConnectionButNeverControl) {
 }
 
 TEST_F(TlsTransportTest, ClosesTheLongestQueueAboveTheTotalLimit) {
+  keys_[0].role = Role::Monitor;
   options_.max_queued_bytes = kMiB;
   add_server();
   RecordingPeer& client = add_client();

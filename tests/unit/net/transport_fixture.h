@@ -56,7 +56,7 @@ class TransportFixture : public testing::Test {
   }
 
   // Sets `address_`.
-  RecordingPeer& add_server(std::string_view host = "127.0.0.1") {
+  RecordingPeer& add_server(std::string_view host = "127.0.0.1", ServerId id = {}) {
     RecordingPeer& server = add_client();
     const KeyLookup find_key = [this](std::string_view name) {
       const auto key = std::ranges::find(keys_, name, &AccessKey::name);
@@ -64,7 +64,7 @@ class TransportFixture : public testing::Test {
     };
     run_until([&] {
       address_ = fmt::format("{}:{}", host, 31000 + loop_.generate_random() % 1000);
-      return server.transport.listen(address_, find_key).has_value();
+      return server.transport.listen({id, address_}, find_key).has_value();
     });
     return server;
   }

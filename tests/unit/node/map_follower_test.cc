@@ -18,7 +18,7 @@ TEST(MapFollower, CatchesUpFromAPeerThatAnswers) {
 
   Simulation simulation;
   SimulatedProcess& peer = simulation.add_machine("peer").start_process();
-  ASSERT_TRUE(peer.get_transport().listen(map->find_node(kPeer)->address, find_test_key));
+  ASSERT_TRUE(peer.get_transport().listen({kPeer, map->find_node(kPeer)->address}, find_test_key));
   peer.get_messenger().register_handler<GetMapRequest>(
       {Role::Node}, [&](auto request, auto responder) {
         EXPECT_TRUE(request.needs_every_epoch);

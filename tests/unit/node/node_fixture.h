@@ -28,7 +28,8 @@ class NodeFixture : public testing::Test {
 
   template <typename Request>
   Future<Result<typename Request::Reply>> send_request(const Request& request) {
-    return client_.get_process().get_messenger().call(machine_.get_address(), request, {10s});
+    return client_.get_process().get_messenger().call({kNodeId, machine_.get_address()}, request,
+                                                      {10s});
   }
 
   template <typename Request>

@@ -80,7 +80,8 @@ std::set<uint64_t> TestCluster::collect_hashes(uint32_t id) const {
 
 void TestCluster::start_monitor(uint32_t id) {
   SimulatedProcess& process = machines_[id]->start_process(make_test_key(Role::Monitor));
-  EXPECT_TRUE(process.get_transport().listen(machines_[id]->get_address(), find_test_key));
+  EXPECT_TRUE(
+      process.get_transport().listen({MonitorId{id}, machines_[id]->get_address()}, find_test_key));
   options_.replica.id = MonitorId{id};
   monitors_[id] = &process.create_object<TestMonitor>(process, options_.replica, history_);
   const Result<void> started = get_replica(id).start();
