@@ -20,11 +20,9 @@ TEST_F(Misrouting, OneFollowerDoesNotAcknowledgeForTwo) {
   cluster.run_for(10ms);
 
   const bool is_acknowledged = run_mutation(a, make_put("other", "value")) == "applied";
-  const auto copy_count =
-      std::ranges::count_if(cluster.get_nodes(), [&](const SimulatedNode& node) {
-        const ReplicaState* const replica = node.get_store()->find_replica(pg);
-        return replica != nullptr && replica->get_end() >= 2;
-      });
+  const auto copy_count = std::ranges::count_if(
+      cluster.get_nodes(),
+      [&](const SimulatedNode& node) { return get_replica(node).get_end() >= 2; });
   EXPECT_GE(copy_count, is_acknowledged ? 3 : 2);
   forward_address(c, c);
 }
