@@ -26,7 +26,7 @@ build-tests:
 	$(BUILD)
 
 package: build
-	$(BUILD) --target reckon_shared reckon_completion
+	$(BUILD) --target reckon_shared reckon_completion reckon_copyright
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
 	rm -r dist/_CPack_Packages
 

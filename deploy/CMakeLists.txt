@@ -17,6 +17,16 @@ add_custom_target(reckon_completion ALL DEPENDS reckon.bash)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/reckon.bash
         DESTINATION share/bash-completion/completions RENAME reckon)
 
+# The linker lists the static libraries that the program contains.
+set(link_inputs ${CMAKE_CURRENT_BINARY_DIR}/reckon-link-inputs.d)
+target_link_options(reckon PRIVATE LINKER:--dependency-file=${link_inputs})
+set(collect_notices ${PROJECT_SOURCE_DIR}/scripts/collect-notices.sh)
+add_custom_command(OUTPUT copyright DEPENDS reckon ${collect_notices} VERBATIM
+                   COMMAND sed -n "s|^\\(/.*\\.a\\):$|\\1|p" ${link_inputs} |
+                           xargs ${collect_notices} > copyright)
+add_custom_target(reckon_copyright ALL DEPENDS copyright)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME reckon.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME reckon.conf)

@@ -28,6 +28,14 @@ Version: {VERSION}
 Summary: {PROJECT["description"]}
 Requires-Python: {PROJECT["requires-python"]}
 """.encode()
+# Every Debian machine with Python has these. OpenSSL must get the system's security updates.
+SYSTEM_LIBRARIES = {"libc", "libcrypto", "libgcc_s", "libm", "libssl", "libstdc++"}
+
+
+def list_bundled_libraries(extension_path: Path) -> list[Path]:
+    dependencies = subprocess.check_output(["ldd", extension_path], text=True)
+    paths = map(Path, re.findall(r"=> (/\S+)", dependencies))
+    return [path for path in paths if path.name.partition(".")[0] not in SYSTEM_LIBRARIES]
 
 
 def compile_package() -> dict[str, bytes]:
@@ -38,13 +46,23 @@ def compile_package() -> dict[str, bytes]:
             subprocess.run([
                 "cmake", "-S", str(SOURCE_DIRECTORY), "-B", directory, "-G", "Ninja",
                 "-DRECKON_BUILD_WHEEL=ON", f"-DPython_EXECUTABLE={sys.executable}",
-                "-DCMAKE_MODULE_LINKER_FLAGS=-s",
+                # Unlike a RUNPATH, an RPATH also applies to the dependencies of dependencies.
+                "-DCMAKE_MODULE_LINKER_FLAGS=-s -Wl,--disable-new-dtags",
+                "-DCMAKE_BUILD_RPATH=$ORIGIN/libraries",
             ], check=True)
         except (FileNotFoundError, subprocess.CalledProcessError) as error:
             sys.exit(f"{error}\nInstall the build dependencies: scripts/install-packages.sh build")
         subprocess.run(["cmake", "--build", directory, "--target", "reckon_python"], check=True)
         paths = sorted(Path(directory, "python/reckon").iterdir())
-        return {f"reckon/{path.name}": path.read_bytes() for path in paths}
+        [extension_path] = (path for path in paths if path.suffix == ".so")
+        libraries = list_bundled_libraries(extension_path)
+        return {
+            **{f"reckon/{path.name}": path.read_bytes() for path in paths},
+            **{f"reckon/libraries/{path.name}": path.read_bytes() for path in libraries},
+            "reckon/libraries/copyright": subprocess.check_output(
+                [SOURCE_DIRECTORY / "scripts/collect-notices.sh", *libraries]
+            ),
+        }
 
 
 def get_wheel_tag() -> str:

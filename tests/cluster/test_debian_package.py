@@ -116,3 +116,10 @@ def test_program_does_not_load_the_shared_cpp_runtime(root):
     if b"__sanitizer" in program_path.read_bytes():
         pytest.skip("a sanitizer requires the shared runtime")
     assert b"libstdc++" not in run_command("ldd", program_path).stdout
+
+
+def test_package_has_the_notices_of_statically_linked_libraries(root):
+    notices = (root / "usr/share/doc/reckon/copyright").read_text()
+    assert set(re.findall(r"^======== (\S+) ", notices, re.MULTILINE)) >= {
+        "libabsl-dev", "libfmt-dev", "librocksdb-dev", "liburing-dev", "libzstd-dev"
+    }

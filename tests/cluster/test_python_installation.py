@@ -13,6 +13,16 @@ import reckon
 assert reckon.__file__.startswith(sys.prefix)
 version: int = reckon.Client(sys.argv[1]).put("default", "key", b"from the wheel")
 """
+LIST_ADDED_LIBRARIES = """
+import ssl
+
+def list_libraries():
+    return {line.split()[-1] for line in open("/proc/self/maps") if ".so." in line}
+
+libraries = list_libraries()
+import reckon._native
+print(*list_libraries() - libraries)
+"""
 
 
 def test_wheel_from_a_git_url_installs_offline_and_is_typed(start_cluster, tmp_path, monkeypatch):
@@ -35,6 +45,11 @@ def test_wheel_from_a_git_url_installs_offline_and_is_typed(start_cluster, tmp_p
     with start_process("venv/bin/pip", "wheel", "--no-index", "--no-cache-dir", url) as pip:
         assert pip.wait() == 0
     run_command("venv/bin/pip", "install", "--no-index", *tmp_path.glob("*.whl"))
+
+    libraries = map(Path, run_command("venv/bin/python", "-c", LIST_ADDED_LIBRARIES)
+                    .stdout.decode().split())
+    assert {path.name.partition(".")[0] for path in libraries
+            if not path.is_relative_to(tmp_path)} <= {"libgcc_s", "libstdc++"}
 
     cluster = start_cluster(monitor_count=1, node_count=1)
     run_command("venv/bin/python", "-c", PROGRAM, cluster.config_path)
