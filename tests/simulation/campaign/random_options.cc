@@ -24,6 +24,15 @@ void draw_topology(SeededRandom& random, ClusterOptions& options) {
   }
 }
 
+void draw_cpu_options(SeededRandom& random, ClusterOptions& options) {
+  for (RoleCpuOptions* cpus : {&options.monitor_cpus, &options.node_cpus, &options.client_cpus}) {
+    cpus->machines_per_cpu = random.draw_element({1, 1, 4});
+    vary_option(random, cpus->cpu.slowdown, {3, 10});
+    vary_option(random, cpus->cpu.steal_fraction, {0.05, 0.3});
+  }
+  vary_option(random, options.network.listen_backlog, {2, 16});
+}
+
 void draw_monitor_options(SeededRandom& random, MonitorOptions& options) {
   vary_option(random, options.failure_detector.out_timeout, {500ms, 2s, 6s});
   vary_option(random, options.failure_detector.max_hold_down, {2s, 4s});
@@ -84,6 +93,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   options.client.stream_upload_lifetime = 6s;
   vary_option(random, options.client.hedge_delay, {1ms, 25ms});
   vary_option(random, options.client.send_timeout, {200ms, 2s});
+  if (random.draw_bool(0.3)) draw_cpu_options(random, options);
   return options;
 }
 

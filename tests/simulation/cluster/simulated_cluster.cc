@@ -52,7 +52,7 @@ void SimulatedCluster::start_monitors() {
     seed.access_keys.push_back(make_test_key(role));
   }
   for (const MonitorInfo& info : seed.monitors) {
-    SimulatedMachine& machine = add_machine(fmt::format("monitor{}", info.id));
+    SimulatedMachine& machine = add_role_machine("monitor", info.id.value, options_.monitor_cpus);
     machine.get_disk().get_options() = options_.disk;
     const auto created =
         create_monitor_state(machine.start_process().get_file_system(), info.id, seed);
@@ -68,9 +68,22 @@ void SimulatedCluster::start_monitors() {
   }
 }
 
+SimulatedMachine& SimulatedCluster::add_role_machine(const std::string& role, size_t index,
+                                                     const RoleCpuOptions& cpus) {
+  std::shared_ptr<SimulatedCpu>& cpu = latest_cpus_[options_.shared_cpu ? "" : role];
+  if (options_.shared_cpu) {
+    if (!cpu) cpu = std::make_shared<SimulatedCpu>(*this, *options_.shared_cpu);
+  } else if (cpus.machines_per_cpu > 0 && index % cpus.machines_per_cpu == 0) {
+    cpu = std::make_shared<SimulatedCpu>(*this, cpus.cpu);
+  }
+  SimulatedMachine& machine = add_machine(fmt::format("{}{}", role, index));
+  machine.set_cpu(cpu);
+  return machine;
+}
+
 SimulatedNode& SimulatedCluster::add_node() {
   const auto id = static_cast<uint32_t>(nodes_.size());
-  SimulatedMachine& machine = add_machine(fmt::format("node{}", id));
+  SimulatedMachine& machine = add_role_machine("node", id, options_.node_cpus);
   machine.get_disk().get_options() = options_.disk;
   NodeOptions options = options_.node;
   StoreOptions store_options = options_.store;
@@ -86,7 +99,7 @@ SimulatedNode& SimulatedCluster::add_node() {
 }
 
 SimulatedClient& SimulatedCluster::add_client() {
-  return clients_.emplace_back(add_machine(fmt::format("client{}", clients_.size())),
+  return clients_.emplace_back(add_role_machine("client", clients_.size(), options_.client_cpus),
                                options_.client);
 }
 

@@ -10,6 +10,13 @@
 
 namespace reckon::simulation {
 
+// The CPUs of the machines of one role.
+struct RoleCpuOptions {
+  // This many consecutive machines share one SimulatedCpu. With 0, their work takes no time.
+  uint32_t machines_per_cpu = 0;
+  SimulatedCpuOptions cpu;
+};
+
 struct ClusterOptions {
   uint32_t monitor_count = 3;
   uint32_t node_count = 6;
@@ -20,6 +27,11 @@ struct ClusterOptions {
   bool is_damping_enabled = true;
   SimulatedNetworkOptions network;
   SimulatedDiskOptions disk;
+  RoleCpuOptions monitor_cpus;
+  RoleCpuOptions node_cpus;
+  RoleCpuOptions client_cpus;
+  // If set, every monitor, node and client runs on this one CPU instead.
+  std::optional<SimulatedCpuOptions> shared_cpu;
 
   // The cluster fills in the ids, addresses and keys.
   MonitorOptions monitor;
@@ -96,9 +108,14 @@ class SimulatedCluster : public Simulation {
 
  private:
   void start_monitors();
+  // Adds the machine with the name `role` + `index`. Calls for one role have consecutive indexes.
+  SimulatedMachine& add_role_machine(const std::string& role, size_t index,
+                                     const RoleCpuOptions& cpus);
 
   ClusterOptions options_;
   ClusterId cluster_id_;
+  // The CPU that was created last for each role. The shared one has the empty role.
+  std::map<std::string, std::shared_ptr<SimulatedCpu>> latest_cpus_;
   SimulatedProcess& admin_process_;
   LeaderConnection& leader_connection_;
   std::deque<SimulatedMonitor> monitors_;

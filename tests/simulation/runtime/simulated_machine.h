@@ -8,7 +8,7 @@
 
 namespace reckon {
 
-// A clock, a disk and at most one running process.
+// A clock, a disk, optionally a CPU, and at most one running process.
 class SimulatedMachine {
  public:
   SimulatedMachine(EventQueue& events, SimulatedNetwork& network, std::string name)
@@ -23,6 +23,9 @@ class SimulatedMachine {
   Address get_address() const { return name_ + ":7000"; }
   SimulatedClock& get_clock() { return clock_; }
   SimulatedDisk& get_disk() { return disk_; }
+  // Applies to the processes that start later. With a null `cpu`, their work takes no time.
+  void set_cpu(std::shared_ptr<SimulatedCpu> cpu) { cpu_ = std::move(cpu); }
+  const std::shared_ptr<SimulatedCpu>& get_cpu() const { return cpu_; }
 
   // Restores power and starts a process whose outbound connections present `key`.
   SimulatedProcess& start_process(AccessKey key = make_test_key(Role::Node)) {
@@ -59,6 +62,7 @@ class SimulatedMachine {
   std::string name_;
   SimulatedClock clock_;
   SimulatedDisk disk_;
+  std::shared_ptr<SimulatedCpu> cpu_;
   bool has_power_ = true;
   std::list<SimulatedProcess> processes_;
 };

@@ -29,6 +29,13 @@ struct SimulatedNetworkOptions {
   Duration retransmit_interval = 50ms;
   Duration connect_timeout = 2s;
   Duration retransmit_timeout = 10s;
+
+  // These apply to processes that use CPU time. A connection fails if its handshake takes longer.
+  Duration handshake_timeout = 10s;
+  // A listener with this many waiting handshakes ignores further connection attempts.
+  size_t listen_backlog = 4096;
+  // A connection with more unread frames than this is reset.
+  size_t max_unread_frame_count = 65536;
 };
 
 struct SentFrame {

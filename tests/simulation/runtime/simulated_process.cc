@@ -11,7 +11,10 @@ SimulatedProcess::SimulatedProcess(EventQueue& events, SimulatedNetwork& network
     : events_(events),
       machine_(machine),
       transport_(*this, network, std::move(key)),
-      file_system_(*this, machine.get_disk(), events.get_random()) {}
+      file_system_(*this, machine.get_disk(), events.get_random()) {
+  if (machine.get_cpu())
+    event_loop_ = std::make_unique<SimulatedEventLoop>(events, machine.get_cpu());
+}
 
 MonotonicTime SimulatedProcess::get_time() const { return machine_.get_clock().get_time(); }
 
@@ -90,8 +93,13 @@ void SimulatedProcess::schedule_wakeup() {
   wakeup_time_ = timers_.begin()->first.deadline;
   events_.schedule_event(machine_.get_clock().get_delay_until(wakeup_time_),
                          [this, number = ++wakeup_number_] {
-                           if (number == wakeup_number_) run_due_timers();
+                           if (number == wakeup_number_) handle_wakeup();
                          });
+}
+
+void SimulatedProcess::handle_wakeup() {
+  if (get_event_loop() == nullptr) return run_due_timers();
+  event_loop_->add_event(SimulatedEventLoop::Phase::Timers, [this] { run_due_timers(); });
 }
 
 void SimulatedProcess::run_due_timers() {
@@ -99,7 +107,8 @@ void SimulatedProcess::run_due_timers() {
   // Timers that these callbacks start belong to the next loop iteration.
   const TimerId last_due_id{get_time(), last_timer_number_};
   while (is_running_ && !timers_.empty() && timers_.begin()->first <= last_due_id) {
-    if (is_paused_) return run_after_pause([this] { run_due_timers(); });
+    if (is_paused_) return run_after_pause([this] { handle_wakeup(); });
+    if (event_loop_) event_loop_->charge_cost(event_loop_->get_costs().timer_cost);
     timers_.extract(timers_.begin()).mapped()();
   }
   wakeup_time_ = MonotonicTime::max();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "rpc/messenger.h"
+#include "simulation/runtime/simulated_event_loop.h"
 #include "simulation/runtime/simulated_file_system.h"
 #include "simulation/runtime/simulated_transport.h"
 
@@ -34,6 +35,8 @@ class SimulatedProcess final : public Scheduler {
   SimulatedMachine& get_machine() const { return machine_; }
   SimulatedTransport& get_transport() { return transport_; }
   FileSystem& get_file_system() { return file_system_; }
+  // Null if the process uses no CPU time or has stopped.
+  SimulatedEventLoop* get_event_loop() const { return is_running_ ? event_loop_.get() : nullptr; }
   // Creates the messenger on first use, as an object of the process.
   Messenger& get_messenger();
 
@@ -77,6 +80,7 @@ class SimulatedProcess final : public Scheduler {
   };
 
   void schedule_wakeup();
+  void handle_wakeup();
   void run_due_timers();
   void destroy_objects();
 
@@ -84,6 +88,7 @@ class SimulatedProcess final : public Scheduler {
   SimulatedMachine& machine_;
   SimulatedTransport transport_;
   SimulatedFileSystem file_system_;
+  std::unique_ptr<SimulatedEventLoop> event_loop_;
   std::map<TimerId, Callback<>> timers_;
   uint64_t last_timer_number_ = 0;
   // The deadline of the one wakeup event that is not superseded, and its number.

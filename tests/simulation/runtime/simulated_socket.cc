@@ -3,6 +3,13 @@
 #include "simulation/runtime/simulated_machine.h"
 
 namespace reckon {
+namespace {
+
+constexpr int64_t kMaxReadSize = 128 * kKiB;
+
+using Phase = SimulatedEventLoop::Phase;
+
+}  // namespace
 
 SimulatedSocket::SimulatedSocket(SimulatedTransport& transport, ConnectionId id)
     : transport_(transport), network_(transport.network_), events_(network_.events_), id_(id) {}
@@ -12,11 +19,14 @@ void SimulatedSocket::start_handshake(const Destination& destination, Channel ch
   connection_number_ = ++network_.last_connection_number_;
   peer_address_ = destination.address;
   peer_id_ = destination.server_id;
-  connect_deadline_ = events_.get_time() + network_.options_.connect_timeout;
-  schedule_call(2 * network_.draw_latency(), &SimulatedSocket::attempt_handshake);
+  run_handshake_step(transport_, 0.5, [this] {
+    connect_deadline_ = events_.get_time() + network_.options_.connect_timeout;
+    schedule_call(2 * network_.draw_latency(), &SimulatedSocket::attempt_handshake);
+  });
 }
 
 void SimulatedSocket::send_frame(Frame frame) {
+  charge_frame_cost(frame);
   SentFrame sent{&transport_.get_machine(), find_peer_machine(), connection_number_,
                  std::move(frame)};
   const FrameAction action = network_.inspect_frame(sent);
@@ -70,7 +80,12 @@ void SimulatedSocket::attempt_handshake() {
   };
   SimulatedTransport* const listener = network_.find_listener(peer_address_);
   if (listener == nullptr) return fail_handshake(ErrorCode::ConnectFailed, "refused");
-  if (!network_.is_reachable(transport_.get_machine(), listener->get_machine()) ||
+  const SimulatedEventLoop* const listener_loop = listener->process_.get_event_loop();
+  const bool is_backlog_full =
+      !has_started_key_exchange_ && listener_loop != nullptr &&
+      listener_loop->get_event_count(Phase::Handshake) >= network_.options_.listen_backlog;
+  if (is_backlog_full ||
+      !network_.is_reachable(transport_.get_machine(), listener->get_machine()) ||
       !network_.is_reachable(listener->get_machine(), transport_.get_machine()) ||
       listener->process_.is_paused() || transport_.process_.is_paused()) {
     if (events_.get_time() >= connect_deadline_) {
@@ -82,6 +97,10 @@ void SimulatedSocket::attempt_handshake() {
   if (!listener->is_listening()) return fail_handshake(ErrorCode::ConnectFailed, "refused");
   if (!listener->server_id_.matches_name(peer_id_.format_name())) {
     return fail_handshake(ErrorCode::ConnectFailed, "the address reaches another server");
+  }
+  if ((listener_loop != nullptr || transport_.process_.get_event_loop() != nullptr) &&
+      !std::exchange(has_started_key_exchange_, true)) {
+    return exchange_keys(*listener);
   }
   std::shared_ptr<const AccessKey> key = listener->key_lookup_(transport_.key_.name);
   if (!key || key->secret != transport_.key_.secret || !may_open_channel(key->role, channel_)) {
@@ -98,10 +117,58 @@ void SimulatedSocket::attempt_handshake() {
   schedule_delivery();
 }
 
+void SimulatedSocket::exchange_keys(SimulatedTransport& listener) {
+  is_waiting_for_cpu_ = true;
+  schedule_call(network_.options_.handshake_timeout, &SimulatedSocket::handle_handshake_timeout);
+  run_handshake_step(listener, 1, [this] {
+    run_handshake_step(transport_, 0.5, [this] {
+      is_waiting_for_cpu_ = false;
+      attempt_handshake();
+    });
+  });
+}
+
+void SimulatedSocket::run_handshake_step(SimulatedTransport& transport, double cost_fraction,
+                                         Callback<> on_done) {
+  SimulatedEventLoop* const loop = transport.process_.get_event_loop();
+  if (loop == nullptr) return on_done();
+  const bool is_last_step = has_started_key_exchange_ && &transport == &transport_;
+  loop->add_event(
+      Phase::Handshake,
+      [socket = shared_from_this(), loop, cost_fraction, on_done = std::move(on_done)]() mutable {
+        if (!socket->is_open_) return;
+        loop->charge_cost(
+            std::chrono::duration_cast<Duration>(cost_fraction * loop->get_costs().handshake_cost));
+        socket->events_.schedule_event(
+            loop->get_charged_time(),
+            [socket, on_done = std::move(on_done)]() mutable { on_done(); });
+      },
+      is_last_step);
+}
+
+void SimulatedSocket::handle_handshake_timeout() {
+  if (peer_transport_ != nullptr) return;
+  close_with_error(ErrorCode::ConnectFailed, "the handshake timed out");
+}
+
+bool SimulatedSocket::is_high_priority() const {
+  return channel_ == Channel::Control ||
+         (channel_ == Channel::Data && transport_.key_.role == Role::Node &&
+          peer_transport_->key_.role == Role::Node);
+}
+
+void SimulatedSocket::charge_frame_cost(const Frame& frame) {
+  if (SimulatedEventLoop* const loop = transport_.process_.get_event_loop()) {
+    const SimulatedCpuOptions& costs = loop->get_costs();
+    loop->charge_cost(costs.frame_cost + costs.kibibyte_cost * frame.body.size() / kKiB);
+  }
+}
+
 void SimulatedSocket::transmit_packet(std::optional<Frame> frame) {
-  const Duration transfer_time = channel_ == Channel::Bulk ? network_.options_.bulk_latency : 0s;
-  packets_.push_back(
-      {events_.get_time() + network_.draw_latency() + transfer_time, std::move(frame)});
+  Duration delay = network_.draw_latency();
+  if (channel_ == Channel::Bulk) delay += network_.options_.bulk_latency;
+  if (const auto* loop = transport_.process_.get_event_loop()) delay += loop->get_charged_time();
+  packets_.push_back({events_.get_time() + delay, std::move(frame)});
   schedule_delivery();
 }
 
@@ -113,7 +180,18 @@ void SimulatedSocket::schedule_delivery() {
                          [socket = shared_from_this()] { socket->deliver_packets(); });
 }
 
-void SimulatedSocket::deliver_packets() {
+void SimulatedSocket::schedule_read(SimulatedEventLoop& peer_loop) {
+  if (packets_.size() > network_.options_.max_unread_frame_count) close_with_reset();
+  is_waiting_for_cpu_ = true;
+  peer_loop.add_event(is_high_priority() ? Phase::HighPriorityRead : Phase::NormalRead,
+                      [socket = shared_from_this(), &peer_loop] {
+                        socket->is_waiting_for_cpu_ = false;
+                        peer_loop.charge_cost(peer_loop.get_costs().read_cost);
+                        socket->deliver_bytes(kMaxReadSize);
+                      });
+}
+
+void SimulatedSocket::deliver_bytes(int64_t read_size) {
   const std::shared_ptr<SimulatedSocket> peer = peer_.lock();
   const SimulatedMachine& machine = transport_.get_machine();
   const SimulatedMachine& peer_machine = peer_transport_->get_machine();
@@ -137,9 +215,12 @@ void SimulatedSocket::deliver_packets() {
     } else if (peer_transport_->process_.is_paused()) {
       return peer_transport_->process_.run_after_pause(
           [socket = shared_from_this()] { socket->deliver_packets(); });
+    } else if (peer_transport_->process_.get_event_loop() != nullptr && read_size <= 0) {
+      return schedule_read(*peer_transport_->process_.get_event_loop());
     } else {
       std::optional<Frame> frame = std::move(packets_.front().frame);
       packets_.pop_front();
+      if (frame) read_size -= static_cast<int64_t>(frame->body.size());
       peer->receive_packet(std::move(frame));
     }
   }
@@ -149,6 +230,7 @@ void SimulatedSocket::deliver_packets() {
 
 void SimulatedSocket::receive_packet(std::optional<Frame> frame) {
   if (!frame) return close_with_error(ErrorCode::ConnectionLost, "connection closed by the peer");
+  charge_frame_cost(*frame);
   SentFrame sent{find_peer_machine(), &transport_.get_machine(), connection_number_,
                  std::move(*frame)};
   for (const auto& observer : network_.delivery_observers_) observer(sent);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "simulation/runtime/simulated_event_loop.h"
 #include "simulation/runtime/simulated_network.h"
 
 namespace reckon {
@@ -16,8 +17,9 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   Channel get_channel() const { return channel_; }
   bool is_open() const { return is_open_; }
   bool is_established() const { return peer_transport_ != nullptr; }
-  // Returns whether the handshake is incomplete or a frame is overdue.
+  // Returns whether the handshake is incomplete or a frame is overdue, and no CPU is the cause.
   bool is_stalled() const {
+    if (is_waiting_for_cpu_) return false;
     return peer_transport_ == nullptr ||
            (!packets_.empty() && packets_.front().arrival_time < events_.get_time());
   }
@@ -43,9 +45,19 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
 
   void schedule_call(Duration delay, void (SimulatedSocket::*method)());
   void attempt_handshake();
+  // Spends the CPU time of a handshake at both ends, and then calls attempt_handshake() again.
+  void exchange_keys(SimulatedTransport& listener);
+  // Calls `on_done` once `transport` has spent `cost_fraction` of a handshake's cost.
+  void run_handshake_step(SimulatedTransport& transport, double cost_fraction, Callback<> on_done);
+  void handle_handshake_timeout();
+  bool is_high_priority() const;
+  void charge_frame_cost(const Frame& frame);
   void transmit_packet(std::optional<Frame> frame);
   void schedule_delivery();
-  void deliver_packets();
+  void deliver_packets() { deliver_bytes(0); }
+  // A peer that uses CPU time receives only about `read_size` bytes, and the rest in a later read.
+  void deliver_bytes(int64_t read_size);
+  void schedule_read(SimulatedEventLoop& peer_loop);
   void receive_packet(std::optional<Frame> frame);
   void lose_packets();
   void close_with_error(ErrorCode code, std::string message);
@@ -67,6 +79,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::deque<Packet> packets_;
   bool is_open_ = true;
   bool is_delivery_scheduled_ = false;
+  bool has_started_key_exchange_ = false;
+  bool is_waiting_for_cpu_ = false;
 };
 
 }  // namespace reckon
