@@ -134,12 +134,12 @@ Result<void> run_get(Client& client, const ObjectArgument& object, const GetArgu
   }
   GetOptions options{.timeout = arguments.connection.timeout};
   if (arguments.range) RECKON_RETURN_IF_ERROR(parse_range(*arguments.range, options));
+  OutputFile output(arguments.path);
+  RECKON_RETURN_IF_ERROR(output.open_for_replacement());
   const Result<std::unique_ptr<ObjectReader>> reader =
       client.open_reader(object.pool, object.key, options);
   RECKON_RETURN_IF_ERROR(reader);
   const ObjectStat& stat = (*reader)->get_stat();
-  OutputFile output(arguments.path);
-  RECKON_RETURN_IF_ERROR(output.open_for_replacement());
   RECKON_RETURN_IF_ERROR(copy_to_file(**reader, output, arguments.range ? 0 : stat.size_bytes));
   if (arguments.prints_json) print_json(make_object_json(object.key, stat));
   return {};

@@ -3,6 +3,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+#include <climits>
+#include <csignal>
 #include <cstring>
 #include <filesystem>
 
@@ -23,6 +26,27 @@ mode_t get_new_file_mode() {
   const mode_t mask = ::umask(0);
   ::umask(mask);
   return DEFFILEMODE & ~mask;
+}
+
+// It is never freed, because a signal handler may run on any thread at any time.
+std::array<char, PATH_MAX> temporary_path_buffer;
+
+void remove_temporary_file_and_terminate(int signal_number) {
+  ::unlink(temporary_path_buffer.data());
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+// Like mkstemp(), with the resulting path in `temporary_path_buffer`.
+int create_temporary_file(const std::string& path_template) {
+  temporary_path_buffer = {};
+  path_template.copy(temporary_path_buffer.data(), temporary_path_buffer.size() - 1);
+  for (const int signal_number : {SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGXFSZ}) {
+    if (std::signal(signal_number, remove_temporary_file_and_terminate) == SIG_IGN) {
+      std::signal(signal_number, SIG_IGN);
+    }
+  }
+  return ::mkstemp(temporary_path_buffer.data());
 }
 
 }  // namespace
@@ -65,10 +89,10 @@ Result<void> OutputFile::open_for_replacement() {
     // The target of a symbolic link is replaced, not the link.
     path_ = std::filesystem::canonical(path_);
   }
-  std::string temporary_path = std::filesystem::path(path_).replace_filename(".reckon-get-XXXXXX");
-  const int descriptor = ::mkstemp(temporary_path.data());
+  const int descriptor =
+      create_temporary_file(std::filesystem::path(path_).replace_filename(".reckon-get-XXXXXX"));
   if (descriptor < 0) return make_file_error("create", path_);
-  temporary_path_ = std::move(temporary_path);
+  temporary_path_ = temporary_path_buffer.data();
   file_.reset(::fdopen(descriptor, "wb"));
   const mode_t mode = exists ? status.st_mode & ACCESSPERMS : get_new_file_mode();
   if (!file_ || ::fchmod(descriptor, mode) != 0) return make_file_error("create", path_);

@@ -36,6 +36,7 @@ class OutputFile {
   // Discards any existing content now.
   Result<void> open_in_place();
   // A regular file changes only in commit(), and atomically. A pipe or device is written in place.
+  // Installs signal handlers that remove the temporary file, so a process may have only one.
   Result<void> open_for_replacement();
   // Appends `data` in one piece, and flushes it. Thread-safe.
   Result<void> write(std::string_view data);

@@ -4,12 +4,15 @@
 
 #include <fstream>
 
+#include "daemon/signals.h"
+
 namespace reckon {
 
 Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(std::string_view role,
                                                            const DaemonArguments& arguments,
                                                            const DaemonConfig& config) {
   configure_logging(config.log, fmt::format("{}-{}", role, arguments.id));
+  ignore_disconnection_signals();
   std::unique_ptr<DaemonRuntime> runtime(new DaemonRuntime(arguments));
   auto file_system = open_posix_file_system(runtime->loop_, arguments.directory, config.disk);
   RECKON_RETURN_IF_ERROR(file_system);

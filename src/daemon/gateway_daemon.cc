@@ -4,6 +4,7 @@
 
 #include "daemon/daemon_config.h"
 #include "daemon/run_daemon.h"
+#include "daemon/signals.h"
 #include "gateway/gateway.h"
 #include "metrics/metrics_server.h"
 
@@ -15,8 +16,7 @@ Result<void> run_gateway_daemon(const GatewayArguments& arguments) {
   config->gateway.listen_address = arguments.listen_address;
   config->gateway.cluster_timeout = arguments.cluster_timeout;
   configure_logging(config->log, "gateway");
-  // OpenSSL writes to sockets without MSG_NOSIGNAL.
-  std::signal(SIGPIPE, SIG_IGN);
+  ignore_disconnection_signals();
 
   EventLoop loop;
   const auto server = gateway::Gateway::start(loop, config->connection, config->gateway);

@@ -22,12 +22,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
   }
 
   Result<void> start_serving() {
-    if (!options_.certificate_path.empty() || !options_.private_key_path.empty()) {
-      Result<TlsContext> context =
-          load_tls_context(options_.certificate_path, options_.private_key_path);
-      RECKON_RETURN_IF_ERROR(context);
-      tls_context_ = std::move(*context);
-    }
+    RECKON_RETURN_IF_ERROR(certificates_.load_changed_files());
     Result<FileDescriptor> socket =
         net::open_listening_socket(options_.listen_address, options_.client_timeout);
     RECKON_RETURN_IF_ERROR(socket);
@@ -39,7 +34,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
     tasks_.spawn(poll_directory());
 
     while (workers_.size() < options_.thread_count) {
-      workers_.emplace_back(config_, shared_, tls_context_.get());
+      workers_.emplace_back(config_, shared_, certificates_);
     }
     listener_.emplace(loop_, std::move(*socket), static_cast<Handler&>(*this));
     return {};
@@ -89,6 +84,9 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
   Task<void> poll_directory() {
     for (bool was_current = true;;) {
       co_await sleep_for(loop_, kDirectoryPollInterval);
+      if (const Result<void> loaded = certificates_.load_changed_files(); !loaded) {
+        spdlog::warn("keeping the previous certificate: {}", loaded.error().message);
+      }
       const Result<void> result = co_await refresh_directory();
       if (std::exchange(was_current, result.has_value()) && !result) {
         spdlog::warn(result.error().message);
@@ -111,7 +109,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
   const ClientConfig config_;
   SharedState shared_;
   const GatewayOptions& options_ = shared_.options;
-  TlsContext tls_context_;
+  CertificateSource certificates_{options_.certificate_path, options_.private_key_path};
 
   TlsTransport transport_{loop_, config_.key};
   Messenger messenger_{loop_, transport_};

@@ -4,18 +4,14 @@
 
 namespace reckon::net {
 
-Connector::Connector(EventLoop& loop, ThreadPool& resolver_threads,
-                     const TlsTransportOptions& options, const Address& address,
-                     Callback<Result<FileDescriptor>> on_done)
+Connector::Connector(EventLoop& loop, Resolver& resolver, const TlsTransportOptions& options,
+                     const Address& address, Callback<Result<FileDescriptor>> on_done)
     : loop_(loop), options_(options), on_done_(std::move(on_done)), timer_(loop) {
   if (auto endpoints = resolve_address(address, ResolveMode::NumericOnly)) {
     handle_resolution(std::move(endpoints));
     return;
   }
-  auto on_resolved = guard_.bind(std::bind_front(&Connector::handle_resolution, this));
-  resolver_threads.submit(guard_.bind([&loop, address, on_resolved] {
-    loop.post(std::bind_front(on_resolved, resolve_address(address, ResolveMode::Blocking)));
-  }));
+  resolver.resolve_name(address, guard_, std::bind_front(&Connector::handle_resolution, this));
 }
 
 void Connector::handle_resolution(Result<std::vector<Endpoint>> endpoints) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "net/event_loop.h"
-#include "net/socket.h"
+#include "net/resolver.h"
 #include "net/transport_options.h"
 
 namespace reckon::net {
@@ -11,7 +10,7 @@ namespace reckon::net {
 class Connector {
  public:
   // `on_done` runs once, never inside the constructor, and may destroy the connector.
-  Connector(EventLoop& loop, ThreadPool& resolver_threads, const TlsTransportOptions& options,
+  Connector(EventLoop& loop, Resolver& resolver, const TlsTransportOptions& options,
             const Address& address, Callback<Result<FileDescriptor>> on_done);
   ~Connector() { release_socket(); }
 

@@ -58,7 +58,7 @@ bool TlsTransport::is_connected(const Destination& destination, Channel channel)
 
 void TlsTransport::start_connector(Connection& connection) {
   connection.connector =
-      std::make_unique<net::Connector>(loop_, resolver_threads_, options_, connection.peer.address,
+      std::make_unique<net::Connector>(loop_, resolver_, options_, connection.peer.address,
                                        [this, &connection](Result<FileDescriptor> socket) {
                                          if (!socket) {
                                            return close_connection(connection, socket.error());

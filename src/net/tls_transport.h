@@ -80,8 +80,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   ServerId server_id_;
   KeyLookup key_lookup_;
   std::optional<net::Listener> listener_;
-  // Separate from the loop's threads, so that an unreachable name server cannot delay disk I/O.
-  net::ThreadPool resolver_threads_{2};
+  net::Resolver resolver_{loop_};
 
   net::StreamCounters counters_;
   uint64_t handshake_count_ = 0;

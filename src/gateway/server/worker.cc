@@ -32,12 +32,13 @@ void log_request(const HttpResult<HttpRequest>& request, std::string_view reques
 
 }  // namespace
 
-Worker::Worker(const ClientConfig& config, SharedState& shared, SSL_CTX* tls_context)
+Worker::Worker(const ClientConfig& config, SharedState& shared,
+               const CertificateSource& certificates)
     : client_(config, get_node_connection_limit(shared.options)),
       leader_(loop_, client_.messenger, config.monitor_addresses),
       services_{shared, loop_, client_.core, leader_,
                 [this](Callback<> callback) { loop_.post(std::move(callback)); }},
-      tls_context_(tls_context),
+      certificates_(certificates),
       thread_([this] {
         // With a map, the first request does not depend on the monitors. After a failure, that
         // request fetches it.
@@ -72,7 +73,7 @@ void Worker::refuse_connection(const FileDescriptor& socket) const {
   RECKON_COUNT_EVENT("gateway_connection_refused");
   constexpr std::string_view kResponse =
       "HTTP/1.1 503 Too Many Connections\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
-  if (tls_context_ == nullptr) ::send(socket.get(), kResponse.data(), kResponse.size(), 0);
+  if (!certificates_.get_context()) ::send(socket.get(), kResponse.data(), kResponse.size(), 0);
   --services_.shared.connection_count;
 }
 
@@ -90,7 +91,7 @@ Task<void> Worker::stop_when_idle(Duration timeout) {
 }
 
 Task<void> Worker::serve_connection(FileDescriptor descriptor, Address peer_address) {
-  ClientSocket socket(loop_, std::move(descriptor), tls_context_,
+  ClientSocket socket(loop_, std::move(descriptor), certificates_.get_context().get(),
                       services_.shared.options.client_timeout);
   HttpConnection connection(socket);
   const auto state =

@@ -3,6 +3,7 @@
 #include "gateway/server/request_handler.h"
 #include "gateway/server/request_statistics.h"
 #include "gateway/services.h"
+#include "http/certificate_source.h"
 #include "http/http_connection.h"
 #include "sdk/call_dispatcher.h"
 
@@ -12,8 +13,7 @@ namespace reckon::gateway {
 // never changes threads (journal/s3-gateway-threads.md). The public methods are for other threads.
 class Worker {
  public:
-  // `tls_context` is null for plain HTTP.
-  Worker(const ClientConfig& config, SharedState& shared, SSL_CTX* tls_context);
+  Worker(const ClientConfig& config, SharedState& shared, const CertificateSource& certificates);
 
   // Decrements SharedState::connection_count when the connection ends. If `exceeds_limit`, the
   // connection replaces an idle one or is refused.
@@ -45,7 +45,7 @@ class Worker {
   EventLoop& loop_ = client_.event_loop;
   LeaderConnection leader_;
   Services services_;
-  SSL_CTX* tls_context_;
+  const CertificateSource& certificates_;
   RequestStatistics statistics_;
   // By ascending `last_use_time`.
   std::list<ConnectionState> connections_;
