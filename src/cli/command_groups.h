@@ -13,6 +13,7 @@ void add_completion_commands(Command root);
 void add_daemon_commands(Command root);
 void add_gateway_commands(Command root);
 void add_key_commands(Command root);
+void add_log_commands(Command root);
 void add_map_commands(Command root);
 void add_map_simulate_commands(Command root);
 void add_monitor_commands(Command root);

@@ -13,11 +13,14 @@ namespace {
 // Indexed by Role.
 const std::vector<std::string> kRoleNames{"client", "node", "monitor", "admin", "gateway"};
 
-struct CreateArguments : AdminArguments {
+struct RightsArguments : AdminArguments {
   std::string name;
-  std::string role = "client";
   std::vector<std::string> readable_pools;
   std::vector<std::string> writable_pools;
+};
+
+struct CreateArguments : RightsArguments {
+  std::string role = "client";
   std::optional<std::string> output_path;
 };
 
@@ -43,17 +46,23 @@ Json make_key_json(const AccessKey& key) {
           {"write", list_pools_with_right(key, &PoolRights::can_write)}};
 }
 
+std::vector<PoolRights> make_pool_rights(const RightsArguments& arguments) {
+  std::vector<PoolRights> pool_rights;
+  std::map<std::string, PoolRights> rights_by_pool;
+  for (const std::string& pool : arguments.readable_pools) rights_by_pool[pool].can_read = true;
+  for (const std::string& pool : arguments.writable_pools) rights_by_pool[pool].can_write = true;
+  for (const auto& [pool, rights] : rights_by_pool) {
+    pool_rights.push_back({pool, rights.can_read, rights.can_write});
+  }
+  return pool_rights;
+}
+
 Result<AccessKey> generate_key(const CreateArguments& arguments) {
   AccessKey key{.name = arguments.name,
                 .secret = generate_secret(),
                 .role = static_cast<Role>(std::ranges::find(kRoleNames, arguments.role) -
                                           kRoleNames.begin())};
-  std::map<std::string, PoolRights> rights_by_pool;
-  for (const std::string& pool : arguments.readable_pools) rights_by_pool[pool].can_read = true;
-  for (const std::string& pool : arguments.writable_pools) rights_by_pool[pool].can_write = true;
-  for (const auto& [pool, rights] : rights_by_pool) {
-    key.pool_rights.push_back({pool, rights.can_read, rights.can_write});
-  }
+  key.pool_rights = make_pool_rights(arguments);
   if ((key.role == Role::Client) == key.pool_rights.empty()) {
     return make_error(ErrorCode::InvalidArgument,
                       "a client key needs --read or --write, and other roles take neither");
@@ -79,7 +88,7 @@ Result<void> create_key_with_config(AdminConnection& admin, const AccessKey& key
   const Result<Epoch> epoch = admin.call_leader(CreateKeyRequest{key});
   if (epoch) return {};
   // Without an answer, the key may have been created.
-  if (epoch.error().code != ErrorCode::Unavailable) std::filesystem::remove(path, ignored_error);
+  if (epoch.error().code != ErrorCode::OutcomeUnknown) std::filesystem::remove(path, ignored_error);
   return forward_error(epoch);
 }
 
@@ -145,6 +154,33 @@ Result<void> run_key_revoke(AdminConnection& admin, const RevokeArguments& argum
                       fmt::format("revoked key \"{}\"", arguments.name));
 }
 
+Result<void> run_key_update(AdminConnection& admin, const RightsArguments& arguments) {
+  const UpdateKeyRequest request{arguments.name, make_pool_rights(arguments)};
+  if (request.pool_rights.empty()) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "a client key needs --read or --write; `reckon key revoke` removes all rights");
+  }
+  return print_change(arguments, admin.call_leader(request),
+                      fmt::format("updated key \"{}\"", arguments.name));
+}
+
+void add_rights_options(Command command, RightsArguments& arguments) {
+  command.add_option("--read", arguments.readable_pools, "Pools that a client may read; * is all")
+      .set_value_name("POOL");
+  command.add_option("--write", arguments.writable_pools, "Pools that a client may write; * is all")
+      .set_value_name("POOL");
+}
+
+void add_update_command(Command key) {
+  const Command update =
+      key.add_subcommand("update", "Replace all rights of a client key, and keep its secret",
+                         "reckon key update transcoder --read '*' --write videos --write previews");
+  RightsArguments& arguments = set_admin_action(update, run_key_update);
+  update.add_option("NAME", arguments.name, "Name of the key").set_required();
+  add_rights_options(update, arguments);
+}
+
 void add_create_command(Command key) {
   const Command create = key.add_subcommand(
       "create", "Create a key, and print its secret and its S3 credentials once",
@@ -153,10 +189,7 @@ void add_create_command(Command key) {
   CreateArguments& arguments = set_admin_action(create, run_key_create);
   create.add_option("NAME", arguments.name, "Letters, digits, '-', '_' and '.'").set_required();
   create.add_option("--role", arguments.role, "What the key acts as").set_choices(kRoleNames);
-  create.add_option("--read", arguments.readable_pools, "Pools that a client may read; * is all")
-      .set_value_name("POOL");
-  create.add_option("--write", arguments.writable_pools, "Pools that a client may write; * is all")
-      .set_value_name("POOL");
+  add_rights_options(create, arguments);
   create
       .add_option("--output", arguments.output_path,
                   "Write the secret to a new file for --config instead")
@@ -166,8 +199,9 @@ void add_create_command(Command key) {
 }  // namespace
 
 void add_key_commands(Command root) {
-  const Command key = root.add_group("key", "Create, list and revoke access keys");
+  const Command key = root.add_group("key", "Create, list, update and revoke access keys");
   add_create_command(key);
+  add_update_command(key);
   set_admin_action(key.add_subcommand("list", "List the keys and their rights", "reckon key list"),
                    run_key_list);
   const Command revoke = key.add_subcommand("revoke", "Delete a key and close its connections",

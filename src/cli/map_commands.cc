@@ -61,7 +61,7 @@ void print_map(const ClusterMap& map) {
   }
   print_table(rows);
   fmt::print("\n");
-  print_pool_table(map);
+  print_pool_table(map.get_pools());
   fmt::print("\n");
 
   rows = {{"NODE", "RACK", "HOST", "ADDRESS", "STATE", "WEIGHT", "CORRECTION", "BOOT"}};

@@ -9,6 +9,10 @@ std::string get_failure_domain_name(FailureDomain domain) {
   return domain == FailureDomain::Rack ? "rack" : "host";
 }
 
+const char* get_pool_state_name(const PoolInfo& pool) {
+  return pool.phase == PoolPhase::Active ? "active" : "deleting";
+}
+
 }  // namespace
 
 double decode_weight(uint32_t weight) { return std::round(1e4 * weight / kUnitWeight) / 1e4; }
@@ -46,7 +50,9 @@ Json make_pool_json(const PoolInfo& pool) {
           {"name", pool.name},
           {"pg_count", pool.pg_count},
           {"replica_count", pool.replica_count},
-          {"failure_domain", get_failure_domain_name(pool.failure_domain)}};
+          {"failure_domain", get_failure_domain_name(pool.failure_domain)},
+          {"protected", pool.is_protected},
+          {"state", get_pool_state_name(pool)}};
 }
 
 Json make_pool_array(const ClusterMap& map) {
@@ -55,12 +61,14 @@ Json make_pool_array(const ClusterMap& map) {
   return pools;
 }
 
-void print_pool_table(const ClusterMap& map) {
-  std::vector<TableRow> rows{{"POOL", "ID", "PGS", "REPLICAS", "FAILURE DOMAIN"}};
-  for (const PoolInfo& pool : map.get_pools()) {
+void print_pool_table(std::span<const PoolInfo> pools) {
+  std::vector<TableRow> rows{
+      {"POOL", "ID", "PGS", "REPLICAS", "FAILURE DOMAIN", "PROTECTED", "STATE"}};
+  for (const PoolInfo& pool : pools) {
     rows.push_back({pool.name, fmt::to_string(pool.id.value), fmt::to_string(pool.pg_count),
                     fmt::to_string(pool.replica_count),
-                    get_failure_domain_name(pool.failure_domain)});
+                    get_failure_domain_name(pool.failure_domain), pool.is_protected ? "on" : "off",
+                    get_pool_state_name(pool)});
   }
   print_table(rows);
 }

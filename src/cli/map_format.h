@@ -20,7 +20,7 @@ Json make_usage_json(const NodeUsage& usage);
 
 Json make_pool_json(const PoolInfo& pool);
 Json make_pool_array(const ClusterMap& map);
-void print_pool_table(const ClusterMap& map);
+void print_pool_table(std::span<const PoolInfo> pools);
 
 Json make_pg_summary_json(const PgSummary& summary);
 // Returns text such as "256 total: 250 healthy, 6 peering".

@@ -21,16 +21,15 @@ Result<ObjectArgument> parse_object_argument(const std::string& text) {
                     "{:?} is not of the form POOL/KEY, such as default/live/0001.ts", text);
 }
 
-std::string format_modified_time(const ObjectStat& stat) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromChrono(stat.modified_time),
-                          absl::UTCTimeZone());
+std::string format_wall_time(std::chrono::system_clock::time_point time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromChrono(time), absl::UTCTimeZone());
 }
 
 Json make_object_json(const std::string& key, const ObjectStat& stat) {
   return {{"key", key},
           {"version", stat.version},
           {"size_bytes", stat.size_bytes},
-          {"modified_time", format_modified_time(stat)},
+          {"modified_time", format_wall_time(stat.modified_time)},
           {"tag", stat.tag}};
 }
 

@@ -18,7 +18,7 @@ ObjectArgument parse_prefix_argument(const std::string& text);
 Result<ObjectArgument> parse_object_argument(const std::string& text);
 
 // RFC 3339 in UTC.
-std::string format_modified_time(const ObjectStat& stat);
+std::string format_wall_time(std::chrono::system_clock::time_point time);
 
 // Leaves out the metadata.
 Json make_object_json(const std::string& key, const ObjectStat& stat);

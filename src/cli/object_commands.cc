@@ -159,7 +159,7 @@ Result<void> run_stat(Client& client, const ObjectArgument& object,
   std::vector<TableRow> rows = {{"key", object.key},
                                 {"version", fmt::to_string(stat->version)},
                                 {"size", fmt::format("{} bytes", stat->size_bytes)},
-                                {"modified", format_modified_time(*stat)}};
+                                {"modified", format_wall_time(stat->modified_time)}};
   if (!stat->tag.empty()) rows.push_back({"tag", stat->tag});
   for (const auto& [name, value] : stat->metadata) {
     rows.push_back({"metadata", fmt::format("{}={}", name, value)});

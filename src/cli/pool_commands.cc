@@ -1,7 +1,6 @@
 #include "cli/admin_command.h"
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
-#include "reckon/client.h"
 
 namespace reckon {
 namespace {
@@ -11,6 +10,11 @@ struct CreateArguments : AdminArguments {
   std::optional<uint32_t> pg_count;
   uint32_t replica_count = 3;
   std::string failure_domain = "rack";
+};
+
+struct SetArguments : AdminArguments {
+  std::string name;
+  std::optional<std::string> protection;
 };
 
 struct DeleteArguments : AdminArguments {
@@ -41,33 +45,57 @@ Result<void> run_pool_list(AdminConnection& admin, const AdminArguments& argumen
   if (arguments.prints_json) {
     print_json(make_pool_array(**map));
   } else {
-    print_pool_table(**map);
+    print_pool_table((*map)->get_pools());
   }
   return {};
 }
 
-Result<void> check_pool_is_empty(const DeleteArguments& arguments) {
-  const auto client = Client::open(arguments.connection.config_path);
-  RECKON_RETURN_IF_ERROR(client);
-  const Result<ListPage> page =
-      (*client)->list(arguments.name, {.limit = 1, .timeout = arguments.connection.timeout});
-  RECKON_RETURN_IF_ERROR(page);
-  if (page->objects.empty() && !page->next_start_after) return {};
-  return make_error(ErrorCode::Unsafe,
-                    "pool \"{}\" has objects; --delete-objects deletes them permanently",
-                    arguments.name);
+// The request that follows names the id, so no retry of it can reach a re-created pool.
+Result<PoolId> resolve_pool(AdminConnection& admin, const std::string& name) {
+  const Result<MapPointer> map = admin.read_map();
+  RECKON_RETURN_IF_ERROR(map);
+  if (const PoolInfo* const pool = (*map)->find_pool(name)) return pool->id;
+  return make_error(ErrorCode::PoolNotFound, "pool {:?} does not exist", name);
+}
+
+Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments) {
+  if (!arguments.protection) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "no setting to change; see `reckon pool set --help`");
+  }
+  const Result<PoolId> id = resolve_pool(admin, arguments.name);
+  RECKON_RETURN_IF_ERROR(id);
+  const Result<PoolInfo> pool = admin.call_leader(
+      UpdatePoolRequest{.pool = *id, .is_protected = arguments.protection == "on"});
+  RECKON_RETURN_IF_ERROR(pool);
+  if (arguments.prints_json) {
+    print_json(make_pool_json(*pool));
+  } else {
+    print_pool_table({&*pool, 1});
+  }
+  return {};
 }
 
 Result<void> run_pool_delete(AdminConnection& admin, const DeleteArguments& arguments) {
-  const Result<MapPointer> map = admin.read_map();
-  RECKON_RETURN_IF_ERROR(map);
-  const PoolInfo* const pool = (*map)->find_pool(arguments.name);
-  if (pool == nullptr) {
-    return make_error(ErrorCode::PoolNotFound, "pool {:?} does not exist", arguments.name);
+  const Result<PoolId> id = resolve_pool(admin, arguments.name);
+  RECKON_RETURN_IF_ERROR(id);
+  const Result<Epoch> epoch = admin.call_leader(DeletePoolRequest{*id, arguments.deletes_objects});
+  if (has_error_code(epoch, ErrorCode::OutcomeUnknown)) {
+    return make_error(ErrorCode::OutcomeUnknown,
+                      "the deletion of pool {:?} has not finished. If it has begun, the monitors "
+                      "continue it, and `reckon status` shows what it waits for ({})",
+                      arguments.name, epoch.error().message);
   }
-  if (!arguments.deletes_objects) RECKON_RETURN_IF_ERROR(check_pool_is_empty(arguments));
-  return print_change(arguments, admin.call_leader(DeletePoolRequest{pool->id}),
-                      fmt::format("deleted pool \"{}\"", pool->name));
+  return print_change(arguments, epoch, fmt::format("deleted pool \"{}\"", arguments.name));
+}
+
+void add_set_command(Command pool) {
+  const Command set = pool.add_subcommand("set", "Change the settings of a pool",
+                                          "reckon pool set videos --protected on");
+  SetArguments& arguments = set_admin_action(set, run_pool_set);
+  set.add_option("NAME", arguments.name, "Name of the pool").set_required();
+  set.add_option("--protected", arguments.protection, "Refuse to delete the pool or its bucket")
+      .set_choices({"on", "off"});
 }
 
 void add_create_command(Command pool) {
@@ -89,8 +117,9 @@ void add_create_command(Command pool) {
 }  // namespace
 
 void add_pool_commands(Command root) {
-  const Command pool = root.add_group("pool", "Create, list and delete pools");
+  const Command pool = root.add_group("pool", "Create, list, change and delete pools");
   add_create_command(pool);
+  add_set_command(pool);
   set_admin_action(pool.add_subcommand("list", "List the pools", "reckon pool list --json"),
                    run_pool_list);
 

@@ -54,7 +54,8 @@ Result<std::optional<std::string>> visit_pages(
 Result<void> print_page(const ListPage& page) {
   std::map<std::string_view, std::string> columns_by_name;
   for (const auto& [key, stat] : page.objects) {
-    columns_by_name[key] = fmt::format("{} {:>13}", format_modified_time(stat), stat.size_bytes);
+    columns_by_name[key] =
+        fmt::format("{} {:>13}", format_wall_time(stat.modified_time), stat.size_bytes);
   }
   for (const std::string& prefix : page.common_prefixes) columns_by_name[prefix] = "prefix";
   for (const auto& [name, columns] : columns_by_name) {

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "client/object_requests.h"
+#include "client/version_floor.h"
 #include "common/event_counter.h"
 
 namespace reckon {
@@ -258,6 +259,9 @@ Task<Result<std::vector<KeyEntry>>> list_keys(RequestRouter& router, KeyQuery qu
               query.key_hash ? get_pg(*pool, *query.key_hash).index : 0);
     PageBuilder builder(router.get_session(), query, schedule, pool->id);
     Result<std::vector<KeyEntry>> page = co_await builder.build_page(std::move(pg_indexes));
+    if (page) {
+      for (KeyEntry& entry : *page) add_version_floor(entry.info, pool->version_floor);
+    }
     // If the pool was deleted, its name may now belong to another one.
     if (!has_error_code(page, ErrorCode::PoolNotFound)) co_return page;
   }

@@ -24,7 +24,7 @@ Task<Result<ObjectLocation>> locate_object(RequestRouter& router, std::string po
 Task<Result<std::vector<std::string>>> list_pool_names(RequestRouter& router, Duration timeout) {
   MapTracker& map_tracker = router.get_session().map_tracker;
   const RetrySchedule schedule(router.get_context(), timeout);
-  RECKON_CO_RETURN_IF_ERROR(co_await map_tracker.refresh_map(schedule.get_start_time(), schedule));
+  RECKON_CO_RETURN_IF_ERROR(co_await map_tracker.confirm_map(schedule));
   std::vector<std::string> names;
   for (const PoolInfo& pool : map_tracker.get_routing_map()->get_map()->get_pools()) {
     names.push_back(pool.name);

@@ -25,8 +25,9 @@ MapTracker::MapTracker(ClientContext& context, Callback<> on_map_change)
       bootstrap_backoff_(context.options.bootstrap_interval, context.options.poll_timeout) {}
 
 const PoolInfo* MapTracker::find_pool(std::string_view name) const {
-  return routing_map_ && !fatal_error_ ? resolve_pool_name(*routing_map_->get_map(), name)
-                                       : nullptr;
+  if (!routing_map_ || fatal_error_) return nullptr;
+  const PoolInfo* const pool = resolve_pool_name(*routing_map_->get_map(), name);
+  return pool != nullptr && pool->phase != PoolPhase::Fencing ? pool : nullptr;
 }
 
 Error MapTracker::make_pool_not_found_error(std::string_view name) const {
@@ -196,6 +197,9 @@ void MapTracker::request_map(const Destination& destination, std::optional<NodeI
     seeds_ = std::vector<BootstrapRequest::Seed>();
     next_monitor_call_time_ = MonotonicTime::min();
     refresh_time_ = std::max(refresh_time_, send_time);
+    if (reply->max_map_age) {
+      confirmation_time_ = std::max(confirmation_time_, send_time - *reply->max_map_age);
+    }
     for (const Future<>& waiter : std::exchange(poll_waiters_, {})) waiter.get_callback()();
   };
   const Duration timeout = (node ? 1 : kBusyTimeoutFactor) * context_.options.poll_timeout;
@@ -234,15 +238,34 @@ Task<Result<void>> MapTracker::refresh_map(MonotonicTime time, RetrySchedule sch
   co_return {};
 }
 
+Task<Result<void>> MapTracker::poll_again(RetrySchedule& schedule, std::string cause) {
+  const bool has_polled = is_refreshed_since(schedule.get_start_time());
+  if (has_polled) co_await sleep_for(context_.scheduler, schedule.get_next_delay());
+  const Result<void> result = co_await refresh_map(context_.scheduler.get_time(), schedule);
+  if (!has_polled || !schedule.has_expired()) co_return result;
+  co_return tl::unexpected(
+      schedule.make_timeout_error(Error{ErrorCode::Unavailable, std::move(cause)}));
+}
+
+Task<Result<void>> MapTracker::confirm_map(RetrySchedule schedule) {
+  while (confirmation_time_ < schedule.get_start_time()) {
+    RECKON_CO_RETURN_IF_ERROR(
+        co_await poll_again(schedule, "no monitor quorum has confirmed the cluster map"));
+  }
+  co_return {};
+}
+
 Task<Result<PoolInfo>> MapTracker::wait_for_pool(std::string name, RetrySchedule schedule) {
   while (find_pool(name) == nullptr) {
-    if (is_refreshed_since(schedule.get_propagation_end())) {
+    const bool is_reserved = routing_map_ && resolve_pool_name(*routing_map_->get_map(), name);
+    if (!is_reserved && confirmation_time_ >= schedule.get_start_time()) {
       co_return tl::unexpected(make_pool_not_found_error(name));
     }
-    if (is_refreshed_since(schedule.get_start_time())) {
-      co_await sleep_for(context_.scheduler, schedule.get_next_delay());
-    }
-    RECKON_CO_RETURN_IF_ERROR(co_await refresh_map(context_.scheduler.get_time(), schedule));
+    const std::string cause =
+        fmt::format("pool {:?} is {}", unpin_pool_name(name),
+                    is_reserved ? "being deleted"
+                                : "not in the cluster map, which no monitor quorum has confirmed");
+    RECKON_CO_RETURN_IF_ERROR(co_await poll_again(schedule, cause));
   }
   co_return *find_pool(name);
 }

@@ -17,7 +17,7 @@ class MapTracker {
   // Null, and epoch 0, before the first map.
   const RoutingMapPointer& get_routing_map() const { return routing_map_; }
   MapStamp get_stamp() const { return stamp_; }
-  // Valid until the map changes. Null if there is no map or no such pool.
+  // Valid until the map changes. Null if there is no map, or no such pool that can serve.
   const PoolInfo* find_pool(std::string_view name) const;
 
   // Extrapolates from the last reply, so that an idle client's request has its whole lifetime.
@@ -33,7 +33,10 @@ class MapTracker {
   bool is_refreshed_since(MonotonicTime time) const { return refresh_time_ >= time; }
   // Polls until is_refreshed_since(time).
   Task<Result<void>> refresh_map(MonotonicTime time, RetrySchedule schedule);
-  // Returns the pool `name`, polling if it is not in the map.
+  // Polls until the map includes every change that was committed before `schedule` started.
+  Task<Result<void>> confirm_map(RetrySchedule schedule);
+  // Returns the pool `name`, polling if it is not in the map or is being deleted. Only a confirmed
+  // map can cause PoolNotFound.
   Task<Result<PoolInfo>> wait_for_pool(std::string name, RetrySchedule schedule);
 
   // Set for good once the client has seen two hashes for one epoch.
@@ -53,6 +56,8 @@ class MapTracker {
   void request_map(const Destination& destination, std::optional<NodeId> node);
   void record_poll_error(const Address& address, const Error& error);
   Task<void> wait_for_poll(Duration timeout);
+  // Polls once, after a delay if `schedule` has had a poll. `cause` explains a timeout.
+  Task<Result<void>> poll_again(RetrySchedule& schedule, std::string cause);
 
   ClientContext& context_;
   Callback<> on_map_change_;
@@ -64,6 +69,8 @@ class MapTracker {
 
   MonotonicTime next_poll_time_ = MonotonicTime::min();
   MonotonicTime refresh_time_ = MonotonicTime::min();
+  // The map includes every change that was committed before this time.
+  MonotonicTime confirmation_time_ = MonotonicTime::min();
   // Polls since the last reply from a node.
   uint32_t unanswered_poll_count_ = 0;
   MonotonicTime first_unanswered_poll_time_;

@@ -1,5 +1,6 @@
 #include "client/request_router.h"
 
+#include "client/version_floor.h"
 #include "common/event_counter.h"
 
 namespace reckon {
@@ -28,17 +29,22 @@ uint64_t avoid_long_queue(ClientSession& session, PgId pg, uint64_t selector) {
   return is_long ? selector + 1 : selector;
 }
 
+// The pool of an operation: the name that the caller gave, and what it resolved to.
+struct PoolBinding {
+  std::string name;
+  uint64_t version_floor = 0;
+};
+
 // The size of an object is unknown until the reply. So that large replies do not accumulate on
 // Channel::Data, a pipelined read asks the node to omit large data, and is repeated on
 // Channel::Bulk.
 class ReadOperation final : public Operation {
  public:
-  ReadOperation(RequestRouter& router, std::string_view pool_name, PgId pg,
-                uint64_t member_selector, ReadRequest request, CallOptions options,
-                Callback<Result<ReadResult>> on_done)
+  ReadOperation(RequestRouter& router, PoolBinding pool, PgId pg, uint64_t member_selector,
+                ReadRequest request, CallOptions options, Callback<Result<ReadResult>> on_done)
       : Operation(router.get_session(), RequestKind::Read, pg, options),
         router_(router),
-        pool_name_(pool_name),
+        pool_(std::move(pool)),
         request_(std::move(request)),
         member_selector_(member_selector),
         on_done_(std::move(on_done)) {
@@ -52,10 +58,11 @@ class ReadOperation final : public Operation {
     const bool is_data_omitted = was_pipelined_ && result.data.empty() &&
                                  request_.range.length > 0 &&
                                  result.info.size_bytes > request_.range.offset;
+    add_version_floor(result.info, pool_.version_floor);
     if (!is_data_omitted) return std::exchange(on_done_, nullptr)(std::move(result));
-    router_.start_operation(
-        *new ReadOperation(router_, pool_name_, get_pg(), member_selector_, std::move(request_),
-                           {get_remaining_time(), Channel::Bulk}, std::move(on_done_)));
+    router_.start_operation(*new ReadOperation(
+        router_, std::move(pool_), get_pg(), member_selector_, std::move(request_),
+        {get_remaining_time(), Channel::Bulk}, std::move(on_done_)));
   }
 
  private:
@@ -74,14 +81,14 @@ class ReadOperation final : public Operation {
   void report_error(Error error) override {
     if (error.code == ErrorCode::PoolNotFound) {
       RECKON_COUNT_EVENT("client_read_resolved_again");
-      return router_.read_key(pool_name_, std::move(request_), {get_remaining_time()},
+      return router_.read_key(pool_.name, std::move(request_), {get_remaining_time()},
                               std::move(on_done_));
     }
     std::exchange(on_done_, nullptr)(tl::unexpected(std::move(error)));
   }
 
   RequestRouter& router_;
-  std::string pool_name_;
+  PoolBinding pool_;
   ReadRequest request_;
   uint64_t member_selector_;
   bool was_pipelined_ = false;
@@ -90,15 +97,23 @@ class ReadOperation final : public Operation {
 
 class MutateOperation final : public Operation {
  public:
-  MutateOperation(RequestRouter& router, std::string_view pool_name, PgId pg, Mutation mutation,
+  MutateOperation(RequestRouter& router, PoolBinding pool, PgId pg, Mutation mutation,
                   CallOptions options, Callback<Result<MutationResult>> on_done)
       : Operation(router.get_session(), RequestKind::Mutation, pg, options),
         router_(router),
-        pool_name_(pool_name),
+        pool_(std::move(pool)),
         request_{.pool = pg.pool, .mutation = std::move(mutation)},
-        on_done_(std::move(on_done)) {}
+        on_done_(std::move(on_done)) {
+    // A version from an earlier pool wraps around to a value that no object has.
+    for (Condition& condition : request_.mutation.conditions) {
+      condition.version -= pool_.version_floor;
+    }
+  }
 
-  void report_success(MutationResult result) { report_result(result); }
+  void report_success(MutationResult result) {
+    result.sequence += pool_.version_floor;
+    report_result(result);
+  }
 
  private:
   ReplicaSet get_targets(const RoutingMap& map) const override {
@@ -121,7 +136,10 @@ class MutateOperation final : public Operation {
     // If a send may have been executed, the code is OutcomeUnknown instead.
     if (error.code == ErrorCode::PoolNotFound) {
       RECKON_COUNT_EVENT("client_mutation_resolved_again");
-      return router_.mutate_key(pool_name_, std::move(request_.mutation), get_remaining_time(),
+      for (Condition& condition : request_.mutation.conditions) {
+        condition.version += pool_.version_floor;
+      }
+      return router_.mutate_key(pool_.name, std::move(request_.mutation), get_remaining_time(),
                                 std::move(on_done_));
     }
     report_result(tl::unexpected(std::move(error)));
@@ -134,7 +152,7 @@ class MutateOperation final : public Operation {
   }
 
   RequestRouter& router_;
-  std::string pool_name_;
+  PoolBinding pool_;
   MutateRequest request_;
   Callback<Result<MutationResult>> on_done_;
 };
@@ -182,7 +200,7 @@ void RequestRouter::read_key(std::string_view pool, ReadRequest request, CallOpt
     member_selector = get_context().scheduler.generate_random();
   }
   const PgId pg = get_pg(*pool_info, key_hash);
-  start_operation(*new ReadOperation(*this, pool, pg,
+  start_operation(*new ReadOperation(*this, {std::string(pool), pool_info->version_floor}, pg,
                                      avoid_long_queue(session_, pg, member_selector),
                                      std::move(request), options, std::move(on_done)));
 }
@@ -198,7 +216,8 @@ void RequestRouter::mutate_key(std::string_view pool, Mutation mutation, Duratio
   }
   const PgId pg = get_pg(*pool_info, get_key_hash(mutation.object.key));
   const Channel channel = choose_channel(mutation.object.data.size());
-  start_operation(*new MutateOperation(*this, pool, pg, std::move(mutation), {timeout, channel},
+  start_operation(*new MutateOperation(*this, {std::string(pool), pool_info->version_floor}, pg,
+                                       std::move(mutation), {timeout, channel},
                                        std::move(on_done)));
 }
 

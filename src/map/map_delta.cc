@@ -54,9 +54,13 @@ Result<void> check_same_history(const ClusterMap& map, const MapDelta& delta) {
 // Participants size their per-pg state once for each pool.
 Result<void> check_pools_unchanged(const ClusterMap& map, const MapDelta& delta) {
   if (!delta.settings) return {};
+  const auto get_fixed_fields = [](const PoolInfo& pool) {
+    return std::tie(pool.name, pool.pg_count, pool.replica_count, pool.failure_domain,
+                    pool.version_floor);
+  };
   for (const PoolInfo& pool : delta.settings->pools) {
     const PoolInfo* known_pool = map.find_pool(pool.id);
-    if (known_pool != nullptr && *known_pool != pool) {
+    if (known_pool != nullptr && get_fixed_fields(*known_pool) != get_fixed_fields(pool)) {
       return make_malformed_error(delta, fmt::format("it changes pool {}", pool.id));
     }
   }

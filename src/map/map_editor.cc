@@ -3,9 +3,14 @@
 #include <xxhash.h>
 
 #include "common/codec.h"
+#include "map/find_by_id.h"
 
 namespace reckon {
 namespace {
+
+// Exceeds the writes of one pg at 100 a second for a year. Versions stay below 2^53, and so exact
+// in JSON, for two million deletions.
+constexpr uint64_t kVersionFloorStep = uint64_t{1} << 32;
 
 // An `encoded` delta includes the parent's hash. The result is never 0, which means "unknown".
 MapHash compute_hash(std::string_view encoded) {
@@ -70,16 +75,29 @@ Result<PoolId> MapEditor::create_pool(PoolInfo pool) {
   MapSettings settings = get_settings();
   const PoolId id{settings.next_pool_id.value++};
   pool.id = id;
+  const uint64_t deleted_pool_count = id.value - 1 - settings.pools.size();
+  pool.version_floor = deleted_pool_count * kVersionFloorStep;
   settings.pools.push_back(std::move(pool));
   RECKON_RETURN_IF_ERROR(replace_settings(std::move(settings)));
   return id;
 }
 
-Result<void> MapEditor::delete_pool(PoolId id) {
+Result<PoolInfo> MapEditor::get_pool(PoolId id) const {
+  if (const PoolInfo* const pool = find_by_id(std::span(get_settings().pools), id)) return *pool;
+  return make_error(ErrorCode::PoolNotFound, "pool id {} does not exist", id);
+}
+
+Result<void> MapEditor::update_pool(const PoolInfo& pool) {
+  RECKON_RETURN_IF_ERROR(get_pool(pool.id));
   MapSettings settings = get_settings();
-  if (std::erase_if(settings.pools, [&](const PoolInfo& pool) { return pool.id == id; }) == 0) {
-    return make_error(ErrorCode::PoolNotFound, "pool {} is not in the map", id);
-  }
+  *std::ranges::find(settings.pools, pool.id, &PoolInfo::id) = pool;
+  return replace_settings(std::move(settings));
+}
+
+Result<void> MapEditor::delete_pool(PoolId id) {
+  RECKON_RETURN_IF_ERROR(get_pool(id));
+  MapSettings settings = get_settings();
+  std::erase_if(settings.pools, [&](const PoolInfo& pool) { return pool.id == id; });
   return replace_settings(std::move(settings));
 }
 

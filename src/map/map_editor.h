@@ -23,8 +23,12 @@ class MapEditor {
   Result<void> set_liveness(NodeId id, NodeLiveness liveness);
   Result<void> remove_node(NodeId id);
 
-  // Ignores `pool.id` and returns the assigned one, or AlreadyExists or InvalidArgument.
+  // Assigns `pool.id` and `pool.version_floor`. Returns the id, or AlreadyExists or
+  // InvalidArgument.
   Result<PoolId> create_pool(PoolInfo pool);
+  // These return ErrorCode::PoolNotFound for an unknown id.
+  Result<PoolInfo> get_pool(PoolId id) const;
+  Result<void> update_pool(const PoolInfo& pool);
   Result<void> delete_pool(PoolId id);
 
   Result<void> set_monitors(std::vector<MonitorInfo> monitors);

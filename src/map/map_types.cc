@@ -26,6 +26,8 @@ Result<void> validate_pool(const PoolInfo& pool) {
     return make_error(ErrorCode::InvalidArgument, "pg count is {}; it must be a power of two",
                       pool.pg_count);
   }
+  RECKON_RETURN_IF_ERROR(check_range("pool phase", static_cast<uint64_t>(pool.phase), 0,
+                                     static_cast<uint64_t>(PoolPhase::Fencing)));
   return check_range("failure domain", static_cast<uint64_t>(pool.failure_domain), 0,
                      static_cast<uint64_t>(FailureDomain::Host));
 }

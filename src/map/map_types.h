@@ -46,6 +46,15 @@ struct MonitorInfo {
   friend bool operator==(const MonitorInfo&, const MonitorInfo&) = default;
 };
 
+// A pool keeps its name in every phase. See journal/pool-deletion.md.
+enum class PoolPhase : uint8_t {
+  Active = 0,
+  // Primaries accept no mutation, while the monitors check that the pool is empty.
+  Frozen = 1,
+  // No pg has a replica set. The pool leaves the map once no former member can serve it.
+  Fencing = 2,
+};
+
 struct PoolInfo {
   static constexpr size_t kVersion1FieldCount = 5;
   PoolId id;
@@ -54,6 +63,14 @@ struct PoolInfo {
   uint32_t pg_count = 0;
   uint32_t replica_count = 3;
   FailureDomain failure_domain = FailureDomain::Rack;
+  // Clients add it to the versions that nodes store, so that no version of a deleted pool recurs in
+  // a later one of the same name.
+  uint64_t version_floor = 0;
+
+  // Only the following fields can change.
+  PoolPhase phase = PoolPhase::Active;
+  // The pool cannot be deleted.
+  bool is_protected = false;
 
   friend bool operator==(const PoolInfo&, const PoolInfo&) = default;
 };

@@ -44,7 +44,9 @@ struct ReplicaSelector {
 
 ReplicaSet place_pg(const ClusterMap& map, PgId pg, Eligibility eligibility) {
   const PoolInfo* pool = map.find_pool(pg.pool);
-  if (pool == nullptr || pg.index >= pool->pg_count) return {};
+  if (pool == nullptr || pg.index >= pool->pg_count || pool->phase == PoolPhase::Fencing) {
+    return {};
+  }
 
   const ReplicaSelector selector{map, *pool, eligibility};
   Selection selection;

@@ -49,6 +49,9 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
   };
   context_.messenger.register_handler<Message>(
       std::move(roles), [=, this](Message message, Responder<typename Message::Reply> responder) {
+        if constexpr (ChangeRequest<Request>) {
+          message.body.origin.key_name = responder.get_peer_key().name;
+        }
         const size_t max_count = context_.options.max_pending_request_count;
         if (leadership_ && leadership_->requests.get_task_count() >= max_count) {
           return responder.send_result(
@@ -70,17 +73,22 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<ReadMapRequest>({Role::Admin}, &Leadership::status);
   add_route<ListNodesRequest>({Role::Admin}, &Leadership::status);
   add_route<PreviewStopRequest>({Role::Admin}, &Leadership::status);
+  add_route<BeginChangeRequest>({Role::Admin, Role::Gateway}, &Leadership::changes);
+  add_route<ListChangesRequest>({Role::Admin}, &Leadership::changes);
   add_route<ChangeNodesRequest>({Role::Admin}, &Leadership::node_admin);
   add_route<SetWeightsRequest>({Role::Admin}, &Leadership::node_admin);
-  add_route<CreatePoolRequest>({Role::Admin, Role::Gateway}, &Leadership::cluster_admin);
-  add_route<DeletePoolRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<CreatePoolRequest>({Role::Admin, Role::Gateway}, &Leadership::pool_admin);
+  add_route<UpdatePoolRequest>({Role::Admin}, &Leadership::pool_admin);
+  add_route<DeletePoolRequest>({Role::Admin}, &Leadership::pool_deleter);
   add_route<UpdateSettingsRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<CreateKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<UpdateKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<ListKeysRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<RevokeKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<ReplaceMonitorRequest>({Role::Admin}, &Leadership::cluster_admin);
 
   add_route<GetDirectoryRequest>({Role::Admin, Role::Gateway}, &Leadership::gateways);
+  add_route<DeleteBucketRequest>({Role::Admin, Role::Gateway}, &Leadership::pool_deleter);
   add_route<UpdateBucketRequest>({Role::Admin, Role::Gateway}, &Leadership::gateways);
 }
 

@@ -6,6 +6,7 @@
 #include "monitor/admin/status_service.h"
 #include "monitor/liveness/registration_service.h"
 #include "monitor/pg_records/pg_record_service.h"
+#include "monitor/pools/pool_admin_service.h"
 
 namespace reckon {
 
@@ -19,10 +20,13 @@ struct Leadership {
         liveness(context, edits, leases),
         registration(context, edits, leases, liveness),
         pg_records(context, leases, confirmer),
-        status(context, liveness),
-        node_admin(context, confirmer, liveness),
-        cluster_admin(context, confirmer),
-        gateways(context, confirmer) {}
+        changes(context, edits, confirmer),
+        pool_admin(context, changes),
+        pool_deleter(context, edits, confirmer, changes, leases, liveness),
+        status(context, liveness, pool_deleter),
+        node_admin(context, changes, liveness),
+        cluster_admin(context, edits, changes),
+        gateways(context, changes) {}
 
   EditQueue edits;
   CommitConfirmer confirmer;
@@ -30,6 +34,9 @@ struct Leadership {
   LivenessService liveness;
   RegistrationService registration;
   PgRecordService pg_records;
+  ChangeExecutor changes;
+  PoolAdminService pool_admin;
+  PoolDeleter pool_deleter;
   StatusService status;
   NodeAdminService node_admin;
   ClusterAdminService cluster_admin;

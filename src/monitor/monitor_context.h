@@ -31,10 +31,16 @@ struct MonitorContext {
   // so that heartbeats are not delayed, and a record may change before or after its visit.
   template <typename Function>
   Task<void> scan_pg_records(MapPointer map, Function visit) const {
+    co_await scan_pg_records(map->get_pools(), std::move(visit));
+  }
+
+  // The same for `pools`, which must outlive the task.
+  template <typename Function>
+  Task<void> scan_pg_records(std::span<const PoolInfo> pools, Function visit) const {
     constexpr uint32_t kSliceSize = 512;
     RECKON_COUNT_EVENT("monitor_pg_records_scanned");
     uint32_t visited_count = 0;
-    for (const PoolInfo& pool : map->get_pools()) {
+    for (const PoolInfo& pool : pools) {
       for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
         if (++visited_count % kSliceSize == 0) co_await sleep_for(scheduler, 1us);
         if (const PgRecord* record = state.get_pg_records().find_record(pg)) visit(pg, *record);

@@ -56,6 +56,9 @@ struct MonitorOptions {
   // An admin change that is not confirmed by then fails with ErrorCode::OutcomeUnknown. Together
   // with `propagation_delay`, it must stay below LeaderCallOptions::attempt_timeout.
   Duration confirmation_timeout = 500ms;
+  // A deletion fails, and the pool's writes resume, if its check for objects makes no progress for
+  // this long.
+  Duration pool_check_timeout = 4s;
   // How often the leader checks whether nodes have joined that can serve as witnesses.
   Duration witness_count_interval = 200ms;
   // Further requests to the leader fail with ErrorCode::Overloaded.

@@ -156,6 +156,7 @@ void ClientService::handle_get_map(const GetMapRequest& request,
   } else {
     reply.map_update = request.needs_every_epoch ? maps_.get_history().make_node_update(epoch)
                                                  : maps_.get_history().make_client_update(epoch);
+    reply.max_map_age = maps_.get_max_map_age();
   }
   if (!is_from_peer) count_reply(reply);
   responder.send_reply(reply);

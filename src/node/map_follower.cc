@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "protocol/monitor_messages.h"
 
 namespace reckon {
 namespace {
@@ -69,6 +70,15 @@ bool MapFollower::apply_map(const MapPointer& map) {
   map_ = map;
   for (auto& listener : listeners_) listener(map);
   return true;
+}
+
+void MapFollower::record_current_epoch(Epoch epoch, MonotonicTime time) {
+  if (get_epoch() >= epoch && confirmation_time_ < time) confirmation_time_ = time;
+}
+
+std::optional<Duration> MapFollower::get_max_map_age() const {
+  if (!confirmation_time_) return std::nullopt;
+  return add_drift_margin(scheduler_.get_time() - *confirmation_time_);
 }
 
 void MapFollower::resume_waiters() {

@@ -34,6 +34,11 @@ class MapFollower {
   // Returns false, after stopping the process, on a conflict.
   bool verify_stamp(MapStamp stamp);
 
+  // Records that the monitors had committed no epoch after `epoch` at `time`.
+  void record_current_epoch(Epoch epoch, MonotonicTime time);
+  // See ReplyHeader::max_map_age.
+  std::optional<Duration> get_max_map_age() const;
+
   // Returns whether `epoch` was applied within `timeout`. Does not suspend if it already is.
   Task<bool> wait_for_epoch(Epoch epoch, Duration timeout);
   // As NodeServices::wait_for_map().
@@ -51,6 +56,8 @@ class MapFollower {
   MapHistory history_;
   BootId boot_id_;
   MapPointer map_;
+  // `map_` includes every change that was committed before this time.
+  std::optional<MonotonicTime> confirmation_time_;
   std::vector<Callback<const MapPointer&>> listeners_;
   // Keyed by the awaited epoch and the number of the wait.
   std::map<std::pair<Epoch, uint64_t>, Callback<>> waiters_;

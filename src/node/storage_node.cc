@@ -96,6 +96,7 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   if (!maps_.verify_stamp(reply.map_stamp)) return;
   if (reply.access_keys) replace_access_keys(*reply.access_keys);
   if (reply.lease) {
+    maps_.record_current_epoch(reply.lease->epoch, send_time);
     if (options_.uses_read_leases) lease_.add_lease(*reply.lease, send_time);
     monitors_.schedule_witness_reports();
   }

@@ -16,6 +16,7 @@ class ActiveMember {
   const ActivationContext& get_context() const { return context_; }
   ReadBarrier& get_read_barrier() { return read_barrier_; }
   bool is_writable() const { return is_writable_; }
+  bool has_mutations_in_progress() const { return executor_ && !executor_->is_idle(); }
 
   // Returns whether the local store alone can answer a read of `key` now.
   bool can_read_locally(std::string_view key) const;

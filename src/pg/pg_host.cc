@@ -21,6 +21,8 @@ PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Mess
       dispatcher_(context_, pgs_),
       maintenance_timer_(scheduler) {
   for (const PgId id : store.list_pgs()) pgs_.get_or_create_pg(id);
+  messenger.register_handler<FindObjectRequest>({Role::Monitor},
+                                                std::bind_front(&PgHost::handle_find_object, this));
   schedule_maintenance();
 }
 
@@ -83,6 +85,32 @@ void PgHost::list_keys(ListRequest request, Callback<Result<ListResult>> on_done
   read_tasks_.spawn(forward_result(list_after_barriers(std::move(request)), std::move(on_done)));
 }
 
+void PgHost::handle_find_object(FindObjectRequest request, Responder<ListResult> responder) {
+  ListRequest& listing = request.listing;
+  const PoolInfo* const pool = context_.map->find_pool(listing.pool);
+  if (pool == nullptr || context_.map->get_epoch() < listing.header.map_stamp.epoch) {
+    return responder.send_result(make_error(ErrorCode::Unavailable, "storage node {} has epoch {}",
+                                            context_.self.node_id, context_.map->get_epoch()));
+  }
+  if (pool->phase == PoolPhase::Frozen) {
+    std::erase_if(listing.pg_indexes,
+                  [&](uint32_t index) { return !is_quiescent({pool->id, index}); });
+  }
+  list_keys(std::move(listing),
+            [responder = std::move(responder)](const Result<ListResult>& result) {
+              responder.send_result(result);
+            });
+}
+
+bool PgHost::is_quiescent(PgId id) const {
+  Pg* const pg = pgs_.find_pg(id);
+  if (pg == nullptr || !pg->is_primary() || !pg->is_active()) return false;
+  const ActiveMember& member = *pg->get_membership().get_active_member();
+  if (member.is_writable()) return !member.has_mutations_in_progress();
+  // An absent member of the last writable activation may have an entry that a later one commits.
+  return pg->get_membership().get_replica().get_record().writable.members.empty();
+}
+
 Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
   std::vector<Future<Result<PgView>>> barriers;
   for (const uint32_t index : request.pg_indexes) {
@@ -125,6 +153,12 @@ void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationR
   context_.recovery_throttle.record_client_request();
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_primary()) return on_done(make_ownership_error(id, "the primary"));
+  if (context_.map->find_pool(id.pool)->phase == PoolPhase::Frozen) {
+    RECKON_COUNT_EVENT("pg_mutation_refused_while_frozen");
+    return on_done(make_error(ErrorCode::Unavailable,
+                              "pg {} is frozen while the deletion of its pool checks for objects",
+                              id));
+  }
   if (pg->is_active()) {
     return pg->get_membership().get_active_member()->submit_mutation(std::move(mutation),
                                                                      std::move(on_done));

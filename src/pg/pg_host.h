@@ -35,6 +35,10 @@ class PgHost {
   PgContext& get_context() { return context_; }
 
  private:
+  void handle_find_object(FindObjectRequest request, Responder<ListResult> responder);
+  // Returns whether this node is the primary of `id`, and no write that it has accepted can still
+  // commit.
+  bool is_quiescent(PgId id) const;
   Task<Result<ListResult>> list_after_barriers(ListRequest request);
   tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
   void schedule_maintenance();

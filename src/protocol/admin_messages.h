@@ -1,9 +1,11 @@
 #pragma once
 
-// Requests from an admin key to the monitors. Each can be repeated. Unless its comment says
-// otherwise, it is for the leader and is sent through LeaderConnection.
+// Requests from an admin key to the monitors. Each can be repeated; one with an `origin` then gets
+// its original result. Unless its comment says otherwise, it is for the leader and is sent through
+// LeaderConnection.
 
 #include "protocol/cluster_status.h"
+#include "protocol/gateway_messages.h"
 
 namespace reckon {
 
@@ -23,7 +25,9 @@ struct ReadMapRequest {
   std::optional<Epoch> epoch;
 };
 
-// Succeeds without effect if the pool exists with the same settings.
+// Succeeds without effect if the pool exists with the same settings and `bucket` is absent. Fails
+// with NoSpace if a node would have too many pgs, and with Unavailable while a deletion reserves
+// the name.
 struct CreatePoolRequest {
   static constexpr MessageType kType{410};
   using Reply = PoolInfo;
@@ -33,14 +37,30 @@ struct CreatePoolRequest {
   uint32_t pg_count = 0;
   uint32_t replica_count = 3;
   FailureDomain failure_domain = FailureDomain::Rack;
+  std::optional<BucketSettings> bucket;
+  ChangeOrigin origin;
 };
 
-// Deletes the pool and its objects.
+// Succeeds once no node can serve the pool and its name is free. Fails with ConditionFailed if the
+// pool is protected. After OutcomeUnknown, the monitors continue a deletion that has begun.
 struct DeletePoolRequest {
   static constexpr MessageType kType{411};
   using Reply = Epoch;
 
   PoolId pool;
+  // If false, the request fails with Unsafe unless the pool is empty when its writes stop.
+  bool deletes_objects = false;
+  ChangeOrigin origin;
+};
+
+// Changes the settings that are present.
+struct UpdatePoolRequest {
+  static constexpr MessageType kType{452};
+  using Reply = PoolInfo;
+
+  PoolId pool;
+  std::optional<bool> is_protected;
+  ChangeOrigin origin;
 };
 
 // Changes the settings that are present.
@@ -50,6 +70,7 @@ struct UpdateSettingsRequest {
 
   std::optional<bool> is_damping_enabled;
   std::optional<bool> is_in_maintenance;
+  ChangeOrigin origin;
 };
 
 struct ListNodesRequest {
@@ -84,6 +105,7 @@ struct ChangeNodesRequest {
 
   NodeAction action = NodeAction::Drain;
   std::set<NodeId> node_ids;
+  ChangeOrigin origin;
 
   bool is_valid() const { return action <= NodeAction::Remove; }
 
@@ -97,6 +119,7 @@ struct SetWeightsRequest {
 
   std::map<NodeId, uint32_t> weights;
   std::map<NodeId, uint32_t> corrections;
+  ChangeOrigin origin;
 };
 
 // Predicts the state, directly after the nodes stop, of the pgs that they hold. Changes nothing.
@@ -115,6 +138,17 @@ struct CreateKeyRequest {
   using Reply = Epoch;
 
   AccessKey key;
+  ChangeOrigin origin;
+};
+
+// Replaces the rights of a client key, which keeps its secret.
+struct UpdateKeyRequest {
+  static constexpr MessageType kType{453};
+  using Reply = Epoch;
+
+  std::string name;
+  std::vector<PoolRights> pool_rights;
+  ChangeOrigin origin;
 };
 
 struct ListKeysRequest {
@@ -129,6 +163,7 @@ struct RevokeKeyRequest {
   using Reply = Epoch;
 
   std::string name;
+  ChangeOrigin origin;
 };
 
 // One monitor's own view.
@@ -156,6 +191,7 @@ struct ReplaceMonitorRequest {
   using Reply = Epoch;
 
   MonitorInfo monitor;
+  ChangeOrigin origin;
 };
 
 // Lets a cold start continue without monitor `id`. For any monitor, while there is no leader.

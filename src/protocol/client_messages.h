@@ -26,6 +26,9 @@ struct ReplyHeader {
   //   PoolNotFound, AccessDenied, NoSpace, InvalidArgument
   // Sealed means that the activation ended with the mutation pending; retry with the same id.
   std::optional<Error> error;
+  // Only for a GetMapRequest: `map_stamp` includes every change that the monitors had committed
+  // this long before the reply. Absent if the node knows no such bound.
+  std::optional<Duration> max_map_age;
 };
 
 template <typename Body>

@@ -2,6 +2,7 @@
 
 // Requests from an S3 gateway to the monitor leader, sent through LeaderConnection.
 
+#include "protocol/admin_change.h"
 #include "protocol/monitor_messages.h"
 
 namespace reckon {
@@ -12,7 +13,8 @@ struct BucketSettings {
   WallTime creation_time;
   // Anonymous users may read and list.
   bool is_public = false;
-  // The gateways hide the bucket for as long as its pool is empty.
+  // Set only by release 0.1, which kept the pool of a deleted bucket. The leader deletes that pool
+  // if it is empty, and otherwise clears the flag.
   bool is_deleted = false;
 };
 
@@ -27,6 +29,8 @@ struct BucketTable {
 struct BucketInfo {
   PoolId pool;
   BucketSettings settings;
+  // The name may soon be free, or belong to another pool.
+  bool is_being_deleted = false;
 };
 
 // Everything that a gateway needs to authorize a request.
@@ -53,9 +57,17 @@ struct UpdateBucketRequest {
   using Reply = Epoch;
 
   PoolId pool;
-  std::optional<WallTime> creation_time;
   std::optional<bool> is_public;
-  std::optional<bool> is_deleted;
+  ChangeOrigin origin;
+};
+
+// A DeletePoolRequest that never deletes objects, which a gateway's key may not do at once.
+struct DeleteBucketRequest {
+  static constexpr MessageType kType{482};
+  using Reply = Epoch;
+
+  PoolId pool;
+  ChangeOrigin origin;
 };
 
 // Returns the S3 secret access key, from which the TLS key cannot be computed. Only client and

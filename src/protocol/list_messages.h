@@ -54,6 +54,16 @@ struct ListRequest {
   }
 };
 
+// From the monitor leader to the primary of the pgs, before a pool is deleted. If the pool is
+// frozen, the result covers only pgs in which no write can still commit. Fails with Unavailable if
+// the node has not applied the epoch of `listing`.
+struct FindObjectRequest {
+  static constexpr MessageType kType{315};
+  using Reply = ListResult;
+
+  ListRequest listing;
+};
+
 // What one store holds of one pg.
 struct PgClaims {
   RangeSet ranges;

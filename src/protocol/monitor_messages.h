@@ -101,6 +101,12 @@ struct AccessKeySet {
   std::vector<AccessKey> keys;
 };
 
+// Returns an upper bound, on any other clock, of an interval that one clock measured as `duration`.
+constexpr Duration add_drift_margin(Duration duration) {
+  constexpr int kMaxClockDriftPercent = 5;
+  return duration + duration / 100 * kMaxClockDriftPercent;
+}
+
 // Lets a node serve reads alone, once it has applied `epoch`, until `duration` after it sent the
 // heartbeat. The monitors add the margin for clock drift.
 struct ReadLease {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/admin_change.h"
 #include "protocol/monitor_messages.h"
 #include "rpc/key_denial_tracker.h"
 #include "rpc/messenger.h"
@@ -27,6 +28,28 @@ class LeaderConnection {
   template <typename Request>
   Task<Result<LeaderReply<typename Request::Reply>>> call_leader(Request request,
                                                                  LeaderCallOptions options) {
+    return repeat_request(std::move(request), options);
+  }
+
+  // A change first gets an id, unless it has one, so that its retries execute it at most once. If
+  // no leader answers the change itself, the error is OutcomeUnknown.
+  template <ChangeRequest Request>
+  Task<Result<LeaderReply<typename Request::Reply>>> call_leader(Request request,
+                                                                 LeaderCallOptions options) {
+    if (request.origin.id == ChangeId{}) {
+      const MonotonicTime start_time = scheduler_.get_time();
+      const auto id = co_await repeat_request(BeginChangeRequest{}, options);
+      RECKON_CO_RETURN_IF_ERROR(id);
+      request.origin.id = id->body;
+      options.total_timeout -= scheduler_.get_time() - start_time;
+    }
+    co_return co_await repeat_request(std::move(request), options);
+  }
+
+ private:
+  template <typename Request>
+  Task<Result<LeaderReply<typename Request::Reply>>> repeat_request(Request request,
+                                                                    LeaderCallOptions options) {
     const LeaderRequest<Request> message{std::move(request)};
     const MonotonicTime deadline = scheduler_.get_time() + options.total_timeout;
     Backoff backoff(2ms, 100ms);
@@ -50,14 +73,15 @@ class LeaderConnection {
         co_return std::get<1>(std::move(*reply));
       }
       if (scheduler_.get_time() >= deadline) {
-        co_return make_error(ErrorCode::Unavailable, "no monitor leader answered; monitor {}: {}",
-                             address, reply ? "not the leader" : reply.error().message);
+        co_return make_error(
+            ChangeRequest<Request> ? ErrorCode::OutcomeUnknown : ErrorCode::Unavailable,
+            "no monitor leader answered; monitor {}: {}", address,
+            reply ? "not the leader" : reply.error().message);
       }
       co_await sleep_for(scheduler_, backoff.get_next_delay(scheduler_));
     }
   }
 
- private:
   // Moves to `leader_address` or, if that is empty, to the next monitor. Has no effect if another
   // call has already moved away from `failed_address`.
   void switch_monitor(const Address& failed_address, const Address& leader_address);

@@ -39,7 +39,7 @@ def test_bucket_lifecycle(cluster, s3):
     s3.head_bucket(Bucket="native")
 
 
-def test_deleting_a_bucket_loses_no_concurrent_put(gateway, s3):
+def test_put_that_outlasts_the_deletion_of_its_bucket_is_refused(gateway, s3):
     s3.create_bucket(Bucket="videos")
 
     def generate_body():
@@ -48,9 +48,9 @@ def test_deleting_a_bucket_loses_no_concurrent_put(gateway, s3):
         s3.delete_bucket(Bucket="videos")
         yield b"earlier"
 
-    assert gateway.send_signed_request("PUT", "/videos/clip", generate_body()).status == 200
-    assert s3.get_object(Bucket="videos", Key="clip")["Body"].read() == b"started earlier"
-    assert list_bucket_names(s3) == ["default", "videos"]
+    response = gateway.send_signed_request("PUT", "/videos/clip", generate_body())
+    assert get_error_code(response) == "NoSuchBucket"
+    assert list_bucket_names(s3) == ["default"]
 
 
 def test_pool_rights_and_revocation_apply(cluster, gateway, s3):

@@ -48,8 +48,9 @@ void check_input(FuzzedDataProvider& input) {
       WitnessReport, PersistCommitStampRequest, RegisterNodeRequest, StopNodeRequest,
       HeartbeatRequest, WatchMapRequest, ProbeRequest, BootstrapRequest, ReadPgRecordRequest,
       ActivatePgRequest, UpdateHolderRequest, ReadMapRequest, CreatePoolRequest, DeletePoolRequest,
-      UpdateSettingsRequest, ListNodesRequest, ChangeNodesRequest, SetWeightsRequest,
-      PreviewStopRequest, CreateKeyRequest, ListKeysRequest, RevokeKeyRequest,
+      UpdatePoolRequest, UpdateKeyRequest, DeleteBucketRequest, FindObjectRequest,
+      ListChangesRequest, UpdateSettingsRequest, ListNodesRequest, ChangeNodesRequest,
+      SetWeightsRequest, PreviewStopRequest, CreateKeyRequest, ListKeysRequest, RevokeKeyRequest,
       GetMonitorStatusRequest, ReplaceMonitorRequest, DeclareMonitorLostRequest,
       GetDirectoryRequest, UpdateBucketRequest, RelayRequest, paxos::PreVoteRequest,
       paxos::PrepareRequest, paxos::RecoverRequest, paxos::AcceptRequest, paxos::FetchRequest>(

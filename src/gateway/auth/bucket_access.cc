@@ -1,8 +1,6 @@
 #include "gateway/auth/bucket_access.h"
 
-#include "client/key_lister.h"
 #include "client/pool_name.h"
-#include "common/event_counter.h"
 
 namespace reckon::gateway {
 namespace {
@@ -51,6 +49,10 @@ Task<S3Result<BucketInfo>> open_bucket(const S3Request& request, Permission perm
   const ObjectPath path{name, std::move(key_prefix)};
   // A sender without rights learns nothing about the bucket, and causes no wait.
   RECKON_CO_RETURN_IF_ERROR(check_permission(request, permission, path));
+  // These operations read no pg, so nothing else would reveal an outdated directory.
+  if (permission == Permission::Manage) {
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_current_directory(request.services));
+  }
   const S3Result<BucketInfo> bucket = co_await find_bucket(request.services, name);
   RECKON_CO_RETURN_IF_ERROR(bucket);
   RECKON_CO_RETURN_IF_ERROR(check_key_unchanged(request));
@@ -61,38 +63,17 @@ Task<S3Result<BucketInfo>> open_bucket(const S3Request& request, Permission perm
 
 Task<S3Result<BucketInfo>> find_bucket(Services& services, const std::string& name) {
   std::optional<BucketInfo> bucket = find_cached_bucket(services, name);
-  if (!bucket) {
-    // `reckon pool create` may have returned since the last poll.
-    RECKON_CO_RETURN_IF_ERROR(co_await services.shared.directory.wait_until_current(
-        services.loop, services.get_timeout()));
+  if (!bucket || bucket->is_being_deleted) {
+    // A pool with this name may have been created since the last poll.
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_current_directory(services));
     bucket = find_cached_bucket(services, name);
   }
-  if (bucket && bucket->settings.is_deleted) {
-    const Result<bool> is_in_use = co_await has_objects(services, name);
-    RECKON_CO_RETURN_IF_ERROR(is_in_use);
-    if (*is_in_use) {
-      RECKON_COUNT_EVENT("gateway_bucket_restored");
-      RECKON_CO_RETURN_IF_ERROR(
-          co_await update_bucket(services, {.pool = bucket->pool, .is_deleted = false}));
-      bucket->settings.is_deleted = false;
-    }
-  }
-  if (bucket && !bucket->settings.is_deleted) co_return *bucket;
+  if (bucket) co_return *bucket;
   co_return make_http_error(kNoSuchBucket, "bucket {:?} does not exist", name);
 }
 
-Task<Result<bool>> has_objects(Services& services, const std::string& pool) {
-  const Result<ListPage> page = co_await list_objects(
-      services.client.get_router(), pool, {.limit = 1, .timeout = services.get_timeout()});
-  RECKON_CO_RETURN_IF_ERROR(page);
-  co_return !page->objects.empty();
-}
-
-Task<Result<void>> update_bucket(Services& services, UpdateBucketRequest request) {
-  RECKON_CO_RETURN_IF_ERROR(
-      co_await services.leader.call_leader(request, {services.get_timeout()}));
-  co_return co_await services.shared.directory.refresh_directory(services.leader,
-                                                                 services.get_timeout());
+Task<Result<void>> wait_for_current_directory(Services& services) {
+  return services.shared.directory.wait_until_current(services.loop, services.get_timeout());
 }
 
 S3Result<std::optional<bool>> parse_public_access(const S3Request& request) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// A bucket is a pool. journal/s3-buckets.md explains why deleting one only hides it.
+// A bucket is a pool. See journal/s3-buckets.md.
 
 #include "gateway/s3/s3_request.h"
 
@@ -11,7 +11,7 @@ namespace reckon::gateway {
 S3Result<void> check_permission(const S3Request& request, Permission permission,
                                 const ObjectPath& path);
 
-// Fails with NoSuchBucket if the pool is absent, or is marked as deleted and empty.
+// Fails with NoSuchBucket only if a current directory lacks the pool.
 Task<S3Result<BucketInfo>> find_bucket(Services& services, const std::string& name);
 
 // Checks `permission` on the keys with `key_prefix` in the bucket `name`, and pins `name` to the
@@ -20,10 +20,21 @@ Task<S3Result<BucketInfo>> find_bucket(Services& services, const std::string& na
 Task<S3Result<BucketInfo>> open_bucket(const S3Request& request, Permission permission,
                                        std::string& name, std::string key_prefix);
 
-Task<Result<bool>> has_objects(Services& services, const std::string& pool);
+Task<Result<void>> wait_for_current_directory(Services& services);
 
-// Returns once the connected gateways have the change.
-Task<Result<void>> update_bucket(Services& services, UpdateBucketRequest request);
+// Sends `change` to the monitors for the sender of `request`, and returns once this gateway's
+// directory has it.
+template <ChangeRequest Change>
+Task<Result<void>> change_bucket(const S3Request& request, Change change) {
+  Services& services = request.services;
+  change.origin.user_key_name = request.identity.access_key->name;
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await services.leader.call_leader(std::move(change), {services.get_timeout()}));
+  // A request that needs the change waits for it, so a failure here is not the change's.
+  std::ignore =
+      co_await services.shared.directory.refresh_directory(services.leader, services.get_timeout());
+  co_return {};
+}
 
 // Returns whether x-amz-acl is "public-read" rather than "private", or nothing if it is absent.
 S3Result<std::optional<bool>> parse_public_access(const S3Request& request);

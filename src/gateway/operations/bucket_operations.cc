@@ -1,8 +1,8 @@
 #include <absl/strings/ascii.h>
 
-#include "client/multipart.h"
 #include "gateway/auth/bucket_access.h"
 #include "gateway/operations/operations.h"
+#include "gateway/payload/object_stream.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 #include "protocol/admin_messages.h"
@@ -27,18 +27,6 @@ S3Result<void> validate_bucket_name(std::string_view name) {
       name);
 }
 
-Task<Result<void>> abort_all_uploads(Services& services, const std::string& pool) {
-  RequestRouter& router = services.client.get_router();
-  const auto uploads = co_await list_uploads(router, pool, "", services.get_timeout());
-  RECKON_CO_RETURN_IF_ERROR(uploads);
-  for (const ListedUpload& listed : *uploads) {
-    const Result<void> result =
-        co_await abort_upload(router, listed.upload, services.get_timeout());
-    if (!has_error_code(result, ErrorCode::NotFound)) RECKON_CO_RETURN_IF_ERROR(result);
-  }
-  co_return {};
-}
-
 void add_owner(XmlWriter& xml, const S3Request& request) {
   xml.open_element("Owner");
   xml.add_text("ID", request.identity.access_key->name);
@@ -51,21 +39,19 @@ ResponseTask handle_list_buckets(const S3Request& request) {
   if (!request.identity.access_key) {
     co_return make_http_error(kAccessDenied, "the request has no credentials");
   }
+  RECKON_CO_RETURN_IF_ERROR(co_await wait_for_current_directory(request.services));
   XmlWriter xml("ListAllMyBucketsResult");
   add_owner(xml, request);
   xml.open_element("Buckets");
   const DirectoryPointer directory = request.services.shared.directory.get_directory();
-  for (const auto& [name, cached_bucket] : directory->buckets) {
-    if (!name.starts_with(request.get_parameter("prefix")) ||
+  for (const auto& [name, bucket] : directory->buckets) {
+    if (bucket.settings.is_deleted || !name.starts_with(request.get_parameter("prefix")) ||
         !request.identity.has_permission(Permission::Inspect, name, "")) {
       continue;
     }
-    const S3Result<BucketInfo> bucket = co_await find_bucket(request.services, name);
-    if (!bucket && bucket.error().code == kNoSuchBucket) continue;
-    RECKON_CO_RETURN_IF_ERROR(bucket);
     xml.open_element("Bucket");
     xml.add_text("Name", name);
-    xml.add_text("CreationDate", format_iso_date(bucket->settings.creation_time));
+    xml.add_text("CreationDate", format_iso_date(bucket.settings.creation_time));
     xml.close_element();
   }
   co_return xml.finish_response();
@@ -78,52 +64,46 @@ ResponseTask handle_create_bucket(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(is_public);
   RECKON_CO_RETURN_IF_ERROR(
       (co_await request.read_document()).and_then(validate_bucket_configuration));
-  const S3Result<BucketInfo> existing = co_await find_bucket(services, name);
-  if (existing) co_return make_http_error(kBucketAlreadyOwnedByYou, "bucket {:?} exists", name);
-  if (existing.error().code != kNoSuchBucket) co_return forward_error(existing);
-  RECKON_CO_RETURN_IF_ERROR(validate_bucket_name(name));
-
-  UpdateBucketRequest update{.creation_time = services.loop.get_wall_time(),
-                             .is_public = is_public->value_or(false),
-                             .is_deleted = false};
-  const DirectoryPointer directory = services.shared.directory.get_directory();
-  if (const auto deleted = directory->buckets.find(name); deleted != directory->buckets.end()) {
-    update.pool = deleted->second.pool;
-  } else {
-    const GatewayOptions& options = services.shared.options;
-    const auto pool = co_await services.leader.call_leader(
-        CreatePoolRequest{name, options.bucket_pg_count, options.bucket_replica_count},
-        {services.get_timeout()});
-    RECKON_CO_RETURN_IF_ERROR(pool);
-    update.pool = pool->body.id;
+  // A pool from `reckon pool create` need not have a valid bucket name.
+  if (!services.shared.directory.get_directory()->buckets.contains(name)) {
+    RECKON_CO_RETURN_IF_ERROR(validate_bucket_name(name));
   }
-  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(services, update));
+
+  const GatewayOptions& options = services.shared.options;
+  const Result<void> result = co_await change_bucket(
+      request, CreatePoolRequest{.name = name,
+                                 .pg_count = options.bucket_pg_count,
+                                 .replica_count = options.bucket_replica_count,
+                                 .bucket = BucketSettings{services.loop.get_wall_time(),
+                                                          is_public->value_or(false)}});
+  if (has_error_code(result, ErrorCode::NoSpace)) {
+    co_return make_http_error(kTooManyBuckets, "{}", result.error().message);
+  }
+  RECKON_CO_RETURN_IF_ERROR(result);
   HttpResponse response;
   response.headers.add_field("Location", "/" + name);
   co_return response;
 }
 
-ResponseTask handle_head_bucket(const S3Request& /*request*/) { co_return HttpResponse(); }
+// The directory may be outdated, but only a pool that exists answers a read, even without monitors.
+ResponseTask handle_head_bucket(const S3Request& request) {
+  const Result<ObjectStat> stat =
+      co_await stat_object(request.services, {request.path.pool, request.bucket_name});
+  if (!has_error_code(stat, ErrorCode::NotFound)) RECKON_CO_RETURN_IF_ERROR(stat);
+  co_return HttpResponse();
+}
 
-// No concurrent put is lost, because find_bucket() restores a deleted bucket that has objects.
 ResponseTask handle_delete_bucket(const S3Request& request) {
-  Services& services = request.services;
-  const std::string& name = request.bucket_name;
-  const auto& [pool, settings] = request.bucket;
-  const auto not_empty_error = make_http_error(kBucketNotEmpty, "bucket {:?} has objects", name);
-  const Result<bool> is_in_use = co_await has_objects(services, name);
-  RECKON_CO_RETURN_IF_ERROR(is_in_use);
-  if (*is_in_use) co_return not_empty_error;
-
-  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(services, {.pool = pool, .is_deleted = true}));
-  const S3Result<BucketInfo> restored = co_await find_bucket(services, name);
-  if (restored) co_return not_empty_error;
-  if (restored.error().code != kNoSuchBucket) co_return forward_error(restored);
-
-  if (settings.is_public) {
-    RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(services, {.pool = pool, .is_public = false}));
+  const Result<void> result =
+      co_await change_bucket(request, DeleteBucketRequest{request.bucket.pool});
+  if (has_error_code(result, ErrorCode::Unsafe)) {
+    co_return make_http_error(kBucketNotEmpty, "bucket {:?} has objects", request.bucket_name);
   }
-  RECKON_CO_RETURN_IF_ERROR(co_await abort_all_uploads(services, name));
+  if (has_error_code(result, ErrorCode::ConditionFailed)) {
+    co_return make_http_error(kAccessDenied, "bucket {:?} is protected against deletion",
+                              request.bucket_name);
+  }
+  RECKON_CO_RETURN_IF_ERROR(result);
   co_return HttpResponse{.status = 204};
 }
 
@@ -161,8 +141,8 @@ ResponseTask handle_put_bucket_acl(const S3Request& request) {
     co_return make_http_error(kNotImplemented,
                               "only x-amz-acl: private or public-read is supported");
   }
-  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(
-      request.services, {.pool = request.bucket.pool, .is_public = *is_public}));
+  RECKON_CO_RETURN_IF_ERROR(co_await change_bucket(
+      request, UpdateBucketRequest{.pool = request.bucket.pool, .is_public = *is_public}));
   co_return HttpResponse();
 }
 

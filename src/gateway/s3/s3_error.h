@@ -40,6 +40,7 @@ inline constexpr HttpErrorCode kRequestTimeTooSkewed{"RequestTimeTooSkewed", 403
 inline constexpr HttpErrorCode kServiceUnavailable{"ServiceUnavailable", 503};
 inline constexpr HttpErrorCode kSignatureDoesNotMatch{"SignatureDoesNotMatch", 403};
 inline constexpr HttpErrorCode kSlowDown{"SlowDown", 503};
+inline constexpr HttpErrorCode kTooManyBuckets{"TooManyBuckets", 400};
 inline constexpr HttpErrorCode kContentSha256Mismatch{"XAmzContentSHA256Mismatch", 400};
 
 // Both constructors are implicit, so that RECKON_RETURN_IF_ERROR translates the client's errors.

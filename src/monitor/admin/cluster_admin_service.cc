@@ -1,50 +1,32 @@
 #include "monitor/admin/cluster_admin_service.h"
 
-#include <absl/strings/ascii.h>
-
-#include <bit>
+#include "monitor/admin/names.h"
 
 namespace reckon {
 namespace {
 
 // Every storage node receives all keys in one frame.
 constexpr size_t kMaxKeySetBytes = kMiB;
-constexpr size_t kMaxPoolOrKeyNameSize = 64;
-constexpr size_t kMinPgsPerNode = 32;
 
-// Excludes '/', which ends the pool in POOL/KEY, and '*', which means every pool in a key's rights.
-Result<void> validate_name(std::string_view kind, std::string_view name) {
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
-           character == '.';
-  };
-  if (!name.empty() && name.size() <= kMaxPoolOrKeyNameSize &&
-      std::ranges::all_of(name, is_allowed)) {
-    return {};
+std::string describe_rights(const std::vector<PoolRights>& pool_rights) {
+  std::string text;
+  for (const PoolRights& rights : pool_rights) {
+    if (rights.can_read) text += fmt::format(" read={:?}", rights.pool_name);
+    if (rights.can_write) text += fmt::format(" write={:?}", rights.pool_name);
   }
-  return make_error(ErrorCode::InvalidArgument,
-                    "a {} name must have 1 to {} letters, digits, '-', '_' or '.'", kind,
-                    kMaxPoolOrKeyNameSize);
+  return text;
 }
 
-Result<PoolInfo> create_pool(MapEditor& map, const CreatePoolRequest& request, size_t node_count) {
-  RECKON_RETURN_IF_ERROR(validate_name("pool", request.name));
-  for (const PoolInfo& pool : map.get_settings().pools) {
-    if (pool.name == request.name && (request.pg_count == 0 || pool.pg_count == request.pg_count) &&
-        pool.replica_count == request.replica_count &&
-        pool.failure_domain == request.failure_domain) {
-      return pool;
-    }
+// A right may precede its pool, but must be able to name one.
+Result<void> validate_rights(const std::vector<PoolRights>& pool_rights) {
+  for (const PoolRights& rights : pool_rights) {
+    const Result<void> result = validate_name("pool", rights.pool_name);
+    if (result || rights.pool_name == "*") continue;
+    return make_error(ErrorCode::InvalidArgument,
+                      "a right applies to a whole pool or to \"*\", not to {:?}: {}",
+                      rights.pool_name.substr(0, kMaxLabelSize), result.error().message);
   }
-  const uint32_t default_pg_count = std::bit_ceil(kMinPgsPerNode * std::max<size_t>(node_count, 2));
-  PoolInfo pool{.name = request.name,
-                .pg_count = request.pg_count == 0 ? default_pg_count : request.pg_count,
-                .replica_count = request.replica_count,
-                .failure_domain = request.failure_domain};
-  const Result<PoolId> id = map.create_pool(pool);
-  RECKON_RETURN_IF_ERROR(id);
-  pool.id = *id;
-  return pool;
+  return {};
 }
 
 Result<void> validate_key(const AccessKey& key) {
@@ -53,7 +35,7 @@ Result<void> validate_key(const AccessKey& key) {
     return make_error(ErrorCode::InvalidArgument, "a secret must have {} bytes, not {}",
                       AccessKey::kSecretSize, key.secret.size());
   }
-  return {};
+  return validate_rights(key.pool_rights);
 }
 
 Result<void> add_key(AccessKeySet& key_set, const AccessKey& key) {
@@ -70,6 +52,25 @@ Result<void> add_key(AccessKeySet& key_set, const AccessKey& key) {
   }
   key_set.keys.insert(position, key);
   ++key_set.version;
+  return {};
+}
+
+Result<void> update_key(AccessKeySet& key_set, const UpdateKeyRequest& request) {
+  AccessKeySet new_key_set = key_set;
+  const auto position = std::ranges::find(new_key_set.keys, request.name, &AccessKey::name);
+  if (position == new_key_set.keys.end()) {
+    return make_error(ErrorCode::NotFound, "key {:?} does not exist",
+                      request.name.substr(0, kMaxLabelSize));
+  }
+  if (position->role != Role::Client) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "key {:?} is not a client key, so its role decides its rights", request.name);
+  }
+  AccessKey key = *position;
+  key.pool_rights = request.pool_rights;
+  new_key_set.keys.erase(position);
+  RECKON_RETURN_IF_ERROR(add_key(new_key_set, key));
+  key_set = std::move(new_key_set);
   return {};
 }
 
@@ -95,30 +96,14 @@ std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica) {
   return monitors;
 }
 
-ClusterAdminService::ClusterAdminService(const MonitorContext& context, CommitConfirmer& confirmer)
-    : context_(context), confirmer_(confirmer) {
+ClusterAdminService::ClusterAdminService(const MonitorContext& context, EditQueue& edits,
+                                         ChangeExecutor& changes)
+    : context_(context), changes_(changes) {
   // The previous leader may have failed between the two steps of a replacement.
   if (list_monitors(context.replica) != context.state.get_map()->get_settings().monitors) {
-    std::ignore = start_task(tasks_, publish_monitor_addresses(std::nullopt));
+    std::ignore =
+        edits.commit_edit([this](StateDraft& draft) { return copy_paxos_members(draft); });
   }
-}
-
-Task<Result<PoolInfo>> ClusterAdminService::handle_request(CreatePoolRequest request) {
-  PoolInfo pool;
-  const Result<Epoch> epoch = co_await confirmer_.commit_edit([&](StateDraft& draft) {
-    return create_pool(draft.edit_map(), request, context_.state.get_map()->get_nodes().size())
-        .map([&](const PoolInfo& created) { pool = created; });
-  });
-  RECKON_CO_RETURN_IF_ERROR(epoch);
-  co_return pool;
-}
-
-Task<Result<Epoch>> ClusterAdminService::handle_request(DeletePoolRequest request) {
-  co_return co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
-    const std::vector<PoolInfo>& pools = draft.get_map().get_settings().pools;
-    if (std::ranges::count(pools, request.pool, &PoolInfo::id) == 0) return {};
-    return draft.edit_map().delete_pool(request.pool);
-  });
 }
 
 Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettingsRequest request) {
@@ -126,8 +111,11 @@ Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettings
     RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
     co_return context_.state.get_settings();
   }
-  const Result<Epoch> epoch =
-      co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
+  const std::string description = "set" +
+                                  describe_setting("maintenance", request.is_in_maintenance) +
+                                  describe_setting("damping", request.is_damping_enabled);
+  const Result<Epoch> epoch = co_await changes_.commit_edit(
+      request.origin, description, [&](StateDraft& draft) -> Result<void> {
         if (request.is_in_maintenance) draft.edit_map().set_maintenance(*request.is_in_maintenance);
         if (request.is_damping_enabled) {
           draft.edit_cluster_record().is_damping_enabled = *request.is_damping_enabled;
@@ -139,12 +127,22 @@ Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettings
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(CreateKeyRequest request) {
-  return change_keys(
-      [key = std::move(request.key)](AccessKeySet& keys) { return add_key(keys, key); });
+  const AccessKey& key = request.key;
+  co_return co_await change_keys(
+      request.origin, fmt::format("create key {:?}{}", key.name, describe_rights(key.pool_rights)),
+      [&](AccessKeySet& keys) { return add_key(keys, key); });
+}
+
+Task<Result<Epoch>> ClusterAdminService::handle_request(UpdateKeyRequest request) {
+  co_return co_await change_keys(
+      request.origin,
+      fmt::format("update key {:?}{}", request.name, describe_rights(request.pool_rights)),
+      [&](AccessKeySet& keys) { return update_key(keys, request); });
 }
 
 Task<Result<std::vector<AccessKey>>> ClusterAdminService::handle_request(
     ListKeysRequest /*request*/) {
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   std::vector<AccessKey> keys = context_.state.get_cluster_record().access_keys.keys;
   for (AccessKey& key : keys) key.secret.clear();
   co_return keys;
@@ -157,11 +155,14 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(RevokeKeyRequest request
                          context_.options.id, request.name);
   }
   co_return co_await change_keys(
+      request.origin, fmt::format("revoke key {:?}", request.name),
       [&](AccessKeySet& keys) { return remove_key(keys, request.name); });
 }
 
-Task<Result<Epoch>> ClusterAdminService::change_keys(KeyEdit edit) {
-  const Result<Epoch> epoch = co_await confirmer_.commit_edit(
+Task<Result<Epoch>> ClusterAdminService::change_keys(ChangeOrigin origin, std::string description,
+                                                     KeyEdit edit) {
+  const Result<Epoch> epoch = co_await changes_.commit_edit(
+      std::move(origin), std::move(description),
       [&](StateDraft& draft) { return edit(draft.edit_cluster_record().access_keys); });
   // Heartbeat replies carry the keys, so every node with a lease has them when the caller
   // continues.
@@ -170,26 +171,30 @@ Task<Result<Epoch>> ClusterAdminService::change_keys(KeyEdit edit) {
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(ReplaceMonitorRequest request) {
-  std::vector<MonitorInfo> monitors = list_monitors(context_.replica);
-  if (std::ranges::count(monitors, request.monitor) == 0) {
-    if (std::ranges::count(monitors, request.monitor.address, &MonitorInfo::address) > 0) {
-      co_return make_error(ErrorCode::InvalidArgument, "another monitor has the address {}",
-                           request.monitor.address);
-    }
-    const Future<Result<void>> replacement;
-    context_.replica.replace_member(request.monitor.id, request.monitor.address,
-                                    replacement.get_callback());
-    RECKON_CO_RETURN_IF_ERROR(co_await replacement);
-  }
-  co_return co_await publish_monitor_addresses(request.monitor.id);
+  const MonitorInfo& monitor = request.monitor;
+  const Result<const AdminChange*> original =
+      context_.state.get_change_log().find_change(request.origin.id);
+  RECKON_CO_RETURN_IF_ERROR(original);
+  if (*original == nullptr) RECKON_CO_RETURN_IF_ERROR(co_await replace_paxos_member(monitor));
+  co_return co_await changes_.commit_edit(
+      request.origin, fmt::format("move monitor {} to {:?}", monitor.id, monitor.address),
+      [this](StateDraft& draft) { return copy_paxos_members(draft); }, monitor.id);
 }
 
-Task<Result<Epoch>> ClusterAdminService::publish_monitor_addresses(
-    std::optional<MonitorId> replaced_monitor) {
-  const auto set_monitors = [this](StateDraft& draft) {
-    return draft.edit_map().set_monitors(list_monitors(context_.replica));
-  };
-  return confirmer_.commit_edit(set_monitors, replaced_monitor);
+Task<Result<void>> ClusterAdminService::replace_paxos_member(MonitorInfo monitor) {
+  const std::vector<MonitorInfo> monitors = list_monitors(context_.replica);
+  if (std::ranges::count(monitors, monitor) > 0) co_return {};
+  if (std::ranges::count(monitors, monitor.address, &MonitorInfo::address) > 0) {
+    co_return make_error(ErrorCode::InvalidArgument, "another monitor has the address {}",
+                         monitor.address);
+  }
+  const Future<Result<void>> replacement;
+  context_.replica.replace_member(monitor.id, monitor.address, replacement.get_callback());
+  co_return co_await replacement;
+}
+
+Result<void> ClusterAdminService::copy_paxos_members(StateDraft& draft) const {
+  return draft.edit_map().set_monitors(list_monitors(context_.replica));
 }
 
 }  // namespace reckon

@@ -1,19 +1,18 @@
 #pragma once
 
-#include "monitor/state/commit_confirmer.h"
+#include "monitor/admin/change_executor.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
 
-// Administers pools, settings, access keys and monitor addresses, on the leader.
+// Administers settings, access keys and monitor addresses, on the leader.
 class ClusterAdminService {
  public:
-  ClusterAdminService(const MonitorContext& context, CommitConfirmer& confirmer);
+  ClusterAdminService(const MonitorContext& context, EditQueue& edits, ChangeExecutor& changes);
 
-  Task<Result<PoolInfo>> handle_request(CreatePoolRequest request);
-  Task<Result<Epoch>> handle_request(DeletePoolRequest request);
   Task<Result<ClusterSettings>> handle_request(UpdateSettingsRequest request);
   Task<Result<Epoch>> handle_request(CreateKeyRequest request);
+  Task<Result<Epoch>> handle_request(UpdateKeyRequest request);
   Task<Result<std::vector<AccessKey>>> handle_request(ListKeysRequest request);
   Task<Result<Epoch>> handle_request(RevokeKeyRequest request);
   Task<Result<Epoch>> handle_request(ReplaceMonitorRequest request);
@@ -21,13 +20,13 @@ class ClusterAdminService {
  private:
   using KeyEdit = absl::AnyInvocable<Result<void>(AccessKeySet&)>;
 
-  Task<Result<Epoch>> change_keys(KeyEdit edit);
+  Task<Result<Epoch>> change_keys(ChangeOrigin origin, std::string description, KeyEdit edit);
+  Task<Result<void>> replace_paxos_member(MonitorInfo monitor);
   // Copies the Paxos membership into the map.
-  Task<Result<Epoch>> publish_monitor_addresses(std::optional<MonitorId> replaced_monitor);
+  Result<void> copy_paxos_members(StateDraft& draft) const;
 
   const MonitorContext& context_;
-  CommitConfirmer& confirmer_;
-  TaskScope tasks_;
+  ChangeExecutor& changes_;
 };
 
 std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica);

@@ -1,5 +1,7 @@
 #include "monitor/admin/gateway_service.h"
 
+#include "monitor/admin/names.h"
+
 namespace reckon {
 namespace {
 
@@ -7,8 +9,10 @@ namespace {
 uint64_t get_directory_version(const ClusterRecord& record, const MapSettings& settings) {
   const uint64_t created_pool_count = settings.next_pool_id.value - 1;
   const uint64_t deleted_pool_count = created_pool_count - settings.pools.size();
+  const uint64_t fencing_pool_count =
+      std::ranges::count(settings.pools, PoolPhase::Fencing, &PoolInfo::phase);
   return record.access_keys.version + record.buckets.version + created_pool_count +
-         deleted_pool_count;
+         fencing_pool_count + 2 * deleted_pool_count;
 }
 
 GatewayDirectory build_directory(const ClusterRecord& record, const MapSettings& settings) {
@@ -20,26 +24,18 @@ GatewayDirectory build_directory(const ClusterRecord& record, const MapSettings&
   }
   for (const PoolInfo& pool : settings.pools) {
     const auto entry = record.buckets.settings.find(pool.id);
-    directory.buckets[pool.name] = {
-        pool.id, entry == record.buckets.settings.end() ? BucketSettings{} : entry->second};
+    BucketInfo& bucket = directory.buckets[pool.name];
+    bucket.pool = pool.id;
+    if (entry != record.buckets.settings.end()) bucket.settings = entry->second;
+    bucket.is_being_deleted = pool.phase == PoolPhase::Fencing || bucket.settings.is_deleted;
   }
   return directory;
 }
 
 Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request) {
-  const auto has_pool = [&](PoolId pool) {
-    return std::ranges::count(draft.get_map().get_settings().pools, pool, &PoolInfo::id) > 0;
-  };
-  if (!has_pool(request.pool)) {
-    return make_error(ErrorCode::PoolNotFound, "pool id {} does not exist", request.pool);
-  }
-  BucketTable& buckets = draft.edit_cluster_record().buckets;
-  std::erase_if(buckets.settings, [&](const auto& entry) { return !has_pool(entry.first); });
-  BucketSettings& settings = buckets.settings[request.pool];
-  settings = {request.creation_time.value_or(settings.creation_time),
-              request.is_public.value_or(settings.is_public),
-              request.is_deleted.value_or(settings.is_deleted)};
-  ++buckets.version;
+  RECKON_RETURN_IF_ERROR(draft.get_map().get_pool(request.pool));
+  BucketSettings& settings = draft.edit_bucket(request.pool);
+  settings.is_public = request.is_public.value_or(settings.is_public);
   return {};
 }
 
@@ -56,7 +52,10 @@ Task<Result<GetDirectoryRequest::Reply>> GatewayService::handle_request(
 }
 
 Task<Result<Epoch>> GatewayService::handle_request(UpdateBucketRequest request) {
-  const Result<Epoch> epoch = co_await confirmer_.commit_edit(
+  const Result<Epoch> epoch = co_await changes_.commit_edit(
+      request.origin,
+      fmt::format("set bucket {}{}", describe_pool(*context_.state.get_map(), request.pool),
+                  describe_setting("public", request.is_public)),
       [&](StateDraft& draft) { return update_bucket(draft, request); });
   // As with keys, every connected gateway polls before the caller continues.
   if (epoch) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);

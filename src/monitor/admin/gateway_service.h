@@ -1,6 +1,6 @@
 #pragma once
 
-#include "monitor/state/commit_confirmer.h"
+#include "monitor/admin/change_executor.h"
 #include "protocol/gateway_messages.h"
 
 namespace reckon {
@@ -8,15 +8,15 @@ namespace reckon {
 // Serves the keys and buckets to S3 gateways, on the leader.
 class GatewayService {
  public:
-  GatewayService(const MonitorContext& context, CommitConfirmer& confirmer)
-      : context_(context), confirmer_(confirmer) {}
+  GatewayService(const MonitorContext& context, ChangeExecutor& changes)
+      : context_(context), changes_(changes) {}
 
   Task<Result<GetDirectoryRequest::Reply>> handle_request(GetDirectoryRequest request);
   Task<Result<Epoch>> handle_request(UpdateBucketRequest request);
 
  private:
   const MonitorContext& context_;
-  CommitConfirmer& confirmer_;
+  ChangeExecutor& changes_;
 };
 
 }  // namespace reckon

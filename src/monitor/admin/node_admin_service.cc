@@ -49,12 +49,27 @@ Result<void> set_node_field(MapEditor& map, uint32_t NodeInfo::* field,
   return {};
 }
 
+std::string describe_request(const ChangeNodesRequest& request) {
+  constexpr std::array kActionNames = {"drain", "cancel the drain of", "replace", "declare lost",
+                                       "remove"};
+  return fmt::format("{} {}", kActionNames.at(static_cast<size_t>(request.action)),
+                     format_node_ids(request.node_ids));
+}
+
+std::string describe_request(const SetWeightsRequest& request) {
+  std::string text = fmt::format("set weights: correction_count={}", request.corrections.size());
+  for (const auto& [id, weight] : request.weights) {
+    text += fmt::format(" node{}={:g}", id, static_cast<double>(weight) / kUnitWeight);
+  }
+  return text;
+}
+
 }  // namespace
 
-NodeAdminService::NodeAdminService(const MonitorContext& context, CommitConfirmer& confirmer,
+NodeAdminService::NodeAdminService(const MonitorContext& context, ChangeExecutor& changes,
                                    const LivenessService& liveness)
     : context_(context),
-      confirmer_(confirmer),
+      changes_(changes),
       liveness_(liveness),
       stored_data_scans_(context, [this](const auto& request, MonotonicTime /*arrival_time*/) {
         return check_stored_data(request);
@@ -63,24 +78,26 @@ NodeAdminService::NodeAdminService(const MonitorContext& context, CommitConfirme
 Task<Result<Epoch>> NodeAdminService::handle_request(ChangeNodesRequest request) {
   Result<void> allowed = check_node_states(MapEditor(context_.state.get_map()), request);
   if (allowed && (request.action == NodeAction::Remove || declares_store_lost(request.action))) {
-    allowed = co_await stored_data_scans_.wait_for_scan(request);
+    allowed = co_await stored_data_scans_.wait_for_scan({request.action, request.node_ids});
   }
-  RECKON_CO_RETURN_IF_ERROR(allowed);
-  co_return co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
-    RECKON_RETURN_IF_ERROR(check_node_states(draft.get_map(), request));
-    for (const NodeId id : request.node_ids) apply_action(draft, request.action, id);
-    return {};
-  });
+  co_return co_await changes_.commit_edit(
+      request.origin, describe_request(request), [&](StateDraft& draft) -> Result<void> {
+        RECKON_RETURN_IF_ERROR(allowed);
+        RECKON_RETURN_IF_ERROR(check_node_states(draft.get_map(), request));
+        for (const NodeId id : request.node_ids) apply_action(draft, request.action, id);
+        return {};
+      });
 }
 
 Task<Result<Epoch>> NodeAdminService::handle_request(SetWeightsRequest request) {
-  co_return co_await confirmer_.commit_edit([&](StateDraft& draft) -> Result<void> {
-    MapEditor map = draft.get_map();
-    RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::weight, request.weights));
-    RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::correction, request.corrections));
-    draft.edit_map() = std::move(map);
-    return {};
-  });
+  co_return co_await changes_.commit_edit(
+      request.origin, describe_request(request), [&](StateDraft& draft) -> Result<void> {
+        MapEditor map = draft.get_map();
+        RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::weight, request.weights));
+        RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::correction, request.corrections));
+        draft.edit_map() = std::move(map);
+        return {};
+      });
 }
 
 Result<void> NodeAdminService::check_node_states(const MapEditor& map,
@@ -108,13 +125,14 @@ Task<Result<void>> NodeAdminService::check_stored_data(const ChangeNodesRequest&
   const bool is_removal = request.action == NodeAction::Remove;
   std::set<NodeId> undrained_nodes;
   std::set<NodeId> sole_holders;
-  co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId, const PgRecord& record) {
+  co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId pg, const PgRecord& record) {
     const ClusterMap& map = *context_.state.get_map();
     for (const Holder& holder : record.holders) {
       if (!is_holder_among(map, holder, request.node_ids)) continue;
       if (is_removal && !map.get_liveness(holder.node_id).is_lost) {
         undrained_nodes.insert(holder.node_id);
-      } else if (holds_unreachable_data(map, record, holder)) {
+      } else if (map.find_pool(pg.pool)->phase != PoolPhase::Fencing &&
+                 holds_unreachable_data(map, record, holder)) {
         sole_holders.insert(holder.node_id);
       }
     }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "monitor/admin/change_executor.h"
 #include "monitor/admin/scan_queue.h"
 #include "monitor/liveness/liveness_service.h"
-#include "monitor/state/commit_confirmer.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
@@ -10,7 +10,7 @@ namespace reckon {
 // Drains, reweights and retires storage nodes, on the leader.
 class NodeAdminService {
  public:
-  NodeAdminService(const MonitorContext& context, CommitConfirmer& confirmer,
+  NodeAdminService(const MonitorContext& context, ChangeExecutor& changes,
                    const LivenessService& liveness);
 
   Task<Result<Epoch>> handle_request(ChangeNodesRequest request);
@@ -22,7 +22,7 @@ class NodeAdminService {
   Task<Result<void>> check_stored_data(const ChangeNodesRequest& request) const;
 
   const MonitorContext& context_;
-  CommitConfirmer& confirmer_;
+  ChangeExecutor& changes_;
   const LivenessService& liveness_;
   ScanQueue<ChangeNodesRequest, void> stored_data_scans_;
 };

@@ -54,9 +54,11 @@ NodeUsage sum_usage(const ClusterMap& map, const FailureDetector& detector) {
 
 }  // namespace
 
-StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness)
+StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness,
+                             const PoolDeleter& pool_deleter)
     : context_(context),
       liveness_(liveness),
+      pool_deleter_(pool_deleter),
       status_scans_(context,
                     [this](const auto& /*request*/, MonotonicTime arrival_time) {
                       return build_status(arrival_time);
@@ -95,6 +97,7 @@ Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_ti
         fmt::format("monitor {} ({}) is not in the quorum", monitor.id, monitor.address));
   }
   std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
+  std::ranges::copy(pool_deleter_.list_warnings(), std::back_inserter(status.warnings));
   if (status.pgs.get_unavailable_count() == 0) {
     status.health = status.warnings.empty() ? Health::Ok : Health::Degraded;
   }
@@ -102,6 +105,8 @@ Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_ti
 }
 
 Task<Result<MapUpdate>> StatusService::handle_request(ReadMapRequest request) {
+  // Commands resolve pool names in this map.
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   if (!request.epoch) co_return encode_full_map(*context_.state.get_map());
   const Result<MapPointer> map = context_.state.get_archive().build_map(*request.epoch);
   RECKON_CO_RETURN_IF_ERROR(map);

@@ -2,6 +2,7 @@
 
 #include "monitor/admin/scan_queue.h"
 #include "monitor/liveness/liveness_service.h"
+#include "monitor/pools/pool_deleter.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
@@ -10,7 +11,8 @@ namespace reckon {
 // never per epoch.
 class StatusService {
  public:
-  StatusService(const MonitorContext& context, const LivenessService& liveness);
+  StatusService(const MonitorContext& context, const LivenessService& liveness,
+                const PoolDeleter& pool_deleter);
 
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
   Task<Result<MapUpdate>> handle_request(ReadMapRequest request);
@@ -38,6 +40,7 @@ class StatusService {
 
   const MonitorContext& context_;
   const LivenessService& liveness_;
+  const PoolDeleter& pool_deleter_;
   std::optional<PgSummary> recent_summary_;
   ScanQueue<GetStatusRequest> status_scans_;
   ScanQueue<ListNodesRequest> node_list_scans_;

@@ -1,15 +1,9 @@
 #include "monitor/liveness/lease_table.h"
 
 namespace reckon {
-namespace {
-
-// The leader's clock may run this much faster than a node's.
-constexpr int kMaxClockDriftPercent = 5;
-
-}  // namespace
 
 LeaseTable::LeaseTable(Duration lease_duration, MonotonicTime leadership_start)
-    : padded_duration_(lease_duration * (100 + kMaxClockDriftPercent) / 100),
+    : padded_duration_(add_drift_margin(lease_duration)),
       inherited_expiry_(leadership_start + padded_duration_) {}
 
 void LeaseTable::record_lease(NodeId node_id, BootId boot_id, Epoch epoch,

@@ -82,6 +82,7 @@ PgAvailability assess_availability(const ClusterMap& map, const PgRecord& record
 
 void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const PgRecord& record,
                        bool is_peering) {
+  if (map.find_pool(pg.pool)->phase == PoolPhase::Fencing) return;
   PgAvailability availability = assess_availability(map, record);
   const uint32_t replica_count = map.find_pool(pg.pool)->replica_count;
   const uint32_t copy_count = availability.copy_count.value_or(replica_count);

@@ -19,6 +19,7 @@ struct Snapshot {
   ClusterRecord cluster_record;
   // PgRecordTable::EncodedRecords. Encoding them separately avoids a copy of every record.
   Bytes pg_records;
+  ChangeLog change_log;
 
   bool is_valid() const { return version == kSnapshotVersion; }
 };
@@ -45,6 +46,10 @@ Result<void> ReplicatedState::apply_command(const MonitorCommand& command) {
 Result<void> ReplicatedState::apply_change(const StateChange& change) {
   for (const auto& [id, record] : change.node_records) node_records_[id] = record;
   if (change.cluster_record) cluster_record_ = *change.cluster_record;
+  for (AdminChange entry : change.admin_changes) {
+    entry.epoch = change.map_delta ? change.map_delta->stamp.epoch : get_map()->get_epoch();
+    change_log_.append_change(std::move(entry));
+  }
   if (!change.map_delta) return {};
 
   const MapDelta& delta = *change.map_delta;
@@ -52,7 +57,11 @@ Result<void> ReplicatedState::apply_change(const StateChange& change) {
   archive_.append_delta(delta);
   cluster_record_.min_witness_count =
       std::min(cluster_record_.min_witness_count, select_witnesses(*get_map()).nodes.size());
-  if (delta.settings) pg_records_.update_pools(*get_map());
+  if (delta.settings) {
+    pg_records_.update_pools(*get_map());
+    std::erase_if(cluster_record_.buckets.settings,
+                  [&](const auto& entry) { return !get_map()->find_pool(entry.first); });
+  }
   if (delta.retained_nodes) {
     std::erase_if(node_records_,
                   [&](const auto& entry) { return !get_map()->find_node(entry.first); });
@@ -71,6 +80,7 @@ void ReplicatedState::skip_identifiers(uint64_t count) {
       apply_change({.map_delta = MapEditor(get_map()).build_epoch_jump(count),
                     .cluster_record = std::move(record)});
   RECKON_ASSERT(result, "{}", result.error().message);
+  change_log_.next_number += count;
   pg_records_.skip_versions(count);
   pg_records_.restore_purge_floors();
 }
@@ -80,7 +90,8 @@ Bytes ReplicatedState::save_snapshot() const {
                                 .archive = archive_.export_deltas(),
                                 .node_records = node_records_,
                                 .cluster_record = cluster_record_,
-                                .pg_records = encode_stored(pg_records_.get_encoded_records())});
+                                .pg_records = encode_stored(pg_records_.get_encoded_records()),
+                                .change_log = change_log_});
 }
 
 Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
@@ -96,6 +107,7 @@ Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
   state.pg_records_ = std::move(*pg_records);
   state.node_records_ = std::move(snapshot->node_records);
   state.cluster_record_ = std::move(snapshot->cluster_record);
+  state.change_log_ = std::move(snapshot->change_log);
   *this = std::move(state);
   return {};
 }

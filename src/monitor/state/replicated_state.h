@@ -2,6 +2,7 @@
 
 #include "map/map_history.h"
 #include "monitor/pg_records/pg_record_table.h"
+#include "monitor/state/change_log.h"
 #include "monitor/state/map_archive.h"
 #include "protocol/cluster_status.h"
 #include "protocol/gateway_messages.h"
@@ -41,6 +42,8 @@ struct StateChange {
   std::optional<MapDelta> map_delta;
   std::map<NodeId, NodeRecord> node_records;
   std::optional<ClusterRecord> cluster_record;
+  // Applying them assigns their numbers and epochs.
+  std::vector<AdminChange> admin_changes;
 };
 
 // One entry of the Paxos log. A new format is a new alternative at the end.
@@ -68,6 +71,7 @@ class ReplicatedState {
   const MapArchive& get_archive() const { return archive_; }
   const PgRecordTable& get_pg_records() const { return pg_records_; }
   const ClusterRecord& get_cluster_record() const { return cluster_record_; }
+  const ChangeLog& get_change_log() const { return change_log_; }
   ClusterSettings get_settings() const;
   // Returns the default record for an unknown node.
   NodeRecord get_node_record(NodeId id) const;
@@ -81,6 +85,7 @@ class ReplicatedState {
   PgRecordTable pg_records_;
   std::map<NodeId, NodeRecord> node_records_;
   ClusterRecord cluster_record_;
+  ChangeLog change_log_;
 };
 
 }  // namespace reckon

@@ -22,6 +22,17 @@ ClusterRecord& StateDraft::edit_cluster_record() {
   return *change_.cluster_record;
 }
 
+BucketSettings& StateDraft::edit_bucket(PoolId pool) {
+  BucketTable& buckets = edit_cluster_record().buckets;
+  ++buckets.version;
+  return buckets.settings[pool];
+}
+
+bool StateDraft::has_new_change(ChangeId id) const {
+  return std::ranges::any_of(change_.admin_changes,
+                             [&](const AdminChange& change) { return change.origin.id == id; });
+}
+
 bool StateDraft::has_process(NodeId id, BootId boot_id) const {
   return map_.find_node(id) != nullptr && map_.get_liveness(id).boot_id == boot_id;
 }
@@ -54,7 +65,10 @@ void StateDraft::mark_node_out(NodeId id) {
 std::optional<StateChange> StateDraft::build_change() const {
   StateChange change = change_;
   if (map_.has_changes()) change.map_delta = map_.build_delta();
-  if (change.map_delta || change.cluster_record || !change.node_records.empty()) return change;
+  if (change.map_delta || change.cluster_record || !change.node_records.empty() ||
+      !change.admin_changes.empty()) {
+    return change;
+  }
   return std::nullopt;
 }
 

@@ -17,6 +17,11 @@ class StateDraft {
   MapEditor& edit_map() { return map_; }
   NodeRecord& edit_node_record(NodeId id);
   ClusterRecord& edit_cluster_record();
+  BucketSettings& edit_bucket(PoolId pool);
+
+  void add_change(AdminChange change) { change_.admin_changes.push_back(std::move(change)); }
+  // Returns whether add_change() was called with `id`.
+  bool has_new_change(ChangeId id) const;
 
   // Returns whether the node is in the map with this boot id.
   bool has_process(NodeId id, BootId boot_id) const;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/campaign/fault_context.h"
-#include "simulation/campaign/workload.h"
 
 namespace reckon::simulation {
 namespace {
@@ -111,18 +110,6 @@ Task<void> declare_node_lost_wrongly(FaultContext& context) {
   context.supervisor.allow_restart(node);
 }
 
-Task<void> create_and_delete_pool(FaultContext& context) {
-  // History identifies a pool by its name, so the name is used for only one pool.
-  if (std::exchange(context.has_created_pool, true)) co_return;
-  CreatePoolRequest request = context.cluster.get_options().pool;
-  request.name = Workload::kTemporaryPoolName;
-  request.pg_count = 2;
-  const PoolInfo pool = co_await repeat_until_success(context, request);
-  if (context.random.draw_bool(0.3)) co_return;
-  co_await context.sleep_for(context.random.draw_duration(0s, 8s));
-  co_await repeat_until_success(context, DeletePoolRequest{pool.id});
-}
-
 void update_configured_monitor(SimulatedCluster& cluster, const MonitorInfo& info) {
   for (SimulatedMonitor& monitor : cluster.get_monitors()) {
     monitor.get_options().monitors.at(info.id.value) = info;
@@ -165,7 +152,6 @@ std::vector<Fault> list_admin_operations() {
           {"node_drain", drain_node},
           {"node_destruction", destroy_node},
           {"wrong_node_lost", declare_node_lost_wrongly},
-          {"temporary_pool", create_and_delete_pool},
           {"monitor_replacement", replace_monitor}};
 }
 

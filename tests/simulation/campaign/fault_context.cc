@@ -2,8 +2,9 @@
 
 namespace reckon::simulation {
 
-FaultContext::FaultContext(SimulatedCluster& target, Duration duration)
+FaultContext::FaultContext(CheckedCluster& target, Duration duration)
     : cluster(target),
+      history(target.get_history()),
       network(target.get_network()),
       random(target.get_random()),
       budget(target),

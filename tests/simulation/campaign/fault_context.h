@@ -4,12 +4,13 @@
 
 #include "simulation/campaign/fault_budget.h"
 #include "simulation/campaign/supervisor.h"
+#include "simulation/checks/checked_cluster.h"
 
 namespace reckon::simulation {
 
 // What the faults of one run share.
 struct FaultContext {
-  FaultContext(SimulatedCluster& target, Duration duration);
+  FaultContext(CheckedCluster& target, Duration duration);
 
   Task<void> sleep_for(Duration duration);
   // Sleeps for a random time, from far below to well above the protocol's timeouts.
@@ -36,6 +37,7 @@ struct FaultContext {
   MessageType draw_message_type() { return random.draw_element(message_types); }
 
   SimulatedCluster& cluster;
+  History& history;
   SimulatedNetwork& network;
   SeededRandom& random;
   FaultBudget budget;
@@ -72,6 +74,7 @@ std::vector<Fault> list_network_faults();
 std::vector<Fault> list_disk_faults();
 std::vector<Fault> list_admin_operations();
 std::vector<Fault> list_key_changes();
+std::vector<Fault> list_pool_changes();
 
 // Aborts if a change in `context.acknowledged_keys` is lost. All faults must have ended.
 void check_acknowledged_keys(FaultContext& context);

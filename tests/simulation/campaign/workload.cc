@@ -109,6 +109,12 @@ void Workload::probe_replicas(const ObjectName& name) {
 }
 
 ObjectName Workload::draw_name() {
+  // Few keys get many operations, so that the temporary pool is often empty, or about to be filled,
+  // when it is deleted.
+  const MapPointer map = cluster_.get_latest_map();
+  if (map && map->find_pool(kTemporaryPoolName) != nullptr && random_.draw_bool(0.3)) {
+    return {random_.draw_bool() ? "0/0" : "1/1", kTemporaryPoolName};
+  }
   const uint64_t number = random_.draw_integer(0, random_.draw_integer(0, key_count_ - 1));
   return {fmt::format("{}/{}", number % 3, number),
           random_.draw_bool(0.05) ? kTemporaryPoolName : cluster_.get_options().pool.name};

@@ -34,14 +34,16 @@ Outcome get_outcome(const Error& error) {
   }
 }
 
-Result<ObjectStat> convert_read_reply(const Result<ReadRequest::Reply>& reply) {
+Result<ObjectStat> convert_read_reply(const Result<ReadRequest::Reply>& reply,
+                                      uint64_t version_floor) {
   if (!reply || reply->header.error) {
     return make_error(ErrorCode::Unavailable, "{}",
                       (reply ? *reply->header.error : reply.error()).message);
   }
   const ObjectInfo& info = reply->body.info;
   if (!info.exists()) return make_error(ErrorCode::NotFound, "the node has no such key");
-  return ObjectStat{.version = info.sequence, .size_bytes = info.size_bytes, .tag = info.tag};
+  return ObjectStat{
+      .version = version_floor + info.sequence, .size_bytes = info.size_bytes, .tag = info.tag};
 }
 
 bool is_covered(std::string_view key, const ListOptions& options, const ListPage& page) {
@@ -49,6 +51,22 @@ bool is_covered(std::string_view key, const ListOptions& options, const ListPage
          (!page.next_start_after || key <= *page.next_start_after) &&
          std::ranges::none_of(page.common_prefixes,
                               [&](const std::string& prefix) { return key.starts_with(prefix); });
+}
+
+template <ChangeRequest Request>
+Task<Result<typename Request::Reply>> repeat_until_decided(SimulatedCluster& cluster,
+                                                           Request request) {
+  while (request.origin.id == ChangeId{}) {
+    request.origin.id = (co_await cluster.call_admin(BeginChangeRequest{})).value_or(ChangeId{});
+  }
+  while (true) {
+    auto reply = co_await cluster.call_admin(request);
+    if (!has_error_code(reply, ErrorCode::OutcomeUnknown) &&
+        !has_error_code(reply, ErrorCode::Overloaded)) {
+      co_return reply;
+    }
+    co_await sleep_for(cluster.get_admin_process(), 10ms);
+  }
 }
 
 }  // namespace
@@ -107,13 +125,14 @@ Future<Result<ObjectStat>> History::stat_object_at_node(SimulatedProcess& sender
                                                         const ClusterMap& map,
                                                         const SimulatedNode& node,
                                                         const ObjectName& name) {
+  const uint64_t version_floor = map.find_pool(name.pool)->version_floor;
   const ReadRequest request{
       {map.get_stamp()}, map.find_pool(name.pool)->id, make_object_key(name.key), {.length = 0}};
   Future<Result<ObjectStat>> result;
   Operation& read = begin_operation(name, {});
   sender.get_messenger().call(
       node.get_destination(), request, {}, [=, this, &read](const auto& reply) {
-        result.get_callback()(finish_stat(name, read, convert_read_reply(reply)));
+        result.get_callback()(finish_stat(name, read, convert_read_reply(reply, version_floor)));
       });
   return result;
 }
@@ -125,6 +144,9 @@ Future<Result<ListPage>> History::list_objects(SimulatedClient& client, const st
   const auto on_done = [=, this](Result<ListPage> page) {
     if (page) {
       record_page(pool, options, *page, start_time);
+    } else if (page.error().code == ErrorCode::PoolNotFound) {
+      check_pool_absence(pool, start_time);
+      record_page(pool, options, {}, start_time);
     } else {
       RECKON_ASSERT(get_outcome(page.error()) == Outcome::Refused, "{}", page.error().message);
     }
@@ -133,6 +155,37 @@ Future<Result<ListPage>> History::list_objects(SimulatedClient& client, const st
   client.get_tasks().spawn(
       forward_result(reckon::list_objects(client.get_core().get_router(), pool, options), on_done));
   return result;
+}
+
+Task<Result<PoolInfo>> History::create_pool(SimulatedCluster& cluster, CreatePoolRequest request) {
+  const Result<PoolInfo> pool = co_await repeat_until_decided(cluster, std::move(request));
+  if (pool) existence_times_[pool->name] = events_.get_time();
+  co_return pool;
+}
+
+Task<Result<Epoch>> History::delete_pool(SimulatedCluster& cluster, PoolInfo pool,
+                                         bool deletes_objects) {
+  existence_times_.erase(pool.name);
+  const Duration start_time = events_.get_time();
+  const Result<Epoch> epoch =
+      co_await repeat_until_decided(cluster, DeletePoolRequest{pool.id, deletes_objects});
+  if (epoch) {
+    pool_deletions_.emplace(
+        pool.name, Operation{.kind = deletes_objects ? OperationKind::Clear : OperationKind::Read,
+                             .outcome = deletes_objects ? Outcome::Ok : Outcome::NotFound,
+                             .start_time = start_time,
+                             .end_time = events_.get_time()});
+  } else if (epoch.error().code != ErrorCode::PoolNotFound) {
+    existence_times_[pool.name] = events_.get_time();
+  }
+  co_return epoch;
+}
+
+void History::check_pool_absence(const std::string& pool, Duration start_time) const {
+  const auto existence = existence_times_.find(pool);
+  RECKON_ASSERT(existence == existence_times_.end() || existence->second > start_time,
+                "P4: an operation that began at {:.6f} s did not find pool {}", start_time / 1.0s,
+                pool);
 }
 
 std::vector<ObjectName> History::list_names() const {
@@ -151,9 +204,12 @@ size_t History::count_operations(Outcome outcome) const {
 }
 
 void History::check_operations() const {
-  for (const auto& [name, operations] : operations_) {
-    const Result<void> result =
-        check_linearizability(std::vector(operations.begin(), operations.end()));
+  for (const auto& [name, key_operations] : operations_) {
+    std::vector operations(key_operations.begin(), key_operations.end());
+    for (const auto& [pool, deletion] : pool_deletions_) {
+      if (pool == name.pool) operations.push_back(deletion);
+    }
+    const Result<void> result = check_linearizability(operations);
     if (result) continue;
     for (const Operation& operation : operations) {
       spdlog::error("{}", describe_operation(operation));
@@ -190,6 +246,12 @@ void History::finish_operation(const ObjectName& name, Operation& operation,
                                const Result<T>& result) {
   operation.outcome = result ? Outcome::Ok : get_outcome(result.error());
   operation.end_time = events_.get_time();
+  if (has_error_code(result, ErrorCode::PoolNotFound)) {
+    check_pool_absence(name.pool, operation.start_time);
+    operations_[name].push_back({.outcome = Outcome::NotFound,
+                                 .start_time = operation.start_time,
+                                 .end_time = operation.end_time});
+  }
   if (spdlog::should_log(spdlog::level::debug)) {
     spdlog::debug("{}/{} {} {}", name.pool, name.key, describe_operation(operation),
                   result ? "" : result.error().message);

@@ -33,6 +33,11 @@ class History {
   Future<Result<ListPage>> list_objects(SimulatedClient& client, const std::string& pool,
                                         const ListOptions& options = {});
 
+  // These repeat one request until its result is known. A deletion clears each key of the pool or,
+  // without `deletes_objects`, counts as a read that finds it absent.
+  Task<Result<PoolInfo>> create_pool(SimulatedCluster& cluster, CreatePoolRequest request);
+  Task<Result<Epoch>> delete_pool(SimulatedCluster& cluster, PoolInfo pool, bool deletes_objects);
+
   std::vector<ObjectName> list_names() const;
   size_t count_operations(Outcome outcome) const;
   // Aborts, and prints the key's operations, unless each key's history is linearizable.
@@ -48,8 +53,14 @@ class History {
   void record_stat(Operation& read, const ObjectStat& stat) const;
   void record_page(const std::string& pool, const ListOptions& options, const ListPage& page,
                    Duration start_time);
+  // Checks the result PoolNotFound of an operation that ends now.
+  void check_pool_absence(const std::string& pool, Duration start_time) const;
 
   const EventQueue& events_;
+  // By pool name. Each applies to every key of the pool.
+  std::multimap<std::string, Operation> pool_deletions_;
+  // For each pool that is certain to exist, the time since which it has been.
+  std::map<std::string, Duration> existence_times_;
   std::map<ObjectName, std::deque<Operation>> operations_;
   // By value id, from 1.
   std::vector<Bytes> values_{1};

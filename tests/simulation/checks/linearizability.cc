@@ -17,11 +17,13 @@ struct KeyState {
 };
 
 bool is_applied_mutation(const Operation& operation) {
-  return operation.kind != OperationKind::Read && operation.outcome == Outcome::Ok;
+  return operation.kind <= OperationKind::Remove && operation.outcome == Outcome::Ok;
 }
 
 // An operation with an unknown outcome is legal if it would be applied.
 bool is_legal(const Operation& operation, KeyState state) {
+  // Only push_clears() takes these.
+  if (operation.kind == OperationKind::Clear) return false;
   if (operation.outcome == Outcome::NotFound) {
     return operation.kind != OperationKind::Put && !state.exists;
   }
@@ -72,6 +74,7 @@ class OrderSearch {
       const Operation& blocker = get_first_ending_candidate(prefix);
       if (!unexplained || blocker.end_time > unexplained->end_time) unexplained = &blocker;
       push_optional_mutations(prefix, stack);
+      push_clears(prefix, stack);
       push_next_mutation(std::move(prefix), stack);
     }
     return unexplained;
@@ -142,6 +145,15 @@ class OrderSearch {
     }
   }
 
+  void push_clears(const Prefix& prefix, std::vector<Prefix>& stack) const {
+    for (const size_t index : prefix.candidates) {
+      if (required_[index].kind != OperationKind::Clear) continue;
+      Prefix& successor = stack.emplace_back(prefix);
+      successor.state = {};
+      std::erase(successor.candidates, index);
+    }
+  }
+
   void push_next_mutation(Prefix prefix, std::vector<Prefix>& stack) const {
     const auto candidate = std::ranges::find_if(prefix.candidates, [&](size_t index) {
       return is_in_version_order(prefix, required_[index]) &&
@@ -197,7 +209,7 @@ Result<void> check_linearizability(std::span<const Operation> history) {
 }
 
 std::string describe_operation(const Operation& operation) {
-  constexpr std::array kKindNames = {"put", "remove", "read"};
+  constexpr std::array kKindNames = {"put", "remove", "read", "clear"};
   constexpr std::array kOutcomeNames = {"ok", "not_found", "condition_failed", "refused",
                                         "unknown"};
   return fmt::format(

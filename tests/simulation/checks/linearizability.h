@@ -8,7 +8,9 @@
 
 namespace reckon::simulation {
 
-enum class OperationKind : uint8_t { Put, Remove, Read };
+// Clear is the deletion of the key's pool with its objects. It succeeds in any state, and has no
+// version.
+enum class OperationKind : uint8_t { Put, Remove, Read, Clear };
 
 // A refused mutation had no effect. An unknown one takes effect at most once, at any later time.
 enum class Outcome : uint8_t { Ok, NotFound, ConditionFailed, Refused, Unknown };

@@ -155,6 +155,10 @@ TEST_F(MapTrackerTest, FindsANewPoolAndReportsAnAbsentOne) {
   EXPECT_EQ(stat_in_pool("videos"), "pool_not_found");
   MapEditor editor(history.get_map());
   ASSERT_TRUE(editor.create_pool({.name = "videos", .pg_count = 8}));
+  // The nodes learn of the pool 100 ms after its creation, and so cannot report a younger map.
+  for (ScriptedNode& node : nodes) {
+    node.edit_header = [](ReplyHeader& header) { header.max_map_age = 100ms; };
+  }
   simulation.schedule_event(100ms,
                             [&] { EXPECT_TRUE(history.append_delta(editor.build_delta())); });
   EXPECT_EQ(stat_in_pool("videos"), "ok");

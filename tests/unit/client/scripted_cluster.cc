@@ -34,6 +34,7 @@ void ScriptedClusterTest::start_monitor() {
 ReplyHeader ScriptedClusterTest::make_header(NodeId id, MapStamp request_stamp) const {
   ReplyHeader header{history.get_stamp(), history.make_client_update(request_stamp.epoch),
                      cluster_time};
+  header.max_map_age = 0s;
   if (nodes[id.value].edit_header) nodes[id.value].edit_header(header);
   return header;
 }

@@ -155,7 +155,7 @@ TEST_F(AdminTest, PoolCreationIsIdempotentAndDeletionDropsTheRecords) {
               fails_with(ErrorCode::AlreadyExists));
   EXPECT_THAT(call_leader(CreatePoolRequest{.name = "other", .pg_count = 3}),
               fails_with(ErrorCode::InvalidArgument));
-  ASSERT_TRUE(call_leader(DeletePoolRequest{kPg.pool}));
+  ASSERT_TRUE(call_leader(DeletePoolRequest{.pool = kPg.pool, .deletes_objects = true}));
   EXPECT_THAT(call_leader(ReadPgRecordRequest{kPg}, Role::Node),
               fails_with(ErrorCode::PoolNotFound));
 }

@@ -12,8 +12,9 @@ TEST_F(ReplicationTest, ChangesThatArriveTogetherShareEpochs) {
   for (uint32_t id = 0; id < kNodeCount; ++id) {
     callers_[Role::Admin]->get_messenger().call(
         monitor_addresses_[leader],
-        LeaderRequest<SetWeightsRequest>{{.weights = {{NodeId{id}, 9}}}}, {},
-        [&](const auto& reply) { reply_count += reply.has_value(); });
+        LeaderRequest<SetWeightsRequest>{
+            {.weights = {{NodeId{id}, 9}}, .origin = {{.nonce = id, .min_number = 1}}}},
+        {}, [&](const auto& reply) { reply_count += reply.has_value(); });
   }
   wait_until([&] { return reply_count == kNodeCount; });
   EXPECT_THAT(get_map()->get_nodes().back().weight, 9);

@@ -1,0 +1,106 @@
+#include "monitor/pools/pool_admin_service.h"
+
+#include <bit>
+
+#include "monitor/admin/names.h"
+#include "monitor/pools/pg_limit.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMinPgsPerNode = 32;
+
+Result<void> check_active(const PoolInfo& pool) {
+  if (pool.phase == PoolPhase::Active) return {};
+  return make_error(ErrorCode::Unavailable,
+                    "pool {:?} is being deleted, and its name is reserved until that ends; see "
+                    "`reckon status`",
+                    pool.name);
+}
+
+Result<void> check_pg_limit(const ClusterMap& map, std::vector<PoolInfo> pools,
+                            const PoolInfo& new_pool) {
+  pools.push_back(new_pool);
+  const uint64_t pgs_per_node = estimate_pgs_per_node(map, pools);
+  if (pgs_per_node <= kMaxPgsPerNode) return {};
+  return make_error(ErrorCode::NoSpace,
+                    "with the {} pgs of pool {:?}, a storage node would have {} pgs; the limit is "
+                    "{}. Use fewer pgs, delete pools or add nodes",
+                    new_pool.pg_count, new_pool.name, pgs_per_node, kMaxPgsPerNode);
+}
+
+// `map` supplies the nodes.
+Result<PoolInfo> create_pool(StateDraft& draft, const ClusterMap& map,
+                             const CreatePoolRequest& request) {
+  RECKON_RETURN_IF_ERROR(validate_name("pool", request.name));
+  const std::vector<PoolInfo>& pools = draft.get_map().get_settings().pools;
+  if (const auto pool = std::ranges::find(pools, request.name, &PoolInfo::name);
+      pool != pools.end()) {
+    RECKON_RETURN_IF_ERROR(check_active(*pool));
+    if (!request.bucket && (request.pg_count == 0 || pool->pg_count == request.pg_count) &&
+        pool->replica_count == request.replica_count &&
+        pool->failure_domain == request.failure_domain) {
+      return *pool;
+    }
+  }
+  const uint32_t default_pg_count =
+      std::bit_ceil(kMinPgsPerNode * std::max<size_t>(map.get_nodes().size(), 2));
+  const PoolInfo pool{.name = request.name,
+                      .pg_count = request.pg_count == 0 ? default_pg_count : request.pg_count,
+                      .replica_count = request.replica_count,
+                      .failure_domain = request.failure_domain};
+  MapEditor editor = draft.get_map();
+  const Result<PoolId> id = editor.create_pool(pool);
+  RECKON_RETURN_IF_ERROR(id);
+  RECKON_RETURN_IF_ERROR(check_pg_limit(map, pools, pool));
+  draft.edit_map() = std::move(editor);
+  if (request.bucket) {
+    draft.edit_bucket(*id) = {request.bucket->creation_time, request.bucket->is_public};
+  }
+  return draft.get_map().get_pool(*id);
+}
+
+Result<PoolInfo> update_pool(MapEditor& map, const UpdatePoolRequest& request) {
+  Result<PoolInfo> pool = map.get_pool(request.pool);
+  RECKON_RETURN_IF_ERROR(pool);
+  RECKON_RETURN_IF_ERROR(check_active(*pool));
+  pool->is_protected = request.is_protected.value_or(pool->is_protected);
+  RECKON_RETURN_IF_ERROR(map.update_pool(*pool));
+  return pool;
+}
+
+// `edit` returns the resulting pool, which the log keeps for a repeated request.
+template <typename Function>
+Task<Result<PoolInfo>> commit_pool_edit(ChangeExecutor& changes, ChangeOrigin origin,
+                                        std::string description, Function edit) {
+  const Result<AdminChange> change = co_await changes.commit_change(
+      std::move(origin), std::move(description), [&](StateDraft& draft, AdminChange& entry) {
+        return edit(draft).map([&](const PoolInfo& pool) { entry.pool = pool; });
+      });
+  RECKON_CO_RETURN_IF_ERROR(change);
+  if (change->pool) co_return *change->pool;
+  co_return make_error(ErrorCode::InvalidArgument, "the request has the id of another change");
+}
+
+}  // namespace
+
+Task<Result<PoolInfo>> PoolAdminService::handle_request(CreatePoolRequest request) {
+  const bool is_public = request.bucket && request.bucket->is_public;
+  const Result<PoolInfo> pool = co_await commit_pool_edit(
+      changes_, request.origin,
+      fmt::format("create {}pool {:?}", is_public ? "public " : "", request.name),
+      [&](StateDraft& draft) { return create_pool(draft, *context_.state.get_map(), request); });
+  // A gateway refuses an anonymous request from its cached directory, with no wait for a newer one.
+  if (pool && is_public) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);
+  co_return pool;
+}
+
+Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest request) {
+  co_return co_await commit_pool_edit(
+      changes_, request.origin,
+      fmt::format("set pool {}{}", describe_pool(*context_.state.get_map(), request.pool),
+                  describe_setting("protected", request.is_protected)),
+      [&](StateDraft& draft) { return update_pool(draft.edit_map(), request); });
+}
+
+}  // namespace reckon

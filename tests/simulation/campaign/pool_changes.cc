@@ -1,0 +1,70 @@
+// Creations and deletions of one pool name, while the clients use it.
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/campaign/fault_context.h"
+#include "simulation/campaign/workload.h"
+
+namespace reckon::simulation {
+namespace {
+
+// The members of one pg still reach each other and the clients, so they serve without a lease.
+Task<void> isolate_members(FaultContext& context, PgId pg) {
+  const PgRecord* const record = context.cluster.find_pg_record(pg);
+  if (record == nullptr) co_return;
+  std::vector<const SimulatedServer*> members;
+  members.reserve(record->writable.members.size());
+  for (const Member& member : record->writable.members) {
+    members.push_back(&context.cluster.get_node(member.node_id));
+  }
+  const std::vector<SimulatedServer*> servers = context.cluster.get_servers();
+  const auto change_links = [&](const auto& change_link) {
+    for (const SimulatedServer* const server : servers) {
+      if (std::ranges::count(members, server) > 0) continue;
+      for (const SimulatedServer* const member : members) {
+        change_link(member->get_machine(), server->get_machine());
+        change_link(server->get_machine(), member->get_machine());
+      }
+    }
+  };
+  spdlog::info("isolate the members of pg {}", pg);
+  change_links([&](const auto&... ends) { context.network.block_link(ends...); });
+  co_await context.sleep_for(context.random.draw_duration(500ms, 5s));
+  change_links([&](const auto&... ends) { context.network.unblock_link(ends...); });
+}
+
+// Returns whether the pool was deleted.
+Task<bool> try_deletions(FaultContext& context, PoolInfo pool) {
+  while (true) {
+    co_await context.sleep_for(context.random.draw_log_uniform_duration(10ms, 4s));
+    if (context.cluster.get_time() >= context.end_time) co_return false;
+    if (context.random.draw_bool(0.15)) context.tasks.spawn(isolate_members(context, {pool.id, 0}));
+    const bool deletes_objects = context.random.draw_bool(0.4);
+    spdlog::info("delete pool {} deletes_objects={}", pool.id, deletes_objects);
+    const Result<Epoch> epoch =
+        co_await context.history.delete_pool(context.cluster, pool, deletes_objects);
+    spdlog::info("deletion of pool {}: {}", pool.id, epoch ? "ok" : epoch.error().message);
+    if (epoch) co_return true;
+  }
+}
+
+Task<void> cycle_pool(FaultContext& context) {
+  // One operator at a time, so that History knows when the pool exists.
+  if (std::exchange(context.has_created_pool, true)) co_return;
+  CreatePoolRequest request = context.cluster.get_options().pool;
+  request.name = Workload::kTemporaryPoolName;
+  for (bool is_absent = true; is_absent && context.cluster.get_time() < context.end_time;) {
+    request.pg_count = context.random.draw_element({1, 2, 4});
+    const Result<PoolInfo> pool = co_await context.history.create_pool(context.cluster, request);
+    RECKON_ASSERT(pool, "a free pool name was refused: {}", pool.error().message);
+    spdlog::info("created pool {}", pool->id);
+    is_absent = co_await try_deletions(context, *pool);
+    co_await context.sleep_for(context.random.draw_log_uniform_duration(100us, 1s));
+  }
+}
+
+}  // namespace
+
+std::vector<Fault> list_pool_changes() { return {{"temporary_pool", cycle_pool}}; }
+
+}  // namespace reckon::simulation
