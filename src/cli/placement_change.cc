@@ -3,6 +3,7 @@
 #include "cli/map_format.h"
 #include "map/balancer.h"
 #include "map/movement.h"
+#include "map/placement_warnings.h"
 
 namespace reckon {
 namespace {
@@ -30,25 +31,11 @@ double compute_mean_replica_bytes(const NodeListing& listing) {
   return live_bytes / std::max<uint64_t>(replica_count, 1);
 }
 
-std::vector<std::string> list_rack_warnings(const ClusterMap& map) {
-  std::set<std::string_view> racks;
-  for (const NodeInfo& node : map.get_nodes()) {
-    if (map.get_liveness(node.id).is_in && node.weight > 0) racks.insert(node.rack);
-  }
-  std::vector<std::string> warnings;
-  for (const PoolInfo& pool : map.get_pools()) {
-    if (pool.failure_domain != FailureDomain::Rack || pool.replica_count <= racks.size()) continue;
-    warnings.push_back(fmt::format("pool \"{}\" has {} replicas in only {} racks", pool.name,
-                                   pool.replica_count, racks.size()));
-  }
-  return warnings;
-}
-
 MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& planned_map) {
   MovementPreview preview{.estimate = estimate_movement(*listing.map, planned_map),
                           .max_load_before = compute_max_load(*listing.map),
                           .max_load_after = compute_max_load(planned_map),
-                          .warnings = list_rack_warnings(planned_map)};
+                          .warnings = list_placement_warnings(planned_map, Eligibility::In)};
   const double replica_bytes = compute_mean_replica_bytes(listing);
   preview.moved_bytes = replica_bytes * preview.estimate.moved_replica_count;
   for (const auto& [id, movement] : preview.estimate.nodes) {

@@ -49,6 +49,20 @@ Result<void> MapEditor::set_node(const NodeInfo& node) {
   return {};
 }
 
+Result<void> MapEditor::move_host(const std::string& host, const std::string& rack) {
+  std::vector<NodeInfo> moved_nodes;
+  const auto collect_node = [&](const NodeInfo* node) {
+    if (node == nullptr || node->host != host || node->rack == rack) return;
+    moved_nodes.emplace_back(*node).rack = rack;
+  };
+  for (const NodeInfo& node : base_->get_nodes()) {
+    if (!nodes_.contains(node.id)) collect_node(&node);
+  }
+  for (const auto& [id, node] : nodes_) collect_node(find_node(id));
+  for (const NodeInfo& node : moved_nodes) RECKON_RETURN_IF_ERROR(set_node(node));
+  return {};
+}
+
 Result<void> MapEditor::set_liveness(NodeId id, NodeLiveness liveness) {
   if (find_node(id) == nullptr) {
     return make_error(ErrorCode::NotFound, "storage node {} is not in the map", id);

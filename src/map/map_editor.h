@@ -19,6 +19,8 @@ class MapEditor {
 
   // Adds or replaces a node. A new node is down and out.
   Result<void> set_node(const NodeInfo& node);
+  // Gives every node of `host` the label `rack`.
+  Result<void> move_host(const std::string& host, const std::string& rack);
   // These return ErrorCode::NotFound for an unknown node.
   Result<void> set_liveness(NodeId id, NodeLiveness liveness);
   Result<void> remove_node(NodeId id);

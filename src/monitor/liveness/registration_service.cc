@@ -21,6 +21,21 @@ Result<void> validate_registration(const ClusterMap& map, const RegisterNodeRequ
   return {};
 }
 
+// Only a host whose other nodes have stopped can have moved to another rack.
+Task<Result<void>> check_rack_label(const MonitorContext& context, NodeInfo node) {
+  const MapPointer map = context.state.get_map();
+  for (const NodeInfo& other : map->get_nodes()) {
+    if (other.id == node.id || other.host != node.host || other.rack == node.rack) continue;
+    const BootId boot_id = map->get_liveness(other.id).boot_id;
+    if (co_await probe_process(context, other.id, boot_id) != ProcessState::Running) continue;
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "node {} names rack {:?}, but node {} is running on the same host {:?} in "
+                         "rack {:?}; correct --rack, or give each machine a unique --host",
+                         node.id, node.rack, other.id, node.host, other.rack);
+  }
+  co_return {};
+}
+
 // Returns the highest boot id that a node with `liveness` can no longer get.
 BootId get_last_boot_id(NodeLiveness liveness, const ClusterRecord& cluster) {
   return std::max(liveness.boot_id, cluster.boot_id_floor);
@@ -43,6 +58,7 @@ Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
       reply.is_registered || reply.boot_id != request.previous_boot_id) {
     co_return reply;
   }
+  RECKON_CO_RETURN_IF_ERROR(co_await check_rack_label(context_, request.node));
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_previous_process(request.node.id));
   const Result<Epoch> epoch = co_await edits_.commit_edit(
       [&](StateDraft& draft) { return register_process(draft, request); });
@@ -79,6 +95,8 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
     node.correction = known_node->correction;
   }
   RECKON_RETURN_IF_ERROR(draft.edit_map().set_node(node));
+  // Placement would count a host once for each of its rack labels.
+  RECKON_RETURN_IF_ERROR(draft.edit_map().move_host(node.host, node.rack));
   liveness.boot_id = BootId{request.previous_boot_id.value + 1};
   liveness.is_lost = false;
   draft.set_liveness(node.id, liveness);

@@ -91,7 +91,8 @@ SimulatedNode& SimulatedCluster::add_node() {
   store_options.node_id = options.node_id = NodeId{id};
   options.listen_address = options.advertised_address = machine.get_address();
   options.rack = fmt::format("rack{}", id % options_.rack_count);
-  options.host = fmt::format("host{}", id / options_.rack_count / options_.nodes_per_host);
+  options.host =
+      fmt::format("{}-host{}", options.rack, id / options_.rack_count / options_.nodes_per_host);
   SimulatedNode& node = nodes_.emplace_back(machine, std::move(options), std::move(store_options));
   servers_.push_back(&node);
   node.start();
