@@ -17,6 +17,10 @@ struct BenchOptions {
   uint32_t thread_count = 1;
   uint32_t connection_pool_count = 1;
   uint32_t client_count = 64;
+  // These two require one connection pool for each client. With the first, the clients enter the
+  // timed phase without connections or maps. The second is a mean, and 0 stands for no limit.
+  bool starts_cold = false;
+  Duration client_lifetime = 0s;
 
   // If set, the loop is open, with Poisson arrivals. Otherwise `concurrency` operations are in
   // flight.

@@ -85,6 +85,7 @@ Json build_report(const BenchResult& result, ReportWindow window) {
       {"wrong_count", counters.wrong_count},
       {"errors", result.error_counts},
       {"client_count", counters.client_count},
+      {"exited_client_count", counters.exited_client_count},
       {"connection_count", counters.connection_count},
       {"handshake_count", counters.handshake_count},
       {"epoch_count", result.last_epoch - result.first_epoch},

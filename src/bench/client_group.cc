@@ -17,31 +17,41 @@ Callback<Result<T>> adapt_callback(Callback<Reply> on_reply) {
 
 }  // namespace
 
-ClientGroup::ConnectionPool::ConnectionPool(EventLoop& loop, const BenchOptions& options,
-                                            const TlsTransportOptions& transport_options)
-    : transport(loop, options.cluster.key, transport_options),
+ClientGroup::ConnectionPool::ConnectionPool(EventLoop& loop, const BenchOptions& options)
+    : transport(loop, options.cluster.key),
       messenger(loop, transport),
       context(loop, messenger,
               {.monitor_addresses = options.cluster.monitor_addresses,
                .reads_only_from_primary = options.reads_only_from_primary}) {}
 
+BenchCounters ClientGroup::ConnectionPool::get_counters() const {
+  const ClientCounters& counters = context.get_counters();
+  const TransportStatistics statistics = transport.get_statistics();
+  return {.handshake_count = statistics.handshake_count,
+          .map_update_bytes = counters.map_update_bytes,
+          .full_map_fetch_count = counters.full_map_fetch_count,
+          .monitor_request_count = counters.monitor_request_count,
+          .retry_count = counters.retry_count,
+          .hedge_count = counters.hedge_count,
+          .rejection_count = counters.rejection_count};
+}
+
 ClientGroup::ClientGroup(EventLoop& loop, const BenchOptions& options, uint32_t thread_index)
-    : options_(options) {
-  TlsTransportOptions transport_options;
-  transport_options.max_connection_count /= options.connection_pool_count;
+    : loop_(loop), options_(options) {
   while (connection_pools_.size() <
          options.get_thread_share(options.connection_pool_count, thread_index)) {
-    connection_pools_.emplace_back(loop, options, transport_options);
+    connection_pools_.push_back(std::make_unique<ConnectionPool>(loop, options));
   }
   while (clients_.size() < options.get_thread_share(options.client_count, thread_index)) {
-    clients_.emplace_back(connection_pools_[clients_.size() % connection_pools_.size()].context);
+    ConnectionPool& pool = *connection_pools_[clients_.size() % connection_pools_.size()];
+    clients_.push_back(std::make_unique<Client>(pool, next_serial_number_++));
   }
 }
 
 Epoch ClientGroup::get_max_epoch() const {
   Epoch max_epoch;
-  for (const ClientCore& client : clients_) {
-    max_epoch = std::max(max_epoch, client.get_map_stamp().epoch);
+  for (const auto& client : clients_) {
+    max_epoch = std::max(max_epoch, client->core.get_map_stamp().epoch);
   }
   return max_epoch;
 }
@@ -53,8 +63,8 @@ void ClientGroup::fetch_maps(Callback<Result<void>> on_done) {
     Result<void> result;
   };
   const auto progress = std::make_shared<Progress>(Progress{clients_.size(), std::move(on_done)});
-  for (ClientCore& client : clients_) {
-    client.refresh_map(options_.timeout, [progress](Result<void> result) {
+  for (const auto& client : clients_) {
+    client->core.refresh_map(options_.timeout, [progress](Result<void> result) {
       if (progress->result) progress->result = std::move(result);
       if (--progress->pending_count == 0) progress->on_done(progress->result);
     });
@@ -62,8 +72,19 @@ void ClientGroup::fetch_maps(Callback<Result<void>> on_done) {
 }
 
 void ClientGroup::send_operation(size_t client_index, const Operation& operation,
-                                 Callback<Reply> on_reply) {
-  ClientCore& client = clients_[client_index];
+                                 ReplyHandler on_reply) {
+  Client& client = *clients_[client_index];
+  ++client.in_flight_count;
+  start_operation(client.core, operation,
+                  [this, &client, on_reply = std::move(on_reply)](const Reply& reply) mutable {
+                    on_reply(reply, client.serial_number, client.core.get_map_stamp());
+                    --client.in_flight_count;
+                    remove_client_if_finished(client);
+                  });
+}
+
+void ClientGroup::start_operation(ClientCore& client, const Operation& operation,
+                                  Callback<Reply> on_reply) {
   const Duration timeout = options_.timeout;
   switch (operation.kind) {
     case OperationKind::Get:
@@ -88,26 +109,56 @@ void ClientGroup::send_operation(size_t client_index, const Operation& operation
   }
 }
 
+void ClientGroup::replace_all_clients() {
+  for (size_t index = 0; index < clients_.size(); ++index) replace_client(index);
+}
+
+void ClientGroup::start_replacements(MonotonicTime start_time, Duration mean_lifetime) {
+  const MonotonicTime time =
+      start_time + std::chrono::round<Duration>(
+                       mean_lifetime * absl::Exponential<double>(random_, clients_.size()));
+  replacement_timer_.start(time - loop_.get_time(), [this, time, mean_lifetime] {
+    // A busy loop runs the timer late, which must not lower the rate of replacements.
+    const auto mean_interval = std::max<Duration>(mean_lifetime / clients_.size(), 1ns);
+    const int64_t overdue_count = (loop_.get_time() - time) / mean_interval;
+    for (int64_t count = 0; count <= std::min(overdue_count, std::ssize(clients_)); ++count) {
+      replace_client(absl::Uniform<size_t>(random_, 0, clients_.size()));
+    }
+    start_replacements(time + overdue_count * mean_interval, mean_lifetime);
+  });
+}
+
+void ClientGroup::replace_client(size_t index) {
+  std::unique_ptr<ConnectionPool>& pool = connection_pools_.at(index);
+  Client& client = *clients_[index];
+  client.retired_pool = std::exchange(pool, std::make_unique<ConnectionPool>(loop_, options_));
+  retired_clients_[client.serial_number] =
+      std::exchange(clients_[index], std::make_unique<Client>(*pool, next_serial_number_++));
+  remove_client_if_finished(client);
+}
+
+void ClientGroup::remove_client_if_finished(const Client& client) {
+  if (!client.retired_pool || client.in_flight_count > 0) return;
+  // A completion callback must not destroy its ClientCore.
+  loop_.defer([this, serial_number = client.serial_number] {
+    exited_counters_ +=
+        retired_clients_.extract(serial_number).mapped()->retired_pool->get_counters();
+    ++exited_counters_.exited_client_count;
+  });
+}
+
 BenchCounters ClientGroup::get_counters() const {
-  BenchCounters total;
-  for (const ConnectionPool& pool : connection_pools_) {
-    const ClientCounters& counters = pool.context.get_counters();
-    total += {.handshake_count = pool.transport.get_statistics().handshake_count,
-              .map_update_bytes = counters.map_update_bytes,
-              .full_map_fetch_count = counters.full_map_fetch_count,
-              .monitor_request_count = counters.monitor_request_count,
-              .retry_count = counters.retry_count,
-              .hedge_count = counters.hedge_count,
-              .rejection_count = counters.rejection_count};
-  }
+  BenchCounters total = exited_counters_;
+  for (const auto& pool : connection_pools_) total += pool->get_counters();
+  for (const auto& [number, client] : retired_clients_)
+    total += client->retired_pool->get_counters();
   return total;
 }
 
 size_t ClientGroup::get_connection_count() const {
   size_t count = 0;
-  for (const ConnectionPool& pool : connection_pools_) {
-    count += pool.transport.get_statistics().connection_count;
-  }
+  for (const auto& pool : connection_pools_)
+    count += pool->transport.get_statistics().connection_count;
   return count;
 }
 

@@ -76,8 +76,18 @@ KeyId OperationGenerator::draw_key(Action action) {
   }
 }
 
+SizeDistribution OperationGenerator::draw_size_class() {
+  if (workload_.size_classes.empty()) return workload_.sizes;
+  double quantile = absl::Uniform(random_, 0.0, 1.0);
+  for (const SizeClass& size_class : workload_.size_classes) {
+    quantile -= size_class.fraction;
+    if (quantile < 0) return size_class.sizes;
+  }
+  return workload_.size_classes.back().sizes;
+}
+
 uint64_t OperationGenerator::draw_size() {
-  const auto [min_bytes, mean_bytes, max_bytes] = workload_.sizes;
+  const auto [min_bytes, mean_bytes, max_bytes] = draw_size_class();
   if (mean_bytes == min_bytes) return min_bytes;
   // For a uniform u, the mean of u^power is 1 / (power + 1).
   const double range = max_bytes - min_bytes;

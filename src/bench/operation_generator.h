@@ -21,6 +21,7 @@ class OperationGenerator {
 
  private:
   KeyId draw_key(Action action);
+  SizeDistribution draw_size_class();
   uint64_t draw_size();
   uint64_t draw_index(uint64_t count) { return absl::Uniform<uint64_t>(random_, 0, count); }
 

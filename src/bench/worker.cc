@@ -72,11 +72,20 @@ Result<void> Worker::run_timed_phase(MonotonicTime start_time,
     return clients_.get_counters() += {.cpu_ns = get_thread_cpu_ns()};
   };
   result_.first_epoch = clients_.get_max_epoch().value;
+  if (options_.starts_cold) {
+    clients_.replace_all_clients();
+    // One iteration lets the replaced clients exit.
+    loop_.stop();
+    RECKON_RETURN_IF_ERROR(loop_.run());
+  }
   result_.counters -= read_counters();
+  if (options_.client_lifetime > 0s)
+    clients_.start_replacements(start_time, options_.client_lifetime);
   Result<void> status = run_phase(phase);
+  clients_.stop_replacements();
   result_.counters += read_counters();
   result_.counters.connection_count = clients_.get_connection_count();
-  result_.last_epoch = clients_.get_max_epoch().value;
+  result_.last_epoch = std::max(result_.first_epoch, clients_.get_max_epoch().value);
   return status;
 }
 
@@ -142,10 +151,11 @@ void Worker::send_operations(MonotonicTime now) {
     operation.start_time = now;
     ++in_flight_count_;
     const size_t client_index = next_client_index_++ % clients_.get_client_count();
-    clients_.send_operation(client_index, operation,
-                            [this, client_index, owner = std::move(owner)](const Reply& reply) {
-                              handle_reply(client_index, *owner, reply);
-                            });
+    clients_.send_operation(
+        client_index, operation,
+        [this, owner = std::move(owner)](const Reply& reply, uint64_t number, MapStamp stamp) {
+          handle_reply(*owner, reply, number, stamp);
+        });
   }
 
   std::optional<MonotonicTime> wakeup_time = status_ ? phase_->get_wakeup_time() : std::nullopt;
@@ -158,13 +168,14 @@ void Worker::send_operations(MonotonicTime now) {
   }
 }
 
-void Worker::handle_reply(size_t client_index, const Operation& operation, const Reply& reply) {
+void Worker::handle_reply(const Operation& operation, const Reply& reply, uint64_t client_number,
+                          MapStamp map_stamp) {
   const Completion completion{.operation = operation,
                               .reply = reply,
                               .verdict = verify_reply(operation, reply, key_space_),
                               .end_time = loop_.get_time(),
-                              .client_id = worker_id_ + client_index,
-                              .map_stamp = clients_.get_map_stamp(client_index)};
+                              .client_id = worker_id_ + client_number,
+                              .map_stamp = map_stamp};
   if (!completion.verdict && ++result_.counters.wrong_count <= kMaxLoggedWrongCount) {
     spdlog::error("wrong reply for key {}: {}", operation.key, completion.verdict.error().message);
   }

@@ -37,13 +37,14 @@ class Worker {
   Result<void> run_phase(Phase& phase);
   size_t take_send_budget();
   void send_operations(MonotonicTime now);
-  void handle_reply(size_t client_index, const Operation& operation, const Reply& reply);
+  void handle_reply(const Operation& operation, const Reply& reply, uint64_t client_number,
+                    MapStamp map_stamp);
 
   const BenchOptions& options_;
   const SharedKeyStates& key_states_;
   const uint32_t thread_index_;
   EventLoop loop_;
-  // Random. Client i has id `worker_id_ + i` in the history.
+  // Random. The client with serial number i has id `worker_id_ + i` in the history.
   const uint64_t worker_id_;
   ClientGroup clients_;
   KeySpace key_space_;

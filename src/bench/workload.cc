@@ -72,6 +72,16 @@ Result<Workload> find_workload(const std::string& name) {
                     .sizes = {kKiB, 4 * kKiB, 16 * kKiB},
                     .zipf_exponent = 0.8};
   }
+  if (lowercase_name == "video-real") {
+    Workload workload = *find_workload("video");
+    workload.sizes = {kKiB, 667'000, 64 * kMiB};
+    // Playlists, segments and whole files.
+    workload.size_classes = {{0.2, {kKiB, 4 * kKiB, 16 * kKiB}},
+                             {0.798, {64 * kKiB, 771'740, 4 * kMiB}},
+                             {0.002, {4 * kMiB, 24 * kMiB, 64 * kMiB}}};
+    workload.object_count = 2000;
+    return workload;
+  }
   if (lowercase_name == "contended") {
     return Workload{.action_weights = make_weights({{Get, 30},
                                                     {RangeGet, 8},
@@ -91,8 +101,9 @@ Result<Workload> find_workload(const std::string& name) {
     return Workload{.action_weights = make_weights({{Create, 1}}), .object_count = 0};
   }
   if (std::error_code error; std::filesystem::exists(name, error)) return read_workload_file(name);
-  return make_error(ErrorCode::InvalidArgument,
-                    "workload {:?} is not video, get, put, contended or an existing file", name);
+  return make_error(
+      ErrorCode::InvalidArgument,
+      "workload {:?} is not video, video-real, get, put, contended or an existing file", name);
 }
 
 }  // namespace
@@ -101,7 +112,10 @@ Result<Workload> load_workload(const std::string& name, const WorkloadOverrides&
   Result<Workload> workload = find_workload(name);
   RECKON_RETURN_IF_ERROR(workload);
   workload->object_count = overrides.object_count.value_or(workload->object_count);
-  if (const auto size = overrides.size_bytes) workload->sizes = {*size, *size, *size};
+  if (const auto size = overrides.size_bytes) {
+    workload->sizes = {*size, *size, *size};
+    workload->size_classes.clear();
+  }
 
   if (workload->sizes.max_bytes > kMaxValueSize) {
     return make_error(ErrorCode::InvalidArgument,

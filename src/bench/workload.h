@@ -34,11 +34,18 @@ struct SizeDistribution {
   uint64_t max_bytes = 4 * kKiB;
 };
 
+struct SizeClass {
+  double fraction = 0;
+  SizeDistribution sizes;
+};
+
 // docs/benchmarking.md describes the fields.
 struct Workload {
   // Relative frequencies, indexed by Action.
   std::array<double, kActionNames.size()> action_weights{};
   SizeDistribution sizes;
+  // If not empty, sizes come from this mixture, and `sizes` only summarizes it.
+  std::vector<SizeClass> size_classes;
   uint64_t object_count = 10'000;
   double zipf_exponent = 0;
   uint64_t contended_key_count = 16;
@@ -52,7 +59,7 @@ struct WorkloadOverrides {
   std::optional<uint64_t> size_bytes;
 };
 
-// `name` is "video", "get", "put", "contended" or the path of a TOML file.
+// `name` is "video", "video-real", "get", "put", "contended" or the path of a TOML file.
 Result<Workload> load_workload(const std::string& name, const WorkloadOverrides& overrides = {});
 
 }  // namespace reckon::bench

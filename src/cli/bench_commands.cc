@@ -151,6 +151,8 @@ Result<BenchOptions> make_bench_options(const BenchArguments& arguments) {
   options.key_prefix = *key_prefix;
   options.workload = *workload;
   options.thread_count = choose_thread_count(arguments);
+  if (options.starts_cold || options.client_lifetime > 0s)
+    options.connection_pool_count = options.client_count;
   options.connection_pool_count =
       std::clamp(options.connection_pool_count, options.thread_count, options.client_count);
   options.timeout = arguments.connection.timeout;
@@ -233,7 +235,7 @@ void add_report_options(Command command, ReportArguments& arguments) {
 
 void add_workload_options(Command command, BenchArguments& arguments) {
   command.add_option("--workload", arguments.workload_name,
-                     "video, get, put, contended or FILE.toml");
+                     "video, video-real, get, put, contended or FILE.toml");
   command.add_option("--objects", arguments.overrides.object_count,
                      "Number of preloaded objects (default: from the workload)");
   command.add_size_option("--size", arguments.overrides.size_bytes,
@@ -273,9 +275,14 @@ void add_load_options(Command command, BenchArguments& arguments) {
   command
       .add_option("--threads", arguments.thread_count, "Number of threads (default: from the load)")
       .set_range(1, 256);
-  command.add_option(
-      "--connection-pools", options.connection_pool_count,
-      "Number of connection pools; at least one per thread and at most one per client");
+  command.add_option("--connection-pools", options.connection_pool_count,
+                     "Number of connection pools; at least one per thread and at most one per "
+                     "client, which makes the clients independent");
+  command.add_flag("--cold-start", options.starts_cold,
+                   "Start the timed phase with new, independent clients that have no map");
+  command.add_duration_option(
+      "--client-lifetime", options.client_lifetime,
+      "Make the clients independent, and replace each after this mean time");
   command
       .add_option("--start-time", arguments.start_time_unix_s,
                   "Unix time, in seconds, at which the timed phase starts")
