@@ -188,6 +188,7 @@ class LoadGenerator {
 }  // namespace reckon
 
 int main(int argc, char** argv) {
+  reckon::raise_descriptor_limit();
   reckon::Settings settings;
   CLI::App app("Measures the cost of a request and of a connection.");
   app.add_option("--address", settings.address, "Address for the server to listen on");

@@ -100,7 +100,7 @@ struct Loop {
 [[noreturn]] void measure_and_exit(size_t server_count, size_t client_count,
                                    size_t connection_count, size_t concurrency, size_t reply_size) {
   // Raises the descriptor limit.
-  TlsTransportOptions::get_process_connection_limit();
+  raise_descriptor_limit();
   const int listener = create_socket();
   const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   RECKON_ASSERT(::bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);

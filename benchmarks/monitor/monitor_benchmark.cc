@@ -274,6 +274,7 @@ class Benchmark {
 }  // namespace reckon
 
 int main(int argument_count, char** argument_values) {
+  reckon::raise_descriptor_limit();
   reckon::Arguments arguments;
   CLI::App app("Measures the monitors' request rates and CPU use");
   app.option_defaults()->always_capture_default();

@@ -157,8 +157,7 @@ Result<BenchOptions> make_bench_options(const BenchArguments& arguments) {
       std::clamp(options.connection_pool_count, options.thread_count, options.client_count);
   options.timeout = arguments.connection.timeout;
   options.start_time = WallTime(std::chrono::round<Duration>(1.0s * arguments.start_time_unix_s));
-  if (const size_t limit = TlsTransportOptions::get_process_connection_limit();
-      options.connection_pool_count > limit) {
+  if (const size_t limit = get_process_connection_limit(); options.connection_pool_count > limit) {
     return make_error(ErrorCode::InvalidArgument,
                       "--connection-pools is {}, but the descriptor limit allows {} connections; "
                       "raise `ulimit -n`",

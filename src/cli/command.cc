@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "config/quantity.h"
+#include "net/descriptor_limit.h"
 
 namespace reckon {
 namespace {
@@ -224,6 +225,7 @@ void Command::set_callback(std::function<Result<void>()> callback) const {
 }
 
 int run_command_line(int argument_count, char** arguments, void (*add_commands)(Command)) {
+  raise_descriptor_limit();
   CLI::App app("Reckon: an object storage cluster whose clients compute placement", "reckon");
   app.set_version_flag("--version", RECKON_VERSION);
   app.require_subcommand(1);

@@ -7,7 +7,6 @@
 #include "common/result.h"
 #include "daemon/cluster_files.h"
 #include "net/socket.h"
-#include "net/transport_options.h"
 
 namespace reckon {
 namespace {
@@ -26,8 +25,6 @@ std::string read_last_line(const std::filesystem::path& path) {
 
 Launcher::Launcher(LocalLayout layout, Duration timeout)
     : layout_(std::move(layout)), deadline_(std::chrono::steady_clock::now() + timeout) {
-  // Raises the descriptor limit, because each Process holds a descriptor.
-  TlsTransportOptions::get_process_connection_limit();
   processes_ = Process::find_processes(std::bind_front(&LocalLayout::identify_daemon, &layout_));
 }
 

@@ -21,8 +21,7 @@ Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(std::string_view role
   const Result<DiskSpace> space = runtime->file_system_->get_space();
   RECKON_RETURN_IF_ERROR(space);
   const TlsTransportOptions transport_options{
-      .max_connection_count =
-          TlsTransportOptions::get_process_connection_limit(space->capacity_bytes)};
+      .max_connection_count = get_process_connection_limit(space->capacity_bytes)};
   runtime->transport_.emplace(runtime->loop_, config.connection.key, transport_options);
   return runtime;
 }

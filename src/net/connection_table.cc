@@ -11,8 +11,14 @@ Connection& ConnectionTable::add(std::unique_ptr<Connection> connection) {
   Connection& added = *(connections_[last_id_] = std::move(connection));
   added.id = last_id_;
   if (!added.is_inbound()) get_outbound_index(added)[added.peer] = &added;
+  if (added.is_inbound()) reserve_socket(added);
   if (!added.is_control()) opening_.push_back(added);
   return added;
+}
+
+void ConnectionTable::reserve_socket(Connection& connection) {
+  connection.socket_reservation.emplace();
+  ++socket_count_;
 }
 
 void ConnectionTable::mark_established(Connection& connection) {
@@ -33,6 +39,8 @@ void ConnectionTable::set_reverse(const Destination& destination, const Connecti
 std::unique_ptr<Connection> ConnectionTable::remove(Connection& connection) {
   unlink(connection);
   connection.state = Connection::State::Closed;
+  socket_count_ -= connection.socket_reservation.has_value();
+  connection.socket_reservation.reset();
   if (!connection.is_inbound()) get_outbound_index(connection).erase(connection.peer);
   return std::move(connections_.extract(connection.id).mapped());
 }
@@ -61,6 +69,14 @@ Connection* ConnectionTable::find_reverse(const Destination& destination) const 
 Connection* ConnectionTable::find_eviction_candidate() {
   List& list = established_.empty() || 4 * opening_.size() > get_count() ? opening_ : established_;
   return list.empty() ? nullptr : &list.front();
+}
+
+Connection* ConnectionTable::find_idle_connection(MonotonicTime min_progress_time) {
+  for (Connection& connection : established_) {
+    if (connection.unanswered_count <= 0 || connection.progress_time < min_progress_time)
+      return &connection;
+  }
+  return nullptr;
 }
 
 std::vector<Connection*> ConnectionTable::get_all() const {

@@ -29,6 +29,11 @@ struct Connection : boost::intrusive::list_base_hook<> {
   bool is_high_priority = false;
   bool is_flush_scheduled = false;
   bool is_bulk_step_scheduled = false;
+  // The requests that were sent on the connection, less the replies.
+  int64_t unanswered_count = 0;
+  // While that is positive, the time of the last reply or of the first unanswered request.
+  MonotonicTime progress_time;
+  std::optional<SocketReservation> socket_reservation;
   FrameStream stream;
   // Of an inbound connection, only the address is known.
   Destination peer;
@@ -41,6 +46,7 @@ struct Connection : boost::intrusive::list_base_hook<> {
 class ConnectionTable {
  public:
   Connection& add(std::unique_ptr<Connection> connection);
+  void reserve_socket(Connection& connection);
   void mark_established(Connection& connection);
   void mark_used(Connection& connection);
   // `destination` is the peer of the inbound `connection`.
@@ -55,9 +61,13 @@ class ConnectionTable {
   // quarter of all connections are opening, returns the oldest of those instead, so that peers
   // without a key cannot displace the rest.
   Connection* find_eviction_candidate();
+  // Returns the least recently used evictable connection that has no unanswered request, or whose
+  // `progress_time` precedes `min_progress_time`.
+  Connection* find_idle_connection(MonotonicTime min_progress_time);
 
   std::vector<Connection*> get_all() const;
   size_t get_count() const { return connections_.size(); }
+  size_t get_socket_count() const { return socket_count_; }
 
  private:
   using List = boost::intrusive::list<Connection>;
@@ -66,6 +76,7 @@ class ConnectionTable {
   void unlink(Connection& connection);
 
   ConnectionId last_id_;
+  size_t socket_count_ = 0;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   // Indexed by channel.
   std::array<absl::flat_hash_map<Destination, Connection*>, 3> outbound_connections_;

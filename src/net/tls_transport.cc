@@ -14,6 +14,9 @@ constexpr Duration kMaxBulkDuration = 100us;
 // iteration is limited, so that backpressure still ends the turn of a peer that reads quickly.
 constexpr size_t kEarlyFlushSize = 60 * kKiB;
 constexpr int kMaxEarlyFlushCount = 32;
+// A transport may have this many sockets when the process is at its limit.
+constexpr size_t kMinSocketCount = 6;
+constexpr Duration kSocketRetryDelay = 2ms;
 constexpr Duration kRefusalLogInterval = 1s;
 
 using State = net::Connection::State;
@@ -44,7 +47,6 @@ ConnectionId TlsTransport::connect(const Destination& destination, Channel chann
   if (const Connection* existing = connections_.find_outbound(destination, channel)) {
     return existing->id;
   }
-  if (connections_.get_count() >= options_.max_connection_count) evict_connection();
   Connection& connection = connections_.add(std::make_unique<Connection>(
       loop_, destination, counters_, key_, channel, destination.server_id));
   schedule_handshake_step(connection);
@@ -56,7 +58,29 @@ bool TlsTransport::is_connected(const Destination& destination, Channel channel)
   return connection != nullptr && connection->state == State::Established;
 }
 
+// Closing a connection with a request in flight would only cause a retry, and a further eviction.
+bool TlsTransport::try_reserve_socket(Connection& connection) {
+  const auto is_at_limit = [this] {
+    const size_t count = connections_.get_socket_count();
+    return count >= options_.max_connection_count ||
+           (count >= kMinSocketCount &&
+            SocketReservation::get_process_count() >= options_.max_process_connection_count);
+  };
+  while (is_at_limit() && !connection.is_control()) {
+    Connection* idle =
+        connections_.find_idle_connection(loop_.get_time() - options_.connect_timeout);
+    if (idle == nullptr) return false;
+    close_for_eviction(*idle);
+  }
+  connections_.reserve_socket(connection);
+  return true;
+}
+
 void TlsTransport::start_connector(Connection& connection) {
+  if (!connection.socket_reservation && !try_reserve_socket(connection)) {
+    return connection.handshake_timer.start(
+        kSocketRetryDelay, [this, &connection] { schedule_handshake_step(connection); });
+  }
   connection.connector =
       std::make_unique<net::Connector>(loop_, resolver_, options_, connection.peer.address,
                                        [this, &connection](Result<FileDescriptor> socket) {
@@ -86,6 +110,9 @@ void TlsTransport::send(ConnectionId id, Frame frame) {
   if (connection == nullptr) return;
   if (const Result<void> size_check = net::check_body_size(frame.get_body_size()); !size_check) {
     return close_connection(*connection, size_check.error());
+  }
+  if (frame.kind == FrameKind::Request && connection->unanswered_count++ == 0) {
+    connection->progress_time = loop_.get_time();
   }
   connection->stream.enqueue(std::move(frame));
   if (connection->stream.get_session().is_established() &&
@@ -165,9 +192,13 @@ void TlsTransport::handle_accept(FileDescriptor socket, Address peer_address) {
 bool TlsTransport::evict_connection() {
   Connection* connection = connections_.find_eviction_candidate();
   if (connection == nullptr) return false;
-  RECKON_COUNT_EVENT("net_connection_evicted");
-  close_connection(*connection, {ErrorCode::Overloaded, "evicted at the connection limit"});
+  close_for_eviction(*connection);
   return true;
+}
+
+void TlsTransport::close_for_eviction(Connection& connection) {
+  RECKON_COUNT_EVENT("net_connection_evicted");
+  close_connection(connection, {ErrorCode::Overloaded, "evicted at the connection limit"});
 }
 
 // An opening connection is watched with EPOLLONESHOT, so it is silent while in `handshake_queue_`.
@@ -234,6 +265,10 @@ void TlsTransport::handle_events(Connection& connection, uint32_t events) {
 
 void TlsTransport::receive_frames(Connection& connection) {
   const Result<void> result = connection.stream.receive([&](Frame&& frame) {
+    if ((frame.kind == FrameKind::Reply || frame.kind == FrameKind::ErrorReply) &&
+        --connection.unanswered_count > 0) {
+      connection.progress_time = loop_.get_time();
+    }
     if (handler_ != nullptr && !loop_.has_failed()) {
       handler_->handle_frame(connection.id, connection.stream.get_session().get_peer_key(),
                              std::move(frame));

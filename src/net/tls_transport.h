@@ -50,6 +50,8 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void handle_accept(FileDescriptor socket, Address peer_address) override;
   bool evict_connection() override;
 
+  // Returns false if `connection` must wait until another one is idle.
+  bool try_reserve_socket(Connection& connection);
   void start_connector(Connection& connection);
   void start_handshake(Connection& connection, FileDescriptor socket);
   void schedule_handshake_step(Connection& connection);
@@ -69,6 +71,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void finish_transfer(ConnectionId id);
   void suspend_events(const Connection& connection);
 
+  void close_for_eviction(Connection& connection);
   void close_longest_queue();
   void close_connection(Connection& connection, const Error& cause);
   void log_refusal(const Error& reason);

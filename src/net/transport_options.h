@@ -1,13 +1,16 @@
 #pragma once
 
 #include "common/units.h"
+#include "net/descriptor_limit.h"
 
 namespace reckon {
 
 struct TlsTransportOptions {
-  // Above this count the least recently used connection is closed. The default is the process's
-  // descriptor limit less a reserve; transports in one process must divide that between them.
+  // At this count, a new connection replaces the least recently used one.
   size_t max_connection_count = get_process_connection_limit();
+  // The same for the sockets of all transports in the process. Each transport may keep a few
+  // connections regardless, because idle transports do not release theirs.
+  size_t max_process_connection_count = get_process_connection_limit();
 
   // An inbound connection is not read while more than this is queued for it.
   size_t backpressure_threshold_bytes = 4 * kMiB;
@@ -22,10 +25,6 @@ struct TlsTransportOptions {
   Duration dead_peer_timeout = 4s;
   // Longer than a busy server needs to work through a full listen backlog.
   Duration handshake_timeout = 10s;
-
-  // Raises the soft descriptor limit to the hard limit and returns the share for connections.
-  // The rest is for files, whose number grows with the capacity of the process's data disk.
-  static size_t get_process_connection_limit(uint64_t disk_capacity_bytes = 0);
 };
 
 }  // namespace reckon

@@ -49,17 +49,14 @@ void CallDispatcher::wait_for_pending_calls() const {
   while (const uint32_t count = pending_call_count_) pending_call_count_.wait(count);
 }
 
-// Direct calls share one half of the descriptor limit, and background threads the other.
-std::unique_ptr<ClientLoop> CallDispatcher::create_loop(size_t loop_count) const {
-  constexpr size_t kMinConnectionCount = 16;
-  const size_t share = TlsTransportOptions::get_process_connection_limit() / 2 / loop_count;
-  return std::make_unique<ClientLoop>(config_, std::max(share, kMinConnectionCount));
+std::unique_ptr<ClientLoop> CallDispatcher::create_loop() const {
+  return std::make_unique<ClientLoop>(config_, get_process_connection_limit());
 }
 
 std::unique_ptr<ClientLoop> CallDispatcher::acquire_idle_loop() {
   const std::lock_guard lock(loops_mutex_);
   if (direct_call_count_ == options_.max_direct_call_count) return nullptr;
-  if (idle_loops_.empty()) idle_loops_.push_back(create_loop(options_.max_direct_call_count));
+  if (idle_loops_.empty()) idle_loops_.push_back(create_loop());
   ++direct_call_count_;
   std::unique_ptr<ClientLoop> loop = std::move(idle_loops_.back());
   idle_loops_.pop_back();
@@ -97,7 +94,7 @@ ClientLoop& CallDispatcher::select_background_loop() {
       background_threads_[next_thread_index_++ % background_threads_.size()];
   std::call_once(background.start_flag, [&] {
     const std::lock_guard lock(loops_mutex_);
-    background.loop = create_loop(background_threads_.size());
+    background.loop = create_loop();
     background.loop->context.is_closed = is_closed_;
     background.thread = std::thread([this, loop = background.loop.get()] {
       current_dispatcher = this;

@@ -110,7 +110,7 @@ class CallDispatcher {
                                     absl::FunctionRef<bool()> is_done);
   Result<void> check_not_interrupted() const;
   void wait_for_pending_calls() const;
-  std::unique_ptr<ClientLoop> create_loop(size_t loop_count) const;
+  std::unique_ptr<ClientLoop> create_loop() const;
   void publish_epoch(const ClientLoop& loop);
 
   // Set on background threads.

@@ -35,7 +35,7 @@ nlohmann::json put_object(ClientLoop& client, const std::string& key, const std:
 int main(int argc, char** argv) {
   RECKON_ASSERT(argc == 2, "usage: interactive_client CONFIG");
   reckon::ClientLoop client(reckon::load_client_config(argv[1]).value(),
-                            reckon::TlsTransportOptions::get_process_connection_limit());
+                            reckon::get_process_connection_limit());
   for (std::string key, value; std::cin >> key >> value;) {
     std::cout << reckon::put_object(client, key, value) << '\n' << std::flush;
   }

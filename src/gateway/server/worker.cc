@@ -13,7 +13,7 @@ constexpr Duration kMinEvictionAge = 1s;
 
 // HTTP connections may take up to half of the descriptors, and the workers' clients share the rest.
 size_t get_node_connection_limit(const GatewayOptions& options) {
-  const size_t total_count = TlsTransportOptions::get_process_connection_limit();
+  const size_t total_count = get_process_connection_limit();
   return (total_count - std::min<size_t>(options.max_connection_count, total_count / 2)) /
          options.thread_count;
 }

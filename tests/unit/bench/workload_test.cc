@@ -45,6 +45,20 @@ TEST(Workload, VideoHasTheReferenceMixAndSizes) {
   EXPECT_NEAR(total_size / counts[OperationKind::Put], 4096, 200);
 }
 
+TEST(Workload, VideoRealHasProductionSizes) {
+  Workload workload = load_workload("video-real").value();
+  EXPECT_EQ(workload.action_weights, load_workload("video")->action_weights);
+  workload.action_weights = load_workload("put")->action_weights;
+  SharedKeyStates key_states(workload);
+  KeySpace key_space("test", 1, workload, key_states);
+  OperationGenerator generator(workload, key_space);
+  std::vector<uint64_t> sizes(500'000);
+  for (uint64_t& size : sizes) size = generator.draw_operation().size_bytes;
+  EXPECT_NEAR(std::accumulate(sizes.begin(), sizes.end(), 0.0) / sizes.size(), 667'000, 20'000);
+  EXPECT_EQ(std::ranges::min(sizes), kKiB);
+  EXPECT_NEAR(std::ranges::max(sizes), 62 * kMiB, 2 * kMiB);
+}
+
 TEST(Workload, ReadsAFileWithByteOrderMarkAndCrlf) {
   const Workload workload =
       load_workload_text(
