@@ -40,6 +40,14 @@ Json make_status_json(const NodeListing& listing, NodeId id) {
   json["usage"] = status.applied_epoch == Epoch{} ? Json() : make_usage_json(status.report.usage);
   json["disk_stalled"] = status.report.is_disk_stalled;
   json["failing_peers"] = make_id_array(status.report.failing_peers);
+  json["broken_links"] = Json::array();
+  for (const auto& [peer, fault] : status.report.link_faults) {
+    json["broken_links"].push_back({{"peer", peer.value}, {"state", describe_link_fault(fault)}});
+  }
+  const NodeLatencies& latencies = status.report.latencies;
+  json["latency_ms"] = {{"queue", latencies.queue_delay / 1.0ms},
+                        {"heartbeat", latencies.round_trip_time / 1.0ms},
+                        {"disk_write", latencies.write_latency / 1.0ms}};
   json["last_down"] = nullptr;
   if (const std::optional<DownEvent>& event = status.last_down_event) {
     json["last_down"] = {{"epoch", event->epoch.value},
@@ -88,6 +96,15 @@ void print_node_details(const NodeListing& listing, NodeId id) {
     rows.push_back({"live data", fmt::format("{} in {} stored objects",
                                              format_approximate_size(report.usage.live_bytes),
                                              report.usage.object_count)});
+    rows.push_back(
+        {"latency",
+         fmt::format("queue {:.1f} ms, heartbeat {:.1f} ms, disk write {:.1f} ms",
+                     report.latencies.queue_delay / 1.0ms, report.latencies.round_trip_time / 1.0ms,
+                     report.latencies.write_latency / 1.0ms)});
+  }
+  for (const auto& [peer, fault] : report.link_faults) {
+    rows.push_back(
+        {"broken link", fmt::format("to node {} ({})", peer, describe_link_fault(fault))});
   }
   if (!report.failing_peers.empty()) {
     rows.push_back({"failing peers", fmt::format("{}", fmt::join(report.failing_peers, ", "))});

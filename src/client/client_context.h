@@ -8,7 +8,7 @@
 #include "client/node_health.h"
 #include "client/poll_throttle.h"
 #include "client/routing_map.h"
-#include "rpc/messenger.h"
+#include "rpc/link_prober.h"
 
 namespace reckon {
 
@@ -41,6 +41,7 @@ struct ClientContext {
   BootstrapCall::CallCounts bootstrap_call_counts;
   RoutingMapCache maps;
   NodeHealth node_health{messenger.get_transport()};
+  LinkProber links{LinkProber::Mode::Client, scheduler, messenger};
   HotKeyDetector hot_keys;
   HedgeDelay hedge_delay{options.hedge_delay, 2 * options.hedge_delay};
   // Separate, so that slow nodes cannot use up the credit for leaving one that has stopped.

@@ -77,6 +77,7 @@ Result<void> MapTracker::apply_update(const ReplyHeader& header) {
   routing_map_ = std::move(*routing_map);
   stamp_ = header.map_stamp;
   context_.node_health.record_map(routing_map_->get_map(), last_reply_time_);
+  context_.links.advance_map(routing_map_->get_map());
   on_map_change_();
   return {};
 }

@@ -5,6 +5,9 @@
 namespace reckon {
 namespace {
 
+// Longer than any caller waits. A change of the leader ends a forwarded request sooner.
+constexpr Duration kForwardingTimeout = 30s;
+
 tl::unexpected<Error> make_not_leader_error() {
   return make_error(ErrorCode::NotLeader, "this monitor is not the leader");
 }
@@ -18,7 +21,36 @@ Task<void> run_request(Task<Result<Reply>> task, Function on_done) {
   on_done(std::move(result));
 }
 
+Task<Result<Bytes>> wait_for_reply(Future<Result<Bytes>> reply) { co_return co_await reply; }
+
 }  // namespace
+
+template <typename Message>
+void LeaderRouter::forward_request(const Address& leader, const Message& message,
+                                   Responder<typename Message::Reply> responder) {
+  RECKON_COUNT_EVENT("monitor_request_forwarded");
+  if (leader != forwarding_leader_ || !leader_check_timer_.is_running()) check_forwarding_leader();
+  const Future<Result<Bytes>> reply;
+  context_.messenger.call_for_encoded_reply(leader, message, {kForwardingTimeout},
+                                            reply.get_callback());
+  forwarded_requests_.spawn(
+      run_request(wait_for_reply(reply),
+                  guard_.bind([responder = std::move(responder)](const Result<Bytes>& result) {
+                    if (result) return responder.send_encoded_reply(*result);
+                    if (is_unanswered(result) || result.error().code == ErrorCode::NotLeader) {
+                      return responder.send_reply(LeaderRedirect{});
+                    }
+                    responder.send_result(forward_error(result));
+                  })));
+}
+
+void LeaderRouter::check_forwarding_leader() {
+  const Address leader = context_.get_remote_leader_address();
+  if (std::exchange(forwarding_leader_, leader) != leader) forwarded_requests_.cancel_all();
+  leader_check_timer_.start(context_.options.paxos.tick_interval, [this] {
+    if (forwarded_requests_.get_task_count() > 0) check_forwarding_leader();
+  });
+}
 
 template <typename Request, typename Service, typename Function>
 void LeaderRouter::start_request(Request request, Service Leadership::* service, Function on_done) {
@@ -47,15 +79,23 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
       responder.send_result(forward_error(result));
     }
   };
+  // A follower forwards only what the role of its own caller permits.
+  roles.push_back(Role::Monitor);
   context_.messenger.register_handler<Message>(
       std::move(roles), [=, this](Message message, Responder<typename Message::Reply> responder) {
         if constexpr (ChangeRequest<Request>) {
-          message.body.origin.key_name = responder.get_peer_key().name;
+          const AccessKey& key = responder.get_peer_key();
+          if (key.role != Role::Monitor) message.body.origin.key_name = key.name;
         }
         const size_t max_count = context_.options.max_pending_request_count;
-        if (leadership_ && leadership_->requests.get_task_count() >= max_count) {
+        if ((leadership_ ? leadership_->requests : forwarded_requests_).get_task_count() >=
+            max_count) {
           return responder.send_result(
               make_error(ErrorCode::Overloaded, "the leader has {} pending requests", max_count));
+        }
+        if (const Address leader = context_.get_remote_leader_address();
+            !leader.empty() && responder.get_peer_key().role != Role::Monitor) {
+          return forward_request(leader, message, std::move(responder));
         }
         start_request(std::move(message.body), service,
                       std::bind_front(send_result, std::move(responder)));

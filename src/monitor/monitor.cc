@@ -5,6 +5,7 @@
 #include "monitor/liveness/heartbeat_service.h"
 #include "monitor/state/map_publisher.h"
 #include "monitor/state/witness_set.h"
+#include "rpc/forwarding_service.h"
 
 namespace reckon {
 namespace {
@@ -31,6 +32,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         replica_(scheduler, messenger_, file_system, *this, options_.paxos),
         context_{options_, scheduler, messenger_, replica_, state_},
         publisher_(context_),
+        forwarding_(messenger_, [this] { return state_.get_map(); }),
         heartbeats_(context_, std::bind_front(&LeaderRouter::route_relay, &router_)),
         router_(context_) {
     messenger_.register_handler<GetMonitorStatusRequest>(
@@ -132,6 +134,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   paxos::Replica replica_;
   const MonitorContext context_;
   MapPublisher publisher_;
+  ForwardingService forwarding_;
   HeartbeatService heartbeats_;
   LeaderRouter router_;
 };

@@ -21,6 +21,8 @@ struct RelayRequest {
     ReadLease lease;
     // The processes that get `lease`.
     std::map<NodeId, BootId> lease_holders;
+    // As in HeartbeatReply.
+    std::set<NodeId> absent_peers;
   };
 
   ClusterTime cluster_time;

@@ -13,7 +13,7 @@ constexpr Duration kStandbyConnectInterval = 10s;
 }  // namespace
 
 HeartbeatSender::HeartbeatSender(const NodeOptions& options, Scheduler& scheduler,
-                                 Messenger& messenger, const MonitorClient& monitors,
+                                 Messenger& messenger, MonitorClient& monitors,
                                  const MapFollower& maps, Handler& handler)
     : options_(options),
       scheduler_(scheduler),
@@ -38,12 +38,12 @@ Task<void> HeartbeatSender::maintain_standby_connections() {
 }
 
 void HeartbeatSender::restart_heartbeats() {
-  has_received_lease_ = false;
+  has_reached_leader_ = false;
   failure_count_ = 0;
   timer_.start(options_.heartbeat_interval, [this] {
-    if (!has_received_lease_) {
+    if (!has_reached_leader_) {
       RECKON_COUNT_EVENT("node_monitor_failover");
-      ++monitor_index_;
+      select_next_monitor();
     }
     restart_heartbeats();
   });
@@ -55,14 +55,46 @@ const Address& HeartbeatSender::get_monitor_address() const {
   return addresses[monitor_index_ % addresses.size()];
 }
 
+bool HeartbeatSender::is_stalled(const Address& address) const {
+  const auto connection = connections_.find(address);
+  return connection != connections_.end() &&
+         messenger_.get_transport().is_stalled(connection->second);
+}
+
+void HeartbeatSender::select_next_monitor() {
+  is_monitor_confirmed_ = false;
+  for (size_t count = 0; count < monitors_.get_addresses().size(); ++count) {
+    ++monitor_index_;
+    if (!is_stalled(get_monitor_address())) return;
+  }
+}
+
+void HeartbeatSender::record_leader_contact(const Address& address) {
+  has_reached_leader_ = true;
+  monitors_.set_monitor(address);
+  if (std::exchange(is_monitor_confirmed_, true)) return;
+  // The requests that wait for an unreachable monitor fail, and are repeated at `address`.
+  for (const Address& other_address : monitors_.get_addresses()) {
+    if (other_address != address) {
+      messenger_.get_transport().close_stalled_connections(other_address);
+    }
+  }
+}
+
 void HeartbeatSender::send_heartbeat() {
   const Address& address = get_monitor_address();
   const MonotonicTime send_time = scheduler_.get_time();
-  messenger_.call(address, handler_.build_heartbeat(), {options_.leader_timeout, Channel::Control},
+  const HeartbeatRequest request = handler_.build_heartbeat();
+  // It would arrive late. If only the replies are lost, it would keep up a node that gets no map.
+  if (is_stalled(address)) return;
+  connections_[address] = messenger_.get_transport().connect(address, Channel::Control);
+  messenger_.call(address, request, {options_.leader_timeout, Channel::Control},
                   [this, address, send_time](const Result<HeartbeatReply>& reply) {
                     key_denials_.record_result(address, send_time, reply);
                     if (!reply) return handle_failure(address, reply.error());
-                    has_received_lease_ |= reply->lease && address == get_monitor_address();
+                    if (reply->has_reached_leader && address == get_monitor_address()) {
+                      record_leader_contact(address);
+                    }
                     handler_.handle_heartbeat_reply(*reply, send_time);
                     watch_map();
                   });
@@ -84,7 +116,7 @@ void HeartbeatSender::handle_failure(const Address& address, const Error& error)
   // A timeout concerns a heartbeat of an earlier interval, which has already caused a move.
   if (error.code != ErrorCode::Timeout && address == get_monitor_address() &&
       ++failure_count_ < monitors_.get_addresses().size()) {
-    ++monitor_index_;
+    select_next_monitor();
     send_heartbeat();
   }
 }

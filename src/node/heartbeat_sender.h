@@ -8,8 +8,9 @@ namespace reckon {
 
 // Sends a heartbeat to one monitor at each interval, and watches that monitor for new epochs.
 //
-// It moves to the next monitor after an interval in which the current one granted no lease. A late
-// reply from an earlier monitor still counts, so an unnecessary move costs nothing.
+// It moves to the next monitor after an interval in which the current one did not reach the leader.
+// A late reply from an earlier monitor still counts, so an unnecessary move costs nothing. The
+// node's other requests to the leader follow the path of its heartbeats.
 class HeartbeatSender {
  public:
   class Handler {
@@ -22,7 +23,7 @@ class HeartbeatSender {
   };
 
   HeartbeatSender(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
-                  const MonitorClient& monitors, const MapFollower& maps, Handler& handler);
+                  MonitorClient& monitors, const MapFollower& maps, Handler& handler);
 
   // Sends a heartbeat now, and the next one an interval later.
   void restart_heartbeats();
@@ -31,6 +32,9 @@ class HeartbeatSender {
   const Address& get_monitor_address() const;
   // A node moves when the network or the monitors are slow, and must not then wait for a handshake.
   Task<void> maintain_standby_connections();
+  bool is_stalled(const Address& address) const;
+  void select_next_monitor();
+  void record_leader_contact(const Address& address);
   void send_heartbeat();
   void handle_failure(const Address& address, const Error& error);
   void watch_map();
@@ -38,12 +42,16 @@ class HeartbeatSender {
   const NodeOptions& options_;
   Scheduler& scheduler_;
   Messenger& messenger_;
-  const MonitorClient& monitors_;
+  MonitorClient& monitors_;
   const MapFollower& maps_;
   Handler& handler_;
   size_t monitor_index_;
+  // The connection of the last heartbeat to each monitor.
+  std::map<Address, ConnectionId> connections_;
+  // The current monitor has reached the leader since it was selected.
+  bool is_monitor_confirmed_ = false;
   // These describe the current interval.
-  bool has_received_lease_ = false;
+  bool has_reached_leader_ = false;
   size_t failure_count_ = 0;
   MonotonicTime next_warning_time_;
   // The monitors with a WatchMapRequest in flight.

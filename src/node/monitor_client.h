@@ -17,6 +17,7 @@ class MonitorClient {
 
   const std::vector<Address>& get_addresses() const { return addresses_; }
   void update_addresses(const ClusterMap& map);
+  void set_monitor(const Address& address) { leader_.set_monitor(address); }
 
   template <typename Request>
   Task<Result<typename Request::Reply>> call_leader(Request request) {

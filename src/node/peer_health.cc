@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "protocol/latency_limit.h"
 
 namespace reckon {
 
@@ -17,7 +18,7 @@ void PeerHealth::record_response(NodeId peer_id, Duration latency, bool has_answ
   if (start_time < std::max(stall_end_time_, peer.reset_time)) return;
   peer.total_latency += latency;
   ++peer.response_count;
-  if (latency > options_.min_slow_latency && start_time >= peer.slow_exchange_end_time) {
+  if (latency > kMinSlowLatency && start_time >= peer.slow_exchange_end_time) {
     ++peer.slow_exchange_count;
     peer.slow_exchange_end_time = now;
   }
@@ -73,14 +74,12 @@ Duration PeerHealth::compute_median_latency() const {
   for (const auto& [peer_id, peer] : peers_) {
     if (peer.response_count > 0) means.push_back(peer.total_latency / peer.response_count);
   }
-  std::ranges::sort(means);
-  // A slow peer is in the upper half, so the lower median is a median of the other peers.
-  return means.empty() ? Duration{} : means[(means.size() - 1) / 2];
+  return compute_lower_median(std::move(means));
 }
 
 void PeerHealth::close_window() {
   const Duration median = compute_median_latency();
-  const Duration limit = std::max(options_.min_slow_latency, options_.slow_latency_factor * median);
+  const Duration limit = get_latency_limit(median);
   for (auto& [peer_id, peer] : peers_) {
     const bool is_window_slow = peer.total_latency > limit * peer.response_count;
     if (is_window_slow) {

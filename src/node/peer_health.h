@@ -13,13 +13,9 @@ struct PeerHealthOptions {
   // Latencies are averaged over a window. A report lapses at most one window after its last
   // evidence.
   Duration window = 1s;
-  // A peer is slow in a window if its mean latency exceeds both `min_slow_latency` and
-  // `slow_latency_factor` times the median over the other peers.
-  Duration min_slow_latency = 100ms;
-  uint32_t slow_latency_factor = 8;
-  // A peer is reported after it was slow in this many consecutive windows with exchanges, which
-  // contain `slow_exchange_count` slow exchanges that do not overlap. One pause of the peer or the
-  // network delays only exchanges that overlap.
+  // A peer is reported after its mean latency exceeded get_latency_limit() in this many consecutive
+  // windows with exchanges, which contain `slow_exchange_count` slow exchanges that do not overlap.
+  // One pause of the peer or the network delays only exchanges that overlap.
   uint32_t slow_window_count = 2;
   uint32_t slow_exchange_count = 4;
   // A longer gap between calls to list_failing_peers() means that this node itself was stalled.

@@ -1,62 +1,62 @@
 #include "node/self_test.h"
 
-#include <spdlog/spdlog.h>
+#include "protocol/latency_limit.h"
 
 namespace reckon {
 namespace {
 
-// The minimum retransmission timeout of TCP on Linux.
-constexpr Duration kMaxFastReplyLatency = 200ms;
-// Half of the heartbeats must be fast. A node without a lease sends them to each monitor in turn,
-// and a minority of those may be unreachable.
-constexpr int kFastReplyCount = 5;
-constexpr int kHeartbeatCount = 10;
-constexpr uint32_t kSlowWriteCount = 2;
+constexpr size_t kSampleCount = 7;
+// A disk with a limit on operations per second completes a single write quickly.
+constexpr int kWritesPerBurst = 4;
 
 }  // namespace
 
-SelfTest::SelfTest(const NodeOptions& options, Scheduler& scheduler, WitnessFile& witness)
+SelfTest::SelfTest(const NodeOptions& options, Scheduler& scheduler, const Transport& transport,
+                   WitnessFile& witness)
     : options_(options),
       scheduler_(scheduler),
+      transport_(transport),
       witness_(witness),
-      fast_reply_times_(kFastReplyCount, scheduler.get_time()) {}
+      last_sample_time_(scheduler.get_time()),
+      answered_send_time_(scheduler.get_time()) {}
+
+NodeLatencies SelfTest::measure_latencies() {
+  const MonotonicTime now = scheduler_.get_time();
+  const Duration timer_delay =
+      now - std::exchange(last_sample_time_, now) - options_.heartbeat_interval;
+  const Duration unanswered_duration = now - answered_send_time_ - options_.heartbeat_interval;
+  if (samples_.size() == kSampleCount) samples_.pop_front();
+  samples_.push_back({.queue_delay = std::max(timer_delay, transport_.get_handshake_delay()),
+                      .round_trip_time = std::max(round_trip_time_, unanswered_duration),
+                      .write_latency = witness_.get_write_latency()});
+  return {compute_median(&NodeLatencies::queue_delay),
+          compute_median(&NodeLatencies::round_trip_time),
+          compute_median(&NodeLatencies::write_latency)};
+}
+
+Duration SelfTest::compute_median(Duration NodeLatencies::* field) const {
+  std::vector<Duration> values(samples_.size());
+  std::ranges::transform(samples_, values.begin(), field);
+  return compute_lower_median(std::move(values));
+}
 
 void SelfTest::record_heartbeat_reply(MonotonicTime send_time) {
-  const MonotonicTime now = scheduler_.get_time();
-  if (now - send_time >= kMaxFastReplyLatency) return;
-  fast_reply_times_.pop_front();
-  fast_reply_times_.push_back(now);
+  if (send_time < answered_send_time_) return;
+  answered_send_time_ = send_time;
+  round_trip_time_ = scheduler_.get_time() - send_time;
 }
 
 void SelfTest::set_node_state(bool is_up) {
   if (is_up) {
     tasks_.cancel_all();
-    slow_write_count_ = 0;
   } else if (tasks_.get_task_count() == 0) {
     tasks_.spawn(run_test_writes());
   }
 }
 
-bool SelfTest::is_network_slow() const {
-  return scheduler_.get_time() - fast_reply_times_.front() >
-         kHeartbeatCount * options_.heartbeat_interval;
-}
-
-bool SelfTest::is_disk_slow() const { return slow_write_count_ >= kSlowWriteCount; }
-
 Task<void> SelfTest::run_test_writes() {
-  Timer timer(scheduler_);
   while (true) {
-    const uint32_t previous_count = slow_write_count_;
-    timer.start(options_.peer_health.min_slow_latency, [this] {
-      if (++slow_write_count_ == kSlowWriteCount) {
-        spdlog::warn("test writes to the disk exceed latency_ms={}, which extends a hold-down",
-                     options_.peer_health.min_slow_latency / 1ms);
-      }
-    });
-    co_await witness_.rewrite_state();
-    timer.cancel();
-    if (slow_write_count_ == previous_count) slow_write_count_ = 0;
+    for (int index = 0; index < kWritesPerBurst; ++index) co_await witness_.rewrite_state();
     co_await sleep_for(scheduler_, 2 * options_.heartbeat_interval);
   }
 }

@@ -4,34 +4,40 @@
 
 #include "node/node_options.h"
 #include "node/witness_file.h"
+#include "protocol/monitor_messages.h"
 
 namespace reckon {
 
-// Detects packet loss and a slow disk on this node. A node that is down gets no requests, so
-// without this the monitors could only test it by marking it up. See journal/degraded-nodes.md.
+// Measures this node's event loop, network and disk. The monitors compare the results of all nodes.
+// A node that is down gets no requests, so without this they could only test it by marking it up.
+// See journal/degraded-nodes.md.
 class SelfTest {
  public:
-  SelfTest(const NodeOptions& options, Scheduler& scheduler, WitnessFile& witness);
+  SelfTest(const NodeOptions& options, Scheduler& scheduler, const Transport& transport,
+           WitnessFile& witness);
 
+  // Call this at each heartbeat, which is at most NodeOptions::heartbeat_interval after the last.
+  // Returns the medians of the last few samples, which one pause does not affect.
+  NodeLatencies measure_latencies();
   void record_heartbeat_reply(MonotonicTime send_time);
 
-  // The disk is tested only while the node is down.
+  // A node makes test writes only while it is down.
   void set_node_state(bool is_up);
 
-  bool is_degraded() const { return is_network_slow() || is_disk_slow(); }
-
  private:
-  bool is_network_slow() const;
-  bool is_disk_slow() const;
+  Duration compute_median(Duration NodeLatencies::* field) const;
   Task<void> run_test_writes();
 
   const NodeOptions& options_;
   Scheduler& scheduler_;
+  const Transport& transport_;
   WitnessFile& witness_;
-  // When the last few heartbeats that needed no retransmission were answered, oldest first.
-  std::deque<MonotonicTime> fast_reply_times_;
-  // The consecutive test writes that were slow, including one in progress.
-  uint32_t slow_write_count_ = 0;
+  MonotonicTime last_sample_time_;
+  // These describe the latest heartbeat that was answered.
+  MonotonicTime answered_send_time_;
+  Duration round_trip_time_{};
+  // Oldest first.
+  std::deque<NodeLatencies> samples_;
   TaskScope tasks_;
 };
 

@@ -14,15 +14,18 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
       store_(store),
       messenger_(scheduler, transport),
       clock_(scheduler),
+      links_(LinkProber::Mode::StorageNode, scheduler, messenger_),
+      forwarding_(messenger_, [this] { return get_map(); }),
       peer_health_(options_.peer_health, scheduler.get_time()),
       witness_(scheduler, options_.witness_write_delay),
-      self_test_(options_, scheduler, witness_),
+      self_test_(options_, scheduler, transport, witness_),
       monitors_(options_, store.get_store_id(), scheduler, messenger_, witness_),
       maps_(options_, scheduler, messenger_),
       heartbeats_(options_, scheduler, messenger_, monitors_, maps_, *this),
       clients_(options_, scheduler, messenger_, maps_, clock_) {
   clock_.advance_time(store.get_request_floor() + kRequestLifetime);
   maps_.add_listener([this](const MapPointer& map) { handle_map(map); });
+  accept_forwarded_messages(messenger_, std::bind_front(&AccessKeyTable::find_key, &keys_));
   messenger_.register_handler<ProbeRequest>(
       {Role::Monitor}, [this](ProbeRequest, const Responder<ProbeRequest::Reply>& responder) {
         responder.send_reply({options_.node_id, maps_.get_boot_id()});
@@ -66,7 +69,10 @@ Task<Result<PgRecord>> StorageNode::update_holder(UpdateHolderRequest request) {
 }
 
 void StorageNode::record_peer_response(NodeId peer, Duration latency, bool has_answered) {
-  peer_health_.record_response(peer, latency, has_answered, scheduler_.get_time());
+  // A blocked link explains a missing answer, and `links_` reports it. The latency still counts, so
+  // that lasting packet loss makes the peer slow.
+  peer_health_.record_response(peer, latency, has_answered || links_.is_blocked(peer),
+                               scheduler_.get_time());
 }
 
 HeartbeatRequest StorageNode::build_heartbeat() {
@@ -75,9 +81,10 @@ HeartbeatRequest StorageNode::build_heartbeat() {
   NodeReport report{.usage = {usage.capacity_bytes, usage.used_bytes, usage.live_bytes,
                               usage.object_count, usage.is_full},
                     .is_disk_stalled = is_disk_stalled(),
-                    .is_degraded = self_test_.is_degraded(),
+                    .latencies = self_test_.measure_latencies(),
                     .has_corrupt_objects = store_.get_statistics().corrupt_object_count > 0,
-                    .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time())};
+                    .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time()),
+                    .link_faults = links_.list_faults()};
   if (pg_host_) report.peering_pgs = pg_host_->list_peering_pgs();
   return {.cluster_id = options_.cluster_id,
           .node_id = options_.node_id,
@@ -95,6 +102,7 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   maps_.apply_update(reply.map_update);
   if (!maps_.verify_stamp(reply.map_stamp)) return;
   if (reply.access_keys) replace_access_keys(*reply.access_keys);
+  for (const NodeId peer : reply.absent_peers) links_.remove_link(peer);
   if (reply.lease) {
     maps_.record_current_epoch(reply.lease->epoch, send_time);
     if (options_.uses_read_leases) lease_.add_lease(*reply.lease, send_time);
@@ -138,6 +146,7 @@ Task<void> StorageNode::join_cluster() {
 
 void StorageNode::handle_map(const MapPointer& map) {
   monitors_.update_addresses(*map);
+  links_.advance_map(map);
   peer_health_.advance_map(map, scheduler_.get_time());
   self_test_.set_node_state(map->get_liveness(options_.node_id).is_up);
   if (pg_host_) {

@@ -6,6 +6,8 @@
 #include "node/lease_tracker.h"
 #include "node/self_test.h"
 #include "pg/chunk_collector.h"
+#include "rpc/forwarding_service.h"
+#include "rpc/link_prober.h"
 
 namespace reckon {
 
@@ -73,6 +75,8 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   ClusterClock clock_;
   AccessKeyTable keys_;
   LeaseTracker lease_;
+  LinkProber links_;
+  ForwardingService forwarding_;
   PeerHealth peer_health_;
   WitnessFile witness_;
   SelfTest self_test_;

@@ -103,6 +103,7 @@ Future<> WitnessFile::rewrite_state() {
 void WitnessFile::start_write() {
   if (is_writing_) return;
   is_writing_ = true;
+  write_start_time_ = scheduler_.get_time();
   write_timer_.cancel();
   const SlotContent content{write_number_ + 1, state_};
   file_->write_durably_async(content.write_number % kSlotCount * kSlotSize,
@@ -115,6 +116,7 @@ void WitnessFile::start_write() {
 
 void WitnessFile::finish_write(const WitnessState& written_state) {
   is_writing_ = false;
+  last_write_latency_ = scheduler_.get_time() - write_start_time_;
   ++write_number_;
   durable_state_ = written_state;
   for (Callback<>& waiter : std::exchange(write_waiters_, {})) waiter();

@@ -30,6 +30,11 @@ class WitnessFile {
   Task<void> sync_state();
   // Completes at the end of a write, which it starts even if the state is already durable.
   Future<> rewrite_state();
+  // Returns the duration of the last write, or of the write in progress if that is longer.
+  Duration get_write_latency() const {
+    return std::max(last_write_latency_,
+                    is_writing_ ? scheduler_.get_time() - write_start_time_ : 0s);
+  }
 
  private:
   void start_write();
@@ -43,6 +48,8 @@ class WitnessFile {
   // The number of the write that holds `durable_state_`. Its parity selects the slot.
   uint64_t write_number_ = 0;
   bool is_writing_ = false;
+  MonotonicTime write_start_time_;
+  Duration last_write_latency_{};
   std::vector<Callback<>> write_waiters_;
   Timer write_timer_;
   LifetimeGuard guard_;

@@ -14,10 +14,26 @@ Acceptor::Acceptor(Context& context, Callback<> on_promise)
       silent_tick_count_(context.options.election_timeout_ticks) {}
 
 template <typename Request>
+Result<void> Acceptor::check_sender(const Request& request) {
+  if constexpr (std::is_same_v<Request, AcceptRequest>) {
+    return return_paths_.check_return_path(request.ballot.proposer, request.leader_address);
+  } else if constexpr (std::is_same_v<Request, PreVoteRequest>) {
+    const Members& members = context_.applier.get_members();
+    if (const auto member = members.find(request.sender); member != members.end()) {
+      return return_paths_.check_return_path(member->first, member->second);
+    }
+  }
+  return {};
+}
+
+template <typename Request>
 void Acceptor::register_handler() {
   using Reply = typename Request::Reply;
   context_.messenger.register_handler<Request>(
       {Role::Monitor}, [this](Request request, Responder<Reply> responder) {
+        if (const Result<void> checked = check_sender(request); !checked) {
+          return responder.send_result(forward_error(checked));
+        }
         handle_request(std::move(request),
                        [responder](const Reply& reply) { responder.send_reply(reply); });
       });

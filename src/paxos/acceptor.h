@@ -1,6 +1,6 @@
 #pragma once
 
-#include "paxos/context.h"
+#include "paxos/return_path.h"
 
 namespace reckon::paxos {
 
@@ -40,6 +40,10 @@ class Acceptor {
   template <typename Request>
   void register_handler();
 
+  // Fails if the sender of `request` leads or campaigns, and this monitor cannot call it.
+  template <typename Request>
+  Result<void> check_sender(const Request& request);
+
   bool is_current(MonitorId id, const std::optional<Incarnation>& incarnation) const;
   bool is_proposer_active() const;
   Vote make_vote() const;
@@ -58,6 +62,7 @@ class Acceptor {
   bool is_proposer_leading_ = false;
   uint64_t silent_tick_count_;
   uint32_t unsynced_promise_count_ = 0;
+  ReturnPathChecker return_paths_{context_};
   TaskScope catch_up_scope_;
 };
 

@@ -27,7 +27,8 @@ void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completi
 }
 
 void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> responder) {
-  if (std::exchange(append_connection_, responder.get_connection()) != responder.get_connection()) {
+  if (!responder.is_forwarded() &&
+      std::exchange(append_connection_, responder.get_connection()) != responder.get_connection()) {
     context_.node.messenger.get_transport().set_reverse_connection(
         context_.node.get_destination(context_.get_primary()), append_connection_);
   }

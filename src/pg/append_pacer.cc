@@ -3,7 +3,7 @@
 namespace reckon {
 namespace {
 
-// Half of PeerHealthOptions::slow_latency_factor.
+// Half of kSlowLatencyFactor.
 constexpr int kMaxLatencyFactor = 4;
 constexpr int kEstimateStepDivisor = 16;
 

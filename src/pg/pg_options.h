@@ -29,7 +29,7 @@ struct PgOptions {
   // Limits on one pg's pending entries. They keep a seal reply within one frame.
   size_t max_pending_count = 1024;
   size_t max_pending_bytes = 8 * kMiB;
-  // For AppendPacer, in entries. The delay is well below PeerHealthOptions::min_slow_latency.
+  // For AppendPacer, in entries. The delay is well below kMinSlowLatency.
   SendWindowOptions append_window{.max_queue_delay = 40ms, .min_limit = 64};
 
   size_t request_page_row_count = 32768;

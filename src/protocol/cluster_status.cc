@@ -44,6 +44,23 @@ std::string_view describe_down_reason(DownReason reason) {
       return "disk stalled";
     case DownReason::Stopped:
       return "stopped";
+    case DownReason::Isolated:
+      return "no network path to or from its peers";
+  }
+  return "unknown";
+}
+
+std::string_view describe_link_fault(LinkFault fault) {
+  switch (fault) {
+    case LinkFault::RelayedByNode:
+      return "relayed by another node";
+    case LinkFault::RelayedByMonitor:
+      return "relayed by a monitor";
+    case LinkFault::PeerIsolated:
+    case LinkFault::SenderIsolated:
+      return "no relay found";
+    case LinkFault::PeerSilent:
+      return "connected, but no reply";
   }
   return "unknown";
 }

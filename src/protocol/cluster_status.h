@@ -43,6 +43,7 @@ enum class DownReason : uint8_t {
   PeerReports = 2,
   DiskStalled = 3,
   Stopped = 4,
+  Isolated = 5,
 };
 
 // These return snake_case names, such as "read_only".
@@ -50,6 +51,7 @@ std::string_view get_health_name(Health health);
 std::string_view get_pg_state_name(PgState state);
 
 std::string_view describe_down_reason(DownReason reason);
+std::string_view describe_link_fault(LinkFault fault);
 
 // Returns text such as "node 3" or "nodes 1, 4, 7", abbreviated if `node_ids` is long.
 std::string format_node_ids(const std::set<NodeId>& node_ids);

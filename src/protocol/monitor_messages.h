@@ -3,17 +3,20 @@
 // Messages between the monitors and storage nodes or clients. Heartbeats, map watches and probes
 // use Channel::Control.
 
+#include <map>
 #include <optional>
+#include <set>
 #include <variant>
 
 #include "map/cluster_map.h"
+#include "protocol/link_messages.h"
 #include "protocol/object.h"
 #include "protocol/witness.h"
 
 namespace reckon {
 
-// The answer of a monitor that is not the leader. The request may have been executed if the monitor
-// lost its leadership meanwhile.
+// The answer of a monitor that neither leads nor got an answer from the leader. The request may
+// have been executed.
 struct LeaderRedirect {
   // Empty if the monitor knows of no leader.
   Address leader_address;
@@ -27,7 +30,8 @@ struct LeaderReply {
   bool is_fully_replicated = false;
 };
 
-// The wire form of a request that only the leader answers. LeaderConnection sends it.
+// The wire form of a request that only the leader executes. LeaderConnection sends it to any
+// monitor.
 template <typename Request>
 struct LeaderRequest {
   static constexpr MessageType kType = Request::kType;
@@ -79,6 +83,19 @@ struct NodeUsage {
   bool is_full = false;
 };
 
+// What a node measures about itself.
+struct NodeLatencies {
+  // How long work waits for the node's CPU.
+  Duration queue_delay{};
+  // Of a heartbeat.
+  Duration round_trip_time{};
+  // Of a small durable write.
+  Duration write_latency{};
+
+  // An append waits for the write in progress, and then for its own.
+  Duration estimate_append_latency() const { return round_trip_time + 2 * write_latency; }
+};
+
 // What a node observes at the time of a heartbeat. Each replaces the previous one.
 struct NodeReport {
   NodeUsage usage;
@@ -86,11 +103,12 @@ struct NodeReport {
   std::vector<PgId> peering_pgs;
   // The node's own disk is stalled or too slow to serve.
   bool is_disk_stalled = false;
-  // The node's own network or disk is slow. This only extends a hold-down.
-  bool is_degraded = false;
+  NodeLatencies latencies;
   bool has_corrupt_objects = false;
   // Peers that have stopped answering, or that answer far more slowly than the node's other peers.
   std::vector<NodeId> failing_peers;
+  // By peer, whether that is up or down.
+  std::map<NodeId, LinkFault> link_faults;
 };
 
 struct AccessKeySet {
@@ -124,12 +142,16 @@ struct HeartbeatReply {
   std::optional<ReadLease> lease;
   // Present if newer than the request's `access_key_version`.
   std::optional<AccessKeySet> access_keys;
+  // A leader with a quorum has received the heartbeat.
+  bool has_reached_leader = false;
+  // Peers in `link_faults` that are down and send no heartbeats, so that probing them is useless.
+  std::set<NodeId> absent_peers;
 };
 
 // Any monitor answers, within a lease duration, with or without a quorum. A node should change
-// monitors after a reply that is late or has no lease. A node whose map shows another boot id for
-// it, or no longer contains it, must exit. Fails with InvalidArgument in another cluster, and with
-// Unavailable on a monitor that is still recovering.
+// monitors after a reply that is late or lacks `has_reached_leader`. A node whose map shows another
+// boot id for it, or no longer contains it, must exit. Fails with InvalidArgument in another
+// cluster, and with Unavailable on a monitor that is still recovering.
 struct HeartbeatRequest {
   static constexpr MessageType kType{302};
   using Reply = HeartbeatReply;

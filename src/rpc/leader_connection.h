@@ -22,6 +22,8 @@ class LeaderConnection {
 
   // `monitor_addresses` is not empty.
   void set_monitor_addresses(std::vector<Address> monitor_addresses);
+  // Sends the next attempts to `address`, which is known to reach the leader.
+  void set_monitor(const Address& address) { presumed_leader_ = address; }
 
   // Repeats `request`, which must be idempotent, until a leader answers. Returns the leader's reply
   // or error, or Unavailable after `options.total_timeout`.

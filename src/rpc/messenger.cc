@@ -25,24 +25,38 @@ void Messenger::add_route(MessageType type, Route route) {
   RECKON_ASSERT(is_new, "message type {} has two handlers", type);
 }
 
+const Destination& Messenger::route_frame(const Destination& destination, Frame& frame,
+                                          const CallOptions& options) {
+  const bool is_routed = router_ && !options.is_direct && destination.server_id.get_node_id();
+  return is_routed ? router_->route_frame(destination, frame, options) : destination;
+}
+
 void Messenger::start_call(const Destination& destination, Frame request, CallOptions options,
                            Callback<const Result<Bytes>&> on_reply) {
+  const Destination& next_hop = route_frame(destination, request, options);
   const std::optional<ConnectionId> reverse_connection =
-      options.prefers_reverse_connection ? transport_.find_reverse_connection(destination)
-                                         : std::nullopt;
+      options.prefers_reverse_connection && next_hop.server_id == destination.server_id
+          ? transport_.find_reverse_connection(destination)
+          : std::nullopt;
   const ConnectionId connection =
-      reverse_connection ? *reverse_connection : transport_.connect(destination, options.channel);
-  add_call(request.call_id, connection, options, std::move(on_reply));
+      reverse_connection ? *reverse_connection : transport_.connect(next_hop, options.channel);
+  const std::optional<NodeId> node_id = next_hop.server_id.get_node_id();
+  add_call(request.call_id, {connection, {}, options, node_id, std::move(on_reply)},
+           node_id ? std::min(options.timeout, CallRouter::kStallCheckDelay) : options.timeout);
   transport_.send(connection, std::move(request));
 }
 
-void Messenger::add_call(uint64_t call_id, ConnectionId connection, CallOptions options,
-                         Callback<const Result<Bytes>&> on_reply) {
-  const TimerId timer =
-      scheduler_.start_timer(options.timeout, [this, call_id] { handle_timeout(call_id); });
-  pending_calls_.emplace(
-      call_id, PendingCall{connection, timer, options.late_reply_timeout, std::move(on_reply)});
-  ++pending_call_counts_[connection];
+void Messenger::add_call(uint64_t call_id, PendingCall call, Duration timer_delay) {
+  call.timer = scheduler_.start_timer(timer_delay, [this, call_id] { handle_timeout(call_id); });
+  call.options.timeout -= timer_delay;
+  ++pending_call_counts_[call.connection];
+  pending_calls_.emplace(call_id, std::move(call));
+}
+
+void Messenger::report_failure(const PendingCall& call, bool is_blocked, bool is_overdue) {
+  if (router_ == nullptr || !call.node_id) return;
+  router_->handle_failed_call(
+      {*call.node_id, call.connection, is_blocked, is_overdue, call.options.is_direct});
 }
 
 Messenger::PendingCall Messenger::remove_call(uint64_t call_id) {
@@ -58,34 +72,55 @@ void Messenger::finish_call(uint64_t call_id, const Result<Bytes>& body) {
 
 void Messenger::handle_timeout(uint64_t call_id) {
   PendingCall call = remove_call(call_id);
+  const Duration remaining_time = call.options.timeout;
+  const bool is_stalled = call.node_id && transport_.is_stalled(call.connection);
+  if (is_stalled || remaining_time <= 0s) report_failure(call, is_stalled, /*is_overdue=*/true);
+  if (remaining_time > 0s) return add_call(call_id, std::move(call), remaining_time);
+
   call.on_reply(make_error(ErrorCode::Timeout, "no reply before the timeout"));
-  if (call.late_reply_timeout <= 0s) return;
-  add_call(call_id, call.connection, {.timeout = call.late_reply_timeout},
-           [on_reply = std::move(call.on_reply)](const Result<Bytes>& body) mutable {
-             if (body) on_reply(body);
-           });
+  const Duration timeout = call.options.late_reply_timeout;
+  if (timeout <= 0s) return;
+  add_call(call_id,
+           {.connection = call.connection,
+            .options = {timeout},
+            .on_reply =
+                [on_reply = std::move(call.on_reply)](const Result<Bytes>& body) mutable {
+                  if (body) on_reply(body);
+                }},
+           timeout);
 }
 
 void Messenger::handle_frame(ConnectionId connection, const PeerKey& peer_key, Frame frame) {
   if (frame.kind == FrameKind::Reply || frame.kind == FrameKind::ErrorReply) {
+    if (router_ != nullptr) router_->handle_reply(connection);
     return handle_reply(connection, std::move(frame));
   }
-  const auto route = routes_.find(frame.type);
+  const Result<Route*> route = find_route(frame.type, peer_key);
+  if (!route) return reject_frame(connection, frame, route.error());
+  (*route)->handler(connection, peer_key, frame);
+}
+
+void Messenger::dispatch_enclosed_message(EnclosedMessage message, const PeerKey& sender_key,
+                                          const Responder<ForwardedRequest::Reply>& responder) {
+  // As a notice, an invalid message would close the connection of the relay.
+  const Frame frame{FrameKind::Request, responder.type_, responder.call_id_,
+                    std::move(message.body)};
+  const Result<Route*> route = find_route(message.type, sender_key);
+  if (!route) return responder.send_result(forward_error(route));
+  (*route)->handler(responder.connection_, sender_key, frame);
+}
+
+Result<Messenger::Route*> Messenger::find_route(MessageType type, const PeerKey& peer_key) {
+  const auto route = routes_.find(type);
   if (route == routes_.end()) {
-    return reject_frame(
-        connection, frame,
-        {ErrorCode::ProtocolError, fmt::format("unsupported message type {}", frame.type)});
+    return make_error(ErrorCode::ProtocolError, "unsupported message type {}", type);
   }
   const bool is_allowed = peer_key
                               ? std::ranges::count(route->second.allowed_roles, peer_key->role) > 0
                               : route->second.allows_reverse_calls;
-  if (!is_allowed) {
-    return reject_frame(
-        connection, frame,
-        {ErrorCode::AccessDenied,
-         fmt::format("the role of this key does not permit message type {}", frame.type)});
-  }
-  route->second.handler(connection, peer_key, frame);
+  if (is_allowed) return &route->second;
+  return make_error(ErrorCode::AccessDenied, "the role of this key does not permit message type {}",
+                    type);
 }
 
 void Messenger::handle_reply(ConnectionId connection, Frame frame) {
@@ -109,7 +144,12 @@ void Messenger::handle_disconnect(ConnectionId connection, const Error& reason) 
     }
     // Hash table order differs between runs, and a simulation must replay exactly.
     std::ranges::sort(call_ids);
-    for (const uint64_t call_id : call_ids) finish_call(call_id, tl::unexpected(reason));
+    for (const uint64_t call_id : call_ids) {
+      if (reason.code != ErrorCode::AccessDenied) {
+        report_failure(pending_calls_.at(call_id), /*is_blocked=*/true, /*is_overdue=*/false);
+      }
+      finish_call(call_id, tl::unexpected(reason));
+    }
   }
   for (auto& listener : disconnect_listeners_) listener(connection);
 }

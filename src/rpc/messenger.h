@@ -8,9 +8,12 @@
 //   100-199  client to storage node      400-499  admin or client to monitor
 //   200-299  storage node to storage node  500-599  monitor to monitor
 //   300-399  storage node to monitor     600-699  Paxos
+//     1-99   any process to any server
 
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/link_messages.h"
+#include "rpc/call_router.h"
 #include "rpc/frame_builder.h"
 #include "runtime/task.h"
 #include "runtime/transport.h"
@@ -25,6 +28,8 @@ struct CallOptions {
   // Uses the transport's reverse connection, if there is one, which may save a handshake. The peer
   // must allow_reverse_calls() for the request.
   bool prefers_reverse_connection = false;
+  // The call uses no relay, even if the direct link is known to be broken.
+  bool is_direct = false;
 };
 
 // Answers one request, now or later. If it is dropped unused, the caller times out. It must not be
@@ -44,6 +49,10 @@ class Responder {
     transport_->send(connection_, build_frame(FrameKind::Reply, type_, call_id_, reply));
   }
 
+  void send_encoded_reply(Bytes body) const {
+    transport_->send(connection_, {FrameKind::Reply, type_, call_id_, std::move(body)});
+  }
+
   void send_result(const Result<Reply>& result) const {
     if (result) return send_reply(*result);
     transport_->send(connection_, {FrameKind::ErrorReply, type_, call_id_, encode(result.error())});
@@ -51,8 +60,12 @@ class Responder {
 
   ConnectionId get_connection() const { return connection_; }
   const AccessKey& get_peer_key() const { return *peer_key_; }
+  // If true, get_connection() leads to a relay, and not to the caller.
+  bool is_forwarded() const { return type_ == ForwardedRequest::kType; }
 
  private:
+  friend class Messenger;
+
   Transport* transport_;
   ConnectionId connection_;
   std::shared_ptr<const AccessKey> peer_key_;
@@ -80,12 +93,12 @@ class Messenger final : private TransportHandler {
   template <typename Request, typename Function>
   void call(const Destination& destination, const Request& request, CallOptions options,
             Function on_reply) {
-    start_call(destination,
-               build_frame(FrameKind::Request, Request::kType, ++last_call_id_, request), options,
-               [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
-                 using Reply = typename Request::Reply;
-                 on_reply(body ? decode<Reply>(*body) : Result<Reply>(forward_error(body)));
-               });
+    call_for_encoded_reply(
+        destination, request, options,
+        [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
+          using Reply = typename Request::Reply;
+          on_reply(body ? decode<Reply>(*body) : Result<Reply>(forward_error(body)));
+        });
   }
 
   template <typename Request>
@@ -96,11 +109,22 @@ class Messenger final : private TransportHandler {
     return reply;
   }
 
+  // As call(), but does not decode the reply.
+  template <typename Request>
+  void call_for_encoded_reply(const Destination& destination, const Request& request,
+                              CallOptions options, Callback<const Result<Bytes>&> on_reply) {
+    start_call(destination,
+               build_frame(FrameKind::Request, Request::kType, ++last_call_id_, request), options,
+               std::move(on_reply));
+  }
+
   template <typename Notice>
   void send_notice(const Destination& destination, const Notice& notice,
                    Channel channel = Channel::Data) {
-    transport_.send(transport_.connect(destination, channel),
-                    build_frame(FrameKind::Notice, Notice::kType, 0, notice));
+    Frame frame = build_frame(FrameKind::Notice, Notice::kType, 0, notice);
+    const ConnectionId connection =
+        transport_.connect(route_frame(destination, frame, {.channel = channel}), channel);
+    transport_.send(connection, std::move(frame));
   }
 
   // Registers `handler(Message, Responder<Message::Reply>)` for a request, or `handler(Message)`
@@ -129,6 +153,14 @@ class Messenger final : private TransportHandler {
     routes_.at(Request::kType).allows_reverse_calls = true;
   }
 
+  // Passes `message` to its handler as if `sender_key` had sent it. The reply goes to `responder`.
+  void dispatch_enclosed_message(EnclosedMessage message,
+                                 const std::shared_ptr<const AccessKey>& sender_key,
+                                 const Responder<ForwardedRequest::Reply>& responder);
+
+  // `router` may be null.
+  void set_router(CallRouter* router) { router_ = router; }
+
   // `listener` learns of every closed connection, inbound or outbound.
   void add_disconnect_listener(Callback<ConnectionId> listener);
 
@@ -146,7 +178,10 @@ class Messenger final : private TransportHandler {
   struct PendingCall {
     ConnectionId connection;
     TimerId timer;
-    Duration late_reply_timeout;
+    // `timeout` is the time that remains after `timer` fires.
+    CallOptions options;
+    // The storage node at the other end of `connection`, if the router must learn of a failure.
+    std::optional<NodeId> node_id;
     Callback<const Result<Bytes>&> on_reply;
   };
 
@@ -154,18 +189,23 @@ class Messenger final : private TransportHandler {
   void handle_disconnect(ConnectionId connection, const Error& reason) override;
   void handle_reply(ConnectionId connection, Frame frame);
 
+  // Returns the handler of `type`, if `peer_key` may use it.
+  Result<Route*> find_route(MessageType type, const PeerKey& peer_key);
+  const Destination& route_frame(const Destination& destination, Frame& frame,
+                                 const CallOptions& options);
+  void report_failure(const PendingCall& call, bool is_blocked, bool is_overdue);
   void add_route(MessageType type, Route route);
   void reject_frame(ConnectionId connection, const Frame& frame, const Error& error);
   void start_call(const Destination& destination, Frame request, CallOptions options,
                   Callback<const Result<Bytes>&> on_reply);
-  void add_call(uint64_t call_id, ConnectionId connection, CallOptions options,
-                Callback<const Result<Bytes>&> on_reply);
+  void add_call(uint64_t call_id, PendingCall call, Duration timer_delay);
   PendingCall remove_call(uint64_t call_id);
   void finish_call(uint64_t call_id, const Result<Bytes>& body);
   void handle_timeout(uint64_t call_id);
 
   Scheduler& scheduler_;
   Transport& transport_;
+  CallRouter* router_ = nullptr;
   uint64_t last_call_id_ = 0;
   absl::flat_hash_map<MessageType, Route> routes_;
   absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;

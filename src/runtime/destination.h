@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/ids.h"
@@ -16,6 +17,10 @@ class ServerId {
   ServerId() = default;
   ServerId(MonitorId id) : kind_(Kind::Monitor), value_(id.value) {}
   ServerId(NodeId id) : kind_(Kind::Node), value_(id.value) {}
+
+  std::optional<NodeId> get_node_id() const {
+    return kind_ == Kind::Node ? std::optional(NodeId{value_}) : std::nullopt;
+  }
 
   // Returns "monitor", "monitor-ID" or "node-ID".
   std::string format_name() const;

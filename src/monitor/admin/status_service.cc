@@ -37,6 +37,29 @@ std::vector<std::string> list_pg_warnings(const PgSummary& summary) {
   return warnings;
 }
 
+std::vector<std::string> list_link_warnings(const ClusterMap& map,
+                                            const FailureDetector& detector) {
+  constexpr size_t kMaxWarningCount = 20;
+  std::map<std::pair<NodeId, std::string_view>, std::set<NodeId>> reporters;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const FailureDetector::Heartbeat* const heartbeat = detector.find_heartbeat(node.id);
+    if (heartbeat == nullptr) continue;
+    for (const auto& [peer, fault] : heartbeat->report.link_faults) {
+      reporters[{peer, describe_link_fault(fault)}].insert(node.id);
+    }
+  }
+  std::vector<std::string> warnings;
+  for (const auto& [link, node_ids] : reporters) {
+    if (warnings.size() == kMaxWarningCount) {
+      warnings.emplace_back("more links are broken; see `reckon node list --json`");
+      break;
+    }
+    warnings.push_back(fmt::format("the link from {} to node {} is broken ({})",
+                                   format_node_ids(node_ids), link.first, link.second));
+  }
+  return warnings;
+}
+
 NodeUsage sum_usage(const ClusterMap& map, const FailureDetector& detector) {
   NodeUsage total;
   for (const NodeInfo& node : map.get_nodes()) {
@@ -98,6 +121,8 @@ Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_ti
   }
   std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(pool_deleter_.list_warnings(), std::back_inserter(status.warnings));
+  std::ranges::copy(list_link_warnings(*map, liveness_.get_detector()),
+                    std::back_inserter(status.warnings));
   if (status.pgs.get_unavailable_count() == 0) {
     status.health = status.warnings.empty() ? Health::Ok : Health::Degraded;
   }

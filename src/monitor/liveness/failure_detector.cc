@@ -1,7 +1,9 @@
 #include "monitor/liveness/failure_detector.h"
 
 #include "common/event_counter.h"
+#include "monitor/liveness/isolated_nodes.h"
 #include "monitor/pg_records/pg_health.h"
+#include "protocol/latency_limit.h"
 
 namespace reckon {
 namespace {
@@ -29,6 +31,12 @@ bool is_widespread(const ClusterMap& map, const std::set<NodeId>& node_ids, size
   return unexplained_count >= std::max<size_t>(2, node_count * percent / 100);
 }
 
+// Such a link counts as a report of a failing peer. A monitor cannot carry a node's traffic for
+// long.
+bool is_failing_link(LinkFault fault) {
+  return fault == LinkFault::PeerSilent || fault == LinkFault::RelayedByMonitor;
+}
+
 }  // namespace
 
 bool is_partial_failure(DownReason reason) {
@@ -50,6 +58,8 @@ void FailureDetector::ignore_reports(NodeId id, Duration duration) {
   Observation& observation = get_observation(id);
   observation.reports_ignored_until = now_ + duration;
   observation.reported_fault.reset();
+  observation.isolated_since.reset();
+  observation.is_isolation_confirmed = false;
 }
 
 std::optional<DownReason> FailureDetector::get_suspicion(NodeId id) const {
@@ -73,6 +83,27 @@ const FailureDetector::Heartbeat* FailureDetector::find_heartbeat(NodeId id) con
   return observation.heartbeat && !observation.process_fault ? &*observation.heartbeat : nullptr;
 }
 
+bool FailureDetector::is_isolated(NodeId id) const {
+  return observations_.at(id).isolated_since.has_value();
+}
+
+bool FailureDetector::is_degraded(NodeId id) const {
+  // The node is idle, so its limit is stricter than the one that its peers apply under load.
+  return nodes_with_failing_link_.contains(id) ||
+         find_heartbeat(id)->report.latencies.estimate_append_latency() >
+             get_latency_limit(median_append_latency_ / 2);
+}
+
+std::set<NodeId> FailureDetector::list_absent_peers(NodeId id, const ClusterMap& map) const {
+  std::set<NodeId> peers;
+  if (const Heartbeat* const heartbeat = find_heartbeat(id)) {
+    for (const auto& [peer, fault] : heartbeat->report.link_faults) {
+      if (!map.get_liveness(peer).is_up && find_heartbeat(peer) == nullptr) peers.insert(peer);
+    }
+  }
+  return peers;
+}
+
 FailureDetector::Observation& FailureDetector::get_observation(NodeId id) {
   const auto [entry, is_new] = observations_.try_emplace(id);
   if (is_new) entry->second.heartbeat_time = now_;
@@ -86,7 +117,63 @@ bool FailureDetector::is_late(const Observation& observation) const {
 void FailureDetector::advance_time(Duration elapsed, const ClusterMap& map) {
   now_ += elapsed;
   std::erase_if(observations_, [&](const auto& entry) { return !map.find_node(entry.first); });
-  evaluate_reports(map, detect_silence(map));
+  compute_median_latencies(map);
+  const bool are_heartbeats_late = detect_silence(map);
+  evaluate_links(map);
+  evaluate_reports(map, are_heartbeats_late);
+}
+
+void FailureDetector::compute_median_latencies(const ClusterMap& map) {
+  std::vector<Duration> queue_delays;
+  std::vector<Duration> append_latencies;
+  for (const auto& [id, observation] : observations_) {
+    if (!observation.heartbeat || !map.get_liveness(id).is_up) continue;
+    queue_delays.push_back(observation.get_queue_delay());
+    append_latencies.push_back(observation.heartbeat->report.latencies.estimate_append_latency());
+  }
+  median_queue_delay_ = compute_lower_median(std::move(queue_delays));
+  median_append_latency_ = compute_lower_median(std::move(append_latencies));
+}
+
+// An exchange waits in the queue several times. A delay far above the other nodes' is a fault.
+bool FailureDetector::is_busy(const Observation& observation) const {
+  const Duration delay = observation.get_queue_delay();
+  return delay * kSlowLatencyFactor > kMinSlowLatency &&
+         delay <= get_latency_limit(median_queue_delay_);
+}
+
+void FailureDetector::evaluate_links(const ClusterMap& map) {
+  UnbridgedLinks links;
+  nodes_with_failing_link_.clear();
+  for (const auto& [id, observation] : observations_) {
+    if (!observation.heartbeat || observation.process_fault) continue;
+    for (const auto& [peer, fault] : observation.heartbeat->report.link_faults) {
+      if (!observations_.contains(peer)) continue;
+      if (is_failing_link(fault)) {
+        if (map.get_liveness(id).is_up) nodes_with_failing_link_.insert(peer);
+        if (map.get_liveness(peer).is_up) nodes_with_failing_link_.insert(id);
+      }
+      // A node drops connection attempts while its listen backlog is full.
+      if (std::max(observation.get_queue_delay(), observations_.at(peer).get_queue_delay()) >
+          kMinSlowLatency) {
+        continue;
+      }
+      if (fault == LinkFault::PeerIsolated) links.with_isolated_peer.push_back({id, peer});
+      if (fault == LinkFault::SenderIsolated) links.with_isolated_reporter.push_back({id, peer});
+    }
+  }
+
+  const std::set<NodeId> isolated_nodes = select_isolated_nodes(
+      map, links, [this](NodeId id) { return find_heartbeat(id) != nullptr; });
+  for (auto& [id, observation] : observations_) {
+    if (!isolated_nodes.contains(id)) {
+      observation.isolated_since.reset();
+    } else if (!observation.isolated_since) {
+      observation.isolated_since = now_;
+    }
+    observation.is_isolation_confirmed =
+        now_ - observation.isolated_since.value_or(now_) > options_.corroborated_report_delay;
+  }
 }
 
 bool FailureDetector::detect_silence(const ClusterMap& map) {
@@ -103,8 +190,11 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
   const bool is_overloaded = is_widespread(map, late_nodes, kWidespreadSilencePercent);
   const int timeout_factor = is_overloaded ? kOverloadTimeoutFactor : 1;
   for (auto& [id, observation] : observations_) {
-    if (!observation.process_fault &&
-        now_ - observation.heartbeat_time > options_.heartbeat_timeout * timeout_factor) {
+    // Single iterations of a busy event loop take several times its median delay.
+    const Duration timeout = std::min(options_.heartbeat_timeout * timeout_factor +
+                                          kSlowLatencyFactor * observation.get_queue_delay(),
+                                      options_.heartbeat_timeout * kOverloadTimeoutFactor);
+    if (!observation.process_fault && now_ - observation.heartbeat_time > timeout) {
       observation.record_timeout();
     }
   }
@@ -165,7 +255,7 @@ void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeat
 
 std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const ClusterMap& map) const {
   const auto is_eligible = [&](NodeId id) {
-    return map.get_liveness(id).is_up && find_heartbeat(id) != nullptr &&
+    return map.get_liveness(id).is_up && find_heartbeat(id) != nullptr && !is_isolated(id) &&
            now_ >= observations_.at(id).reports_ignored_until;
   };
   std::map<NodeId, FaultyNode> suspected;
@@ -178,8 +268,15 @@ std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const Cluster
     if (report.is_disk_stalled && is_eligible(id)) {
       suspected[id] = {.id = id, .is_corroborated = true};
     }
-    for (const NodeId peer : report.failing_peers) {
-      if (peer != id && is_eligible(id) && is_eligible(peer)) reports.push_back({id, peer});
+    if (!is_eligible(id) || is_busy(observation)) continue;
+    const auto add_report = [&, reporter = id](NodeId peer) {
+      if (peer != reporter && is_eligible(peer) && !is_busy(observations_.at(peer))) {
+        reports.push_back({reporter, peer});
+      }
+    };
+    std::ranges::for_each(report.failing_peers, add_report);
+    for (const auto& [peer, fault] : report.link_faults) {
+      if (is_failing_link(fault)) add_report(peer);
     }
   }
   // A stalled disk explains the reports by and about its node.

@@ -32,6 +32,13 @@ class FailureDetector {
   std::vector<std::pair<NodeId, DownReason>> list_suspicions() const;
   // Returns the last heartbeat of a node that is sending them, and otherwise null.
   const Heartbeat* find_heartbeat(NodeId id) const;
+  // Returns whether no path, direct or relayed, joins the node and one of its peers.
+  bool is_isolated(NodeId id) const;
+  // Returns whether a node that sends heartbeats would be reported again if it were up: its own
+  // measurements are much worse than the other nodes', or it has a faulty link.
+  bool is_degraded(NodeId id) const;
+  // Returns HeartbeatReply::absent_peers for the node.
+  std::set<NodeId> list_absent_peers(NodeId id, const ClusterMap& map) const;
 
  private:
   struct Observation {
@@ -43,6 +50,9 @@ class FailureDetector {
     std::optional<DownReason> reported_fault;
     // Since when reports have continuously named the node.
     std::optional<Duration> suspected_since;
+    // Since when select_isolated_nodes() has continuously returned the node.
+    std::optional<Duration> isolated_since;
+    bool is_isolation_confirmed = false;
     // The node counts as a sign of overload for a while after a late heartbeat.
     Duration late_until{};
     Duration recently_suspected_until{};
@@ -51,7 +61,12 @@ class FailureDetector {
     Duration distrusted_until{};
 
     std::optional<DownReason> get_suspicion() const {
-      return process_fault ? process_fault : reported_fault;
+      if (process_fault) return process_fault;
+      return is_isolation_confirmed ? DownReason::Isolated : reported_fault;
+    }
+
+    Duration get_queue_delay() const {
+      return heartbeat ? heartbeat->report.latencies.queue_delay : 0s;
     }
 
     void record_timeout() {
@@ -62,6 +77,11 @@ class FailureDetector {
 
   Observation& get_observation(NodeId id);
   bool is_late(const Observation& observation) const;
+
+  void compute_median_latencies(const ClusterMap& map);
+  // Returns whether load explains that exchanges with the node are slow or time out.
+  bool is_busy(const Observation& observation) const;
+  void evaluate_links(const ClusterMap& map);
 
   // Returns whether heartbeats are late throughout the cluster.
   bool detect_silence(const ClusterMap& map);
@@ -78,6 +98,11 @@ class FailureDetector {
   FailureDetectorOptions options_;
   Duration now_{};
   Duration reports_suppressed_until_{};
+  // Over the nodes that are up.
+  Duration median_queue_delay_{};
+  Duration median_append_latency_{};
+  // The nodes with a link to a node that is up, which is silent or needs a monitor as its relay.
+  std::set<NodeId> nodes_with_failing_link_;
   std::map<NodeId, Observation> observations_;
 };
 

@@ -21,8 +21,15 @@ FlapDamper::FlapDamper(const FailureDetectorOptions& options, const NodeRecord& 
 
 void FlapDamper::record_failure(DownReason reason) {
   was_partial_failure_ = is_partial_failure(reason);
-  penalty_ = std::min(kMaxPenalty, penalty_ + (was_partial_failure_ ? kPartialFailurePenalty : 1));
+  penalty_ = std::min(kMaxPenalty, penalty_ + 1);
+  unmeasured_penalty_ =
+      was_partial_failure_ ? std::min(kMaxPenalty - penalty_, kPartialFailurePenalty - 1) : 0;
+  penalty_ += unmeasured_penalty_;
   responsive_duration_ = {};
+}
+
+void FlapDamper::record_measured_fault() {
+  penalty_ -= std::min(penalty_, std::exchange(unmeasured_penalty_, 0));
 }
 
 void FlapDamper::advance_time(Duration elapsed, bool is_responsive) {
@@ -31,11 +38,9 @@ void FlapDamper::advance_time(Duration elapsed, bool is_responsive) {
 }
 
 bool FlapDamper::is_holding_down(bool is_damping_enabled) const {
-  if (!is_damping_enabled) {
-    // Without any delay the node would be up again before its pgs had served a request.
-    return was_partial_failure_ && responsive_duration_ < 2 * options_.initial_hold_down;
-  }
-  if (penalty_ < kFirstHoldDownPenalty) return false;
+  // Without any delay the node would be up again before its pgs had served a request.
+  if (was_partial_failure_ && responsive_duration_ < 2 * options_.initial_hold_down) return true;
+  if (!is_damping_enabled || penalty_ < kFirstHoldDownPenalty) return false;
   const Duration hold_down = options_.initial_hold_down * (1 << (penalty_ - kFirstHoldDownPenalty));
   return responsive_duration_ < std::min(hold_down, options_.max_hold_down);
 }

@@ -14,8 +14,11 @@ class FlapDamper {
   uint32_t get_penalty() const { return penalty_; }
 
   void record_failure(DownReason reason);
+  // Notes that the cause of the last failure is measurable while the node is down. Its end is then
+  // measurable too, so the failure weighs no more than a crash.
+  void record_measured_fault();
 
-  // `is_responsive` says whether the node sent heartbeats, and reported no fault of its own, during
+  // `is_responsive` says whether the node sent heartbeats, and showed no fault, during
   // `elapsed`.
   void advance_time(Duration elapsed, bool is_responsive);
 
@@ -25,6 +28,8 @@ class FlapDamper {
   const FailureDetectorOptions& options_;
   uint32_t penalty_ = 0;
   bool was_partial_failure_ = false;
+  // The part of `penalty_` that record_measured_fault() removes.
+  uint32_t unmeasured_penalty_ = 0;
   // Since the last failure or interruption.
   Duration responsive_duration_{};
 };

@@ -80,6 +80,8 @@ Task<void> HeartbeatService::relay_batch(RelayRequest request,
   for (const auto& [heartbeat, responder] : heartbeats) {
     responder.send_result(recovered.map([&] {
       HeartbeatReply reply = make_reply(heartbeat);
+      reply.has_reached_leader = grant.lease.epoch != Epoch{};
+      reply.absent_peers = grant.absent_peers;
       const auto holder = grant.lease_holders.find(heartbeat.node_id);
       if (holder != grant.lease_holders.end() && holder->second == heartbeat.boot_id) {
         reply.lease = grant.lease;

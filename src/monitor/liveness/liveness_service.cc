@@ -56,6 +56,7 @@ Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest r
   const ClusterMap& map = *context_.state.get_map();
   RelayRequest::Reply reply{.lease = {map.get_epoch(), context_.options.lease_duration}};
   for (const auto& [id, heartbeat] : request.heartbeats) {
+    reply.absent_peers.merge(detector_.list_absent_peers(id, map));
     if (is_current_process(id, heartbeat.boot_id) && map.get_liveness(id).is_up &&
         !detector_.get_suspicion(id)) {
       leases_.record_lease(id, heartbeat.boot_id, map.get_epoch(), arrival_time);
@@ -115,9 +116,13 @@ Task<void> LivenessService::run_ticks() {
 void LivenessService::evaluate_return(const ClusterMap& map, const NodeInfo& node,
                                       Duration elapsed) {
   NodeState& state = get_node_state(node.id);
-  const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(node.id);
+  // An isolated node is not merely held down: it would stall its pgs even if one of them needs it.
+  const FailureDetector::Heartbeat* const heartbeat =
+      detector_.is_isolated(node.id) ? nullptr : detector_.find_heartbeat(node.id);
   const bool can_serve = heartbeat != nullptr && !heartbeat->report.is_disk_stalled;
-  state.damper.advance_time(elapsed, can_serve && !heartbeat->report.is_degraded);
+  const bool is_degraded = heartbeat != nullptr && (!can_serve || detector_.is_degraded(node.id));
+  if (is_degraded && !map.get_liveness(node.id).is_up) state.damper.record_measured_fault();
+  state.damper.advance_time(elapsed, can_serve && !is_degraded);
   if (state.has_edit_in_flight) return;
 
   if (map.get_liveness(node.id).is_up) {

@@ -103,16 +103,20 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
 }
 
 bool has_enough_hosts(const ClusterMap& map, const std::set<NodeId>& excluded_nodes) {
+  return has_enough_hosts_among(map, [&](NodeId id) {
+    const NodeLiveness liveness = map.get_liveness(id);
+    return liveness.is_up && liveness.is_in && !excluded_nodes.contains(id);
+  });
+}
+
+bool has_enough_hosts_among(const ClusterMap& map, absl::FunctionRef<bool(NodeId)> is_usable) {
   uint32_t max_replica_count = 0;
   for (const PoolInfo& pool : map.get_pools()) {
     max_replica_count = std::max(max_replica_count, pool.replica_count);
   }
   std::set<std::pair<std::string_view, std::string_view>> hosts;
   for (const NodeInfo& node : map.get_nodes()) {
-    const NodeLiveness liveness = map.get_liveness(node.id);
-    if (liveness.is_up && liveness.is_in && node.weight > 0 && !excluded_nodes.contains(node.id)) {
-      hosts.emplace(node.rack, node.host);
-    }
+    if (node.weight > 0 && is_usable(node.id)) hosts.emplace(node.rack, node.host);
     if (hosts.size() >= max_replica_count) return true;
   }
   return max_replica_count == 0;

@@ -22,6 +22,7 @@ class Network(ExitStack):
         self.holder_pids = {}
         self.ips = {}
         self.blocked_links = set()
+        self.port_selectors: set[str] = set()
         unshare_command = UNSHARE_ROUTER if has_user_namespace else ["unshare", "--net"]
         self.create_namespace("router", unshare_command)
         # A reverse path filter would turn a one-way partition into a two-way one.
@@ -78,5 +79,20 @@ class Network(ExitStack):
         self.edit_rules("delete", removed_links)
         self.blocked_links -= removed_links
 
+    def block_ports(self, links: Iterable[tuple[Hashable, Hashable]], port: int) -> None:
+        """Silently drops the packets that each source sends to `port` of its destination.
+
+        Connections that the destination opens to the source keep working.
+        """
+        selectors = {
+            f"from {self.ips[source]} to {self.ips[destination]} ipproto tcp dport {port}"
+            for source, destination in links
+        } - self.port_selectors
+        self.run_ip_commands("router", [f"rule add {text} blackhole" for text in selectors])
+        self.port_selectors |= selectors
+
     def unblock_all_links(self):
+        """Also unblocks every port."""
+        selectors, self.port_selectors = self.port_selectors, set()
+        self.run_ip_commands("router", [f"rule delete {text} blackhole" for text in selectors])
         self.unblock_links(self.blocked_links)

@@ -12,6 +12,8 @@ RACK_COUNT = 3
 
 
 class RoutedCluster(Cluster):
+    PORT = 7100
+
     def create(self) -> None:
         self.processes: dict[Daemon, Popen[bytes]] = {}
         self.add_hosts()
@@ -35,7 +37,7 @@ class RoutedCluster(Cluster):
         return self.network.get_command_prefix(host)
 
     def get_address(self, daemon):
-        return f"{self.network.ips[daemon]}:7100"
+        return f"{self.network.ips[daemon]}:{self.PORT}"
 
     def get_process(self, daemon):
         process = self.processes[daemon]

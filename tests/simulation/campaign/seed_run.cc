@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "simulation/campaign/fault_context.h"
+#include "simulation/campaign/lasting_faults.h"
 #include "simulation/campaign/random_options.h"
 #include "simulation/campaign/workload.h"
 
@@ -94,6 +95,10 @@ uint64_t run_seed(uint64_t seed) {
   check_acknowledged_keys(context);
   cluster.wait_until(check_chunk_collection);
   context.background_tasks.cancel_all();
+  if (random.draw_bool(0.4)) {
+    check_service_during_lasting_faults(cluster);
+    cluster.check_final_state();
+  }
   if (random.draw_bool(0.3)) cluster.check_survival_of_maximum_loss();
   count_totals(cluster);
   return cluster.get_fingerprint();

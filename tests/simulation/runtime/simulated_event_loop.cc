@@ -13,6 +13,7 @@ constexpr Duration kMaxHandshakeDuration = 8ms;
 }  // namespace
 
 void SimulatedEventLoop::add_event(Phase phase, Callback<> event, bool is_first) {
+  if (get_event_count(Phase::Handshake) == 0) backlog_start_time_ = events_.get_time();
   auto& queue = queues_[static_cast<size_t>(phase)];
   queue.insert(is_first ? queue.begin() : queue.end(), std::move(event));
   if (!std::exchange(is_idle_, false)) return;

@@ -20,6 +20,10 @@ class SimulatedEventLoop {
 
   void add_event(Phase phase, Callback<> event, bool is_first = false);
   size_t get_event_count(Phase phase) const { return queues_[static_cast<size_t>(phase)].size(); }
+  // As Transport::get_handshake_delay().
+  Duration get_handshake_delay() const {
+    return get_event_count(Phase::Handshake) == 0 ? 0s : events_.get_time() - backlog_start_time_;
+  }
 
   // Adds `cost`, before the CPU's slowdown, to the running event.
   void charge_cost(Duration cost);
@@ -35,6 +39,7 @@ class SimulatedEventLoop {
   std::shared_ptr<SimulatedCpu> cpu_;
   std::array<std::deque<Callback<>>, 4> queues_;
   Duration charged_time_{};
+  Duration backlog_start_time_{};
   bool is_idle_ = true;
   size_t core_index_ = 0;
   Duration time_slice_end_{};

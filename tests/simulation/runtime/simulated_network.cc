@@ -27,6 +27,7 @@ void SimulatedNetwork::partition_machines(const Machines& first_side, const Mach
 
 void SimulatedNetwork::heal_partitions() {
   blocked_links_.clear();
+  blocked_ports_.clear();
   isolated_machines_.clear();
 }
 

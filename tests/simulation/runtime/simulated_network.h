@@ -22,7 +22,8 @@ struct SimulatedNetworkOptions {
   Duration max_stall = 300ms;
   // A reset closes the connection and loses some of the frames in flight.
   double reset_probability = 0;
-  // Applies between two listening processes. The copy arrives up to `max_stall` later.
+  // Applies between two listening processes, except to a relayed frame, which may be a client's.
+  // The copy arrives up to `max_stall` later.
   double duplicate_probability = 0;
 
   // A connection that cannot reach its peer retries at this interval until a timeout.
@@ -65,6 +66,10 @@ class SimulatedNetwork {
   // block_link() affects one direction; the other calls affect both.
   void block_link(const SimulatedMachine& source, const SimulatedMachine& destination);
   void unblock_link(const SimulatedMachine& source, const SimulatedMachine& destination);
+  // Blocks the connections that `source` opens to `listener`, but not those that `listener` opens.
+  void block_port(const SimulatedMachine& source, const SimulatedMachine& listener) {
+    if (&source != &listener) blocked_ports_.emplace(&source, &listener);
+  }
   void partition_machines(const Machines& first_side, const Machines& second_side);
   void isolate_machine(const SimulatedMachine& machine) { isolated_machines_.insert(&machine); }
   void rejoin_machine(const SimulatedMachine& machine) { isolated_machines_.erase(&machine); }
@@ -111,6 +116,7 @@ class SimulatedNetwork {
   absl::flat_hash_map<Address, SimulatedTransport*> listeners_;
   absl::flat_hash_map<Address, Address> forwarded_addresses_;
   absl::flat_hash_set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> blocked_links_;
+  absl::flat_hash_set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> blocked_ports_;
   absl::flat_hash_set<const SimulatedMachine*> isolated_machines_;
   const SimulatedMachine* exempt_machine_ = nullptr;
   std::vector<FrameObserver> observers_;

@@ -1,5 +1,6 @@
 #include "simulation/runtime/simulated_socket.h"
 
+#include "protocol/link_messages.h"
 #include "simulation/runtime/simulated_machine.h"
 
 namespace reckon {
@@ -40,6 +41,7 @@ void SimulatedSocket::send_frame(Frame frame) {
   SeededRandom& random = events_.get_random();
   const SimulatedNetworkOptions& options = network_.options_;
   if (transport_.is_listening() && peer_transport_ != nullptr && peer_transport_->is_listening() &&
+      sent.frame.type != ForwardedRequest::kType &&
       random.draw_bool(options.duplicate_probability)) {
     events_.schedule_event(random.draw_log_uniform_duration(1us, options.max_stall),
                            [socket = shared_from_this(), copy = sent.frame] {
@@ -81,12 +83,10 @@ void SimulatedSocket::attempt_handshake() {
   SimulatedTransport* const listener = network_.find_listener(peer_address_);
   if (listener == nullptr) return fail_handshake(ErrorCode::ConnectFailed, "refused");
   const SimulatedEventLoop* const listener_loop = listener->process_.get_event_loop();
-  const bool is_backlog_full =
+  is_backlog_full_ =
       !has_started_key_exchange_ && listener_loop != nullptr &&
       listener_loop->get_event_count(Phase::Handshake) >= network_.options_.listen_backlog;
-  if (is_backlog_full ||
-      !network_.is_reachable(transport_.get_machine(), listener->get_machine()) ||
-      !network_.is_reachable(listener->get_machine(), transport_.get_machine()) ||
+  if (is_backlog_full_ || !has_round_trip(listener->get_machine()) ||
       listener->process_.is_paused() || transport_.process_.is_paused()) {
     if (events_.get_time() >= connect_deadline_) {
       return fail_handshake(ErrorCode::ConnectFailed, "timed out");
@@ -118,13 +118,9 @@ void SimulatedSocket::attempt_handshake() {
 }
 
 void SimulatedSocket::exchange_keys(SimulatedTransport& listener) {
-  is_waiting_for_cpu_ = true;
   schedule_call(network_.options_.handshake_timeout, &SimulatedSocket::handle_handshake_timeout);
   run_handshake_step(listener, 1, [this] {
-    run_handshake_step(transport_, 0.5, [this] {
-      is_waiting_for_cpu_ = false;
-      attempt_handshake();
-    });
+    run_handshake_step(transport_, 0.5, [this] { attempt_handshake(); });
   });
 }
 
@@ -182,10 +178,8 @@ void SimulatedSocket::schedule_delivery() {
 
 void SimulatedSocket::schedule_read(SimulatedEventLoop& peer_loop) {
   if (packets_.size() > network_.options_.max_unread_frame_count) close_with_reset();
-  is_waiting_for_cpu_ = true;
   peer_loop.add_event(is_high_priority() ? Phase::HighPriorityRead : Phase::NormalRead,
                       [socket = shared_from_this(), &peer_loop] {
-                        socket->is_waiting_for_cpu_ = false;
                         peer_loop.charge_cost(peer_loop.get_costs().read_cost);
                         socket->deliver_bytes(kMaxReadSize);
                       });
@@ -198,8 +192,9 @@ void SimulatedSocket::deliver_bytes(int64_t read_size) {
   while (!packets_.empty() && packets_.front().arrival_time <= events_.get_time()) {
     const bool is_peer_open = peer && peer->is_open_;
     // A closed peer answers with a reset, which needs the reverse link.
-    if (!network_.is_reachable(machine, peer_machine) ||
-        (!is_peer_open && !network_.is_reachable(peer_machine, machine))) {
+    is_unacknowledged_ = !network_.is_reachable(peer_machine, machine);
+    if (!network_.is_reachable(machine, peer_machine) || is_port_blocked(peer_machine) ||
+        (!is_peer_open && is_unacknowledged_)) {
       const SimulatedNetworkOptions& options = network_.options_;
       if (events_.get_time() < packets_.front().arrival_time + options.retransmit_timeout) {
         return schedule_call(options.retransmit_interval, &SimulatedSocket::deliver_packets);
@@ -235,6 +230,25 @@ void SimulatedSocket::receive_packet(std::optional<Frame> frame) {
                  std::move(*frame)};
   for (const auto& observer : network_.delivery_observers_) observer(sent);
   transport_.receive_frame(*this, std::move(sent.frame));
+}
+
+bool SimulatedSocket::is_stalled() const {
+  if (is_backlog_full_) return true;
+  const SimulatedMachine* const peer = find_peer_machine();
+  return peer != nullptr && !has_round_trip(*peer) &&
+         (!is_established() || is_unacknowledged_ ||
+          (!packets_.empty() && packets_.front().arrival_time < events_.get_time()));
+}
+
+bool SimulatedSocket::is_port_blocked(const SimulatedMachine& peer) const {
+  const SimulatedMachine* const machine = &transport_.get_machine();
+  return network_.blocked_ports_.contains(peer_key_ ? std::pair(&peer, machine)
+                                                    : std::pair(machine, &peer));
+}
+
+bool SimulatedSocket::has_round_trip(const SimulatedMachine& peer) const {
+  return network_.is_reachable(transport_.get_machine(), peer) &&
+         network_.is_reachable(peer, transport_.get_machine()) && !is_port_blocked(peer);
 }
 
 void SimulatedSocket::lose_packets() {

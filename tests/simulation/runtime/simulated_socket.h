@@ -17,12 +17,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   Channel get_channel() const { return channel_; }
   bool is_open() const { return is_open_; }
   bool is_established() const { return peer_transport_ != nullptr; }
-  // Returns whether the handshake is incomplete or a frame is overdue, and no CPU is the cause.
-  bool is_stalled() const {
-    if (is_waiting_for_cpu_) return false;
-    return peer_transport_ == nullptr ||
-           (!packets_.empty() && packets_.front().arrival_time < events_.get_time());
-  }
+  // Returns whether TCP would be retransmitting. A paused peer's kernel still acknowledges packets.
+  bool is_stalled() const;
   // Null on an outbound connection.
   const std::shared_ptr<const AccessKey>& get_peer_key() const { return peer_key_; }
 
@@ -60,6 +56,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   void schedule_read(SimulatedEventLoop& peer_loop);
   void receive_packet(std::optional<Frame> frame);
   void lose_packets();
+  bool is_port_blocked(const SimulatedMachine& peer) const;
+  bool has_round_trip(const SimulatedMachine& peer) const;
   void close_with_error(ErrorCode code, std::string message);
   SimulatedMachine* find_peer_machine() const;
 
@@ -78,9 +76,12 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::shared_ptr<const AccessKey> peer_key_;
   std::deque<Packet> packets_;
   bool is_open_ = true;
+  // The acknowledgement of the last delivered frame was lost.
+  bool is_unacknowledged_ = false;
   bool is_delivery_scheduled_ = false;
   bool has_started_key_exchange_ = false;
-  bool is_waiting_for_cpu_ = false;
+  // The listener dropped the last connection attempt.
+  bool is_backlog_full_ = false;
 };
 
 }  // namespace reckon

@@ -76,6 +76,11 @@ bool SimulatedTransport::is_stalled(ConnectionId connection) const {
   return socket != nullptr && socket->is_stalled();
 }
 
+Duration SimulatedTransport::get_handshake_delay() const {
+  const SimulatedEventLoop* const loop = process_.get_event_loop();
+  return loop == nullptr ? 0s : loop->get_handshake_delay();
+}
+
 void SimulatedTransport::close_stalled_connections(const Destination& destination) {
   const auto close_if_stalled = [this](ConnectionId connection) {
     if (is_stalled(connection)) find_open_socket(connection)->close_with_reset();

@@ -25,6 +25,7 @@ class SimulatedTransport final : public Transport {
   void close(ConnectionId connection) override;
   void close_revoked_connections() override;
   bool is_stalled(ConnectionId connection) const override;
+  Duration get_handshake_delay() const override;
   void close_stalled_connections(const Destination& destination) override;
 
   // Closes every connection and loses some of the frames in flight.

@@ -59,7 +59,8 @@ class ColdStart : public Scenario {
     wait_until([&] { return last_update.frame_count > update_count; });
     FrameHold& heartbeat_replies = holds.hold_replies<HeartbeatRequest>();
     holds.hold_replies<WatchMapRequest>();
-    holds.release_frames(last_update);
+    // The held updates stay lost, because a second update would get the new floor witnessed.
+    last_update.stop_holding();
     if (keeps_holder_update) {
       wait_until([&] { return get_record().version > version + 2; });
       ASSERT_EQ(get_record().purge_floor, 0);

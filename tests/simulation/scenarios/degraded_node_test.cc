@@ -28,6 +28,31 @@ TEST_F(DegradedNodeScenario, NodeStaysDownWhileItsDiskIsSlow) {
   EXPECT_TRUE(cluster.run_until([&] { return is_up(c); }, 4s));
 }
 
+TEST_F(DegradedNodeScenario, NodeStaysDownWhileItsDiskIsSlowOnlyUnderLoad) {
+  SimulatedDiskOptions& disk = c.get_machine().get_disk().get_options();
+  for (int round = 0; round < 2; ++round) {
+    disk = {.min_latency = 90ms, .max_latency = 90ms};
+    for (int index = 0; index < 300 && is_up(c); ++index) {
+      std::ignore = start_mutation(a, make_put(fmt::to_string(index), "value"));
+      cluster.run_for(20ms);
+    }
+    EXPECT_FALSE(cluster.run_until([&] { return is_up(c); }, 30s));
+    disk = {};
+    EXPECT_TRUE(cluster.run_until([&] { return is_up(c); }, 3s));
+  }
+}
+
+TEST_F(DegradedNodeScenario, HoldDownEndsOnANetworkWithALongRoundTrip) {
+  SimulatedNetworkOptions& network = cluster.get_network().get_options();
+  network.min_latency = network.max_latency = 35ms;
+  for (int failure_count = 0; failure_count < 3; ++failure_count) {
+    c.get_process().pause();
+    wait_until([&] { return !is_up(c); });
+    c.get_process().resume();
+    EXPECT_TRUE(cluster.run_until([&] { return is_up(c); }, 4s));
+  }
+}
+
 TEST_F(DegradedNodeScenario, NodeWhoseAppendsTimeOutStaysUpIfAllNodesAreSlow) {
   const SimulatedDiskOptions busy_disk{.min_latency = 200ms, .max_latency = 200ms};
   a.get_machine().get_disk().get_options() = b.get_machine().get_disk().get_options() = busy_disk;

@@ -263,6 +263,10 @@ TEST_F(PoolRecreation, OutdatedNodesDoNotProveThatAPoolIsAbsent) {
   isolate_members();
   cluster.get_network().partition_machines({&client.get_machine()},
                                            {&d.get_machine(), &e.get_machine(), &f.get_machine()});
+  // A monitor would relay the client's calls to those nodes.
+  for (const SimulatedMonitor& monitor : cluster.get_monitors()) {
+    cluster.get_network().block_port(client.get_machine(), monitor.get_machine());
+  }
   ASSERT_TRUE(create_pool());
   EXPECT_EQ(wait_for_result(history.get_object(client, {"key"})), "unavailable");
 }

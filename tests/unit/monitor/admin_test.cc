@@ -103,6 +103,8 @@ TEST_F(AdminTest, DelayedHeartbeatDoesNotBringALostNodeBack) {
 TEST_F(AdminTest, HeartbeatThatArrivesWhileALossCommitsDoesNotUndoIt) {
   const NodeId node{0};
   kill_nodes_until_down({node});
+  // Every monitor must have synced that epoch, or the command would start after the heartbeat.
+  simulation_.run_for(100ms);
   const HeartbeatRequest heartbeat{
       .node_id = node, .boot_id = BootId{1}, .map_stamp = get_map()->get_stamp()};
   for (SimulatedMachine* machine : monitor_machines_) {

@@ -156,14 +156,71 @@ TEST_F(LivenessTest, HoldDownAndItsExpirySurviveAnElection) {
 }
 
 TEST_F(LivenessTest, DegradedNodeStaysUpButItsHoldDownDoesNotRun) {
-  get_node(kNode).report.is_degraded = true;
+  get_node(kNode).report.latencies.write_latency = 80ms;
   EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
   nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
   wait_until([&] { return !is_up(kNode); });
   nodes_[1]->report = nodes_[2]->report = {};
   EXPECT_FALSE(simulation_.run_until([&] { return is_up(kNode); }, 30s));
-  get_node(kNode).report.is_degraded = false;
+  get_node(kNode).report.latencies = {};
   EXPECT_NEAR(wait_until([&] { return is_up(kNode); }) / 1ms, 2000, 200);
+}
+
+TEST_F(LivenessTest, HoldDownEndsIfAllNodesAreAsSlow) {
+  for (FakeNode* node : nodes_) node->report.latencies.round_trip_time = 300ms;
+  flap_node(kNode);
+  EXPECT_LT(flap_node(kNode), 1200ms);
+}
+
+TEST_F(LivenessTest, MeasuredFaultWeighsNoMoreThanACrash) {
+  for (int round = 0; round < 3; ++round) {
+    get_node(kNode).report.is_disk_stalled = true;
+    EXPECT_THAT(collect_down_nodes(5s), ElementsAre(0));
+    get_node(kNode).report.is_disk_stalled = false;
+    EXPECT_LT(wait_until([&] { return is_up(kNode); }), 2500ms);
+  }
+}
+
+TEST_F(LivenessTest, ReportedNodeStaysUpWhileItIsBusyButNotWhileItIsStarved) {
+  get_node(kNode).report.latencies.queue_delay = 60ms;
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  for (FakeNode* node : nodes_) node->report.latencies.queue_delay = 300ms;
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  for (FakeNode* node : std::span(nodes_).subspan(1)) node->report.latencies = {};
+  EXPECT_THAT(collect_down_nodes(2s), ElementsAre(0));
+}
+
+TEST_F(LivenessTest, QueueDelayWidensTheHeartbeatTimeoutOfItsNode) {
+  get_node(kNode).report.latencies.queue_delay = 100ms;
+  simulation_.run_for(200ms);
+  get_machine(kNode).get_process().pause();
+  EXPECT_NEAR(wait_until([&] { return !is_up(kNode); }) / 1ms, 1500, 150);
+}
+
+TEST_F(LivenessTest, EndOfALinkThatLacksAMonitorMajorityIsDownUntilTheLinkWorks) {
+  for (const auto [fault, down_id] :
+       {std::pair(LinkFault::PeerIsolated, 1U), std::pair(LinkFault::SenderIsolated, 0U)}) {
+    get_node(kNode).report.link_faults = {{NodeId{1}, fault}};
+    EXPECT_THAT(collect_down_nodes(10s), ElementsAre(down_id));
+    EXPECT_FALSE(is_up(NodeId{down_id}));
+    get_node(kNode).report.link_faults = {{NodeId{1}, LinkFault::RelayedByNode}};
+    simulation_.run_for(300ms);
+    EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  }
+}
+
+TEST_F(LivenessTest, NodeWithAHandshakeBacklogIsNotIsolated) {
+  get_node(kNode).report.latencies.queue_delay = 2s;
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+}
+
+TEST_F(LivenessTest, NodeThatFindsAllPeersIsolatedIsItselfMarkedDown) {
+  for (uint32_t id = 1; id < kNodeCount; ++id) {
+    get_node(kNode).report.link_faults[NodeId{id}] = LinkFault::PeerIsolated;
+  }
+  EXPECT_THAT(collect_down_nodes(5s), ElementsAre(0));
 }
 
 TEST_F(LivenessTest, NoHoldDownWithDampingOff) {

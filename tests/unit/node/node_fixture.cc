@@ -75,7 +75,8 @@ HeartbeatReply NodeFixture::answer_heartbeat(const HeartbeatRequest& request) {
                        .map_stamp = history_.get_stamp(),
                        .map_update = history_.make_node_update(request.map_stamp.epoch),
                        .cluster_time = cluster_time_,
-                       .access_keys = keys_};
+                       .access_keys = keys_,
+                       .has_reached_leader = has_quorum_};
   if (has_quorum_ && request.boot_id != BootId{}) reply.lease = {reply.map_stamp.epoch, 400ms};
   return reply;
 }

@@ -1,0 +1,24 @@
+#include "monitor/liveness/isolated_nodes.h"
+
+#include "monitor/pg_records/pg_health.h"
+
+namespace reckon {
+
+std::set<NodeId> select_isolated_nodes(const ClusterMap& map, const UnbridgedLinks& links,
+                                       absl::FunctionRef<bool(NodeId)> is_responsive) {
+  std::set<NodeId> selected;
+  const auto is_remaining = [&](NodeId id) { return is_responsive(id) && !selected.contains(id); };
+  for (const PeerReport& link : links.with_isolated_peer) selected.insert(link.peer);
+  for (const PeerReport& link : links.with_isolated_reporter) {
+    if (is_remaining(link.peer)) selected.insert(link.reporter);
+  }
+  if (selected.empty() || has_enough_hosts_among(map, is_remaining)) return selected;
+
+  std::vector<PeerReport> reports = links.with_isolated_peer;
+  std::ranges::copy(links.with_isolated_reporter, std::back_inserter(reports));
+  selected.clear();
+  for (const FaultyNode& node : select_faulty_nodes(map, reports, {})) selected.insert(node.id);
+  return has_enough_hosts_among(map, is_remaining) ? selected : std::set<NodeId>();
+}
+
+}  // namespace reckon

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "map/cluster_map.h"
+#include "rpc/messenger.h"
+
+namespace reckon {
+
+// Makes a monitor or storage node a relay: it answers PingRequest and ForwardRequest.
+class ForwardingService {
+ public:
+  static constexpr size_t kMaxBytesInFlight = 32 * kMiB;
+
+  // `get_map` may return null. Only addresses in its map are ever contacted.
+  ForwardingService(Messenger& messenger, std::function<MapPointer()> get_map);
+
+ private:
+  void forward_message(ForwardRequest request, const Responder<ForwardRequest::Reply>& responder);
+  Result<Destination> find_destination(const ForwardRequest& request) const;
+
+  Messenger& messenger_;
+  std::function<MapPointer()> get_map_;
+  size_t bytes_in_flight_ = 0;
+};
+
+// Makes a storage node handle the messages that relays forward to it.
+void accept_forwarded_messages(Messenger& messenger, KeyLookup find_key);
+
+}  // namespace reckon

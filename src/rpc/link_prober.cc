@@ -1,0 +1,238 @@
+#include "rpc/link_prober.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+constexpr Duration kPingTimeout = CallRouter::kStallCheckDelay;
+// A search asks this many nodes, then that many, and then the monitors, one step interval apart.
+constexpr std::array<size_t, 2> kCandidateCounts = {3, 9};
+constexpr Duration kSearchStepInterval = kPingTimeout / 5;
+// For a node that is down, only one in this many rounds has a search.
+constexpr uint64_t kRoundsPerSearchWhileDown = 4;
+// A failed probe reveals a further broken link before a request needs it. This bound keeps an
+// isolated process from probing the whole cluster.
+constexpr size_t kMaxSpeculativeLinkCount = 16;
+constexpr Duration kClientIdleTimeout = 10 * kPingTimeout;
+// A prime above any node count, so that its multiples visit every node, in distant racks.
+constexpr uint64_t kCandidateStride = 1'000'003;
+
+Bytes join_body(const Frame& frame) {
+  if (frame.continuation.empty()) return frame.body;
+  return Bytes::create(frame.get_body_size(), [&](char* data) {
+    data = std::ranges::copy(frame.body.view(), data).out;
+    for (const Bytes& part : frame.continuation) data = std::ranges::copy(part.view(), data).out;
+  });
+}
+
+}  // namespace
+
+LinkProber::LinkProber(Mode mode, Scheduler& scheduler, Messenger& messenger)
+    : mode_(mode), scheduler_(scheduler), messenger_(messenger) {
+  messenger_.set_router(this);
+}
+
+LinkProber::~LinkProber() { messenger_.set_router(nullptr); }
+
+void LinkProber::advance_map(const MapPointer& map) {
+  if (map_ && map->get_epoch() <= map_->get_epoch()) return;
+  map_ = map;
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    const auto& [id, link] = *entry++;
+    if (!needs_probes(id, link)) remove_link(id);
+  }
+}
+
+bool LinkProber::is_blocked(NodeId id) const {
+  const auto link = links_.find(id);
+  return link != links_.end() && link->second.is_blocked;
+}
+
+std::map<NodeId, LinkFault> LinkProber::list_faults() const {
+  std::map<NodeId, LinkFault> faults;
+  for (const auto& [id, link] : links_) {
+    if (link.fault) faults[id] = *link.fault;
+  }
+  return faults;
+}
+
+const Destination& LinkProber::route_frame(const Destination& destination, Frame& frame,
+                                           const CallOptions& options) {
+  const auto entry = links_.find(*destination.server_id.get_node_id());
+  if (entry == links_.end()) return destination;
+  auto& [id, link] = *entry;
+  link.last_call_time = scheduler_.get_time();
+  const bool is_notice = frame.kind == FrameKind::Notice;
+  if (!link.relay || frame.get_body_size() > ForwardRequest::kMaxBodySize ||
+      (is_notice && frame.type == ForwardedRequest::kType)) {
+    return destination;
+  }
+  const ForwardRequest request{id,
+                               map_->get_epoch(),
+                               options.channel == Channel::Bulk,
+                               is_notice ? 0s : options.timeout + options.late_reply_timeout,
+                               {frame.type, join_body(frame)}};
+  frame = build_frame(frame.kind, ForwardRequest::kType, frame.call_id, request);
+  return *link.relay;
+}
+
+void LinkProber::handle_failed_call(const FailedCall& call) {
+  const NodeId id = call.node_id;
+  if (const auto link = links_.find(id); link != links_.end()) {
+    if (call.is_blocked || call.connection == link->second.connection) {
+      link->second.is_blocked = call.is_blocked;
+    }
+    return;
+  }
+  if (!map_ || !map_->get_liveness(id).is_up || (mode_ == Mode::Client && !call.is_blocked) ||
+      (call.is_direct && links_.size() >= kMaxSpeculativeLinkCount)) {
+    return;
+  }
+  if (!first_candidate_index_) first_candidate_index_ = scheduler_.generate_random();
+  Link& link = links_[id];
+  link.boot_id = map_->get_liveness(id).boot_id;
+  link.last_call_time = scheduler_.get_time();
+  link.is_blocked = call.is_blocked;
+  link.candidate_index = *first_candidate_index_;
+  // A connection usually closes because its process has exited, which the map soon shows.
+  link.task.spawn(probe_link(id, call.is_overdue ? 0s : kStallCheckDelay));
+}
+
+void LinkProber::handle_reply(ConnectionId connection) {
+  if (pinged_nodes_.empty()) return;
+  const auto entry = pinged_nodes_.find(connection);
+  if (entry != pinged_nodes_.end()) remove_link(entry->second);
+}
+
+bool LinkProber::needs_probes(NodeId id, const Link& link) const {
+  const NodeLiveness liveness = map_->get_liveness(id);
+  if (liveness.boot_id != link.boot_id) return false;
+  // The monitors keep a node down until its links work.
+  if (mode_ == Mode::StorageNode) return liveness.is_up || link.fault;
+  return liveness.is_up && link.is_blocked &&
+         scheduler_.get_time() - link.last_call_time < kClientIdleTimeout;
+}
+
+Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
+  co_await sleep_for(scheduler_, delay);
+  Link& link = links_.at(id);
+  for (uint64_t round = 0; needs_probes(id, link); ++round) {
+    const auto reply = ping_directly(id, link);
+    co_await sleep_for(scheduler_, kSearchStepInterval);
+    if (!reply.is_ready()) link.is_blocked = messenger_.get_transport().is_stalled(link.connection);
+    if (link.is_blocked &&
+        (map_->get_liveness(id).is_up || round % kRoundsPerSearchWhileDown == 0)) {
+      co_await search_relay(id);
+    } else {
+      co_await sleep_for(scheduler_, kPingTimeout);
+    }
+    if (link.is_blocked) {
+      // A new connection notices a repaired link sooner than TCP's retransmissions do.
+      messenger_.get_transport().close_stalled_connections(get_destination(id));
+    } else {
+      link.fault = LinkFault::PeerSilent;
+      link.relay.reset();
+    }
+  }
+  remove_link(id);
+}
+
+Future<Result<PingRequest::Reply>> LinkProber::ping_directly(NodeId id, Link& link) {
+  RECKON_COUNT_EVENT("rpc_link_probed");
+  pinged_nodes_.erase(link.connection);
+  link.connection = messenger_.get_transport().connect(get_destination(id), Channel::Data);
+  pinged_nodes_[link.connection] = id;
+  // handle_reply() or handle_failed_call() gets the result.
+  return messenger_.call(get_destination(id), PingRequest{},
+                         {.timeout = kPingTimeout, .is_direct = true});
+}
+
+Task<void> LinkProber::search_relay(NodeId id) {
+  Link& link = links_.at(id);
+  link.probes.cancel_all();
+  link.has_relay_answered = false;
+  link.answered_monitor_count = 0;
+  if (link.relay) {
+    link.probes.spawn(ping_through_relay(id, *link.relay));
+    if (link.fault == LinkFault::RelayedByMonitor) ping_through_nodes(id, link, 1);
+    co_await sleep_for(scheduler_, kPingTimeout);
+    if (link.has_relay_answered) co_return;
+  }
+  for (const size_t count : kCandidateCounts) {
+    if (!link.has_relay_answered) ping_through_nodes(id, link, count);
+    co_await sleep_for(scheduler_, kSearchStepInterval);
+  }
+  if (!link.has_relay_answered) {
+    for (const MonitorInfo& monitor : map_->get_monitors()) {
+      link.probes.spawn(ping_monitor(id, {monitor.id, monitor.address}));
+      link.probes.spawn(ping_through_relay(id, {monitor.id, monitor.address}));
+    }
+  }
+  co_await sleep_for(scheduler_, kPingTimeout);
+  if (link.has_relay_answered) co_return;
+  RECKON_COUNT_EVENT("rpc_no_relay_found");
+  link.relay.reset();
+  link.fault = classify_isolation(link);
+}
+
+std::optional<LinkFault> LinkProber::classify_isolation(const Link& link) const {
+  // A report could reach the monitors only after this process's own outage has ended.
+  if (link.answered_monitor_count == 0) return std::nullopt;
+  return 2 * link.answered_monitor_count > map_->get_monitors().size() ? LinkFault::PeerIsolated
+                                                                       : LinkFault::SenderIsolated;
+}
+
+// A node that is down may be running, and may be the only one that this process reaches.
+void LinkProber::ping_through_nodes(NodeId id, Link& link, size_t count) {
+  const std::span<const NodeInfo> nodes = map_->get_nodes();
+  for (size_t index = 0; index < std::min(count, nodes.size()); ++index) {
+    const NodeInfo& node = nodes[link.candidate_index++ * kCandidateStride % nodes.size()];
+    if (node.id != id) link.probes.spawn(ping_through_relay(id, {node.id, node.address}));
+  }
+}
+
+Task<void> LinkProber::ping_through_relay(NodeId id, Destination relay) {
+  const ForwardRequest request{.node_id = id,
+                               .epoch = map_->get_epoch(),
+                               .timeout = kPingTimeout,
+                               .message = {PingRequest::kType, encode(PingRequest{})}};
+  const auto reply =
+      co_await messenger_.call(relay, request, {.timeout = 2 * kPingTimeout, .is_direct = true});
+  Link& link = links_.at(id);
+  // The node is down in a later epoch.
+  if (has_error_code(reply, ErrorCode::Unavailable) && !link.fault) co_return remove_link(id);
+  if (!reply) co_return;
+
+  const LinkFault fault =
+      relay.server_id.get_node_id() ? LinkFault::RelayedByNode : LinkFault::RelayedByMonitor;
+  const bool is_first = !std::exchange(link.has_relay_answered, true);
+  const bool replaces_monitor =
+      fault == LinkFault::RelayedByNode && link.fault == LinkFault::RelayedByMonitor;
+  if (link.relay == relay || !(is_first || replaces_monitor)) co_return;
+  RECKON_COUNT_EVENT("rpc_relay_selected");
+  if (mode_ == Mode::StorageNode) {
+    spdlog::warn("no direct link to peer={}; using relay={}", id, relay.server_id.format_name());
+  }
+  link.fault = fault;
+  link.relay = std::move(relay);
+  // Fails the calls that wait on the link, so that their callers repeat them.
+  messenger_.get_transport().close_stalled_connections(get_destination(id));
+}
+
+Task<void> LinkProber::ping_monitor(NodeId id, Destination monitor) {
+  if (co_await messenger_.call(monitor, PingRequest{}, {kPingTimeout})) {
+    ++links_.at(id).answered_monitor_count;
+  }
+}
+
+void LinkProber::remove_link(NodeId id) {
+  const auto link = links_.find(id);
+  if (link == links_.end()) return;
+  pinged_nodes_.erase(link->second.connection);
+  links_.erase(link);
+}
+
+}  // namespace reckon

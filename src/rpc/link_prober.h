@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "map/cluster_map.h"
+#include "rpc/messenger.h"
+
+namespace reckon {
+
+// Finds out why a storage node does not answer this process, and routes calls around a broken link.
+//
+// After a failed call it pings the node until any reply arrives directly. If TCP shows that packets
+// are lost, which a busy or paused process does not cause, it also pings through other nodes and
+// the monitors, and the first that succeeds becomes the relay. See journal/partial-partitions.md.
+class LinkProber final : private CallRouter {
+ public:
+  enum class Mode : uint8_t {
+    // Probes only after packet loss, and only while the node is up and being called.
+    Client,
+    // Probes after any failed call, until the link works. The monitors act on list_faults().
+    StorageNode,
+  };
+
+  LinkProber(Mode mode, Scheduler& scheduler, Messenger& messenger);
+  ~LinkProber() override;
+
+  // Ignores a `map` that is older than an earlier one.
+  void advance_map(const MapPointer& map);
+  // Forgets the state of the link, until another call fails.
+  void remove_link(NodeId id);
+
+  // Returns whether the direct link to the node loses packets or refuses connections.
+  bool is_blocked(NodeId id) const;
+  std::map<NodeId, LinkFault> list_faults() const;
+
+ private:
+  struct Link {
+    BootId boot_id;
+    MonotonicTime last_call_time;
+    bool is_blocked = false;
+    // Empty until the first round of probes has a result.
+    std::optional<LinkFault> fault;
+    std::optional<Destination> relay;
+    // The connection of the last direct ping.
+    ConnectionId connection;
+    // The position in the sequence of relay candidates.
+    uint64_t candidate_index = 0;
+    // These describe the current round.
+    bool has_relay_answered = false;
+    size_t answered_monitor_count = 0;
+    TaskScope probes;
+    TaskScope task;
+  };
+
+  const Destination& route_frame(const Destination& destination, Frame& frame,
+                                 const CallOptions& options) override;
+  void handle_failed_call(const FailedCall& call) override;
+  void handle_reply(ConnectionId connection) override;
+
+  Task<void> probe_link(NodeId id, Duration delay);
+  bool needs_probes(NodeId id, const Link& link) const;
+  Future<Result<PingRequest::Reply>> ping_directly(NodeId id, Link& link);
+  Task<void> search_relay(NodeId id);
+  void ping_through_nodes(NodeId id, Link& link, size_t count);
+  Task<void> ping_through_relay(NodeId id, Destination relay);
+  Task<void> ping_monitor(NodeId id, Destination monitor);
+  std::optional<LinkFault> classify_isolation(const Link& link) const;
+  Destination get_destination(NodeId id) const { return {id, map_->find_node(id)->address}; }
+
+  Mode mode_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  MapPointer map_;
+  // Every search starts here, so that the searches of one process share their connections.
+  std::optional<uint32_t> first_candidate_index_;
+  absl::flat_hash_map<ConnectionId, NodeId> pinged_nodes_;
+  std::map<NodeId, Link> links_;
+};
+
+}  // namespace reckon

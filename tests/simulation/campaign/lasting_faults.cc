@@ -1,0 +1,153 @@
+#include "simulation/campaign/lasting_faults.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
+#include "simulation/checks/service_checker.h"
+
+namespace reckon::simulation {
+namespace {
+
+class LastingFaults {
+ public:
+  LastingFaults(CheckedCluster& cluster, const SimulatedClient& client)
+      : cluster_(cluster), random_(cluster.get_random()), machines_{&client.get_machine()} {
+    for (const SimulatedServer* server : cluster.get_servers()) {
+      machines_.push_back(&server->get_machine());
+    }
+    draw_faulty_monitors();
+    draw_core_nodes();
+  }
+
+  const std::set<NodeId>& get_core_nodes() const { return core_nodes_; }
+
+  // Some faults strike while the cluster reacts to the earlier ones.
+  void inject_faults() {
+    const Duration max_interval = random_.draw_element<Duration>({0s, 0s, 300ms, 2s});
+    if (random_.draw_bool(0.2)) {
+      SimulatedNode& node = cluster_.get_node(random_.draw_element(core_nodes_));
+      spdlog::info("lasting faults: restart {}", node.get_name());
+      node.crash();
+      node.start();
+    }
+    if (faulty_servers_.empty()) return;
+    for (int count = random_.draw_element({1, 2, 4, 8, 16}); count > 0; --count) {
+      cluster_.run_for(random_.draw_duration(0s, max_interval));
+      SimulatedServer& server = *random_.draw_element(faulty_servers_);
+      if (random_.draw_bool(0.15)) {
+        stop_server(server);
+      } else if (random_.draw_bool(0.15)) {
+        separate_nodes();
+      } else {
+        block_links(server.get_machine(), draw_peers());
+      }
+    }
+  }
+
+  void end_faults() {
+    cluster_.get_network().heal_partitions();
+    for (SimulatedServer* server : stopped_servers_) {
+      server->is_running() ? server->get_process().resume() : server->start();
+    }
+  }
+
+ private:
+  using Machines = SimulatedNetwork::Machines;
+
+  void draw_faulty_monitors() {
+    std::deque<SimulatedMonitor>& monitors = cluster_.get_monitors();
+    SimulatedMonitor* const leader = cluster_.find_leader();
+    const size_t first_index = leader && random_.draw_bool()
+                                   ? leader->get_options().id.value
+                                   : random_.draw_integer(0, monitors.size() - 1);
+    for (size_t offset = 0; offset < monitors.size() / 2; ++offset) {
+      faulty_servers_.push_back(&monitors[(first_index + offset) % monitors.size()]);
+    }
+  }
+
+  void draw_core_nodes() {
+    const MapPointer map = cluster_.get_latest_map();
+    std::map<uint64_t, const NodeInfo*> shuffled_nodes;
+    for (const NodeInfo& node : map->get_nodes()) shuffled_nodes[random_.draw_bits()] = &node;
+    const double fraction = random_.draw_element({0.0, 0.3, 0.7});
+    std::set<std::pair<std::string, std::string>> hosts;
+    for (const auto& [rank, node] : shuffled_nodes) {
+      if (hosts.size() >= cluster_.get_options().pool.replica_count &&
+          !random_.draw_bool(fraction)) {
+        faulty_servers_.push_back(&cluster_.get_node(node->id));
+        continue;
+      }
+      core_nodes_.insert(node->id);
+      if (map->get_liveness(node->id).is_in && node->weight > 0) {
+        hosts.emplace(node->rack, node->host);
+      }
+    }
+    spdlog::info("lasting faults: the core has nodes {}", fmt::join(core_nodes_, ", "));
+  }
+
+  void stop_server(SimulatedServer& server) {
+    if (std::ranges::count(stopped_servers_, &server) > 0) return;
+    stopped_servers_.push_back(&server);
+    const bool is_paused = random_.draw_bool(0.3);
+    spdlog::info("lasting faults: {} {}", is_paused ? "pause" : "crash", server.get_name());
+    if (is_paused) return server.get_process().pause();
+    server.crash(random_.draw_element({CrashMode::Kill, CrashMode::PowerLoss}));
+  }
+
+  // Both sides keep their links with the monitors.
+  void separate_nodes() {
+    Machines peers;
+    for (const NodeId id : core_nodes_) peers.push_back(&cluster_.get_node(id).get_machine());
+    if (random_.draw_bool()) peers.push_back(machines_.front());
+    for (const SimulatedServer* server : faulty_servers_) {
+      if (cluster_.find_node(&server->get_machine())) block_links(server->get_machine(), peers);
+    }
+  }
+
+  Machines draw_peers() {
+    const double fraction = random_.draw_element({0.1, 0.3, 0.6, 0.9, 1.0});
+    Machines peers = machines_;
+    std::erase_if(peers, [&](const SimulatedMachine*) { return !random_.draw_bool(fraction); });
+    return peers;
+  }
+
+  void block_links(const SimulatedMachine& machine, const Machines& peers) {
+    const bool is_port = random_.draw_bool();
+    const double outbound_fraction = random_.draw_element({0.0, 0.5, 1.0});
+    for (const SimulatedMachine* source : peers) {
+      const SimulatedMachine* destination = &machine;
+      if (random_.draw_bool(outbound_fraction)) std::swap(source, destination);
+      spdlog::info("lasting faults: block {} from {} to {}", is_port ? "the port" : "packets",
+                   source->get_name(), destination->get_name());
+      (cluster_.get_network().*(is_port ? &SimulatedNetwork::block_port
+                                        : &SimulatedNetwork::block_link))(*source, *destination);
+    }
+  }
+
+  CheckedCluster& cluster_;
+  SeededRandom& random_;
+  // The client's, and then the servers'.
+  Machines machines_;
+  std::set<NodeId> core_nodes_;
+  std::vector<SimulatedServer*> faulty_servers_;
+  std::vector<SimulatedServer*> stopped_servers_;
+};
+
+}  // namespace
+
+void check_service_during_lasting_faults(CheckedCluster& cluster) {
+  SeededRandom& random = cluster.get_random();
+  // Steps of the nodes' clocks may have advanced the cluster time since this client's last reply.
+  std::ignore =
+      cluster.wait_for(cluster.get_history().stat_object(cluster.get_clients().front(), {"any"}));
+  SimulatedClient& client =
+      random.draw_bool(0.25) ? cluster.add_client() : cluster.get_clients().front();
+  LastingFaults faults(cluster, client);
+  faults.inject_faults();
+  const Duration stall = ServiceChecker(cluster, client, faults.get_core_nodes())
+                             .check_service(random.draw_element<Duration>({6s, 6s, 6s, 25s}));
+  ++get_event_counter(fmt::format("simulator_lasting_fault_stall_below_{}s", stall / 1s + 1));
+  faults.end_faults();
+}
+
+}  // namespace reckon::simulation

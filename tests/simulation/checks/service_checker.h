@@ -1,0 +1,37 @@
+#pragma once
+
+#include "simulation/checks/checked_cluster.h"
+
+namespace reckon::simulation {
+
+// Checks P9: keeps a client writing and reading every pg of the first pool, and aborts if a pg that
+// `core_nodes` alone could serve takes longer than `max_stall` to do so.
+//
+// The caller ensures that the client, `core_nodes` and a majority of voting monitors run and can
+// all reach each other, and that `core_nodes` include R eligible hosts.
+class ServiceChecker {
+ public:
+  static constexpr Duration kPromisedMaxStall = 5s;
+
+  ServiceChecker(CheckedCluster& cluster, SimulatedClient& client, std::set<NodeId> core_nodes,
+                 Duration max_stall = kPromisedMaxStall);
+
+  // Runs for `duration`, and until every operation has ended. Returns the longest stall of a pg
+  // that the promise covers.
+  Duration check_service(Duration duration);
+
+ private:
+  Task<void> check_pg(PgId pg, std::vector<ObjectName> names, Duration end_time);
+  Task<Result<void>> write_and_read(ObjectName written_name, ObjectName read_name,
+                                    Duration deadline);
+  bool is_promised(PgId pg) const;
+
+  CheckedCluster& cluster_;
+  SimulatedClient& client_;
+  std::set<NodeId> core_nodes_;
+  Duration max_stall_;
+  Duration longest_stall_{};
+  TaskScope tasks_;
+};
+
+}  // namespace reckon::simulation

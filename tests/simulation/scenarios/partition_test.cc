@@ -1,0 +1,131 @@
+// Partial partitions that last (P9).
+
+#include <gmock/gmock.h>
+
+#include "simulation/checks/service_checker.h"
+
+namespace reckon::simulation {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using Machines = SimulatedNetwork::Machines;
+
+class PartialPartition : public testing::Test {
+ protected:
+  // Gives every pg objects and request rows, and every link a connection.
+  PartialPartition() { check_service({}, 1s); }
+
+  void TearDown() override {
+    network.heal_partitions();
+    for (SimulatedServer* server : cluster.get_servers()) {
+      if (!server->is_running()) server->start();
+    }
+    cluster.check_final_state();
+  }
+
+  // Aborts if a pg that needs none of `faulty_ids` stalls for 3 s.
+  void check_service(const std::set<uint32_t>& faulty_ids, Duration duration = 20s) {
+    std::set<NodeId> core_nodes;
+    for (const SimulatedNode& node : cluster.get_nodes()) {
+      if (!faulty_ids.contains(node.get_id().value)) core_nodes.insert(node.get_id());
+    }
+    const Duration stall = ServiceChecker(cluster, client, core_nodes, 3s).check_service(duration);
+    RecordProperty("longest_stall_ms", static_cast<int>(stall / 1ms));
+  }
+
+  SimulatedMachine& get_machine(uint32_t id) { return cluster.get_node(NodeId{id}).get_machine(); }
+  bool is_up(uint32_t id) { return cluster.get_latest_map()->get_liveness(NodeId{id}).is_up; }
+  Epoch get_epoch() { return cluster.get_latest_map()->get_epoch(); }
+  ClusterStatus get_status() { return *cluster.wait_for(cluster.call_admin(GetStatusRequest{})); }
+
+  void block_port_for_servers(const SimulatedMachine& listener) {
+    for (SimulatedServer* server : cluster.get_servers()) {
+      network.block_port(server->get_machine(), listener);
+    }
+  }
+
+  CheckedCluster cluster{1, {.pool = {.name = "default", .pg_count = 32}}, 0.01};
+  SimulatedNetwork& network = cluster.get_network();
+  SimulatedClient& client = cluster.add_client();
+  SimulatedMonitor& leader = *cluster.find_leader();
+  const Epoch initial_epoch = get_epoch();
+};
+
+TEST_F(PartialPartition, LeaderWithAnUnreachablePortIsReplaced) {
+  block_port_for_servers(leader.get_machine());
+  check_service({});
+  EXPECT_EQ(get_epoch(), initial_epoch);
+  EXPECT_THAT(get_status().warnings,
+              Contains(HasSubstr(leader.get_machine().get_address() + ") is not in the quorum")));
+}
+
+TEST_F(PartialPartition, RackThatIsCutOffFromTheLeaderTakesPartInAFailover) {
+  network.partition_machines({&leader.get_machine()}, {&get_machine(0), &get_machine(3)});
+  check_service({}, 2s);
+  get_machine(1).crash();
+  check_service({1});
+  EXPECT_EQ(get_epoch().value, initial_epoch.value + 1);
+}
+
+TEST_F(PartialPartition, BrokenLinkIsRelayedAndNamedInStatus) {
+  network.block_link(get_machine(0), get_machine(1));
+  check_service({});
+  EXPECT_EQ(get_epoch(), initial_epoch);
+  EXPECT_THAT(get_status().warnings,
+              Contains("the link from node 0 to node 1 is broken (relayed by another node)"));
+}
+
+TEST_F(PartialPartition, NodeReturnsAndRecoversAcrossABrokenLink) {
+  get_machine(1).crash();
+  check_service({1}, 3s);
+  network.block_link(get_machine(0), get_machine(1));
+  cluster.get_node(NodeId{1}).start();
+  check_service({});
+  EXPECT_EQ(get_status().pgs.get_count(PgState::Healthy), cluster.get_options().pool.pg_count);
+}
+
+TEST_F(PartialPartition, NodeWithAnUnreachablePortStaysDownUntilItIsRepaired) {
+  block_port_for_servers(get_machine(0));
+  check_service({0});
+  EXPECT_FALSE(is_up(0));
+  EXPECT_EQ(get_epoch().value, initial_epoch.value + 1);
+  network.heal_partitions();
+  EXPECT_TRUE(cluster.run_until([&] { return is_up(0); }, 1500ms));
+}
+
+TEST_F(PartialPartition, NodeWhoseAddressReachesAnotherNodeIsMarkedDown) {
+  const Address address = get_machine(0).get_address();
+  network.forward_address(address, get_machine(1).get_address());
+  get_machine(0).get_process().get_transport().reset_connections();
+  check_service({0});
+  EXPECT_FALSE(is_up(0));
+  EXPECT_THAT(get_status().warnings, Contains(HasSubstr("to node 0 is broken")));
+  network.forward_address(address, address);
+}
+
+TEST_F(PartialPartition, LinksToANodeAreForgottenAfterItDies) {
+  block_port_for_servers(get_machine(0));
+  check_service({0}, 4s);
+  EXPECT_THAT(get_status().warnings, Contains(HasSubstr("to node 0 is broken (no relay found)")));
+  get_machine(0).crash(CrashMode::PowerLoss);
+  cluster.run_for(2s);
+  EXPECT_THAT(get_status().warnings, Not(Contains(HasSubstr("link"))));
+}
+
+TEST_F(PartialPartition, NodeThatOnlyTheMonitorsReachIsMarkedDown) {
+  for (uint32_t id = 1; id < 6; ++id) network.block_link(get_machine(id), get_machine(0));
+  check_service({0});
+  EXPECT_FALSE(is_up(0));
+  EXPECT_EQ(get_epoch().value, initial_epoch.value + 1);
+}
+
+TEST_F(PartialPartition, ClientReachesAPrimaryThroughARelay) {
+  network.partition_machines({&client.get_machine()},
+                             {&get_machine(0), &get_machine(1), &get_machine(2)});
+  check_service({});
+  EXPECT_EQ(get_epoch(), initial_epoch);
+}
+
+}  // namespace
+}  // namespace reckon::simulation

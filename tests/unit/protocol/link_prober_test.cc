@@ -1,0 +1,184 @@
+#include "rpc/link_prober.h"
+
+#include <gmock/gmock.h>
+
+#include "map/map_editor.h"
+#include "rpc/forwarding_service.h"
+#include "simulation/runtime/simulation.h"
+
+namespace reckon {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr NodeId kPeer{0};
+constexpr uint32_t kServerCount = 3;
+
+// The reply is the name of the caller's key. A request with `padding` gets none.
+struct IdentifyRequest {
+  static constexpr MessageType kType{90};
+  using Reply = std::string;
+  std::string padding;
+};
+
+struct NodeOnlyRequest {
+  static constexpr MessageType kType{91};
+  struct Reply {};
+};
+
+class LinkProberTest : public testing::Test {
+ protected:
+  LinkProberTest() {
+    MapEditor editor(ClusterId{1});
+    std::vector<MonitorInfo> monitors;
+    for (uint32_t id = 0; id < kServerCount; ++id) {
+      monitors_.push_back(&start_server(MonitorId{id}, Role::Monitor));
+      monitors.push_back({MonitorId{id}, monitors_.back()->get_address()});
+      nodes_.push_back(&start_server(NodeId{id}, Role::Node));
+      EXPECT_TRUE(editor.set_node({NodeId{id}, nodes_.back()->get_address(), "rack", "host",
+                                   kUnitWeight, StoreId{id + 1}}));
+      EXPECT_TRUE(editor.set_liveness(NodeId{id}, {BootId{1}, /*is_up=*/true, /*is_in=*/true}));
+    }
+    EXPECT_TRUE(editor.set_monitors(monitors));
+    map_ = editor.build_map();
+    network_.add_frame_observer([this](const SentFrame& sent) {
+      forward_frame_count_ += sent.frame.type == ForwardRequest::kType;
+    });
+  }
+
+  SimulatedMachine& start_server(ServerId id, Role role) {
+    SimulatedMachine& machine = simulation_.add_machine(id.format_name());
+    SimulatedProcess& process = machine.start_process(make_test_key(role));
+    EXPECT_TRUE(process.get_transport().listen({id, machine.get_address()}, find_test_key));
+    Messenger& messenger = process.get_messenger();
+    process.create_object<ForwardingService>(messenger, [this] { return map_; });
+    accept_forwarded_messages(messenger, [this](std::string_view name) { return find_key_(name); });
+    messenger.register_handler<IdentifyRequest>(
+        {Role::Client, Role::Node}, [this](const IdentifyRequest& request, const auto& responder) {
+          ++handled_count_;
+          if (request.padding.empty()) responder.send_reply(responder.get_peer_key().name);
+        });
+    messenger.register_handler<NodeOnlyRequest>(
+        {Role::Node}, [this](NodeOnlyRequest, const auto& /*responder*/) { ++handled_count_; });
+    return machine;
+  }
+
+  void start_sender(Role role) {
+    SimulatedProcess& process = sender_.start_process(make_test_key(role));
+    prober_ = &process.create_object<LinkProber>(
+        role == Role::Node ? LinkProber::Mode::StorageNode : LinkProber::Mode::Client, process,
+        process.get_messenger());
+    prober_->advance_map(map_);
+  }
+
+  // Returns once the search for a relay has ended.
+  void break_link(Role sender_role) {
+    start_sender(sender_role);
+    network_.block_port(sender_, *nodes_[0]);
+    EXPECT_FALSE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+  }
+
+  template <typename Request>
+  Future<Result<typename Request::Reply>> call_peer(const Request& request) {
+    return sender_.get_process().get_messenger().call({kPeer, nodes_[0]->get_address()}, request,
+                                                      {3s});
+  }
+
+  Simulation simulation_{1};
+  SimulatedNetwork& network_ = simulation_.get_network();
+  SimulatedMachine& sender_ = simulation_.add_machine("sender");
+  std::vector<SimulatedMachine*> monitors_;
+  std::vector<SimulatedMachine*> nodes_;
+  MapPointer map_;
+  KeyLookup find_key_ = find_test_key;
+  LinkProber* prober_ = nullptr;
+  int handled_count_ = 0;
+  int forward_frame_count_ = 0;
+};
+
+TEST_F(LinkProberTest, RelaysThroughANodeUntilTheLinkIsRepaired) {
+  break_link(Role::Node);
+  EXPECT_LT(simulation_.get_time(), 700ms);
+  simulation_.run_for(30s);
+  EXPECT_THAT(prober_->list_faults(), ElementsAre(Pair(kPeer, LinkFault::RelayedByNode)));
+  EXPECT_TRUE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+  network_.heal_partitions();
+  EXPECT_TRUE(simulation_.run_until([&] { return prober_->list_faults().empty(); }, 600ms));
+}
+
+TEST_F(LinkProberTest, ClassifiesALinkAsItsRelaysFail) {
+  break_link(Role::Node);
+  const auto get_fault = [&] {
+    simulation_.run_for(3s);
+    return prober_->list_faults().at(kPeer);
+  };
+  network_.partition_machines({nodes_[0]}, {nodes_[1], nodes_[2]});
+  EXPECT_EQ(get_fault(), LinkFault::RelayedByMonitor);
+  network_.partition_machines({nodes_[0]}, {monitors_.begin(), monitors_.end()});
+  EXPECT_EQ(get_fault(), LinkFault::PeerIsolated);
+  network_.partition_machines({&sender_}, {monitors_[0], monitors_[1]});
+  EXPECT_EQ(get_fault(), LinkFault::SenderIsolated);
+}
+
+TEST_F(LinkProberTest, NodeThatOnlyAnswersLateCausesNoSearch) {
+  start_sender(Role::Node);
+  nodes_[0]->get_process().pause();
+  EXPECT_FALSE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+  simulation_.run_for(2s);
+  EXPECT_THAT(prober_->list_faults(), ElementsAre(Pair(kPeer, LinkFault::PeerSilent)));
+  nodes_[0]->get_process().resume();
+  simulation_.run_for(100ms);
+  EXPECT_THAT(prober_->list_faults(), IsEmpty());
+  EXPECT_EQ(forward_frame_count_, 0);
+}
+
+TEST_F(LinkProberTest, IdleClientStopsProbing) {
+  break_link(Role::Client);
+  simulation_.run_for(7s);
+  forward_frame_count_ = 0;
+  simulation_.run_for(10s);
+  EXPECT_EQ(forward_frame_count_, 0);
+}
+
+TEST_F(LinkProberTest, RelayedCallHasOnlyTheRightsOfItsSender) {
+  break_link(Role::Client);
+  EXPECT_FALSE(simulation_.wait_for(call_peer(NodeOnlyRequest{})));
+  const AccessKey node_key = make_test_key(Role::Node);
+  const EnclosedMessage message{NodeOnlyRequest::kType, encode(NodeOnlyRequest{})};
+  EXPECT_FALSE(
+      simulation_.wait_for(call_peer(ForwardedRequest{node_key.name, node_key.secret, message})));
+  EXPECT_EQ(handled_count_, 0);
+  EXPECT_EQ(simulation_.wait_for(call_peer(IdentifyRequest{})).value_or(""),
+            make_test_key(Role::Client).name);
+}
+
+TEST_F(LinkProberTest, NodeRefusesAReplacedKeyThatTheRelayStillAccepts) {
+  break_link(Role::Client);
+  find_key_ = [](std::string_view name) {
+    return std::make_shared<AccessKey>(AccessKey{std::string(name), "another secret"});
+  };
+  EXPECT_FALSE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+  EXPECT_EQ(handled_count_, 0);
+}
+
+TEST_F(LinkProberTest, RelayReportsOnlyALostConnectionAfterForwarding) {
+  break_link(Role::Client);
+  nodes_[0]->crash();
+  simulation_.run_for(10ms);
+  EXPECT_TRUE(has_error_code(simulation_.wait_for(call_peer(IdentifyRequest{})),
+                             ErrorCode::ConnectionLost));
+}
+
+TEST_F(LinkProberTest, RelayBoundsItsBytesInFlight) {
+  break_link(Role::Client);
+  for (int index = 0; index < 40; ++index) {
+    std::ignore = call_peer(IdentifyRequest{std::string(kMiB, 'x')});
+  }
+  simulation_.run_for(100ms);
+  EXPECT_EQ(handled_count_, ForwardingService::kMaxBytesInFlight / kMiB);
+}
+
+}  // namespace
+}  // namespace reckon
