@@ -19,9 +19,8 @@ harmless.
 | Keep the marker, with an open or closed state, for as long as the chunks | The first design. The collector needs the object's name, and the marker had it. But listing open uploads would scan a marker for every large object. |
 | Delete the marker, and put the name in each chunk's metadata (chosen) | At most 0.1% more space. |
 
-The price is three small writes in sequence around the chunks: marker, manifest, marker deletion.
-The client waits for the last one, because a command that exited first would leave the upload open
-for 30 minutes, and an overwrite in that time would free nothing.
+The price is two small writes in sequence around the chunks: the marker, and the manifest together with
+the deletion of the marker ([closing-an-upload.md](closing-an-upload.md)).
 
 Expiry uses the cluster time in the marker, which the writer extends. Modification times come from
 wall clocks, and idle time measured by the primary would restart at each failover.

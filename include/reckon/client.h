@@ -57,7 +57,8 @@ class Client {
                                                     GetOptions options = {});
 
   // Multipart uploads. One that receives no data for more than 7 days may be aborted. A call for
-  // an upload that was completed or aborted fails with NotFound.
+  // an upload that was completed or aborted fails with NotFound. Only a repetition of the call that
+  // closed it, with the same arguments and within 14 days, gets that call's result instead.
 
   Result<MultipartUpload> create_upload(std::string_view pool, std::string_view key,
                                         CreateUploadOptions options = {});

@@ -8,6 +8,16 @@ namespace reckon {
 namespace {
 
 constexpr size_t kReadWindow = 64;
+constexpr uint64_t kAbortDigest = 0;
+
+// Receipts store its digest, so its encoding must not change.
+struct CompletionArguments {
+  std::vector<SelectedPart> parts;
+  Metadata metadata;
+  std::string tag;
+  bool if_absent = false;
+  std::optional<Version> if_version;
+};
 
 Task<Result<std::vector<ReadResult>>> read_keys(RequestRouter& router, std::string pool,
                                                 std::vector<std::string> keys, Duration timeout) {
@@ -80,6 +90,21 @@ Task<Result<std::vector<Extent>>> read_part_extents(RequestRouter& router, std::
   co_return extents;
 }
 
+Task<Result<Version>> attempt_completion(RequestRouter& router, const MultipartUpload& upload,
+                                         Upload& opened, std::vector<SelectedPart> parts,
+                                         PutOptions options, UploadReceipt receipt) {
+  Result<Metadata> metadata = decode_metadata(opened.get_metadata());
+  RECKON_CO_RETURN_IF_ERROR(metadata);
+  options.metadata.merge(*metadata);
+  Result<Mutation> mutation = make_put_mutation(upload.key, options);
+  RECKON_CO_RETURN_IF_ERROR(mutation);
+  Result<std::vector<Extent>> extents = co_await read_part_extents(
+      router, upload.pool, opened.get_keys(), std::move(parts), options.timeout);
+  RECKON_CO_RETURN_IF_ERROR(extents);
+  co_return co_await opened.commit_parts(std::move(*mutation), std::move(*extents),
+                                         std::move(receipt));
+}
+
 }  // namespace
 
 Task<Result<MultipartUpload>> create_upload(RequestRouter& router, ObjectPath path,
@@ -93,8 +118,8 @@ Task<Result<MultipartUpload>> create_upload(RequestRouter& router, ObjectPath pa
   co_return MultipartUpload{path.pool, path.key, format_upload_id(upload->get_keys().upload_id)};
 }
 
-Task<Result<std::vector<ListedPart>>> list_parts(RequestRouter& router, MultipartUpload upload,
-                                                 Duration timeout) {
+Task<Result<UploadState>> read_upload_state(RequestRouter& router, MultipartUpload upload,
+                                            Duration timeout) {
   const Result<Upload> opened = co_await Upload::open(router, upload, timeout);
   RECKON_CO_RETURN_IF_ERROR(opened);
   const std::string prefix = opened->get_keys().make_extent_prefix(kPartListExtentId);
@@ -102,11 +127,21 @@ Task<Result<std::vector<ListedPart>>> list_parts(RequestRouter& router, Multipar
       router, {upload.pool, {prefix, prefix}, kMaxPartNumber, opened->get_keys().key_hash},
       timeout);
   RECKON_CO_RETURN_IF_ERROR(entries);
+  // The parts of an upload that has closed meanwhile may be partly collected.
+  RECKON_CO_RETURN_IF_ERROR(co_await Upload::open(router, upload, timeout));
+  Result<Metadata> metadata = decode_metadata(opened->get_metadata());
+  RECKON_CO_RETURN_IF_ERROR(metadata);
   std::vector<ListedPart> parts;
   for (KeyEntry& entry : *entries) {
     parts.push_back({get_part_number(entry.key), make_object_stat(std::move(entry.info))});
   }
-  co_return parts;
+  co_return UploadState{std::move(*metadata), std::move(parts)};
+}
+
+Task<Result<std::vector<ListedPart>>> list_parts(RequestRouter& router, MultipartUpload upload,
+                                                 Duration timeout) {
+  co_return (co_await read_upload_state(router, std::move(upload), timeout))
+      .map(&UploadState::parts);
 }
 
 Task<Result<std::vector<ListedUpload>>> list_uploads(RequestRouter& router, std::string pool,
@@ -132,30 +167,62 @@ Task<Result<std::vector<ListedUpload>>> list_uploads(RequestRouter& router, std:
   co_return uploads;
 }
 
+uint64_t compute_request_digest(const Bytes& request) {
+  // Never kAbortDigest.
+  return hash_object_name(request.view()) | 1;
+}
+
+Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, MultipartUpload upload,
+                                                 std::vector<SelectedPart> parts,
+                                                 PutOptions options, uint64_t request_digest) {
+  RECKON_CO_RETURN_IF_ERROR(validate_parts(parts));
+  const Result<Bytes> metadata = encode_metadata(options.metadata);
+  RECKON_CO_RETURN_IF_ERROR(metadata);
+  UploadReceipt receipt{request_digest, options.tag, *metadata};
+  const Scheduler& scheduler = router.get_context().scheduler;
+  const MonotonicTime start_time = scheduler.get_time();
+
+  Result<Version> version;
+  for (Version marker_version = 0;;) {
+    Result<Upload> opened = co_await Upload::open(router, upload, options.timeout);
+    if (has_error_code(opened, ErrorCode::NotFound)) {
+      co_return co_await Upload::read_receipt(router, upload, request_digest, options.timeout);
+    }
+    RECKON_CO_RETURN_IF_ERROR(opened);
+    // The upload has not changed during the last attempt, so the arguments caused its failure.
+    if (opened->get_marker_version() == marker_version) co_return forward_error(version);
+    if (marker_version != 0 && scheduler.get_time() - start_time > options.timeout) {
+      co_return make_error(ErrorCode::Unavailable, "the parts of upload {} keep changing",
+                           upload.upload_id);
+    }
+    marker_version = opened->get_marker_version();
+    version = co_await attempt_completion(router, upload, *opened, parts, options, receipt);
+    if (!has_error_code(version, ErrorCode::ConditionFailed) &&
+        !has_error_code(version, ErrorCode::InvalidArgument)) {
+      break;
+    }
+  }
+  RECKON_CO_RETURN_IF_ERROR(version);
+  receipt.version = *version;
+  co_return receipt;
+}
+
 Task<Result<Version>> complete_upload(RequestRouter& router, MultipartUpload upload,
                                       std::vector<SelectedPart> parts, PutOptions options) {
-  RECKON_CO_RETURN_IF_ERROR(validate_parts(parts));
-  Result<Upload> opened = co_await Upload::open(router, upload, options.timeout);
-  RECKON_CO_RETURN_IF_ERROR(opened);
-  Result<Metadata> metadata = decode_metadata(opened->get_metadata());
-  RECKON_CO_RETURN_IF_ERROR(metadata);
-  options.metadata.merge(*metadata);
-  Result<Mutation> mutation = make_put_mutation(upload.key, options);
-  RECKON_CO_RETURN_IF_ERROR(mutation);
-  Result<std::vector<Extent>> extents = co_await read_part_extents(
-      router, upload.pool, opened->get_keys(), std::move(parts), options.timeout);
-  RECKON_CO_RETURN_IF_ERROR(extents);
-
-  const Result<Version> version =
-      co_await opened->write_manifest(std::move(*mutation), std::move(*extents));
-  if (version) co_await opened->try_close();
-  co_return version;
+  const uint64_t request_digest = compute_request_digest(encode(CompletionArguments{
+      parts, options.metadata, options.tag, options.if_absent, options.if_version}));
+  const Result<UploadReceipt> receipt = co_await complete_upload_once(
+      router, std::move(upload), std::move(parts), std::move(options), request_digest);
+  co_return receipt.map(&UploadReceipt::version);
 }
 
 Task<Result<void>> abort_upload(RequestRouter& router, MultipartUpload upload, Duration timeout) {
-  Result<Upload> opened = co_await Upload::open(router, std::move(upload), timeout);
-  RECKON_CO_RETURN_IF_ERROR(opened);
-  co_return co_await opened->close();
+  Result<Upload> opened = co_await Upload::open(router, upload, timeout);
+  const Result<void> result =
+      opened ? co_await opened->abort_parts(kAbortDigest) : forward_error(opened);
+  if (!has_error_code(result, ErrorCode::NotFound)) co_return result;
+  RECKON_CO_RETURN_IF_ERROR(co_await Upload::read_receipt(router, upload, kAbortDigest, timeout));
+  co_return {};
 }
 
 }  // namespace reckon

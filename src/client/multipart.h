@@ -16,4 +16,19 @@ Task<Result<Version>> complete_upload(RequestRouter& router, MultipartUpload upl
                                       std::vector<SelectedPart> parts, PutOptions options);
 Task<Result<void>> abort_upload(RequestRouter& router, MultipartUpload upload, Duration timeout);
 
+// For a caller that checks the parts itself, and so defines which completions are the same request.
+
+struct UploadState {
+  Metadata metadata;
+  std::vector<ListedPart> parts;
+};
+
+Task<Result<UploadState>> read_upload_state(RequestRouter& router, MultipartUpload upload,
+                                            Duration timeout);
+// `request` is an encoding of all arguments of a completion.
+uint64_t compute_request_digest(const Bytes& request);
+Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, MultipartUpload upload,
+                                                 std::vector<SelectedPart> parts,
+                                                 PutOptions options, uint64_t request_digest);
+
 }  // namespace reckon

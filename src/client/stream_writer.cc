@@ -26,13 +26,14 @@ Task<Result<Version>> StreamWriter::finish(FinishOptions options) {
   if (options.metadata) options_.metadata = std::move(*options.metadata);
   if (options.tag) options_.tag = std::move(*options.tag);
   const Result<Version> version = co_await commit_data();
+  if (version) upload_.reset();
   co_await abort();
   co_return version;
 }
 
 Task<void> StreamWriter::abort() {
   status_ = make_error(ErrorCode::InvalidArgument, "the writer is already finished");
-  if (upload_ && !part_) co_await upload_->try_close();
+  if (upload_ && !part_) co_await upload_->abort_stream();
   upload_.reset();
 }
 
@@ -112,11 +113,8 @@ Task<Result<Version>> StreamWriter::commit_data() {
   }
   RECKON_CO_RETURN_IF_ERROR(co_await send_buffer());
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_chunks(0));
-  if (part_) {
-    mutation->object.key = upload_->get_keys().make_part_key(part_->number);
-    mutation->object.metadata = Bytes::copy_from(path_.key);
-  }
-  co_return co_await upload_->write_manifest(std::move(*mutation), {extent_});
+  if (part_) co_return co_await upload_->write_part(part_->number, extent_, options_.tag);
+  co_return co_await upload_->commit_stream(std::move(*mutation), extent_);
 }
 
 Task<Result<Version>> put_large_object(RequestRouter& router, ObjectPath path, Bytes data,

@@ -29,23 +29,48 @@ Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind
   co_return upload;
 }
 
-Task<Result<Upload>> Upload::open(RequestRouter& router, MultipartUpload upload, Duration timeout) {
-  RECKON_CO_RETURN_IF_ERROR(validate_key(upload.key));
+Result<Upload> Upload::parse_handle(RequestRouter& router, MultipartUpload upload,
+                                    Duration timeout) {
+  RECKON_RETURN_IF_ERROR(validate_key(upload.key));
   UploadId id;
   if (!absl::SimpleHexAtoi(upload.upload_id, &id.value)) {
-    co_return make_error(ErrorCode::NotFound, "{:?} is not an upload id", upload.upload_id);
+    return make_error(ErrorCode::NotFound, "{:?} is not an upload id", upload.upload_id);
   }
-  Upload opened(router, {upload.pool, upload.key}, id, Kind::Multipart, timeout);
+  return Upload(router, {std::move(upload.pool), std::move(upload.key)}, id, Kind::Multipart,
+                timeout);
+}
+
+Task<Result<ReadResult>> Upload::read_marker(std::string key) {
   const Result<ReadResult> stored =
-      co_await router.read_key(upload.pool, {.key = opened.keys_.make_marker_key()}, {timeout});
+      co_await router_->read_key(pool_, {.key = std::move(key)}, {timeout_});
   RECKON_CO_RETURN_IF_ERROR(stored);
   const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
-  if (stored->info.tag != kMultipartTag || !marker || marker->object_name != upload.key) {
-    co_return opened.make_closed_error();
-  }
-  opened.marker_ = *marker;
-  opened.metadata_ = stored->metadata;
+  if (!marker || marker->object_name != marker_.object_name) co_return make_closed_error();
+  marker_ = *marker;
+  co_return stored;
+}
+
+Task<Result<Upload>> Upload::open(RequestRouter& router, MultipartUpload upload, Duration timeout) {
+  Result<Upload> opened = parse_handle(router, std::move(upload), timeout);
+  RECKON_CO_RETURN_IF_ERROR(opened);
+  const Result<ReadResult> stored = co_await opened->read_marker(opened->keys_.make_marker_key());
+  RECKON_CO_RETURN_IF_ERROR(stored);
+  if (stored->info.tag != kMultipartTag) co_return opened->make_closed_error();
+  opened->metadata_ = stored->metadata;
+  opened->marker_version_ = stored->info.get_version();
   co_return opened;
+}
+
+Task<Result<UploadReceipt>> Upload::read_receipt(RequestRouter& router, MultipartUpload upload,
+                                                 uint64_t request_digest, Duration timeout) {
+  Result<Upload> closed = parse_handle(router, std::move(upload), timeout);
+  RECKON_CO_RETURN_IF_ERROR(closed);
+  const Result<ReadResult> stored = co_await closed->read_marker(closed->keys_.make_receipt_key());
+  RECKON_CO_RETURN_IF_ERROR(stored);
+  if (closed->marker_.request_digest != request_digest) co_return closed->make_closed_error();
+  // The receipt is the first companion of the object.
+  co_return UploadReceipt{request_digest, stored->info.tag, stored->metadata,
+                          stored->info.get_version() - 1};
 }
 
 ClusterTime Upload::get_cluster_time() const {
@@ -63,14 +88,26 @@ Task<Result<void>> Upload::renew_marker() {
   co_return co_await write_marker(ConditionKind::Present);
 }
 
-Task<Result<void>> Upload::write_marker(ConditionKind condition) {
+StoredObject Upload::make_marker() {
   marker_.expiry_time = get_cluster_time() + get_lifetime();
-  Mutation mutation{.object = {keys_.make_marker_key(),
-                               {.kind = ObjectKind::Manifest},
-                               metadata_,
-                               encode_stored(marker_)},
-                    .conditions = {{.kind = condition}}};
-  if (kind_ == Kind::Multipart) mutation.object.info.tag = kMultipartTag;
+  StoredObject object{
+      keys_.make_marker_key(), {.kind = ObjectKind::Manifest}, metadata_, encode_stored(marker_)};
+  if (kind_ == Kind::Multipart) object.info.tag = kMultipartTag;
+  return object;
+}
+
+StoredObject Upload::make_receipt(UploadReceipt receipt) const {
+  UploadMarker marker = marker_;
+  marker.expiry_time = get_cluster_time() + get_lifetime();
+  marker.request_digest = receipt.request_digest;
+  return {keys_.make_receipt_key(),
+          {.kind = ObjectKind::Manifest, .tag = std::move(receipt.tag)},
+          std::move(receipt.metadata),
+          encode_stored(marker)};
+}
+
+Task<Result<void>> Upload::write_marker(ConditionKind condition) {
+  Mutation mutation{.object = make_marker(), .conditions = {{.kind = condition}}};
   co_return check_write(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
 }
 
@@ -93,11 +130,29 @@ Result<void> Upload::check_write(const Result<MutationResult>& result) const {
   return {};
 }
 
-Task<Result<Version>> Upload::write_manifest(Mutation mutation, std::vector<Extent> extents) {
+void Upload::set_manifest(StoredObject& object, std::vector<Extent> extents) const {
   const Manifest manifest{.upload_id = keys_.upload_id, .extents = std::move(extents)};
-  mutation.object.info.kind = ObjectKind::Manifest;
-  mutation.object.info.size_bytes = manifest.get_size_bytes();
-  mutation.object.data = encode_stored(manifest);
+  object.info.kind = ObjectKind::Manifest;
+  object.info.size_bytes = manifest.get_size_bytes();
+  object.data = encode_stored(manifest);
+}
+
+Task<Result<Version>> Upload::write_part(uint32_t part_number, Extent extent, std::string tag) {
+  Mutation mutation{.object = {keys_.make_part_key(part_number),
+                               {.tag = std::move(tag)},
+                               Bytes::copy_from(marker_.object_name)},
+                    .conditions = {{keys_.make_marker_key(), ConditionKind::Present}}};
+  set_manifest(mutation.object, {extent});
+  mutation.companions.push_back(make_marker());
+  const Result<Version> version =
+      get_mutation_version(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
+  if (has_error_code(version, ErrorCode::ConditionFailed)) co_return make_closed_error();
+  co_return version;
+}
+
+Task<Result<Version>> Upload::commit_stream(Mutation mutation, Extent extent) {
+  set_manifest(mutation.object, {extent});
+  mutation.companions.push_back({keys_.make_marker_key()});
   mutation.conditions.push_back({keys_.make_marker_key(), ConditionKind::Present});
   const Result<Version> version =
       get_mutation_version(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
@@ -109,16 +164,32 @@ Task<Result<Version>> Upload::write_manifest(Mutation mutation, std::vector<Exte
   co_return version;
 }
 
-Task<Result<void>> Upload::close() {
-  const Result<MutationResult> result =
-      co_await router_->mutate_key(pool_, {.object = {keys_.make_marker_key()}}, timeout_);
-  RECKON_CO_RETURN_IF_ERROR(result);
-  co_return check_write(result);
+Task<void> Upload::abort_stream() {
+  const Duration timeout = std::min(timeout_, router_->get_context().options.send_timeout);
+  std::ignore = co_await router_->mutate_key(pool_, {.object = {keys_.make_marker_key()}}, timeout);
 }
 
-Task<void> Upload::try_close() {
-  timeout_ = std::min(timeout_, router_->get_context().options.send_timeout);
-  std::ignore = co_await close();
+Task<Result<Version>> Upload::commit_parts(Mutation mutation, std::vector<Extent> extents,
+                                           UploadReceipt receipt) {
+  const std::string marker_key = keys_.make_marker_key();
+  set_manifest(mutation.object, std::move(extents));
+  mutation.conditions.push_back({marker_key, ConditionKind::HasVersion, marker_version_});
+  mutation.companions = {make_receipt(std::move(receipt)), {marker_key}};
+  co_return get_mutation_version(
+      co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
+}
+
+Task<Result<void>> Upload::abort_parts(uint64_t request_digest) {
+  Mutation mutation{.object = {keys_.make_marker_key()},
+                    .companions = {make_receipt({request_digest})}};
+  Result<MutationResult> result = co_await router_->mutate_key(pool_, mutation, timeout_);
+  if (has_error_code(result, ErrorCode::NoSpace)) {
+    // A full store refuses the receipt, but needs the space of the parts.
+    mutation.companions.clear();
+    result = co_await router_->mutate_key(pool_, mutation, timeout_);
+  }
+  RECKON_CO_RETURN_IF_ERROR(result);
+  co_return check_write(result);
 }
 
 tl::unexpected<Error> Upload::make_closed_error() const {

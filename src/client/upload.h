@@ -10,6 +10,15 @@ struct ObjectPath {
   std::string key;
 };
 
+// What a repeated request learns about the request that closed a multipart upload.
+struct UploadReceipt {
+  uint64_t request_digest = 0;
+  // Of a completion: the object's tag, the metadata that the request added, and the version.
+  std::string tag;
+  Bytes metadata;
+  Version version = 0;
+};
+
 // A handle to an open upload; protocol/large_object.h describes its keys. Every write through it is
 // conditional on the marker, and each request may take `timeout`.
 class Upload {
@@ -24,9 +33,14 @@ class Upload {
                                      Bytes metadata, Duration timeout);
   // Reads the marker of a multipart upload.
   static Task<Result<Upload>> open(RequestRouter& router, MultipartUpload upload, Duration timeout);
+  // Fails with NotFound unless a request with `request_digest` has closed `upload`.
+  static Task<Result<UploadReceipt>> read_receipt(RequestRouter& router, MultipartUpload upload,
+                                                  uint64_t request_digest, Duration timeout);
 
   const UploadKeys& get_keys() const { return keys_; }
   const Bytes& get_metadata() const { return metadata_; }
+  // As open() read it. It changes with every part.
+  Version get_marker_version() const { return marker_version_; }
 
   // Pass the result to check_write().
   Future<Result<MutationResult>> write_chunk(ExtentId extent_id, uint64_t chunk_index, Bytes data);
@@ -36,19 +50,33 @@ class Upload {
   // Postpones the expiry if less than half of the lifetime remains.
   Task<Result<void>> renew_marker();
 
-  // Applies `mutation`, of the object or of a part, with a manifest of `extents` as its content.
-  Task<Result<Version>> write_manifest(Mutation mutation, std::vector<Extent> extents);
+  Task<Result<Version>> write_part(uint32_t part_number, Extent extent, std::string tag);
 
-  // Deletes the marker. Nothing commits afterwards, and unreferenced chunks are collected.
-  Task<Result<void>> close();
-  // The same, but waits only briefly and ignores failure, because the marker also expires.
-  Task<void> try_close();
+  // Each of these deletes the marker. Nothing commits afterwards, and unreferenced chunks are
+  // collected.
+
+  // Applies `mutation` with a manifest of `extent` as its content.
+  Task<Result<Version>> commit_stream(Mutation mutation, Extent extent);
+  // Waits only briefly and ignores failure, because the marker also expires.
+  Task<void> abort_stream();
+  // Also fails with ConditionFailed if the marker has changed since open().
+  Task<Result<Version>> commit_parts(Mutation mutation, std::vector<Extent> extents,
+                                     UploadReceipt receipt);
+  Task<Result<void>> abort_parts(uint64_t request_digest);
 
  private:
   Upload(RequestRouter& router, ObjectPath path, UploadId id, Kind kind, Duration timeout);
+  static Result<Upload> parse_handle(RequestRouter& router, MultipartUpload upload,
+                                     Duration timeout);
 
+  // Reads the marker or the receipt into `marker_`.
+  Task<Result<ReadResult>> read_marker(std::string key);
   ClusterTime get_cluster_time() const;
   ClusterTime::duration get_lifetime() const;
+  // Both start a new lifetime.
+  StoredObject make_marker();
+  StoredObject make_receipt(UploadReceipt receipt) const;
+  void set_manifest(StoredObject& object, std::vector<Extent> extents) const;
   Task<Result<void>> write_marker(ConditionKind condition);
   tl::unexpected<Error> make_closed_error() const;
 
@@ -58,6 +86,7 @@ class Upload {
   Kind kind_;
   Duration timeout_;
   UploadMarker marker_;
+  Version marker_version_ = 0;
   Bytes metadata_;
 };
 

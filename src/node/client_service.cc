@@ -12,7 +12,8 @@ size_t get_request_size(const ReadRequest& request) { return request.key.size();
 
 size_t get_request_size(const MutateRequest& request) {
   const StoredObject& object = request.mutation.object;
-  return object.key.size() + object.metadata.size() + object.data.size();
+  return object.key.size() + object.metadata.size() + object.data.size() +
+         get_encoded_size(request.mutation.companions);
 }
 
 size_t get_request_size(const ListRequest& request) { return get_encoded_size(request); }

@@ -57,7 +57,7 @@ Task<void> ChunkCollector::scan_periodically() {
                        apply_jitter(context_.scheduler, context_.options.upload_scan_interval));
     const MapPointer map = context_.map;
     for (const PoolInfo& pool : map->get_pools()) {
-      for (const KeySpace space : {KeySpace::Upload, KeySpace::Chunk}) {
+      for (const KeySpace space : {KeySpace::Upload, KeySpace::Chunk, KeySpace::Receipt}) {
         co_await examine_uploads(pool.id, std::string(1, static_cast<char>(space)),
                                  context_.options.upload_scan_step_delay);
       }
@@ -72,7 +72,7 @@ Task<void> ChunkCollector::examine_uploads(PoolId pool, std::string prefix, Dura
     const std::optional<UploadKeys> keys = UploadKeys::parse_key(row->key);
     const bool is_chunk = get_key_space(row->key) == KeySpace::Chunk;
     if (keys && is_chunk) start_key = get_prefix_end(keys->make_chunk_prefix());
-    if (keys && host_.is_primary(row->pg)) {
+    if ((keys || !is_chunk) && host_.is_primary(row->pg)) {
       co_await (is_chunk ? examine_chunks(row->pg, *keys, row->key)
                          : expire_marker(row->pg, row->key));
     }

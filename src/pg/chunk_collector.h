@@ -8,7 +8,7 @@
 
 namespace reckon {
 
-// Deletes expired upload markers, and the chunks that no object references or ever can
+// Deletes expired upload markers and receipts, and the chunks that no object references or ever can
 // (protocol/large_object.h), in the pgs whose primary is this node.
 //
 // The local index only suggests candidates. Every decision rests on linearizable reads through the

@@ -92,15 +92,26 @@ void MutationExecutor::execute_submission(Submission submission) {
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
   if (result.outcome != MutationOutcome::Applied) {
     entry.object = {.key = std::move(entry.object.key)};
+    mutation.companions.clear();
   }
-  entry.object.info.sequence = result.sequence;
-  entry.object.info.modified_time = node_.scheduler.get_wall_time();
-
-  const size_t entry_bytes = get_encoded_size(entry);
+  size_t entry_bytes = 0;
+  for (StoredObject& companion : mutation.companions) {
+    entry.is_continued = true;
+    entry_bytes += append_entry(std::exchange(entry, {.object = std::move(companion)}));
+  }
+  entry_bytes += append_entry(std::move(entry));
   pending_bytes_ += entry_bytes;
   commit_waiters_.emplace_hint(commit_waiters_.end(), result.sequence,
                                CommitWaiter{result, entry_bytes, std::move(submission.on_done)});
+}
+
+size_t MutationExecutor::append_entry(LogEntry entry) {
+  ObjectInfo& info = entry.object.info;
+  info.sequence = context_.replica.get_state().get_end() + 1;
+  if (info.modified_time == WallTime()) info.modified_time = node_.scheduler.get_wall_time();
+  const size_t entry_bytes = get_encoded_size(entry);
   replicator_.append_entry(std::move(entry));
+  return entry_bytes;
 }
 
 Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
@@ -112,7 +123,7 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
                       "the request has creation_time={} s, but cluster_time={} s",
                       creation_time.time_since_epoch().count(), now.time_since_epoch().count());
   }
-  if (!mutation.object.info.exists()) return {};
+  if (!mutation.has_put()) return {};
   if (const std::optional<NodeId> full_member = replicator_.find_full_member()) {
     RECKON_COUNT_EVENT("pg_put_refused_when_full");
     return make_error(

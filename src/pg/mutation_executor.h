@@ -31,7 +31,7 @@ class MutationExecutor {
 
   struct CommitWaiter {
     MutationResult result;
-    // The size of the entry; 0 for a duplicate request.
+    // The size of the entries; 0 for a duplicate request.
     size_t entry_bytes = 0;
     Completion on_done;
   };
@@ -41,6 +41,8 @@ class MutationExecutor {
   void execute_or_queue(Submission submission);
   bool is_window_open() const;
   void execute_submission(Submission submission);
+  // Gives `entry` the next sequence number. Returns its size.
+  size_t append_entry(LogEntry entry);
   Result<void> check_admission(const Mutation& mutation);
   MutationOutcome decide_outcome(const Submission& submission);
   ObjectInfo get_latest_version(const Submission& submission, const std::string& key);

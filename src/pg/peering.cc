@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "pg/entry_group.h"
 
 namespace reckon {
 namespace {
@@ -179,6 +180,7 @@ StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>&
     request.tail = std::move(longest.pending);
     request.tail.erase(request.tail.begin(),
                        request.tail.begin() + (request.committed - longest.committed));
+    request.tail.resize(count_committable_entries(request.tail, request.tail.size()));
   }
   if (!request.tail.empty()) RECKON_COUNT_EVENT("pg_tail_staged");
 

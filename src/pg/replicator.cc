@@ -1,6 +1,7 @@
 #include "pg/replicator.h"
 
 #include "common/event_counter.h"
+#include "pg/entry_group.h"
 
 namespace reckon {
 namespace {
@@ -164,7 +165,11 @@ void Replicator::schedule_probe(Follower& follower) {
 void Replicator::advance_watermark() {
   Sequence watermark = local_durable_end_;
   for (const Follower& follower : followers_) watermark = std::min(watermark, follower.durable_end);
-  if (watermark <= context_.replica.get_state().committed) return;
+  const ReplicaState& state = context_.replica.get_state();
+  if (watermark <= state.committed) return;
+  const size_t entry_count = count_committable_entries(state.pending, watermark - state.committed);
+  if (entry_count == 0) return;
+  watermark = state.committed + entry_count;
 
   node_.store.commit_entries(context_.get_pg(), watermark);
   if (!commit_notice_timer_.is_running()) {

@@ -89,20 +89,21 @@ struct Condition {
 // A put, or a delete if `object.info.kind` is Tombstone.
 struct Mutation {
   static constexpr size_t kMaxConditionCount = 4;
+  static constexpr size_t kMaxCompanionCount = 2;
+  static constexpr size_t kMaxCompanionDataSize = 4 * kKiB;
 
   RequestId request_id;
-  // The primary sets `info.sequence` and `info.modified_time`.
+  // The primary sets `info.sequence`, and `info.modified_time` if it is zero.
   StoredObject object;
   // All must hold, atomically with the mutation.
   std::vector<Condition> conditions;
+  // Other keys with the same key hash, which change atomically with `object` if that is applied.
+  // They get the sequence numbers after it.
+  std::vector<StoredObject> companions;
 
-  bool is_valid() const {
-    // A full store accepts deletes, so a delete must not be able to fill its reserve.
-    if (!object.info.exists() && !(object.data.empty() && object.metadata.empty())) return false;
-    return conditions.size() <= kMaxConditionCount && object.info.original_version == 0 &&
-           (object.info.kind == ObjectKind::Manifest ||
-            object.info.size_bytes == object.data.size());
-  }
+  // Returns whether any of the keys is written rather than deleted.
+  bool has_put() const;
+  bool is_valid() const;
 };
 
 struct MutationResult {

@@ -42,6 +42,10 @@ std::string UploadKeys::make_marker_key() const {
   return append_field(make_internal_prefix(KeySpace::Upload, key_hash), upload_id.value);
 }
 
+std::string UploadKeys::make_receipt_key() const {
+  return append_field(make_internal_prefix(KeySpace::Receipt, key_hash), upload_id.value);
+}
+
 std::string UploadKeys::make_chunk_prefix() const {
   return append_field(make_internal_prefix(KeySpace::Chunk, key_hash), upload_id.value);
 }

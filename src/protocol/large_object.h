@@ -5,11 +5,16 @@
 //   'u' hash upload                 the marker, which exists while the upload can commit
 //   'c' hash upload extent index    a chunk; its metadata is the name of the object
 //   'c' hash upload 0 number        a part of a multipart upload: a Manifest with one extent
+//   'r' hash upload                 the receipt of a completed or aborted multipart upload
 //   'o' name                        the Manifest
 //
 // Chunks, parts and the manifest are written only if the marker is present, and a deleted marker is
 // never created again. So once the marker is absent, a chunk that the object's current manifest
 // does not reference will never be referenced.
+//
+// One mutation writes the manifest and the receipt and deletes the marker, so an upload closes
+// once. One mutation writes a part and rewrites the marker, so the marker's version identifies the
+// parts.
 
 #include "protocol/object.h"
 #include "reckon/types.h"
@@ -47,7 +52,8 @@ struct Manifest {
   bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
 };
 
-// Stored with kind Manifest, so that its deletion notifies the chunk collector.
+// Stored with kind Manifest, so that its deletion notifies the chunk collector. A receipt has
+// this format too.
 struct UploadMarker {
   static constexpr size_t kVersion1FieldCount = 4;
   uint8_t format_version = kLargeObjectFormatVersion;
@@ -55,6 +61,8 @@ struct UploadMarker {
   WallTime creation_time;
   // The collector deletes the marker after this time. Writers extend it.
   ClusterTime expiry_time;
+  // In a receipt: identifies the request that closed the upload.
+  uint64_t request_digest = 0;
 
   bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
 };
@@ -68,6 +76,7 @@ struct UploadKeys {
   static std::optional<UploadKeys> parse_key(std::string_view key);
 
   std::string make_marker_key() const;
+  std::string make_receipt_key() const;
   // The prefix of every chunk key and part key.
   std::string make_chunk_prefix() const;
   std::string make_extent_prefix(ExtentId extent_id) const;

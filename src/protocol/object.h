@@ -99,13 +99,15 @@ struct ByteRange {
 
 enum class MutationOutcome : uint8_t { Applied = 0, ConditionFailed = 1, NotFound = 2 };
 
-// One mutation in a pg's order, at `object.info.sequence`.
+// One change in a pg's order, at `object.info.sequence`.
 struct LogEntry {
   static constexpr size_t kVersion1FieldCount = 3;
   RequestId request_id;
   // Unless it is Applied, the entry records the result and changes no object.
   MutationOutcome outcome = MutationOutcome::Applied;
   StoredObject object;
+  // The next entry belongs to the same mutation, and has no request id; see pg/entry_group.h.
+  bool is_continued = false;
 
   Sequence get_sequence() const { return object.info.sequence; }
   bool is_valid() const { return outcome <= MutationOutcome::NotFound; }

@@ -27,8 +27,9 @@ std::string make_internal_prefix(KeySpace space, uint64_t key_hash) {
 bool is_valid_key(std::string_view key) {
   if (key.size() < 2 || key.size() > 1 + kMaxNameSize) return false;
   const KeySpace space = get_key_space(key);
-  return space == KeySpace::Object || ((space == KeySpace::Chunk || space == KeySpace::Upload) &&
-                                       key.size() >= kInternalPrefixSize);
+  return space == KeySpace::Object ||
+         ((space == KeySpace::Chunk || space == KeySpace::Upload || space == KeySpace::Receipt) &&
+          key.size() >= kInternalPrefixSize);
 }
 
 KeySpace get_key_space(std::string_view key) { return static_cast<KeySpace>(key.front()); }

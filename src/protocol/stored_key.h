@@ -17,6 +17,7 @@ enum class KeySpace : char {
   // The name starts with the 8-byte hash of the user's key.
   Chunk = 'c',
   Upload = 'u',
+  Receipt = 'r',
 };
 
 std::string make_object_key(std::string_view name);

@@ -183,8 +183,10 @@ TEST(ClientLibrary, AsynchronousCallsCompleteAndAbortUploads) {
   const MultipartUpload completed = create_upload("async/completed");
   EXPECT_EQ(list_uploads().size(), 2);
   EXPECT_TRUE(run_async_call<void>(&Client::abort_upload_async, *client, aborted, options));
+  EXPECT_TRUE(client->abort_upload(aborted));
+  const MultipartUpload unknown{aborted.pool, aborted.key, "1"};
   EXPECT_EQ(
-      get_outcome(run_async_call<void>(&Client::abort_upload_async, *client, aborted, options)),
+      get_outcome(run_async_call<void>(&Client::abort_upload_async, *client, unknown, options)),
       "not_found");
   EXPECT_EQ(list_uploads().at(0).upload.upload_id, completed.upload_id);
 

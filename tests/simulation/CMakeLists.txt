@@ -1,6 +1,7 @@
 add_subdirectory(runtime)
 add_subdirectory(cluster)
 add_subdirectory(checks)
+add_subdirectory(s3)
 add_subdirectory(campaign)
 add_subdirectory(objects)
 add_subdirectory(scenarios)

@@ -1,6 +1,8 @@
 #include "client/multipart.h"
+#include "client/object_requests.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
+#include "gateway/operations/part_selection.h"
 #include "gateway/payload/object_writing.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
@@ -8,14 +10,12 @@
 namespace reckon::gateway {
 namespace {
 
-constexpr uint64_t kMinPartSize = 5 * kMiB;
-
-// A part's tag is its MD5, followed by as much of its checksum as fits.
-std::string make_part_tag(std::string_view md5_hex, std::string_view checksum) {
-  return fmt::format("{}{}", md5_hex, checksum).substr(0, kMaxTagSize);
-}
-
-std::string get_part_md5(const ListedPart& part) { return part.stat.tag.substr(0, 2 * kMd5Size); }
+// What distinguishes two completions. Receipts store its digest, so its encoding must not change.
+struct CompletionRequest {
+  std::vector<CompletedPart> parts;
+  // The conditions, and the expected size and checksum of the object.
+  std::map<std::string, std::string> headers;
+};
 
 MultipartUpload get_upload(const S3Request& request) {
   return {request.path.pool, request.path.key, request.get_parameter("uploadId")};
@@ -37,9 +37,19 @@ XmlWriter start_upload_document(const char* root_name, const S3Request& request)
   return xml;
 }
 
-Task<Result<std::vector<ListedPart>>> list_stored_parts(const S3Request& request) {
-  return list_parts(request.services.client.get_router(), get_upload(request),
-                    request.services.get_timeout());
+Task<Result<UploadState>> read_stored_upload(const S3Request& request) {
+  return read_upload_state(request.services.client.get_router(), get_upload(request),
+                           request.services.get_timeout());
+}
+
+Task<S3Result<void>> require_upload_checksum(const S3Request& request, PayloadReader& payload) {
+  const Result<Upload> upload = co_await Upload::open(
+      request.services.client.get_router(), get_upload(request), request.services.get_timeout());
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(upload));
+  const Result<Metadata> metadata = decode_metadata(upload->get_metadata());
+  RECKON_CO_RETURN_IF_ERROR(metadata);
+  const std::optional<UploadChecksum> checksum = UploadChecksum::find_in_metadata(*metadata);
+  co_return checksum ? payload.require_checksum(checksum->header_name) : S3Result<void>();
 }
 
 Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload) {
@@ -47,46 +57,123 @@ Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload
   if (number < 1 || number > kMaxPartNumber) {
     co_return make_http_error(kInvalidArgument, "partNumber must be from 1 to {}", kMaxPartNumber);
   }
+  RECKON_CO_RETURN_IF_ERROR(co_await require_upload_checksum(request, payload));
   StreamWriter writer(request.services.client.get_router(), get_upload(request), number,
                       request.services.get_timeout());
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await write_payload(payload, writer)));
   const auto& [md5_hex, checksum] = payload.get_digests();
-  const std::string tag = make_part_tag(md5_hex, checksum ? checksum->second : "");
+  const std::string tag = format_part_tag({md5_hex, checksum ? checksum->second : ""});
   co_return check_upload_result(co_await writer.finish({.tag = tag}));
 }
 
-struct PartSelection {
+Task<S3Result<CompletionRequest>> read_completion_request(const S3Request& request) {
+  CompletionRequest completion;
+  FieldList body_headers;
+  for (const auto& [name, value] : request.http.headers) {
+    if (name.starts_with("if-") || name.starts_with(kChecksumPrefix) ||
+        name == "x-amz-mp-object-size") {
+      completion.headers[name] = value;
+    } else {
+      body_headers.add_field(name, value);
+    }
+  }
+  auto parts = (co_await request.read_document(body_headers)).and_then(parse_completion_document);
+  RECKON_CO_RETURN_IF_ERROR(parts);
+  completion.parts = std::move(*parts);
+  for (CompletedPart& part : completion.parts) part.etag = std::string(unquote_etag(part.etag));
+  co_return completion;
+}
+
+S3Result<void> check_expected_object(const CompletionRequest& completion,
+                                     const PartSelection& selection,
+                                     const std::optional<UploadChecksum>& checksum) {
+  const std::string& actual = selection.object_checksum;
+  for (const auto& [name, expected] : completion.headers) {
+    if (name == "x-amz-mp-object-size" && parse_integer(expected) != selection.size_bytes) {
+      return make_http_error(kInvalidRequest, "{} is {:?}, but the parts have {} bytes", name,
+                             expected, selection.size_bytes);
+    }
+    if (!name.starts_with(kChecksumPrefix)) continue;
+    if (!checksum || (name == kChecksumTypeName ? expected != checksum->get_type_name()
+                                                : name != checksum->header_name)) {
+      return make_http_error(kInvalidRequest, "CreateMultipartUpload did not request this {}",
+                             name);
+    }
+    // The part count is optional.
+    if (name == checksum->header_name && expected != actual &&
+        expected != actual.substr(0, actual.find('-'))) {
+      return make_http_error(kBadDigest, "{} is {:?}, but the parts give {:?}", name, expected,
+                             actual);
+    }
+  }
+  return {};
+}
+
+struct CompletionPlan {
   std::vector<SelectedPart> parts;
-  // The MD5 of the parts' MD5s, and the part count.
-  std::string object_tag;
+  PutOptions options;
 };
 
-S3Result<PartSelection> select_parts(const std::vector<CompletedPart>& requested_parts,
-                                     const std::vector<ListedPart>& stored_parts) {
-  PartSelection selection;
-  std::string digests;
-  for (const auto& [number, etag, checksum] : requested_parts) {
-    const auto part = std::ranges::lower_bound(stored_parts, number, {}, &ListedPart::number);
-    const std::string_view md5_hex = unquote_etag(etag);
-    if (part == stored_parts.end() || part->number != number || get_part_md5(*part) != md5_hex ||
-        (!checksum.empty() && part->stat.tag != make_part_tag(md5_hex, checksum))) {
-      return make_http_error(kInvalidPart,
-                             "part {} was not uploaded, or has another ETag or checksum", number);
-    }
-    if (number != requested_parts.back().number && part->stat.size_bytes < kMinPartSize) {
-      return make_http_error(kEntityTooSmall,
-                             "part {} has {} bytes; only the last may have under {}", number,
-                             part->stat.size_bytes, kMinPartSize);
-    }
-    selection.parts.push_back({number, part->stat.tag});
-    digests += decode_hex(md5_hex).value_or("");
+// The plan names the tag of each part and the version of the object, so it cannot commit once
+// anything that was checked here has changed.
+Task<S3Result<CompletionPlan>> plan_completion(const S3Request& request,
+                                               const CompletionRequest& completion) {
+  const Result<UploadState> upload = co_await read_stored_upload(request);
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(upload));
+  const std::optional<UploadChecksum> checksum = UploadChecksum::find_in_metadata(upload->metadata);
+  S3Result<PartSelection> selection = select_parts(completion.parts, upload->parts, checksum);
+  RECKON_CO_RETURN_IF_ERROR(selection);
+  RECKON_CO_RETURN_IF_ERROR(check_expected_object(completion, *selection, checksum));
+  S3Result<PutOptions> options = co_await resolve_write_conditions(request);
+  RECKON_CO_RETURN_IF_ERROR(options);
+  options->tag = selection->object_tag;
+  if (checksum) options->metadata[checksum->header_name] = selection->object_checksum;
+  co_return CompletionPlan{std::move(selection->parts), std::move(*options)};
+}
+
+Task<S3Result<UploadReceipt>> attempt_completion(const S3Request& request,
+                                                 const CompletionRequest& completion,
+                                                 uint64_t digest) {
+  S3Result<CompletionPlan> plan = co_await plan_completion(request, completion);
+  RECKON_CO_RETURN_IF_ERROR(plan);
+  const Result<UploadReceipt> receipt =
+      co_await complete_upload_once(request.services.client.get_router(), get_upload(request),
+                                    std::move(plan->parts), plan->options, digest);
+  if (has_error_code(receipt, ErrorCode::InvalidArgument)) {
+    co_return make_http_error(kInvalidPart, "{}", receipt.error().message);
   }
-  // Parts that another kind of client wrote have no MD5, and then the object has none either.
-  if (digests.size() == kMd5Size * requested_parts.size()) {
-    selection.object_tag =
-        fmt::format("{}-{}", encode_hex(compute_digest("md5", digests)), requested_parts.size());
+  if (has_error_code(receipt, ErrorCode::ConditionFailed)) {
+    RECKON_CO_RETURN_IF_ERROR(co_await check_mutation(request, request.path,
+                                                      request.http.headers.find_value("if-match"),
+                                                      forward_error(receipt)));
   }
-  return selection;
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(receipt));
+  co_return *receipt;
+}
+
+Task<S3Result<UploadReceipt>> execute_completion(const S3Request& request,
+                                                 const CompletionRequest& completion) {
+  const uint64_t digest = compute_request_digest(encode(completion));
+  const S3Result<UploadReceipt> result = co_await attempt_completion(request, completion, digest);
+  if (result || result.error().code.http_status >= 500) co_return result;
+
+  // The failure stands only if the upload is still open. Otherwise an earlier send of this request
+  // may be what changed the upload or the object.
+  RequestRouter& router = request.services.client.get_router();
+  const Duration timeout = request.services.get_timeout();
+  const Result<Upload> opened = co_await Upload::open(router, get_upload(request), timeout);
+  if (opened) co_return result;
+  if (opened.error().code != ErrorCode::NotFound) co_return forward_error(opened);
+  const Result<UploadReceipt> receipt =
+      co_await Upload::read_receipt(router, get_upload(request), digest, timeout);
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(receipt));
+  co_return *receipt;
+}
+
+std::string format_object_url(const S3Request& request) {
+  return fmt::format("{}://{}{}",
+                     request.services.shared.options.certificate_path.empty() ? "http" : "https",
+                     request.get_header("host"), encode_percent(request.http.target.path, "/"));
 }
 
 }  // namespace
@@ -94,18 +181,22 @@ S3Result<PartSelection> select_parts(const std::vector<CompletedPart>& requested
 ResponseTask handle_create_upload(const S3Request& request) {
   S3Result<Metadata> metadata = parse_object_settings(request);
   RECKON_CO_RETURN_IF_ERROR(metadata);
-  const auto algorithm = request.http.headers.find_value("x-amz-checksum-algorithm");
-  if (algorithm && !Hasher::create(to_lower_case(*algorithm))) {
-    co_return make_http_error(kNotImplemented, "the checksum algorithm {:?} is not supported",
-                              *algorithm);
-  }
+  const auto checksum = UploadChecksum::parse_headers(request.http.headers);
+  RECKON_CO_RETURN_IF_ERROR(checksum);
+  if (*checksum) (*checksum)->add_to_metadata(*metadata);
   const Result<MultipartUpload> upload =
       co_await create_upload(request.services.client.get_router(), request.path,
                              {std::move(*metadata), request.services.get_timeout()});
   RECKON_CO_RETURN_IF_ERROR(upload);
   XmlWriter xml = start_upload_document("InitiateMultipartUploadResult", request);
   xml.add_text("UploadId", upload->upload_id);
-  co_return xml.finish_response();
+  HttpResponse response = xml.finish_response();
+  if (*checksum) {
+    response.headers.add_field("x-amz-checksum-algorithm",
+                               format_checksum_algorithm((*checksum)->header_name));
+    response.headers.add_field(kChecksumTypeName, (*checksum)->get_type_name());
+  }
+  co_return response;
 }
 
 ResponseTask handle_upload_part(const S3Request& request) {
@@ -129,23 +220,31 @@ ResponseTask handle_list_parts(const S3Request& request) {
       request.parse_integer_parameter("max-parts", kMaxPageSize);
   RECKON_CO_RETURN_IF_ERROR(requested_limit);
   const size_t limit = std::min(*requested_limit, kMaxPageSize);
-  Result<std::vector<ListedPart>> parts = co_await list_stored_parts(request);
-  RECKON_CO_RETURN_IF_ERROR(check_upload_result(parts));
-  std::erase_if(*parts, [&](const ListedPart& part) { return part.number <= *marker; });
+  Result<UploadState> upload = co_await read_stored_upload(request);
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(upload));
+  const std::optional<UploadChecksum> checksum = UploadChecksum::find_in_metadata(upload->metadata);
+  std::vector<ListedPart>& parts = upload->parts;
+  std::erase_if(parts, [&](const ListedPart& part) { return part.number <= *marker; });
 
   XmlWriter xml = start_upload_document("ListPartsResult", request);
   xml.add_text("UploadId", request.get_parameter("uploadId"));
   xml.add_text("StorageClass", "STANDARD");
   xml.add_value("PartNumberMarker", *marker);
   xml.add_value("MaxParts", limit);
-  xml.add_value("IsTruncated", parts->size() > limit);
-  parts->resize(std::min(parts->size(), limit));
-  xml.add_value("NextPartNumberMarker", parts->empty() ? *marker : parts->back().number);
-  for (const ListedPart& part : *parts) {
+  if (checksum) {
+    xml.add_text("ChecksumAlgorithm", format_checksum_algorithm(checksum->header_name));
+    xml.add_text("ChecksumType", checksum->get_type_name());
+  }
+  xml.add_value("IsTruncated", parts.size() > limit);
+  parts.resize(std::min(parts.size(), limit));
+  xml.add_value("NextPartNumberMarker", parts.empty() ? *marker : parts.back().number);
+  for (const ListedPart& part : parts) {
+    const PartDigests digests = parse_part_tag(part.stat.tag);
     xml.open_element("Part");
     xml.add_value("PartNumber", part.number);
     xml.add_text("LastModified", format_iso_date(part.stat.modified_time));
-    xml.add_text("ETag", quote_etag(get_part_md5(part)));
+    xml.add_text("ETag", quote_etag(digests.md5_hex));
+    if (checksum) add_checksum_element(xml, {checksum->header_name, digests.checksum});
     xml.add_value("Size", part.stat.size_bytes);
     xml.close_element();
   }
@@ -153,27 +252,18 @@ ResponseTask handle_list_parts(const S3Request& request) {
 }
 
 ResponseTask handle_complete_upload(const S3Request& request) {
-  const auto requested_parts =
-      (co_await request.read_document()).and_then(parse_completion_document);
-  RECKON_CO_RETURN_IF_ERROR(requested_parts);
-  const Result<std::vector<ListedPart>> stored_parts = co_await list_stored_parts(request);
-  RECKON_CO_RETURN_IF_ERROR(check_upload_result(stored_parts));
-  S3Result<PartSelection> selection = select_parts(*requested_parts, *stored_parts);
-  RECKON_CO_RETURN_IF_ERROR(selection);
-  S3Result<PutOptions> options = co_await resolve_write_conditions(request);
-  RECKON_CO_RETURN_IF_ERROR(options);
-  options->tag = selection->object_tag;
-
-  const Result<Version> version =
-      co_await complete_upload(request.services.client.get_router(), get_upload(request),
-                               std::move(selection->parts), *options);
-  if (has_error_code(version, ErrorCode::NotFound)) {
-    co_return forward_error(check_upload_result(version));
-  }
-  RECKON_CO_RETURN_IF_ERROR(co_await check_mutation(
-      request, request.path, request.http.headers.find_value("if-match"), version));
+  const S3Result<CompletionRequest> completion = co_await read_completion_request(request);
+  RECKON_CO_RETURN_IF_ERROR(completion);
+  const S3Result<UploadReceipt> receipt = co_await execute_completion(request, *completion);
+  RECKON_CO_RETURN_IF_ERROR(receipt);
   XmlWriter xml = start_upload_document("CompleteMultipartUploadResult", request);
-  if (!options->tag.empty()) xml.add_text("ETag", quote_etag(options->tag));
+  xml.add_text("Location", format_object_url(request));
+  if (!receipt->tag.empty()) xml.add_text("ETag", quote_etag(receipt->tag));
+  if (const auto checksum =
+          find_checksum(decode_metadata(receipt->metadata).value_or(Metadata()))) {
+    add_checksum_element(xml, *checksum);
+    xml.add_text("ChecksumType", get_checksum_type(*checksum));
+  }
   co_return xml.finish_response();
 }
 

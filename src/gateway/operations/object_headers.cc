@@ -52,7 +52,10 @@ std::string remove_aws_chunked(std::string_view encodings) {
 void add_user_headers(FieldList& headers, const Metadata& metadata) {
   size_t omitted_count = 0;
   for (const auto& [name, value] : metadata) {
-    if (is_standard_header(to_lower_case(name)) || is_checksum_header(name)) continue;
+    if (is_standard_header(to_lower_case(name)) || is_checksum_header(name) ||
+        name == kChecksumTypeName) {
+      continue;
+    }
     if (!is_header_name(name)) {
       ++omitted_count;
       continue;
@@ -117,10 +120,26 @@ void add_metadata_headers(FieldList& headers, const Metadata& metadata,
   add_user_headers(headers, metadata);
 }
 
-void add_checksum_headers(FieldList& headers, const Metadata& metadata) {
+std::optional<FieldList::Field> find_checksum(const Metadata& metadata) {
   for (const auto& [name, value] : metadata) {
-    if (is_checksum_header(name)) headers.add_field(name, encode_header_value(value, false));
+    if (is_checksum_header(name) && !value.empty()) return FieldList::Field(name, value);
   }
+  return std::nullopt;
+}
+
+std::string get_checksum_type(const FieldList::Field& checksum) {
+  return checksum.second.find('-') == std::string::npos ? "FULL_OBJECT" : "COMPOSITE";
+}
+
+void add_checksum_element(XmlWriter& xml, const FieldList::Field& checksum) {
+  xml.add_text("Checksum" + format_checksum_algorithm(checksum.first), checksum.second);
+}
+
+void add_checksum_headers(FieldList& headers, const Metadata& metadata) {
+  const std::optional<FieldList::Field> checksum = find_checksum(metadata);
+  if (!checksum) return;
+  headers.add_field(checksum->first, encode_header_value(checksum->second, false));
+  headers.add_field(kChecksumTypeName, get_checksum_type(*checksum));
 }
 
 }  // namespace reckon::gateway

@@ -3,7 +3,7 @@
 // The mapping between HTTP headers and an object's tag and metadata; see docs/s3.md.
 
 #include "gateway/s3/s3_error.h"
-#include "http/http_message.h"
+#include "gateway/s3/xml_writer.h"
 #include "reckon/types.h"
 
 namespace reckon::gateway {
@@ -18,6 +18,11 @@ S3Result<Metadata> parse_metadata(const FieldList& headers);
 
 // Parameters such as response-content-type in `overrides` replace the stored values.
 void add_metadata_headers(FieldList& headers, const Metadata& metadata, const FieldList& overrides);
+
+// Returns the x-amz-checksum-* header of an object.
+std::optional<FieldList::Field> find_checksum(const Metadata& metadata);
+std::string get_checksum_type(const FieldList::Field& checksum);
+void add_checksum_element(XmlWriter& xml, const FieldList::Field& checksum);
 void add_checksum_headers(FieldList& headers, const Metadata& metadata);
 
 }  // namespace reckon::gateway

@@ -52,6 +52,39 @@ class CrcHasher final : public Hasher {
   Crc crc_;
 };
 
+// The initial value and the final XOR cancel, so this is first * x^(8 * second_size) + second.
+template <typename Crc>
+std::string combine_reflected_crcs(std::string_view first_crc, std::string_view second_crc,
+                                   uint64_t second_size) {
+  using Value = Crc::value_type;
+  RECKON_ASSERT(first_crc.size() == sizeof(Value) && second_crc.size() == sizeof(Value));
+  // The highest bit is the coefficient of x^0.
+  constexpr Value kOne = Value{1} << (Crc::bit_count - 1);
+  Value polynomial = 0;
+  for (size_t bit = 0; bit < Crc::bit_count; ++bit) {
+    if ((Crc::truncated_polynominal >> bit & 1) != 0) polynomial |= kOne >> bit;
+  }
+  const auto multiply_polynomials = [&](Value left, Value right) {
+    Value product = 0;
+    for (Value term = kOne; term != 0; term >>= 1) {
+      if ((left & term) != 0) product ^= right;
+      right = (right >> 1) ^ ((right & 1) != 0 ? polynomial : 0);
+    }
+    return product;
+  };
+  const auto load_value = [](std::string_view bytes) {
+    return boost::endian::endian_load<Value, sizeof(Value), boost::endian::order::big>(
+        reinterpret_cast<const unsigned char*>(bytes.data()));
+  };
+  Value value = load_value(first_crc);
+  for (Value power = kOne >> 8; second_size > 0; second_size >>= 1) {
+    if ((second_size & 1) != 0) value = multiply_polynomials(value, power);
+    power = multiply_polynomials(power, power);
+  }
+  value = boost::endian::native_to_big<Value>(value ^ load_value(second_crc));
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
 OpenSslPointer<EVP_MD, EVP_MD_free> fetch_algorithm(const char* name) {
   return OpenSslPointer<EVP_MD, EVP_MD_free>(EVP_MD_fetch(nullptr, name, nullptr));
 }
@@ -87,6 +120,14 @@ std::string compute_digest(std::string_view algorithm, std::string_view data) {
   const std::unique_ptr<Hasher> hasher = Hasher::create(algorithm);
   hasher->add_data(data);
   return hasher->finish_digest();
+}
+
+std::string combine_crcs(std::string_view algorithm, std::string_view first_crc,
+                         std::string_view second_crc, uint64_t second_size) {
+  auto* combine = combine_reflected_crcs<Crc64Nvme>;
+  if (algorithm == "crc32") combine = combine_reflected_crcs<boost::crc_32_type>;
+  if (algorithm == "crc32c") combine = combine_reflected_crcs<Crc32c>;
+  return combine(first_crc, second_crc, second_size);
 }
 
 std::string compute_hmac_sha256(std::string_view key, std::string_view data) {

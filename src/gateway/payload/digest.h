@@ -23,6 +23,9 @@ class Hasher {
 };
 
 std::string compute_digest(std::string_view algorithm, std::string_view data);
+// Returns the CRC of the concatenation of two inputs, given their CRCs.
+std::string combine_crcs(std::string_view algorithm, std::string_view first_crc,
+                         std::string_view second_crc, uint64_t second_size);
 std::string compute_hmac_sha256(std::string_view key, std::string_view data);
 
 // The running time does not depend on where the arguments differ.

@@ -94,7 +94,7 @@ S3Result<PayloadReader> open_upload_payload(const S3Request& request) {
     return make_http_error(kMissingContentLength,
                            "an upload needs Content-Length or Transfer-Encoding: chunked");
   }
-  return request.open_payload(kObjectLimit);
+  return request.open_payload(kObjectLimit, request.http.headers);
 }
 
 Task<S3Result<void>> write_payload(PayloadReader& payload, StreamWriter& writer) {
@@ -152,6 +152,7 @@ HttpResponse make_copy_response(const S3Request& request, const char* root_name,
   XmlWriter xml(root_name);
   xml.add_text("ETag", quote_etag(digests.md5_hex));
   xml.add_text("LastModified", format_iso_date(request.services.loop.get_wall_time()));
+  if (digests.checksum) add_checksum_element(xml, *digests.checksum);
   return xml.finish_response();
 }
 

@@ -1,5 +1,7 @@
 #include "gateway/payload/payload_checksums.h"
 
+#include <absl/strings/ascii.h>
+
 #include "gateway/auth/signature_v4.h"
 
 namespace reckon::gateway {
@@ -12,6 +14,19 @@ constexpr size_t kMinBackgroundSize = 64 * kKiB;
 
 bool is_checksum_header(std::string_view name) {
   return name.starts_with(kChecksumPrefix) && Hasher::create(name.substr(kChecksumPrefix.size()));
+}
+
+std::string format_checksum_algorithm(std::string_view header_name) {
+  return absl::AsciiStrToUpper(std::string(header_name.substr(kChecksumPrefix.size())));
+}
+
+S3Result<std::string> parse_checksum_algorithm(const FieldList& headers) {
+  const std::optional<std::string_view> algorithm = headers.find_value("x-amz-checksum-algorithm");
+  if (!algorithm) return "";
+  std::string header_name = fmt::format("{}{}", kChecksumPrefix, to_lower_case(*algorithm));
+  if (is_checksum_header(header_name)) return header_name;
+  return make_http_error(kNotImplemented, "the checksum algorithm {:?} is not supported",
+                         *algorithm);
 }
 
 S3Result<PayloadChecksums> PayloadChecksums::create(const FieldList& headers) {
@@ -54,6 +69,17 @@ S3Result<void> PayloadChecksums::select_checksum(const FieldList& headers) {
   return {};
 }
 
+S3Result<void> PayloadChecksums::require_checksum(const std::string& header_name) {
+  if (checksum_name_.empty()) {
+    checksum_name_ = header_name;
+    checksum_.hasher = Hasher::create(header_name.substr(kChecksumPrefix.size()));
+    is_checksum_declared_ = false;
+  }
+  if (checksum_name_ == header_name) return {};
+  return make_http_error(kInvalidRequest, "the upload uses {}, not {}", header_name,
+                         checksum_name_);
+}
+
 Task<void> PayloadChecksums::add_data(Scheduler& scheduler, Bytes data) {
   co_await wait_for_hashers();
   for (const Check* check : {&md5_, &content_sha256_, &checksum_}) {
@@ -74,7 +100,7 @@ Task<void> PayloadChecksums::wait_for_hashers() {
 
 S3Result<PayloadDigests> PayloadChecksums::verify_digests(const FieldList& trailers) {
   for (const auto& [name, value] : trailers) {
-    if (name != checksum_name_ || checksum_.expected_digest) {
+    if (name != checksum_name_ || !is_checksum_declared_ || checksum_.expected_digest) {
       return make_http_error(kInvalidRequest, "x-amz-trailer does not declare the trailer {:?}",
                              name);
     }
@@ -90,10 +116,11 @@ S3Result<PayloadDigests> PayloadChecksums::verify_digests(const FieldList& trail
   }
   PayloadDigests digests{.md5_hex = encode_hex(md5)};
   if (!checksum_.hasher) return digests;
-  if (checksum_.hasher->finish_digest() != checksum_.expected_digest) {
+  const std::string checksum = checksum_.hasher->finish_digest();
+  if (is_checksum_declared_ && checksum != checksum_.expected_digest) {
     return make_http_error(kBadDigest, "{} is missing or does not match the body", checksum_name_);
   }
-  digests.checksum = {checksum_name_, encode_base64(*checksum_.expected_digest)};
+  digests.checksum = {checksum_name_, encode_base64(checksum)};
   return digests;
 }
 

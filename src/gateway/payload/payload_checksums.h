@@ -8,9 +8,14 @@
 namespace reckon::gateway {
 
 inline constexpr std::string_view kChecksumPrefix = "x-amz-checksum-";
+inline constexpr const char* kChecksumTypeName = "x-amz-checksum-type";
 
 // Returns whether `name` is a header such as x-amz-checksum-crc32, with a supported algorithm.
 bool is_checksum_header(std::string_view name);
+// Returns "CRC32" for x-amz-checksum-crc32.
+std::string format_checksum_algorithm(std::string_view header_name);
+// Returns the checksum header that x-amz-checksum-algorithm selects, or no text.
+S3Result<std::string> parse_checksum_algorithm(const FieldList& headers);
 
 struct PayloadDigests {
   std::string md5_hex;
@@ -24,6 +29,9 @@ class PayloadChecksums {
  public:
   // Fails if the headers are malformed.
   static S3Result<PayloadChecksums> create(const FieldList& headers);
+  // Computes the checksum `header_name` even if the request lacks it, and fails if the request has
+  // another. Call it before add_data().
+  S3Result<void> require_checksum(const std::string& header_name);
 
   // Large `data` is hashed on background threads, one for each checksum, and this returns before
   // they finish. Call wait_for_hashers() before verify_digests().
@@ -44,6 +52,7 @@ class PayloadChecksums {
   Check content_sha256_;
   Check checksum_;
   std::string checksum_name_;
+  bool is_checksum_declared_ = true;
   std::vector<Future<>> running_hashers_;
 };
 

@@ -28,6 +28,9 @@ class PayloadReader final : public ByteSource {
   static S3Result<PayloadReader> open(const Input& input, PayloadLimit limit, Reservation memory,
                                       Scheduler& scheduler);
 
+  S3Result<void> require_checksum(const std::string& header_name) {
+    return checksums_.require_checksum(header_name);
+  }
   Task<HttpResult<Bytes>> read_piece() override;
   Task<S3Result<std::string>> read_to_end();
   // Valid after the end.

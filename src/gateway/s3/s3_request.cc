@@ -17,13 +17,14 @@ S3Result<uint64_t> S3Request::parse_integer_parameter(std::string_view name,
                          *text);
 }
 
-S3Result<PayloadReader> S3Request::open_payload(PayloadLimit limit) const {
-  return PayloadReader::open({body, http.body_size, http.headers, identity.verifier}, limit,
+S3Result<PayloadReader> S3Request::open_payload(PayloadLimit limit,
+                                                const FieldList& headers) const {
+  return PayloadReader::open({body, http.body_size, headers, identity.verifier}, limit,
                              create_memory_reservation(), services.loop);
 }
 
-Task<S3Result<std::string>> S3Request::read_document() const {
-  S3Result<PayloadReader> payload = open_payload(kDocumentLimit);
+Task<S3Result<std::string>> S3Request::read_document(const FieldList& headers) const {
+  S3Result<PayloadReader> payload = open_payload(kDocumentLimit, headers);
   RECKON_CO_RETURN_IF_ERROR(payload);
   co_return co_await payload->read_to_end();
 }

@@ -17,9 +17,11 @@ struct S3Request {
   S3Result<uint64_t> parse_integer_parameter(std::string_view name, uint64_t default_value) const;
 
   Reservation create_memory_reservation() const { return {services.shared.memory, account}; }
-  S3Result<PayloadReader> open_payload(PayloadLimit limit) const;
+  S3Result<PayloadReader> open_payload(PayloadLimit limit, const FieldList& headers) const;
   // Reads the whole body, which may be empty.
-  Task<S3Result<std::string>> read_document() const;
+  Task<S3Result<std::string>> read_document() const { return read_document(http.headers); }
+  // `headers` are those that describe the body.
+  Task<S3Result<std::string>> read_document(const FieldList& headers) const;
 
   Services& services;
   const HttpRequest& http;

@@ -14,7 +14,7 @@ class XmlWriter {
   static constexpr std::string_view kS3Namespace =
       R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/")";
 
-  // Every `name` and `attributes` is a literal.
+  // No `name` or `attributes` is user text. A `name` must outlive its element.
   explicit XmlWriter(std::string_view root_name, std::string_view attributes = kS3Namespace);
 
   void open_element(std::string_view name, std::string_view attributes = {});

@@ -47,9 +47,9 @@ const std::vector<Route> kRoutes{
     {"PutObject", "PUT", Object, {}, handle_put_object, Write,
      {}, {kChecksums, kSettings, kWriteConditions}},
     {"CreateMultipartUpload", "POST", Object, {"uploads"}, handle_create_upload, Write,
-     {}, {kSettings, {"x-amz-checksum-algorithm"}}},
+     {}, {kSettings, {"x-amz-checksum-algorithm", "x-amz-checksum-type"}}},
     {"CompleteMultipartUpload", "POST", Object, {"uploadId"}, handle_complete_upload, Write,
-     {}, {kWriteConditions}},
+     {}, {kWriteConditions, kChecksums, {"x-amz-checksum-type", "x-amz-mp-object-size"}}},
     {"AbortMultipartUpload", "DELETE", Object, {"uploadId"}, handle_abort_upload, Write},
     {"DeleteObject", "DELETE", Object, {}, handle_delete_object, Write, {}, {{"if-match"}}},
 

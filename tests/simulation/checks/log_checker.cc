@@ -72,7 +72,8 @@ void LogChecker::record_commit(const SimulatedNode& node, PgId pg, const Request
   const auto [first_row, is_new] = log.rows.try_emplace(row.sequence, row);
   RECKON_ASSERT(first_row->second == row, "P1: {} committed a second entry at sequence {} of pg {}",
                 node.get_name(), row.sequence, pg);
-  if (!is_new) return;
+  // The later entries of a group have no request id.
+  if (!is_new || row.request_id == RequestId()) return;
   const Sequence first_sequence =
       log.sequences.try_emplace(row.request_id, row.sequence).first->second;
   RECKON_ASSERT(first_sequence == row.sequence,

@@ -1,1 +1,1 @@
-reckon_add_unit_test(simulated_objects reckon_simulation_checks)
+reckon_add_unit_test(simulated_objects reckon_simulation_s3)

@@ -159,7 +159,7 @@ TEST_F(LargeObjectTest, DelayedManifestCannotCommitAfterItsChunksAreCollected) {
   EXPECT_EQ(get_data(kKey), "old");
 }
 
-TEST_F(LargeObjectTest, ObjectKeepsItsChunksIfTheClientDiesBeforeDeletingTheMarker) {
+TEST_F(LargeObjectTest, ManifestClosesTheUploadWithoutAnotherRequest) {
   const std::string data = generate_data(500);
   cluster.get_network().set_frame_filter([](const SentFrame& sent) {
     const auto request = decode_message<MutateRequest>(sent);
@@ -167,7 +167,8 @@ TEST_F(LargeObjectTest, ObjectKeepsItsChunksIfTheClientDiesBeforeDeletingTheMark
     return is_deletion ? FrameAction::Drop : FrameAction::Deliver;
   });
   ASSERT_TRUE(put_data(kKey, data));
-  EXPECT_FALSE(check_chunk_collection(cluster));
+  cluster.run_for(1s);
+  EXPECT_TRUE(check_chunk_collection(cluster));
   cluster.run_for(3 * kScanInterval);
   EXPECT_TRUE(check_chunk_collection(cluster));
   EXPECT_EQ(get_data(kKey), data);

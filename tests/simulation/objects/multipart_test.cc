@@ -74,6 +74,30 @@ TEST_F(MultipartTest, FailedCompletionLeavesTheUploadOpen) {
   EXPECT_EQ(get_data(kKey), "onetwo");
 }
 
+TEST_F(MultipartTest, RepeatedCompletionGetsItsVersionAndRestoresNothing) {
+  ASSERT_TRUE(put_part(1, "one"));
+  const auto send_completion = [&] {
+    return cluster.wait_for(complete_upload(router, upload, {{1}}, {.if_absent = true}));
+  };
+  const Version version = send_completion().value();
+  EXPECT_EQ(get_object(kKey)->stat.version, version);
+  EXPECT_EQ(send_completion().value_or(0), version);
+  ASSERT_TRUE(remove_key(kKey));
+  EXPECT_EQ(send_completion().value_or(0), version);
+  EXPECT_EQ(complete_parts({{1}}, {.tag = "different"}), "not_found");
+  EXPECT_EQ(get_outcome(cluster.wait_for(abort_upload(router, upload, 10s))), "not_found");
+  cluster.run_for(kMultipartLifetime + 2 * kScanInterval);
+  EXPECT_EQ(get_outcome(send_completion()), "not_found");
+  EXPECT_EQ(get_data(kKey), "not_found");
+}
+
+TEST_F(MultipartTest, RepeatedAbortSucceeds) {
+  ASSERT_TRUE(put_part(1, "one"));
+  EXPECT_TRUE(cluster.wait_for(abort_upload(router, upload, 10s)));
+  EXPECT_TRUE(cluster.wait_for(abort_upload(router, upload, 10s)));
+  EXPECT_EQ(complete_parts({{1}}), "not_found");
+}
+
 TEST_F(MultipartTest, RefusesInvalidPartNumbersAndForeignIds) {
   EXPECT_EQ(get_outcome(put_part(0, "data")), "invalid_argument");
   EXPECT_EQ(get_outcome(put_part(10'001, "data")), "invalid_argument");
@@ -145,17 +169,20 @@ TEST_P(MultipartFaultTest, ObjectIsWholeOrAbsentAndNothingLeaks) {
                            });
   };
   const Future<Result<Version>> completion;
+  const Future<Result<Version>> part;
+  const Future<Result<void>> abort_result;
   schedule_member_crash();
-  start_soon(part_router, writer.finish({}), [](const auto&) {});
-  start_soon(part_router, abort_upload(part_router, upload, 30s), [](const auto&) {});
+  start_soon(part_router, writer.finish({}), part.get_callback());
+  start_soon(part_router, abort_upload(part_router, upload, 30s), abort_result.get_callback());
   start_soon(router, complete_upload(router, upload, {{1}, {2}}, {.timeout = 30s}),
              completion.get_callback());
   const Result<Version> version = cluster.wait_for(completion);
   cluster.run_for(3 * kScanInterval);
 
   const std::string data = get_data(kKey);
+  EXPECT_NE(version.has_value(), cluster.wait_for(abort_result).has_value());
   if (version) {
-    EXPECT_TRUE(data == first + second || data == first + replacement) << data;
+    EXPECT_EQ(data, first + (cluster.wait_for(part) ? replacement : second));
     EXPECT_EQ(count_chunks(), data == first + second ? 7 : 6);
   } else {
     EXPECT_EQ(data, "not_found");

@@ -1,0 +1,31 @@
+#include "protocol/client_messages.h"
+
+namespace reckon {
+namespace {
+
+bool is_valid_change(const StoredObject& object) {
+  // A full store accepts deletes, so a delete must not be able to fill its reserve.
+  if (!object.info.exists() && !(object.data.empty() && object.metadata.empty())) return false;
+  return object.info.original_version == 0 &&
+         (object.info.kind == ObjectKind::Manifest || object.info.size_bytes == object.data.size());
+}
+
+}  // namespace
+
+bool Mutation::has_put() const {
+  return object.info.exists() ||
+         std::ranges::any_of(companions, &ObjectInfo::exists, &StoredObject::info);
+}
+
+bool Mutation::is_valid() const {
+  const auto is_valid_companion = [&](const StoredObject& companion) {
+    return is_valid_change(companion) && companion.data.size() <= kMaxCompanionDataSize &&
+           is_valid_key(object.key) && is_valid_key(companion.key) &&
+           get_key_hash(companion.key) == get_key_hash(object.key);
+  };
+  return is_valid_change(object) && conditions.size() <= kMaxConditionCount &&
+         companions.size() <= kMaxCompanionCount &&
+         std::ranges::all_of(companions, is_valid_companion);
+}
+
+}  // namespace reckon

@@ -1,0 +1,1 @@
+reckon_add_module(simulation_s3 reckon_simulation_checks reckon_gateway)

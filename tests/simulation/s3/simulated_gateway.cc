@@ -1,0 +1,138 @@
+#include "simulation/s3/simulated_gateway.h"
+
+#include "gateway/server/request_handler.h"
+
+namespace reckon::simulation {
+namespace {
+
+class TextSource final : public ByteSource {
+ public:
+  explicit TextSource(std::string_view text) : data_(Bytes::copy_from(text)) {}
+
+  Task<HttpResult<Bytes>> read_piece() override { co_return std::exchange(data_, {}); }
+
+ private:
+  Bytes data_;
+};
+
+HttpRequest make_signed_request(S3Call call, WallTime time) {
+  std::string timestamp = format_iso_date(time).substr(0, 19) + "Z";
+  std::erase_if(timestamp, [](char character) { return character == '-' || character == ':'; });
+  call.headers.insert({{"host", "s3"},
+                       {"content-length", std::to_string(call.body.size())},
+                       {"x-amz-date", timestamp},
+                       {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"}});
+  HttpRequest request{.method = call.method, .target = {call.path}, .body_size = call.body.size()};
+  std::vector<std::string> parameters;
+  for (const auto& [name, value] : call.query) {
+    request.target.query.add_field(name, value);
+    parameters.push_back(fmt::format("{}={}", name, value));
+  }
+  std::string header_lines;
+  std::vector<std::string> header_names;
+  for (const auto& [name, value] : call.headers) {
+    request.headers.add_field(name, value);
+    header_lines += fmt::format("{}:{}\n", name, value);
+    header_names.push_back(name);
+  }
+  const std::string canonical_request =
+      fmt::format("{}\n{}\n{}\n{}\n{}\nUNSIGNED-PAYLOAD", call.method, call.path,
+                  fmt::join(parameters, "&"), header_lines, fmt::join(header_names, ";"));
+
+  const AccessKey key = make_test_key(Role::Client);
+  const std::string scope = timestamp.substr(0, 8) + "/region/s3/aws4_request";
+  std::string signing_key = "AWS4" + derive_s3_secret(key).value();
+  for (std::string_view fields = scope; !fields.empty();) {
+    signing_key = gateway::compute_hmac_sha256(signing_key, take_field(fields, '/'));
+  }
+  const std::string signature = gateway::compute_hmac_sha256(
+      signing_key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", timestamp, scope,
+                               encode_hex(gateway::compute_digest("sha256", canonical_request))));
+  request.headers.add_field(
+      "authorization",
+      fmt::format("AWS4-HMAC-SHA256 Credential={}/{}, SignedHeaders={}, Signature={}", key.name,
+                  scope, fmt::join(header_names, ";"), encode_hex(signature)));
+  return request;
+}
+
+S3Reply make_error_reply(const HttpError& error) {
+  return {.error_code = std::string(error.code.name), .body = error.message};
+}
+
+}  // namespace
+
+class SimulatedGateway::Server {
+ public:
+  Server(SimulatedProcess& process, const ClusterOptions& options, Duration timeout)
+      : process_(process),
+        shared_{{.cluster_timeout = timeout,
+                 .bucket_pg_count = 2,
+                 .bucket_replica_count = options.pool.replica_count}},
+        client_context_(process, process.get_messenger(), options.client),
+        leader_(process, process.get_messenger(), options.client.monitor_addresses) {
+    process.defer([this] { tasks_.spawn(poll_directory()); });
+  }
+
+  void start_call(S3Call call, const Future<S3Reply>& reply) {
+    process_.defer([this, call = std::move(call), reply] {
+      tasks_.spawn(forward_result(execute_call(call), reply.get_callback()));
+    });
+  }
+
+ private:
+  Task<void> poll_directory() {
+    while (true) {
+      std::ignore = co_await shared_.directory.refresh_directory(leader_, services_.get_timeout());
+      co_await sleep_for(process_, gateway::kDirectoryPollInterval);
+    }
+  }
+
+  Task<S3Reply> execute_call(S3Call call) {
+    // A real gateway would not accept the connection yet.
+    if (shared_.directory.get_directory()->version == 0) co_return S3Reply{"ServiceUnavailable"};
+    TextSource body(call.body);
+    HttpRequest request = make_signed_request(std::move(call), process_.get_wall_time());
+    gateway::RequestContext context;
+    const auto response = co_await gateway::handle_request(services_, request, body, context);
+    if (!response) co_return make_error_reply(response.error());
+    S3Reply reply{.etag = std::string(response->headers.get_value("ETag")), .body = response->text};
+    while (response->stream && reply.body.size() < response->stream_size) {
+      const HttpResult<Bytes> piece = co_await response->stream->read_piece();
+      if (!piece) co_return make_error_reply(piece.error());
+      reply.body += piece->view();
+    }
+    co_return reply;
+  }
+
+  SimulatedProcess& process_;
+  gateway::SharedState shared_;
+  ClientContext client_context_;
+  ClientCore client_{client_context_};
+  LeaderConnection leader_;
+  gateway::Services services_{shared_, process_, client_, leader_,
+                              [this](Callback<> callback) { process_.defer(std::move(callback)); }};
+  TaskScope tasks_;
+};
+
+SimulatedGateway::SimulatedGateway(SimulatedCluster& cluster, const std::string& name,
+                                   AccessKey key)
+    : cluster_(cluster), machine_(cluster.add_machine(name)), key_(std::move(key)) {
+  restart_process();
+}
+
+Future<S3Reply> SimulatedGateway::send_call(S3Call call) {
+  server_->start_call(std::move(call), replies_.emplace_back());
+  return replies_.back();
+}
+
+void SimulatedGateway::restart_process() {
+  machine_.crash();
+  SimulatedProcess& process = machine_.start_process(key_);
+  server_ = &process.create_object<Server>(process, cluster_.get_options(),
+                                           cluster_.get_random().draw_element<Duration>({1s, 5s}));
+  for (const Future<S3Reply>& reply : std::exchange(replies_, {})) {
+    reply.get_callback()(S3Reply{"InternalError"});
+  }
+}
+
+}  // namespace reckon::simulation

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace reckon::simulation {
+
+struct S3Call {
+  std::string method;
+  // No path, name or value needs percent-encoding.
+  std::string path;
+  std::map<std::string, std::string> query;
+  std::map<std::string, std::string> headers;
+  std::string body;
+};
+
+struct S3Reply {
+  // Empty on success.
+  std::string error_code;
+  std::string etag;
+  // Or the message of the error.
+  std::string body;
+};
+
+// The production request logic of a gateway, without HTTP framing, on its own machine.
+class SimulatedGateway {
+ public:
+  // The cluster must have `key`.
+  SimulatedGateway(SimulatedCluster& cluster, const std::string& name, AccessKey key);
+  SimulatedGateway(const SimulatedGateway&) = delete;
+  ~SimulatedGateway() { machine_.crash(); }
+
+  // Signs `call` with the test key of Role::Client.
+  Future<S3Reply> send_call(S3Call call);
+  // The calls in progress end with InternalError, like any other whose outcome is unknown.
+  void restart_process();
+
+ private:
+  class Server;
+
+  SimulatedCluster& cluster_;
+  SimulatedMachine& machine_;
+  AccessKey key_;
+  Server* server_ = nullptr;
+  std::vector<Future<S3Reply>> replies_;
+};
+
+}  // namespace reckon::simulation
