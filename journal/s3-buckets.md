@@ -25,7 +25,9 @@ The options were compared by reasoning; only the last was built.
 
 The costs of 3: the empty pgs remain until `reckon pool delete`; a request for a deleted bucket costs a
 listing; and a put that outlasts DeleteBucket brings the bucket back instead of failing.
-`test_deleting_a_bucket_loses_no_concurrent_put` runs that interleaving.
+
+The first cost was underestimated: 1,000 deleted buckets took a cluster down. Release 0.2 uses option 2,
+with the monitors in place of the gateway; see [pool-deletion.md](pool-deletion.md).
 
 ## Credentials
 

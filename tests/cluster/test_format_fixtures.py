@@ -10,7 +10,7 @@ import pytest
 
 from harness.gateway import Gateway, expect_error, get_error_code
 from harness.local_cluster import LocalCluster, reserve_ports
-from harness.processes import ExitCode
+from harness.processes import ExitCode, wait_until
 from write_format_fixture import MIB, make_content
 
 ARCHIVE_NAMES = ["0.1.0.tar.xz"]
@@ -127,6 +127,8 @@ def test_killed_degraded_cluster_of_a_release_recovers(start_cluster, archive_na
     gateway = Gateway(cluster)
     s3 = gateway.create_client()
     assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == ["default"]
+    wait_until(lambda: b"deleted" not in cluster.run_cli("pool", "list").stdout,
+               "the deletion of the bucket that release 0.1 hid")
     check_open_uploads(s3, expected["uploads"])
     response = gateway.send_request("GET", "/default/healthy/0",
                                     headers={"Authorization": f"Bearer {expected['token']}"})

@@ -10,8 +10,10 @@ namespace {
 
 constexpr size_t kMinPgsPerNode = 32;
 
-Result<void> check_active(const PoolInfo& pool) {
-  if (pool.phase == PoolPhase::Active) return {};
+Result<void> check_active(const StateDraft& draft, const PoolInfo& pool) {
+  const auto& buckets = draft.get_cluster_record().buckets.settings;
+  const bool is_hidden = buckets.contains(pool.id) && buckets.at(pool.id).is_deleted;
+  if (pool.phase == PoolPhase::Active && !is_hidden) return {};
   return make_error(ErrorCode::Unavailable,
                     "pool {:?} is being deleted, and its name is reserved until that ends; see "
                     "`reckon status`",
@@ -36,7 +38,7 @@ Result<PoolInfo> create_pool(StateDraft& draft, const ClusterMap& map,
   const std::vector<PoolInfo>& pools = draft.get_map().get_settings().pools;
   if (const auto pool = std::ranges::find(pools, request.name, &PoolInfo::name);
       pool != pools.end()) {
-    RECKON_RETURN_IF_ERROR(check_active(*pool));
+    RECKON_RETURN_IF_ERROR(check_active(draft, *pool));
     if (!request.bucket && (request.pg_count == 0 || pool->pg_count == request.pg_count) &&
         pool->replica_count == request.replica_count &&
         pool->failure_domain == request.failure_domain) {
@@ -60,10 +62,11 @@ Result<PoolInfo> create_pool(StateDraft& draft, const ClusterMap& map,
   return draft.get_map().get_pool(*id);
 }
 
-Result<PoolInfo> update_pool(MapEditor& map, const UpdatePoolRequest& request) {
+Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request) {
+  MapEditor& map = draft.edit_map();
   Result<PoolInfo> pool = map.get_pool(request.pool);
   RECKON_RETURN_IF_ERROR(pool);
-  RECKON_RETURN_IF_ERROR(check_active(*pool));
+  RECKON_RETURN_IF_ERROR(check_active(draft, *pool));
   pool->is_protected = request.is_protected.value_or(pool->is_protected);
   RECKON_RETURN_IF_ERROR(map.update_pool(*pool));
   return pool;
@@ -100,7 +103,7 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest reques
       changes_, request.origin,
       fmt::format("set pool {}{}", describe_pool(*context_.state.get_map(), request.pool),
                   describe_setting("protected", request.is_protected)),
-      [&](StateDraft& draft) { return update_pool(draft.edit_map(), request); });
+      [&](StateDraft& draft) { return update_pool(draft, request); });
 }
 
 }  // namespace reckon

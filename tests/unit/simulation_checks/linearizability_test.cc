@@ -41,6 +41,19 @@ TEST(Linearizability, AppliesUnknownRemoveAtMostOnce) {
   EXPECT_FALSE(is_linearizable(history));
 }
 
+TEST(Linearizability, ClearsAKeyOnceDuringThePoolDeletion) {
+  const Operation put = make_operation(Put, 1, Outcome::Ok, 1, 2s, 3s);
+  const Operation miss = make_operation(Read, 0, Outcome::NotFound, 0, 6s, 7s);
+  const Operation hit = make_operation(Read, 1, Outcome::Ok, 1, 6s, 7s);
+  const auto make_clear = [](Duration start_time, Duration end_time) {
+    return make_operation(Clear, 0, Outcome::Ok, 0, start_time, end_time);
+  };
+  EXPECT_TRUE(is_linearizable({put, make_clear(0s, 5s), miss}));
+  EXPECT_TRUE(is_linearizable({put, make_clear(0s, 5s), hit}));
+  EXPECT_FALSE(is_linearizable({put, make_clear(0s, 1s), miss}));
+  EXPECT_FALSE(is_linearizable({put, make_clear(4s, 5s), hit}));
+}
+
 // A sequential key, for histories in which a mutation's version is its value id. 0 means absent.
 Operation execute_operation(Operation operation, Version& current_version) {
   operation.version = 0;
