@@ -22,11 +22,6 @@ const uint8_t* get_bytes(std::string_view text) {
 
 #ifdef __x86_64__
 
-// intel-ipsec-mb exports these, but its header declares only the narrower variants.
-extern "C" decltype(aes_gcm_pre_128_sse) aes_gcm_pre_128_vaes_avx512;
-extern "C" decltype(aes_gcm_enc_128_sse) aes_gcm_enc_128_vaes_avx512;
-extern "C" decltype(aes_gcm_dec_128_sse) aes_gcm_dec_128_vaes_avx512;
-
 namespace {
 
 struct GcmFunctions {
@@ -35,20 +30,13 @@ struct GcmFunctions {
   aes_gcm_enc_dec_t decrypt;
 };
 
-// The library's own dispatcher initializes every algorithm, which costs each process 3 MiB of
-// resident code and 0.8 ms (journal/process-footprint.md).
 GcmFunctions select_gcm_functions() {
-  if (__builtin_cpu_supports("vaes") && __builtin_cpu_supports("vpclmulqdq") &&
-      __builtin_cpu_supports("x86-64-v4")) {
-    return {aes_gcm_pre_128_vaes_avx512, aes_gcm_enc_128_vaes_avx512, aes_gcm_dec_128_vaes_avx512};
-  }
-  RECKON_ASSERT(__builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
-                    __builtin_cpu_supports("sse4.2"),
+  const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
+  IMB_ARCH architecture = IMB_ARCH_NONE;
+  if (manager) init_mb_mgr_auto(manager.get(), &architecture);
+  RECKON_ASSERT(architecture >= IMB_ARCH_SSE,
                 "the processor lacks the AES-NI, PCLMULQDQ or SSE4.2 instructions");
-  if (__builtin_cpu_supports("x86-64-v3")) {
-    return {aes_gcm_pre_128_avx_gen4, aes_gcm_enc_128_avx_gen4, aes_gcm_dec_128_avx_gen4};
-  }
-  return {aes_gcm_pre_128_sse, aes_gcm_enc_128_sse, aes_gcm_dec_128_sse};
+  return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
 }
 
 const GcmFunctions& get_gcm_functions() {
