@@ -1,6 +1,7 @@
 #include "monitor/admin/status_service.h"
 
 #include "map/placement.h"
+#include "map/placement_warnings.h"
 #include "monitor/pg_records/pg_health.h"
 
 namespace reckon {
@@ -122,6 +123,8 @@ Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_ti
   std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(pool_deleter_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(list_link_warnings(*map, liveness_.get_detector()),
+                    std::back_inserter(status.warnings));
+  std::ranges::copy(list_placement_warnings(*map, Eligibility::UpAndIn),
                     std::back_inserter(status.warnings));
   if (status.pgs.get_unavailable_count() == 0) {
     status.health = status.warnings.empty() ? Health::Ok : Health::Degraded;

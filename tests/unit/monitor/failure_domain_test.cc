@@ -4,6 +4,7 @@
 namespace reckon {
 namespace {
 
+using testing::Contains;
 using testing::HasSubstr;
 
 class FailureDomainTest : public MonitorFixture {
@@ -31,6 +32,16 @@ TEST_F(FailureDomainTest, ConcurrentRegistrationsDoNotCountOneHostTwice) {
   for (const uint32_t id : {0, 1, 2}) restart_on_shared_host(NodeId{id});
   simulation_.run_for(30s);
   EXPECT_EQ(compute_replica_set(*get_map(), kPg).size(), 1);
+}
+
+using WeakPlacementTest = MonitorFixture;
+
+TEST_F(WeakPlacementTest, HealthIsDegradedWhileReplicasShareARack) {
+  ASSERT_TRUE(call_leader(ChangeNodesRequest{NodeAction::Drain, {NodeId{2}, NodeId{5}}}));
+  activate_pg();
+  const ClusterStatus status = call_leader(GetStatusRequest{}).value();
+  EXPECT_EQ(status.health, Health::Degraded);
+  EXPECT_THAT(status.warnings, Contains(HasSubstr("3 replicas in only 2 racks")));
 }
 
 }  // namespace
