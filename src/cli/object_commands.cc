@@ -9,6 +9,8 @@
 #include "cli/command_groups.h"
 #include "cli/object_argument.h"
 #include "common/local_file.h"
+#include "gateway/payload/digest.h"
+#include "http/text_encoding.h"
 #include "reckon/client.h"
 
 namespace reckon {
@@ -76,7 +78,7 @@ void show_transfer_progress(ProgressLine& progress, uint64_t done_bytes, uint64_
   if (total_bytes > kMiB) progress.show_count("MiB", done_bytes / kMiB, total_bytes / kMiB);
 }
 
-Result<uint64_t> copy_to_writer(InputFile& input, ObjectWriter& writer) {
+Result<uint64_t> copy_to_writer(InputFile& input, ObjectWriter& writer, gateway::Hasher& hasher) {
   const uint64_t total_bytes = input.get_size();
   if (total_bytes > kMaxPutSize) {
     return make_error(ErrorCode::InvalidArgument, "the file has {} bytes; the limit is {} GiB",
@@ -87,6 +89,7 @@ Result<uint64_t> copy_to_writer(InputFile& input, ObjectWriter& writer) {
     const Result<Bytes> data = input.read(kMiB);
     RECKON_RETURN_IF_ERROR(data);
     RECKON_RETURN_IF_ERROR(writer.write(*data));
+    hasher.add_data(data->view());
     done_bytes += data->size();
     if (data->size() < kMiB) return done_bytes;
     show_transfer_progress(progress, done_bytes, total_bytes);
@@ -116,9 +119,11 @@ Result<void> run_put(Client& client, const ObjectArgument& object, const PutArgu
                           .if_absent = arguments.if_absent,
                           .if_version = arguments.if_version,
                           .timeout = arguments.connection.timeout});
-  const Result<uint64_t> size_bytes = copy_to_writer(*input, *writer);
+  // The tag is the S3 ETag, which backup tools compare with the MD5 of their copy.
+  const std::unique_ptr<gateway::Hasher> md5 = gateway::Hasher::create("md5");
+  const Result<uint64_t> size_bytes = copy_to_writer(*input, *writer, *md5);
   RECKON_RETURN_IF_ERROR(size_bytes);
-  const Result<Version> version = writer->finish();
+  const Result<Version> version = writer->finish({.tag = encode_hex(md5->finish_digest())});
   RECKON_RETURN_IF_ERROR(version);
   if (arguments.prints_json) {
     print_json({{"key", object.key}, {"version", *version}, {"size_bytes", *size_bytes}});

@@ -7,6 +7,16 @@
 
 namespace reckon {
 
+// Lets pages from other origins use a bucket. An origin or an allowed header may have one '*'.
+struct CorsRule {
+  std::string id;
+  std::vector<std::string> origins;
+  std::vector<std::string> methods;
+  std::vector<std::string> allowed_headers;
+  std::vector<std::string> exposed_headers;
+  std::optional<uint64_t> max_age_seconds;
+};
+
 // What S3 adds to a pool. journal/s3-buckets.md explains the fields.
 struct BucketSettings {
   static constexpr size_t kVersion1FieldCount = 3;
@@ -16,6 +26,7 @@ struct BucketSettings {
   // Set only by release 0.1, which kept the pool of a deleted bucket. The leader deletes that pool
   // if it is empty, and otherwise clears the flag.
   bool is_deleted = false;
+  std::vector<CorsRule> cors_rules;
 };
 
 struct BucketTable {
@@ -58,6 +69,7 @@ struct UpdateBucketRequest {
 
   PoolId pool;
   std::optional<bool> is_public;
+  std::optional<std::vector<CorsRule>> cors_rules;
   ChangeOrigin origin;
 };
 

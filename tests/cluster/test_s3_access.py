@@ -109,8 +109,6 @@ def test_anonymous_users_can_only_read_public_buckets(cluster, gateway, s3):
     for method, target in (("PUT", "/default/object"), ("DELETE", "/default/object"), ("GET", "/"),
                            ("GET", "/default?uploads"), ("GET", "/default?acl"), ("PUT", "/new")):
         assert gateway.send_request(method, target).status == 403
-    with expect_error("NotImplemented"):
-        s3.put_object(**OBJECT, ACL="private")
     s3.put_bucket_acl(Bucket="default", ACL="private")
     assert gateway.send_request("GET", "/default/object").status == 403
 

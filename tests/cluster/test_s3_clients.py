@@ -1,12 +1,15 @@
 """Debian's S3 clients against the gateway, over HTTP and HTTPS."""
 
 import os
+from hashlib import md5
+from pathlib import Path
 
 import pytest
 
 from harness.gateway import ISOLATED_AWS_ENVIRONMENT, Gateway
 from harness.processes import run_command
 
+JAVASCRIPT_DIRECTORY = Path(__file__).parent / "javascript"
 FILE_SIZES = {
     "empty": 0, "with space.ts": 100, "a+b": 200, "100%25 sure%": 300, "x&y=z": 400,
     "two..dots/..hidden": 500, "видео/日本語.ts": 70_000, "multipart.mp4": 17 << 20,
@@ -62,15 +65,19 @@ def test_aws_cli(gateway, run_client, source_directory, tmp_path):
     assert b"videos" not in run_aws("ls")
 
 
-def test_rclone(gateway, run_client, source_directory):
+@pytest.fixture
+def run_rclone(gateway, run_client):
     options = ["--s3-provider=Other", "--s3-env-auth", f"--s3-endpoint={gateway.url}",
                "--s3-upload-cutoff=8M", "--retries=1", "--low-level-retries=1"]
     options += [f"--ca-cert={gateway.certificate_path}"] if gateway.certificate_path else []
+    return lambda *arguments: run_client("rclone", *options, *arguments)
 
+
+def test_rclone(run_rclone, source_directory):
     def sync_and_check(source, destination):
-        run_client("rclone", *options, "sync", source, destination)
+        run_rclone("sync", source, destination)
         for mode in ([], ["--download"]):
-            result = run_client("rclone", *options, "check", *mode, source_directory, destination)
+            result = run_rclone("check", *mode, source_directory, destination)
             assert b" 0 differences" in result.stderr and b"not be checked" not in result.stderr
 
     sync_and_check(source_directory, ":s3:videos/first")
@@ -79,6 +86,57 @@ def test_rclone(gateway, run_client, source_directory):
     os.utime(source_directory / "with space.ts", (1, 1))
     sync_and_check(source_directory, ":s3:videos/first")
     sync_and_check(":s3:videos/first", ":s3:videos/second")
+
+
+@pytest.mark.parametrize("gateway", ["http"], indirect=True)
+def test_rclone_detects_overwrites_by_other_clients(cluster, python_client, s3, run_rclone,
+                                                    tmp_path):
+    for content in (os.urandom(2 << 20), os.urandom(2 << 20)):
+        cluster.put_object("command", content)
+        assert s3.head_object(Bucket="default", Key="command")["ETag"].strip('"') == (
+            md5(content).hexdigest())
+        python_client.put("default", "library", content)
+        run_rclone("sync", "--checksum", ":s3:default", tmp_path / "backup")
+        for key in ("command", "library"):
+            assert (tmp_path / "backup" / key).read_bytes() == content
+
+
+@pytest.mark.parametrize("gateway", ["http"], indirect=True)
+def test_rclone_uploads_to_a_public_bucket(cluster, gateway, run_rclone, source_directory):
+    gateway.publish_bucket(cluster, "default")
+    for prefix, options, expected_status in (("a", [], 403), ("b", ["--s3-acl=public-read"], 200)):
+        run_rclone("copy", *options, source_directory, f":s3:default/{prefix}")
+        for name in ("empty", "multipart.mp4"):
+            response = gateway.send_request("HEAD", f"/default/{prefix}/{name}")
+            assert response.status == expected_status
+
+
+@pytest.mark.parametrize("gateway", ["http"], indirect=True)
+def test_s3cmd(gateway, run_client, source_directory, tmp_path):
+    def run_s3cmd(*arguments):
+        return run_client("s3cmd", "--no-ssl", f"--host={gateway.address}",
+                          f"--host-bucket={gateway.address}",
+                          f"--access_key={gateway.credentials.access_key}",
+                          f"--secret_key={gateway.credentials.secret_key}", *arguments).stdout
+
+    run_s3cmd("mb", "s3://videos")
+    run_s3cmd("sync", f"{source_directory}/", "s3://videos/first/")
+    run_s3cmd("mv", "--recursive", "s3://videos/first/", "s3://videos/second/")
+    run_s3cmd("modify", "--add-header=cache-control:max-age=1", "s3://videos/second/a+b")
+    for uri in ("s3://videos", "s3://videos/second/a+b"):
+        assert b"FULL_CONTROL" in run_s3cmd("info", uri)
+    run_s3cmd("sync", "s3://videos/second/", f"{tmp_path}/copy/")
+    run_command("diff", "-r", source_directory, tmp_path / "copy")
+    run_s3cmd("rb", "--recursive", "s3://videos")
+    assert b"videos" not in run_s3cmd("ls")
+
+
+@pytest.mark.skipif(not (JAVASCRIPT_DIRECTORY / "node_modules").exists(),
+                    reason="run `npm install` in tests/cluster/javascript")
+def test_javascript_sdks(gateway, run_client, s3):
+    run_client(f"NODE_EXTRA_CA_CERTS={gateway.certificate_path or ''}", "node",
+               JAVASCRIPT_DIRECTORY / "clients.mjs", gateway.url)
+    assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == ["default"]
 
 
 def test_boto3_checksums(s3):

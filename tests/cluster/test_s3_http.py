@@ -42,25 +42,30 @@ def read_response(connection):
 def test_unsupported_features_are_refused(gateway):
     gateway.send_signed_request("PUT", TARGET, b"original")
     for method, target, headers in (
-        ("PUT", TARGET + "?tagging", {}),
-        ("PUT", TARGET + "?acl", {}),
+        ("PUT", TARGET + "?retention", {}),
+        ("PUT", TARGET + "?legal-hold", {}),
         ("PUT", TARGET + "?partNumber=1", {}),
-        ("PUT", TARGET + "?x-amz-tagging=a", {}),
+        ("PUT", TARGET + "?x-amz-grant-read=a", {}),
         ("PUT", TARGET, {"x-amz-server-side-encryption": "AES256"}),
         ("PUT", TARGET, {"x-amz-storage-class": "GLACIER"}),
         ("PUT", TARGET, {"x-amz-acl": "public-read"}),
         ("PUT", TARGET, {"Content-Range": "bytes 2-4/8"}),
         ("PUT", TARGET, {"If-None-Match": '"etag"'}),
         ("PUT", TARGET, {"If-Unmodified-Since": "Fri, 24 May 2013 00:00:00 GMT"}),
-        ("DELETE", TARGET + "?versionId=1", {}),
         ("DELETE", "/default?policy", {}),
-        ("GET", TARGET + "?versionId=1", {}),
-        ("GET", "/default?versioning", {}),
+        ("GET", TARGET + "?torrent", {}),
+        ("PUT", "/default?versioning", {}),
         ("POST", "/default", {}),
     ):
         response = gateway.send_signed_request(method, target, b"new", headers)
         assert (response.status, get_error_code(response)) == (501, "NotImplemented"), target
     assert gateway.send_signed_request("GET", TARGET + "?cache-key=7").content == b"original"
+
+
+def test_aws_chunked_encoding_alone_does_not_select_the_decoder(gateway):
+    gateway.send_signed_request("PUT", TARGET, b"data", {"Content-Encoding": "gzip, aws-chunked"})
+    response = gateway.send_signed_request("GET", TARGET)
+    assert (response.content, response.headers["Content-Encoding"]) == (b"data", "gzip")
 
 
 def test_damaged_uploads_store_nothing(gateway):

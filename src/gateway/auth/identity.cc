@@ -45,7 +45,10 @@ bool Identity::has_permission(Permission permission, std::string_view bucket,
       access_key->has_pool_access(bucket, PoolAccess::Write) && (!token || token->rights.can_write);
   const bool is_in_scope = !token || key_prefix.starts_with(token->key_prefix);
   switch (permission) {
+    case Permission::ReadWrite:
+      return can_read && can_write && is_in_scope;
     case Permission::Read:
+    case Permission::ReadSettings:
       return can_read && is_in_scope;
     case Permission::Write:
       return can_write && is_in_scope;

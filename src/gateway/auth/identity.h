@@ -9,7 +9,10 @@ namespace reckon::gateway {
 // What an operation requires on its bucket.
 enum class Permission : uint8_t {
   Read,
+  // The right to read, even in a public bucket: for the tags and the ACL of an object.
+  ReadSettings,
   Write,
+  ReadWrite,
   // Either right, on any key: for learning that the bucket exists.
   Inspect,
   // Both rights, without a token: for creating, deleting and configuring the bucket.

@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 
 #include "gateway/auth/bucket_access.h"
+#include "gateway/auth/public_access.h"
 #include "gateway/operations/operations.h"
 #include "gateway/payload/object_stream.h"
 #include "gateway/s3/xml_requests.h"
@@ -27,12 +28,6 @@ S3Result<void> validate_bucket_name(std::string_view name) {
       name);
 }
 
-void add_owner(XmlWriter& xml, const S3Request& request) {
-  xml.open_element("Owner");
-  xml.add_text("ID", request.identity.access_key->name);
-  xml.close_element();
-}
-
 }  // namespace
 
 ResponseTask handle_list_buckets(const S3Request& request) {
@@ -40,14 +35,24 @@ ResponseTask handle_list_buckets(const S3Request& request) {
     co_return make_http_error(kAccessDenied, "the request has no credentials");
   }
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_current_directory(request.services));
+  S3Result<uint64_t> remaining_count = request.parse_integer_parameter("max-buckets", UINT64_MAX);
+  if (remaining_count.value_or(0) == 0) {
+    co_return make_http_error(kInvalidArgument, "max-buckets must be a positive integer");
+  }
   XmlWriter xml("ListAllMyBucketsResult");
-  add_owner(xml, request);
+  xml.add_user("Owner", request.identity.access_key->name);
   xml.open_element("Buckets");
   const DirectoryPointer directory = request.services.shared.directory.get_directory();
   for (const auto& [name, bucket] : directory->buckets) {
     if (bucket.settings.is_deleted || !name.starts_with(request.get_parameter("prefix")) ||
+        name < request.get_parameter("continuation-token") ||
         !request.identity.has_permission(Permission::Inspect, name, "")) {
       continue;
+    }
+    if ((*remaining_count)-- == 0) {
+      xml.close_element();
+      xml.add_text("ContinuationToken", name);
+      break;
     }
     xml.open_element("Bucket");
     xml.add_text("Name", name);
@@ -67,6 +72,12 @@ ResponseTask handle_create_bucket(const S3Request& request) {
   // A pool from `reckon pool create` need not have a valid bucket name.
   if (!services.shared.directory.get_directory()->buckets.contains(name)) {
     RECKON_CO_RETURN_IF_ERROR(validate_bucket_name(name));
+  }
+
+  if (const S3Result<void> right = check_right_to_publish(request); *is_public == true && !right) {
+    // Before an upload, rclone tries to create the bucket with the ACL of the objects.
+    if (!co_await find_bucket(services, name)) co_return forward_error(right);
+    co_return make_http_error(kBucketAlreadyOwnedByYou, "bucket {:?} exists", name);
   }
 
   const GatewayOptions& options = services.shared.options;
@@ -111,39 +122,9 @@ ResponseTask handle_get_bucket_location(const S3Request& /*request*/) {
   co_return XmlWriter("LocationConstraint").finish_response();
 }
 
-ResponseTask handle_get_bucket_acl(const S3Request& request) {
-  XmlWriter xml("AccessControlPolicy");
-  add_owner(xml, request);
-  xml.open_element("AccessControlList",
-                   R"( xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance")");
-  const auto add_grant = [&](const char* attributes, const char* field, std::string_view grantee,
-                             const char* permission) {
-    xml.open_element("Grant");
-    xml.open_element("Grantee", attributes);
-    xml.add_text(field, grantee);
-    xml.close_element();
-    xml.add_text("Permission", permission);
-    xml.close_element();
-  };
-  add_grant(R"( xsi:type="CanonicalUser")", "ID", request.identity.access_key->name,
-            "FULL_CONTROL");
-  if (request.bucket.settings.is_public) {
-    add_grant(R"( xsi:type="Group")", "URI", "http://acs.amazonaws.com/groups/global/AllUsers",
-              "READ");
-  }
-  co_return xml.finish_response();
-}
-
-ResponseTask handle_put_bucket_acl(const S3Request& request) {
-  const auto is_public = parse_public_access(request);
-  RECKON_CO_RETURN_IF_ERROR(is_public);
-  if (!is_public->has_value() || request.http.body_size != 0) {
-    co_return make_http_error(kNotImplemented,
-                              "only x-amz-acl: private or public-read is supported");
-  }
-  RECKON_CO_RETURN_IF_ERROR(co_await change_bucket(
-      request, UpdateBucketRequest{.pool = request.bucket.pool, .is_public = *is_public}));
-  co_return HttpResponse();
+// Versioning has never been enabled.
+ResponseTask handle_get_bucket_versioning(const S3Request& /*request*/) {
+  co_return XmlWriter("VersioningConfiguration").finish_response();
 }
 
 }  // namespace reckon::gateway

@@ -43,7 +43,7 @@ ResponseTask handle_delete_objects(const S3Request& request) {
   std::vector<Future<S3Result<void>>> deletions;
   for (size_t index = 0; index < entries.size(); ++index) {
     while (deletions.size() < std::min(entries.size(), index + kMaxConcurrentDeleteCount)) {
-      const auto& [key, etag] = entries[deletions.size()];
+      const auto& [key, etag, has_version_id] = entries[deletions.size()];
       deletions.push_back(
           start_task(tasks, delete_object(request, {request.path.pool, key}, etag)));
     }
@@ -51,6 +51,7 @@ ResponseTask handle_delete_objects(const S3Request& request) {
     if (result && document->is_quiet) continue;
     xml.open_element(result ? "Deleted" : "Error");
     xml.add_text("Key", entries[index].key);
+    if (entries[index].has_version_id) xml.add_text("VersionId", "null");
     if (!result) {
       xml.add_text("Code", result.error().code.name);
       xml.add_text("Message", result.error().message);

@@ -2,12 +2,13 @@
 #include "client/multipart.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
+#include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 
 namespace reckon::gateway {
 namespace {
 
-// The parameters and elements that the three listings have in common.
+// The parameters and elements that the listings have in common.
 class Listing : public XmlWriter {
  public:
   struct Names {
@@ -71,6 +72,7 @@ class Listing : public XmlWriter {
 };
 
 constexpr Listing::Names kObjectListNames{"ListBucketResult", "max-keys", "MaxKeys"};
+constexpr Listing::Names kVersionListNames{"ListVersionsResult", "max-keys", "MaxKeys"};
 constexpr Listing::Names kUploadListNames{"ListMultipartUploadsResult", "max-uploads",
                                           "MaxUploads"};
 
@@ -83,9 +85,18 @@ Task<Result<ListPage>> add_object_page(const S3Request& request, Listing& listin
   Result<ListPage> page =
       co_await list_objects(request.services.client.get_router(), request.path.pool, options);
   RECKON_CO_RETURN_IF_ERROR(page);
+  const bool lists_versions = request.http.target.query.contains("versions");
+  const bool lists_owners = request.identity.access_key &&
+                            (!request.http.target.query.contains("list-type") ||
+                             to_lower_case(request.get_parameter("fetch-owner")) == "true");
   for (const auto& [key, stat] : page->objects) {
-    listing.open_element("Contents");
+    listing.open_element(lists_versions ? "Version" : "Contents");
     listing.add_key("Key", key);
+    if (lists_versions) {
+      listing.add_text("VersionId", "null");
+      listing.add_value("IsLatest", true);
+    }
+    if (lists_owners) listing.add_user("Owner", request.identity.access_key->name);
     listing.add_text("LastModified", format_iso_date(stat.modified_time));
     listing.add_text("ETag", format_etag(stat));
     listing.add_value("Size", stat.size_bytes);
@@ -159,13 +170,32 @@ ResponseTask handle_list_objects_v2(const S3Request& request) {
     if (!start_after) {
       co_return make_http_error(kInvalidArgument, "invalid continuation-token {:?}", token);
     }
-    listing->add_text("ContinuationToken", token);
+  }
+  if (const auto token = request.http.target.query.find_value("continuation-token")) {
+    listing->add_text("ContinuationToken", *token);
   }
   const Result<ListPage> page = co_await add_object_page(request, *listing, *start_after);
   RECKON_CO_RETURN_IF_ERROR(page);
   listing->add_value("KeyCount", page->objects.size() + page->common_prefixes.size());
   if (page->next_start_after) {
     listing->add_text("NextContinuationToken", encode_hex(*page->next_start_after));
+  }
+  co_return listing->finish_listing(page->next_start_after.has_value());
+}
+
+ResponseTask handle_list_object_versions(const S3Request& request) {
+  S3Result<Listing> listing = Listing::open(request, kVersionListNames);
+  RECKON_CO_RETURN_IF_ERROR(listing);
+  const std::string key_marker = request.get_parameter("key-marker");
+  const std::string version_marker = request.get_parameter("version-id-marker");
+  if (!version_marker.empty()) RECKON_CO_RETURN_IF_ERROR(validate_version_id(version_marker));
+  listing->add_key("KeyMarker", key_marker);
+  listing->add_text("VersionIdMarker", version_marker);
+  const Result<ListPage> page = co_await add_object_page(request, *listing, key_marker);
+  RECKON_CO_RETURN_IF_ERROR(page);
+  if (page->next_start_after) {
+    listing->add_key("NextKeyMarker", *page->next_start_after);
+    listing->add_text("NextVersionIdMarker", "null");
   }
   co_return listing->finish_listing(page->next_start_after.has_value());
 }
@@ -190,6 +220,8 @@ ResponseTask handle_list_uploads(const S3Request& request) {
     listing->open_element("Upload");
     listing->add_key("Key", upload.key);
     listing->add_text("UploadId", upload.upload_id);
+    for (const char* name : {"Initiator", "Owner"})
+      listing->add_user(name, request.identity.access_key->name);
     listing->add_text("Initiated", format_iso_date(creation_time));
     listing->add_text("StorageClass", "STANDARD");
     listing->close_element();

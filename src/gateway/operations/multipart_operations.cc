@@ -53,12 +53,10 @@ Task<S3Result<void>> require_upload_checksum(const S3Request& request, PayloadRe
 }
 
 Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload) {
-  const uint64_t number = request.parse_integer_parameter("partNumber", 0).value_or(0);
-  if (number < 1 || number > kMaxPartNumber) {
-    co_return make_http_error(kInvalidArgument, "partNumber must be from 1 to {}", kMaxPartNumber);
-  }
+  const S3Result<uint32_t> number = request.parse_part_number();
+  RECKON_CO_RETURN_IF_ERROR(number);
   RECKON_CO_RETURN_IF_ERROR(co_await require_upload_checksum(request, payload));
-  StreamWriter writer(request.services.client.get_router(), get_upload(request), number,
+  StreamWriter writer(request.services.client.get_router(), get_upload(request), *number,
                       request.services.get_timeout());
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await write_payload(payload, writer)));
   const auto& [md5_hex, checksum] = payload.get_digests();
@@ -228,6 +226,8 @@ ResponseTask handle_list_parts(const S3Request& request) {
 
   XmlWriter xml = start_upload_document("ListPartsResult", request);
   xml.add_text("UploadId", request.get_parameter("uploadId"));
+  for (const char* name : {"Initiator", "Owner"})
+    xml.add_user(name, request.identity.access_key->name);
   xml.add_text("StorageClass", "STANDARD");
   xml.add_value("PartNumberMarker", *marker);
   xml.add_value("MaxParts", limit);

@@ -2,7 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
-#include "gateway/payload/payload_checksums.h"
+#include "gateway/auth/public_access.h"
+#include "gateway/s3/object_tags.h"
 #include "http/text_encoding.h"
 
 namespace reckon::gateway {
@@ -53,7 +54,7 @@ void add_user_headers(FieldList& headers, const Metadata& metadata) {
   size_t omitted_count = 0;
   for (const auto& [name, value] : metadata) {
     if (is_standard_header(to_lower_case(name)) || is_checksum_header(name) ||
-        name == kChecksumTypeName) {
+        name == kChecksumTypeName || name == kAclName || name == kTaggingName) {
       continue;
     }
     if (!is_header_name(name)) {
@@ -82,8 +83,21 @@ std::string_view unquote_etag(std::string_view etag) {
   return is_quoted ? etag.substr(1, etag.size() - 2) : etag;
 }
 
+bool has_content_md5(const ObjectStat& stat) {
+  return is_md5_tag(stat.tag) && stat.tag.size() == 2 * kMd5Size;
+}
+
+bool is_multipart_object(const ObjectStat& stat, size_t part_count) {
+  return part_count > 1 || (is_md5_tag(stat.tag) && !has_content_md5(stat));
+}
+
 S3Result<Metadata> parse_metadata(const FieldList& headers) {
   Metadata metadata;
+  if (const std::string_view text = headers.get_value(kTaggingName); !text.empty()) {
+    S3Result<std::string> tags = decode_tags(text).and_then(encode_tags);
+    RECKON_RETURN_IF_ERROR(tags);
+    metadata[kTaggingName] = std::move(*tags);
+  }
   for (const auto& [name, value] : headers) {
     if (name.starts_with(kUserPrefix)) {
       const std::string short_name = name.substr(kUserPrefix.size());
@@ -118,6 +132,9 @@ void add_metadata_headers(FieldList& headers, const Metadata& metadata,
   for (const auto& [name, value] : metadata) add_standard_header(to_lower_case(name), value);
   add_standard_header("content-type", "binary/octet-stream");
   add_user_headers(headers, metadata);
+  if (const size_t tag_count = find_tags(metadata).size(); tag_count > 0) {
+    headers.add_field("x-amz-tagging-count", std::to_string(tag_count));
+  }
 }
 
 std::optional<FieldList::Field> find_checksum(const Metadata& metadata) {

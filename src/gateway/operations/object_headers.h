@@ -13,7 +13,10 @@ namespace reckon::gateway {
 std::string format_etag(const ObjectStat& stat);
 std::string quote_etag(std::string_view tag);
 std::string_view unquote_etag(std::string_view etag);
+bool has_content_md5(const ObjectStat& stat);
+bool is_multipart_object(const ObjectStat& stat, size_t part_count);
 
+// Includes the tags.
 S3Result<Metadata> parse_metadata(const FieldList& headers);
 
 // Parameters such as response-content-type in `overrides` replace the stored values.

@@ -14,18 +14,37 @@ ResponseTask handle_create_bucket(const S3Request& request);
 ResponseTask handle_head_bucket(const S3Request& request);
 ResponseTask handle_delete_bucket(const S3Request& request);
 ResponseTask handle_get_bucket_location(const S3Request& request);
+ResponseTask handle_get_bucket_versioning(const S3Request& request);
+
+// cors_operations.cc
+ResponseTask handle_get_bucket_cors(const S3Request& request);
+ResponseTask handle_put_bucket_cors(const S3Request& request);
+ResponseTask handle_delete_bucket_cors(const S3Request& request);
+
+// tagging_operations.cc
+ResponseTask handle_get_object_tagging(const S3Request& request);
+ResponseTask handle_put_object_tagging(const S3Request& request);
+ResponseTask handle_delete_object_tagging(const S3Request& request);
+
+// acl_operations.cc
+ResponseTask handle_get_object_acl(const S3Request& request);
+ResponseTask handle_put_object_acl(const S3Request& request);
 ResponseTask handle_get_bucket_acl(const S3Request& request);
 ResponseTask handle_put_bucket_acl(const S3Request& request);
 
 // list_operations.cc
 ResponseTask handle_list_objects(const S3Request& request);
 ResponseTask handle_list_objects_v2(const S3Request& request);
+ResponseTask handle_list_object_versions(const S3Request& request);
 ResponseTask handle_list_uploads(const S3Request& request);
 
 // read_operations.cc
 ResponseTask handle_get_object(const S3Request& request);
 ResponseTask handle_head_object(const S3Request& request);
-ResponseTask handle_get_object_tagging(const S3Request& request);
+ResponseTask handle_read_object_part(const S3Request& request);
+
+// attribute_operations.cc
+ResponseTask handle_get_object_attributes(const S3Request& request);
 
 // write_operations.cc
 ResponseTask handle_put_object(const S3Request& request);

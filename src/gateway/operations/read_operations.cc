@@ -1,10 +1,16 @@
+#include <numeric>
+
+#include "client/stored_object.h"
+#include "gateway/auth/public_access.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
 #include "gateway/payload/object_stream.h"
-#include "gateway/s3/xml_writer.h"
 
 namespace reckon::gateway {
 namespace {
+
+// The metadata entry in which rclone looks for an MD5 that the ETag lacks.
+constexpr const char* kRcloneMd5Name = "md5chksum";
 
 bool has_field_with_prefix(const FieldList& fields, std::string_view prefix) {
   return std::ranges::any_of(fields,
@@ -30,6 +36,8 @@ S3Result<RequestedRange> parse_read_request(const S3Request& request) {
 // Returns everything but the stream.
 S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectStat& stat,
                                        RequestedRange range) {
+  RECKON_RETURN_IF_ERROR(
+      check_object_access(request.identity, request.bucket_name, request.path.key, stat));
   const FieldList& headers = request.http.headers;
   const ReadCondition condition = has_field_with_prefix(headers, "if-")
                                       ? evaluate_read_conditions(headers, "", stat)
@@ -65,6 +73,68 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
   return response;
 }
 
+// Without an MD5, `rclone sync --checksum` compares only sizes, and misses an overwrite.
+bool needs_computed_md5(const S3Request& request, const ObjectStat& stat) {
+  return request.http.method == "HEAD" && request.get_header("user-agent").starts_with("rclone/") &&
+         !has_content_md5(stat) && !stat.metadata.contains(kRcloneMd5Name) &&
+         request.identity.has_permission(Permission::Read, request.bucket_name, request.path.key);
+}
+
+Task<S3Result<ObjectStat>> stat_with_computed_md5(const S3Request& request) {
+  S3Result<ObjectStream> object = co_await open_object(request, request.path, {});
+  RECKON_CO_RETURN_IF_ERROR(object);
+  const uint64_t size_bytes = object->stat.size_bytes;
+  S3Result<PayloadReader> payload =
+      PayloadReader::open({*object->content, size_bytes, {}, {}}, {size_bytes, kInternalError},
+                          request.create_memory_reservation(), request.services.loop);
+  RECKON_CO_RETURN_IF_ERROR(payload);
+  while (true) {
+    const HttpResult<Bytes> piece = co_await payload->read_piece();
+    RECKON_CO_RETURN_IF_ERROR(piece);
+    if (piece->empty()) break;
+  }
+  object->stat.metadata[kRcloneMd5Name] =
+      encode_base64(decode_hex(payload->get_digests().md5_hex).value_or(""));
+  co_return std::move(object->stat);
+}
+
+// Returns nothing if the object changed after its layout was read.
+Task<S3Result<std::optional<HttpResponse>>> read_object_part(const S3Request& request,
+                                                             uint64_t part_number) {
+  const Result<ObjectLayout> layout = co_await read_object_layout(
+      request.services.client.get_router(), request.path, request.services.get_timeout());
+  RECKON_CO_RETURN_IF_ERROR(layout);
+  RECKON_CO_RETURN_IF_ERROR(
+      check_object_access(request.identity, request.bucket_name, request.path.key, layout->stat));
+  const std::vector<uint64_t>& sizes = layout->part_sizes;
+  if (part_number > sizes.size()) {
+    co_return make_http_error(kInvalidPartNumber, "partNumber is {}, but the object has {} parts",
+                              part_number, sizes.size());
+  }
+  const uint64_t part_size = sizes[part_number - 1];
+  const uint64_t end = std::reduce(sizes.begin(), sizes.begin() + part_number);
+  ObjectStat stat = layout->stat;
+  RequestedRange range{end - part_size, end - 1};
+  if (part_size == 0) {
+    // No range describes an empty part, and the object's checksum does not either.
+    range = {};
+    stat.size_bytes = 0;
+    std::erase_if(stat.metadata, [](const auto& entry) { return is_checksum_header(entry.first); });
+  }
+  S3Result<HttpResponse> response = describe_object(request, stat, range);
+  RECKON_CO_RETURN_IF_ERROR(response);
+  if (is_multipart_object(stat, sizes.size())) {
+    response->headers.add_field("x-amz-mp-parts-count", std::to_string(sizes.size()));
+  }
+  if (request.http.method == "GET" && response->stream_size > 0) {
+    S3Result<ObjectStream> object = co_await open_object(request, request.path, range);
+    RECKON_CO_RETURN_IF_ERROR(object);
+    if (object->stat.version != stat.version) co_return std::nullopt;
+    response->stream = std::move(object->content);
+  }
+  co_return std::move(*response);
+}
+
 }  // namespace
 
 ResponseTask handle_head_object(const S3Request& request) {
@@ -72,7 +142,10 @@ ResponseTask handle_head_object(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(range);
   const Result<ObjectStat> stat = co_await stat_object(request.services, request.path);
   RECKON_CO_RETURN_IF_ERROR(stat);
-  co_return describe_object(request, *stat, *range);
+  if (!needs_computed_md5(request, *stat)) co_return describe_object(request, *stat, *range);
+  const S3Result<ObjectStat> hashed_stat = co_await stat_with_computed_md5(request);
+  RECKON_CO_RETURN_IF_ERROR(hashed_stat);
+  co_return describe_object(request, *hashed_stat, *range);
 }
 
 ResponseTask handle_get_object(const S3Request& request) {
@@ -95,12 +168,21 @@ ResponseTask handle_get_object(const S3Request& request) {
   co_return response;
 }
 
-// No object has S3 tags, but the AWS CLI asks for them before a multipart copy.
-ResponseTask handle_get_object_tagging(const S3Request& request) {
-  RECKON_CO_RETURN_IF_ERROR(co_await stat_object(request.services, request.path));
-  XmlWriter xml("Tagging");
-  xml.open_element("TagSet");
-  co_return xml.finish_response();
+ResponseTask handle_read_object_part(const S3Request& request) {
+  const S3Result<uint32_t> part_number = request.parse_part_number();
+  RECKON_CO_RETURN_IF_ERROR(part_number);
+  RECKON_CO_RETURN_IF_ERROR(parse_read_request(request));
+  if (request.http.headers.contains("range") || request.http.headers.contains("if-range")) {
+    co_return make_http_error(kInvalidRequest, "partNumber excludes Range and If-Range");
+  }
+  const Scheduler& scheduler = request.services.loop;
+  const MonotonicTime deadline = scheduler.get_time() + request.services.get_timeout();
+  while (scheduler.get_time() < deadline) {
+    auto response = co_await read_object_part(request, *part_number);
+    RECKON_CO_RETURN_IF_ERROR(response);
+    if (*response) co_return std::move(**response);
+  }
+  co_return make_http_error(kServiceUnavailable, "the object keeps changing; retry later");
 }
 
 }  // namespace reckon::gateway

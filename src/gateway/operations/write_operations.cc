@@ -1,5 +1,8 @@
+#include "gateway/auth/public_access.h"
+#include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
 #include "gateway/payload/object_writing.h"
+#include "gateway/s3/object_tags.h"
 
 namespace reckon::gateway {
 namespace {
@@ -24,6 +27,44 @@ Task<S3Result<PutOptions>> prepare_put(const S3Request& request) {
   co_return options;
 }
 
+// Returns whether the header `name` is REPLACE rather than COPY.
+S3Result<bool> parse_directive(const S3Request& request, std::string_view name) {
+  const std::string_view directive = request.http.headers.find_value(name).value_or("COPY");
+  if (directive == "COPY" || directive == "REPLACE") return directive == "REPLACE";
+  return make_http_error(kInvalidArgument, "{} must be COPY or REPLACE, not {:?}", name, directive);
+}
+
+// Takes each entry from the source or the request. The copy computes its own checksum.
+S3Result<Metadata> select_copy_metadata(const S3Request& request, const Metadata& source,
+                                        const Metadata& requested) {
+  const S3Result<bool> replaces_metadata = parse_directive(request, "x-amz-metadata-directive");
+  RECKON_RETURN_IF_ERROR(replaces_metadata);
+  const S3Result<bool> replaces_tags = parse_directive(request, "x-amz-tagging-directive");
+  RECKON_RETURN_IF_ERROR(replaces_tags);
+  const std::string_view acl = request.get_header(kAclName);
+  const auto is_replaced = [&](const std::string& name) {
+    if (name == kAclName) return acl == "private" || acl == "public-read";
+    if (name == kTaggingName) return *replaces_tags;
+    return *replaces_metadata || name.starts_with(kChecksumPrefix);
+  };
+  Metadata metadata;
+  for (const auto& entry : source) {
+    if (!is_replaced(entry.first)) metadata.insert(entry);
+  }
+  for (const auto& entry : requested) {
+    if (is_replaced(entry.first)) metadata.insert(entry);
+  }
+  return metadata;
+}
+
+S3Result<void> select_copy_checksum(const S3Request& request, CopySource& source) {
+  const S3Result<std::string> header_name = parse_checksum_algorithm(request.http.headers);
+  RECKON_RETURN_IF_ERROR(header_name);
+  if (!header_name->empty()) return source.payload.require_checksum(*header_name);
+  const std::optional<FieldList::Field> checksum = find_checksum(source.object.stat.metadata);
+  return checksum ? source.payload.require_checksum(checksum->first) : S3Result<void>();
+}
+
 }  // namespace
 
 ResponseTask handle_put_object(const S3Request& request) {
@@ -33,25 +74,26 @@ ResponseTask handle_put_object(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(options);
   RECKON_CO_RETURN_IF_ERROR(co_await store_object(request, *payload, std::move(*options),
                                                   request.http.headers.find_value("if-match")));
-  co_return make_upload_response(payload->get_digests());
+  HttpResponse response = make_upload_response(payload->get_digests());
+  if (payload->get_digests().checksum) response.headers.add_field(kChecksumTypeName, "FULL_OBJECT");
+  co_return response;
 }
 
 ResponseTask handle_copy_object(const S3Request& request) {
-  const std::string_view directive =
-      request.http.headers.find_value("x-amz-metadata-directive").value_or("COPY");
-  if (directive != "COPY" && directive != "REPLACE") {
-    co_return make_http_error(
-        kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE, not {:?}", directive);
-  }
   S3Result<PutOptions> options = co_await prepare_put(request);
   RECKON_CO_RETURN_IF_ERROR(options);
   S3Result<CopySource> source = co_await open_copy_source(request);
   RECKON_CO_RETURN_IF_ERROR(source);
-  if (directive == "COPY") options->metadata = source->object.stat.metadata;
+  RECKON_CO_RETURN_IF_ERROR(select_copy_checksum(request, *source));
+  S3Result<Metadata> metadata =
+      select_copy_metadata(request, source->object.stat.metadata, options->metadata);
+  RECKON_CO_RETURN_IF_ERROR(metadata);
+  options->metadata = std::move(*metadata);
 
   std::optional<std::string_view> etags = request.http.headers.find_value("if-match");
   if (source->path.pool == request.path.pool && source->path.key == request.path.key) {
-    if (directive == "COPY") {
+    if (request.get_header("x-amz-metadata-directive") != "REPLACE" &&
+        !request.http.headers.contains("x-amz-checksum-algorithm")) {
       co_return make_http_error(kInvalidRequest,
                                 "a copy onto itself needs x-amz-metadata-directive: REPLACE");
     }

@@ -1,8 +1,10 @@
 #include "gateway/payload/object_writing.h"
 
+#include "client/stored_object.h"
 #include "gateway/auth/bucket_access.h"
+#include "gateway/auth/public_access.h"
 #include "gateway/operations/object_headers.h"
-#include "gateway/s3/xml_writer.h"
+#include "gateway/s3/xml_requests.h"
 
 namespace reckon::gateway {
 namespace {
@@ -12,8 +14,11 @@ constexpr PayloadLimit kObjectLimit{kMaxPutSize, kEntityTooLarge};
 S3Result<ObjectPath> parse_copy_path(std::string_view header) {
   const S3Result<RequestTarget> target = parse_request_target(header);
   RECKON_RETURN_IF_ERROR(target);
-  if (target->query.size() > 0) {
-    return make_http_error(kNotImplemented, "x-amz-copy-source cannot name a version");
+  const std::optional<std::string_view> version_id = target->query.find_value("versionId");
+  RECKON_RETURN_IF_ERROR(validate_version_id(version_id));
+  if (target->query.size() > (version_id ? 1 : 0)) {
+    return make_http_error(kInvalidArgument,
+                           "x-amz-copy-source has a parameter other than versionId");
   }
   std::string_view key = target->path;
   if (key.starts_with('/')) key.remove_prefix(1);
@@ -35,17 +40,25 @@ S3Result<RequestedRange> parse_copy_range(std::string_view header) {
 S3Result<Metadata> parse_object_settings(const S3Request& request) {
   const auto is_public = parse_public_access(request);
   RECKON_RETURN_IF_ERROR(is_public);
-  const bool is_bucket_public = request.bucket.settings.is_public;
-  if (is_public->value_or(is_bucket_public) != is_bucket_public) {
-    return make_http_error(kNotImplemented, "an object's x-amz-acl must be that of its bucket, {}",
-                           is_bucket_public ? "public-read" : "private");
-  }
+  if (*is_public == true) RECKON_RETURN_IF_ERROR(check_bucket_is_public(request));
   const std::string_view storage_class = request.get_header("x-amz-storage-class");
   if (!storage_class.empty() && storage_class != "STANDARD") {
     return make_http_error(kNotImplemented, "the storage class {:?} is not supported",
                            storage_class);
   }
-  return parse_metadata(request.http.headers);
+  S3Result<Metadata> metadata = parse_metadata(request.http.headers);
+  if (metadata && *is_public == false) metadata->emplace(kAclName, "private");
+  return metadata;
+}
+
+Task<Result<void>> set_metadata_entry(const S3Request& request, std::string name,
+                                      std::string value) {
+  const auto edit = [name = std::move(name), value = std::move(value)](Metadata& metadata) {
+    metadata.erase(name);
+    if (!value.empty()) metadata.emplace(name, value);
+  };
+  return update_metadata(request.services.client.get_router(), request.path, edit,
+                         request.services.get_timeout());
 }
 
 Task<S3Result<Version>> find_matching_version(const S3Request& request, const ObjectPath& path,
@@ -126,10 +139,13 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
   const S3Result<RequestedRange> range =
       parse_copy_range(request.get_header("x-amz-copy-source-range"));
   RECKON_CO_RETURN_IF_ERROR(range);
+  const std::string bucket_name = path->pool;
   RECKON_CO_RETURN_IF_ERROR(co_await open_bucket(request, Permission::Read, path->pool, path->key));
 
   S3Result<ObjectStream> object = co_await open_object(request, *path, *range);
   RECKON_CO_RETURN_IF_ERROR(object);
+  RECKON_CO_RETURN_IF_ERROR(
+      check_object_access(request.identity, bucket_name, path->key, object->stat));
   const uint64_t size_bytes = object->stat.size_bytes;
   if (evaluate_read_conditions(request.http.headers, "x-amz-copy-source-", object->stat) !=
       ReadCondition::Holds) {

@@ -11,6 +11,10 @@ namespace reckon::gateway {
 // Returns the metadata of a new object, after checking its ACL and storage class.
 S3Result<Metadata> parse_object_settings(const S3Request& request);
 
+// Changes the object of `request`. An empty `value` removes the entry.
+Task<Result<void>> set_metadata_entry(const S3Request& request, std::string name,
+                                      std::string value);
+
 // Returns the version of the object if it has one of `etags`.
 Task<S3Result<Version>> find_matching_version(const S3Request& request, const ObjectPath& path,
                                               std::string_view etags);

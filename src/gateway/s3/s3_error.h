@@ -6,6 +6,7 @@ namespace reckon {
 namespace gateway {
 
 inline constexpr HttpErrorCode kAccessDenied{"AccessDenied", 403};
+inline constexpr HttpErrorCode kAccessForbidden{"AccessForbidden", 403};
 inline constexpr HttpErrorCode kAuthorizationHeaderMalformed{"AuthorizationHeaderMalformed", 400};
 inline constexpr HttpErrorCode kAuthorizationQueryParametersError{
     "AuthorizationQueryParametersError", 400};
@@ -23,8 +24,10 @@ inline constexpr HttpErrorCode kInvalidArgument{"InvalidArgument", 400};
 inline constexpr HttpErrorCode kInvalidBucketName{"InvalidBucketName", 400};
 inline constexpr HttpErrorCode kInvalidDigest{"InvalidDigest", 400};
 inline constexpr HttpErrorCode kInvalidPart{"InvalidPart", 400};
+inline constexpr HttpErrorCode kInvalidPartNumber{"InvalidPartNumber", 416};
 inline constexpr HttpErrorCode kInvalidPartOrder{"InvalidPartOrder", 400};
 inline constexpr HttpErrorCode kInvalidRange{"InvalidRange", 416};
+inline constexpr HttpErrorCode kInvalidTag{"InvalidTag", 400};
 inline constexpr HttpErrorCode kInvalidToken{"InvalidToken", 400};
 inline constexpr HttpErrorCode kKeyTooLongError{"KeyTooLongError", 400};
 inline constexpr HttpErrorCode kMalformedXml{"MalformedXML", 400};
@@ -33,6 +36,7 @@ inline constexpr HttpErrorCode kMetadataTooLarge{"MetadataTooLarge", 400};
 inline constexpr HttpErrorCode kMethodNotAllowed{"MethodNotAllowed", 405};
 inline constexpr HttpErrorCode kMissingContentLength{"MissingContentLength", 411};
 inline constexpr HttpErrorCode kNoSuchBucket{"NoSuchBucket", 404};
+inline constexpr HttpErrorCode kNoSuchCorsConfiguration{"NoSuchCORSConfiguration", 404};
 inline constexpr HttpErrorCode kNoSuchKey{"NoSuchKey", 404};
 inline constexpr HttpErrorCode kNoSuchUpload{"NoSuchUpload", 404};
 inline constexpr HttpErrorCode kPreconditionFailed{"PreconditionFailed", 412};

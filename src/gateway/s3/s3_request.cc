@@ -17,6 +17,12 @@ S3Result<uint64_t> S3Request::parse_integer_parameter(std::string_view name,
                          *text);
 }
 
+S3Result<uint32_t> S3Request::parse_part_number() const {
+  const uint64_t number = parse_integer_parameter("partNumber", 0).value_or(0);
+  if (number >= 1 && number <= kMaxPartNumber) return number;
+  return make_http_error(kInvalidArgument, "partNumber must be from 1 to {}", kMaxPartNumber);
+}
+
 S3Result<PayloadReader> S3Request::open_payload(PayloadLimit limit,
                                                 const FieldList& headers) const {
   return PayloadReader::open({body, http.body_size, headers, identity.verifier}, limit,

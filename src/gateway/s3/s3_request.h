@@ -15,6 +15,7 @@ struct S3Request {
   }
   // Returns `default_value` if the query has no such parameter.
   S3Result<uint64_t> parse_integer_parameter(std::string_view name, uint64_t default_value) const;
+  S3Result<uint32_t> parse_part_number() const;
 
   Reservation create_memory_reservation() const { return {services.shared.memory, account}; }
   S3Result<PayloadReader> open_payload(PayloadLimit limit, const FieldList& headers) const;

@@ -66,7 +66,40 @@ S3Result<CompletedPart> parse_part(pugi::xml_node element) {
                        get_text(checksum)};
 }
 
+std::vector<std::string> get_child_texts(pugi::xml_node parent, const char* name) {
+  std::vector<std::string> texts;
+  for (const pugi::xml_node child : parent.children(name))
+    texts.emplace_back(trim_whitespace(get_text(child)));
+  return texts;
+}
+
+S3Result<CorsRule> parse_cors_rule(pugi::xml_node element) {
+  RECKON_RETURN_IF_ERROR(check_child_names(
+      element,
+      {"ID", "AllowedOrigin", "AllowedMethod", "AllowedHeader", "ExposeHeader", "MaxAgeSeconds"}));
+  const pugi::xml_node max_age = element.child("MaxAgeSeconds");
+  CorsRule rule{get_text(element.child("ID")),
+                get_child_texts(element, "AllowedOrigin"),
+                get_child_texts(element, "AllowedMethod"),
+                get_child_texts(element, "AllowedHeader"),
+                get_child_texts(element, "ExposeHeader"),
+                parse_integer(trim_whitespace(get_text(max_age)))};
+  if (rule.origins.empty() || rule.methods.empty() || (max_age && !rule.max_age_seconds)) {
+    return make_http_error(
+        kMalformedXml,
+        "a CORSRule needs an AllowedOrigin, an AllowedMethod, and a number in any MaxAgeSeconds");
+  }
+  return rule;
+}
+
 }  // namespace
+
+S3Result<void> validate_version_id(std::optional<std::string_view> version_id) {
+  if (!version_id || version_id == "null") return {};
+  return make_http_error(kInvalidArgument,
+                         "buckets are unversioned, so the version id must be \"null\", not {:?}",
+                         *version_id);
+}
 
 S3Result<DeleteDocument> parse_delete_document(std::string_view text) {
   const S3Result<pugi::xml_document> document = load_document(text, "Delete");
@@ -75,8 +108,12 @@ S3Result<DeleteDocument> parse_delete_document(std::string_view text) {
   RECKON_RETURN_IF_ERROR(check_child_names(root, {"Object", "Quiet"}));
   DeleteDocument request{.is_quiet = root.child("Quiet").text().as_bool()};
   for (const pugi::xml_node object : root.children("Object")) {
-    RECKON_RETURN_IF_ERROR(check_child_names(object, {"Key", "ETag"}));
+    RECKON_RETURN_IF_ERROR(check_child_names(object, {"Key", "ETag", "VersionId"}));
     request.entries.push_back({.key = get_text(object.child("Key"))});
+    if (const pugi::xml_node version_id = object.child("VersionId")) {
+      RECKON_RETURN_IF_ERROR(validate_version_id(get_text(version_id)));
+      request.entries.back().has_version_id = true;
+    }
     if (const pugi::xml_node etag = object.child("ETag")) {
       request.entries.back().etag = get_text(etag);
     }
@@ -111,6 +148,53 @@ S3Result<void> validate_bucket_configuration(std::string_view text) {
   const S3Result<pugi::xml_document> document = load_document(text, "CreateBucketConfiguration");
   RECKON_RETURN_IF_ERROR(document);
   return check_child_names(document->document_element(), {"LocationConstraint"});
+}
+
+S3Result<TagList> parse_tagging_document(std::string_view text) {
+  const S3Result<pugi::xml_document> document = load_document(text, "Tagging");
+  RECKON_RETURN_IF_ERROR(document);
+  const pugi::xml_node tag_set = document->document_element().child("TagSet");
+  if (!tag_set) return make_http_error(kMalformedXml, "Tagging has no TagSet");
+  RECKON_RETURN_IF_ERROR(check_child_names(tag_set, {"Tag"}));
+  TagList tags;
+  for (const pugi::xml_node tag : tag_set.children("Tag")) {
+    RECKON_RETURN_IF_ERROR(check_child_names(tag, {"Key", "Value"}));
+    tags.emplace_back(get_text(tag.child("Key")), get_text(tag.child("Value")));
+  }
+  return tags;
+}
+
+S3Result<bool> parse_acl_document(std::string_view text, std::string_view owner_name) {
+  const S3Result<pugi::xml_document> document = load_document(text, "AccessControlPolicy");
+  RECKON_RETURN_IF_ERROR(document);
+  bool is_public = false;
+  for (const pugi::xml_node grant :
+       document->document_element().child("AccessControlList").children("Grant")) {
+    const pugi::xml_node grantee = grant.child("Grantee");
+    const std::string permission = get_text(grant.child("Permission"));
+    if (get_text(grantee.child("ID")) == owner_name && permission == "FULL_CONTROL") continue;
+    if (get_text(grantee.child("URI")) != kAllUsersUri || permission != "READ") {
+      return make_http_error(kNotImplemented,
+                             "an ACL can grant only FULL_CONTROL to {:?} and READ to AllUsers",
+                             owner_name);
+    }
+    is_public = true;
+  }
+  return is_public;
+}
+
+S3Result<std::vector<CorsRule>> parse_cors_document(std::string_view text) {
+  const S3Result<pugi::xml_document> document = load_document(text, "CORSConfiguration");
+  RECKON_RETURN_IF_ERROR(document);
+  RECKON_RETURN_IF_ERROR(check_child_names(document->document_element(), {"CORSRule"}));
+  std::vector<CorsRule> rules;
+  for (const pugi::xml_node element : document->document_element().children("CORSRule")) {
+    S3Result<CorsRule> rule = parse_cors_rule(element);
+    RECKON_RETURN_IF_ERROR(rule);
+    rules.push_back(std::move(*rule));
+  }
+  if (rules.empty()) return make_http_error(kMalformedXml, "CORSConfiguration has no CORSRule");
+  return rules;
 }
 
 }  // namespace reckon::gateway

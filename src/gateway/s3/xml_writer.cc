@@ -62,6 +62,14 @@ void XmlWriter::add_text(std::string_view name, std::string_view text) {
   close_element();
 }
 
+void XmlWriter::add_user(std::string_view name, std::string_view key_name,
+                         std::string_view attributes) {
+  open_element(name, attributes);
+  add_text("ID", key_name);
+  add_text("DisplayName", key_name);
+  close_element();
+}
+
 HttpResponse XmlWriter::finish_response() {
   while (!open_names_.empty()) close_element();
   HttpResponse response{.text = std::move(document_)};

@@ -26,6 +26,9 @@ class XmlWriter {
     add_text(name, fmt::format("{}", value));
   }
 
+  // Adds an element with the ID and DisplayName of an access key.
+  void add_user(std::string_view name, std::string_view key_name, std::string_view attributes = {});
+
   // Closes the open elements.
   HttpResponse finish_response();
 

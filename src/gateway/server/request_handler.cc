@@ -1,6 +1,8 @@
 #include "gateway/server/request_handler.h"
 
 #include "gateway/auth/bucket_access.h"
+#include "gateway/s3/cors.h"
+#include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 #include "gateway/server/routes.h"
 
@@ -57,17 +59,13 @@ Account select_account(const Identity& identity, const HttpRequest& http,
                          holds_secret ? "" : address.substr(0, address.rfind(':')));
 }
 
-}  // namespace
-
-ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& body,
-                            RequestContext& context) {
+ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& body,
+                             ObjectPath path, RequestContext& context) {
   S3Result<Identity> identity = authenticate_request(
       http, services.shared.directory.get_directory(), services.loop.get_wall_time());
   RECKON_CO_RETURN_IF_ERROR(identity);
   copy_parameters_to_headers(http);
-  S3Result<ObjectPath> path = parse_object_path(http, services.shared.options.domain);
-  RECKON_CO_RETURN_IF_ERROR(path);
-  const S3Result<const Route*> found_route = find_route(http, get_resource(*path));
+  const S3Result<const Route*> found_route = find_route(http, get_resource(path));
   RECKON_CO_RETURN_IF_ERROR(found_route);
   const Route& route = **found_route;
   context.operation_name = route.operation_name;
@@ -77,12 +75,7 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
   RECKON_CO_RETURN_IF_ERROR(admission.grow_to(1));
   context.admission.emplace(std::move(admission));
 
-  S3Request request{services, http, body, std::move(*path), std::move(*identity), account};
-  if (route.resource == Resource::Bucket && parse_public_access(request).value_or(false) == true &&
-      !request.identity.has_permission(Permission::Publish, request.bucket_name, "")) {
-    co_return make_http_error(kAccessDenied, "making bucket {:?} public needs an admin key",
-                              request.bucket_name);
-  }
+  S3Request request{services, http, body, std::move(path), std::move(*identity), account};
   if (route.handle_request == handle_create_bucket) {
     RECKON_CO_RETURN_IF_ERROR(check_permission(request, route.permission, request.path));
   } else if (route.resource != Resource::Service) {
@@ -94,7 +87,39 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
     RECKON_CO_RETURN_IF_ERROR(bucket);
     request.bucket = *bucket;
   }
+  RECKON_CO_RETURN_IF_ERROR(validate_version_id(http.target.query.find_value("versionId")));
   co_return co_await route.handle_request(request);
+}
+
+std::span<const CorsRule> find_cors_rules(const GatewayDirectory& directory,
+                                          const std::string& bucket_name) {
+  const auto bucket = directory.buckets.find(bucket_name);
+  if (bucket == directory.buckets.end()) return {};
+  return bucket->second.settings.cors_rules;
+}
+
+}  // namespace
+
+ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& body,
+                            RequestContext& context) {
+  S3Result<ObjectPath> path = parse_object_path(http, services.shared.options.domain);
+  RECKON_CO_RETURN_IF_ERROR(path);
+  const DirectoryPointer directory = services.shared.directory.get_directory();
+  const std::span<const CorsRule> cors_rules = find_cors_rules(*directory, path->pool);
+  if (http.method == "OPTIONS") {
+    context.operation_name = "Preflight";
+    co_return answer_preflight(cors_rules, http);
+  }
+  S3Result<HttpResponse> result =
+      co_await execute_request(services, http, body, std::move(*path), context);
+  for (const auto& [name, value] : make_cors_headers(cors_rules, http)) {
+    if (result) {
+      result->headers.add_field(name, value);
+    } else {
+      result.error().headers.emplace_back(name, value);
+    }
+  }
+  co_return result;
 }
 
 HttpResponse make_error_response(const S3Error& error, std::string_view request_id) {

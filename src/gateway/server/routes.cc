@@ -17,13 +17,13 @@ const Patterns kCommonHeaders{"x-amz-date",       "x-amz-content-sha256",
 const Patterns kCommonParameters{"x-id", "X-Amz-*", "x-amz-*"};
 
 // A read accepts any other parameter, because CDNs and players add their own.
-const Patterns kUnsupportedReadParameters{"acl",     "attributes", "legal-hold", "partNumber",
-                                          "restore", "retention",  "select",     "tagging",
-                                          "torrent", "uploadId",   "uploads",    "versionId"};
+const Patterns kUnsupportedReadParameters{"acl",       "attributes", "legal-hold", "restore",
+                                          "retention", "select",     "tagging",    "torrent",
+                                          "uploadId",  "uploads"};
 
 const Patterns kReadHeaders{"if-*", "x-amz-checksum-mode"};
 const Patterns kWriteConditions{"if-match", "if-none-match"};
-const Patterns kSettings{"x-amz-meta-*", "x-amz-acl", "x-amz-storage-class"};
+const Patterns kSettings{"x-amz-meta-*", "x-amz-acl", "x-amz-storage-class", "x-amz-tagging"};
 const Patterns kChecksums{
     "x-amz-checksum-crc32", "x-amz-checksum-crc32c",       "x-amz-checksum-crc64nvme",
     "x-amz-checksum-sha1",  "x-amz-checksum-sha256",       "x-amz-sdk-checksum-algorithm",
@@ -35,7 +35,21 @@ const Patterns kCopyConditions{"x-amz-copy-source-if-*"};
 const std::vector<Route> kRoutes{
     {"ListParts", "GET", Object, {"uploadId"}, handle_list_parts, Write,
      {"max-parts", "part-number-marker"}},
-    {"GetObjectTagging", "GET", Object, {"tagging"}, handle_get_object_tagging, Read},
+    {"GetObjectTagging", "GET", Object, {"tagging"}, handle_get_object_tagging, ReadSettings,
+     {"versionId"}},
+    {"PutObjectTagging", "PUT", Object, {"tagging"}, handle_put_object_tagging, Write,
+     {"versionId"}, {kChecksums}},
+    {"DeleteObjectTagging", "DELETE", Object, {"tagging"}, handle_delete_object_tagging, Write,
+     {"versionId"}},
+    {"GetObjectAcl", "GET", Object, {"acl"}, handle_get_object_acl, ReadSettings, {"versionId"}},
+    {"PutObjectAcl", "PUT", Object, {"acl"}, handle_put_object_acl, ReadWrite,
+     {"versionId"}, {kChecksums, {"x-amz-acl"}}},
+    {"GetObjectAttributes", "GET", Object, {"attributes"}, handle_get_object_attributes, Read,
+     {"versionId"}, {{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"}}},
+    {"GetObject", "GET", Object, {"partNumber"}, handle_read_object_part, Read,
+     {"*"}, {kReadHeaders}},
+    {"HeadObject", "HEAD", Object, {"partNumber"}, handle_read_object_part, Read,
+     {"*"}, {kReadHeaders}},
     {"GetObject", "GET", Object, {}, handle_get_object, Read, {"*"}, {kReadHeaders}},
     {"HeadObject", "HEAD", Object, {}, handle_head_object, Read, {"*"}, {kReadHeaders}},
     {"UploadPartCopy", "PUT", Object, {"uploadId", "x-amz-copy-source"}, handle_upload_part_copy,
@@ -43,7 +57,8 @@ const std::vector<Route> kRoutes{
     {"UploadPart", "PUT", Object, {"uploadId"}, handle_upload_part, Write,
      {"partNumber"}, {kChecksums}},
     {"CopyObject", "PUT", Object, {"x-amz-copy-source"}, handle_copy_object, Write,
-     {}, {kCopyConditions, kSettings, kWriteConditions, {"x-amz-metadata-directive"}}},
+     {}, {kCopyConditions, kSettings, kWriteConditions,
+          {"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-checksum-algorithm"}}},
     {"PutObject", "PUT", Object, {}, handle_put_object, Write,
      {}, {kChecksums, kSettings, kWriteConditions}},
     {"CreateMultipartUpload", "POST", Object, {"uploads"}, handle_create_upload, Write,
@@ -51,13 +66,20 @@ const std::vector<Route> kRoutes{
     {"CompleteMultipartUpload", "POST", Object, {"uploadId"}, handle_complete_upload, Write,
      {}, {kWriteConditions, kChecksums, {"x-amz-checksum-type", "x-amz-mp-object-size"}}},
     {"AbortMultipartUpload", "DELETE", Object, {"uploadId"}, handle_abort_upload, Write},
-    {"DeleteObject", "DELETE", Object, {}, handle_delete_object, Write, {}, {{"if-match"}}},
+    {"DeleteObject", "DELETE", Object, {}, handle_delete_object, Write,
+     {"versionId"}, {{"if-match"}}},
 
     {"ListObjectsV2", "GET", Bucket, {"list-type"}, handle_list_objects_v2, Read,
      {"prefix", "delimiter", "encoding-type", "max-keys", "start-after", "continuation-token",
       "fetch-owner"}},
     {"ListMultipartUploads", "GET", Bucket, {"uploads"}, handle_list_uploads, Write,
      {"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
+    {"ListObjectVersions", "GET", Bucket, {"versions"}, handle_list_object_versions, Read,
+     {"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"}},
+    {"GetBucketVersioning", "GET", Bucket, {"versioning"}, handle_get_bucket_versioning, Inspect},
+    {"GetBucketCors", "GET", Bucket, {"cors"}, handle_get_bucket_cors, Manage},
+    {"PutBucketCors", "PUT", Bucket, {"cors"}, handle_put_bucket_cors, Manage, {}, {kChecksums}},
+    {"DeleteBucketCors", "DELETE", Bucket, {"cors"}, handle_delete_bucket_cors, Manage},
     {"GetBucketLocation", "GET", Bucket, {"location"}, handle_get_bucket_location, Inspect},
     {"GetBucketAcl", "GET", Bucket, {"acl"}, handle_get_bucket_acl, Manage},
     {"ListObjects", "GET", Bucket, {}, handle_list_objects, Read,
@@ -69,7 +91,8 @@ const std::vector<Route> kRoutes{
     {"DeleteObjects", "POST", Bucket, {"delete"}, handle_delete_objects, Write, {}, {kChecksums}},
     {"DeleteBucket", "DELETE", Bucket, {}, handle_delete_bucket, Manage},
 
-    {"ListBuckets", "GET", Service, {}, handle_list_buckets, Inspect, {"prefix"}},
+    {"ListBuckets", "GET", Service, {}, handle_list_buckets, Inspect,
+     {"prefix", "max-buckets", "continuation-token"}},
 };
 // clang-format on
 
@@ -81,8 +104,7 @@ bool matches_pattern(std::string_view name, const Patterns& patterns) {
 }
 
 S3Result<void> check_features(const HttpRequest& request, const Route& route) {
-  const bool is_object_read =
-      route.handle_request == handle_get_object || route.handle_request == handle_head_object;
+  const bool is_object_read = std::ranges::count(route.parameters, "*") > 0;
   for (const auto& [name, value] : request.target.query) {
     const bool is_listed = matches_pattern(name, route.selectors) ||
                            matches_pattern(name, route.parameters) ||
@@ -115,8 +137,7 @@ S3Result<const Route*> find_route(const HttpRequest& request, Resource resource)
       return check_features(request, route).map([&] { return &route; });
     }
   }
-  const bool is_s3_method = request.method == "POST" || request.method == "OPTIONS";
-  auto error = make_http_error(is_s3_method ? kNotImplemented : kMethodNotAllowed,
+  auto error = make_http_error(request.method == "POST" ? kNotImplemented : kMethodNotAllowed,
                                "this {} request is not supported", request.method);
   std::set<std::string_view> methods;
   for (const Route& route : kRoutes) {

@@ -32,9 +32,32 @@ GatewayDirectory build_directory(const ClusterRecord& record, const MapSettings&
   return directory;
 }
 
+// Every change of a key or a bucket replicates the rules of all buckets, and sends them to each
+// gateway.
+Result<void> check_cors_size(const BucketTable& buckets, PoolId pool,
+                             const std::vector<CorsRule>& rules) {
+  constexpr size_t kMaxBucketSize = 8 * kKiB;
+  constexpr size_t kMaxTotalSize = kMiB;
+  const size_t bucket_size = get_encoded_size(rules);
+  size_t total_size = bucket_size;
+  for (const auto& [other_pool, settings] : buckets.settings) {
+    if (other_pool != pool) total_size += get_encoded_size(settings.cors_rules);
+  }
+  if (bucket_size <= kMaxBucketSize && total_size <= kMaxTotalSize) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "the CORS rules have {} bytes, and {} with those of the other buckets; the "
+                    "limits are {} and {}",
+                    bucket_size, total_size, kMaxBucketSize, kMaxTotalSize);
+}
+
 Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request) {
   RECKON_RETURN_IF_ERROR(draft.get_map().get_pool(request.pool));
+  if (request.cors_rules) {
+    RECKON_RETURN_IF_ERROR(
+        check_cors_size(draft.get_cluster_record().buckets, request.pool, *request.cors_rules));
+  }
   BucketSettings& settings = draft.edit_bucket(request.pool);
+  settings.cors_rules = request.cors_rules.value_or(settings.cors_rules);
   settings.is_public = request.is_public.value_or(settings.is_public);
   return {};
 }
@@ -54,8 +77,10 @@ Task<Result<GetDirectoryRequest::Reply>> GatewayService::handle_request(
 Task<Result<Epoch>> GatewayService::handle_request(UpdateBucketRequest request) {
   const Result<Epoch> epoch = co_await changes_.commit_edit(
       request.origin,
-      fmt::format("set bucket {}{}", describe_pool(*context_.state.get_map(), request.pool),
-                  describe_setting("public", request.is_public)),
+      fmt::format(
+          "set bucket {}{}{}", describe_pool(*context_.state.get_map(), request.pool),
+          describe_setting("public", request.is_public),
+          request.cors_rules ? fmt::format(" cors_rules={}", request.cors_rules->size()) : ""),
       [&](StateDraft& draft) { return update_bucket(draft, request); });
   // As with keys, every connected gateway polls before the caller continues.
   if (epoch) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);

@@ -24,6 +24,8 @@ void run_s3_races(double bucket_probability) {
 
 TEST(S3Races, UploadsAreLinearizable) { run_s3_races(/*bucket_probability=*/0); }
 
+TEST(S3Races, BucketsAreLinearizable) { run_s3_races(/*bucket_probability=*/1); }
+
 // The operations follow an upload with one part, and do not overlap.
 bool is_legal_sequence(std::vector<S3Operation> history) {
   history.insert(history.begin(),

@@ -198,7 +198,8 @@ Result<void> S3Workload::remove_leftovers() {
   if (!map) return make_error(ErrorCode::Unavailable, "no monitor has a map");
   for (const PoolInfo& pool : map->get_pools()) {
     if (!pool.name.starts_with(kBucketPrefix)) continue;
-    RECKON_RETURN_IF_ERROR(cluster_.wait_for(cluster_.call_admin(DeletePoolRequest{pool.id})));
+    RECKON_RETURN_IF_ERROR(cluster_.wait_for(
+        cluster_.call_admin(DeletePoolRequest{.pool = pool.id, .deletes_objects = true})));
   }
   RequestRouter& router = cleanup_client_.get_core().get_router();
   const auto uploads = cluster_.wait_for(list_uploads(router, kPermanentBucket, "", 10s));

@@ -108,7 +108,8 @@ TEST(Xml, DeleteDocumentKeepsKeysExact) {
   EXPECT_EQ(get_code(parse_object("<Key>a&#0;b</Key>")), "MalformedXML");
   EXPECT_EQ(get_code(parse_object("<Key>a&#4294967296;b</Key>")), "MalformedXML");
   EXPECT_EQ(get_code(parse_object("<Key>a")), "MalformedXML");
-  EXPECT_EQ(get_code(parse_object("<Key>a</Key><VersionId>1</VersionId>")), "NotImplemented");
+  EXPECT_EQ(get_code(parse_object("<Key>a</Key><VersionId>1</VersionId>")), "InvalidArgument");
+  EXPECT_EQ(get_code(parse_object("<Key>a</Key><Size>1</Size>")), "NotImplemented");
 }
 
 TEST(Xml, RejectsEmptyAndDeeplyNestedDocuments) {

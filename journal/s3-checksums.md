@@ -1,0 +1,23 @@
+# An MD5 for objects of the native clients
+
+## Problem
+
+rclone ignores an ETag that is not an MD5, looks for the metadata `md5chksum` with a HEAD request, and
+otherwise compares only sizes. `sync --checksum` therefore kept an old copy of an object that `reckon put`
+or a library had overwritten with as many bytes. The options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| A version-derived ETag in the form of an MD5 | Clients verify downloads against it, and would report corruption. |
+| Every client computes the MD5 | Puts a serial hash on the main path for the sake of one tool, and leaves existing objects wrong. |
+| `reckon put` computes it (chosen) | Covers the command, at MD5's speed for one file. |
+| The gateway computes it for a HEAD from rclone (chosen) | Covers the libraries, existing objects and other tools' multipart uploads. Only rclone pays, with a read of the object. Anonymous users cannot trigger it. |
+
+The gateway does not store the result, because a read would then change the object's version and fail a
+writer's `if_version`.
+
+## Checksums of parts
+
+A part's tag has 64 bytes: the MD5 in hexadecimal, then the checksum in base64. A SHA-256 did not fit, and
+0.1 truncated it. Both together in base64 are exactly 64 bytes, so listing the parts still reads only the
+index.

@@ -1,0 +1,25 @@
+#include "gateway/auth/public_access.h"
+
+namespace reckon::gateway {
+
+S3Result<void> check_object_access(const Identity& identity, std::string_view bucket_name,
+                                   std::string_view key, const ObjectStat& stat) {
+  if (!stat.metadata.contains(kAclName)) return {};
+  if (identity.has_permission(Permission::Read, bucket_name, key)) return {};
+  return make_http_error(kAccessDenied, "object {:?} was stored with x-amz-acl: private", key);
+}
+
+S3Result<void> check_right_to_publish(const S3Request& request) {
+  if (request.identity.has_permission(Permission::Publish, request.bucket_name, "")) return {};
+  return make_http_error(kAccessDenied, "making bucket {:?} public needs an admin key",
+                         request.bucket_name);
+}
+
+S3Result<void> check_bucket_is_public(const S3Request& request) {
+  if (request.bucket.settings.is_public) return {};
+  return make_http_error(kNotImplemented,
+                         "an object cannot be public-read in the private bucket {:?}",
+                         request.bucket_name);
+}
+
+}  // namespace reckon::gateway
