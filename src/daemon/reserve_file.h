@@ -10,16 +10,16 @@ namespace reckon {
 // program has filled the disk (journal/full-disk.md).
 class ReserveFile {
  public:
-  // Updates the file now and periodically.
+  // Updates the file now, which blocks, and then periodically in the background.
   ReserveFile(Scheduler& scheduler, FileSystem& file_system);
 
  private:
-  void handle_timer();
-  Result<void> update_file();
+  void finish_update(const Result<void>& updated);
 
+  Scheduler& scheduler_;
   FileSystem& file_system_;
   Timer timer_;
-  bool has_allocated_file_ = false;
+  LifetimeGuard guard_;
 };
 
 }  // namespace reckon

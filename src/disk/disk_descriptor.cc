@@ -7,6 +7,8 @@
 
 #include <system_error>
 
+#include "runtime/file_system.h"
+
 namespace reckon {
 
 tl::unexpected<Error> make_file_error(int error_number, std::string_view operation,
@@ -14,14 +16,14 @@ tl::unexpected<Error> make_file_error(int error_number, std::string_view operati
   ErrorCode code = ErrorCode::IoError;
   if (error_number == ENOENT) code = ErrorCode::NotFound;
   if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::NoSpace;
-  return make_error(code, "{} failed on {}: {}", operation, path,
-                    std::generic_category().message(error_number));
+  return make_error(code, "{} failed on {}: {} (errno {})", operation, path,
+                    std::generic_category().message(error_number), error_number);
 }
 
 Result<std::shared_ptr<DiskDescriptor>> DiskDescriptor::open_path(std::string path, int flags) {
   const int number = ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (number < 0) return make_file_error(errno, "open", path);
-  return std::make_shared<DiskDescriptor>(number, std::move(path));
+  return std::make_shared<DiskDescriptor>(number, std::move(path), (flags & O_DIRECT) != 0);
 }
 
 Result<void> DiskDescriptor::check_status(int64_t status, std::string_view operation) const {
@@ -29,21 +31,29 @@ Result<void> DiskDescriptor::check_status(int64_t status, std::string_view opera
   return {};
 }
 
+Bytes DiskDescriptor::allocate_read_buffer(size_t size) const {
+  const auto skip_initialization = [](char* /*filled_by_kernel*/) {};
+  if (!is_direct_) return Bytes::create(size, skip_initialization);
+  const Bytes buffer = Bytes::create(size + File::kSectorSize, skip_initialization);
+  const auto address = reinterpret_cast<uintptr_t>(buffer.data());
+  return buffer.slice(round_up_to_sector(address) - address, size);
+}
+
 Result<Bytes> DiskDescriptor::read_range(uint64_t offset, size_t size) const {
+  const Bytes buffer = allocate_read_buffer(size);
   size_t read_size = 0;
-  ssize_t status = 0;
-  const Bytes buffer = Bytes::create(size, [&](char* data) {
-    while (read_size < size) {
-      status = ::pread(get_number(), data + read_size, size - read_size, offset + read_size);
-      if (status <= 0) return;
-      read_size += status;
-    }
-  });
-  RECKON_RETURN_IF_ERROR(check_status(status, "read"));
+  while (read_size < size) {
+    const ssize_t status = ::pread(get_number(), const_cast<char*>(buffer.data()) + read_size,
+                                   size - read_size, offset + read_size);
+    RECKON_RETURN_IF_ERROR(check_status(status, "read"));
+    if (status == 0) break;
+    read_size += status;
+  }
   return buffer.slice(0, read_size);
 }
 
 std::optional<Bytes> DiskDescriptor::read_cached_range(uint64_t offset, size_t size) const {
+  if (is_direct_) return std::nullopt;
   ssize_t read_size = 0;
   Bytes buffer = Bytes::create(size, [&](char* data) {
     const iovec vector{data, size};

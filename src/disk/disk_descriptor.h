@@ -19,14 +19,19 @@ class DiskDescriptor {
   // `flags` are those of open(2). A created file is accessible to its owner alone.
   static Result<std::shared_ptr<DiskDescriptor>> open_path(std::string path, int flags);
 
-  DiskDescriptor(int number, std::string path) : descriptor_(number), path_(std::move(path)) {}
+  DiskDescriptor(int number, std::string path, bool is_direct)
+      : descriptor_(number), path_(std::move(path)), is_direct_(is_direct) {}
 
   int get_number() const { return descriptor_.get(); }
   const std::string& get_path() const { return path_; }
+  // Returns whether the file was opened with O_DIRECT.
+  bool is_direct() const { return is_direct_; }
 
   // Returns the error in errno if `status`, the result of system call `operation`, is negative.
   Result<void> check_status(int64_t status, std::string_view operation) const;
 
+  // Returns uninitialized memory with the alignment that a read of this file needs.
+  Bytes allocate_read_buffer(size_t size) const;
   // Returns fewer than `size` bytes only at the end of the file.
   Result<Bytes> read_range(uint64_t offset, size_t size) const;
   // Does not block. Returns nothing unless the whole range is in the page cache.
@@ -37,6 +42,7 @@ class DiskDescriptor {
  private:
   FileDescriptor descriptor_;
   std::string path_;
+  bool is_direct_;
 };
 
 }  // namespace reckon

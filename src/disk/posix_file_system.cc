@@ -46,8 +46,23 @@ class PosixFile final : public File {
     return descriptor_->check_status(::fdatasync(descriptor_->get_number()), "fdatasync");
   }
 
+  Result<void> evict_cached_pages() override {
+    const int error_number = ::posix_fadvise(descriptor_->get_number(), 0, 0, POSIX_FADV_DONTNEED);
+    if (error_number == 0) return {};
+    return make_file_error(error_number, "fadvise", descriptor_->get_path());
+  }
+
   void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
     queue_.start_read(descriptor_, offset, size, std::move(on_done));
+  }
+
+  void read_uncached_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
+    const size_t prefix_size = offset % kSectorSize;
+    queue_.start_read(
+        open_direct_descriptor(), offset - prefix_size, round_up_to_sector(prefix_size + size),
+        [prefix_size, size, on_done = std::move(on_done)](const Result<Bytes>& sectors) mutable {
+          on_done(sectors ? sectors->slice(prefix_size, size) : sectors);
+        });
   }
 
   void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
@@ -55,15 +70,19 @@ class PosixFile final : public File {
   }
 
   void write_uncached_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
-    auto descriptor = descriptor_;
-    if ((offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % kPageSize == 0) {
-      descriptor = DiskDescriptor::open_path(descriptor_->get_path(), O_WRONLY | O_DIRECT)
-                       .value_or(descriptor_);
-    }
-    queue_.start_durable_write(std::move(descriptor), offset, std::move(data), std::move(on_done));
+    const bool is_aligned =
+        (offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % kSectorSize == 0;
+    queue_.start_durable_write(is_aligned ? open_direct_descriptor() : descriptor_, offset,
+                               std::move(data), std::move(on_done));
   }
 
  private:
+  // Reads nothing from the disk, because `descriptor_` keeps the path and the inode in memory.
+  std::shared_ptr<DiskDescriptor> open_direct_descriptor() const {
+    return DiskDescriptor::open_path(descriptor_->get_path(), O_RDWR | O_DIRECT)
+        .value_or(descriptor_);
+  }
+
   DiskQueue& queue_;
   std::shared_ptr<DiskDescriptor> descriptor_;
 };
@@ -79,6 +98,8 @@ class PosixFileSystem final : public FileSystem {
     RECKON_RETURN_IF_ERROR(descriptor);
     // Callers read exactly what they need, so readahead would waste disk bandwidth.
     ::posix_fadvise((*descriptor)->get_number(), 0, 0, POSIX_FADV_RANDOM);
+    // A cached read on the loop would otherwise wait for the journal to record its access time.
+    ::fcntl((*descriptor)->get_number(), F_SETFL, O_NOATIME);
     return std::make_shared<PosixFile>(*queue_, std::move(*descriptor));
   }
 

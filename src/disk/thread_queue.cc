@@ -6,6 +6,7 @@
 namespace reckon {
 namespace {
 
+// The background thread releases the file, because closing one can wait for the disk.
 class ThreadQueue final : public DiskQueue {
  public:
   explicit ThreadQueue(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -15,7 +16,9 @@ class ThreadQueue final : public DiskQueue {
     if (auto data = file->read_cached_range(offset, size)) return on_done(std::move(*data));
     compute_in_background(
         scheduler_,
-        [file = std::move(file), offset, size] { return file->read_range(offset, size); },
+        [file = std::move(file), offset, size]() mutable {
+          return std::exchange(file, nullptr)->read_range(offset, size);
+        },
         std::move(on_done));
   }
 
@@ -23,8 +26,8 @@ class ThreadQueue final : public DiskQueue {
                            Callback<Result<void>> on_done) override {
     compute_in_background(
         scheduler_,
-        [file = std::move(file), offset, data = std::move(data)] {
-          return file->write_range(offset, data.view(), RWF_DSYNC);
+        [file = std::move(file), offset, data = std::move(data)]() mutable {
+          return std::exchange(file, nullptr)->write_range(offset, data.view(), RWF_DSYNC);
         },
         std::move(on_done));
   }

@@ -111,9 +111,10 @@ class UringQueue final : public DiskQueue {
   }
 
   void start_ring_read(Read read) {
+    Bytes buffer = read.file->allocate_read_buffer(read.size);
     start_operation({.file = std::move(read.file),
                      .offset = read.offset,
-                     .buffer = Bytes::create(read.size, [](char* /*filled_by_kernel*/) {}),
+                     .buffer = std::move(buffer),
                      .on_read = std::move(read.on_done)});
   }
 
@@ -148,7 +149,11 @@ class UringQueue final : public DiskQueue {
                      operation->file->get_number(), remainder.data(), remainder.size(),
                      operation->offset + operation->transferred_size);
     if (operation->on_written) entry->rw_flags = RWF_DSYNC;
-    if (remainder.size() >= kMinLargeSize) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+    // XFS would otherwise perform a buffered write, and wait for its flush, inside io_uring_enter.
+    if (operation->on_written || operation->file->is_direct() ||
+        remainder.size() >= kMinLargeSize) {
+      io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+    }
     io_uring_sqe_set_data(entry, operation);
     ++active_count_;
   }
@@ -167,8 +172,17 @@ class UringQueue final : public DiskQueue {
   void handle_completions() {
     while (const auto completion = take_completion()) {
       continue_operation(*completion->operation, completion->status);
+      // The callback may hold another reference to the file.
+      completion->operation->on_read = nullptr;
+      release_file(std::move(completion->operation->file));
     }
     submit_backlog();
+  }
+
+  // Closing a file can wait for the disk, above all if it frees the blocks of a removed one.
+  void release_file(std::shared_ptr<DiskDescriptor> file) {
+    if (file.use_count() != 1) return;
+    scheduler_.run_in_background([file = std::move(file)]() mutable { file.reset(); }, [] {});
   }
 
   void continue_operation(Operation& operation, int status) {

@@ -5,13 +5,14 @@
 #include "common/checksummed_record.h"
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "runtime/file_salvage.h"
 
 namespace reckon {
 namespace {
 
 constexpr const char* kFileName = "witness";
 constexpr uint32_t kFormatVersion = 2;
-constexpr size_t kSlotSize = 4 * kKiB;
+constexpr size_t kSlotSize = File::kSectorSize;
 constexpr size_t kSlotCount = 2;
 
 struct SlotContent {
@@ -59,9 +60,7 @@ Result<void> WitnessFile::load_state(FileSystem& file_system) {
   }
   RECKON_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
-  // A process that was killed during a write may have left a slot only in the page cache.
-  RECKON_RETURN_IF_ERROR(file_->sync());
-  const auto content = file_->read(0, kSlotCount * kSlotSize).and_then(decode_newest_slot);
+  const auto content = salvage_file(file_system, kFileName).and_then(decode_newest_slot);
   RECKON_RETURN_IF_ERROR(content);
   write_number_ = content->write_number;
   state_ = durable_state_ = content->state;

@@ -12,7 +12,7 @@ struct Context {
   FileSystem& file_system;
   StateMachine& state_machine;
   const Options options;
-  Storage storage{scheduler, file_system};
+  Storage storage{scheduler, file_system, options.snapshot_threshold_bytes};
   Applier applier{options, storage, state_machine};
 
   const Log& get_log() const { return storage.get_log(); }

@@ -5,6 +5,7 @@
 #include "common/checksummed_record.h"
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "runtime/file_salvage.h"
 
 namespace reckon::paxos {
 namespace {
@@ -14,7 +15,7 @@ constexpr uint32_t kFormatVersion = 2;
 // Returns the bodies of the valid records at the start of file `name`, which may be absent.
 Result<std::vector<Bytes>> read_records(FileSystem& file_system, const char* name) {
   std::vector<Bytes> bodies;
-  const Result<Bytes> contents = read_file(file_system, name);
+  const Result<Bytes> contents = salvage_file(file_system, name);
   if (has_error_code(contents, ErrorCode::NotFound)) return bodies;
   RECKON_RETURN_IF_ERROR(contents);
 
@@ -24,6 +25,10 @@ Result<std::vector<Bytes>> read_records(FileSystem& file_system, const char* nam
     if (has_error_code(body, ErrorCode::Corrupt)) break;
     RECKON_RETURN_IF_ERROR(body);
     bodies.push_back(*body);
+    // Version 1 has no padding.
+    if (get_stored_version(body->view()) > 1) {
+      remainder = contents->slice(round_up_to_sector(contents->size() - remainder.size()));
+    }
   }
   if (!remainder.empty()) {
     RECKON_COUNT_EVENT("paxos_invalid_record");

@@ -4,7 +4,8 @@
 // (common/checksummed_record.h), whose bodies are encoded by common/codec.h.
 //
 // kSnapshotFileName holds one Snapshot. kLogFileName holds one LogRecord per group commit, and is
-// replaced after each snapshot.
+// replaced after each snapshot. Its records are padded to whole sectors, so that a torn write
+// cannot damage an earlier one.
 
 #include "paxos/log.h"
 #include "runtime/file_system.h"
@@ -40,8 +41,8 @@ struct DirectoryContents {
 
 Bytes make_record(const Bytes& body);
 
-// Reads each file up to its first invalid record, so a corrupt directory is equivalent to an old or
-// empty one. Fails on an I/O error or an unknown format version. Blocks.
+// Reads each file up to its first invalid record, so a damaged directory is equivalent to an old or
+// empty one. Fails if the whole disk does, or on an unknown format version. Blocks.
 Result<DirectoryContents> read_directory(FileSystem& file_system);
 
 }  // namespace reckon::paxos

@@ -104,17 +104,30 @@ void Storage::write_log() {
   if (!std::exchange(has_changes_, false)) return finish_log_write({});
 
   const bool can_append = log_file_ && log_file_base_index_ == *durable_snapshot_index_ &&
-                          submitted_index_ >= log_file_base_index_;
+                          submitted_index_ >= log_file_base_index_ && !has_excess_padding();
   if (!can_append) submitted_index_ = log_file_base_index_ = *durable_snapshot_index_;
   Bytes record = make_record(encode_stored(
       LogRecord{state_, log_.get_position(submitted_index_), log_.read_after(submitted_index_)}));
   submitted_index_ = log_.get_last_index();
+  if (!can_append) padding_bytes_ = 0;
+  record = pad_record(record);
   if (!can_append) return replace_log_file(std::move(record));
 
   const uint64_t offset = std::exchange(log_file_size_, log_file_size_ + record.size());
   log_file_->write_durably_async(
       offset, std::move(record),
       guard_.bind([this](const Result<void>& result) { finish_log_write(result); }));
+}
+
+bool Storage::has_excess_padding() const {
+  return padding_bytes_ > std::max(max_padding_bytes_, log_file_size_ / 2);
+}
+
+Bytes Storage::pad_record(const Bytes& record) {
+  std::string padded(record.view());
+  padded.resize(round_up_to_sector(record.size()));
+  padding_bytes_ += padded.size() - record.size();
+  return Bytes::from_string(std::move(padded));
 }
 
 void Storage::replace_log_file(Bytes record) {

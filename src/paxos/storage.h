@@ -9,8 +9,9 @@ namespace reckon::paxos {
 // with the next sync(). A failed write stops the process.
 class Storage {
  public:
-  Storage(Scheduler& scheduler, FileSystem& file_system)
-      : scheduler_(scheduler), file_system_(file_system) {}
+  // The log file is rewritten once its padding exceeds `max_padding_bytes` and half of its size.
+  Storage(Scheduler& scheduler, FileSystem& file_system, uint64_t max_padding_bytes)
+      : scheduler_(scheduler), file_system_(file_system), max_padding_bytes_(max_padding_bytes) {}
 
   // Blocks.
   Result<void> load();
@@ -44,6 +45,8 @@ class Storage {
  private:
   void limit_written_indexes(uint64_t index);
   void write_log();
+  bool has_excess_padding() const;
+  Bytes pad_record(const Bytes& record);
   void replace_log_file(Bytes record);
   void finish_log_write(const Result<void>& result);
   void write_snapshot();
@@ -51,12 +54,14 @@ class Storage {
 
   Scheduler& scheduler_;
   FileSystem& file_system_;
+  const uint64_t max_padding_bytes_;
   AcceptorState state_;
   Log log_;
 
   // Null if the next write must replace the file.
   std::shared_ptr<File> log_file_;
   uint64_t log_file_size_ = 0;
+  uint64_t padding_bytes_ = 0;
   uint64_t log_file_base_index_ = 0;
   // The entries through `submitted_index_` are on disk or in the write in progress.
   uint64_t submitted_index_ = 0;

@@ -16,12 +16,4 @@ Result<void> replace_file(FileSystem& file_system, const std::string& name,
   return file_system.sync_directory();
 }
 
-Result<Bytes> read_file(FileSystem& file_system, const std::string& name) {
-  const auto file = file_system.open_file(name, OpenMode::Existing);
-  RECKON_RETURN_IF_ERROR(file);
-  const auto size = (*file)->get_size();
-  RECKON_RETURN_IF_ERROR(size);
-  return (*file)->read(0, *size);
-}
-
 }  // namespace reckon

@@ -10,9 +10,10 @@
 
 namespace reckon {
 
-// An open file. A power loss may discard or tear, in 512-byte sectors, any write that no completed
-// sync followed. Blocking methods are for start-up and Scheduler::run_in_background(); they are
-// thread-safe. Asynchronous methods keep the file open until they complete, in any order.
+// An open file. A power loss may revert or destroy each whole sector that was written or partly
+// truncated since the last completed sync. After a failed sync, the page cache may hold data that
+// no later sync will write. Blocking methods are for start-up and Scheduler::run_in_background();
+// they are thread-safe. Asynchronous methods keep the file open until they complete, in any order.
 class File {
  public:
   virtual ~File() = default;
@@ -24,19 +25,33 @@ class File {
   // Truncates the file, or extends it with allocated space that reads as zeros.
   virtual Result<void> resize(uint64_t size) = 0;
   virtual Result<void> sync() = 0;
+  // Drops the clean pages from the page cache, so that reads return what the disk holds.
+  virtual Result<void> evict_cached_pages() = 0;
 
   // If the data is cached, `on_done` may run before the call returns.
   virtual void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) = 0;
+  // As above, but may bypass the page cache.
+  virtual void read_uncached_async(uint64_t offset, size_t size,
+                                   Callback<Result<Bytes>> on_done) = 0;
   // Calls `on_done`, never before the call returns, once `data` is durable.
   virtual void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) = 0;
   // As above, but may bypass the page cache if `offset` and the address and size of `data` are
-  // multiples of kPageSize.
+  // multiples of kSectorSize.
   virtual void write_uncached_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) {
     write_durably_async(offset, std::move(data), std::move(on_done));
   }
 
-  static constexpr size_t kPageSize = 4096;
+  // The largest supported physical sector, and the alignment of uncached I/O.
+  static constexpr size_t kSectorSize = 4096;
 };
+
+constexpr uint64_t round_down_to_sector(uint64_t offset) {
+  return offset - offset % File::kSectorSize;
+}
+
+constexpr uint64_t round_up_to_sector(uint64_t offset) {
+  return round_down_to_sector(offset + File::kSectorSize - 1);
+}
 
 struct DiskSpace {
   uint64_t capacity_bytes = 0;
@@ -65,8 +80,5 @@ class FileSystem {
 // Durably replaces the contents of file `name`. A crash leaves the old or the new contents. Blocks.
 Result<void> replace_file(FileSystem& file_system, const std::string& name,
                           std::string_view contents);
-
-// Returns the contents of file `name`. Blocks.
-Result<Bytes> read_file(FileSystem& file_system, const std::string& name);
 
 }  // namespace reckon

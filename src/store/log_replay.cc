@@ -25,15 +25,18 @@ Result<void> check_no_gap(const SegmentTable& segments, SegmentNumber last_segme
 
 class LogReplay {
  public:
-  explicit LogReplay(StoreState& state) : state_(state), reader_(state.segments, state.codec) {}
+  explicit LogReplay(StoreState& state)
+      : state_(state), reader_(state.file_system, state.segments, state.codec) {}
 
   Result<LogEnd> replay_log() {
     RECKON_RETURN_IF_ERROR(load_checkpoint());
-    RECKON_RETURN_IF_ERROR(state_.segments.sync_files(end_.position.segment));
     RECKON_RETURN_IF_ERROR(replay_batches());
     RECKON_RETURN_IF_ERROR(check_no_gap(state_.segments, end_.position.segment));
     if (reader_.has_found_corruption() || !corrupt_records_.empty()) {
       RECKON_RETURN_IF_ERROR(record_damage());
+    }
+    if (end_.position.offset % File::kSectorSize != 0) {
+      RECKON_RETURN_IF_ERROR(end_unpadded_segment());
     }
     RECKON_RETURN_IF_ERROR(summarize_last_batches());
     RECKON_RETURN_IF_ERROR(state_.segments.truncate_log(end_.position));
@@ -60,7 +63,8 @@ class LogReplay {
     state_.scrub = std::move(checkpoint->scrub);
     for (auto& [position, saved] : checkpoint->replicas.entries) {
       auto record = reader_.read_record(position);
-      if (LogEntry* const entry = record ? find_record_entry(record->record) : nullptr) {
+      RECKON_RETURN_IF_ERROR(record);
+      if (LogEntry* const entry = *record ? find_record_entry((*record)->record) : nullptr) {
         saved.entry = std::move(*entry);
       } else if (saved.entry.object.info.exists()) {
         corrupt_records_.push_back({saved.pg, saved.entry.object.key, position});
@@ -116,7 +120,20 @@ class LogReplay {
       }
     }
     state_.replicas.remove_unreadable_entries(positions);
+    return write_checkpoint();
+  }
 
+  // Release 0.1 padded batches to 512 bytes. Appending to its last sector or truncating inside it
+  // would rewrite acknowledged records, so a checkpoint moves the log to the next segment.
+  Result<void> end_unpadded_segment() {
+    RECKON_COUNT_EVENT("store_unpadded_segment_ended");
+    RECKON_RETURN_IF_ERROR(state_.segments.release_unused_space(end_.position));
+    end_.position = {end_.position.segment + 1, 0};
+    RECKON_RETURN_IF_ERROR(state_.segments.truncate_log(end_.position));
+    return write_checkpoint();
+  }
+
+  Result<void> write_checkpoint() {
     RECKON_RETURN_IF_ERROR(begin_checkpoint(state_, end_.position)());
     state_.index->finish_checkpoint();
     end_.length = {};

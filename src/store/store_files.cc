@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "common/checksummed_record.h"
+#include "runtime/file_salvage.h"
 
 namespace reckon {
 namespace {
@@ -19,7 +20,7 @@ Result<void> write_checksummed_file(FileSystem& file_system, const std::string& 
 }
 
 Result<Bytes> read_checksummed_file(FileSystem& file_system, const std::string& name) {
-  Result<Bytes> file = read_file(file_system, name);
+  Result<Bytes> file = salvage_file(file_system, name);
   RECKON_RETURN_IF_ERROR(file);
   return take_checksummed_record(*file, kStoreFormatVersion, name);
 }

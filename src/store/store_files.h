@@ -8,7 +8,8 @@ namespace reckon {
 // Durably replaces file `name` with a checksum, the format version and `contents`. Blocks.
 Result<void> write_checksummed_file(FileSystem& file_system, const std::string& name,
                                     std::string_view contents);
-// Returns Corrupt if the checksum does not match, and InvalidArgument for a later version. Blocks.
+// Bypasses the page cache. Returns Corrupt if a sector is unreadable or the checksum does not
+// match, and InvalidArgument for a later version. Blocks.
 Result<Bytes> read_checksummed_file(FileSystem& file_system, const std::string& name);
 
 // Returns `prefix` followed by `number`, such that names sort by number.

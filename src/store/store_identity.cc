@@ -1,5 +1,8 @@
 #include "store/store_identity.h"
 
+#include <spdlog/spdlog.h>
+
+#include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "store/log/segment_table.h"
 #include "store/store_files.h"
@@ -7,7 +10,8 @@
 namespace reckon {
 namespace {
 
-constexpr char kIdentityFileName[] = "store-identity";
+// The log is unreadable without the checksum salt, so the identity has two copies.
+constexpr std::array kIdentityFileNames = {"store-identity", "store-identity-copy"};
 
 std::string_view get_index_name(IndexKind kind) {
   return kind == IndexKind::RocksDb ? "rocksdb" : "memory";
@@ -18,7 +22,7 @@ Result<StoreIdentity> create_identity(Scheduler& scheduler, FileSystem& file_sys
   const auto segments = list_file_numbers(file_system, kSegmentFilePrefix);
   RECKON_RETURN_IF_ERROR(segments);
   if (!segments->empty()) {
-    return make_error(ErrorCode::Corrupt, "file {} is missing", kIdentityFileName);
+    return make_error(ErrorCode::Corrupt, "file {} is missing", kIdentityFileNames[0]);
   }
   const StoreIdentity identity{.cluster_id = options.cluster_id,
                                .node_id = options.node_id,
@@ -47,29 +51,57 @@ Result<StoreIdentity> decode_identity(const Bytes& contents, const StoreOptions&
   return identity;
 }
 
+// Returns the contents of the intact copies. Fails with NotFound only if no copy exists.
+Result<std::vector<Bytes>> read_intact_copies(FileSystem& file_system) {
+  std::vector<Bytes> copies;
+  Error error{ErrorCode::NotFound};
+  for (const char* name : kIdentityFileNames) {
+    const Result<Bytes> contents = read_checksummed_file(file_system, name);
+    if (contents) {
+      copies.push_back(*contents);
+    } else if (has_error_code(contents, ErrorCode::Corrupt)) {
+      RECKON_COUNT_EVENT("store_identity_copy_corrupt");
+      error = contents.error();
+      spdlog::warn("{}", error.message);
+    } else if (!has_error_code(contents, ErrorCode::NotFound)) {
+      return forward_error(contents);
+    }
+  }
+  if (copies.empty()) return tl::unexpected(error);
+  return copies;
+}
+
 }  // namespace
 
 Result<StoreIdentity> load_identity(Scheduler& scheduler, FileSystem& file_system,
                                     const StoreOptions& options) {
-  const auto contents = read_checksummed_file(file_system, kIdentityFileName);
-  if (has_error_code(contents, ErrorCode::NotFound)) {
+  const auto copies = read_intact_copies(file_system);
+  if (has_error_code(copies, ErrorCode::NotFound)) {
     return create_identity(scheduler, file_system, options);
   }
-  RECKON_RETURN_IF_ERROR(contents);
+  RECKON_RETURN_IF_ERROR(copies);
   // A killed process may have left directory changes that are visible but not durable.
   RECKON_RETURN_IF_ERROR(file_system.sync_directory());
-  auto identity = decode_identity(*contents, options);
+  auto identity = decode_identity(copies->front(), options);
   RECKON_RETURN_IF_ERROR(identity);
   // An earlier release would take this release's log records for a torn write and truncate them, so
   // the identity gets the new version, which that release refuses, before any other file does.
-  if (get_stored_version(contents->view()) < kStoredValueVersion) {
+  if (get_stored_version(copies->front().view()) < kStoredValueVersion) {
     RECKON_RETURN_IF_ERROR(save_identity(file_system, *identity));
+  } else if (copies->size() < kIdentityFileNames.size()) {
+    // On a full disk, the next scrub repeats the repair.
+    const Result<void> repaired = save_identity(file_system, *identity);
+    if (!has_error_code(repaired, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(repaired);
   }
   return identity;
 }
 
 Result<void> save_identity(FileSystem& file_system, const StoreIdentity& identity) {
-  return write_checksummed_file(file_system, kIdentityFileName, encode_stored(identity).view());
+  for (const char* name : kIdentityFileNames) {
+    RECKON_RETURN_IF_ERROR(
+        write_checksummed_file(file_system, name, encode_stored(identity).view()));
+  }
+  return {};
 }
 
 }  // namespace reckon

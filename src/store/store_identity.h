@@ -20,7 +20,7 @@ struct StoreIdentity {
 // Reads the identity and checks it against `options`, or creates one if there is no store. Blocks.
 Result<StoreIdentity> load_identity(Scheduler& scheduler, FileSystem& file_system,
                                     const StoreOptions& options);
-// Durably replaces the identity file. Blocks.
+// Durably replaces both copies of the identity. Blocks.
 Result<void> save_identity(FileSystem& file_system, const StoreIdentity& identity);
 
 }  // namespace reckon

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "runtime/file_salvage.h"
 
 namespace reckon {
 namespace {
@@ -62,8 +63,10 @@ Result<ReplayedBatch> BatchReader::restore_batch(const log_record::BatchSummary&
   for (size_t index = 0; index < batch.changes.size(); ++index) {
     LocatedRecord& change = batch.changes[index];
     const StoredObject* const object = find_record_object(change.record);
-    if (auto original = read_record(change.location.position)) {
-      change = std::move(*original);
+    auto original = read_record(change.location.position);
+    RECKON_RETURN_IF_ERROR(original);
+    if (*original) {
+      change = std::move(**original);
     } else if (object != nullptr && object->info.exists()) {
       batch.corrupt_indexes.push_back(index);
     }
@@ -98,8 +101,10 @@ Result<void> BatchReader::scan_segment(LogPosition position, LogPosition first_b
   return {};
 }
 
-std::optional<LocatedRecord> BatchReader::read_record(LogPosition position) {
-  return codec_.decode_record(read_record_contents(position).value_or(Bytes()), position);
+Result<std::optional<LocatedRecord>> BatchReader::read_record(LogPosition position) {
+  const Result<Bytes> contents = read_record_contents(position);
+  RECKON_RETURN_IF_ERROR(contents);
+  return codec_.decode_record(*contents, position);
 }
 
 Result<Bytes> BatchReader::read_record_contents(LogPosition position) {
@@ -116,9 +121,10 @@ Result<Bytes> BatchReader::read_record_contents(LogPosition position) {
 Result<std::string_view> BatchReader::read_window(LogPosition position, size_t min_size) {
   if (position.segment != window_start_.segment || position.offset < window_start_.offset ||
       position.offset + min_size > window_start_.offset + window_.size()) {
-    File* const file = segments_.find_file(position.segment);
+    const auto file = segments_.find_file(position.segment);
     if (file == nullptr) return std::string_view();
-    auto window = file->read(position.offset, std::max(min_size, kReadSize));
+    auto window =
+        salvage_range(file_system_, *file, position.offset, std::max(min_size, kReadSize));
     RECKON_RETURN_IF_ERROR(window);
     window_ = std::move(*window);
     window_start_ = position;

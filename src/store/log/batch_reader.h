@@ -17,11 +17,11 @@ struct ReplayedBatch {
   LogPosition summarized_end;
 };
 
-// Reads the log at start-up, with blocking calls.
+// Reads the log at start-up, with blocking calls. An unreadable sector counts as a corrupt one.
 class BatchReader {
  public:
-  BatchReader(const SegmentTable& segments, const RecordCodec& codec)
-      : segments_(segments), codec_(codec) {}
+  BatchReader(FileSystem& file_system, const SegmentTable& segments, const RecordCodec& codec)
+      : file_system_(file_system), segments_(segments), codec_(codec) {}
 
   // Returns the batch at `start`, restored from its summary if necessary. Returns nothing if its
   // write may have been torn or if its changes are unknown.
@@ -34,7 +34,7 @@ class BatchReader {
   // Returns nothing if any header in the batch at `start` is invalid.
   Result<std::optional<ReplayedBatch>> read_batch(LogPosition start);
   // Returns nothing unless the whole record at `position` is valid.
-  std::optional<LocatedRecord> read_record(LogPosition position);
+  Result<std::optional<LocatedRecord>> read_record(LogPosition position);
 
  private:
   Result<ReplayedBatch> restore_batch(const log_record::BatchSummary& summary);
@@ -46,6 +46,7 @@ class BatchReader {
   // Returns the bytes from `position` on: at least `min_size`, unless the segment ends before.
   Result<std::string_view> read_window(LogPosition position, size_t min_size);
 
+  FileSystem& file_system_;
   const SegmentTable& segments_;
   const RecordCodec& codec_;
   LogPosition window_start_;

@@ -134,7 +134,7 @@ std::optional<RecordLocation> RecordCodec::decode_location(std::string_view inpu
 }
 
 size_t RecordCodec::find_next_prefix(std::string_view input, LogPosition position) const {
-  static constexpr std::array<char, kSectorSize> kZeros{};
+  static constexpr std::array<char, 512> kZeros{};
   size_t offset = 0;
   while (offset + kRecordPrefixSize <= input.size() &&
          !decode_location(input.substr(offset), {position.segment, position.offset + offset})) {

@@ -16,7 +16,6 @@ using SegmentNumber = uint64_t;
 inline constexpr size_t kRecordPrefixSize = 20;
 // Object data has one checksum for each block of this size.
 inline constexpr size_t kDataBlockSize = 16 * kKiB;
-inline constexpr size_t kSectorSize = 512;
 
 struct LogPosition {
   static constexpr bool kHasFixedLayout = true;
@@ -45,7 +44,7 @@ namespace log_record {
 struct EndBatch {
   static constexpr size_t kVersion1FieldCount = 2;
   // The next batch starts at a multiple of this, or in the next segment.
-  uint16_t alignment = kSectorSize;
+  uint16_t alignment = 0;
   bool ends_segment = false;
 
   bool is_valid() const { return alignment > 0; }

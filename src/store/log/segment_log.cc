@@ -1,13 +1,13 @@
 #include "store/log/segment_log.h"
 
 #include "common/result.h"
+#include "runtime/file_salvage.h"
 
 namespace reckon {
 namespace {
 
 constexpr size_t kMaxBatchSize = 8 * kMiB;
-// While batches average this size, they spend the PageCacheBudget and are aligned to pages, which
-// an uncached write requires.
+// While batches average this size, they spend the PageCacheBudget.
 constexpr size_t kLargeBatchSize = 128 * kKiB;
 constexpr size_t kMaxSpareBufferCount = 4;
 constexpr Duration kSpareBufferLifetime = 2s;
@@ -19,10 +19,35 @@ constexpr size_t kZeroFillSize = 256 * kKiB;
 // The weight of the latest batch in the average size is the inverse of this.
 constexpr size_t kAverageWindow = 16;
 
+struct SegmentRead {
+  std::shared_ptr<File> file;
+  uint64_t offset = 0;
+  size_t size = 0;
+  ReadSource source{};
+};
+
+// Repeats the failed `read` around its unreadable sectors. Stops the process if the whole disk has
+// failed, because the objects are then unavailable and not corrupt.
+void salvage_read(Scheduler& scheduler, FileSystem& file_system, SegmentRead read,
+                  Callback<Result<Bytes>> on_done) {
+  compute_in_background(
+      scheduler,
+      [&file_system, read = std::move(read)]() -> Result<Bytes> {
+        if (read.source == ReadSource::Disk)
+          RECKON_RETURN_IF_ERROR(read.file->evict_cached_pages());
+        return salvage_range(file_system, *read.file, read.offset, read.size);
+      },
+      [&scheduler, on_done = std::move(on_done)](Result<Bytes> contents) mutable {
+        if (!contents) return scheduler.stop_with_error(contents.error());
+        on_done(std::move(contents));
+      });
+}
+
 }  // namespace
 
 SegmentLog::SegmentLog(Scheduler& scheduler, StoreState& state, const LogEnd& end)
     : scheduler_(scheduler),
+      file_system_(state.file_system),
       options_(state.options),
       segments_(state.segments),
       codec_(state.codec),
@@ -106,7 +131,7 @@ RecordLocation SegmentLog::encode_record(const LogRecord& record, std::string_vi
   const RecordLocation location = RecordCodec::compute_location(
       record, data.size(), {buffer_position_.segment, buffer_position_.offset + start});
   if (const size_t size = start + location.get_size(); size > buffer_.capacity()) {
-    buffer_.reserve(size + 3 * average_batch_size_ / 2 + File::kPageSize);
+    buffer_.reserve(size + 3 * average_batch_size_ / 2 + File::kSectorSize);
   }
   buffer_.resize(start + location.header_size);
   codec_.encode_header(record, data, location, &buffer_[start]);
@@ -128,16 +153,21 @@ void SegmentLog::end_segment() {
 void SegmentLog::enqueue_batch(bool must_end_segment) {
   encode_summaries();
   const auto [segment, offset] = buffer_position_;
-  const bool has_large_batches = average_batch_size_ >= kLargeBatchSize;
-  if (has_large_batches && !bypasses_cache_) {
+  if (average_batch_size_ >= kLargeBatchSize && !bypasses_cache_) {
     bypasses_cache_ = !page_cache_budget_.try_spend_bytes(buffer_.size());
   }
-  const uint16_t alignment = has_large_batches || bypasses_cache_ ? File::kPageSize : kSectorSize;
-  LocatedRecord end{log_record::EndBatch{
-      alignment, must_end_segment ||
-                     offset + buffer_.size() + alignment >= segments_.reserve_segment(segment)}};
-  end.location = encode_record(end.record, {});
-  buffer_.append((alignment - (offset + buffer_.size()) % alignment) % alignment, '\0');
+  // A power loss can destroy a whole sector, so no two batches share one.
+  log_record::EndBatch end_record{.alignment = File::kSectorSize, .ends_segment = true};
+  const uint64_t max_end_offset = round_up_to_sector(
+      offset + buffer_.size() + RecordCodec::compute_location(end_record, 0, {}).get_size());
+  end_record.ends_segment =
+      must_end_segment || max_end_offset >= segments_.reserve_segment(segment);
+  const LocatedRecord end{end_record, encode_record(end_record, {})};
+  const size_t padding_size =
+      (end_record.alignment - buffer_.size() % end_record.alignment) % end_record.alignment;
+  buffer_.append(padding_size, '\0');
+  length_.byte_count += padding_size;
+  if (!changes_.empty()) padding_bytes_ += padding_size;
   segments_.extend_segment(segment, offset + buffer_.size());
   average_batch_size_ =
       (average_batch_size_ * (kAverageWindow - 1) + buffer_.size()) / kAverageWindow;
@@ -151,7 +181,7 @@ void SegmentLog::enqueue_batch(bool must_end_segment) {
 }
 
 void SegmentLog::request_write() {
-  requested_record_count_ = length_.record_count;
+  requested_length_ = length_;
   writer_.request_run();
 }
 
@@ -181,7 +211,7 @@ SegmentNumber SegmentLog::get_active_segment() const {
 
 Task<void> SegmentLog::write_next_batch() {
   notify_waiters();
-  if (durable_record_count_ >= requested_record_count_) co_return;
+  if (durable_record_count_ >= requested_length_.record_count) co_return;
   if (!write_start_time_) write_start_time_ = scheduler_.get_time();
   if (is_paused_) co_return;
   if (batches_.empty()) end_batch();
@@ -193,7 +223,7 @@ Task<void> SegmentLog::write_next_batch() {
   last_write_time_ = scheduler_.get_time();
   recycle_buffer(std::move(*batches_.front().buffer));
   batches_.pop_front();
-  if (durable_record_count_ < requested_record_count_) writer_.request_run();
+  if (durable_record_count_ < requested_length_.record_count) writer_.request_run();
   segments_.request_space_measurement();
   notify_waiters();
 }
@@ -243,7 +273,7 @@ Bytes SegmentLog::add_zero_fill(const Batch& batch) {
   if (end <= initialized_end_ || average_batch_size_ >= kSmallBatchSize) {
     return {batch.buffer, *batch.buffer};
   }
-  const uint64_t fill_end = (end.offset + kZeroFillSize) / File::kPageSize * File::kPageSize;
+  const uint64_t fill_end = round_down_to_sector(end.offset + kZeroFillSize);
   initialized_end_ = {end.segment, std::min(fill_end, segments_.reserve_segment(end.segment))};
   const auto contents =
       std::make_shared<Buffer>(initialized_end_.offset - batch.position.offset, '\0');
@@ -282,17 +312,31 @@ std::optional<Bytes> SegmentLog::find_buffered_range(LogPosition position, size_
       std::string_view(*batch.buffer).substr(position.offset - batch.position.offset, size));
 }
 
-void SegmentLog::read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done) {
+void SegmentLog::read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done,
+                            ReadSource source) {
   if (auto buffered = find_buffered_range(position, size)) return on_done(std::move(*buffered));
-  if (File* const file = segments_.find_file(position.segment)) {
-    return file->read_async(position.offset, size, std::move(on_done));
+  std::shared_ptr<File> shared_file = segments_.find_file(position.segment);
+  if (!shared_file) {
+    return on_done(
+        make_error(ErrorCode::NotFound, "the file of segment {} is missing", position.segment));
   }
-  on_done(make_error(ErrorCode::NotFound, "the file of segment {} is missing", position.segment));
+  File& file = *shared_file;
+  auto handle_contents = [&scheduler = scheduler_, &file_system = file_system_,
+                          read = SegmentRead{std::move(shared_file), position.offset, size, source},
+                          on_done = std::move(on_done)](Result<Bytes> contents) mutable {
+    if (contents) return on_done(std::move(contents));
+    salvage_read(scheduler, file_system, std::move(read), std::move(on_done));
+  };
+  if (source == ReadSource::Disk) {
+    file.read_uncached_async(position.offset, size, std::move(handle_contents));
+  } else {
+    file.read_async(position.offset, size, std::move(handle_contents));
+  }
 }
 
-Future<Result<Bytes>> SegmentLog::read_range(LogPosition position, size_t size) {
+Future<Result<Bytes>> SegmentLog::read_range(LogPosition position, size_t size, ReadSource source) {
   Future<Result<Bytes>> contents;
-  read_range(position, size, contents.get_callback());
+  read_range(position, size, contents.get_callback(), source);
   return contents;
 }
 

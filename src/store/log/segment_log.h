@@ -20,6 +20,9 @@ struct LogEnd {
   std::vector<log_record::BatchSummary> summaries;
 };
 
+// Only a read from the disk finds damage beneath a cached page.
+enum class ReadSource : uint8_t { PageCache, Disk };
+
 // Appends records with group commit, and reads them back. One write is in flight at a time, and the
 // records that arrive meanwhile form the next batch. Once the log is durable up to the end of a
 // batch, the next batch to end carries its summary.
@@ -35,6 +38,10 @@ class SegmentLog {
   RecordLocation append_relocation(LogRecord& record);
   // Starts writing the buffered records at the end of the loop iteration.
   void request_write();
+  // Returns the size of the records that were buffered since then.
+  uint64_t count_unrequested_bytes() const {
+    return length_.byte_count - requested_length_.byte_count;
+  }
   // See Store::sync_changes() and Store::get_write_delay().
   void sync_records(Callback<> on_durable);
   Future<> sync_records();
@@ -50,14 +57,19 @@ class SegmentLog {
   SegmentNumber get_active_segment() const;
   LogLength get_length() const { return length_; }
 
+  // Returns the padding of the batches with changes that have ended since the last call.
+  uint64_t take_padding_bytes() { return std::exchange(padding_bytes_, 0); }
+
   // Reads a range that is durable or within one record. Returns fewer than `size` bytes at the
-  // end of the segment. `on_done` may run inside this call.
-  void read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done);
-  Future<Result<Bytes>> read_range(LogPosition position, size_t size);
+  // end of the segment, and filler for an unreadable sector. `on_done` may run inside this call.
+  void read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done,
+                  ReadSource source = ReadSource::PageCache);
+  Future<Result<Bytes>> read_range(LogPosition position, size_t size,
+                                   ReadSource source = ReadSource::PageCache);
 
  private:
   using Buffer = std::basic_string<char, std::char_traits<char>,
-                                   boost::alignment::aligned_allocator<char, File::kPageSize>>;
+                                   boost::alignment::aligned_allocator<char, File::kSectorSize>>;
 
   struct Batch {
     LogPosition position;
@@ -88,6 +100,7 @@ class SegmentLog {
   void notify_waiters();
 
   Scheduler& scheduler_;
+  FileSystem& file_system_;
   const StoreOptions& options_;
   SegmentTable& segments_;
   const RecordCodec& codec_;
@@ -114,7 +127,8 @@ class SegmentLog {
   Timer summary_timer_;
 
   LogLength length_;
-  uint64_t requested_record_count_ = 0;
+  uint64_t padding_bytes_ = 0;
+  LogLength requested_length_;
   uint64_t durable_record_count_;
   std::deque<SyncWaiter> waiters_;
 

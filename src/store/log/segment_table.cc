@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "common/event_counter.h"
 #include "store/store_files.h"
 
@@ -60,6 +62,7 @@ Result<void> SegmentTable::open_files() {
     segments_[number].file = *file;
     extend_segment(number, *size);
   }
+  RECKON_RETURN_IF_ERROR(evict_last_files());
   const auto space = file_system_.get_space();
   RECKON_RETURN_IF_ERROR(space);
   set_disk_space(*space, count_allocated_bytes());
@@ -67,9 +70,12 @@ Result<void> SegmentTable::open_files() {
   return {};
 }
 
-Result<void> SegmentTable::sync_files(SegmentNumber first) {
-  for (const auto& [number, segment] : segments_) {
-    if (number >= first && segment.file) RECKON_RETURN_IF_ERROR(segment.file->sync());
+Result<void> SegmentTable::evict_last_files() {
+  // The last write went to the active segment, and at most one later segment is preallocated.
+  auto files = segments_ | std::views::values | std::views::transform(&Segment::file);
+  for (const auto& file : files | std::views::reverse | std::views::take(2)) {
+    RECKON_RETURN_IF_ERROR(file->sync());
+    RECKON_RETURN_IF_ERROR(file->evict_cached_pages());
   }
   return {};
 }
@@ -77,7 +83,7 @@ Result<void> SegmentTable::sync_files(SegmentNumber first) {
 Result<void> SegmentTable::truncate_log(LogPosition end) {
   // The truncation comes first: it disconnects the later segments from the log, so a crash that
   // leaves some of them is harmless.
-  if (File* const file = find_file(end.segment)) {
+  if (const auto file = find_file(end.segment)) {
     RECKON_RETURN_IF_ERROR(file->resize(end.offset));
     RECKON_RETURN_IF_ERROR(file->sync());
     extend_segment(end.segment, std::max(end.offset, options_.min_segment_bytes));
@@ -92,9 +98,17 @@ Result<void> SegmentTable::truncate_log(LogPosition end) {
   return file_system_.sync_directory();
 }
 
-File* SegmentTable::find_file(SegmentNumber number) const {
+Result<void> SegmentTable::release_unused_space(LogPosition end) {
+  Segment& segment = segments_[end.segment];
+  const uint64_t size = round_up_to_sector(end.offset);
+  if (!segment.file || segment.size_bytes <= size) return {};
+  total_bytes_ -= std::exchange(segment.size_bytes, size) - size;
+  return segment.file->resize(size);
+}
+
+std::shared_ptr<File> SegmentTable::find_file(SegmentNumber number) const {
   const auto position = segments_.find(number);
-  return position == segments_.end() ? nullptr : position->second.file.get();
+  return position == segments_.end() ? nullptr : position->second.file;
 }
 
 uint64_t SegmentTable::reserve_segment(SegmentNumber number) {
@@ -186,8 +200,7 @@ uint64_t SegmentTable::choose_segment_size() const {
 }
 
 uint64_t SegmentTable::compute_segment_size(uint64_t divisor) const {
-  const uint64_t page_count = total_bytes_ / divisor / File::kPageSize;
-  return std::clamp(page_count * File::kPageSize, options_.min_segment_bytes,
+  return std::clamp(round_down_to_sector(total_bytes_ / divisor), options_.min_segment_bytes,
                     options_.max_segment_bytes);
 }
 

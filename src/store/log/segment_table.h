@@ -36,15 +36,15 @@ class SegmentTable {
   SegmentTable(Scheduler& scheduler, FileSystem& file_system, const Index& index,
                const StoreOptions& options);
 
-  // These three block, and are for start-up.
+  // These three block, and are for start-up. After the first, reads return only durable data.
   Result<void> open_files();
-  // Syncs the segments from `first` on, whose last writes may be in the page cache only.
-  Result<void> sync_files(SegmentNumber first);
-  // Durably removes everything from `end` on, so that no later replay can see it.
+  // Durably removes everything from the sector boundary `end` on, so that no replay can see it.
   Result<void> truncate_log(LogPosition end);
+  // Frees the whole sectors after `end`, in a segment that gets no more writes.
+  Result<void> release_unused_space(LogPosition end);
 
   const Segments& get_segments() const { return segments_; }
-  File* find_file(SegmentNumber number) const;
+  std::shared_ptr<File> find_file(SegmentNumber number) const;
 
   uint64_t choose_segment_size() const;
   // Returns the size of segment `number`. If it is new, chooses a size and charges its space.
@@ -68,6 +68,7 @@ class SegmentTable {
   void request_space_measurement() { space_monitor_.request_run(); }
 
  private:
+  Result<void> evict_last_files();
   uint64_t compute_segment_size(uint64_t divisor) const;
   void set_disk_space(const DiskSpace& space, uint64_t used_bytes);
   uint64_t count_allocated_bytes() const;

@@ -13,7 +13,7 @@ constexpr uint64_t kRefillDivisor = 32;
 void WriteThrottle::sync_records(Callback<> on_durable) {
   waiters_.push_back({std::exchange(unsynced_bytes_, 0), std::move(on_durable)});
   log_.sync_records([this] {
-    ++durable_count_;
+    waiters_[durable_count_++].cost_bytes += log_.take_padding_bytes();
     release_waiters();
     if (durable_count_ > 0) ++state_.statistics.throttled_sync_count;
   });

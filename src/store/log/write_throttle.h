@@ -11,7 +11,7 @@ class WriteThrottle {
   WriteThrottle(Scheduler& scheduler, StoreState& state, SegmentLog& log)
       : state_(state), log_(log), refill_timer_(scheduler) {}
 
-  // Charges `byte_count` to the next sync.
+  // Charges `byte_count` to the next sync, which also pays for the padding of its batch.
   void charge_bytes(uint64_t byte_count) { unsynced_bytes_ += byte_count; }
   // See Store::sync_changes().
   void sync_records(Callback<> on_durable);

@@ -9,10 +9,12 @@ namespace {
 constexpr Duration kCheckInterval = 50ms;
 // Throttled writers may use this much of the space that compaction frees, so disk use falls.
 constexpr uint64_t kWriterSharePercent = 75;
+// Fewer copies wait for the next write or checkpoint, because the padding of a write is garbage.
+constexpr uint64_t kMinCopyWriteSize = 64 * File::kSectorSize;
 
 // The gain must exceed the padding that the copies add, or compaction would never end.
 bool exceeds_garbage_threshold(const Segment& segment) {
-  return segment.live_bytes + segment.size_bytes / 16 + 3 * kSectorSize < segment.size_bytes;
+  return segment.live_bytes + segment.size_bytes / 16 + File::kSectorSize < segment.size_bytes;
 }
 
 }  // namespace
@@ -121,9 +123,10 @@ bool Compactor::should_compact(const SegmentSurvey& survey, const SpaceBudget& b
 Task<void> Compactor::compact_segment(SegmentNumber number) {
   for (RecordRelocator relocator(state_, log_, number); !relocator.is_finished();) {
     update_throttle(co_await relocator.relocate_next_records());
-    // Other writers share the log, and wait behind the copies of at most two steps.
-    if (const auto previous_sync = std::exchange(last_step_sync_, log_.sync_records())) {
-      co_await *previous_sync;
+    // Other writers share the log, and wait behind the copies of at most two writes.
+    if (log_.count_unrequested_bytes() >= kMinCopyWriteSize) {
+      const auto previous_sync = std::exchange(last_step_sync_, log_.sync_records());
+      if (previous_sync) co_await *previous_sync;
     }
     co_await sleep_for(scheduler_, 0s);
   }

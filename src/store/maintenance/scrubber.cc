@@ -52,7 +52,7 @@ Task<void> Scrubber::scrub_objects() {
     uint64_t byte_count = 0;
     for (const IndexedObject& object : objects) {
       const Future<Result<StoredObject>> read;
-      reader_.read_from_log(object.pg, object.key, {}, read.get_callback());
+      reader_.read_from_log(object.pg, object.key, {}, ReadSource::Disk, read.get_callback());
       if (const auto stored = co_await read) byte_count += stored->data.size();
     }
     state_.statistics.scrubbed_bytes += byte_count;

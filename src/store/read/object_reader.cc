@@ -29,9 +29,9 @@ void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
     return on_done(std::move(*object));
   }
   if (!state_.object_cache.record_miss(pg, key)) {
-    return read_from_log(pg, key, range, std::move(on_done));
+    return read_from_log(pg, key, range, ReadSource::PageCache, std::move(on_done));
   }
-  read_from_log(pg, key, range,
+  read_from_log(pg, key, range, ReadSource::PageCache,
                 [this, pg, on_done = std::move(on_done)](Result<StoredObject> object) mutable {
                   if (object) insert_into_cache(pg, *object);
                   on_done(std::move(object));
@@ -48,7 +48,7 @@ void ObjectReader::insert_into_cache(PgId pg, const StoredObject& object) {
   if (row && row->info == object.info) state_.object_cache.insert_object(pg, object);
 }
 
-void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
+void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range, ReadSource source,
                                  Callback<Result<StoredObject>> on_done) {
   ObjectRow row = state_.objects.find_row(pg, key).value_or(ObjectRow());
   if (!row.info.exists()) return on_done(StoredObject{std::string(key), std::move(row.info)});
@@ -64,22 +64,23 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
       clamp_range(row.info.kind == ObjectKind::Inline ? range : ByteRange(), location.data_size);
   const ByteRange blocks = expand_to_blocks(range, location.data_size);
   Read read{pg, std::string(key), row.info.sequence, location, range, blocks, std::move(on_done)};
-  if (blocks.offset > 0) return scope_.spawn(read_header_and_blocks(std::move(read)));
+  if (blocks.offset > 0) return scope_.spawn(read_header_and_blocks(std::move(read), source));
 
   log_.read_range(location.position, location.header_size + blocks.length,
                   guard_.bind([this, read = std::move(read)](Result<Bytes> result) mutable {
                     const Bytes contents = std::move(result).value_or(Bytes());
                     finish_read(read, contents, contents.slice(read.location.header_size));
-                  }));
+                  }),
+                  source);
 }
 
-Task<void> ObjectReader::read_header_and_blocks(Read read) {
+Task<void> ObjectReader::read_header_and_blocks(Read read, ReadSource source) {
   const auto [segment, offset] = read.location.position;
   const uint64_t header_size = read.location.header_size;
   // Both reads start now, because compaction may remove the segment.
-  const auto header_read = log_.read_range({segment, offset}, header_size);
-  const auto blocks_read =
-      log_.read_range({segment, offset + header_size + read.blocks.offset}, read.blocks.length);
+  const auto header_read = log_.read_range({segment, offset}, header_size, source);
+  const auto blocks_read = log_.read_range({segment, offset + header_size + read.blocks.offset},
+                                           read.blocks.length, source);
   const Bytes header = (co_await header_read).value_or(Bytes());
   const Bytes blocks = (co_await blocks_read).value_or(Bytes());
   finish_read(read, header, blocks);

@@ -15,7 +15,7 @@ class ObjectReader {
   void read_object(PgId pg, std::string_view key, ByteRange range,
                    Callback<Result<StoredObject>> on_done);
   // As above, but neither reads nor fills the object cache.
-  void read_from_log(PgId pg, std::string_view key, ByteRange range,
+  void read_from_log(PgId pg, std::string_view key, ByteRange range, ReadSource source,
                      Callback<Result<StoredObject>> on_done);
 
  private:
@@ -31,7 +31,7 @@ class ObjectReader {
   };
 
   void insert_into_cache(PgId pg, const StoredObject& object);
-  Task<void> read_header_and_blocks(Read read);
+  Task<void> read_header_and_blocks(Read read, ReadSource source);
   void finish_read(Read& read, const Bytes& header, const Bytes& blocks);
 
   StoreState& state_;

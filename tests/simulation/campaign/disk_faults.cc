@@ -40,7 +40,26 @@ Task<void> fill_disk(FaultContext& context) {
 }
 
 Task<void> fail_syncs(FaultContext& context) {
-  return apply_disk_options(context, context.draw_server(), {.sync_failure_probability = 0.2});
+  SimulatedServer& server = context.draw_server();
+  co_await apply_disk_options(context, server, {.sync_failure_probability = 0.2});
+  co_await context.sleep_for_fault_duration();
+  spdlog::info("evict the page cache of {}", server.get_name());
+  server.get_disk().evict_clean_sectors();
+}
+
+// An outage of shared block storage, which damages no disk and therefore needs no budget.
+Task<void> fail_holder_disks(FaultContext& context) {
+  const SimulatedDiskOptions options = context.random.draw_bool()
+                                           ? SimulatedDiskOptions{.sync_failure_probability = 1}
+                                           : SimulatedDiskOptions{.is_offline = true};
+  for (SimulatedNode* node : context.list_target_holders()) {
+    context.tasks.spawn(apply_disk_options(context, *node, options));
+  }
+  co_return;
+}
+
+Task<void> disconnect_disk(FaultContext& context) {
+  return apply_disk_options(context, context.draw_server(), {.is_offline = true});
 }
 
 template <typename Server>
@@ -114,8 +133,10 @@ Task<void> roll_back_holders(FaultContext& context) {
   co_return;
 }
 
-template <typename Server>
-Task<void> corrupt_disk(FaultContext& context) {
+enum class DamageKind : uint8_t { CorruptByte, UnreadableSector };
+
+template <typename Server, DamageKind kKind>
+Task<void> damage_disk(FaultContext& context) {
   auto& server = draw_target<Server>(context);
   const DiskSnapshot files = server.get_disk().take_snapshot();
   if (files.empty() || !context.budget.reserve_damage(server)) co_return;
@@ -125,8 +146,14 @@ Task<void> corrupt_disk(FaultContext& context) {
     const size_t last_offset = contents.find_last_not_of('\0');
     if (last_offset == std::string::npos) continue;
     const uint64_t offset = context.random.draw_integer(0, last_offset);
-    spdlog::info("corrupt offset {} of file {} on {}", offset, name, server.get_name());
-    server.corrupt_disk(name, offset);
+    spdlog::info("damage offset {} of file {} on {}", offset, name, server.get_name());
+    if (kKind == DamageKind::CorruptByte) {
+      server.corrupt_disk(name, offset);
+    } else {
+      // An unreadable sector matters in preallocated space too.
+      const uint64_t distance = context.random.draw_element({0, 0, 1, 4}) * File::kSectorSize;
+      server.make_sector_unreadable(name, std::min(offset + distance, contents.size() - 1));
+    }
   }
   // A monitor reads its disk only when it starts.
   if (std::is_same_v<Server, SimulatedMonitor> || context.random.draw_bool(0.3)) server.crash();
@@ -143,9 +170,9 @@ Task<void> corrupt_recent_log(FaultContext& context) {
     if (!name.starts_with("segment-") || last_offset == std::string::npos) continue;
     if (!context.budget.reserve_damage(node)) break;
     const uint64_t first =
-        last_offset - context.random.draw_integer(0, std::min(last_offset, 8 * kKiB));
+        last_offset - context.random.draw_integer(0, std::min(last_offset, 32 * kKiB));
     const uint64_t last =
-        std::min(last_offset, first + context.random.draw_element({0, 200, 2000}));
+        std::min(last_offset, first + context.random.draw_element({0, 200, 2000, 16000}));
     spdlog::info("corrupt offsets {} to {} of file {} on {}", first, last, name, node.get_name());
     for (uint64_t offset = first; offset <= last; ++offset) node.corrupt_disk(name, offset);
     break;
@@ -163,6 +190,8 @@ std::vector<Fault> list_disk_faults() {
   return {{"slow_disk", slow_disk},
           {"full_disk", fill_disk},
           {"sync_failure", fail_syncs},
+          {"holder_disk_failure", fail_holder_disks},
+          {"disk_outage", disconnect_disk},
           {"node_wipe", wipe_disk<SimulatedNode>},
           {"monitor_wipe", wipe_disk<SimulatedMonitor>},
           {"node_rollback", roll_back_disk<SimulatedNode>},
@@ -170,9 +199,11 @@ std::vector<Fault> list_disk_faults() {
           {"divergent_rollback", roll_back_to_divergent_log},
           {"holder_rollback", roll_back_holders},
           {"cluster_rollback", roll_back_cluster},
-          {"node_corruption", corrupt_disk<SimulatedNode>},
+          {"node_corruption", damage_disk<SimulatedNode, DamageKind::CorruptByte>},
+          {"node_read_error", damage_disk<SimulatedNode, DamageKind::UnreadableSector>},
           {"log_corruption", corrupt_recent_log},
-          {"monitor_corruption", corrupt_disk<SimulatedMonitor>}};
+          {"monitor_corruption", damage_disk<SimulatedMonitor, DamageKind::CorruptByte>},
+          {"monitor_read_error", damage_disk<SimulatedMonitor, DamageKind::UnreadableSector>}};
 }
 
 }  // namespace reckon::simulation

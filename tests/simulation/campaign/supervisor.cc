@@ -33,6 +33,7 @@ void Supervisor::handle_stop_error(SimulatedServer& server) {
   }
   const bool is_expected = error->code == ErrorCode::NoSpace ||
                            absl::StrContains(error->message, "injected sync failure") ||
+                           absl::StrContains(error->message, "injected disk outage") ||
                            absl::StrContains(error->message, "removed from the cluster");
   RECKON_ASSERT(is_expected, "{} stopped: {}", server.get_name(), error->message);
 }

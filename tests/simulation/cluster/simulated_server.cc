@@ -13,6 +13,11 @@ void SimulatedServer::corrupt_disk(const std::string& file_name, uint64_t offset
   is_damaged_ = true;
 }
 
+void SimulatedServer::make_sector_unreadable(const std::string& file_name, uint64_t offset) {
+  get_disk().find_file(file_name)->make_sector_unreadable(offset);
+  is_damaged_ = true;
+}
+
 void SimulatedMonitor::start() {
   SimulatedProcess& process = get_machine().start_process(options_.monitor_key);
   monitor_ = nullptr;

@@ -32,6 +32,7 @@ class SimulatedServer {
   void restore_disk(DiskSnapshot snapshot);
   void wipe_disk() { restore_disk({}); }
   void corrupt_disk(const std::string& file_name, uint64_t offset);
+  void make_sector_unreadable(const std::string& file_name, uint64_t offset);
   bool is_damaged() const { return is_damaged_; }
   void clear_damage() { is_damaged_ = false; }
 

@@ -2,46 +2,6 @@
 
 namespace reckon {
 
-void SimulatedInode::write(uint64_t offset, std::string_view data) {
-  save_sectors(offset, offset + data.size());
-  if (offset + data.size() > contents_.size()) contents_.resize(offset + data.size());
-  data.copy(contents_.data() + offset, data.size());
-}
-
-void SimulatedInode::resize(uint64_t size) {
-  save_sectors(size, std::min<uint64_t>(contents_.size(), durable_size_));
-  contents_.resize(size);
-}
-
-void SimulatedInode::sync_range(uint64_t offset, uint64_t size) {
-  durable_size_ = contents_.size();
-  durable_sectors_.erase(durable_sectors_.lower_bound(offset - offset % kSectorSize),
-                         durable_sectors_.lower_bound(offset + size));
-  durable_sectors_.erase(durable_sectors_.lower_bound(durable_size_), durable_sectors_.end());
-}
-
-void SimulatedInode::lose_unsynced_writes(SeededRandom& random, double loss_probability) {
-  if (random.draw_bool(loss_probability)) contents_.resize(durable_size_);
-  for (const auto& [offset, sector] : durable_sectors_) {
-    if (offset < contents_.size() && random.draw_bool(loss_probability)) {
-      std::copy_n(sector.data(), std::min(kSectorSize, contents_.size() - offset),
-                  contents_.data() + offset);
-    }
-  }
-  sync_range(0, contents_.size());
-}
-
-void SimulatedInode::save_sectors(uint64_t begin_offset, uint64_t end_offset) {
-  if (begin_offset >= end_offset) return;
-  for (uint64_t offset = begin_offset - begin_offset % kSectorSize; offset < end_offset;
-       offset += kSectorSize) {
-    const auto [sector, is_new] = durable_sectors_.try_emplace(offset);
-    if (is_new && offset < contents_.size()) {
-      contents_.copy(sector->second.data(), kSectorSize, offset);
-    }
-  }
-}
-
 void SimulatedDisk::DirectoryChange::apply_to(Directory& directory) const {
   directory.erase(old_name);
   if (!new_name.empty()) directory[new_name] = inode;
@@ -86,13 +46,22 @@ void SimulatedDisk::sync_directory() {
   unsynced_changes_.clear();
 }
 
+double SimulatedDisk::draw_loss_probability() {
+  return options_.unsynced_loss_probability.value_or(random_.draw_element({0.1, 0.5, 0.9, 1.0}));
+}
+
+void SimulatedDisk::evict_clean_sectors() {
+  for (const auto& [name, inode] : directory_) inode->evict_clean_sectors();
+}
+
 void SimulatedDisk::lose_unsynced_writes() {
-  const double probability =
-      options_.unsynced_loss_probability.value_or(random_.draw_element({0.1, 0.5, 0.9, 1.0}));
+  const double probability = draw_loss_probability();
   std::erase_if(unsynced_changes_, [&](const auto&) { return random_.draw_bool(probability); });
   sync_directory();
   directory_ = durable_directory_;
-  for (const auto& [name, inode] : directory_) inode->lose_unsynced_writes(random_, probability);
+  for (const auto& [name, inode] : directory_) {
+    inode->lose_unsynced_writes(random_, probability, options_.tear_probability);
+  }
 }
 
 void SimulatedDisk::corrupt_byte(const std::string& name, uint64_t offset) {
@@ -108,9 +77,7 @@ DiskSnapshot SimulatedDisk::take_snapshot() const {
 DiskSnapshot SimulatedDisk::take_durable_snapshot() const {
   DiskSnapshot snapshot;
   for (const auto& [name, inode] : durable_directory_) {
-    SimulatedInode copy = *inode;
-    copy.lose_unsynced_writes(random_, 1);
-    snapshot[name] = copy.get_contents();
+    snapshot[name] = inode->get_durable_contents();
   }
   return snapshot;
 }

@@ -1,41 +1,12 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <optional>
 #include <string>
 
-#include "runtime/file_system.h"
-#include "simulation/runtime/seeded_random.h"
+#include "simulation/runtime/simulated_inode.h"
 
 namespace reckon {
-
-// The contents of one file in the page cache, and what a power loss may revert them to.
-class SimulatedInode {
- public:
-  static constexpr size_t kSectorSize = 512;
-
-  explicit SimulatedInode(std::string durable_contents = {})
-      : contents_(std::move(durable_contents)), durable_size_(contents_.size()) {}
-
-  const std::string& get_contents() const { return contents_; }
-
-  void write(uint64_t offset, std::string_view data);
-  void resize(uint64_t size);
-  // Makes the file size and the sectors that overlap the range durable.
-  void sync_range(uint64_t offset, uint64_t size);
-  // Reverts the size and each unsynced sector with probability `loss_probability`.
-  void lose_unsynced_writes(SeededRandom& random, double loss_probability);
-  void corrupt_byte(uint64_t offset) { contents_.at(offset) ^= 0x10; }
-
- private:
-  void save_sectors(uint64_t begin_offset, uint64_t end_offset);
-
-  std::string contents_;
-  uint64_t durable_size_;
-  // The durable contents of each changed sector, by offset.
-  std::map<uint64_t, std::array<char, kSectorSize>> durable_sectors_;
-};
 
 // File contents by name.
 using DiskSnapshot = std::map<std::string, std::string>;
@@ -48,11 +19,15 @@ struct SimulatedDiskOptions {
   uint64_t capacity_bytes = 64 * kGiB;
   // A cached read completes inside File::read_async().
   double cached_read_probability = 0.5;
-  // A failed sync also loses unsynced writes to its file.
+  // See SimulatedInode::fail_sync().
   double sync_failure_probability = 0;
-  // The probability that a power loss reverts an unsynced sector or directory operation. If unset,
-  // each power loss draws its own.
+  // Every read and change fails, and nothing is damaged.
+  bool is_offline = false;
+  // The probability that a power loss or failed sync loses an unsynced sector or directory
+  // operation. If unset, each of them draws its own.
   std::optional<double> unsynced_loss_probability;
+  // The probability that a power loss tears such a sector instead of reverting it.
+  double tear_probability = 0.5;
 };
 
 // The data directory of one machine. Processes reach it through SimulatedFileSystem.
@@ -62,6 +37,7 @@ class SimulatedDisk {
 
   SimulatedDiskOptions& get_options() { return options_; }
   Duration draw_latency();
+  double draw_loss_probability();
   uint64_t get_used_bytes() const;
   DiskSpace get_space() const;
 
@@ -74,6 +50,7 @@ class SimulatedDisk {
   void sync_directory();
 
   void lose_unsynced_writes();
+  void evict_clean_sectors();
   // Inverts one bit of the existing file `name`.
   void corrupt_byte(const std::string& name, uint64_t offset);
 

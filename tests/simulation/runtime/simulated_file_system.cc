@@ -17,14 +17,13 @@ class SimulatedFileSystem::OpenFile final : public File,
   Result<uint64_t> get_size() override { return inode_->get_contents().size(); }
 
   Result<Bytes> read(uint64_t offset, size_t size) override {
-    const std::string_view contents = inode_->get_contents();
-    return Bytes::copy_from(contents.substr(std::min<uint64_t>(offset, contents.size()), size));
+    return read_range(offset, size, /*bypasses_cache=*/false);
   }
 
   Result<void> write(uint64_t offset, std::string_view data) override {
     RECKON_RETURN_IF_ERROR(begin_change(offset + data.size()));
-    inode_->write(offset, data);
-    return {};
+    if (inode_->write(offset, data)) return {};
+    return make_error(ErrorCode::IoError, "partial write of an unreadable sector");
   }
 
   Result<void> resize(uint64_t size) override {
@@ -35,6 +34,11 @@ class SimulatedFileSystem::OpenFile final : public File,
 
   Result<void> sync() override { return sync_range(0, inode_->get_contents().size()); }
 
+  Result<void> evict_cached_pages() override {
+    inode_->evict_clean_sectors();
+    return {};
+  }
+
   void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
     if (process_.is_running() && random_.draw_bool(disk_.get_options().cached_read_probability)) {
       return on_done(read(offset, size));
@@ -42,6 +46,13 @@ class SimulatedFileSystem::OpenFile final : public File,
     process_.start_timer(disk_.draw_latency(), [file = shared_from_this(), offset, size,
                                                 on_done = std::move(on_done)]() mutable {
       on_done(file->read(offset, size));
+    });
+  }
+
+  void read_uncached_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
+    process_.start_timer(disk_.draw_latency(), [file = shared_from_this(), offset, size,
+                                                on_done = std::move(on_done)]() mutable {
+      on_done(file->read_range(offset, size, /*bypasses_cache=*/true));
     });
   }
 
@@ -57,8 +68,21 @@ class SimulatedFileSystem::OpenFile final : public File,
   }
 
  private:
+  Result<void> check_online() {
+    if (!disk_.get_options().is_offline) return {};
+    return make_error(ErrorCode::IoError, "injected disk outage");
+  }
+
+  Result<Bytes> read_range(uint64_t offset, size_t size, bool bypasses_cache) {
+    RECKON_RETURN_IF_ERROR(check_online());
+    std::optional<std::string> data = inode_->read(offset, size, bypasses_cache);
+    if (!data) return make_error(ErrorCode::IoError, "injected read error");
+    return Bytes::from_string(std::move(*data));
+  }
+
   Result<void> begin_change(uint64_t end_offset) {
     RECKON_RETURN_IF_ERROR(process_.begin_disk_operation());
+    RECKON_RETURN_IF_ERROR(check_online());
     const uint64_t size = inode_->get_contents().size();
     if (end_offset > size && end_offset - size > disk_.get_space().available_bytes) {
       return make_error(ErrorCode::NoSpace, "no space to extend a file to {} bytes", end_offset);
@@ -69,7 +93,7 @@ class SimulatedFileSystem::OpenFile final : public File,
   Result<void> sync_range(uint64_t offset, uint64_t size) {
     RECKON_RETURN_IF_ERROR(process_.begin_disk_operation());
     if (random_.draw_bool(disk_.get_options().sync_failure_probability)) {
-      inode_->lose_unsynced_writes(random_, 0.5);
+      inode_->fail_sync(offset, size, random_, disk_.draw_loss_probability());
       return make_error(ErrorCode::IoError, "injected sync failure");
     }
     inode_->sync_range(offset, size);

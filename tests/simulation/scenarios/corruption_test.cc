@@ -5,6 +5,10 @@ namespace {
 
 class Corruption : public Scenario {
  protected:
+  // The segments are large enough that compaction moves no record.
+  Corruption()
+      : Scenario([](ClusterOptions& options) { options.store.min_segment_bytes = 32 * kKiB; }) {}
+
   // Stops a, b and c after three acknowledged puts.
   void SetUp() override {
     for (const std::string key : {"first", "second", "third"}) put_value(a, key, "value");

@@ -26,12 +26,14 @@ TEST(WitnessFile, KeepsEverySyncedStampThroughPowerLosses) {
   Simulation simulation;
   SimulatedMachine& machine = simulation.add_machine("node");
   uint64_t synced_index = 0;
-  for (int round = 0; round < 200; ++round) {
+  for (int round = 0; round < 1000; ++round) {
     WitnessFile& witness = start_witness(machine);
     ASSERT_GE(witness.get_state().highest_commit.index, synced_index);
     machine.get_process().create_object<TaskScope>().spawn(
         sync_rising_stamps(&witness, &synced_index));
+    machine.get_disk().get_options().sync_failure_probability = round % 2 * 0.5;
     simulation.run_for(round % 20 * 200us);
+    machine.get_disk().get_options() = {};
     machine.crash(round % 3 == 0 ? CrashMode::Kill : CrashMode::PowerLoss);
   }
   EXPECT_GT(synced_index, 200);
@@ -60,6 +62,21 @@ TEST(WitnessFile, UsesTheOtherSlotWhenOneIsCorrupt) {
   machine.crash();
   machine.get_disk().corrupt_byte("witness", 5);
   EXPECT_EQ(start_witness(machine).get_state().highest_commit.index, 1);
+}
+
+TEST(WitnessFile, RewritesAnUnreadableSlot) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("node");
+  ASSERT_TRUE(start_witness(machine).admit_stamp({.index = 1}));
+  for (const uint64_t index : {1, 2}) {
+    simulation.run_for(3s);
+    machine.crash();
+    machine.get_disk().find_file("witness")->make_sector_unreadable((index - 1) *
+                                                                    File::kSectorSize);
+    WitnessFile& witness = start_witness(machine);
+    EXPECT_EQ(witness.get_state().highest_commit.index, index);
+    ASSERT_TRUE(witness.admit_stamp({.index = index + 1}));
+  }
 }
 
 TEST(WitnessFile, RefusesAnotherFormatVersion) {

@@ -2,6 +2,7 @@
 
 #include "common/checksummed_record.h"
 #include "paxos/disk_format.h"
+#include "paxos/storage.h"
 #include "unit/paxos/test_cluster.h"
 
 namespace reckon::paxos {
@@ -170,6 +171,39 @@ TEST(PaxosRecovery, RepairsACorruptFileFromTheLeader) {
     cluster.restart_monitor(follower);
     EXPECT_EQ(cluster.get_monitor(follower).get_map(), map);
   }
+}
+
+TEST(PaxosRecovery, RepairsAnUnreadableFileFromTheLeader) {
+  TestCluster cluster;
+  for (const char* name : {kSnapshotFileName, kLogFileName}) {
+    const TestMap map = cluster.commit_command();
+    const uint32_t follower = cluster.wait_for_convergence()[1];
+    cluster.get_machine(follower).get_disk().find_file(name)->make_sector_unreadable(0);
+    cluster.restart_monitor(follower);
+    cluster.wait_for_convergence();
+    cluster.restart_monitor(follower);
+    EXPECT_EQ(cluster.get_monitor(follower).get_map(), map);
+  }
+}
+
+TEST(PaxosStorage, TornWriteSparesEarlierRecords) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("monitor");
+  machine.get_disk().get_options() = {.unsynced_loss_probability = 1, .tear_probability = 1};
+  uint64_t durable_index = 0;
+  for (int round = 0; round < 100; ++round) {
+    SimulatedProcess& process = machine.start_process();
+    Storage& storage = process.create_object<Storage>(process, process.get_file_system(), kMiB);
+    ASSERT_TRUE(storage.load());
+    ASSERT_GE(storage.get_log().get_last_index(), durable_index);
+    process.crash_after_disk_operations(round % 15, CrashMode::PowerLoss);
+    while (machine.is_running()) {
+      storage.append({});
+      storage.sync([&, index = storage.get_log().get_last_index()] { durable_index = index; });
+      simulation.run_for(10ms);
+    }
+  }
+  EXPECT_GT(durable_index, 100);
 }
 
 TEST(PaxosDirectory, RefusesAnEvenMemberCountAndASecondCreation) {

@@ -28,7 +28,8 @@ class SimulatedDiskTest : public testing::Test {
   SimulatedDisk& disk_ = machine_.get_disk();
 };
 
-TEST_F(SimulatedDiskTest, PowerLossTearsUnsyncedWriteBySector) {
+TEST_F(SimulatedDiskTest, PowerLossRevertsUnsyncedWriteBySector) {
+  disk_.get_options().tear_probability = 0;
   std::set<std::string> outcomes;
   for (int trial = 0; trial < 200; ++trial) {
     const auto file = open_with_contents(std::string(2 * kSectorSize, 'a'));
@@ -40,7 +41,21 @@ TEST_F(SimulatedDiskTest, PowerLossTearsUnsyncedWriteBySector) {
   EXPECT_THAT(outcomes, testing::ElementsAre("aa", "ab", "ba", "bb"));
 }
 
+TEST_F(SimulatedDiskTest, TornWriteDamagesSyncedBytesOfItsOwnSectorOnly) {
+  std::set<std::string> outcomes;
+  for (int trial = 0; trial < 200; ++trial) {
+    const auto file = open_with_contents(std::string(2 * kSectorSize, 'a'));
+    ASSERT_TRUE(file->write(kSectorSize - 1, "b"));
+    machine_.crash(CrashMode::PowerLoss);
+    const Result<Bytes> first_byte = file->read(0, 1);
+    outcomes.insert(!first_byte ? "unreadable" : first_byte->view() == "a" ? "intact" : "corrupt");
+    ASSERT_EQ(file->read(kSectorSize, kSectorSize)->view(), std::string(kSectorSize, 'a'));
+  }
+  EXPECT_THAT(outcomes, testing::ElementsAre("corrupt", "intact", "unreadable"));
+}
+
 TEST_F(SimulatedDiskTest, KillKeepsUnsyncedWriteUntilPowerLoss) {
+  disk_.get_options().tear_probability = 0;
   disk_.get_options().unsynced_loss_probability = 1;
   ASSERT_TRUE(open_with_contents("old")->write(0, "newer"));
   machine_.crash(CrashMode::Kill);
@@ -88,9 +103,27 @@ TEST_F(SimulatedDiskTest, FullDiskRefusesOnlyGrowth) {
   EXPECT_TRUE(has_error_code(file->resize(5), ErrorCode::NoSpace));
 }
 
-TEST_F(SimulatedDiskTest, ReportsInjectedSyncFailure) {
-  disk_.get_options().sync_failure_probability = 1;
-  EXPECT_TRUE(has_error_code(open_with_contents("")->sync(), ErrorCode::IoError));
+TEST_F(SimulatedDiskTest, FailedSyncLeavesCachedDataThatNoLaterSyncWrites) {
+  disk_.get_options() = {.sync_failure_probability = 1, .unsynced_loss_probability = 1};
+  const auto file = open_with_contents("old");
+  ASSERT_TRUE(file->write(0, "new"));
+  EXPECT_TRUE(has_error_code(file->sync(), ErrorCode::IoError));
+  disk_.get_options() = {};
+  ASSERT_TRUE(file->sync());
+  EXPECT_EQ(file->read(0, 3)->view(), "new");
+  EXPECT_EQ(disk_.take_durable_snapshot().at("file"), "old");
+  ASSERT_TRUE(file->evict_cached_pages());
+  EXPECT_EQ(file->read(0, 3)->view(), "old");
+}
+
+TEST_F(SimulatedDiskTest, OnlyAWholeWriteRepairsAnUnreadableSector) {
+  const auto file = open_with_contents(std::string(2 * kSectorSize, 'a'));
+  disk_.find_file("file")->make_sector_unreadable(kSectorSize);
+  EXPECT_TRUE(file->read(0, kSectorSize));
+  EXPECT_TRUE(has_error_code(file->read(1, kSectorSize), ErrorCode::IoError));
+  EXPECT_FALSE(file->write(kSectorSize, "b"));
+  ASSERT_TRUE(file->write(kSectorSize, std::string(kSectorSize, 'b')));
+  EXPECT_TRUE(file->read(0, 2 * kSectorSize));
 }
 
 }  // namespace

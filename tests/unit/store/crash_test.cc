@@ -65,7 +65,9 @@ TEST_P(StoreCrashTest, RecoversASyncedPrefixOfTheChanges) {
   for (int round = 0; round < kRoundCount && !HasFailure(); ++round) {
     harness_.machine.get_process().crash_after_disk_operations(random_.draw_integer(0, 150),
                                                                draw_crash_mode());
+    harness_.disk.get_options().sync_failure_probability = random_.draw_element({0.0, 0.0, 0.1});
     apply_changes();
+    harness_.disk.get_options().sync_failure_probability = 0;
     harness_.machine.crash(draw_crash_mode());
     while (random_.draw_bool(0.3)) {
       SimulatedProcess& process = harness_.machine.start_process();
@@ -91,7 +93,11 @@ TEST_P(StoreCrashTest, NeverGivesAWrongAnswerFromCorruptFiles) {
     harness_.machine.crash(draw_crash_mode());
     const auto [name, contents] = random_.draw_element(harness_.disk.take_snapshot());
     const uint64_t offset = random_.draw_integer(0, contents.size());
-    if (offset < contents.size()) harness_.disk.corrupt_byte(name, offset);
+    if (offset < contents.size() && name.starts_with("segment-") && random_.draw_bool()) {
+      harness_.disk.find_file(name)->make_sector_unreadable(offset);
+    } else if (offset < contents.size()) {
+      harness_.disk.corrupt_byte(name, offset);
+    }
     if (const auto restarted = harness_.restart_store(); !restarted) {
       ASSERT_EQ(restarted.error().code, ErrorCode::Corrupt);
       ASSERT_FALSE(name.starts_with("segment-")) << restarted.error().message;

@@ -41,6 +41,7 @@ TEST_F(StoreRecoveryTest, RefusesALogWithoutAnIdentity) {
   put_object("a", 100);
   sync_changes();
   disk.change_directory("store-identity", "", nullptr);
+  disk.change_directory("store-identity-copy", "", nullptr);
   EXPECT_TRUE(has_error_code(restart_store(), ErrorCode::Corrupt));
 }
 
@@ -67,6 +68,10 @@ TEST_F(StoreRecoveryTest, CommitsAndRequestFloorsStartNoWrite) {
 
 // Safety rule S13 in docs/guarantees.md.
 TEST_F(StoreRecoveryTest, TruncatesAtAnUnrestorableRecordAndNeverReplaysWhatFollowedIt) {
+  // Neither compaction nor a checkpoint may move the start of replay.
+  options.min_segment_bytes = 32 * kKiB;
+  options.checkpoint_interval_bytes = kGiB;
+  ASSERT_TRUE(restart_store());
   std::vector<StoredObject> objects;
   for (int index = 0; index < 30; ++index) {
     objects.push_back(put_object(fmt::format("old{:02}", index), 700));
@@ -112,7 +117,7 @@ TEST_F(StoreRecoveryTest, StaysTruncatedUntilItInstallsANewStage) {
 }
 
 TEST_F(StoreRecoveryTest, LosesNoChangeWhicheverByteOfTheLogIsCorrupt) {
-  options.min_segment_bytes = options.max_segment_bytes = kKiB;
+  options.min_segment_bytes = options.max_segment_bytes = 2 * File::kSectorSize;
   machine.crash();
   disk.wipe();
   ASSERT_TRUE(restart_store());

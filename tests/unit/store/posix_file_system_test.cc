@@ -4,6 +4,7 @@
 
 #include "common/result.h"
 #include "net/event_loop.h"
+#include "runtime/file_salvage.h"
 #include "unit/temporary_directory.h"
 
 namespace reckon {
@@ -33,9 +34,9 @@ TEST_P(PosixFileSystemTest, ReplacesListsAndRemovesFiles) {
   ASSERT_TRUE(replace_file(*file_system_, "b", "second"));
   ASSERT_TRUE(replace_file(*file_system_, "a", ""));
   EXPECT_THAT(file_system_->list_files().value(), testing::ElementsAre("a", "b"));
-  EXPECT_EQ(read_file(*file_system_, "b").value().view(), "second");
+  EXPECT_EQ(salvage_file(*file_system_, "b").value().view(), "second");
   ASSERT_TRUE(file_system_->remove_file("b"));
-  EXPECT_TRUE(has_error_code(read_file(*file_system_, "b"), ErrorCode::NotFound));
+  EXPECT_TRUE(has_error_code(salvage_file(*file_system_, "b"), ErrorCode::NotFound));
 }
 
 TEST_P(PosixFileSystemTest, CompletesManyReadsThatCrossTheEndOfTheFile) {
@@ -69,6 +70,21 @@ TEST_P(PosixFileSystemTest, CompletesABacklogOfLargeReads) {
     });
   }
   loop_.run_until([&] { return completed_count == kReadCount; });
+}
+
+TEST_P(PosixFileSystemTest, ReadsUnalignedRangesWithoutThePageCache) {
+  const auto file = file_system_->open_file("file", OpenMode::CreateIfAbsent).value();
+  std::string contents;
+  while (contents.size() < 3 * File::kSectorSize) contents += std::to_string(contents.size());
+  contents.resize(3 * File::kSectorSize);
+  ASSERT_TRUE(file->write(0, contents));
+  for (const size_t offset : {0, 1, 4095, 4096, 12'000}) {
+    std::optional<Result<Bytes>> data;
+    file->read_uncached_async(offset, 5000,
+                              [&](Result<Bytes> result) { data = std::move(result); });
+    loop_.run_until([&] { return data.has_value(); });
+    EXPECT_EQ(data->value().view(), contents.substr(offset, 5000));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Backends, PosixFileSystemTest,

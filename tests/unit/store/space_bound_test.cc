@@ -5,12 +5,14 @@ namespace {
 
 struct OverwriteLoad {
   std::string name;
-  size_t object_count = 1000;
+  size_t object_count = 4000;
   // Each object has one of these sizes.
   std::vector<size_t> sizes{4 * kKiB};
   bool is_zipf = false;
   double delete_fraction = 0;
   size_t depth = 16;
+  // Of the bytes that compaction copies to those that the writers store.
+  double max_relocation_ratio = 1.5;
 };
 
 // Closed-loop writers, who are as fast as the store lets them be.
@@ -18,7 +20,8 @@ class SpaceBoundTest : public SimulatedStoreTest,
                        public testing::WithParamInterface<OverwriteLoad> {
  protected:
   void SetUp() override {
-    options.checkpoint_interval_bytes = kMiB;
+    options.checkpoint_interval_bytes = 4 * kMiB;
+    options.min_segment_bytes = 8 * File::kSectorSize;
     options.max_segment_bytes = kGiB;
     ASSERT_TRUE(restart_store());
     for (size_t number = 0; number < GetParam().object_count; ++number) {
@@ -69,7 +72,8 @@ class SpaceBoundTest : public SimulatedStoreTest,
 
 TEST_P(SpaceBoundTest, HoldsThroughoutTenOverwrites) {
   EXPECT_LE(run_writers(), 1.5);
-  EXPECT_LE(get_store().get_statistics().relocated_bytes, 1.5 * written_bytes_);
+  EXPECT_LE(get_store().get_statistics().relocated_bytes,
+            GetParam().max_relocation_ratio * written_bytes_);
   for (const auto& [number, object] : objects_) ASSERT_TRUE(has_object(object));
 }
 
@@ -88,8 +92,12 @@ TEST_P(SpaceBoundTest, IsRestoredAfterMostObjectsAreDeleted) {
 INSTANTIATE_TEST_SUITE_P(
     Loads, SpaceBoundTest,
     testing::Values(
-        OverwriteLoad{.name = "Uniform"}, OverwriteLoad{.name = "Zipf", .is_zipf = true},
-        OverwriteLoad{.name = "Deletes", .object_count = 2000, .delete_fraction = 0.1},
+        OverwriteLoad{.name = "Uniform", .max_relocation_ratio = 1.8},
+        OverwriteLoad{.name = "Zipf", .is_zipf = true, .max_relocation_ratio = 2.2},
+        OverwriteLoad{.name = "Deletes",
+                      .object_count = 8000,
+                      .delete_fraction = 0.1,
+                      .max_relocation_ratio = 1.9},
         OverwriteLoad{.name = "Large", .object_count = 200, .sizes = {300 * kKiB}, .depth = 4},
         OverwriteLoad{.name = "Mixed", .sizes = {100, kKiB, 4 * kKiB, 64 * kKiB}, .depth = 8}),
     [](const auto& parameter) { return parameter.param.name; });
