@@ -17,6 +17,7 @@ void add_log_commands(Command root);
 void add_map_commands(Command root);
 void add_map_simulate_commands(Command root);
 void add_monitor_commands(Command root);
+void add_monitor_recover_commands(Command root);
 void add_node_change_commands(Command root);
 void add_node_report_commands(Command root);
 void add_object_commands(Command root);

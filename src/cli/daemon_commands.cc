@@ -1,10 +1,9 @@
 #include "cli/command_groups.h"
-#include "daemon/run_daemon.h"
+#include "cli/daemon_options.h"
 
 namespace reckon {
-namespace {
 
-void add_daemon_options(Command command, DaemonArguments& arguments) {
+void add_process_options(Command command, DaemonArguments& arguments) {
   command.add_option("--config", arguments.config_path, "The file that `cluster init` wrote")
       .set_value_name("FILE")
       .set_required();
@@ -16,12 +15,18 @@ void add_daemon_options(Command command, DaemonArguments& arguments) {
       .add_option("--listen", arguments.listen_address,
                   "Local address, if it differs from the advertised one")
       .set_value_name("HOST:PORT");
+  command.add_option("--set", arguments.overrides, "Override a key of the configuration file")
+      .set_value_name("TABLE.KEY=VALUE");
+}
+
+namespace {
+
+void add_daemon_options(Command command, DaemonArguments& arguments) {
+  add_process_options(command, arguments);
   command
       .add_option("--metrics-listen", arguments.metrics_address,
                   "Address of /metrics and /health (default: a free loopback port)")
       .set_value_name("HOST:PORT");
-  command.add_option("--set", arguments.overrides, "Override a key of the configuration file")
-      .set_value_name("TABLE.KEY=VALUE");
 }
 
 }  // namespace

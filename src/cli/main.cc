@@ -31,6 +31,7 @@ void add_all_commands(Command root) {
   add_node_report_commands(root);
   add_node_change_commands(root);
   add_monitor_commands(root);
+  add_monitor_recover_commands(root);
   add_map_commands(root);
   add_map_simulate_commands(root);
   root.end_section("Administration");

@@ -10,21 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<void> validate_monitor_addresses(const std::vector<Address>& addresses) {
-  if (addresses.size() != 1 && addresses.size() != 3 && addresses.size() != 5) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "a cluster has 3 or 5 monitors, or 1 for development, not {}",
-                      addresses.size());
-  }
-  for (const Address& address : addresses) {
-    RECKON_RETURN_IF_ERROR(validate_advertised_address(address));
-    if (std::ranges::count(addresses, address) > 1) {
-      return make_error(ErrorCode::InvalidArgument, "monitor address {} is repeated", address);
-    }
-  }
-  return {};
-}
-
 fs::path get_config_path(const fs::path& directory, const AccessKey& key) {
   return directory / (key.name + ".toml");
 }

@@ -166,6 +166,35 @@ Result<MonitorConfig> load_monitor_config(const std::string& path,
   return config;
 }
 
+Result<MonitorConfig> build_monitor_config(const DaemonArguments& arguments) {
+  Result<MonitorConfig> config = load_monitor_config(arguments.config_path, arguments.overrides);
+  RECKON_RETURN_IF_ERROR(config);
+  MonitorOptions& options = config->monitor;
+  if (arguments.id >= options.monitors.size()) {
+    return make_error(ErrorCode::InvalidArgument, "{} lists monitors 0 to {}, not monitor {}",
+                      arguments.config_path, options.monitors.size() - 1, arguments.id);
+  }
+  options.id = MonitorId{arguments.id};
+  options.listen_address =
+      arguments.listen_address.value_or(options.monitors[arguments.id].address);
+  return config;
+}
+
+Result<void> validate_monitor_addresses(const std::vector<Address>& addresses) {
+  if (addresses.size() != 1 && addresses.size() != 3 && addresses.size() != 5) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "a cluster has 3 or 5 monitors, or 1 for development, not {}",
+                      addresses.size());
+  }
+  for (const Address& address : addresses) {
+    RECKON_RETURN_IF_ERROR(validate_advertised_address(address));
+    if (std::ranges::count(addresses, address) > 1) {
+      return make_error(ErrorCode::InvalidArgument, "monitor address {} is repeated", address);
+    }
+  }
+  return {};
+}
+
 std::vector<MonitorInfo> assign_monitor_ids(const std::vector<Address>& addresses) {
   std::vector<MonitorInfo> monitors(addresses.size());
   for (uint32_t id = 0; id < addresses.size(); ++id) monitors[id] = {MonitorId{id}, addresses[id]};

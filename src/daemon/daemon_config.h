@@ -5,6 +5,7 @@
 
 #include "config/client_config.h"
 #include "daemon/logging.h"
+#include "daemon/run_daemon.h"
 #include "disk/posix_file_system.h"
 #include "gateway/gateway_options.h"
 #include "monitor/monitor_options.h"
@@ -46,6 +47,11 @@ Result<NodeConfig> load_node_config(const std::string& path,
                                     const std::vector<std::string>& overrides);
 Result<MonitorConfig> load_monitor_config(const std::string& path,
                                           const std::vector<std::string>& overrides);
+// As above, with the id and the listen address set.
+Result<MonitorConfig> build_monitor_config(const DaemonArguments& arguments);
+
+// Fails unless a cluster can be created with monitors at `addresses`.
+Result<void> validate_monitor_addresses(const std::vector<Address>& addresses);
 
 // A monitor's id is its index in the `monitors` array.
 std::vector<MonitorInfo> assign_monitor_ids(const std::vector<Address>& addresses);

@@ -59,16 +59,9 @@ void add_monitor_metrics(MetricSet& metrics, const Monitor& monitor) {
 }  // namespace
 
 Result<void> run_monitor_daemon(const DaemonArguments& arguments) {
-  Result<MonitorConfig> config = load_monitor_config(arguments.config_path, arguments.overrides);
+  const Result<MonitorConfig> config = build_monitor_config(arguments);
   RECKON_RETURN_IF_ERROR(config);
-  MonitorOptions& options = config->monitor;
-  if (arguments.id >= options.monitors.size()) {
-    return make_error(ErrorCode::InvalidArgument, "{} lists monitors 0 to {}, not monitor {}",
-                      arguments.config_path, options.monitors.size() - 1, arguments.id);
-  }
-  options.id = MonitorId{arguments.id};
-  options.listen_address =
-      arguments.listen_address.value_or(options.monitors[arguments.id].address);
+  const MonitorOptions& options = config->monitor;
 
   const auto runtime = DaemonRuntime::open("monitor", arguments, config->daemon);
   RECKON_RETURN_IF_ERROR(runtime);

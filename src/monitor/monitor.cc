@@ -10,12 +10,6 @@
 namespace reckon {
 namespace {
 
-paxos::Members make_members(const std::vector<MonitorInfo>& monitors) {
-  paxos::Members members;
-  for (const MonitorInfo& monitor : monitors) members[monitor.id] = monitor.address;
-  return members;
-}
-
 std::string get_role_name(paxos::ReplicaRole role) {
   if (role == paxos::ReplicaRole::Learner) return "learner";
   return role == paxos::ReplicaRole::Leader ? "leader" : "follower";

@@ -4,6 +4,12 @@
 
 namespace reckon {
 
+paxos::Members make_members(const std::vector<MonitorInfo>& monitors) {
+  paxos::Members members;
+  for (const MonitorInfo& monitor : monitors) members[monitor.id] = monitor.address;
+  return members;
+}
+
 Future<Result<Bytes>> MonitorContext::commit_command(const MonitorCommand& command) const {
   Future<Result<Bytes>> result;
   replica.propose(encode_stored(command), result.get_callback());

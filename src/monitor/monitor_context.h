@@ -7,6 +7,8 @@
 
 namespace reckon {
 
+paxos::Members make_members(const std::vector<MonitorInfo>& monitors);
+
 // What the parts of one monitor share. Everything in it outlives them.
 struct MonitorContext {
   const MonitorOptions& options;

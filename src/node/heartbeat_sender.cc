@@ -102,8 +102,10 @@ void HeartbeatSender::send_heartbeat() {
 
 void HeartbeatSender::handle_failure(const Address& address, const Error& error) {
   // A node that has joined keeps serving, as it does whenever the monitors are unavailable.
-  const bool is_key_invalid =
-      !maps_.get_map() && key_denials_.is_denied_by_majority(monitors_.get_addresses());
+  // Empty monitors know no node key, so one that accepts it while it recovers overrules them.
+  is_key_accepted_ |= error.code == ErrorCode::Unavailable;
+  const bool is_key_invalid = !maps_.get_map() && !is_key_accepted_ &&
+                              key_denials_.is_denied_by_majority(monitors_.get_addresses());
   if (is_key_invalid || error.code == ErrorCode::InvalidArgument ||
       error.code == ErrorCode::MapConflict) {
     return scheduler_.stop_with_error(

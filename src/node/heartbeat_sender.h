@@ -57,6 +57,7 @@ class HeartbeatSender {
   // The monitors with a WatchMapRequest in flight.
   std::set<Address> watched_monitors_;
   KeyDenialTracker key_denials_;
+  bool is_key_accepted_ = false;
   Timer timer_;
   TaskScope tasks_;
 };

@@ -71,12 +71,7 @@ Task<Result<void>> MonitorClient::replicate_commit_stamp(MapPointer map,
 
 Task<Result<BootId>> MonitorClient::register_node() {
   RegisterNodeRequest request{.cluster_id = options_.cluster_id,
-                              .node = {.id = options_.node_id,
-                                       .address = options_.advertised_address,
-                                       .rack = options_.rack,
-                                       .host = options_.host,
-                                       .weight = options_.weight,
-                                       .store_id = store_id_},
+                              .node = make_node_info(options_, store_id_),
                               .process_nonce = process_nonce_};
   while (true) {
     const auto reply = co_await call_leader(request);

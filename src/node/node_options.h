@@ -53,4 +53,13 @@ struct NodeOptions {
   PgOptions pg;
 };
 
+inline NodeInfo make_node_info(const NodeOptions& options, StoreId store_id) {
+  return {.id = options.node_id,
+          .address = options.advertised_address,
+          .rack = options.rack,
+          .host = options.host,
+          .weight = options.weight,
+          .store_id = store_id};
+}
+
 }  // namespace reckon

@@ -34,6 +34,8 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
 
 Result<void> StorageNode::start() {
   RECKON_RETURN_IF_ERROR(witness_.load_state(file_system_));
+  RECKON_RETURN_IF_ERROR(map_file_.load_map());
+  store_reporter_.start_reports();
   monitors_.schedule_witness_reports();
   heartbeats_.restart_heartbeats();
   return {};
@@ -52,8 +54,12 @@ Result<void> StorageNode::check_health() const {
   return {};
 }
 
+// This and activate_pg() put the pool and the members of an activation into the map file of each
+// node that it seals or stages, before it commits.
 Task<bool> StorageNode::wait_for_map(MapStamp stamp, NodeId peer) {
-  return maps_.catch_up_with_peer(stamp, peer);
+  if (!co_await maps_.catch_up_with_peer(stamp, peer)) co_return false;
+  co_await map_file_.wait_until_saved();
+  co_return true;
 }
 
 Task<Result<PgRecord>> StorageNode::read_pg_record(ReadPgRecordRequest request) {
@@ -61,7 +67,9 @@ Task<Result<PgRecord>> StorageNode::read_pg_record(ReadPgRecordRequest request) 
 }
 
 Task<Result<PgRecord>> StorageNode::activate_pg(ActivatePgRequest request) {
-  return monitors_.activate_pg(maps_.get_map(), std::move(request));
+  MapPointer map = maps_.get_map();
+  co_await map_file_.wait_until_saved();
+  co_return co_await monitors_.activate_pg(std::move(map), std::move(request));
 }
 
 Task<Result<PgRecord>> StorageNode::update_holder(UpdateHolderRequest request) {
@@ -97,7 +105,10 @@ HeartbeatRequest StorageNode::build_heartbeat() {
 
 void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time) {
   self_test_.record_heartbeat_reply(send_time);
+  const Result<void> is_included = store_reporter_.check_rebuild_number(reply.commit_stamp);
+  if (!is_included) return scheduler_.stop_with_error(is_included.error());
   if (!witness_.admit_stamp(reply.commit_stamp)) return;
+  store_reporter_.stop_reports();
   clock_.advance_time(reply.cluster_time);
   maps_.apply_update(reply.map_update);
   if (!maps_.verify_stamp(reply.map_stamp)) return;
@@ -145,6 +156,7 @@ Task<void> StorageNode::join_cluster() {
 }
 
 void StorageNode::handle_map(const MapPointer& map) {
+  map_file_.save_map(map);
   monitors_.update_addresses(*map);
   links_.advance_map(map);
   peer_health_.advance_map(map, scheduler_.get_time());

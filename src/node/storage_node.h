@@ -5,6 +5,7 @@
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
 #include "node/self_test.h"
+#include "node/store_reporter.h"
 #include "pg/chunk_collector.h"
 #include "rpc/forwarding_service.h"
 #include "rpc/link_prober.h"
@@ -19,7 +20,7 @@ namespace reckon {
 class StorageNode final : private NodeServices, private HeartbeatSender::Handler {
  public:
   // The referenced objects outlive the node. `file_system` is the node's directory, which the store
-  // may share; the node keeps only the file "witness" in it.
+  // may share; the node keeps only the files "witness" and "cluster-map" in it.
   StorageNode(NodeOptions options, Scheduler& scheduler, Transport& transport,
               FileSystem& file_system, Store& store);
 
@@ -79,6 +80,8 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   ForwardingService forwarding_;
   PeerHealth peer_health_;
   WitnessFile witness_;
+  MapFile map_file_{scheduler_, file_system_};
+  StoreReporter store_reporter_{options_, scheduler_, messenger_, store_, witness_, map_file_};
   SelfTest self_test_;
   MonitorClient monitors_;
   MapFollower maps_;

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "paxos/log_transfer.h"
+#include "protocol/rebuild.h"
 
 namespace reckon::paxos {
 
@@ -18,10 +19,7 @@ Result<void> Acceptor::check_sender(const Request& request) {
   if constexpr (std::is_same_v<Request, AcceptRequest>) {
     return return_paths_.check_return_path(request.ballot.proposer, request.leader_address);
   } else if constexpr (std::is_same_v<Request, PreVoteRequest>) {
-    const Members& members = context_.applier.get_members();
-    if (const auto member = members.find(request.sender); member != members.end()) {
-      return return_paths_.check_return_path(member->first, member->second);
-    }
+    return return_paths_.check_return_path(request.sender, request.sender_address);
   }
   return {};
 }
@@ -166,6 +164,8 @@ void Acceptor::finish_cold_start_if_committed() {
 
 void Acceptor::raise_promise(const Ballot& ballot) {
   if (ballot <= context_.get_promised_ballot()) return;
+  // The log is obsolete, and must not be elected under a ballot that the storage nodes accept.
+  if (follows_rebuild(ballot, context_.get_promised_ballot())) incarnation_.reset();
   context_.storage.set_promised_ballot(ballot);
   is_proposer_leading_ = false;
   catch_up_scope_.cancel_all();

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "paxos/log_transfer.h"
+#include "protocol/rebuild.h"
 
 namespace reckon::paxos {
 namespace {
@@ -97,16 +98,18 @@ Task<void> Candidate::run_attempt() {
 
 Task<Result<void>> Candidate::campaign() {
   const Replies pre_votes = co_await broadcast(
-      PreVoteRequest{context_.options.id}, context_.options.probe_timeout,
-      [this](const Replies& replies) {
+      make_pre_vote(), context_.options.probe_timeout, [this](const Replies& replies) {
         return acceptor_.is_voter() ? has_granting_majority(replies) : has_voter_majority(replies);
       });
   if (acceptor_.get_leader()) co_return {};
+  const Ballot highest_ballot = find_highest_promise(pre_votes);
+  if (follows_rebuild(highest_ballot, context_.get_promised_ballot())) {
+    acceptor_.raise_promise(highest_ballot);
+  }
   if (!has_voter_majority(pre_votes)) co_return co_await run_cold_start(pre_votes);
   if (!acceptor_.is_voter() || !has_granting_majority(pre_votes)) {
     co_return make_error(ErrorCode::Unavailable, "waiting for a message from the leader");
   }
-  const Ballot highest_ballot = find_highest_promise(pre_votes);
   co_return co_await run_election(
       {highest_ballot.generation, highest_ballot.round + 1, context_.options.id});
 }
@@ -146,8 +149,7 @@ Task<Result<void>> Candidate::run_recovery() {
   const auto no_majority = make_error(ErrorCode::Unavailable,
                                       "waiting for a majority of voting monitors to recover from");
 
-  Replies replies =
-      co_await broadcast(PreVoteRequest{options.id}, options.probe_timeout, is_complete);
+  Replies replies = co_await broadcast(make_pre_vote(), options.probe_timeout, is_complete);
   if (!is_complete(replies)) co_return no_majority;
   const Incarnation previous =
       IncarnationTable(context_.storage.get_state().incarnations)[options.id];
@@ -254,6 +256,10 @@ Result<void> Candidate::start_leading(const Ballot& ballot, LeaderStart start) {
   cold_start_possible_time_.reset();
   on_elected_(start);
   return {};
+}
+
+PreVoteRequest Candidate::make_pre_vote() const {
+  return {context_.options.id, context_.applier.get_members().at(context_.options.id)};
 }
 
 bool Candidate::has_voter_majority(const Replies& replies) const {

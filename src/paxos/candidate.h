@@ -40,6 +40,7 @@ class Candidate {
   template <typename Request>
   Future<Replies> broadcast(const Request& request, Duration timeout, RepliesPredicate is_complete);
 
+  PreVoteRequest make_pre_vote() const;
   bool has_voter_majority(const Replies& replies) const;
   bool has_granting_majority(const Replies& replies) const;
   uint32_t draw_delay_ticks();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/event_counter.h"
+#include "protocol/rebuild.h"
 
 namespace reckon::paxos {
 namespace {
@@ -17,6 +18,18 @@ std::string format_ids(const std::vector<Id>& ids) {
                      listed_ids.size() < ids.size() ? ", ..." : "");
 }
 
+// A log from before a rebuild counts as no state.
+bool has_state(const StateReply& reply, std::span<const StateReply> replies) {
+  return reply.last_position.index > 0 && std::ranges::none_of(replies, [&](auto& each) {
+           return follows_rebuild(each.vote.promised_ballot, reply.last_position.ballot);
+         });
+}
+
+// A rebuild writes one directory, so no other has state until the first entry after it commits.
+bool is_newly_rebuilt(const StateReply& reply) {
+  return get_rebuild_number(reply.last_position.ballot) > 0 && reply.commit_index == kFirstIndex;
+}
+
 }  // namespace
 
 Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const StateReply> replies) {
@@ -28,7 +41,7 @@ Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const St
     const auto reply = std::ranges::find(replies, id, [](auto& each) { return each.vote.id; });
     const bool is_lost =
         std::ranges::any_of(replies, [&](auto& each) { return each.lost_members.contains(id); });
-    if (reply != replies.end() && reply->last_position.index > 0) {
+    if (reply != replies.end() && has_state(*reply, replies)) {
       ++state_count;
     } else if (!is_lost) {
       (reply == replies.end() ? absent_ids : empty_ids).push_back(id);
@@ -47,7 +60,8 @@ Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const St
                       "waiting for a monitor with state: every reachable monitor's directory is "
                       "empty; a new cluster is created by `reckon cluster init`");
   }
-  if (state_count < majority_size && !(absent_ids.empty() && empty_ids.empty())) {
+  if (state_count < majority_size && !(absent_ids.empty() && empty_ids.empty()) &&
+      std::ranges::none_of(replies, is_newly_rebuilt)) {
     return make_error(ErrorCode::Unavailable,
                       "waiting for {} monitors with state: monitors {} are unreachable and {} are "
                       "empty; run `reckon monitor lost` for each whose state is gone for good",
@@ -94,7 +108,8 @@ Result<void> WitnessRegistry::check_no_later_commit(const PaxosPosition& last_po
     RECKON_COUNT_EVENT("paxos_witness_has_later_commit");
     return make_error(ErrorCode::Unavailable,
                       "waiting for a monitor with current state: storage node {} has seen commit "
-                      "{}, which the reachable monitors lack (their log ends at {})",
+                      "{}, which the reachable monitors lack (their log ends at {}); if no such "
+                      "monitor exists, run `reckon monitor recover`",
                       id, stamp.index, last_position.index);
   }
   return {};

@@ -84,6 +84,8 @@ struct PreVoteRequest {
   using Reply = StateReply;
 
   MonitorId sender;
+  // The members of the receiver may be outdated.
+  Address sender_address;
 };
 
 // Phase 1. Granted if the receiver has durably promised `ballot`.

@@ -11,6 +11,9 @@ namespace reckon::paxos {
 // The ids are fixed when the cluster is created. An address changes by Replica::replace_member().
 using Members = std::map<MonitorId, Address>;
 
+// The index of the snapshot that starts a new or rebuilt cluster. Index 0 means "no state".
+inline constexpr uint64_t kFirstIndex = 1;
+
 inline constexpr size_t kMaxCommandSize = 8 * kMiB;
 
 struct Options {

@@ -18,8 +18,12 @@ Result<void> create_replica_directory(FileSystem& file_system, const Members& me
     return make_error(ErrorCode::AlreadyExists, "the monitor directory already has a file {}",
                       kSnapshotFileName);
   }
-  // Index 0 means "no state".
-  const Snapshot first_snapshot{.position = {.index = 1}, .members = members, .state = snapshot};
+  return write_first_snapshot(file_system, {}, members, snapshot);
+}
+
+Result<void> write_first_snapshot(FileSystem& file_system, const Ballot& ballot,
+                                  const Members& members, const Bytes& snapshot) {
+  const Snapshot first_snapshot{{ballot, kFirstIndex}, members, ballot.generation, snapshot};
   return replace_file(file_system, kSnapshotFileName,
                       make_record(encode_stored(first_snapshot)).view());
 }

@@ -22,6 +22,10 @@ struct Context;
 Result<void> create_replica_directory(FileSystem& file_system, const Members& members,
                                       const Bytes& snapshot);
 
+// Atomically replaces the directory's state by `snapshot`, at kFirstIndex of `ballot`. Blocks.
+Result<void> write_first_snapshot(FileSystem& file_system, const Ballot& ballot,
+                                  const Members& members, const Bytes& snapshot);
+
 // One monitor's part in Multi-Paxos. Not thread-safe. No callback runs inside the call that
 // registers it, or after destruction. The messenger must deliver no frame after destruction.
 class Replica {

@@ -80,8 +80,8 @@ Task<Result<StageReply>> Membership::handle_peering_request(StageRequest request
   if (staged_->undecided_keys) co_return StageReply{};
   RECKON_CO_RETURN_IF_ERROR(co_await fetch_request_rows(request));
 
-  context_.store.add_stage(request.pg,
-                           {request.activation.id, request.committed, std::move(request.tail)});
+  context_.store.add_stage(request.pg, {request.activation.id, request.committed,
+                                        std::move(request.tail), request.record.writable.id});
   StageReply reply{replica_.get_intact_claims()};
   reply.ranges.add(SequenceRange{request.committed, request.activation.start_after});
   co_await context_.sync_store();

@@ -93,7 +93,8 @@ class LocalStore final : public Store {
       prepare_commit(pg, entry);
       buffer_change(log_record::StageEntry{pg, std::move(entry)});
     }
-    write_change(log_record::AddStage{pg, stage.activation, stage.committed, stage.tail.size()});
+    write_change(log_record::AddStage{pg, stage.activation, stage.committed, stage.tail.size(),
+                                      stage.predecessor});
   }
 
   void install_stage(PgId pg, ActivationId activation) override {

@@ -18,6 +18,8 @@ struct Stage {
   Sequence committed = 0;
   // Entries `committed` + 1 and up, which commit if the attempt wins.
   std::vector<LogEntry> tail;
+  // The activation whose log this continues. Release 0.1 did not record it.
+  ActivationId predecessor;
 
   Sequence get_end() const { return committed + tail.size(); }
 };

@@ -133,6 +133,11 @@ void PgRecordTable::raise_purge_floor(const PurgeFloorChange& change) {
   encode_record(change.pg);
 }
 
+void PgRecordTable::set_record(PgId pg, PgRecord record) {
+  records_[pg.pool][pg.index] = std::move(record);
+  encode_record(pg);
+}
+
 void PgRecordTable::restore_purge_floors() {
   change_all_records(
       [](PgRecord& record) { record.purge_floor = compute_max_purge_floor(record); });

@@ -42,6 +42,9 @@ class PgRecordTable {
   void update_holder(const UpdateHolderRequest& request);
   void raise_purge_floor(const PurgeFloorChange& change);
 
+  // Requires a known pg.
+  void set_record(PgId pg, PgRecord record);
+
   // Raises every floor to at least that of any PurgeFloorChange that a cold start has lost.
   void restore_purge_floors();
 

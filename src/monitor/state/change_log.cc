@@ -19,7 +19,7 @@ void ChangeLog::append_change(AdminChange change) {
   change.number = next_number++;
   entries.push_back(std::move(change));
   if (entries.size() <= kMaxEntryCount) return;
-  last_dropped_number = entries.front().number;
+  last_dropped_number = std::max(last_dropped_number, entries.front().number);
   entries.pop_front();
 }
 

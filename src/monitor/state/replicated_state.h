@@ -61,6 +61,10 @@ class ReplicatedState {
   // Advances every counter whose values must never be reused by `count`.
   void skip_identifiers(uint64_t count);
 
+  // For a rebuild. `pg` is in the map.
+  void set_change_log(ChangeLog log) { change_log_ = std::move(log); }
+  void set_pg_record(PgId pg, PgRecord record) { pg_records_.set_record(pg, std::move(record)); }
+
   Bytes save_snapshot() const;
   // Changes nothing if it fails.
   Result<void> load_snapshot(const Bytes& encoded);

@@ -80,6 +80,7 @@ struct AddStage {
   ActivationId activation;
   Sequence committed = 0;
   uint64_t entry_count = 0;
+  ActivationId predecessor;
 };
 
 struct InstallStage {

@@ -100,8 +100,8 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::DiscardPendi
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::AddStage& change) {
   RECKON_ASSERT(change.entry_count <= stage_entries_.size());
-  Stage stage{change.activation, change.committed};
-  SavedStage saved_stage{change.committed};
+  Stage stage{change.activation, change.committed, {}, change.predecessor};
+  SavedStage saved_stage{change.committed, {}, change.predecessor};
   // Any earlier entries belong to a stage that a crash interrupted.
   for (auto& [entry, location] : std::span(stage_entries_).last(change.entry_count)) {
     stage.tail.push_back(std::move(entry));
@@ -226,7 +226,8 @@ void ReplicaTable::restore_state(const State& state) {
     restore_entries(state, saved.pending, replica.state.pending);
     replica.saved_stages = saved.stages;
     for (const auto& [activation, saved_stage] : saved.stages) {
-      Stage& stage = replica.state.stages[activation] = {activation, saved_stage.committed};
+      Stage& stage = replica.state.stages[activation] = {
+          activation, saved_stage.committed, {}, saved_stage.predecessor};
       restore_entries(state, saved_stage.tail, stage.tail);
     }
   }

@@ -14,6 +14,7 @@ class ReplicaTable {
     static constexpr size_t kVersion1FieldCount = 2;
     Sequence committed = 0;
     std::vector<RecordLocation> tail;
+    ActivationId predecessor;
   };
 
   // A ReplicaState whose entries are represented by their locations.

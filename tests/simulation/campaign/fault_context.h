@@ -52,7 +52,9 @@ struct FaultContext {
   // The processes that have begun a handover.
   absl::flat_hash_set<const SimulatedProcess*> stopping_processes;
   bool has_created_pool = false;
+  bool is_cycling_pool = false;
   bool has_replaced_monitor = false;
+  bool has_drawn_rebuild = false;
   // For each key whose last change was acknowledged, whether it must exist.
   std::map<std::string, bool> acknowledged_keys;
   std::string last_admin_error;
@@ -75,6 +77,7 @@ std::vector<Fault> list_disk_faults();
 std::vector<Fault> list_admin_operations();
 std::vector<Fault> list_key_changes();
 std::vector<Fault> list_pool_changes();
+std::vector<Fault> list_monitor_changes();
 
 // Aborts if a change in `context.acknowledged_keys` is lost. All faults must have ended.
 void check_acknowledged_keys(FaultContext& context);

@@ -53,6 +53,7 @@ Task<void> cycle_pool(FaultContext& context) {
   if (std::exchange(context.has_created_pool, true)) co_return;
   CreatePoolRequest request = context.cluster.get_options().pool;
   request.name = Workload::kTemporaryPoolName;
+  context.is_cycling_pool = true;
   for (bool is_absent = true; is_absent && context.cluster.get_time() < context.end_time;) {
     request.pg_count = context.random.draw_element({1, 2, 4});
     const Result<PoolInfo> pool = co_await context.history.create_pool(context.cluster, request);
@@ -61,6 +62,7 @@ Task<void> cycle_pool(FaultContext& context) {
     is_absent = co_await try_deletions(context, *pool);
     co_await context.sleep_for(context.random.draw_log_uniform_duration(100us, 1s));
   }
+  context.is_cycling_pool = false;
 }
 
 }  // namespace

@@ -18,9 +18,13 @@ void SimulatedServer::make_sector_unreadable(const std::string& file_name, uint6
   is_damaged_ = true;
 }
 
-void SimulatedMonitor::start() {
-  SimulatedProcess& process = get_machine().start_process(options_.monitor_key);
+SimulatedProcess& SimulatedMonitor::start_offline_process() {
   monitor_ = nullptr;
+  return get_machine().start_process(options_.monitor_key);
+}
+
+void SimulatedMonitor::start() {
+  SimulatedProcess& process = start_offline_process();
   auto monitor =
       Monitor::start(options_, process, process.get_transport(), process.get_file_system());
   if (!monitor) return process.stop_with_error(monitor.error());

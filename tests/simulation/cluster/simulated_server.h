@@ -55,6 +55,8 @@ class SimulatedMonitor final : public SimulatedServer {
   // Null unless a process is running.
   Monitor* get_monitor() const { return is_running() ? monitor_ : nullptr; }
   bool is_voting() const;
+  // Starts a process that has the key and the directory, but runs no monitor.
+  SimulatedProcess& start_offline_process();
 
  private:
   MonitorOptions options_;

@@ -1,0 +1,130 @@
+#include "monitor/rebuild/monitor_rebuild.h"
+
+#include "common/event_counter.h"
+#include "monitor/monitor_context.h"
+#include "monitor/rebuild/state_rebuild.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMaxListedPgCount = 10;
+
+Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
+                                           std::span<FileSystem* const> directories) {
+  Survivor most_recent;
+  for (FileSystem* const directory : directories) {
+    Result<Survivor> survivor = load_survivor(scheduler, *directory);
+    RECKON_RETURN_IF_ERROR(survivor);
+    const Ballot promise = std::max(survivor->promised_ballot, most_recent.promised_ballot);
+    if (survivor->last_position > most_recent.last_position) most_recent = std::move(*survivor);
+    most_recent.promised_ballot = promise;
+  }
+  if (most_recent.committed_map) return most_recent;
+  return make_error(ErrorCode::NotFound,
+                    "no directory has a monitor's state; pass that of a surviving monitor, or a "
+                    "backup of any age, as --dir or --survivor");
+}
+
+KeyLookup make_key_lookup(const AccessKeySet& key_set) {
+  return [keys = key_set.keys](std::string_view name) {
+    const auto key = std::ranges::find(keys, name, &AccessKey::name);
+    return key == keys.end() ? nullptr : std::make_shared<const AccessKey>(*key);
+  };
+}
+
+class MonitorRebuild {
+ public:
+  MonitorRebuild(const RebuildOptions& options, const Survivor& survivor, Scheduler& scheduler,
+                 Transport& transport)
+      : options_(options),
+        survivor_(survivor),
+        scheduler_(scheduler),
+        survey_(survivor.committed_map, options.lost_node_ids),
+        messenger_(scheduler, transport) {
+    messenger_.register_handler<StoreReport>(
+        {Role::Node}, [this](StoreReport report, const auto& responder) {
+          responder.send_result(survey_.handle_report(std::move(report)));
+        });
+    messenger_.register_handler<HeartbeatRequest>(
+        {Role::Node}, [](const HeartbeatRequest& /*request*/, const auto& responder) {
+          responder.send_result(
+              make_error(ErrorCode::Unavailable, "`reckon monitor recover` is running"));
+        });
+  }
+
+  Task<Result<RebuildSummary>> rebuild_directory(FileSystem& directory) {
+    // A node that no other node knows of is awaited only by this delay.
+    co_await sleep_for(scheduler_, options_.monitor.paxos.witness_report_lifetime);
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_until(&StoreSurvey::check_complete));
+    const uint64_t rebuild_number = 1 + std::max(survey_.get_highest_rebuild_number(),
+                                                 get_rebuild_number(survivor_.promised_ballot));
+    if (Result<RebuiltState> preview = build_state(rebuild_number);
+        !preview || options_.is_dry_run) {
+      co_return preview.map([](const RebuiltState& built) { return built.summary; });
+    }
+
+    // The round distinguishes this rebuild from a concurrent one with the same number.
+    const Ballot ballot{rebuild_number * kGenerationsPerRebuild,
+                        static_cast<uint32_t>(scheduler_.generate_random()), options_.monitor.id};
+    survey_.start_fencing({ballot, paxos::kFirstIndex});
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_until(&StoreSurvey::check_fenced));
+    // Further nodes may have reported meanwhile.
+    const Result<RebuiltState> built = build_state(rebuild_number);
+    RECKON_CO_RETURN_IF_ERROR(built);
+    RECKON_CO_RETURN_IF_ERROR(paxos::write_first_snapshot(
+        directory, ballot, make_members(options_.monitor.monitors), built->state.save_snapshot()));
+    RECKON_COUNT_EVENT("monitor_state_rebuilt");
+    co_return built->summary;
+  }
+
+ private:
+  Task<Result<void>> wait_until(Result<void> (StoreSurvey::*check)() const) {
+    const MonotonicTime deadline = scheduler_.get_time() + options_.timeout;
+    while (true) {
+      Result<void> result = (survey_.*check)();
+      if (!has_error_code(result, ErrorCode::Unavailable) || scheduler_.get_time() >= deadline) {
+        co_return result;
+      }
+      co_await sleep_for(scheduler_, options_.monitor.paxos.tick_interval);
+    }
+  }
+
+  Result<RebuiltState> build_state(uint64_t rebuild_number) const {
+    Result<RebuiltState> built = rebuild_state(options_, survivor_, survey_, rebuild_number);
+    RECKON_RETURN_IF_ERROR(built);
+    const std::span<const PgId> pgs = built->summary.incomplete_pgs;
+    if (pgs.empty() || options_.accepts_data_loss) return built;
+    return make_error(ErrorCode::Unsafe,
+                      "no node that has reported holds all the writes of {} pgs, such as {}; start "
+                      "the nodes in --lost, or pass --accept-data-loss to leave those writes "
+                      "unavailable for good",
+                      pgs.size(),
+                      fmt::join(pgs.first(std::min(pgs.size(), kMaxListedPgCount)), ", "));
+  }
+
+  const RebuildOptions& options_;
+  const Survivor& survivor_;
+  Scheduler& scheduler_;
+  StoreSurvey survey_;
+  Messenger messenger_;
+};
+
+}  // namespace
+
+Task<Result<RebuildSummary>> rebuild_monitor(
+    RebuildOptions options, Scheduler& scheduler, Transport& transport, FileSystem& directory,
+    std::vector<std::unique_ptr<FileSystem>> other_survivors) {
+  std::vector<FileSystem*> directories(1, &directory);
+  for (const auto& other : other_survivors) directories.push_back(other.get());
+  const Result<Survivor> survivor = load_most_recent_survivor(scheduler, directories);
+  RECKON_CO_RETURN_IF_ERROR(survivor);
+  const Result<AccessKeySet> keys = merge_access_keys(options, *survivor);
+  RECKON_CO_RETURN_IF_ERROR(keys);
+
+  MonitorRebuild rebuild(options, *survivor, scheduler, transport);
+  RECKON_CO_RETURN_IF_ERROR(transport.listen({options.monitor.id, options.monitor.listen_address},
+                                             make_key_lookup(*keys)));
+  co_return co_await rebuild.rebuild_directory(directory);
+}
+
+}  // namespace reckon

@@ -1,0 +1,51 @@
+#pragma once
+
+// The procedure behind `reckon monitor recover`. See journal/monitor-rebuild.md.
+
+#include <set>
+
+#include "monitor/monitor_options.h"
+#include "runtime/file_system.h"
+#include "runtime/task.h"
+
+namespace reckon {
+
+struct RebuildOptions {
+  // `monitor.monitors` becomes the membership.
+  MonitorOptions monitor;
+  // The storage nodes whose disks are gone for good.
+  std::set<NodeId> lost_node_ids;
+  // Keys that the survivors may predate.
+  std::vector<AccessKey> restored_keys;
+  // Continues although RebuildSummary::incomplete_pgs is not empty.
+  bool accepts_data_loss = false;
+  // Stops before it changes anything.
+  bool is_dry_run = false;
+  // Bounds the wait for the storage nodes' reports, and then the wait for their fences.
+  Duration timeout = 1min;
+};
+
+struct RebuildSummary {
+  // Admin changes after this epoch may be lost.
+  Epoch survivor_epoch;
+  Epoch epoch;
+  size_t reached_node_count = 0;
+  size_t pg_count = 0;
+  // The differences from the map of `survivor_epoch`.
+  std::vector<std::string> added_pools;
+  std::vector<std::string> deleted_pools;
+  std::set<NodeId> added_node_ids;
+  // Part of their history is on no store that has reported.
+  std::vector<PgId> incomplete_pgs;
+};
+
+// Listens in the place of monitor `options.monitor.id` until every storage node has reported its
+// store and has fenced the old monitors. Then replaces the state in `directory` by one built from
+// the reports and from the most recent of `directory` and `other_survivors`, which are only read.
+//
+// A failure before the fencing changes nothing. After a later failure, the call must be repeated.
+Task<Result<RebuildSummary>> rebuild_monitor(
+    RebuildOptions options, Scheduler& scheduler, Transport& transport, FileSystem& directory,
+    std::vector<std::unique_ptr<FileSystem>> other_survivors);
+
+}  // namespace reckon

@@ -1,0 +1,108 @@
+#include "monitor/rebuild/store_survey.h"
+
+#include "map/map_update.h"
+#include "monitor/liveness/registration_service.h"
+
+namespace reckon {
+
+Result<StoreReport::Reply> StoreSurvey::handle_report(StoreReport report) {
+  const NodeId id = report.node.id;
+  RECKON_RETURN_IF_ERROR(check_cluster_id(*newest_map_, id, report.cluster_id));
+  RECKON_RETURN_IF_ERROR(validate_node(report.node));
+  if (lost_node_ids_.contains(id)) {
+    if (report.rebuild_number) running_lost_node_ids_.insert(id);
+    return StoreReport::Reply{};
+  }
+  SurveyedStore& store = stores_[id];
+  // Between two reporting processes, another may have joined old monitors and changed the store.
+  if (store.report.process_nonce != report.process_nonce) store = {};
+  std::optional<InventoryPage> page = std::exchange(report.page, std::nullopt);
+  store.report = std::move(report);
+  if (page && !store.is_complete && page->first_index == store.replicas.size()) {
+    RECKON_RETURN_IF_ERROR(add_page(store, std::move(*page)));
+  }
+  if (!store.is_complete) return StoreReport::Reply{.next_index = store.replicas.size()};
+  return StoreReport::Reply{.fence = fence_};
+}
+
+Result<void> StoreSurvey::add_page(SurveyedStore& store, InventoryPage page) {
+  const Result<MapPointer> map = apply_map_update(nullptr, page.saved_map);
+  RECKON_RETURN_IF_ERROR(map);
+  if (*map && (*map)->get_epoch() > newest_map_->get_epoch()) newest_map_ = *map;
+  std::ranges::move(page.replicas, std::back_inserter(store.replicas));
+  store.is_complete = page.is_last;
+  return {};
+}
+
+Result<void> StoreSurvey::check_store(const StoreReport& report) const {
+  const NodeInfo* const known_node = newest_map_->find_node(report.node.id);
+  if (!report.rebuild_number && known_node && known_node->store_id != report.node.store_id) {
+    return make_error(ErrorCode::Unsafe,
+                      "node {0} runs on a new directory; start it on its own disk, or pass "
+                      "`--lost {0}` if that is gone for good",
+                      report.node.id);
+  }
+  if (report.rebuild_number &&
+      *report.rebuild_number < get_rebuild_number(newest_map_->get_epoch())) {
+    return make_error(ErrorCode::Unsafe,
+                      "the directory of node {0} missed an earlier `reckon monitor recover`; stop "
+                      "the node and pass `--lost {0}`",
+                      report.node.id);
+  }
+  return {};
+}
+
+Result<void> StoreSurvey::check_complete() const {
+  if (!running_lost_node_ids_.empty()) {
+    return make_error(ErrorCode::Unsafe, "--lost names {}, still running with objects on disk",
+                      format_node_ids(running_lost_node_ids_));
+  }
+  std::set<NodeId> absent_ids;
+  for (const NodeInfo& node : newest_map_->get_nodes()) {
+    if (!lost_node_ids_.contains(node.id) && !stores_.contains(node.id)) absent_ids.insert(node.id);
+  }
+  for (const auto& [id, store] : stores_) {
+    if (!store.is_complete) absent_ids.insert(id);
+  }
+  if (!absent_ids.empty()) {
+    return make_error(ErrorCode::Unavailable,
+                      "no report from {}; stop every monitor and then restart each node with this "
+                      "monitor's address in its configuration, or pass --lost for a node whose "
+                      "disk is gone for good",
+                      format_node_ids(absent_ids));
+  }
+  for (const auto& [id, store] : stores_) RECKON_RETURN_IF_ERROR(check_store(store.report));
+  return {};
+}
+
+uint64_t StoreSurvey::get_highest_rebuild_number() const {
+  uint64_t number = get_rebuild_number(newest_map_->get_epoch());
+  for (const auto& [id, store] : stores_) {
+    number = std::max({number, get_rebuild_number(store.report.highest_commit.ballot),
+                       store.report.rebuild_number.value_or(0)});
+  }
+  return number;
+}
+
+Result<void> StoreSurvey::check_fenced() const {
+  RECKON_RETURN_IF_ERROR(check_complete());
+  std::set<NodeId> unfenced_ids;
+  for (const auto& [id, store] : stores_) {
+    const CommitStamp& stamp = store.report.highest_commit;
+    if (stamp == fence_) continue;
+    if (fence_ && get_rebuild_number(stamp.ballot) >= get_rebuild_number(fence_->ballot)) {
+      return make_error(ErrorCode::Unsafe,
+                        "node {} takes part in another `reckon monitor recover`; run the command "
+                        "for only one monitor",
+                        id);
+    }
+    unfenced_ids.insert(id);
+  }
+  if (unfenced_ids.empty()) return {};
+  return make_error(ErrorCode::Unavailable,
+                    "the old monitors are not yet fenced on {}; see the log of each, and repeat "
+                    "the command",
+                    format_node_ids(unfenced_ids));
+}
+
+}  // namespace reckon

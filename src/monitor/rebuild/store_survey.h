@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/rebuild.h"
+
+namespace reckon {
+
+// What one storage node's process has reported.
+struct SurveyedStore {
+  // The last report, without its page.
+  StoreReport report;
+  std::vector<ReplicaSummary> replicas;
+  bool is_complete = false;
+};
+
+// Collects the reports of a rebuild, and decides whether they suffice. Performs no I/O.
+class StoreSurvey {
+ public:
+  StoreSurvey(MapPointer survivor_map, std::set<NodeId> lost_node_ids)
+      : newest_map_(std::move(survivor_map)), lost_node_ids_(std::move(lost_node_ids)) {}
+
+  Result<StoreReport::Reply> handle_report(StoreReport request);
+
+  // Fails with Unavailable, naming the nodes, unless every node that any known map lists is lost or
+  // has reported its whole store. Fails with another code if waiting would not help.
+  Result<void> check_complete() const;
+
+  // Returns the highest rebuild number that any report mentions.
+  uint64_t get_highest_rebuild_number() const;
+  // Has each node persist `fence` once it has reported.
+  void start_fencing(const CommitStamp& fence) { fence_ = fence; }
+  // Fails as check_complete() does, or unless every node that has reported has persisted the fence.
+  Result<void> check_fenced() const;
+
+  const MapPointer& get_newest_map() const { return newest_map_; }
+  const std::set<NodeId>& get_lost_node_ids() const { return lost_node_ids_; }
+  // Excludes the lost nodes.
+  const std::map<NodeId, SurveyedStore>& get_stores() const { return stores_; }
+
+ private:
+  Result<void> add_page(SurveyedStore& store, InventoryPage page);
+  Result<void> check_store(const StoreReport& report) const;
+
+  MapPointer newest_map_;
+  std::set<NodeId> lost_node_ids_;
+  // The lost nodes that nevertheless report a store with contents.
+  std::set<NodeId> running_lost_node_ids_;
+  std::map<NodeId, SurveyedStore> stores_;
+  std::optional<CommitStamp> fence_;
+};
+
+}  // namespace reckon

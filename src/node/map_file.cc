@@ -1,0 +1,110 @@
+#include "node/map_file.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include "common/checksummed_record.h"
+#include "common/event_counter.h"
+#include "common/stored_value.h"
+#include "map/map_update.h"
+#include "runtime/background.h"
+#include "runtime/file_salvage.h"
+
+namespace reckon {
+namespace {
+
+constexpr const char* kFileName = "cluster-map";
+constexpr uint32_t kFormatVersion = 2;
+
+struct FileContents {
+  uint64_t rebuild_number = 0;
+  uint64_t fingerprint = 0;
+  MapUpdate map;
+};
+
+uint64_t compute_fingerprint(const ClusterMap& map) {
+  const Bytes settings = encode(map.get_settings());
+  const Bytes nodes = encode(map.get_shared_topology()->nodes);
+  return XXH3_64bits_withSeed(nodes.data(), nodes.size(),
+                              XXH3_64bits(settings.data(), settings.size()));
+}
+
+Result<FileContents> read_contents(FileSystem& file_system) {
+  const Result<Bytes> body = salvage_file(file_system, kFileName).and_then([](Bytes record) {
+    return take_checksummed_record(record, kFormatVersion, kFileName);
+  });
+  if (has_error_code(body, ErrorCode::NotFound) || has_error_code(body, ErrorCode::Corrupt)) {
+    return FileContents{};
+  }
+  RECKON_RETURN_IF_ERROR(body);
+  return decode_stored<FileContents>(*body);
+}
+
+Result<void> write_contents(FileSystem& file_system, const FileContents& contents) {
+  return replace_file(
+      file_system, kFileName,
+      make_checksummed_record(kFormatVersion, encode_stored(contents).view()).view());
+}
+
+}  // namespace
+
+Result<MapUpdate> MapFile::load_map() {
+  Result<FileContents> contents = read_contents(file_system_);
+  RECKON_RETURN_IF_ERROR(contents);
+  rebuild_number_ = contents->rebuild_number;
+  saved_fingerprint_ = fingerprint_ = contents->fingerprint;
+  return std::move(contents->map);
+}
+
+Result<void> MapFile::save_rebuild_number(uint64_t rebuild_number) {
+  Result<FileContents> contents = read_contents(file_system_);
+  RECKON_RETURN_IF_ERROR(contents);
+  contents->rebuild_number = rebuild_number;
+  RECKON_RETURN_IF_ERROR(write_contents(file_system_, *contents));
+  rebuild_number_ = rebuild_number;
+  return {};
+}
+
+void MapFile::save_map(const MapPointer& map) {
+  // Spares a new cluster one write on every node for each node that joins.
+  if (fingerprint_ == 0 && map->get_pools().empty()) return;
+  const MapPointer previous_map = std::exchange(map_, map);
+  if (!previous_map || previous_map->get_shared_settings() != map->get_shared_settings() ||
+      previous_map->get_shared_topology() != map->get_shared_topology()) {
+    const uint64_t previous_fingerprint = std::exchange(fingerprint_, compute_fingerprint(*map));
+    change_count_ += fingerprint_ != previous_fingerprint;
+  }
+  const bool needs_write =
+      fingerprint_ != saved_fingerprint_ || written_change_count_ < change_count_;
+  if (needs_write && write_task_.get_task_count() == 0) write_task_.spawn(write_changed_maps());
+}
+
+Task<void> MapFile::wait_until_saved() {
+  for (const uint64_t change_count = change_count_; written_change_count_ < change_count;) {
+    const Future<> written;
+    write_waiters_.emplace_back(written.get_callback());
+    co_await written;
+  }
+}
+
+Task<void> MapFile::write_changed_maps() {
+  do {
+    const uint64_t change_count = change_count_;
+    const FileContents contents{rebuild_number_, fingerprint_, encode_full_map(*map_)};
+    const auto write = compute_in_background(
+        scheduler_, std::bind_front(write_contents, std::ref(file_system_), contents));
+    const Result<void> written = co_await write;
+    if (written) {
+      RECKON_COUNT_EVENT("node_map_saved");
+      saved_fingerprint_ = contents.fingerprint;
+    } else if (written.error().code == ErrorCode::NoSpace) {
+      spdlog::warn("cannot write file \"{}\": {}", kFileName, written.error().message);
+    } else {
+      co_return scheduler_.stop_with_error(written.error());
+    }
+    written_change_count_ = change_count;
+    for (Callback<>& waiter : std::exchange(write_waiters_, {})) waiter();
+  } while (written_change_count_ < change_count_);
+}
+
+}  // namespace reckon

@@ -1,0 +1,136 @@
+#include "node/store_reporter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "pg/replica.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kPageReplicaCount = 512;
+
+ReplicaSummary summarize_replica(Store& store, PgId pg) {
+  const ReplicaState& state = store.get_replica(pg);
+  ReplicaSummary summary{.pg = pg,
+                         .activation = state.activation,
+                         .pending = {state.committed, state.get_end()},
+                         .claims = state.claims,
+                         .intact_claims = Replica(store, pg).get_intact_claims(),
+                         .purge_floor = state.purge_floor,
+                         .truncated_through = state.truncated_through};
+  for (const auto& [id, stage] : state.stages) {
+    summary.stages.push_back({id, stage.predecessor, {stage.committed, stage.get_end()}});
+  }
+  return summary;
+}
+
+}  // namespace
+
+StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
+                             Store& store, WitnessFile& witness, MapFile& map_file)
+    : options_(options),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      store_(store),
+      witness_(witness),
+      map_file_(map_file),
+      process_nonce_(scheduler.generate_random()) {}
+
+void StoreReporter::start_reports() {
+  for (const Address& address : options_.monitor_addresses) tasks_.spawn(send_reports(address));
+}
+
+Result<void> StoreReporter::check_rebuild_number(const CommitStamp& stamp) const {
+  const uint64_t rebuild_number = get_rebuild_number(stamp.ballot);
+  if (rebuild_number <= checked_rebuild_number_) return {};
+  if (find_rebuild_number().value_or(rebuild_number) < rebuild_number) {
+    return make_error(ErrorCode::Unsafe,
+                      "the directory of storage node {} took no part in `reckon monitor recover`, "
+                      "so its objects may conflict with the cluster's; it is unchanged; start the "
+                      "node on an empty directory",
+                      options_.node_id);
+  }
+  checked_rebuild_number_ = rebuild_number;
+  return {};
+}
+
+std::optional<uint64_t> StoreReporter::find_rebuild_number() const {
+  Epoch latest_epoch;
+  for (const PgId pg : store_.list_pgs()) {
+    const ReplicaState& state = store_.get_replica(pg);
+    const ActivationId id = state.stages.empty() ? state.activation : state.stages.rbegin()->first;
+    latest_epoch = std::max(latest_epoch, id.epoch);
+  }
+  if (latest_epoch == Epoch{}) return std::nullopt;
+  return std::max(map_file_.get_rebuild_number(), get_rebuild_number(latest_epoch));
+}
+
+Task<void> StoreReporter::send_reports(Address address) {
+  while (true) {
+    co_await sleep_for(scheduler_, options_.witness_report_interval);
+    const Result<void> result = co_await exchange_reports(address);
+    if (!result) {
+      spdlog::warn("cannot take part in `reckon monitor recover`: {}", result.error().message);
+    }
+  }
+}
+
+Task<Result<void>> StoreReporter::exchange_reports(Address address) {
+  StoreReport report{options_.cluster_id, make_node_info(options_, store_.get_store_id()),
+                     process_nonce_};
+  while (true) {
+    report.highest_commit = witness_.get_durable_state().highest_commit;
+    report.rebuild_number = find_rebuild_number();
+    const Result<StoreReport::Reply> reply =
+        co_await messenger_.call(address, report, {options_.leader_timeout, Channel::Control});
+    if (!reply) co_return {};
+    if (reply->next_index) {
+      const Future<> sync;
+      store_.sync_changes(sync.get_callback());
+      co_await sync;
+      Result<InventoryPage> page = make_page(*reply->next_index);
+      RECKON_CO_RETURN_IF_ERROR(page);
+      report.page = std::move(*page);
+    } else if (reply->fence && *reply->fence != report.highest_commit) {
+      RECKON_CO_RETURN_IF_ERROR(co_await persist_fence(*reply->fence));
+      report.page.reset();
+    } else {
+      co_return {};
+    }
+  }
+}
+
+Result<InventoryPage> StoreReporter::make_page(uint64_t first_index) {
+  const std::vector<PgId> pgs = store_.list_pgs();
+  InventoryPage page{.first_index = first_index,
+                     .is_last = first_index + kPageReplicaCount >= pgs.size()};
+  for (size_t index = first_index; index < std::min(first_index + kPageReplicaCount, pgs.size());
+       ++index) {
+    page.replicas.push_back(summarize_replica(store_, pgs[index]));
+  }
+  if (first_index == 0) {
+    Result<MapUpdate> saved_map = map_file_.load_map();
+    RECKON_RETURN_IF_ERROR(saved_map);
+    page.saved_map = std::move(*saved_map);
+  }
+  return page;
+}
+
+// A node accepts one fence for each rebuild number, so two concurrent rebuilds cannot both finish.
+Task<Result<void>> StoreReporter::persist_fence(CommitStamp fence) {
+  const uint64_t rebuild_number = get_rebuild_number(fence.ballot);
+  if (rebuild_number <= get_rebuild_number(witness_.get_state().highest_commit.ballot)) {
+    co_return make_error(ErrorCode::AlreadyExists, "another command has begun rebuild {}",
+                         rebuild_number);
+  }
+  RECKON_CO_RETURN_IF_ERROR(map_file_.save_rebuild_number(rebuild_number));
+  if (!witness_.admit_stamp(fence)) {
+    co_return make_error(ErrorCode::AlreadyExists, "a cold start has superseded rebuild {}",
+                         rebuild_number);
+  }
+  co_await witness_.sync_state();
+  spdlog::info("refusing the monitors from before rebuild={}", rebuild_number);
+  co_return {};
+}
+
+}  // namespace reckon

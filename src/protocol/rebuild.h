@@ -1,0 +1,80 @@
+#pragma once
+
+// A rebuild is what `reckon monitor recover` does: it replaces the monitors' state by one derived
+// from a surviving monitor and from every store. See journal/monitor-rebuild.md.
+
+#include "protocol/pg_record.h"
+#include "protocol/witness.h"
+
+namespace reckon {
+
+// Rebuild n starts at n times these values, which no sequence of cold starts reaches.
+inline constexpr uint64_t kGenerationsPerRebuild = 1'000'000'000;
+inline constexpr uint64_t kEpochsPerRebuild = 1'000'000'000'000;
+
+// These return the number of the last rebuild before their argument, or 0.
+inline uint64_t get_rebuild_number(const Ballot& ballot) {
+  return ballot.generation / kGenerationsPerRebuild;
+}
+inline uint64_t get_rebuild_number(Epoch epoch) { return epoch.value / kEpochsPerRebuild; }
+
+// Returns whether a rebuild took place between `earlier` and `ballot`.
+inline bool follows_rebuild(const Ballot& ballot, const Ballot& earlier) {
+  return get_rebuild_number(ballot) > get_rebuild_number(earlier);
+}
+
+struct StageSummary {
+  ActivationId activation;
+  ActivationId predecessor;
+  SequenceRange tail;
+};
+
+// A store's ReplicaState, without the contents of its entries.
+struct ReplicaSummary {
+  PgId pg;
+  ActivationId activation;
+  // `pending.after` is the commit watermark.
+  SequenceRange pending;
+  std::vector<StageSummary> stages;
+  RangeSet claims;
+  // What the store would report as a holder.
+  RangeSet intact_claims;
+  Sequence purge_floor = 0;
+  std::optional<ActivationId> truncated_through;
+
+  bool is_valid() const { return pending.after <= pending.through; }
+};
+
+struct InventoryPage {
+  // The index of the first of `replicas` among the store's pgs.
+  uint64_t first_index = 0;
+  std::vector<ReplicaSummary> replicas;
+  bool is_last = false;
+  // In the first page, the node's saved map, if it has one.
+  MapUpdate saved_map;
+};
+
+// A storage node sends this to every monitor address from its start until a monitor answers one of
+// its heartbeats. Its store does not change in that period. Only a rebuild handles it.
+struct StoreReport {
+  static constexpr MessageType kType{391};
+  struct Reply {
+    // Asks for the page that starts at this index.
+    std::optional<uint64_t> next_index;
+    // The position of the rebuilt state. The node persists it as the highest commit that it has
+    // witnessed, and so refuses every earlier monitor.
+    std::optional<CommitStamp> fence;
+  };
+
+  ClusterId cluster_id;
+  NodeInfo node;
+  // Random; chosen when the process starts.
+  uint64_t process_nonce = 0;
+  // Durable.
+  CommitStamp highest_commit;
+  // The last rebuild that accounted for the store's contents. Absent if it has no contents.
+  std::optional<uint64_t> rebuild_number;
+  std::optional<InventoryPage> page;
+};
+
+}  // namespace reckon

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "monitor/rebuild/monitor_rebuild.h"
+#include "simulation/cluster/simulated_server.h"
+
+namespace reckon::simulation {
+
+// Starts `reckon monitor recover` on the machine of the stopped `monitor`, whose options it uses.
+// The caller ends the process.
+inline Future<Result<RebuildSummary>> start_rebuild(SimulatedMonitor& monitor,
+                                                    RebuildOptions options) {
+  options.monitor = monitor.get_options();
+  SimulatedProcess& process = monitor.start_offline_process();
+  return start_task(process.create_object<TaskScope>(),
+                    rebuild_monitor(std::move(options), process, process.get_transport(),
+                                    process.get_file_system(), {}));
+}
+
+}  // namespace reckon::simulation

@@ -1,0 +1,339 @@
+// `reckon monitor recover`, with a survivor that lags behind the storage nodes.
+
+#include "protocol/rebuild.h"
+
+#include <gmock/gmock.h>
+
+#include "paxos/messages.h"
+#include "simulation/cluster/simulated_rebuild.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Rebuild : public Scenario {
+ protected:
+  Rebuild() : Scenario([](ClusterOptions& options) { options.node.pg.purge_interval = 2s; }) {
+    cluster.run_for(100ms);
+    survivor.crash();
+  }
+
+  void stop_monitors() {
+    for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.crash();
+  }
+
+  void destroy_majority() {
+    second.wipe_disk();
+    third.wipe_disk();
+  }
+
+  void start_monitors() {
+    for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+      if (!monitor.is_running()) monitor.start();
+    }
+  }
+
+  void restart_running_nodes() {
+    std::vector<SimulatedNode*> running_nodes;
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      if (node.is_running()) running_nodes.push_back(&node);
+      node.crash(CrashMode::PowerLoss);
+    }
+    holds.stop_all_holds();
+    for (SimulatedNode* node : running_nodes) node->start();
+  }
+
+  Result<RebuildSummary> run_rebuild(RebuildOptions options = {}) {
+    options.timeout = 5s;
+    Result<RebuildSummary> summary = cluster.wait_for(start_rebuild(survivor, std::move(options)));
+    survivor.crash(CrashMode::PowerLoss);
+    return summary;
+  }
+
+  // The whole procedure, in which `lost_nodes` are destroyed too. Returns the new primary.
+  SimulatedNode& destroy_and_rebuild(const Nodes& lost_nodes = {}) {
+    destroy_majority();
+    wipe_nodes(lost_nodes);
+    restart_running_nodes();
+    RebuildOptions options;
+    for (const SimulatedNode& node : lost_nodes) options.lost_node_ids.insert(node.get_id());
+    const Result<RebuildSummary> result = run_rebuild(options);
+    if (!result) throw std::runtime_error(result.error().message);
+    summary = *result;
+    start_monitors();
+    wait_for_convergence();
+    return cluster.get_node(cluster.get_replica_set(pg).front());
+  }
+
+  void create_pool_with_objects(SimulatedClient& client) {
+    ASSERT_TRUE(
+        cluster.wait_for(cluster.call_admin(CreatePoolRequest{.name = "new", .pg_count = 8})));
+    for (const ObjectName& name : list_names("new")) {
+      ASSERT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, name)));
+    }
+  }
+
+  static std::vector<ObjectName> list_names(const std::string& pool) {
+    std::vector<ObjectName> names(16);
+    for (size_t index = 0; index < names.size(); ++index) {
+      names[index] = {fmt::format("key{}", index), pool};
+    }
+    return names;
+  }
+
+  SimulatedMonitor& survivor = cluster.get_monitors()[0];
+  SimulatedMonitor& second = cluster.get_monitors()[1];
+  SimulatedMonitor& third = cluster.get_monitors()[2];
+  RebuildSummary summary;
+};
+
+TEST_F(Rebuild, MovesAllMonitorsAndKeepsTheirDirectories) {
+  survivor.start();
+  put_value(a, "key", "value");
+  stop_monitors();
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+    MonitorOptions& options = monitor.get_options();
+    for (MonitorInfo& info : options.monitors) info.address += "1";
+    options.listen_address += "1";
+  }
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    for (Address& address : node.get_options().monitor_addresses) address += "1";
+  }
+  restart_running_nodes();
+  ASSERT_TRUE(run_rebuild());
+  start_monitors();
+  wait_for_convergence();
+  EXPECT_EQ(read_value(b, "key"), "value");
+  EXPECT_EQ(cluster.get_latest_map()->get_settings().monitors, survivor.get_options().monitors);
+}
+
+TEST_F(Rebuild, KeepsWritesOfAnActivationThatTheSurvivorNeverSaw) {
+  put_value(a, "key", "old");
+  put_value(a, "deleted", "old");
+  c.crash();
+  change_nodes(NodeAction::Drain, {a, b, c});
+  wait_for_activation({d, e, f});
+  put_value(d, "key", "new");
+  ASSERT_EQ(run_mutation(d, make_delete("deleted")), "applied");
+  wait_until([&] { return get_stored_version(f, "deleted") == 0; });
+  c.start();
+
+  SimulatedNode& primary = destroy_and_rebuild({d, e});
+  EXPECT_EQ(read_value(primary, "key"), "new");
+  EXPECT_EQ(read_value(primary, "deleted"), "not_found");
+}
+
+TEST_F(Rebuild, KeepsPoolsAndNodesThatTheSurvivorNeverSaw) {
+  const SimulatedNode& added = cluster.add_node();
+  SimulatedClient& client = cluster.add_client();
+  create_pool_with_objects(client);
+  const Epoch last_epoch = cluster.get_latest_map()->get_epoch();
+
+  destroy_and_rebuild({a, b});
+  EXPECT_THAT(summary.added_pools, ElementsAre("new"));
+  EXPECT_THAT(summary.added_node_ids, ElementsAre(added.get_id()));
+  EXPECT_LT(summary.survivor_epoch, last_epoch);
+  for (const ObjectName& name : list_names("new")) {
+    EXPECT_TRUE(cluster.wait_for(cluster.get_history().get_object(client, name))) << name.key;
+  }
+}
+
+TEST_F(Rebuild, PoolIsSavedOnEveryMemberBeforeItsFirstActivation) {
+  wait_until([&] { return cluster.find_leader() != nullptr; });
+  cluster.run_for(5s);
+  cluster.get_network().add_frame_observer([&](const SentFrame& sent) {
+    const auto request = decode_message<LeaderRequest<ActivatePgRequest>>(sent);
+    if (!request || request->body.pg.pool == pg.pool) return;
+    for (const Member& member : request->body.activation.members) {
+      EXPECT_THAT(cluster.get_node(member.node_id).get_disk().take_snapshot()["cluster-map"],
+                  HasSubstr("late-pool"));
+    }
+  });
+  const CreatePoolRequest request{.name = "late-pool", .pg_count = 64};
+  TaskScope tasks;
+  const auto created = start_task(tasks, cluster.call_admin(request));
+  // Only the write of the map file is slow.
+  a.get_disk().get_options() = {.min_latency = 500ms, .max_latency = 500ms};
+  wait_until([&] { return a.get_map()->find_pool("late-pool") != nullptr; });
+  a.get_disk().get_options() = {};
+  EXPECT_TRUE(cluster.wait_for(created));
+  survivor.start();
+  wait_for_convergence();
+}
+
+TEST_F(Rebuild, DerivesAPoolThatNoNodeHasSaved) {
+  create_pool_with_objects(cluster.add_client());
+  const PoolInfo pool = *cluster.get_latest_map()->find_pool("new");
+  destroy_majority();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    DiskSnapshot files = node.get_disk().take_snapshot();
+    ASSERT_EQ(files.erase("cluster-map"), 1);
+    node.restore_disk(files);
+    node.start();
+  }
+
+  destroy_and_rebuild();
+  const PoolInfo* const derived = cluster.get_latest_map()->find_pool("recovered-2");
+  ASSERT_NE(derived, nullptr);
+  EXPECT_EQ(derived->pg_count, pool.pg_count);
+  EXPECT_EQ(derived->replica_count, pool.replica_count);
+  for (const ObjectName& name : list_names("new")) {
+    const PgId id = get_pg(*derived, hash_object_name(name.key));
+    Store& store = *cluster.get_node(cluster.get_replica_set(id).front()).get_store();
+    EXPECT_TRUE(store.find_object(id, make_object_key(name.key)).exists()) << name.key;
+  }
+}
+
+TEST_F(Rebuild, CommitsAnEntryThatOnlyAFormerMemberHasPending) {
+  holds.hold_messages<CommitNotice>();
+  put_value(a, "key", "acknowledged");
+  c.crash(CrashMode::PowerLoss);
+  wait_for_activation({a, b, d});
+  put_value(a, "other", "later");
+  ASSERT_EQ(get_stored_version(d, "key"), 0);
+  c.start();
+  ASSERT_EQ(get_replica(c).pending.size(), 1);
+
+  SimulatedNode& primary = destroy_and_rebuild({a, b});
+  EXPECT_EQ(read_value(primary, "key"), "acknowledged");
+  EXPECT_EQ(read_value(primary, "other"), "later");
+}
+
+TEST_F(Rebuild, InstallsAStageThatOnlyLostNodesKnewToHaveWon) {
+  put_unreplicated_value(a, "key", "read once");
+  holds.hold_messages<AppendRequest>();
+  c.crash(CrashMode::PowerLoss);
+  wait_until([&] { return is_recorded({a, b, d}); });
+  ASSERT_EQ(read_value(a, "key"), "read once");
+  ASSERT_EQ(get_replica(d).activation, ActivationId{});
+  c.start();
+
+  EXPECT_EQ(read_value(destroy_and_rebuild({a, b}), "key"), "read once");
+}
+
+TEST_F(Rebuild, WaitsForANodeThatOnlyOtherNodesKnow) {
+  SimulatedNode& added = cluster.add_node();
+  cluster.run_for(3s);
+  added.crash();
+  stop_monitors();
+  restart_running_nodes();
+  EXPECT_THAT(run_rebuild().error().message, HasSubstr("no report from node 6;"));
+
+  // The refusal has fenced nothing.
+  added.start();
+  start_monitors();
+  wait_for_convergence();
+  EXPECT_EQ(get_rebuild_number(cluster.get_latest_map()->get_epoch()), 0);
+}
+
+TEST_F(Rebuild, WaitsForNodesThatStillServe) {
+  destroy_majority();
+  EXPECT_THAT(run_rebuild().error().message, HasSubstr("no report from nodes 0, 1, 2, 3, 4, 5;"));
+  put_value(a, "key", "written without monitors");
+  EXPECT_EQ(read_value(destroy_and_rebuild(), "key"), "written without monitors");
+}
+
+TEST_F(Rebuild, RefusesAnEmptyDirectoryOrARunningLostNode) {
+  destroy_majority();
+  a.wipe_disk();
+  a.start();
+  restart_running_nodes();
+  EXPECT_THAT(run_rebuild().error().message, HasSubstr("runs on a new directory"));
+  EXPECT_THAT(run_rebuild({.lost_node_ids = {a.get_id(), b.get_id()}}).error().message,
+              HasSubstr("still running"));
+  EXPECT_TRUE(run_rebuild({.lost_node_ids = {a.get_id()}}));
+}
+
+TEST_F(Rebuild, RefusesToLoseAllMembersOfAPg) {
+  put_value(a, "key", "value");
+  destroy_majority();
+  crash_nodes({a, b, c});
+  restart_running_nodes();
+  RebuildOptions options{.lost_node_ids = {a.get_id(), b.get_id(), c.get_id()}};
+  EXPECT_THAT(run_rebuild(options).error().message, HasSubstr("--accept-data-loss"));
+  options.accepts_data_loss = options.is_dry_run = true;
+  EXPECT_THAT(run_rebuild(options).value().incomplete_pgs, ElementsAre(pg));
+
+  start_nodes({a, b, c});
+  EXPECT_EQ(read_value(destroy_and_rebuild(), "key"), "value");
+  EXPECT_EQ(summary.epoch.value, kEpochsPerRebuild);
+}
+
+TEST_F(Rebuild, LostStoreStopsInsteadOfRejoining) {
+  put_value(a, "key", "value");
+  const DiskSnapshot disk = a.get_disk().take_snapshot();
+  destroy_and_rebuild({a});
+  a.restore_disk(disk);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    a.start();
+    ASSERT_EQ(get_replica(a).get_end(), 1);
+    wait_until([&] { return !a.is_running(); });
+    EXPECT_THAT(a.get_process().get_stop_error()->message, HasSubstr("took no part"));
+  }
+  a.wipe_disk();
+}
+
+TEST_F(Rebuild, NodesRefuseAColdStartOfTheOldMonitors) {
+  stop_monitors();
+  restart_running_nodes();
+  ASSERT_TRUE(run_rebuild());
+  second.start();
+  third.start();
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.find_leader(), nullptr);
+}
+
+// The operator has mistaken two isolated monitors, which still have a leader, for destroyed ones.
+TEST_F(Rebuild, OldQuorumStopsVotingWhenItMeetsTheRebuiltMonitor) {
+  wait_until([&] { return cluster.find_leader() != nullptr; });
+  SimulatedNetwork& network = cluster.get_network();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    network.partition_machines({&node.get_machine()},
+                               {&second.get_machine(), &third.get_machine()});
+  }
+  restart_running_nodes();
+  ASSERT_TRUE(run_rebuild());
+  network.heal_partitions();
+  cluster.run_for(10s);
+  EXPECT_EQ(a.get_map(), nullptr);
+
+  // The old leader hears the rebuilt monitor, whose own calls are lost.
+  FrameHold& pre_votes = holds.hold_messages<paxos::PreVoteRequest>({.source = &survivor});
+  holds.hold_replies<paxos::PrepareRequest>({.source = &survivor});
+  survivor.start();
+  cluster.run_for(10s);
+  EXPECT_GT(pre_votes.frame_count, 0);
+  EXPECT_EQ(cluster.find_leader(), nullptr);
+
+  holds.stop_all_holds();
+  wait_for_convergence();
+  EXPECT_EQ(get_rebuild_number(a.get_map()->get_epoch()), 1);
+}
+
+TEST_F(Rebuild, RepeatsFromTheSameSurvivorWithoutReusingEpochs) {
+  const DiskSnapshot old_disk = survivor.get_disk().take_snapshot();
+  put_value(destroy_and_rebuild(), "key", "between");
+  survivor.restore_disk(old_disk);
+  EXPECT_EQ(read_value(destroy_and_rebuild(), "key"), "between");
+  EXPECT_EQ(summary.epoch.value, 2 * kEpochsPerRebuild);
+}
+
+TEST_F(Rebuild, ConcurrentCommandsNeverBothSucceedWithOneNumber) {
+  stop_monitors();
+  restart_running_nodes();
+  const auto first_future = start_rebuild(survivor, {});
+  const auto second_future = start_rebuild(second, {});
+  const Result<RebuildSummary> first_result = cluster.wait_for(first_future);
+  const Result<RebuildSummary> second_result = cluster.wait_for(second_future);
+  ASSERT_FALSE(first_result && second_result);
+  EXPECT_THAT((first_result ? second_result : first_result).error().message,
+              HasSubstr("only one monitor"));
+  stop_monitors();
+  EXPECT_TRUE(run_rebuild());
+}
+
+}  // namespace
+}  // namespace reckon::simulation
