@@ -32,7 +32,11 @@ The request table covers the retries of one call for 60 s. An S3 client's retry 
 through another gateway, so the closing mutation also writes a receipt with a digest of its request.
 Keeping that in the marker would make ListMultipartUploads read every closed upload, and would need a new
 condition on every chunk, so receipts have their own key space. The object's version is the receipt's
-less one. A full store refuses the receipt, and the abort then goes without, because it frees space.
+less one.
+
+The first version let an abort on a full store go without its receipt. The random simulation then found a
+repeated abort that got `NoSuchUpload`. The receipt now omits the object's name, which makes it as small
+as a tombstone, and a full store accepts it.
 
 ## Parts
 
@@ -44,4 +48,4 @@ If the version is unchanged after a failure, the caller's arguments caused it; o
 
 `tests/simulation/s3` sends signed requests through the gateway's request handler and checks each round
 of 30 against a sequential model. The mutations `completion-keeps-marker` and
-`completion-ignores-new-part` restore the behavior of 0.1, and fail within the first seed.
+`completion-ignores-new-part` restore the behavior of 0.1, and that check detects both.

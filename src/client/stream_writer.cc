@@ -33,7 +33,7 @@ Task<Result<Version>> StreamWriter::finish(FinishOptions options) {
 
 Task<void> StreamWriter::abort() {
   status_ = make_error(ErrorCode::InvalidArgument, "the writer is already finished");
-  if (upload_ && !part_) co_await upload_->abort_stream();
+  if (upload_ && !part_) co_await upload_->try_delete_marker();
   upload_.reset();
 }
 

@@ -40,22 +40,32 @@ Result<Upload> Upload::parse_handle(RequestRouter& router, MultipartUpload uploa
                 timeout);
 }
 
-Task<Result<ReadResult>> Upload::read_marker(std::string key) {
-  const Result<ReadResult> stored =
-      co_await router_->read_key(pool_, {.key = std::move(key)}, {timeout_});
-  RECKON_CO_RETURN_IF_ERROR(stored);
-  const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
-  if (!marker || marker->object_name != marker_.object_name) co_return make_closed_error();
-  marker_ = *marker;
-  co_return stored;
+Task<Result<void>> Upload::close_if_committed() {
+  const Result<ReadResult> object = co_await router_->read_key(
+      pool_, {.key = make_object_key(marker_.object_name), .range = {.length = 0}}, {timeout_});
+  RECKON_CO_RETURN_IF_ERROR(object);
+  const Result<Manifest> manifest = decode_stored<Manifest>(object->data);
+  if (!manifest || manifest->upload_id != keys_.upload_id) co_return {};
+  co_await try_delete_marker();
+  co_return make_closed_error();
 }
 
 Task<Result<Upload>> Upload::open(RequestRouter& router, MultipartUpload upload, Duration timeout) {
   Result<Upload> opened = parse_handle(router, std::move(upload), timeout);
   RECKON_CO_RETURN_IF_ERROR(opened);
-  const Result<ReadResult> stored = co_await opened->read_marker(opened->keys_.make_marker_key());
+  const Result<ReadResult> stored =
+      co_await router.read_key(opened->pool_, {.key = opened->keys_.make_marker_key()}, {timeout});
   RECKON_CO_RETURN_IF_ERROR(stored);
-  if (stored->info.tag != kMultipartTag) co_return opened->make_closed_error();
+  const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
+  if (stored->info.tag != kMultipartTag || !marker ||
+      marker->object_name != opened->marker_.object_name) {
+    co_return opened->make_closed_error();
+  }
+  // Release 0.1 deleted the marker with a second request, which a crash could prevent.
+  if (get_stored_version(stored->data.view()) == 1) {
+    RECKON_CO_RETURN_IF_ERROR(co_await opened->close_if_committed());
+  }
+  opened->marker_ = *marker;
   opened->metadata_ = stored->metadata;
   opened->marker_version_ = stored->info.get_version();
   co_return opened;
@@ -65,9 +75,11 @@ Task<Result<UploadReceipt>> Upload::read_receipt(RequestRouter& router, Multipar
                                                  uint64_t request_digest, Duration timeout) {
   Result<Upload> closed = parse_handle(router, std::move(upload), timeout);
   RECKON_CO_RETURN_IF_ERROR(closed);
-  const Result<ReadResult> stored = co_await closed->read_marker(closed->keys_.make_receipt_key());
+  const Result<ReadResult> stored =
+      co_await router.read_key(closed->pool_, {.key = closed->keys_.make_receipt_key()}, {timeout});
   RECKON_CO_RETURN_IF_ERROR(stored);
-  if (closed->marker_.request_digest != request_digest) co_return closed->make_closed_error();
+  const Result<UploadMarker> receipt = decode_stored<UploadMarker>(stored->data);
+  if (!receipt || receipt->request_digest != request_digest) co_return closed->make_closed_error();
   // The receipt is the first companion of the object.
   co_return UploadReceipt{request_digest, stored->info.tag, stored->metadata,
                           stored->info.get_version() - 1};
@@ -97,9 +109,8 @@ StoredObject Upload::make_marker() {
 }
 
 StoredObject Upload::make_receipt(UploadReceipt receipt) const {
-  UploadMarker marker = marker_;
-  marker.expiry_time = get_cluster_time() + get_lifetime();
-  marker.request_digest = receipt.request_digest;
+  const UploadMarker marker{.expiry_time = get_cluster_time() + get_lifetime(),
+                            .request_digest = receipt.request_digest};
   return {keys_.make_receipt_key(),
           {.kind = ObjectKind::Manifest, .tag = std::move(receipt.tag)},
           std::move(receipt.metadata),
@@ -164,7 +175,7 @@ Task<Result<Version>> Upload::commit_stream(Mutation mutation, Extent extent) {
   co_return version;
 }
 
-Task<void> Upload::abort_stream() {
+Task<void> Upload::try_delete_marker() {
   const Duration timeout = std::min(timeout_, router_->get_context().options.send_timeout);
   std::ignore = co_await router_->mutate_key(pool_, {.object = {keys_.make_marker_key()}}, timeout);
 }
@@ -182,12 +193,8 @@ Task<Result<Version>> Upload::commit_parts(Mutation mutation, std::vector<Extent
 Task<Result<void>> Upload::abort_parts(uint64_t request_digest) {
   Mutation mutation{.object = {keys_.make_marker_key()},
                     .companions = {make_receipt({request_digest})}};
-  Result<MutationResult> result = co_await router_->mutate_key(pool_, mutation, timeout_);
-  if (has_error_code(result, ErrorCode::NoSpace)) {
-    // A full store refuses the receipt, but needs the space of the parts.
-    mutation.companions.clear();
-    result = co_await router_->mutate_key(pool_, mutation, timeout_);
-  }
+  const Result<MutationResult> result =
+      co_await router_->mutate_key(pool_, std::move(mutation), timeout_);
   RECKON_CO_RETURN_IF_ERROR(result);
   co_return check_write(result);
 }

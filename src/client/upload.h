@@ -58,7 +58,7 @@ class Upload {
   // Applies `mutation` with a manifest of `extent` as its content.
   Task<Result<Version>> commit_stream(Mutation mutation, Extent extent);
   // Waits only briefly and ignores failure, because the marker also expires.
-  Task<void> abort_stream();
+  Task<void> try_delete_marker();
   // Also fails with ConditionFailed if the marker has changed since open().
   Task<Result<Version>> commit_parts(Mutation mutation, std::vector<Extent> extents,
                                      UploadReceipt receipt);
@@ -69,8 +69,8 @@ class Upload {
   static Result<Upload> parse_handle(RequestRouter& router, MultipartUpload upload,
                                      Duration timeout);
 
-  // Reads the marker or the receipt into `marker_`.
-  Task<Result<ReadResult>> read_marker(std::string key);
+  // Fails with NotFound, and deletes the marker, if the object already has this upload's manifest.
+  Task<Result<void>> close_if_committed();
   ClusterTime get_cluster_time() const;
   ClusterTime::duration get_lifetime() const;
   // Both start a new lifetime.

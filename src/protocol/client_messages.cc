@@ -1,5 +1,7 @@
 #include "protocol/client_messages.h"
 
+#include "common/codec.h"
+
 namespace reckon {
 namespace {
 
@@ -10,11 +12,22 @@ bool is_valid_change(const StoredObject& object) {
          (object.info.kind == ObjectKind::Manifest || object.info.size_bytes == object.data.size());
 }
 
+// An abort must work on a full store. Its receipt takes no more space than another tombstone.
+bool is_abort(const Mutation& mutation) {
+  constexpr size_t kMaxReceiptSize = 128;
+  return get_key_space(mutation.object.key) == KeySpace::Upload &&
+         get_encoded_size(mutation.companions) <= kMaxReceiptSize &&
+         std::ranges::all_of(mutation.companions, [](const StoredObject& companion) {
+           return get_key_space(companion.key) == KeySpace::Receipt;
+         });
+}
+
 }  // namespace
 
 bool Mutation::has_put() const {
   return object.info.exists() ||
-         std::ranges::any_of(companions, &ObjectInfo::exists, &StoredObject::info);
+         (std::ranges::any_of(companions, &ObjectInfo::exists, &StoredObject::info) &&
+          !is_abort(*this));
 }
 
 bool Mutation::is_valid() const {

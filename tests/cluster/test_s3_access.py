@@ -82,6 +82,17 @@ def test_pool_rights_and_revocation_apply(cluster, gateway, s3):
         reader.get_object(**OBJECT)
 
 
+def test_upload_in_progress_ends_with_its_key(cluster, gateway):
+    def generate_body():
+        yield b"started "
+        wait_until(lambda: gateway.read_metric("gateway_reserved_bytes"), "the put to start")
+        cluster.run_cli("key", "revoke", gateway.credentials.access_key)
+        yield b"earlier"
+
+    assert gateway.send_signed_request("PUT", "/default/object", generate_body()).status == 403
+    cluster.run_cli("stat", "default/object", expected_exit_code=ExitCode.NOT_FOUND)
+
+
 def test_each_secret_serves_one_purpose(cluster, gateway):
     key = cluster.query_json("key", "create", "user", "--read=*")
     with expect_error("SignatureDoesNotMatch"):

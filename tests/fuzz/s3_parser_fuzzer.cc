@@ -5,6 +5,7 @@
 #include "gateway/auth/scoped_token.h"
 #include "gateway/operations/preconditions.h"
 #include "gateway/payload/aws_chunked_decoder.h"
+#include "gateway/s3/cors.h"
 #include "gateway/s3/xml_requests.h"
 
 namespace reckon {
@@ -70,6 +71,36 @@ void check_bucket_configuration(FuzzedDataProvider& input) {
                 text.find("CreateBucketConfiguration") != std::string::npos);
 }
 
+void check_tags(FuzzedDataProvider& input) {
+  const auto tags = parse_tagging_document(mutate_text(
+      input, "<Tagging><TagSet><Tag><Key>a&amp;</Key><Value>b +</Value></Tag></TagSet></Tagging>"));
+  const auto text = tags.and_then(encode_tags);
+  RECKON_ASSERT(!text || std::ranges::is_permutation(decode_tags(*text).value(), *tags));
+}
+
+void check_acl_document(FuzzedDataProvider& input) {
+  const std::string text = mutate_text(
+      input,
+      "<AccessControlPolicy><AccessControlList><Grant><Grantee><ID>a</ID></Grantee>"
+      "<Permission>FULL_CONTROL</Permission></Grant></AccessControlList></AccessControlPolicy>");
+  RECKON_ASSERT(!parse_acl_document(text, "a").value_or(false) ||
+                text.find("URI") != std::string::npos);
+}
+
+void check_cors_document(FuzzedDataProvider& input) {
+  const auto rules = parse_cors_document(mutate_text(
+      input,
+      "<CORSConfiguration><CORSRule><AllowedOrigin>a*</AllowedOrigin><AllowedMethod>GET"
+      "</AllowedMethod><ExposeHeader>ETag</ExposeHeader></CORSRule></CORSConfiguration>"));
+  const auto is_valid = [](const CorsRule& rule) { return validate_cors_rule(rule).has_value(); };
+  if (!rules || !std::ranges::all_of(*rules, is_valid)) return;
+  HttpRequest request{"GET"};
+  request.headers.add_field("origin", "ab");
+  for (const auto& [name, value] : make_cors_headers(*rules, request)) {
+    RECKON_ASSERT(value.find_first_of("\r\n") == std::string::npos);
+  }
+}
+
 // No input knows the secret, so none may verify.
 void check_signature(FuzzedDataProvider& input) {
   auto target = parse_request_target(
@@ -129,7 +160,8 @@ void check_input(FuzzedDataProvider& input) {
   using namespace gateway;
   input.PickValueInArray({check_request_target, check_range, check_delete_document,
                           check_completion_document, check_bucket_configuration, check_signature,
-                          check_token, check_chunked_body})(input);
+                          check_token, check_chunked_body, check_tags, check_acl_document,
+                          check_cors_document})(input);
 }
 
 }  // namespace reckon

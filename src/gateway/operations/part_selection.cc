@@ -64,7 +64,7 @@ S3Result<std::optional<UploadChecksum>> UploadChecksum::parse_headers(const Fiel
   if (header_name->empty() && !type) return std::nullopt;
   const bool supports_composite = !header_name->empty() && !header_name->ends_with("crc64nvme");
   const bool supports_full_object = header_name->find("crc") != std::string::npos;
-  const UploadChecksum checksum{*header_name, type ? type == "COMPOSITE" : supports_composite};
+  UploadChecksum checksum{*header_name, type ? type == "COMPOSITE" : supports_composite};
   if ((!type || type == checksum.get_type_name()) &&
       (checksum.is_composite ? supports_composite : supports_full_object)) {
     return checksum;

@@ -1,5 +1,6 @@
 #include "gateway/server/request_handler.h"
 
+#include "gateway/auth/authorized_body.h"
 #include "gateway/auth/bucket_access.h"
 #include "gateway/s3/cors.h"
 #include "gateway/s3/xml_requests.h"
@@ -75,7 +76,10 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
   RECKON_CO_RETURN_IF_ERROR(admission.grow_to(1));
   context.admission.emplace(std::move(admission));
 
-  S3Request request{services, http, body, std::move(path), std::move(*identity), account};
+  AuthorizedBody authorized_body(body, services.shared.directory,
+                                 {identity->access_key, route.permission, path.pool});
+  S3Request request{services, http, authorized_body, std::move(path), std::move(*identity),
+                    account};
   if (route.handle_request == handle_create_bucket) {
     RECKON_CO_RETURN_IF_ERROR(check_permission(request, route.permission, request.path));
   } else if (route.resource != Resource::Service) {

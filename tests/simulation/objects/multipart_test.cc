@@ -91,6 +91,26 @@ TEST_F(MultipartTest, RepeatedCompletionGetsItsVersionAndRestoresNothing) {
   EXPECT_EQ(get_data(kKey), "not_found");
 }
 
+TEST_F(MultipartTest, MarkerThatTheFirstReleaseLeftAfterACompletionCountsAsClosed) {
+  ASSERT_TRUE(put_part(1, "one"));
+  ASSERT_TRUE(put_part(2, "two"));
+  const UploadKeys keys = cluster.wait_for(Upload::open(router, upload, 10s))->get_keys();
+  ASSERT_EQ(complete_parts({{1}}), "ok");
+  const Mutation version_1_marker{.object = {keys.make_marker_key(),
+                                             {.kind = ObjectKind::Manifest, .tag = "multipart"},
+                                             {},
+                                             Bytes::copy_from("\1\4film\1\xff\xff\xff\xff\x0f")}};
+  ASSERT_TRUE(cluster.wait_for(router.mutate_key(kPool, version_1_marker, 10s)));
+  ASSERT_EQ(list_upload_ids(""), std::vector{upload.upload_id});
+
+  EXPECT_EQ(complete_parts({{2}}), "not_found");
+  EXPECT_TRUE(list_upload_ids("").empty());
+  ASSERT_TRUE(cluster.wait_for(router.mutate_key(kPool, version_1_marker, 10s)));
+  EXPECT_EQ(get_outcome(cluster.wait_for(abort_upload(router, upload, 10s))), "not_found");
+  cluster.run_for(2 * kScanInterval);
+  EXPECT_EQ(get_data(kKey), "one");
+}
+
 TEST_F(MultipartTest, RepeatedAbortSucceeds) {
   ASSERT_TRUE(put_part(1, "one"));
   EXPECT_TRUE(cluster.wait_for(abort_upload(router, upload, 10s)));

@@ -11,7 +11,7 @@ using enum S3Action;
 
 // The random simulation runs the same workload under all faults.
 void run_s3_races(double bucket_probability) {
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
     ClusterOptions options;
     options.client.chunk_size = 100;
     CheckedCluster cluster(seed, options, /*durability_check_fraction=*/0);

@@ -49,6 +49,8 @@ class BucketModel {
         return write_object(operation.condition, operation.md5_hex, operation.md5_hex);
       case CopyOntoItself:
         return etag_.empty() ? ModelResult{"NoSuchKey"} : write_object("", md5_hex_, md5_hex_);
+      case PutTagging:
+        return {etag_.empty() ? "NoSuchKey" : ""};
       case DeleteObject:
         return write_object(operation.condition, "", "");
       case GetObject:
@@ -165,8 +167,9 @@ class OrderSearch {
 
 std::string describe_s3_operation(const S3Operation& operation) {
   constexpr std::array kActionNames = {
-      "CreateBucket", "DeleteBucket", "HeadBucket", "PutObject", "CopyOntoItself", "DeleteObject",
-      "GetObject",    "CreateUpload", "UploadPart", "ListParts", "CompleteUpload", "AbortUpload"};
+      "CreateBucket", "DeleteBucket",   "HeadBucket", "PutObject",    "CopyOntoItself",
+      "PutTagging",   "DeleteObject",   "GetObject",  "CreateUpload", "UploadPart",
+      "ListParts",    "CompleteUpload", "AbortUpload"};
   return fmt::format("{}..{} us {} upload={:.4} part={} md5={:.4} condition={:.4} -> {} {:.4}",
                      operation.start_time / 1us, operation.end_time / 1us,
                      kActionNames.at(static_cast<size_t>(operation.action)), operation.upload_id,

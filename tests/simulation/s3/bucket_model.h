@@ -15,6 +15,7 @@ enum class S3Action : uint8_t {
   HeadBucket,
   PutObject,
   CopyOntoItself,
+  PutTagging,
   DeleteObject,
   GetObject,
   CreateUpload,

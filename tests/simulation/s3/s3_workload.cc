@@ -34,7 +34,7 @@ std::string extract_xml_text(std::string_view document, std::string_view name) {
 
 S3Call make_call(const std::string& bucket, const std::string& key, const S3Operation& operation,
                  const std::string& content) {
-  constexpr std::array kMethods = {"PUT", "DELETE", "HEAD", "PUT", "PUT",  "DELETE",
+  constexpr std::array kMethods = {"PUT", "DELETE", "HEAD", "PUT", "PUT",  "PUT",   "DELETE",
                                    "GET", "POST",   "PUT",  "GET", "POST", "DELETE"};
   const S3Action action = operation.action;
   S3Call call{kMethods.at(static_cast<size_t>(action)),
@@ -48,6 +48,11 @@ S3Call make_call(const std::string& bucket, const std::string& key, const S3Oper
   if (action == CreateUpload) call.query["uploads"];
   if (action == CopyOntoItself) {
     call.headers = {{"x-amz-copy-source", call.path}, {"x-amz-metadata-directive", "REPLACE"}};
+  }
+  if (action == PutTagging) {
+    call.query["tagging"];
+    call.body =
+        fmt::format("<Tagging><TagSet><Tag><Key>{:.20}</Key></Tag></TagSet></Tagging>", content);
   }
   if (action == CompleteUpload) {
     call.body = fmt::format(
@@ -110,8 +115,9 @@ Task<void> S3Workload::run_rounds(double bucket_probability) {
     Round round{kPermanentBucket,
                 fmt::format("s3-{}", number),
                 {CreateUpload, UploadPart, UploadPart, CompleteUpload, CompleteUpload, GetObject}};
+    if (random_.draw_bool(0.25)) round.actions = {PutObject, PutObject, GetObject, GetObject};
     for (const S3Action action :
-         {PutObject, CopyOntoItself, DeleteObject, ListParts, AbortUpload}) {
+         {PutObject, CopyOntoItself, PutTagging, DeleteObject, ListParts, AbortUpload}) {
       round.actions.insert(round.actions.end(), random_.draw_element({0, 1, 1}), action);
     }
     const bool has_own_bucket = random_.draw_bool(bucket_probability);
@@ -155,7 +161,7 @@ void S3Workload::draw_arguments(const Round& round, S3Operation& operation) {
   };
   const S3Action action = operation.action;
   if ((action == PutObject || action == DeleteObject || action == CompleteUpload) &&
-      random_.draw_bool(0.3)) {
+      random_.draw_bool(action == CompleteUpload ? 0.3 : 0.6)) {
     operation.condition =
         action != DeleteObject && random_.draw_bool() ? "*" : draw_earlier(GetObject).output;
   }
