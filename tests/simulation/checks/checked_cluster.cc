@@ -1,5 +1,6 @@
 #include "simulation/checks/checked_cluster.h"
 
+#include "map/placement_warnings.h"
 #include "simulation/checks/state_dump.h"
 
 namespace reckon::simulation {
@@ -14,7 +15,11 @@ constexpr uint64_t kRoundsPerClaimCheck = 5;
 Result<void> check_reported_health(SimulatedCluster& cluster) {
   const Result<ClusterStatus> status = cluster.wait_for(cluster.call_admin(GetStatusRequest{}));
   RECKON_RETURN_IF_ERROR(status);
-  if (status->health == Health::Ok) return {};
+  // A fault can remove the last node of a rack for good.
+  const auto expected_warnings =
+      list_placement_warnings(*cluster.get_latest_map(), Eligibility::In);
+  const Health expected_health = expected_warnings.empty() ? Health::Ok : Health::Degraded;
+  if (status->health == expected_health && status->warnings == expected_warnings) return {};
   return make_error(ErrorCode::Unavailable, "the monitors report health {}: {}",
                     get_health_name(status->health), fmt::join(status->warnings, "; "));
 }
