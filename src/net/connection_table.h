@@ -79,7 +79,7 @@ class ConnectionTable {
   size_t socket_count_ = 0;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Connection>> connections_;
   // Indexed by channel.
-  std::array<absl::flat_hash_map<Destination, Connection*>, 3> outbound_connections_;
+  std::array<absl::flat_hash_map<Destination, Connection*>, kChannelCount> outbound_connections_;
   // An entry outlives its connection. There is at most one for each storage node address.
   absl::flat_hash_map<Destination, ConnectionId> reverse_connection_ids_;
   // The evictable connections, oldest first.

@@ -128,7 +128,8 @@ struct TlsSession::Context {
 
   static int select_protocol(SSL* ssl, const uint8_t** selected, uint8_t* selected_size,
                              const uint8_t* offered, unsigned offered_size, void* /*argument*/) {
-    for (const Channel channel : {Channel::Control, Channel::Data, Channel::Bulk}) {
+    for (const Channel channel :
+         {Channel::Control, Channel::Data, Channel::Bulk, Channel::Relayed}) {
       const std::string supported = encode_protocol_list(channel);
       // The result points into the first list, which outlives this call.
       if (SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size, offered,

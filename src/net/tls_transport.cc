@@ -166,6 +166,7 @@ void TlsTransport::close_stalled_connections(const Destination& destination) {
   for (Connection* const connection : {connections_.find_outbound(destination, Channel::Control),
                                        connections_.find_outbound(destination, Channel::Data),
                                        connections_.find_outbound(destination, Channel::Bulk),
+                                       connections_.find_outbound(destination, Channel::Relayed),
                                        connections_.find_reverse(destination)}) {
     if (connection != nullptr && is_stalled(connection->id)) {
       RECKON_COUNT_EVENT("net_stalled_connection_closed");

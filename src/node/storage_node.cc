@@ -77,10 +77,7 @@ Task<Result<PgRecord>> StorageNode::update_holder(UpdateHolderRequest request) {
 }
 
 void StorageNode::record_peer_response(NodeId peer, Duration latency, bool has_answered) {
-  // A blocked link explains a missing answer, and `links_` reports it. The latency still counts, so
-  // that lasting packet loss makes the peer slow.
-  peer_health_.record_response(peer, latency, has_answered || links_.is_blocked(peer),
-                               scheduler_.get_time());
+  peer_health_.record_response(peer, latency, has_answered, scheduler_.get_time());
 }
 
 HeartbeatRequest StorageNode::build_heartbeat() {

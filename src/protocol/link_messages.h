@@ -45,9 +45,9 @@ struct ForwardRequest {
 
   NodeId node_id;
   Epoch epoch;
-  bool is_bulk = false;
-  // 0 for a notice.
-  Duration timeout{};
+  // Only a storage node may choose it. All other senders get Channel::Relayed.
+  Channel channel = Channel::Data;
+  bool is_notice = false;
   EnclosedMessage message;
 };
 

@@ -1,13 +1,29 @@
 #include "rpc/forwarding_service.h"
 
 #include "common/event_counter.h"
+#include "protocol/object.h"
 
 namespace reckon {
 namespace {
 
-constexpr Duration kMaxTimeout = 10s;
+// Independent of the sender's timeout, which could otherwise release a reservation before the
+// reply.
+constexpr Duration kForwardingTimeout = 5s;
 // Counted for each call in addition to its body, which bounds the number of small calls.
 constexpr size_t kCallOverheadBytes = 4 * kKiB;
+
+Channel choose_next_channel(const ForwardRequest& request, Role sender_role) {
+  const bool is_replication = sender_role == Role::Node && (request.channel == Channel::Data ||
+                                                            request.channel == Channel::Bulk);
+  return is_replication ? request.channel : Channel::Relayed;
+}
+
+// A reply cannot be refused, so a client's call reserves an object's maximum size. Storage nodes
+// limit their own transfers.
+size_t get_cost_bytes(const EnclosedMessage& message, Channel channel) {
+  const bool reserves_reply = channel == Channel::Relayed && message.type != PingRequest::kType;
+  return message.body.size() + (reserves_reply ? kMaxInlineSize : kCallOverheadBytes);
+}
 
 }  // namespace
 
@@ -31,11 +47,9 @@ Result<Destination> ForwardingService::find_destination(const ForwardRequest& re
     return make_error(ErrorCode::Unavailable, "node {} is down at epoch {}", node->id,
                       map->get_epoch());
   }
-  const size_t size_bytes = request.message.body.size();
-  if (size_bytes > ForwardRequest::kMaxBodySize || bytes_in_flight_ >= kMaxBytesInFlight) {
-    return make_error(ErrorCode::ConnectFailed,
-                      "the relay refuses a message of {} bytes with {} bytes in flight", size_bytes,
-                      bytes_in_flight_);
+  if (request.message.body.size() > ForwardRequest::kMaxBodySize) {
+    return make_error(ErrorCode::ConnectFailed, "the relay refuses a message of {} bytes",
+                      request.message.body.size());
   }
   return Destination{node->id, node->address};
 }
@@ -47,20 +61,26 @@ void ForwardingService::forward_message(ForwardRequest request,
 
   RECKON_COUNT_EVENT("rpc_message_forwarded");
   const AccessKey& key = responder.get_peer_key();
-  const Channel channel = request.is_bulk ? Channel::Bulk : Channel::Data;
+  const Channel channel = choose_next_channel(request, key.role);
   const ForwardedRequest forwarded{key.name, key.secret, std::move(request.message)};
-  if (request.timeout <= 0s) return messenger_.send_notice(*destination, forwarded, channel);
+  if (request.is_notice && channel != Channel::Relayed) {
+    return messenger_.send_notice(*destination, forwarded, channel);
+  }
 
-  const size_t cost_bytes = forwarded.message.body.size() + kCallOverheadBytes;
-  bytes_in_flight_ += cost_bytes;
+  RelayBudget& budget = channel == Channel::Relayed ? client_budget_ : node_budget_;
+  const size_t cost_bytes = get_cost_bytes(forwarded.message, channel);
+  if (!budget.try_reserve_bytes(key.name, cost_bytes)) {
+    return responder.send_result(make_error(
+        ErrorCode::ConnectFailed, "the relay has too many calls in flight for key {:?}", key.name));
+  }
   // A client's call may continue through this process's own relay. That relay is then called by a
   // storage node, so no path has more than two relays.
-  const CallOptions options{.timeout = std::min(request.timeout, kMaxTimeout),
-                            .channel = channel,
-                            .is_direct = key.role == Role::Node};
+  const CallOptions options{
+      .timeout = kForwardingTimeout, .channel = channel, .is_direct = key.role == Role::Node};
   messenger_.call_for_encoded_reply(
-      *destination, forwarded, options, [this, cost_bytes, responder](const Result<Bytes>& reply) {
-        bytes_in_flight_ -= cost_bytes;
+      *destination, forwarded, options,
+      [&budget, cost_bytes, responder](const Result<Bytes>& reply) {
+        budget.release_bytes(responder.get_peer_key().name, cost_bytes);
         if (reply) return responder.send_encoded_reply(*reply);
         Error error = reply.error();
         // AccessDenied may concern the key of this relay instead of the sender's.

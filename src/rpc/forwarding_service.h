@@ -2,14 +2,13 @@
 
 #include "map/cluster_map.h"
 #include "rpc/messenger.h"
+#include "rpc/relay_budget.h"
 
 namespace reckon {
 
 // Makes a monitor or storage node a relay: it answers PingRequest and ForwardRequest.
 class ForwardingService {
  public:
-  static constexpr size_t kMaxBytesInFlight = 32 * kMiB;
-
   // `get_map` may return null. Only addresses in its map are ever contacted.
   ForwardingService(Messenger& messenger, std::function<MapPointer()> get_map);
 
@@ -19,7 +18,9 @@ class ForwardingService {
 
   Messenger& messenger_;
   std::function<MapPointer()> get_map_;
-  size_t bytes_in_flight_ = 0;
+  // Separate, so that clients cannot displace replication.
+  RelayBudget client_budget_;
+  RelayBudget node_budget_;
 };
 
 // Makes a storage node handle the messages that relays forward to it.

@@ -70,11 +70,8 @@ const Destination& LinkProber::route_frame(const Destination& destination, Frame
       (is_notice && frame.type == ForwardedRequest::kType)) {
     return destination;
   }
-  const ForwardRequest request{id,
-                               map_->get_epoch(),
-                               options.channel == Channel::Bulk,
-                               is_notice ? 0s : options.timeout + options.late_reply_timeout,
-                               {frame.type, join_body(frame)}};
+  const ForwardRequest request{
+      id, map_->get_epoch(), options.channel, is_notice, {frame.type, join_body(frame)}};
   frame = build_frame(frame.kind, ForwardRequest::kType, frame.call_id, request);
   return *link.relay;
 }
@@ -97,11 +94,16 @@ void LinkProber::handle_failed_call(const FailedCall& call) {
   link.last_call_time = scheduler_.get_time();
   link.is_blocked = call.is_blocked;
   link.candidate_index = *first_candidate_index_;
+  if (mode_ == Mode::Client) {
+    link.connection = call.connection;
+    pinged_nodes_[call.connection] = id;
+  }
   // A connection usually closes because its process has exited, which the map soon shows.
   link.task.spawn(probe_link(id, call.is_overdue ? 0s : kStallCheckDelay));
 }
 
 void LinkProber::handle_reply(ConnectionId connection) {
+  if (mode_ == Mode::Client) last_reply_time_ = scheduler_.get_time();
   if (pinged_nodes_.empty()) return;
   const auto entry = pinged_nodes_.find(connection);
   if (entry != pinged_nodes_.end()) remove_link(entry->second);
@@ -111,7 +113,7 @@ bool LinkProber::needs_probes(NodeId id, const Link& link) const {
   const NodeLiveness liveness = map_->get_liveness(id);
   if (liveness.boot_id != link.boot_id) return false;
   // The monitors keep a node down until its links work.
-  if (mode_ == Mode::StorageNode) return liveness.is_up || link.fault;
+  if (mode_ == Mode::StorageNode) return liveness.is_up || link.has_searched || link.fault;
   return liveness.is_up && link.is_blocked &&
          scheduler_.get_time() - link.last_call_time < kClientIdleTimeout;
 }
@@ -119,7 +121,12 @@ bool LinkProber::needs_probes(NodeId id, const Link& link) const {
 Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
   co_await sleep_for(scheduler_, delay);
   Link& link = links_.at(id);
-  for (uint64_t round = 0; needs_probes(id, link); ++round) {
+  MonotonicTime round_start_time = scheduler_.get_time() - kStallCheckDelay + kSearchStepInterval;
+  for (uint64_t round = 0;; ++round) {
+    // No relay can help a client that is cut off from every server.
+    if (mode_ == Mode::Client && last_reply_time_ < round_start_time) co_await wait_for_contact(id);
+    if (!needs_probes(id, link)) break;
+    round_start_time = scheduler_.get_time();
     const auto reply = ping_directly(id, link);
     co_await sleep_for(scheduler_, kSearchStepInterval);
     if (!reply.is_ready()) link.is_blocked = messenger_.get_transport().is_stalled(link.connection);
@@ -140,6 +147,14 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
   remove_link(id);
 }
 
+Task<void> LinkProber::wait_for_contact(NodeId id) {
+  const MonotonicTime start_time = scheduler_.get_time();
+  while (last_reply_time_ < start_time && needs_probes(id, links_.at(id))) {
+    co_await sleep_for(scheduler_, kSearchStepInterval);
+  }
+  co_await sleep_for(scheduler_, kStallCheckDelay / 2);
+}
+
 Future<Result<PingRequest::Reply>> LinkProber::ping_directly(NodeId id, Link& link) {
   RECKON_COUNT_EVENT("rpc_link_probed");
   pinged_nodes_.erase(link.connection);
@@ -153,6 +168,7 @@ Future<Result<PingRequest::Reply>> LinkProber::ping_directly(NodeId id, Link& li
 Task<void> LinkProber::search_relay(NodeId id) {
   Link& link = links_.at(id);
   link.probes.cancel_all();
+  link.has_searched = true;
   link.has_relay_answered = false;
   link.answered_monitor_count = 0;
   if (link.relay) {
@@ -197,7 +213,6 @@ void LinkProber::ping_through_nodes(NodeId id, Link& link, size_t count) {
 Task<void> LinkProber::ping_through_relay(NodeId id, Destination relay) {
   const ForwardRequest request{.node_id = id,
                                .epoch = map_->get_epoch(),
-                               .timeout = kPingTimeout,
                                .message = {PingRequest::kType, encode(PingRequest{})}};
   const auto reply =
       co_await messenger_.call(relay, request, {.timeout = 2 * kPingTimeout, .is_direct = true});

@@ -15,7 +15,8 @@ namespace reckon {
 class LinkProber final : private CallRouter {
  public:
   enum class Mode : uint8_t {
-    // Probes only after packet loss, and only while the node is up and being called.
+    // Probes only after packet loss, and only while the node is up and being called, and another
+    // server answers.
     Client,
     // Probes after any failed call, until the link works. The monitors act on list_faults().
     StorageNode,
@@ -38,6 +39,7 @@ class LinkProber final : private CallRouter {
     BootId boot_id;
     MonotonicTime last_call_time;
     bool is_blocked = false;
+    bool has_searched = false;
     // Empty until the first round of probes has a result.
     std::optional<LinkFault> fault;
     std::optional<Destination> relay;
@@ -58,6 +60,8 @@ class LinkProber final : private CallRouter {
   void handle_reply(ConnectionId connection) override;
 
   Task<void> probe_link(NodeId id, Duration delay);
+  // Completes once the client has had contact with a server for long enough that TCP has resumed.
+  Task<void> wait_for_contact(NodeId id);
   bool needs_probes(NodeId id, const Link& link) const;
   Future<Result<PingRequest::Reply>> ping_directly(NodeId id, Link& link);
   Task<void> search_relay(NodeId id);
@@ -71,6 +75,8 @@ class LinkProber final : private CallRouter {
   Scheduler& scheduler_;
   Messenger& messenger_;
   MapPointer map_;
+  // On any connection. Maintained only in Mode::Client.
+  MonotonicTime last_reply_time_ = MonotonicTime::min();
   // Every search starts here, so that the searches of one process share their connections.
   std::optional<uint32_t> first_candidate_index_;
   absl::flat_hash_map<ConnectionId, NodeId> pinged_nodes_;

@@ -34,10 +34,17 @@ const Destination& Messenger::route_frame(const Destination& destination, Frame&
 void Messenger::start_call(const Destination& destination, Frame request, CallOptions options,
                            Callback<const Result<Bytes>&> on_reply) {
   const Destination& next_hop = route_frame(destination, request, options);
+  if (next_hop.server_id != destination.server_id) {
+    options.prefers_reverse_connection = false;
+    // A relay that lacks the key does not prove that `destination` would refuse it.
+    on_reply = [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
+      if (!has_error_code(body, ErrorCode::AccessDenied)) return on_reply(body);
+      on_reply(make_error(ErrorCode::ConnectFailed, "{}", body.error().message));
+    };
+  }
   const std::optional<ConnectionId> reverse_connection =
-      options.prefers_reverse_connection && next_hop.server_id == destination.server_id
-          ? transport_.find_reverse_connection(destination)
-          : std::nullopt;
+      options.prefers_reverse_connection ? transport_.find_reverse_connection(destination)
+                                         : std::nullopt;
   const ConnectionId connection =
       reverse_connection ? *reverse_connection : transport_.connect(next_hop, options.channel);
   const std::optional<NodeId> node_id = next_hop.server_id.get_node_id();

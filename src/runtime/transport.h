@@ -40,8 +40,10 @@ struct Frame {
 
 // Each channel to an address is a separate connection, so that large transfers do not delay small
 // requests. Both ends serve Control connections first and never evict them, and serve Bulk
-// connections last.
-enum class Channel : uint8_t { Control = 0, Data = 1, Bulk = 2 };
+// connections last. Relayed carries the calls that a relay forwards for clients, with their
+// priority.
+enum class Channel : uint8_t { Control = 0, Data = 1, Bulk = 2, Relayed = 3 };
+inline constexpr size_t kChannelCount = 4;
 
 inline bool may_open_channel(Role role, Channel channel) {
   return channel != Channel::Control || role == Role::Node || role == Role::Monitor;

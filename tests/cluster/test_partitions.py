@@ -19,6 +19,9 @@ def test_isolated_replica_refuses_reads_after_an_overwrite(start_routed_cluster)
 
     stale_location = cluster.query_json("locate", "default/key", host="interactive")
     assert isolated_node.id in stale_location["replicas"]
+    # A monitor relays this read to a current member.
+    assert cluster.run_cli("get", "default/key", "-", host="interactive").stdout == b"new"
+    cluster.network.block_ports(itertools.product(cluster.monitors, other_nodes), cluster.PORT)
     cluster.run_cli("get", "default/key", "-", "--timeout=5s", host="interactive",
                     expected_exit_code=ExitCode.UNAVAILABLE)
     cluster.network.unblock_all_links()

@@ -53,7 +53,7 @@ class SimulatedTransport final : public Transport {
   // A socket stays here until its disconnect is reported.
   absl::btree_map<ConnectionId, std::shared_ptr<SimulatedSocket>> sockets_;
   // The latest connection to each destination, by channel.
-  absl::flat_hash_map<Destination, std::array<ConnectionId, 3>> outbound_connections_;
+  absl::flat_hash_map<Destination, std::array<ConnectionId, kChannelCount>> outbound_connections_;
   std::map<Destination, ConnectionId> reverse_connections_;
 };
 

@@ -51,12 +51,14 @@ class LinkProberTest : public testing::Test {
   SimulatedMachine& start_server(ServerId id, Role role) {
     SimulatedMachine& machine = simulation_.add_machine(id.format_name());
     SimulatedProcess& process = machine.start_process(make_test_key(role));
-    EXPECT_TRUE(process.get_transport().listen({id, machine.get_address()}, find_test_key));
+    const auto find_key = [this](std::string_view name) { return find_key_(name); };
+    EXPECT_TRUE(process.get_transport().listen({id, machine.get_address()}, find_key));
     Messenger& messenger = process.get_messenger();
     process.create_object<ForwardingService>(messenger, [this] { return map_; });
-    accept_forwarded_messages(messenger, [this](std::string_view name) { return find_key_(name); });
+    accept_forwarded_messages(messenger, find_key);
     messenger.register_handler<IdentifyRequest>(
-        {Role::Client, Role::Node}, [this](const IdentifyRequest& request, const auto& responder) {
+        {Role::Client, Role::Node, Role::Admin},
+        [this](const IdentifyRequest& request, const auto& responder) {
           ++handled_count_;
           if (request.padding.empty()) responder.send_reply(responder.get_peer_key().name);
         });
@@ -77,7 +79,12 @@ class LinkProberTest : public testing::Test {
   void break_link(Role sender_role) {
     start_sender(sender_role);
     network_.block_port(sender_, *nodes_[0]);
-    EXPECT_FALSE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+    const auto reply = call_peer(IdentifyRequest{});
+    // As a client's map poll would, this shows that another server is reachable.
+    simulation_.run_for(300ms);
+    std::ignore =
+        sender_.get_process().get_messenger().call(monitors_[0]->get_address(), PingRequest{}, {});
+    EXPECT_FALSE(simulation_.wait_for(reply));
   }
 
   template <typename Request>
@@ -134,6 +141,14 @@ TEST_F(LinkProberTest, NodeThatOnlyAnswersLateCausesNoSearch) {
   EXPECT_EQ(forward_frame_count_, 0);
 }
 
+TEST_F(LinkProberTest, ClientThatHearsNoServerSendsNoProbes) {
+  start_sender(Role::Client);
+  network_.isolate_machine(sender_);
+  EXPECT_FALSE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+  simulation_.run_for(10s);
+  EXPECT_EQ(forward_frame_count_, 0);
+}
+
 TEST_F(LinkProberTest, IdleClientStopsProbing) {
   break_link(Role::Client);
   simulation_.run_for(7s);
@@ -171,13 +186,36 @@ TEST_F(LinkProberTest, RelayReportsOnlyALostConnectionAfterForwarding) {
                              ErrorCode::ConnectionLost));
 }
 
-TEST_F(LinkProberTest, RelayBoundsItsBytesInFlight) {
+TEST_F(LinkProberTest, RelayThatLacksTheKeyCausesNoAccessDenied) {
   break_link(Role::Client);
-  for (int index = 0; index < 40; ++index) {
-    std::ignore = call_peer(IdentifyRequest{std::string(kMiB, 'x')});
-  }
-  simulation_.run_for(100ms);
-  EXPECT_EQ(handled_count_, ForwardingService::kMaxBytesInFlight / kMiB);
+  find_key_ = [](std::string_view /*name*/) { return nullptr; };
+  sender_.get_process().get_transport().reset_connections();
+  EXPECT_TRUE(
+      has_error_code(simulation_.wait_for(call_peer(IdentifyRequest{})), ErrorCode::ConnectFailed));
+}
+
+TEST_F(LinkProberTest, ClientsShareNeitherBudgetNorConnectionWithNodes) {
+  std::set<uint64_t> connection_numbers;
+  network_.add_frame_observer([&](const SentFrame& sent) {
+    if (sent.frame.type == ForwardedRequest::kType)
+      connection_numbers.insert(sent.connection_number);
+  });
+  const ForwardRequest request{.node_id = kPeer,
+                               .message = {IdentifyRequest::kType, encode(IdentifyRequest{"x"})}};
+  const auto count_handled_calls = [&](Role role) {
+    SimulatedProcess& process = simulation_.add_machine("other").start_process(make_test_key(role));
+    for (int index = 0; index < 1000; ++index) {
+      std::ignore =
+          process.get_messenger().call({NodeId{1}, nodes_[1]->get_address()}, request, {});
+    }
+    simulation_.run_for(100ms);
+    return std::exchange(handled_count_, 0);
+  };
+  EXPECT_EQ(count_handled_calls(Role::Client), 63);
+  EXPECT_EQ(count_handled_calls(Role::Client), 0);
+  EXPECT_EQ(count_handled_calls(Role::Admin), 63);
+  EXPECT_EQ(count_handled_calls(Role::Node), 1000);
+  EXPECT_EQ(connection_numbers.size(), 2);
 }
 
 }  // namespace
