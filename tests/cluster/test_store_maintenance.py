@@ -79,9 +79,10 @@ def test_disk_use_follows_the_live_data_after_ten_overwrites(start_cluster):
     sizes = [300_000, MIB, 9 * MIB] * 4
     for _ in range(11):
         contents = put_objects(cluster, sizes)
-    cluster.wait_for_status(
-        lambda status: status["usage"]["used_bytes"] <= 1.5 * sum(sizes) * len(cluster.nodes),
-        "compaction",
+    wait_until(
+        lambda: all(cluster.read_metric(node, "reckon_store_used_bytes") <= 1.5 * sum(sizes)
+                    for node in cluster.nodes),
+        "compaction on every node",
     )
     cluster.kill_daemons(cluster.nodes)
     segment_bytes = sum(path.stat().st_size for path in list_segments(cluster, cluster.nodes[0]))
