@@ -24,6 +24,10 @@ namespace {
 void add_daemon_options(Command command, DaemonArguments& arguments) {
   add_process_options(command, arguments);
   command
+      .add_option("--mount-point", arguments.mount_point,
+                  "The mount that must hold --dir; needed once after a move to a parent mount")
+      .set_value_name("DIR");
+  command
       .add_option("--metrics-listen", arguments.metrics_address,
                   "Address of /metrics and /health (default: a free loopback port)")
       .set_value_name("HOST:PORT");

@@ -1,4 +1,5 @@
 #include "daemon/daemon_runtime.h"
+#include "daemon/data_directory.h"
 #include "monitor/monitor.h"
 
 namespace reckon {
@@ -61,7 +62,10 @@ void add_monitor_metrics(MetricSet& metrics, const Monitor& monitor) {
 Result<void> run_monitor_daemon(const DaemonArguments& arguments) {
   const Result<MonitorConfig> config = build_monitor_config(arguments);
   RECKON_RETURN_IF_ERROR(config);
-  const MonitorOptions& options = config->monitor;
+  const Result<MountPoint> mount_point = find_mount_point(arguments);
+  RECKON_RETURN_IF_ERROR(mount_point);
+  MonitorOptions options = config->monitor;
+  options.mount_point = *mount_point;
 
   const auto runtime = DaemonRuntime::open("monitor", arguments, config->daemon);
   RECKON_RETURN_IF_ERROR(runtime);

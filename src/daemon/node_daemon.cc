@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "daemon/daemon_runtime.h"
+#include "daemon/data_directory.h"
 #include "node/storage_node.h"
 #include "runtime/address.h"
 #include "store/open_store.h"
@@ -108,6 +109,9 @@ Result<NodeConfig> build_config(const NodeArguments& arguments) {
   node.host = arguments.host.value_or(get_host_name());
   node.weight = std::lround(arguments.weight * kUnitWeight);
   config->store.directory = arguments.daemon.directory;
+  const Result<MountPoint> mount_point = find_mount_point(arguments.daemon);
+  RECKON_RETURN_IF_ERROR(mount_point);
+  node.mount_point = *mount_point;
 
   RECKON_RETURN_IF_ERROR(validate_advertised_address(node.advertised_address));
   RECKON_RETURN_IF_ERROR(parse_address(node.listen_address));

@@ -16,6 +16,7 @@ struct DaemonArguments {
   std::vector<std::string> overrides;
   uint32_t id = 0;
   std::string directory;
+  std::optional<std::string> mount_point;
   // The default is the advertised address.
   std::optional<Address> listen_address;
   // The default is a free loopback port.

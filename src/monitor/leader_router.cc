@@ -104,6 +104,7 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
 
 LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<RegisterNodeRequest>({Role::Node}, &Leadership::registration);
+  add_route<RegisterMonitorRequest>({}, &Leadership::registration);
   add_route<StopNodeRequest>({Role::Node}, &Leadership::registration);
   add_route<ReadPgRecordRequest>({Role::Node}, &Leadership::pg_records);
   add_route<ActivatePgRequest>({Role::Node}, &Leadership::pg_records);

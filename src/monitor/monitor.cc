@@ -3,6 +3,7 @@
 #include "common/stored_value.h"
 #include "monitor/leader_router.h"
 #include "monitor/liveness/heartbeat_service.h"
+#include "monitor/liveness/monitor_registration.h"
 #include "monitor/state/map_publisher.h"
 #include "monitor/state/witness_set.h"
 #include "rpc/forwarding_service.h"
@@ -43,6 +44,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
 
   Result<void> start_serving() {
     RECKON_RETURN_IF_ERROR(replica_.start());
+    if (!options_.mount_point.path.empty()) tasks_.spawn(register_monitor(context_));
     return messenger_.get_transport().listen(
         {options_.id, options_.listen_address},
         [this](std::string_view name) { return find_key(name); });
@@ -131,6 +133,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   ForwardingService forwarding_;
   HeartbeatService heartbeats_;
   LeaderRouter router_;
+  TaskScope tasks_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "map/map_history.h"
 #include "paxos/options.h"
+#include "protocol/mount_point.h"
 #include "runtime/transport.h"
 
 namespace reckon {
@@ -39,6 +40,8 @@ struct FailureDetectorOptions {
 struct MonitorOptions {
   MonitorId id;
   Address listen_address;
+  // Not registered if its path is empty.
+  MountPoint mount_point;
   // All monitors, this one included. The replicated state overrides the list.
   std::vector<MonitorInfo> monitors;
   // The key, of Role::Monitor, that the transport presents. It is accepted even without state.

@@ -72,11 +72,15 @@ Task<Result<void>> MonitorClient::replicate_commit_stamp(MapPointer map,
 Task<Result<BootId>> MonitorClient::register_node() {
   RegisterNodeRequest request{.cluster_id = options_.cluster_id,
                               .node = make_node_info(options_, store_id_),
-                              .process_nonce = process_nonce_};
+                              .process_nonce = process_nonce_,
+                              .mount_point = options_.mount_point};
   while (true) {
     const auto reply = co_await call_leader(request);
     if (reply) {
-      if (reply->is_registered) co_return reply->boot_id;
+      if (reply->is_registered) {
+        spdlog::info("the monitors accepted mount_point={:?}", options_.mount_point.path);
+        co_return reply->boot_id;
+      }
       request.previous_boot_id = reply->boot_id;
     } else if (reply.error().code == ErrorCode::AlreadyExists ||
                reply.error().code == ErrorCode::InvalidArgument) {

@@ -5,6 +5,7 @@
 #include "node/bulk_write_window.h"
 #include "node/peer_health.h"
 #include "pg/pg_host.h"
+#include "protocol/mount_point.h"
 
 namespace reckon {
 
@@ -16,6 +17,7 @@ struct NodeOptions {
   Address advertised_address;
   std::string rack;
   std::string host;
+  MountPoint mount_point;
   // 16.16 fixed point. It applies only when the node first joins the cluster.
   uint32_t weight = kUnitWeight;
   // Used until the node has joined; the map then supplies them.

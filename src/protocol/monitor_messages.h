@@ -10,6 +10,7 @@
 
 #include "map/cluster_map.h"
 #include "protocol/link_messages.h"
+#include "protocol/mount_point.h"
 #include "protocol/object.h"
 #include "protocol/witness.h"
 
@@ -43,7 +44,8 @@ struct LeaderRequest {
 // Gives a node's process a boot id. For the leader; it can be repeated. The reply waits for the
 // lease of the previous process to expire. These errors are final:
 //   AlreadyExists     another process with this node id is alive
-//   InvalidArgument   the store belongs to another cluster or node, or `node` is not valid
+//   InvalidArgument   the store belongs to another cluster or node, `node` is not valid, or
+//                     check_mount_point() fails
 struct RegisterNodeRequest {
   static constexpr MessageType kType{300};
   struct Reply {
@@ -62,6 +64,7 @@ struct RegisterNodeRequest {
   // Random; chosen when the process starts.
   uint64_t process_nonce = 0;
   BootId previous_boot_id;
+  MountPoint mount_point;
 };
 
 // Marks a node down, without damping, until it registers again. For the leader. The node stops

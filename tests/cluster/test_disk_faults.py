@@ -1,5 +1,6 @@
 """Daemons on a real file system whose block device fails."""
 
+import errno
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -37,7 +38,7 @@ def start_on_faulty_disk(start_cluster):
 
 
 def wait_for_io_error(cluster, daemon):
-    wait_until(lambda: "(errno 5)" in cluster.get_log_path(daemon).read_text(), "a logged EIO")
+    wait_until(lambda: os.strerror(errno.EIO) in cluster.get_log_path(daemon).read_text(), "EIO")
 
 
 @pytest.mark.parametrize("file_system", ["ext4", "xfs"])
@@ -49,12 +50,15 @@ def test_failed_write_loses_no_acknowledged_put(start_on_faulty_disk, file_syste
         cluster.put_object(key, data)
 
     disk.faults.fails_writes, disk.faults.tears_writes = True, tears_writes
-    objects["retried"] = FAILING_DATA
+    objects["retried"] = FAILING_DATA * 1000
     with ThreadPoolExecutor() as executor:
-        put = executor.submit(cluster.put_object, "retried", FAILING_DATA)
+        put = executor.submit(cluster.put_object, "retried", objects["retried"])
         wait_for_io_error(cluster, cluster.nodes[0])
         cluster.kill_daemons(cluster.nodes)
         disk.faults.fails_writes = False
+        if tears_writes:
+            # As the power loss that tears a write does.
+            disk.evict_page_cache()
         cluster.start_daemons(cluster.nodes)
         put.result()
 

@@ -54,6 +54,8 @@ Result<void> check_cluster_id(const ClusterMap& map, NodeId node_id, ClusterId c
 Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
     RegisterNodeRequest request) {
   RECKON_CO_RETURN_IF_ERROR(validate_registration(*context_.state.get_map(), request));
+  const std::string mount_point = context_.state.get_node_record(request.node.id).mount_point;
+  RECKON_CO_RETURN_IF_ERROR(check_mount_point(request.mount_point, mount_point));
   if (const RegisterNodeRequest::Reply reply = make_reply(request);
       reply.is_registered || reply.boot_id != request.previous_boot_id) {
     co_return reply;
@@ -103,6 +105,7 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
   NodeRecord& record = draft.edit_node_record(node.id);
   record.process_nonce = request.process_nonce;
   record.is_stopped = false;
+  record.mount_point = request.mount_point.path;
   liveness_.admit_process(draft, node.id);
   spdlog::info("registering node {} with boot id {}", node.id, liveness.boot_id);
   return {};
@@ -133,6 +136,24 @@ Task<Result<Epoch>> RegistrationService::handle_request(StopNodeRequest request)
   });
   if (epoch) leases_.release_leases(request.node_id, request.boot_id);
   co_return epoch;
+}
+
+Task<Result<Epoch>> RegistrationService::handle_request(RegisterMonitorRequest request) {
+  co_return co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    const paxos::Members& members = context_.replica.get_members();
+    if (!members.contains(request.id)) {
+      return make_error(ErrorCode::NotFound, "monitor {} is not a member", request.id);
+    }
+    // A monitor that moves to another address starts without a record.
+    const Address& address = members.at(request.id);
+    const auto& paths = draft.get_cluster_record().monitor_mount_points;
+    if (const auto recorded = paths.find(address); recorded != paths.end()) {
+      if (recorded->second == request.mount_point.path) return {};
+      RECKON_RETURN_IF_ERROR(check_mount_point(request.mount_point, recorded->second));
+    }
+    draft.edit_cluster_record().monitor_mount_points[address] = request.mount_point.path;
+    return {};
+  });
 }
 
 }  // namespace reckon

@@ -4,7 +4,7 @@
 
 namespace reckon {
 
-// Handles the start and the graceful stop of storage node processes, on the leader.
+// Handles the start of daemons and the graceful stop of storage nodes, on the leader.
 class RegistrationService {
  public:
   RegistrationService(const MonitorContext& context, EditQueue& edits, LeaseTable& leases,
@@ -13,6 +13,7 @@ class RegistrationService {
 
   Task<Result<RegisterNodeRequest::Reply>> handle_request(RegisterNodeRequest request);
   Task<Result<Epoch>> handle_request(StopNodeRequest request);
+  Task<Result<Epoch>> handle_request(RegisterMonitorRequest request);
 
  private:
   // Fails if the node's registered process is running. Otherwise waits for its lease to expire.

@@ -95,7 +95,9 @@ Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Sur
 
   StateChange change{.cluster_record = std::move(cluster)};
   for (const NodeInfo& node : map.nodes) {
-    change.node_records[node.id].is_drained = survivor.state.get_node_record(node.id).is_drained;
+    const NodeRecord record = survivor.state.get_node_record(node.id);
+    change.node_records[node.id] = {.is_drained = record.is_drained,
+                                    .mount_point = record.mount_point};
   }
   change.map_delta = std::move(map);
   return change;

@@ -21,6 +21,8 @@ struct NodeRecord {
   // Copies of the leader's state, from which the next leader starts. See LivenessService.
   uint32_t flap_penalty = 0;
   Duration down_duration{};
+  // Of the data directory. See check_mount_point().
+  std::string mount_point;
 };
 
 // The replicated values that are neither in the map nor per node or pg.
@@ -34,6 +36,7 @@ struct ClusterRecord {
   BucketTable buckets;
   // No map that a cold start could still recover has fewer witnesses. See CommitConfirmer.
   uint64_t min_witness_count = 0;
+  std::map<Address, std::string> monitor_mount_points;
 };
 
 // The new values of everything that a batch of edits has changed.

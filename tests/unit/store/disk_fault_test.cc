@@ -86,6 +86,18 @@ TEST_F(DiskFaultTest, ScrubFindsCorruptionBeneathACachedPage) {
 }
 
 TEST_F(DiskFaultTest, TornWriteSparesEarlierBatches) {
+  disk.get_options() = {.unsynced_loss_probability = 1, .tear_probability = 1};
+  for (int round = 0; round < 20; ++round) {
+    const StoredObject object = put_durably("acknowledged", 100);
+    put_object("torn", 100);
+    machine.get_process().crash_after_disk_operations(1, CrashMode::PowerLoss);
+    ASSERT_TRUE(run_until([&] { return !machine.is_running(); }, 1s));
+    ASSERT_TRUE(restart_store());
+    ASSERT_TRUE(has_object(object));
+  }
+}
+
+TEST_F(DiskFaultTest, TornWriteSparesTheBatchesOfThePreviousProcess) {
   expect_to_survive_torn_writes(put_durably("acknowledged", 100));
 }
 

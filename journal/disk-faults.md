@@ -1,0 +1,86 @@
+# Failed syncs, torn sectors, read errors and unmounted disks
+
+Release 0.1 passed 100,000 simulated runs and still lost acknowledged puts on a loop device that
+injected faults. The simulated disk was kinder than Linux in three ways: a failed sync discarded the
+cached data, a power loss only reverted 512-byte sectors, and no read failed. It now does all three
+as the hardware does, and `tests/cluster/test_disk_faults.py` repeats them on ext4 and XFS.
+
+## The page cache is not the disk
+
+After a write error Linux marks the pages clean and keeps them. The restarted node synced, which
+succeeded, replayed the cached batch and acknowledged the client's retry.
+
+| Option | Result |
+|---|---|
+| Rewrite the last batch at start-up | Rejected: it may be acknowledged, and the rewrite can be torn. |
+| Evict before the failing process exits | Rejected: a kill between the error and the eviction defeats it. |
+| Evict every segment after the checkpoint | Correct, but each restart would read up to 512 MiB from the disk. |
+| Sync and evict the last two segments, and every small file (chosen) | One write is in flight, in the active segment, and at most one later segment exists. |
+
+The scrub had the same fault: it verified the cached pages of exactly the objects that are read most.
+It now reads with `O_DIRECT`. Our first version retried a failed direct read through the cache, which
+would hide the error again. The retry now evicts first. It must not sync, which could consume the error
+of a concurrent log write, because Linux reports that once for each open file.
+
+## A torn sector
+
+| Option | Result |
+|---|---|
+| Pad to the physical sector size that the device reports | Rejected: virtual disks report 512 bytes, and the page cache writes 4 KiB blocks anyway. |
+| Alternate the partial last sector between two locations | Not built. It saves the padding, but needs a second write for most batches. |
+| Pad every batch to 4 KiB (chosen) | The device writes no more than before, but the padding is garbage for compaction. |
+
+`SpaceBoundTest` on the simulated disk, ten overwrites of 16 MB or more at a depth of 16 (8 for mixed sizes):
+
+| Load | Highest disk use per data byte, 512 B / 4 KiB | Bytes compacted per byte written, 512 B / 4 KiB |
+|---|---|---|
+| 4 KiB objects, uniform | 1.441 / 1.440 | 1.36 / 1.64 |
+| 4 KiB objects, Zipf | 1.433 / 1.444 | 1.73 / 2.05 |
+| 4 KiB objects, 10% deletes | 1.433 / 1.437 | 1.49 / 1.76 |
+| 100 B to 64 KiB | 1.416 / 1.411 | 0.86 / 0.89 |
+
+Padding needed three further changes. Throttled writers pay for it. Compaction collects 256 KiB of
+copies for a write, because it would otherwise create what it removes. And a Paxos log of small
+entries is rewritten once it is mostly padding, because snapshots are triggered by entry bytes alone.
+
+The space tests used 8 KiB segments as a scale model. With 4 KiB padding those reached ratios of 1.5
+to 2.7, since two 4 KiB objects take three sectors; the tests now use 32 or 64 KiB and more data.
+Production segments have 2 MiB or more.
+
+A log of release 0.1 ends inside a sector. Skipping to the next boundary during replay was rejected,
+because a corrupt batch would look the same. A checkpoint moves the log to the next segment instead.
+
+## Read errors
+
+Every stored record has a checksum and a repair path. So one function retries a failed read by sector
+and returns filler for those that fail, and no reader has error handling of its own.
+
+That alone would have added a way to lose data. During an outage of shared block storage every
+sector is unreadable, and each replica would truncate its log at the checkpoint. The retry therefore
+follows a probe write, and the process stops if that fails. We first probed only at start-up; in 2 of
+300 seeds an outage then made running nodes report intact objects as corrupt.
+
+An unreadable last batch counts as torn, not as lost. A torn sector often is unreadable, so marking
+the pgs as truncated would let one shared power loss block them for good.
+
+## The event loop
+
+io_uring first tries an operation in the submitting thread. ext4 refuses that for a buffered write,
+but XFS accepts it and then waits for the flush. All writes now go to a kernel worker, as they already
+did on ext4. The loop also waited in `statvfs` and `fallocate` for the reserve file, in access time
+updates, and in the last `close` of a removed segment.
+
+## An unmounted disk
+
+An empty directory on the parent file system looks like a new disk, so the evidence must be elsewhere.
+
+| Option | Result |
+|---|---|
+| Require a command before any empty directory is filled | Rejected: an empty disk must catch up unattended. |
+| Record the file system's UUID | Rejected: a new disk has a new one too. |
+| A marker beneath the mount point | Rejected: it cannot be written while the disk is mounted. |
+| The monitors record the mount point and refuse an ancestor of it (chosen) | A disk at the same or at an unrelated mount point needs nothing. |
+
+The rule ignores the store id, because copying a directory to a new disk leaves an old copy beneath
+the mount. It also holds after `node replace` and `node lost`: the reboot that follows them is when a
+disk is most likely not to be mounted.

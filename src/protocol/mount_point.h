@@ -1,0 +1,30 @@
+#pragma once
+
+// While a daemon's disk is not mounted, its data directory resolves to the parent file system. The
+// monitors record the mount point of each daemon in order to tell that from an empty disk.
+
+#include "common/ids.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+struct MountPoint {
+  // The canonical path of the mount that contains the data directory.
+  std::string path;
+  // The operator named it with --mount-point.
+  bool is_explicit = false;
+};
+
+// Fails with InvalidArgument if `current` is a proper ancestor of `recorded_path` and not explicit.
+Result<void> check_mount_point(const MountPoint& current, const std::string& recorded_path);
+
+// Checks and records the mount point of a monitor. For the leader.
+struct RegisterMonitorRequest {
+  static constexpr MessageType kType{509};
+  using Reply = Epoch;
+
+  MonitorId id;
+  MountPoint mount_point;
+};
+
+}  // namespace reckon

@@ -1,0 +1,33 @@
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+class UnmountedDisk : public Scenario {
+ protected:
+  // Returns whether `server` keeps running after a restart on an empty directory.
+  bool restart_on_mount(auto& server, const MountPoint& mount_point) {
+    server.wipe_disk();
+    server.get_options().mount_point = mount_point;
+    server.start();
+    cluster.run_for(10s);
+    return server.is_running();
+  }
+
+  void check_refusal(auto& server) {
+    put_value(a, "key", "value");
+    EXPECT_TRUE(restart_on_mount(server, {"/srv/disk"}));
+    EXPECT_FALSE(restart_on_mount(server, {"/"}));
+    EXPECT_FALSE(restart_on_mount(server, {"/"}));
+    EXPECT_TRUE(restart_on_mount(server, {"/srv/disk"}));
+    EXPECT_TRUE(restart_on_mount(server, {.path = "/", .is_explicit = true}));
+    EXPECT_TRUE(restart_on_mount(server, {"/"}));
+  }
+};
+
+TEST_F(UnmountedDisk, StopsANode) { check_refusal(c); }
+
+TEST_F(UnmountedDisk, StopsAMonitor) { check_refusal(cluster.get_monitors().front()); }
+
+}  // namespace
+}  // namespace reckon::simulation
