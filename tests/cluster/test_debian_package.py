@@ -96,7 +96,7 @@ def test_package_integrates_with_the_system(root):
         return result.stdout.decode().split()
 
     assert complete_words("reckon sta") == ["stat", "status"]
-    assert complete_words("reckon --config file pool ") == ["create", "list", "delete"]
+    assert complete_words("reckon --config file pool ") == ["create", "set", "list", "delete"]
     assert complete_words("reckon put default/key --if") == ["--if-absent", "--if-version"]
     assert complete_words("reckon put default/key ") == []
 
