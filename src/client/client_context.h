@@ -2,13 +2,11 @@
 
 #include "client/bootstrap_call.h"
 #include "client/client_options.h"
-#include "client/hedge_budget.h"
-#include "client/hedge_delay.h"
 #include "client/hot_key_detector.h"
 #include "client/node_health.h"
-#include "client/poll_throttle.h"
 #include "client/routing_map.h"
 #include "rpc/link_prober.h"
+#include "rpc/sender_policy.h"
 
 namespace reckon {
 
@@ -33,6 +31,9 @@ struct ClientContext {
   ClientContext(const ClientContext&) = delete;
 
   const ClientCounters& get_counters() const { return counters; }
+  SenderPolicy& get_policy(Channel channel) {
+    return channel == Channel::Bulk ? bulk_policy : data_policy;
+  }
 
   Scheduler& scheduler;
   Messenger& messenger;
@@ -40,14 +41,12 @@ struct ClientContext {
 
   BootstrapCall::CallCounts bootstrap_call_counts;
   RoutingMapCache maps;
-  NodeHealth node_health{messenger.get_transport()};
+  NodeHealth node_health{scheduler, messenger.get_transport()};
   LinkProber links{LinkProber::Mode::Client, scheduler, messenger};
   HotKeyDetector hot_keys;
-  HedgeDelay hedge_delay{options.hedge_delay, 2 * options.hedge_delay};
-  // Separate, so that slow nodes cannot use up the credit for leaving one that has stopped.
-  HedgeBudget slow_node_budget{scheduler.get_time()};
-  HedgeBudget silent_node_budget{scheduler.get_time()};
-  PollThrottle poll_throttle;
+  SenderPolicy data_policy{scheduler, options.hedge_delay};
+  // Separate, because a large transfer takes much longer than a small request.
+  SenderPolicy bulk_policy{scheduler, options.bulk_hedge_delay};
   ClientCounters counters;
   // Setting this makes every deadline expire.
   bool is_closed = false;

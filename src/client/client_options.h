@@ -13,14 +13,14 @@ struct ClientCoreOptions {
   // only to repeat the comparison in journal/read-paths.md.
   bool reads_only_from_primary = false;
 
-  // A read with no reply after this long is hedged. The delay grows, to at most twice this value,
-  // while more than 1% of reads are slower.
+  // A read with no reply after this long is hedged. The SenderPolicy raises this delay and the next
+  // two while replies are slow.
   Duration hedge_delay = 25ms;
   // The same for a mutation, which cannot be hedged: the client polls for a newer map instead.
   Duration mutation_poll_delay = 100ms;
   // Replaces both for a request on Channel::Bulk.
   Duration bulk_hedge_delay = 250ms;
-  // A request is sent again after this long. The value doubles each time.
+  // After this long, a request leaves its windows and may be sent again. The value then doubles.
   Duration send_timeout = 2s;
 
   // Retry delays double from the minimum up to a quarter of the operation's age, clamped to the

@@ -10,9 +10,11 @@ namespace {
 // A prime above any node count, so that its multiples visit every node, in distant racks.
 constexpr uint64_t kNodeStride = 2'654'435'761;
 // In a larger cluster, this many silent nodes count as "no known node answers".
-constexpr size_t kMaxUnansweredPollCount = 16;
+constexpr size_t kMaxUnansweredPollCount = 8;
 // Extends `poll_timeout` when a backlog is likely, as when thousands of clients start at once.
 constexpr int kBusyTimeoutFactor = 5;
+// Exceeds the transport's timeouts, so that no call abandons a handshake that may yet complete.
+constexpr Duration kBusyPeerTimeout = 15s;
 
 }  // namespace
 
@@ -90,7 +92,7 @@ void MapTracker::poll_map() {
   if (!seeds_.empty()) return request_map_from_seed();
   if (!routing_map_ || routing_map_->get_map()->get_nodes().empty()) return request_addresses();
   if (are_all_nodes_silent(time)) request_addresses();
-  if (!context_.poll_throttle.try_start_poll(time)) return;
+  if (!context_.data_policy.try_start_poll(time)) return;
   if (unanswered_poll_count_++ == 0) first_unanswered_poll_time_ = time;
   const NodeInfo& node = select_node(time);
   request_map({node.id, node.address}, node.id);
@@ -102,7 +104,8 @@ bool MapTracker::are_all_nodes_silent(MonotonicTime time) const {
   const bool are_others_served =
       context_.node_health.has_any_replied_since(first_unanswered_poll_time_);
   const Duration timeout =
-      (are_others_served ? kBusyTimeoutFactor : 1) * context_.options.poll_timeout;
+      std::max((are_others_served ? kBusyTimeoutFactor : 1) * context_.options.poll_timeout,
+               kBusyTimeoutFactor * context_.data_policy.get_timeout());
   return unanswered_poll_count_ >= std::min(node_count, kMaxUnansweredPollCount) &&
          time - first_unanswered_poll_time_ >= timeout;
 }
@@ -110,11 +113,17 @@ bool MapTracker::are_all_nodes_silent(MonotonicTime time) const {
 const NodeInfo& MapTracker::select_node(MonotonicTime time) {
   const ClusterMap& map = *routing_map_->get_map();
   const std::span<const NodeInfo> nodes = map.get_nodes();
+  // The map may be so old that only nodes which it shows as down are running.
+  const bool ignores_liveness = unanswered_poll_count_ % 2 == 0;
+  NodeHealth& health = context_.node_health;
+  const auto is_candidate = [&](NodeId id) {
+    if (ignores_liveness) return !health.is_suspect(id, time);
+    return map.get_liveness(id).is_up && health.try_select_node(id, time);
+  };
   // After a whole cycle without a healthy node, any node is better than none.
   for (size_t step_count = 0;; ++step_count) {
     const NodeInfo& node = nodes[++node_cursor_ * kNodeStride % nodes.size()];
-    if (step_count == nodes.size() ||
-        (map.get_liveness(node.id).is_up && context_.node_health.try_select_node(node.id, time))) {
+    if (step_count == nodes.size() || is_candidate(node.id)) {
       return node;
     }
   }
@@ -142,7 +151,7 @@ void MapTracker::request_addresses() {
   if (monitor_calls_.contains(address)) return;
   ++context_.counters.monitor_request_count;
   monitor_calls_.try_emplace(address, context_.messenger, context_.bootstrap_call_counts, address,
-                             kBusyTimeoutFactor * context_.options.poll_timeout,
+                             kBusyPeerTimeout,
                              std::bind_front(&MapTracker::handle_addresses, this, address, time));
 }
 
@@ -181,7 +190,9 @@ void MapTracker::request_map(const Destination& destination, std::optional<NodeI
   const auto handle_reply = [this, address = destination.address, node, send_time,
                              request_epoch = stamp_.epoch](const Result<ReplyHeader>& reply) {
     const MonotonicTime time = context_.scheduler.get_time();
-    context_.poll_throttle.record_result(time - send_time);
+    if (reply) context_.data_policy.record_reply(RequestKind::Read, {send_time, time});
+    if (has_error_code(reply, ErrorCode::ConnectFailed))
+      context_.data_policy.record_refused_connection({send_time, time});
     if (!reply) {
       if (node) context_.node_health.mark_suspect(*node, time);
       return record_poll_error(address, reply.error());
@@ -204,7 +215,8 @@ void MapTracker::request_map(const Destination& destination, std::optional<NodeI
     for (const Future<>& waiter : std::exchange(poll_waiters_, {})) waiter.get_callback()();
   };
   const Duration timeout = (node ? 1 : kBusyTimeoutFactor) * context_.options.poll_timeout;
-  context_.messenger.call(destination, GetMapRequest{stamp_}, {.timeout = timeout},
+  context_.messenger.call(destination, GetMapRequest{stamp_},
+                          {.timeout = timeout, .late_reply_timeout = kBusyPeerTimeout},
                           guard_.bind(handle_reply));
 }
 

@@ -10,8 +10,12 @@ void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
 
 void NodeHealth::mark_suspect(NodeId node, MonotonicTime time) {
   State& state = get_state(node);
-  state.is_suspect = true;
-  state.next_probe_time = time + kProbeInterval;
+  if (!std::exchange(state.is_suspect, true)) state.next_probe_time = time + kProbeInterval;
+}
+
+bool NodeHealth::is_suspect(NodeId node, MonotonicTime time) {
+  const State& state = get_state(node);
+  return state.is_suspect || time < state.rejoin_end_time;
 }
 
 void NodeHealth::record_map(const MapPointer& map, MonotonicTime time) {
@@ -35,7 +39,7 @@ bool NodeHealth::try_select_node(NodeId node, MonotonicTime time) {
 }
 
 NodeHealth::State& NodeHealth::get_state(NodeId node) {
-  if (node.value >= states_.size()) states_.resize(node.value + 1);
+  while (node.value >= states_.size()) states_.emplace_back(scheduler_);
   return states_[node.value];
 }
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "client/node_send_windows.h"
 #include "map/cluster_map.h"
+#include "rpc/sender_policy.h"
 #include "runtime/transport.h"
 
 namespace reckon {
@@ -17,7 +17,8 @@ class NodeHealth {
   // reading through other members.
   static constexpr Duration kRejoinDuration = 2s;
 
-  explicit NodeHealth(Transport& transport) : transport_(transport) {}
+  NodeHealth(Scheduler& scheduler, Transport& transport)
+      : scheduler_(scheduler), transport_(transport) {}
 
   void record_reply(NodeId node, MonotonicTime time);
   // Records that `node` is silent or unreachable. Its next reply clears the mark.
@@ -32,23 +33,29 @@ class NodeHealth {
     return get_state(node).last_reply_time >= time;
   }
 
+  // Returns whether `node` is marked as suspect or has just come up.
+  bool is_suspect(NodeId node, MonotonicTime time);
   // Returns false if the caller should prefer another node. For a suspect node, a true result
   // uses up the probe of this interval.
   bool try_select_node(NodeId node, MonotonicTime time);
 
-  NodeSendWindows& get_send_windows(NodeId node) { return get_state(node).send_windows; }
+  // For Channel::Data.
+  RequestWindows& get_windows(NodeId node) { return get_state(node).windows; }
 
  private:
   struct State {
+    explicit State(Scheduler& scheduler) : windows(scheduler) {}
+
     MonotonicTime last_reply_time = MonotonicTime::min();
     bool is_suspect = false;
     MonotonicTime next_probe_time;
     MonotonicTime rejoin_end_time = MonotonicTime::min();
-    NodeSendWindows send_windows;
+    RequestWindows windows;
   };
 
   State& get_state(NodeId node);
 
+  Scheduler& scheduler_;
   Transport& transport_;
   MonotonicTime last_reply_time_ = MonotonicTime::min();
   MapPointer newest_map_;

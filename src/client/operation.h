@@ -4,6 +4,7 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
+#include "client/execution_tracker.h"
 #include "client/map_tracker.h"
 
 namespace reckon {
@@ -22,8 +23,8 @@ struct ClientSession {
 // to one of its targets under the current map:
 //
 //   a send fails          try the next target, or all again after a delay, polling for a newer map
-//   a reply is late       hedge to the next target within the budget, or poll for a newer map
-//   no window is open     wait in the queue of the first target, polling if that node is silent
+//   a reply is overdue    hedge, poll for a newer map or send again, all within one budget
+//   a window is closed    wait in its queue, polling if the target is silent
 //   the map changes       send at once, unless a send to one of the new targets is in flight
 //
 // It owns itself until it has finished, and its sends keep it alive, because a late reply may carry
@@ -70,37 +71,40 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   MonotonicTime get_start_time() const { return schedule_.get_start_time(); }
   Duration get_remaining_time() const { return schedule_.get_remaining_time(); }
   // Whether the latest send is on Channel::Data, behind requests that have no reply yet.
-  bool is_pipelined() const {
-    return sends_in_flight_.back().window_entries.read_entry.queued_count > 1;
-  }
+  bool is_pipelined() const;
   // False if every send so far is known to have had no effect.
-  bool may_have_executed() const { return unrefused_send_count_ > 0; }
+  bool may_have_executed() const { return executions_.may_have_executed(); }
 
  private:
+  // From the best target of a read to the worst.
+  enum class TargetState : uint8_t { Ready, RecentlyLate, NeedsHandshake, WindowClosed, Suspect };
+
   struct Send {
     uint32_t number = 0;
     NodeId node;
     BootId boot_id;
-    NodeSendWindows::Send window_entries;
+    MonotonicTime time;
+    bool needs_handshake = false;
+    // After `send_timeout_`, the reply is still awaited but no longer expected.
+    bool has_timed_out = false;
   };
 
   // Returns whether the reply is the result of the operation. The send may have timed out.
   bool handle_reply(uint32_t send_number, NodeId node, const ReplyHeader& header);
   void handle_call_error(uint32_t send_number, const Error& error);
   void handle_timer();
-  void handle_overdue_send(NodeId node, const ReplicaSet& targets, MonotonicTime time);
+  void handle_overdue_send(const Send& send, const ReplicaSet& targets, MonotonicTime time);
 
-  NodeSendWindows& get_send_windows(NodeId node) const {
-    return session_->context.node_health.get_send_windows(node);
-  }
-  // Returns whether a queue at the node is the likely reason that `send` has timed out.
-  bool has_timed_out_in_queue(const Send& send) const;
-  // Returns nothing if the send has timed out before.
-  std::optional<Send> remove_send(uint32_t send_number);
-  void release_answered_send(const Send& send, const ReplyHeader& header, MonotonicTime time);
+  SenderPolicy& get_policy() const { return session_->context.get_policy(send_options_.channel); }
+  // Null on Channel::Bulk, whose requests have only the window of its policy.
+  SendWindow* find_node_window(NodeId node) const;
+  // Returns how long a reply may take before it is overdue.
+  Duration get_reply_timeout() const;
+  Send remove_send(uint32_t send_number);
+  void record_reply_delay(const Send& send, const ReplyHeader& header, MonotonicTime time);
+  void mark_timed_out_sends(MonotonicTime time);
   void record_failure(NodeId node, const Error& error);
   bool is_last_error_final(MonotonicTime time) const;
-  bool is_awaiting_admission() const;
   // Returns whether the operation has failed for good.
   bool fail_if_final(MonotonicTime time);
   void mark_finished();
@@ -109,10 +113,25 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Returns the latest send in flight to the current process of one of `targets`, or null.
   const Send* find_in_flight_send(const ReplicaSet& targets) const;
   void ensure_send(MonotonicTime time);
-  void wait_for_send_window(NodeId node, MonotonicTime time);
   std::optional<NodeId> select_target(const ReplicaSet& targets, MonotonicTime time) const;
+  TargetState classify_target(NodeId node, MonotonicTime time) const;
+  Destination get_destination(NodeId node) const;
+  bool is_connected(NodeId node) const;
+
+  bool is_waiting_for_permit() const {
+    return std::ranges::any_of(permits_, &SendPermit::is_waiting);
+  }
+  // Acquires the missing permits for `permit_node_`, waiting if necessary, and sends.
+  void send_with_permits(MonotonicTime time);
+  // Returns false if the operation must wait; the grant then continues send_with_permits().
+  bool acquire_permit(SendPermit& permit, SendWindow& window, MonotonicTime time);
+  void continue_permit_wait(MonotonicTime time);
+  // An operation that has not been sent by then fails, so that a backlog ends soon after its cause.
+  MonotonicTime get_admission_deadline() const;
+  void release_permits();
   void send_to_node(NodeId node, MonotonicTime time);
-  void start_timer(Duration delay);
+  // The timer fires by the deadline at the latest.
+  void start_timer(Duration delay, MonotonicTime time);
 
   // Null after cancel().
   ClientSession* session_;
@@ -121,15 +140,17 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   const RequestKind kind_;
   const PgId pg_;
   CallOptions send_options_;
-  // How long a reply may take before it is late.
-  const Duration reply_delay_;
+  Duration send_timeout_;
   RetrySchedule schedule_;
   Timer timer_;
-  SendWindow::Waiter window_waiter_;
+  // For one send to `permit_node_`. A send that the budget pays for has
+  // none.
+  std::array<SendPermit, 3> permits_;
+  std::optional<NodeId> permit_node_;
 
   MonotonicTime last_send_time_;
   uint32_t send_count_ = 0;
-  uint32_t unrefused_send_count_ = 0;
+  ExecutionTracker executions_;
   absl::InlinedVector<Send, 2> sends_in_flight_;
   // Since the last retry delay or map change.
   ReplicaSet failed_nodes_;

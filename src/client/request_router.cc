@@ -20,8 +20,7 @@ uint64_t avoid_long_queue(ClientSession& session, PgId pg, uint64_t selector) {
   const auto count_queued_requests = [&](uint64_t candidate) -> uint64_t {
     const ReplicaSet members = session.map_tracker.get_routing_map()->get_read_order(pg, candidate);
     if (members.empty()) return 0;
-    NodeSendWindows& windows = session.context.node_health.get_send_windows(members.front());
-    return windows.get_window(RequestKind::Read).get_queued_count();
+    return session.context.node_health.get_windows(members.front()).get_in_flight_count();
   };
   const uint64_t queued_count = count_queued_requests(selector);
   const bool is_long = queued_count > kMaxShortQueueCount &&
@@ -48,9 +47,6 @@ class ReadOperation final : public Operation {
         request_(std::move(request)),
         member_selector_(member_selector),
         on_done_(std::move(on_done)) {
-    ClientContext& context = router.get_context();
-    context.slow_node_budget.record_read(get_start_time());
-    context.silent_node_budget.record_read(get_start_time());
     request_.pool = pg.pool;
   }
 

@@ -25,12 +25,6 @@ class RetrySchedule {
     deadline_ += time - std::exchange(start_time_, time);
   }
 
-  // An operation that send windows have held back until then fails, so that the backlog of an
-  // overload ends soon after it. See journal/overload.md.
-  MonotonicTime get_admission_deadline() const {
-    return start_time_ + (deadline_ - start_time_) / 3;
-  }
-
   // Short while a failover is likely to be in progress, and longer in an outage. Never ends after
   // the deadline.
   Duration get_next_delay() {

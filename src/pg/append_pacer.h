@@ -13,30 +13,32 @@ namespace reckon {
 // is slow nevertheless. See journal/overload.md.
 class AppendPacer {
  public:
-  AppendPacer(const Scheduler& scheduler, const PgOptions& options)
+  AppendPacer(Scheduler& scheduler, const PgOptions& options)
       : scheduler_(scheduler), options_(options) {}
 
   // The window lives as long as the pacer.
   SendWindow& get_window(NodeId peer) {
-    return windows_.try_emplace(peer, options_.append_window).first->second;
+    return windows_.try_emplace(peer, scheduler_, options_.append_window).first->second;
   }
 
   bool are_most_peers_slow() const {
-    return typical_latency_ > options_.append_window.max_queue_delay;
+    return typical_latency_ > options_.append_window.target_delay;
   }
 
   // Counts `entry_count` entries in `window` until the returned function gets the append's result.
   auto record_append(SendWindow& window, size_t entry_count) {
-    return guard_.bind(
-        [this, &window, send = window.record_send(scheduler_.get_time(), entry_count)](
-            const Result<AppendReply>& result) { record_result(window, send, result); });
+    window.add_requests(entry_count);
+    return guard_.bind([this, &window, send_time = scheduler_.get_time(),
+                        entry_count](const Result<AppendReply>& result) {
+      record_result(window, send_time, entry_count, result);
+    });
   }
 
  private:
-  void record_result(SendWindow& window, const SendWindow::Send& send,
+  void record_result(SendWindow& window, MonotonicTime send_time, size_t entry_count,
                      const Result<AppendReply>& result);
 
-  const Scheduler& scheduler_;
+  Scheduler& scheduler_;
   const PgOptions& options_;
   std::map<NodeId, SendWindow> windows_;
   // A running estimate of the lower quartile over all peers.

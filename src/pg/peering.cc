@@ -29,8 +29,8 @@ void Peering::start_attempts() {
 }
 
 void Peering::set_urgent(bool is_urgent) {
+  if (is_urgent && !is_urgent_) delay_timer_.start(0s, delay_end_.get_callback());
   is_urgent_ = is_urgent;
-  if (is_urgent && delay_timer_.is_running()) delay_timer_.start(0s, delay_end_.get_callback());
 }
 
 Task<void> Peering::run_attempts() {
@@ -51,9 +51,17 @@ Task<Result<void>> Peering::run_attempt() {
   membership_.seal_through({context_.map->get_epoch(), attempt_count_});
   // A retained member knows the recorded members, but not the current purge floor.
   const bool knows_members = membership_.is_retained();
-  if (!knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
+  Admission admission;
+  if (!knows_members) {
+    co_await wait_for_admission(admission);
+    RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
+  }
   const bool is_delayed = can_delay_attempt();
-  if (is_delayed) co_await wait_for_pacer();
+  if (is_delayed) {
+    admission.permit.release();
+    co_await wait_for_pacer();
+  }
+  co_await wait_for_admission(admission);
   // A record that was read before the delay may be outdated too.
   if (is_delayed || knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
 
@@ -67,7 +75,7 @@ Task<Result<void>> Peering::run_attempt() {
   Result<std::vector<SealReply>> seal_replies = co_await seal_members(record);
   RECKON_CO_RETURN_IF_ERROR(seal_replies);
   const StageRequest stage = plan_stage(record, *seal_replies);
-  Result<std::vector<RangeSet>> member_ranges = co_await stage_members(stage);
+  Result<std::vector<RangeSet>> member_ranges = co_await stage_members(stage, admission);
   RECKON_CO_RETURN_IF_ERROR(member_ranges);
 
   // Staging a successor seals its predecessor too.
@@ -77,9 +85,10 @@ Task<Result<void>> Peering::run_attempt() {
       sealed_members.push_back(reply.response.member);
     }
   }
-  co_return co_await commit_activation({get_pg(), recorded_id, stage.activation,
-                                        std::move(*member_ranges), std::move(sealed_members),
-                                        record.purge_floor});
+  co_return co_await commit_activation(
+      {get_pg(), recorded_id, stage.activation, std::move(*member_ranges),
+       std::move(sealed_members), record.purge_floor},
+      admission);
 }
 
 Task<Result<void>> Peering::refresh_record() {
@@ -108,6 +117,16 @@ Task<void> Peering::wait_for_pacer() {
   delay_timer_.start(context_.peering_pacer.reserve_delay(context_.map->get_nodes().size()),
                      delay_end_.get_callback());
   co_await delay_end_;
+}
+
+Task<void> Peering::wait_for_admission(Admission& admission) {
+  while (!admission.permit.is_granted()) {
+    admission.permit.release();
+    admission.window = is_urgent_ ? &context_.urgent_window : &context_.background_window;
+    delay_end_ = admission.permit.acquire(*admission.window, context_.scheduler.get_time());
+    co_await delay_end_;
+    admission.grant_time = context_.scheduler.get_time();
+  }
 }
 
 template <typename Request>
@@ -193,7 +212,8 @@ StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>&
 }
 
 // Repeats unanswered requests within the attempt, because every attempt leaves a stage on disk.
-Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& request) {
+Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& request,
+                                                           Admission& admission) {
   const std::vector<Member>& members = request.activation.members;
   const Duration timeout = context_.options.peering_timeout;
   TaskScope scope;
@@ -207,6 +227,8 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& r
   for (size_t index = 0; index < members.size(); ++index) {
     Result<StageReply> reply = co_await calls[index];
     for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); is_unanswered(reply);) {
+      // A silent member must not delay the pgs that it is not in.
+      admission.permit.release();
       tasks_.spawn(probe_peer(members[index].node_id));
       co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
       reply = co_await call_member(scope, members[index].node_id, request,
@@ -218,12 +240,15 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& r
   co_return member_ranges;
 }
 
-Task<Result<void>> Peering::commit_activation(const ActivatePgRequest& request) {
+Task<Result<void>> Peering::commit_activation(const ActivatePgRequest& request,
+                                              Admission& admission) {
+  co_await wait_for_admission(admission);
   Result<PgRecord> record = co_await context_.services.activate_pg(request);
   for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); !record;) {
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
     record = co_await context_.services.activate_pg(request);
   }
+  admission.window->record_sample({admission.grant_time, context_.scheduler.get_time()});
   membership_.apply_record(*record);
   if (membership_.get_active_member() != nullptr) co_return {};
   RECKON_COUNT_EVENT("pg_swap_lost");

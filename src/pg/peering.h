@@ -15,21 +15,32 @@ class Peering {
   void start_attempts();
   void stop_attempts() { tasks_.cancel_all(); }
 
-  // Urgent attempts do not wait for the PeeringPacer. The setting outlasts stop_attempts().
+  // Urgent attempts wait neither for the PeeringPacer nor behind attempts that are not urgent. The
+  // setting outlasts stop_attempts().
   void set_urgent(bool is_urgent);
 
  private:
+  // An attempt's share of a window of the PgContext.
+  struct Admission {
+    SendPermit permit;
+    SendWindow* window = nullptr;
+    MonotonicTime grant_time;
+  };
+
   Task<void> run_attempts();
   Task<Result<void>> run_attempt();
   Task<Result<void>> refresh_record();
   bool can_delay_attempt() const;
   Task<void> wait_for_pacer();
+  // Has no effect if `admission` is granted.
+  Task<void> wait_for_admission(Admission& admission);
   Task<void> probe_peer(NodeId peer);
   Task<Result<SealReply>> seal_member(NodeId peer, SealRequest request);
   Task<Result<std::vector<SealReply>>> seal_members(const PgRecord& record);
   StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies);
-  Task<Result<std::vector<RangeSet>>> stage_members(const StageRequest& request);
-  Task<Result<void>> commit_activation(const ActivatePgRequest& request);
+  Task<Result<std::vector<RangeSet>>> stage_members(const StageRequest& request,
+                                                    Admission& admission);
+  Task<Result<void>> commit_activation(const ActivatePgRequest& request, Admission& admission);
 
   // Calls `peer`, which may be this node. `scope` owns a local call.
   template <typename Request>
@@ -42,7 +53,7 @@ class Peering {
   Membership& membership_;
   uint64_t attempt_count_ = 0;
   bool is_urgent_ = false;
-  // Set by `delay_timer_`, which ends wait_for_pacer().
+  // Ends the latest wait for the pacer or the background window.
   Future<> delay_end_;
   Timer delay_timer_{context_.scheduler};
   TaskScope tasks_;

@@ -21,6 +21,7 @@ void Pg::handle_membership_change() {
   peering_.stop_attempts();
   poll_task_.cancel_all();
   last_change_time_ = context_.scheduler.get_time();
+  notice_delay_ = context_.options.max_idle_peering_delay;
   if (is_active() || !is_member()) peering_.set_urgent(false);
   if (is_active()) {
     announce_read_only_activation();
@@ -91,7 +92,8 @@ Task<void> Pg::poll_record() {
   for (Backoff backoff(2 * interval, 10 * interval);;) {
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
     if (is_member() && !membership_.is_staged_read_only()) continue;
-    const Result<PgRecord> record = co_await context_.services.read_pg_record({id_});
+    const Result<PgRecord> record =
+        co_await context_.call_in_background(context_.services.read_pg_record({id_}));
     if (record) membership_.apply_record(*record);
   }
 }
@@ -100,9 +102,10 @@ void Pg::run_maintenance() {
   if (is_active()) {
     membership_.get_active_member()->run_maintenance();
   } else if (is_member() && !is_primary() &&
-             context_.scheduler.get_time() >=
-                 last_change_time_ + context_.options.max_idle_peering_delay) {
-    expedite_peering();
+             context_.scheduler.get_time() >= last_change_time_ + notice_delay_) {
+    // The first notice may have been lost. The delay doubles, since the primary may just be busy.
+    notice_delay_ = 2 * (context_.scheduler.get_time() - last_change_time_);
+    send_sealed_notice(/*is_urgent=*/false);
   }
 }
 

@@ -47,6 +47,8 @@ class Pg {
   Membership membership_;
   Peering peering_;
   MonotonicTime last_change_time_;
+  // From `last_change_time_` to the next SealedNotice of a member that is not active.
+  Duration notice_delay_{};
   std::vector<Callback<Result<void>>> waiters_;
   Timer waiter_timer_;
   TaskScope poll_task_;

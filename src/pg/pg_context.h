@@ -26,6 +26,9 @@ struct PgContext {
   RecoveryThrottle recovery_throttle{scheduler, options};
   PeeringPacer peering_pacer{scheduler, options};
   AppendPacer append_pacer{scheduler, options};
+  // Bound the peering attempts for which a request waits, and all other work at the monitors.
+  SendWindow urgent_window{scheduler, options.urgent_window};
+  SendWindow background_window{scheduler, options.background_window};
 
   // `peer` must be in the map, as every member of a current replica set is.
   Destination get_destination(NodeId peer) const { return {peer, map->find_node(peer)->address}; }
@@ -39,6 +42,16 @@ struct PgContext {
     Future<Result<typename Request::Reply>> reply;
     reply.get_callback()(make_error(ErrorCode::Unavailable, "node {} is not in the map", peer));
     return reply;
+  }
+
+  // Runs `call`, a request to the monitors for which no client waits, within `background_window`.
+  Task<Result<PgRecord>> call_in_background(Task<Result<PgRecord>> call) {
+    SendPermit permit;
+    co_await permit.acquire(background_window, scheduler.get_time());
+    const MonotonicTime send_time = scheduler.get_time();
+    Result<PgRecord> record = co_await call;
+    background_window.record_sample({send_time, scheduler.get_time()});
+    co_return record;
   }
 
   Future<> prefetch_object(PgId pg, std::string_view key) {

@@ -30,7 +30,10 @@ struct PgOptions {
   size_t max_pending_count = 1024;
   size_t max_pending_bytes = 8 * kMiB;
   // For AppendPacer, in entries. The delay is well below kMinSlowLatency.
-  SendWindowOptions append_window{.max_queue_delay = 40ms, .min_limit = 64};
+  SendWindowOptions append_window{.target_delay = 40ms, .min_limit = 64};
+  // For the windows of PgContext. A whole peering attempt counts as one request.
+  SendWindowOptions urgent_window{.target_delay = 500ms, .min_limit = 2, .initial_limit = 32};
+  SendWindowOptions background_window{.target_delay = 250ms, .min_limit = 1, .initial_limit = 2};
 
   size_t request_page_row_count = 32768;
   // The copy pages that one node has in flight, and their size without and with client traffic.

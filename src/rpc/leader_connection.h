@@ -3,6 +3,7 @@
 #include "protocol/admin_change.h"
 #include "protocol/monitor_messages.h"
 #include "rpc/key_denial_tracker.h"
+#include "rpc/latency_estimator.h"
 #include "rpc/messenger.h"
 #include "runtime/backoff.h"
 
@@ -10,7 +11,8 @@ namespace reckon {
 
 struct LeaderCallOptions {
   Duration total_timeout = 10s;
-  // After this long without a reply, the request goes to another monitor.
+  // After this long without a reply, the request goes to another monitor. While replies are slow,
+  // it waits up to `total_timeout` instead.
   Duration attempt_timeout = 1s;
 };
 
@@ -49,6 +51,10 @@ class LeaderConnection {
   }
 
  private:
+  static constexpr Duration kMinTimeout = 250ms;
+  // A late reply raises the timeouts of later calls. A silent monitor does not.
+  static constexpr Duration kLateReplyTimeout = 10s;
+
   template <typename Request>
   Task<Result<LeaderReply<typename Request::Reply>>> repeat_request(Request request,
                                                                     LeaderCallOptions options) {
@@ -59,9 +65,9 @@ class LeaderConnection {
     while (true) {
       const Address address = presumed_leader_;
       const MonotonicTime send_time = scheduler_.get_time();
-      // Not Channel::Control, where a burst of pg record requests would delay heartbeats and Paxos.
-      auto reply =
-          co_await messenger_.call(address, message, {options.attempt_timeout, Channel::Data});
+      const Duration timeout = std::max(options.attempt_timeout,
+                                        std::min(latencies_.get_timeout(), deadline - send_time));
+      auto reply = co_await call_monitor(address, message, timeout);
       key_denials.record_result(address, send_time, reply);
       if (!reply) {
         const bool is_final = has_error_code(reply, ErrorCode::AccessDenied)
@@ -84,6 +90,21 @@ class LeaderConnection {
     }
   }
 
+  template <typename Message>
+  Future<Result<typename Message::Reply>> call_monitor(const Address& address,
+                                                       const Message& message, Duration timeout) {
+    Future<Result<typename Message::Reply>> reply;
+    // Not Channel::Control, where a burst of pg record requests would delay heartbeats and Paxos.
+    messenger_.call(
+        address, message,
+        {.timeout = timeout, .channel = Channel::Data, .late_reply_timeout = kLateReplyTimeout},
+        guard_.bind([this, reply, send_time = scheduler_.get_time()](auto result) {
+          if (result) latencies_.record_latency(scheduler_.get_time() - send_time);
+          reply.get_callback()(std::move(result));
+        }));
+    return reply;
+  }
+
   // Moves to `leader_address` or, if that is empty, to the next monitor. Has no effect if another
   // call has already moved away from `failed_address`.
   void switch_monitor(const Address& failed_address, const Address& leader_address);
@@ -93,6 +114,8 @@ class LeaderConnection {
   std::vector<Address> monitor_addresses_;
   Address presumed_leader_;
   size_t next_monitor_index_ = 0;
+  LatencyEstimator latencies_{kMinTimeout};
+  LifetimeGuard guard_;
 };
 
 }  // namespace reckon

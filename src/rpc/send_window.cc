@@ -1,75 +1,110 @@
 #include "rpc/send_window.h"
 
+#include <algorithm>
+
 #include "common/event_counter.h"
 
 namespace reckon {
 namespace {
 
-// A reply limits the window for this many times its latency, which leaves time for the next reply
-// to renew the limit.
-constexpr int kLimitDurationFactor = 4;
-constexpr Duration kMaxLimitDuration = 6s;
-// For each timely reply, so by this fraction in each round trip.
-constexpr double kLimitIncrement = 0.25;
+// The change of the limit for each reply without a queue delay, and so its growth in a round trip.
+constexpr double kGain = 0.5;
+// A longer queue delay counts as this multiple of the target.
+constexpr double kMaxDelayRatio = 3;
+// A limit ends when it exceeds twice the requests in flight by this count.
+constexpr double kIdleLimit = 16;
+// A limit without waiters also ends this long after the last late reply.
+constexpr Duration kLimitDuration = 5s;
+// A prompt reply has a queue delay of at most the target divided by this.
+constexpr int kPromptDelayDivisor = 8;
 
 }  // namespace
 
-void SendWindow::add_waiter(Waiter& waiter, Callback<> on_open) {
+void SendWindow::add_waiter(Waiter& waiter, Callback<> on_open, bool is_first) {
   waiter.on_open = std::move(on_open);
-  if (!waiter.is_linked()) waiters_.push_back(waiter);
+  if (!waiter.is_linked()) waiters_.insert(is_first ? waiters_.begin() : waiters_.end(), waiter);
 }
 
-void SendWindow::record_reply(const Send& send, MonotonicTime time, Duration min_target_latency) {
-  if (!is_queued(send)) return;
-  update_limit(send, time, min_target_latency);
-  dequeue_send(send, time);
+void SendWindow::remove_requests(uint64_t request_count) {
+  in_flight_count_ -= request_count;
+  schedule_wakeup();
 }
 
-void SendWindow::record_failure(const Send& send, MonotonicTime time) {
-  if (is_queued(send)) dequeue_send(send, time);
+Duration SendWindow::get_queue_delay(const Sample& sample) const {
+  return std::max(sample.reported_delay, sample.end_time - sample.send_time - min_latency_);
 }
 
-void SendWindow::record_overload(MonotonicTime time) {
-  limit_ = std::max(options_.min_limit, get_queued_count() / 2);
-  extend_limit(time, options_.max_queue_delay);
+bool SendWindow::is_prompt(const Sample& sample) const {
+  return get_queue_delay(sample) <= options_.target_delay / kPromptDelayDivisor;
 }
 
-bool SendWindow::is_queued(const Send& send) const {
-  return send.request_count > 0 && (!options_.is_ordered || send.number > dequeued_count_);
+void SendWindow::record_sample(const Sample& sample) {
+  min_latency_ = std::min(min_latency_, sample.end_time - sample.send_time);
+  if (is_prompt(sample))
+    last_prompt_send_time_ = std::max(last_prompt_send_time_, sample.send_time);
+  if (!is_limited(sample.end_time)) limit_ = options_.initial_limit;
+
+  const Duration delay = get_queue_delay(sample);
+  const auto in_flight_count = static_cast<double>(in_flight_count_);
+  const double ample_limit = kIdleLimit + 2 * in_flight_count;
+  if (delay > options_.target_delay) {
+    if (sample.reported_delay <= options_.target_delay && is_overtaken(sample.send_time)) return;
+    if (!limit_) RECKON_COUNT_EVENT("send_window_limited");
+    // Halves the unused part, so that a few late replies make the limit effective but one does not.
+    const double limit = limit_.value_or(ample_limit);
+    limit_ = (limit + std::min(limit, in_flight_count)) / 2;
+    limit_expiry_time_ = sample.end_time + kLimitDuration;
+  }
+  if (!limit_) return;
+
+  const double delay_ratio = std::min(1.0 * delay / options_.target_delay, kMaxDelayRatio);
+  limit_ = std::max<double>(*limit_ + kGain * (1 - delay_ratio) * sample.request_count,
+                            options_.min_limit);
+  if (*limit_ >= ample_limit && !has_waiters()) limit_.reset();
+  schedule_wakeup();
 }
 
-void SendWindow::update_limit(const Send& send, MonotonicTime time, Duration min_target_latency) {
-  const Duration latency = time - send.time;
-  min_latency_ = std::min(min_latency_, latency);
-  const Duration target_latency =
-      std::max(min_latency_ + options_.max_queue_delay, min_target_latency);
-  if (latency <= target_latency) {
-    limit_ += kLimitIncrement * send.request_count;
-    // Waiters show that the demand still exceeds the limit.
-    if (waiters_.empty()) return;
+void SendWindow::schedule_wakeup() {
+  if (!has_waiters() || wakeup_timer_.is_running()) return;
+  wakeup_timer_.start(0s, [this] {
+    // With waiters, is_open() does not depend on the time.
+    while (has_waiters() && is_open({})) {
+      Callback<> on_open = std::move(waiters_.front().on_open);
+      waiters_.pop_front();
+      on_open();
+    }
+  });
+}
+
+Future<> SendPermit::acquire(SendWindow& window, MonotonicTime time) {
+  Future<> grant;
+  if (try_acquire(window, time)) {
+    grant.get_callback()();
   } else {
-    // The latency is proportional to the length of the queue.
-    const double limit =
-        std::max<double>(options_.min_limit, send.queued_count * target_latency / latency);
-    if (!is_limited(time)) RECKON_COUNT_EVENT("send_window_limited");
-    // A node reads a batch at once, so the batch's last request understates the delay.
-    limit_ = is_limited(time) ? std::min(limit_, limit) : limit;
+    wait_for_grant(window, /*is_first=*/false, grant.get_callback());
   }
-  extend_limit(time, std::max(latency, target_latency));
+  return grant;
 }
 
-void SendWindow::extend_limit(MonotonicTime time, Duration latency) {
-  const Duration duration = std::min(kLimitDurationFactor * latency, kMaxLimitDuration);
-  limit_expiry_time_ = std::max(limit_expiry_time_, time + duration);
+bool SendPermit::try_acquire(SendWindow& window, MonotonicTime time) {
+  if (window.has_waiters() || !window.is_open(time)) return false;
+  (window_ = &window)->add_requests(1);
+  return true;
 }
 
-void SendWindow::dequeue_send(const Send& send, MonotonicTime time) {
-  dequeued_count_ = options_.is_ordered ? send.number : dequeued_count_ + send.request_count;
-  while (!waiters_.empty() && is_open(time)) {
-    Callback<> on_open = std::move(waiters_.front().on_open);
-    waiters_.pop_front();
-    on_open();
-  }
+void SendPermit::wait_for_grant(SendWindow& window, bool is_first, Callback<> on_granted) {
+  window.add_waiter(
+      waiter_,
+      [this, &window, on_granted = std::move(on_granted)]() mutable {
+        (window_ = &window)->add_requests(1);
+        on_granted();
+      },
+      is_first);
+}
+
+void SendPermit::release() {
+  waiter_.unlink();
+  if (window_ != nullptr) std::exchange(window_, nullptr)->remove_requests(1);
 }
 
 }  // namespace reckon

@@ -2,24 +2,24 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "common/units.h"
-#include "runtime/callback.h"
+#include "runtime/task.h"
 
 namespace reckon {
 
 struct SendWindowOptions {
-  // A reply is late if its latency exceeds the lowest one observed by this much.
-  Duration max_queue_delay = 200ms;
-  // More than one, so that a request that is slow to execute does not block the others.
-  uint64_t min_limit = 2;
-  // Whether requests queue only in the socket. A reply then shows that no earlier request is still
-  // queued, and a reply that it has overtaken was merely slow to execute.
-  bool is_ordered = true;
+  // The queue delay that the window steers toward.
+  Duration target_delay = 250ms;
+  uint64_t min_limit = 1;
+  // If set, this limit applies instead of none, and grows with timely replies. It suits senders
+  // that all start their work at the same moment.
+  std::optional<uint64_t> initial_limit;
 };
 
-// Limits the requests that one connection has queued at an overloaded node. The excess waits in the
-// sender, where it costs the node nothing. See journal/overload.md.
-// The window has no limit until a reply is late.
+// Bounds the work that a sender has in flight, to one peer or to all. The excess waits in the
+// sender, where it costs the receivers nothing. See journal/sender-policy.md.
+//
+// A reply whose queue delay exceeds the target starts or lowers the limit, and any other raises it,
+// each in proportion to the difference. The limit ends once it is far above the demand.
 class SendWindow {
  public:
   // Leaves the queue of its window when it is unlinked or destroyed.
@@ -28,65 +28,82 @@ class SendWindow {
     Callback<> on_open;
   };
 
-  struct Send {
-    uint64_t number = 0;
-    uint64_t request_count = 0;
-    // Including those of this send.
-    uint64_t queued_count = 0;
-    MonotonicTime time;
+  // A request that has been answered or has timed out.
+  struct Sample {
+    MonotonicTime send_time;
+    MonotonicTime end_time;
+    // The queue delay according to the receiver.
+    Duration reported_delay{};
+    uint64_t request_count = 1;
   };
 
-  explicit SendWindow(SendWindowOptions options) : options_(options) {}
+  explicit SendWindow(Scheduler& scheduler, SendWindowOptions options = {})
+      : options_(options), wakeup_timer_(scheduler) {}
 
-  uint64_t get_queued_count() const { return sent_count_ - dequeued_count_; }
+  uint64_t get_in_flight_count() const { return in_flight_count_; }
   // The limit does not expire while there are waiters, because all of them would send at once.
   bool is_limited(MonotonicTime time) const {
-    return time < limit_expiry_time_ || !waiters_.empty();
+    return limit_ && (time < limit_expiry_time_ || has_waiters());
   }
-  Duration get_remaining_limit_duration(MonotonicTime time) const {
-    return std::max(limit_expiry_time_, time) - time;
-  }
-  // The queued requests may have been lost, so one more may follow every kProbeInterval.
   bool is_open(MonotonicTime time) const {
-    return !is_limited(time) || get_queued_count() < limit_ ||
-           time >= last_send_time_ + kProbeInterval;
+    return in_flight_count_ < (is_limited(time) ? static_cast<uint64_t>(*limit_)
+                                                : options_.initial_limit.value_or(UINT64_MAX));
   }
+  bool has_waiters() const { return !waiters_.empty(); }
 
-  // Requires that the window is closed. The reply or failure that opens it calls `on_open` of the
-  // waiters in FIFO order, for as long as it stays open.
-  void add_waiter(Waiter& waiter, Callback<> on_open);
+  // Calls `on_open` of the waiters in order while the window is open, never inside a call to it.
+  // Requires that the window is closed or has waiters.
+  void add_waiter(Waiter& waiter, Callback<> on_open, bool is_first = false);
 
-  Send record_send(MonotonicTime time, uint64_t request_count = 1) {
-    sent_count_ += request_count;
-    last_send_time_ = time;
-    return {sent_count_, request_count, get_queued_count(), time};
-  }
+  void add_requests(uint64_t request_count) { in_flight_count_ += request_count; }
+  void remove_requests(uint64_t request_count);
 
-  // Call one of these, once, for each send. They ignore a Send without requests. A reply within
-  // `min_target_latency` is never late.
-  void record_reply(const Send& send, MonotonicTime time, Duration min_target_latency = 0s);
-  void record_failure(const Send& send, MonotonicTime time);
-  // Halves the queue, because the node has refused a request as overloaded.
-  void record_overload(MonotonicTime time);
+  void set_target_delay(Duration target_delay) { options_.target_delay = target_delay; }
+  // Adjusts the limit. Call it before remove_requests().
+  void record_sample(const Sample& sample);
+  // Returns whether the queue delay of `sample` was a small part of the target.
+  bool is_prompt(const Sample& sample) const;
+  // Returns whether a request that was sent after `send_time` had a prompt reply. The earlier one
+  // is then late because of a fault or slow execution, unless its receiver reports a queue.
+  bool is_overtaken(MonotonicTime send_time) const { return send_time < last_prompt_send_time_; }
 
  private:
-  // The send timeout of a client whose window has no limit.
-  static constexpr Duration kProbeInterval = 2s;
+  Duration get_queue_delay(const Sample& sample) const;
+  void schedule_wakeup();
 
-  bool is_queued(const Send& send) const;
-  void update_limit(const Send& send, MonotonicTime time, Duration min_target_latency);
-  void extend_limit(MonotonicTime time, Duration latency);
-  void dequeue_send(const Send& send, MonotonicTime time);
-
-  const SendWindowOptions options_;
+  SendWindowOptions options_;
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
-  uint64_t sent_count_ = 0;
-  uint64_t dequeued_count_ = 0;
-  MonotonicTime last_send_time_;
+  uint64_t in_flight_count_ = 0;
+  std::optional<double> limit_;
+  MonotonicTime limit_expiry_time_;
   // Starts above any network's round trip, but finite, because even the first reply may be late.
   Duration min_latency_ = 400ms;
-  double limit_ = 0;
-  MonotonicTime limit_expiry_time_ = MonotonicTime::min();
+  MonotonicTime last_prompt_send_time_ = MonotonicTime::min();
+  Timer wakeup_timer_;
+};
+
+// The right to have one request in flight in a window, until it is released or destroyed.
+class SendPermit {
+ public:
+  SendPermit() = default;
+  SendPermit(const SendPermit&) = delete;
+  SendPermit& operator=(const SendPermit&) = delete;
+  ~SendPermit() { release(); }
+
+  bool is_granted() const { return window_ != nullptr; }
+  bool is_waiting() const { return waiter_.is_linked(); }
+
+  // These require that the permit is neither granted nor waiting.
+  Future<> acquire(SendWindow& window, MonotonicTime time);
+  bool try_acquire(SendWindow& window, MonotonicTime time);
+  // Requires that try_acquire() has just failed.
+  void wait_for_grant(SendWindow& window, bool is_first, Callback<> on_granted);
+
+  void release();
+
+ private:
+  SendWindow* window_ = nullptr;
+  SendWindow::Waiter waiter_;
 };
 
 }  // namespace reckon

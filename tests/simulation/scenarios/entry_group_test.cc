@@ -10,7 +10,7 @@ class PartlyReplicatedGroup : public Scenario {
       : Scenario([](ClusterOptions& options) {
           options.node.pg.peer_timeout = 10s;
           // Once a reply is late, each append has one entry.
-          options.node.pg.append_window = {.max_queue_delay = 0ms, .min_limit = 1};
+          options.node.pg.append_window = {.target_delay = 1us, .min_limit = 1};
         }) {}
 
   void SetUp() override {

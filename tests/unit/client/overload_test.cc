@@ -3,10 +3,16 @@
 namespace reckon {
 namespace {
 
-TEST_F(ScriptedClusterTest, PutsForAnOverloadedNodeWaitInTheClient) {
-  ASSERT_TRUE(put_key());
-  get_primary().reply_delay = 600ms;
-  ASSERT_TRUE(put_key());
+class SlowPrimaryTest : public ScriptedClusterTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(put_key());
+    get_primary().reply_delay = 600ms;
+    for (int index = 0; index < 6; ++index) ASSERT_TRUE(put_key());
+  }
+};
+
+TEST_F(SlowPrimaryTest, PutsForAnOverloadedNodeWaitInTheClient) {
   get_primary().request_ids.clear();
 
   const std::array puts = {start_put(), start_put(), start_put()};
@@ -15,14 +21,13 @@ TEST_F(ScriptedClusterTest, PutsForAnOverloadedNodeWaitInTheClient) {
   for (const auto& put : puts) EXPECT_EQ(get_outcome(simulation.wait_for(put)), "ok");
 }
 
-TEST_F(ScriptedClusterTest, SlowPutsDoNotDelayReads) {
-  ASSERT_TRUE(put_key());
-  get_primary().reply_delay = 600ms;
-  ASSERT_TRUE(put_key());
+TEST_F(SlowPrimaryTest, SlowPutsDoNotDelayReads) {
   const std::array puts = {start_put(), start_put(), start_put()};
-  NodeSendWindows& windows = context.node_health.get_send_windows(get_members().front());
-  EXPECT_FALSE(windows.get_window(RequestKind::Mutation).is_open(process.get_time()));
-  EXPECT_TRUE(windows.get_window(RequestKind::Read).is_open(process.get_time()));
+  simulation.run_for(1ms);
+  get_primary().reply_delay = 0s;
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_TRUE(simulation.wait_for(start_get(fmt::to_string(index)), 5ms));
+  }
 }
 
 TEST_F(ScriptedClusterTest, ManyPutsThatTimeOutAtASilentNodeAreNotAllSentAgain) {
@@ -36,11 +41,7 @@ TEST_F(ScriptedClusterTest, ManyPutsThatTimeOutAtASilentNodeAreNotAllSentAgain) 
   EXPECT_LT(get_primary().request_ids.size(), 10);
 }
 
-TEST_F(ScriptedClusterTest, UnsentPutFailsAfterAThirdOfItsTimeout) {
-  ASSERT_TRUE(put_key());
-  get_primary().reply_delay = 600ms;
-  ASSERT_TRUE(put_key());
-
+TEST_F(SlowPrimaryTest, UnsentPutFailsAfterAThirdOfItsTimeout) {
   const std::array puts = {start_put(), start_put()};
   const MonotonicTime start_time = process.get_time();
   EXPECT_EQ(get_outcome(put_key(/*timeout=*/900ms)), "unavailable");
@@ -74,8 +75,7 @@ class SilentNodesTest : public ScriptedClusterTest {
   }
 
   uint64_t count_sent_puts() {
-    NodeSendWindows& windows = context.node_health.get_send_windows(get_members().front());
-    return windows.get_window(RequestKind::Mutation).get_queued_count();
+    return context.data_policy.get_window(RequestKind::Mutation).get_in_flight_count();
   }
 
   void expect_puts_succeed() {
@@ -93,7 +93,7 @@ TEST_F(SilentNodesTest, PutsAndPollsAreLimitedBeforeTheFirstReply) {
   const uint64_t poll_count = context.counters.map_poll_count;
   start_puts(1s);
   EXPECT_EQ(count_sent_puts(), put_count);
-  EXPECT_LE(context.counters.map_poll_count - poll_count, 1s / PollThrottle::kInterval);
+  EXPECT_LE(context.counters.map_poll_count - poll_count, 10);
   for (ScriptedNode& node : nodes) node.machine->get_process().resume();
   expect_puts_succeed();
 }
@@ -112,11 +112,12 @@ TEST_F(SilentNodesTest, PutBehindTheWindowOfAFailedPrimaryPollsForAMap) {
   ClientCore idle_client(context);
   ASSERT_TRUE(simulation.wait_for(start_put(idle_client)));
   const NodeId failed_node = get_members().front();
+  get_primary().reply_delay = 600ms;
+  for (int index = 0; index < 6; ++index) ASSERT_TRUE(put_key());
   get_primary().machine->get_process().pause();
   start_puts(context.options.send_timeout + 500ms);
   set_node_up(failed_node, false);
-  NodeSendWindows& windows = context.node_health.get_send_windows(failed_node);
-  ASSERT_NE(windows.find_closed_window(RequestKind::Mutation, process.get_time()), nullptr);
+  ASSERT_TRUE(context.data_policy.get_window(RequestKind::Mutation).has_waiters());
 
   const MonotonicTime start_time = process.get_time();
   EXPECT_EQ(get_outcome(simulation.wait_for(start_put(idle_client))), "ok");

@@ -1,0 +1,1 @@
+reckon_add_unit_test(load reckon_simulation_checks)

@@ -1,0 +1,106 @@
+// Independent clients on clusters whose CPUs are slowed, so that few operations overload them.
+
+#include <gtest/gtest.h>
+
+#include "simulation/load/open_loop_load.h"
+
+namespace reckon::simulation {
+namespace {
+
+constexpr RoleCpuOptions kSlowCpu{.machines_per_cpu = 1, .cpu = {.slowdown = 50}};
+
+ClusterOptions make_options(uint32_t node_count, RoleCpuOptions client_cpus = {}) {
+  return {.node_count = node_count,
+          .pool = {.name = "default", .pg_count = 512},
+          .monitor_cpus = {.machines_per_cpu = 1, .cpu = {.slowdown = 10}},
+          .node_cpus = kSlowCpu,
+          .client_cpus = client_cpus,
+          .store = {.index_kind = IndexKind::Memory,
+                    .min_segment_bytes = 256 * kKiB,
+                    .max_segment_bytes = 256 * kKiB}};
+}
+
+class ClientOverloadTest : public testing::Test {
+ protected:
+  void start_cluster(const ClusterOptions& options, size_t client_count,
+                     double write_fraction = 0.1) {
+    cluster.emplace(/*seed=*/1, options).start();
+    ASSERT_TRUE(measure_convergence_time(*cluster, 2min));
+    initial_epoch_ = cluster->get_latest_map()->get_epoch();
+    load.emplace(*cluster, client_count, write_fraction);
+  }
+
+  void TearDown() override {
+    if (!load) return;
+    EXPECT_LE(load->get_sends_per_success(), 1.2);
+    EXPECT_EQ(cluster->get_latest_map()->get_epoch().value, initial_epoch_.value)
+        << "a node was marked down";
+    std::cout << "sends_per_success=" << load->get_sends_per_success() << '\n';
+    for (Duration time = 0s; time + 5s <= load->get_time(); time += 5s) {
+      std::cout << time / 1s << " s: " << load->summarize_interval(time, time + 5s) << '\n';
+    }
+  }
+
+  std::optional<SimulatedCluster> cluster;
+  std::optional<OpenLoopLoad> load;
+
+ private:
+  Epoch initial_epoch_;
+};
+
+// At first, the handshakes alone need twice the nodes' CPU time.
+TEST_F(ClientOverloadTest, ClientsThatStartAtOnceHaveNoFailure) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(make_options(12), 300));
+  load->run_at_rate(1600, 25s);
+  load->finish_operations();
+  EXPECT_EQ(load->summarize_interval(0s, 25s).failure_count, 0);
+  EXPECT_TRUE(load->summarize_interval(15s, 25s).meets_steady_slo());
+}
+
+// The shared core can send and receive 1,000 operations a second, or make 130 handshakes.
+TEST_F(ClientOverloadTest, ClientsWithTooLittleCpuReachTheRateThatItAllows) {
+  ASSERT_NO_FATAL_FAILURE(
+      start_cluster(make_options(12, {.machines_per_cpu = 200, .cpu = {.slowdown = 25}}), 200));
+  load->run_at_rate(1600, 50s);
+  load->finish_operations();
+  EXPECT_GE(load->summarize_interval(35s, 50s).successes_per_second, 800);
+}
+
+struct OverloadCase {
+  std::string name;
+  uint32_t node_count = 0;
+  size_t client_count = 0;
+  double write_fraction = 0;
+  double load_factor = 2;
+};
+
+class SustainedOverloadTest : public ClientOverloadTest,
+                              public testing::WithParamInterface<OverloadCase> {};
+
+TEST_P(SustainedOverloadTest, KeepsItsGoodputAndRecoversInFiveSeconds) {
+  const OverloadCase& overload = GetParam();
+  ASSERT_NO_FATAL_FAILURE(start_cluster(make_options(overload.node_count), overload.client_count,
+                                        overload.write_fraction));
+  for (const SimulatedNode& node : cluster->get_nodes())
+    node.get_machine().get_cpu()->get_options().handshake_cost = 0s;
+  const size_t operation_count = 32 * overload.node_count;
+  load->measure_closed_loop_rate(operation_count, 5s);
+  const double rate = load->measure_closed_loop_rate(operation_count, 5s);
+  load->run_at_rate(overload.load_factor * rate, 20s);
+  load->run_at_rate(rate / 3, 10s);
+  load->finish_operations();
+  EXPECT_GE(load->summarize_interval(10s, 30s).successes_per_second, 0.8 * rate);
+  EXPECT_TRUE(load->summarize_interval(35s, 40s).meets_steady_slo());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , SustainedOverloadTest,
+    testing::Values(
+        OverloadCase{"FewBusyClients", 6, 4, 0.1},
+        // A client uses a node about once in 2 s, so it has no current statistics about any.
+        OverloadCase{"ManyQuietClients", 12, 750, 0.1}, OverloadCase{"OnlyPuts", 6, 50, 1},
+        OverloadCase{"TenTimesTheLoad", 3, 50, 0.1, 10}),
+    [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace reckon::simulation

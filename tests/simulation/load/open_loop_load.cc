@@ -1,0 +1,117 @@
+#include "simulation/load/open_loop_load.h"
+
+#include <ostream>
+
+#include "simulation/checks/convergence.h"
+
+namespace reckon::simulation {
+namespace {
+
+constexpr uint64_t kKeyCount = 100'000;
+constexpr size_t kObjectSize = 256;
+
+Duration compute_quantile(std::vector<Duration> latencies, double fraction) {
+  if (latencies.empty()) return 0s;
+  std::ranges::sort(latencies);
+  return latencies[static_cast<size_t>(fraction * static_cast<double>(latencies.size()))];
+}
+
+std::string format_latency(Duration latency) {
+  return latency > 1h ? "failed" : fmt::format("{}ms", latency / 1ms);
+}
+
+}  // namespace
+
+std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary) {
+  return stream << fmt::format(
+             "operations={} failures={} successes_per_second={:.0f} read_p99={} write_p99={} "
+             "p999={}",
+             summary.operation_count, summary.failure_count, summary.successes_per_second,
+             format_latency(summary.read_p99), format_latency(summary.write_p99),
+             format_latency(summary.p999));
+}
+
+OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction)
+    : cluster_(cluster), write_fraction_(write_fraction), start_time_(cluster.get_time()) {
+  while (clients_.size() < client_count) clients_.push_back(&cluster.add_client());
+  cluster.get_network().add_frame_observer([send_count = send_count_](const SentFrame& sent) {
+    if (sent.source->get_name().starts_with("client")) ++*send_count;
+  });
+}
+
+void OpenLoopLoad::run_at_rate(double operations_per_second, Duration duration) {
+  const auto max_interval = std::chrono::duration_cast<Duration>(2s / operations_per_second);
+  for (const Duration end_time = get_time() + duration; get_time() < end_time;) {
+    start_operation();
+    cluster_.run_for(
+        std::min(cluster_.get_random().draw_duration(0s, max_interval), end_time - get_time()));
+  }
+}
+
+double OpenLoopLoad::measure_closed_loop_rate(size_t operation_count, Duration duration) {
+  cluster_.run_until(
+      [&] {
+        while (records_.size() - finished_count_ < operation_count) start_operation();
+        return false;
+      },
+      duration);
+  return summarize_interval(get_time() - duration, get_time()).successes_per_second;
+}
+
+void OpenLoopLoad::finish_operations() {
+  const bool have_finished =
+      cluster_.run_until([this] { return finished_count_ == records_.size(); });
+  RECKON_ASSERT(have_finished, "an operation has outlasted its timeout");
+}
+
+void OpenLoopLoad::start_operation() {
+  SeededRandom& random = cluster_.get_random();
+  Record& record = records_.emplace_back(Record{random.draw_bool(write_fraction_), get_time()});
+  const auto on_done = [this, &record](const auto& result) {
+    ++finished_count_;
+    if (!result && result.error().code != ErrorCode::NotFound) return;
+    ++success_count_;
+    record.success_time = get_time();
+  };
+  ClientCore& client = random.draw_element(clients_)->get_core();
+  const std::string& pool = cluster_.get_options().pool.name;
+  const std::string key = fmt::to_string(random.draw_integer(1, kKeyCount));
+  if (!record.is_write) return client.get(pool, key, {}, on_done);
+  client.put(pool, key, Bytes::from_string(std::string(kObjectSize, 'x')), {}, on_done);
+}
+
+LoadSummary OpenLoopLoad::summarize_interval(Duration start_time, Duration end_time) const {
+  const auto is_in_interval = [&](Duration time) { return time >= start_time && time < end_time; };
+  LoadSummary summary;
+  std::vector<Duration> read_latencies;
+  std::vector<Duration> write_latencies;
+  std::vector<Duration> latencies;
+  for (const Record& record : records_) {
+    if (is_in_interval(record.success_time))
+      summary.successes_per_second += 1.0s / (end_time - start_time);
+    if (!is_in_interval(record.start_time)) continue;
+    if (record.success_time == Duration::max()) ++summary.failure_count;
+    latencies.push_back(record.success_time - record.start_time);
+    (record.is_write ? write_latencies : read_latencies).push_back(latencies.back());
+  }
+  summary.operation_count = latencies.size();
+  summary.read_p99 = compute_quantile(std::move(read_latencies), 0.99);
+  summary.write_p99 = compute_quantile(std::move(write_latencies), 0.99);
+  summary.p999 = compute_quantile(std::move(latencies), 0.999);
+  return summary;
+}
+
+double OpenLoopLoad::get_sends_per_success() const {
+  return static_cast<double>(*send_count_) / static_cast<double>(success_count_);
+}
+
+std::optional<Duration> measure_convergence_time(SimulatedCluster& cluster, Duration timeout) {
+  const Duration start_time = cluster.get_time();
+  while (!check_convergence(cluster)) {
+    if (cluster.get_time() - start_time >= timeout) return std::nullopt;
+    cluster.run_for(500ms);
+  }
+  return cluster.get_time() - start_time;
+}
+
+}  // namespace reckon::simulation
