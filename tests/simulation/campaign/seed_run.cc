@@ -7,6 +7,7 @@
 #include "simulation/campaign/lasting_faults.h"
 #include "simulation/campaign/random_options.h"
 #include "simulation/campaign/workload.h"
+#include "simulation/s3/s3_workload.h"
 
 namespace reckon::simulation {
 namespace {
@@ -79,12 +80,14 @@ uint64_t run_seed(uint64_t seed) {
                options.node_count, options.rack_count, options.pool.replica_count,
                options.pool.pg_count);
 
+  std::optional<S3Workload> s3_workload;
+  if (random.draw_bool(0.25)) s3_workload.emplace(cluster, duration, /*bucket_probability=*/0.2);
   const Workload workload(cluster, duration);
   FaultContext context(cluster, duration);
   context.background_tasks.spawn(supervise_cluster(context));
   context.tasks.spawn(inject_faults(context, duration));
   cluster.wait_until([&](SimulatedCluster&) -> Result<void> {
-    if (!workload.is_finished()) {
+    if (!workload.is_finished() || (s3_workload && !s3_workload->is_finished())) {
       return make_error(ErrorCode::Timeout, "a client operation did not end");
     }
     if (context.tasks.get_task_count() == 0) return {};
@@ -92,6 +95,10 @@ uint64_t run_seed(uint64_t seed) {
                       context.last_admin_error);
   });
   spdlog::info("all faults have ended");
+  if (s3_workload) {
+    cluster.wait_until([&](SimulatedCluster&) { return s3_workload->remove_leftovers(); });
+    s3_workload.reset();
+  }
   cluster.check_final_state();
   check_acknowledged_keys(context);
   cluster.wait_until(check_chunk_collection);
