@@ -147,6 +147,7 @@ Result<NodeConfig> load_node_config(const std::string& path,
   read_store_options(*reader, config.store);
   RECKON_RETURN_IF_ERROR(reader->finish());
 
+  config.node.key_name = config.daemon.connection.key.name;
   config.node.monitor_addresses = config.daemon.connection.monitor_addresses;
   config.store.cluster_id = config.node.cluster_id;
   return config;

@@ -1,6 +1,7 @@
 #include "monitor/monitor.h"
 
 #include "common/stored_value.h"
+#include "monitor/admin/key_users.h"
 #include "monitor/leader_router.h"
 #include "monitor/liveness/heartbeat_service.h"
 #include "monitor/liveness/monitor_registration.h"
@@ -30,6 +31,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         forwarding_(messenger_, [this] { return state_.get_map(); }),
         heartbeats_(context_, std::bind_front(&LeaderRouter::route_relay, &router_)),
         router_(context_) {
+    serve_key_name(context_);
     messenger_.register_handler<GetMonitorStatusRequest>(
         {Role::Admin}, [this](GetMonitorStatusRequest /*request*/, const auto& responder) {
           responder.send_reply(get_monitor_status());

@@ -74,6 +74,7 @@ Task<Result<BootId>> MonitorClient::register_node() {
                               .node = make_node_info(options_, store_id_),
                               .process_nonce = process_nonce_,
                               .mount_point = options_.mount_point};
+  request.key_name = options_.key_name;
   while (true) {
     const auto reply = co_await call_leader(request);
     if (reply) {

@@ -17,6 +17,8 @@ struct NodeOptions {
   Address advertised_address;
   std::string rack;
   std::string host;
+  // The name of the access key that the transport presents.
+  std::string key_name;
   MountPoint mount_point;
   // 16.16 fixed point. It applies only when the node first joins the cluster.
   uint32_t weight = kUnitWeight;

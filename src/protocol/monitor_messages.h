@@ -65,6 +65,7 @@ struct RegisterNodeRequest {
   uint64_t process_nonce = 0;
   BootId previous_boot_id;
   MountPoint mount_point;
+  std::string key_name;
 };
 
 // Marks a node down, without damping, until it registers again. For the leader. The node stops

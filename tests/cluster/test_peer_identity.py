@@ -47,3 +47,11 @@ def test_health_shows_replicas_that_share_a_rack(cluster):
     status = cluster.wait_for_status(lambda status: len(status["warnings"]) <= 1, "peering")
     assert status["health"] == "degraded"
     assert status["warnings"] == ['pool "wide" has 4 replicas in only 3 racks']
+
+
+def test_key_of_running_daemons_is_not_revoked(cluster):
+    for role, users in [("node", "nodes 0, 1, 2, 3, 4, 5"), ("monitor", "monitor 0, monitor 1")]:
+        cluster.run_cli("key", "create", f"{role}-2", "--role", role)
+        result = cluster.run_cli("key", "revoke", role, expected_exit_code=1)
+        assert f"in use by {users}" in result.stderr.decode()
+    cluster.put_object("key", b"value")

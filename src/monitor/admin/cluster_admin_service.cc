@@ -1,5 +1,6 @@
 #include "monitor/admin/cluster_admin_service.h"
 
+#include "monitor/admin/key_users.h"
 #include "monitor/admin/names.h"
 
 namespace reckon {
@@ -74,7 +75,8 @@ Result<void> update_key(AccessKeySet& key_set, const UpdateKeyRequest& request) 
   return {};
 }
 
-Result<void> remove_key(AccessKeySet& key_set, const std::string& name) {
+Result<void> remove_key(StateDraft& draft, const std::string& name) {
+  AccessKeySet& key_set = draft.edit_cluster_record().access_keys;
   const auto key = std::ranges::find(key_set.keys, name, &AccessKey::name);
   if (key == key_set.keys.end()) return {};
   if (key->role != Role::Client && key->role != Role::Gateway &&
@@ -83,6 +85,7 @@ Result<void> remove_key(AccessKeySet& key_set, const std::string& name) {
                       "key \"{}\" is the last one with its role; create its replacement first",
                       name);
   }
+  if (key->role == Role::Node) RECKON_RETURN_IF_ERROR(check_no_node_uses_key(draft, name));
   key_set.keys.erase(key);
   ++key_set.version;
   return {};
@@ -130,14 +133,16 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(CreateKeyRequest request
   const AccessKey& key = request.key;
   co_return co_await change_keys(
       request.origin, fmt::format("create key {:?}{}", key.name, describe_rights(key.pool_rights)),
-      [&](AccessKeySet& keys) { return add_key(keys, key); });
+      [&](StateDraft& draft) { return add_key(draft.edit_cluster_record().access_keys, key); });
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(UpdateKeyRequest request) {
   co_return co_await change_keys(
       request.origin,
       fmt::format("update key {:?}{}", request.name, describe_rights(request.pool_rights)),
-      [&](AccessKeySet& keys) { return update_key(keys, request); });
+      [&](StateDraft& draft) {
+        return update_key(draft.edit_cluster_record().access_keys, request);
+      });
 }
 
 Task<Result<std::vector<AccessKey>>> ClusterAdminService::handle_request(
@@ -149,21 +154,16 @@ Task<Result<std::vector<AccessKey>>> ClusterAdminService::handle_request(
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(RevokeKeyRequest request) {
-  if (request.name == context_.options.monitor_key.name) {
-    co_return make_error(ErrorCode::Unsafe,
-                         "monitor {} uses key \"{}\"; restart every monitor with another key first",
-                         context_.options.id, request.name);
-  }
+  RECKON_CO_RETURN_IF_ERROR(co_await check_no_monitor_uses_key(context_, request.name));
   co_return co_await change_keys(
       request.origin, fmt::format("revoke key {:?}", request.name),
-      [&](AccessKeySet& keys) { return remove_key(keys, request.name); });
+      [&](StateDraft& draft) { return remove_key(draft, request.name); });
 }
 
 Task<Result<Epoch>> ClusterAdminService::change_keys(ChangeOrigin origin, std::string description,
                                                      KeyEdit edit) {
-  const Result<Epoch> epoch = co_await changes_.commit_edit(
-      std::move(origin), std::move(description),
-      [&](StateDraft& draft) { return edit(draft.edit_cluster_record().access_keys); });
+  const Result<Epoch> epoch =
+      co_await changes_.commit_edit(std::move(origin), std::move(description), std::move(edit));
   // Heartbeat replies carry the keys, so every node with a lease has them when the caller
   // continues.
   if (epoch) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);

@@ -18,7 +18,7 @@ class ClusterAdminService {
   Task<Result<Epoch>> handle_request(ReplaceMonitorRequest request);
 
  private:
-  using KeyEdit = absl::AnyInvocable<Result<void>(AccessKeySet&)>;
+  using KeyEdit = absl::AnyInvocable<Result<void>(StateDraft&)>;
 
   Task<Result<Epoch>> change_keys(ChangeOrigin origin, std::string description, KeyEdit edit);
   Task<Result<void>> replace_paxos_member(MonitorInfo monitor);

@@ -91,6 +91,11 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
   NodeInfo node = request.node;
   NodeLiveness liveness = draft.get_map().get_liveness(node.id);
   if (get_last_boot_id(liveness, draft.get_cluster_record()) != request.previous_boot_id) return {};
+  const std::vector<AccessKey>& keys = draft.get_cluster_record().access_keys.keys;
+  if (!request.key_name.empty() &&
+      std::ranges::count(keys, request.key_name, &AccessKey::name) == 0) {
+    return make_error(ErrorCode::InvalidArgument, "key {:?} was revoked", request.key_name);
+  }
 
   if (const NodeInfo* const known_node = draft.get_map().find_node(node.id)) {
     node.weight = known_node->weight;
@@ -105,6 +110,7 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
   NodeRecord& record = draft.edit_node_record(node.id);
   record.process_nonce = request.process_nonce;
   record.is_stopped = false;
+  record.key_name = request.key_name;
   record.mount_point = request.mount_point.path;
   liveness_.admit_process(draft, node.id);
   spdlog::info("registering node {} with boot id {}", node.id, liveness.boot_id);

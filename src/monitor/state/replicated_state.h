@@ -23,6 +23,8 @@ struct NodeRecord {
   Duration down_duration{};
   // Of the data directory. See check_mount_point().
   std::string mount_point;
+  // The access key of the process that has the boot id.
+  std::string key_name;
 };
 
 // The replicated values that are neither in the map nor per node or pg.
