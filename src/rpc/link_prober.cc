@@ -1,5 +1,6 @@
 #include "rpc/link_prober.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
@@ -8,13 +9,14 @@ namespace reckon {
 namespace {
 
 constexpr Duration kPingTimeout = CallRouter::kStallCheckDelay;
-// A search asks this many nodes, then that many, and then the monitors, one step interval apart.
-constexpr std::array<size_t, 2> kCandidateCounts = {3, 9};
+// A search asks nodes to which a connection is open, then any nodes, and then the monitors.
+constexpr size_t kConnectedCandidateCount = 3;
+constexpr size_t kCandidateCount = 12;
 constexpr Duration kSearchStepInterval = kPingTimeout / 5;
 // For a node that is down, only one in this many rounds has a search.
 constexpr uint64_t kRoundsPerSearchWhileDown = 4;
 // A failed probe reveals a further broken link before a request needs it. This bound keeps an
-// isolated process from probing the whole cluster.
+// isolated node from probing the whole cluster.
 constexpr size_t kMaxSpeculativeLinkCount = 16;
 constexpr Duration kClientIdleTimeout = 10 * kPingTimeout;
 // A prime above any node count, so that its multiples visit every node, in distant racks.
@@ -84,10 +86,10 @@ void LinkProber::handle_failed_call(const FailedCall& call) {
     }
     return;
   }
-  if (!map_ || !map_->get_liveness(id).is_up || (mode_ == Mode::Client && !call.is_blocked) ||
-      (call.is_direct && links_.size() >= kMaxSpeculativeLinkCount)) {
-    return;
-  }
+  const bool is_relevant = mode_ == Mode::Client
+                               ? call.is_blocked && !call.is_direct
+                               : !call.is_direct || links_.size() < kMaxSpeculativeLinkCount;
+  if (!is_relevant || !map_ || !map_->get_liveness(id).is_up) return;
   if (!first_candidate_index_) first_candidate_index_ = scheduler_.generate_random();
   Link& link = links_[id];
   link.boot_id = map_->get_liveness(id).boot_id;
@@ -123,8 +125,7 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
   Link& link = links_.at(id);
   MonotonicTime round_start_time = scheduler_.get_time() - kStallCheckDelay + kSearchStepInterval;
   for (uint64_t round = 0;; ++round) {
-    // No relay can help a client that is cut off from every server.
-    if (mode_ == Mode::Client && last_reply_time_ < round_start_time) co_await wait_for_contact(id);
+    if (mode_ == Mode::Client) co_await wait_for_demand(id, round_start_time);
     if (!needs_probes(id, link)) break;
     round_start_time = scheduler_.get_time();
     const auto reply = ping_directly(id, link);
@@ -133,9 +134,9 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
     if (link.is_blocked &&
         (map_->get_liveness(id).is_up || round % kRoundsPerSearchWhileDown == 0)) {
       co_await search_relay(id);
-    } else {
-      co_await sleep_for(scheduler_, kPingTimeout);
     }
+    const MonotonicTime end_time = round_start_time + kSearchStepInterval + kPingTimeout;
+    co_await sleep_for(scheduler_, std::max<Duration>(end_time - scheduler_.get_time(), 0s));
     if (link.is_blocked) {
       // A new connection notices a repaired link sooner than TCP's retransmissions do.
       messenger_.get_transport().close_stalled_connections(get_destination(id));
@@ -147,12 +148,14 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
   remove_link(id);
 }
 
-Task<void> LinkProber::wait_for_contact(NodeId id) {
-  const MonotonicTime start_time = scheduler_.get_time();
-  while (last_reply_time_ < start_time && needs_probes(id, links_.at(id))) {
+Task<void> LinkProber::wait_for_demand(NodeId id, MonotonicTime start_time) {
+  const Link& link = links_.at(id);
+  const bool was_cut_off = last_reply_time_ < start_time;
+  while (std::min(last_reply_time_, link.last_call_time) < start_time && needs_probes(id, link)) {
     co_await sleep_for(scheduler_, kSearchStepInterval);
   }
-  co_await sleep_for(scheduler_, kStallCheckDelay / 2);
+  // If the outage has ended, the other connections resume at their next retransmission.
+  if (was_cut_off) co_await sleep_for(scheduler_, kStallCheckDelay / 2);
 }
 
 Future<Result<PingRequest::Reply>> LinkProber::ping_directly(NodeId id, Link& link) {
@@ -177,21 +180,41 @@ Task<void> LinkProber::search_relay(NodeId id) {
     co_await sleep_for(scheduler_, kPingTimeout);
     if (link.has_relay_answered) co_return;
   }
-  for (const size_t count : kCandidateCounts) {
-    if (!link.has_relay_answered) ping_through_nodes(id, link, count);
-    co_await sleep_for(scheduler_, kSearchStepInterval);
+  // Thousands of clients may be searching at once, so each runs one search at a time.
+  while (mode_ == Mode::Client && search_count_ > 0) {
+    co_await sleep_for(scheduler_, kSearchStepInterval / 4);
   }
-  if (!link.has_relay_answered) {
-    for (const MonitorInfo& monitor : map_->get_monitors()) {
-      link.probes.spawn(ping_monitor(id, {monitor.id, monitor.address}));
-      link.probes.spawn(ping_through_relay(id, {monitor.id, monitor.address}));
-    }
-  }
-  co_await sleep_for(scheduler_, kPingTimeout);
+  co_await ask_relay_candidates(id);
   if (link.has_relay_answered) co_return;
   RECKON_COUNT_EVENT("rpc_no_relay_found");
   link.relay.reset();
   link.fault = classify_isolation(link);
+}
+
+Task<void> LinkProber::ask_relay_candidates(NodeId id) {
+  ++search_count_;
+  const absl::Cleanup end_search = [this] { --search_count_; };
+  Link& link = links_.at(id);
+  ping_through_connected_servers(id, link);
+  // The later steps need handshakes, which a client must not add to a connection storm.
+  const Duration step_timeout = (mode_ == Mode::Client ? 3 : 1) * kSearchStepInterval;
+  if (co_await wait_for_relay(id, step_timeout)) co_return;
+  ping_through_nodes(id, link, kCandidateCount);
+  if (co_await wait_for_relay(id, step_timeout)) co_return;
+  for (const MonitorInfo& monitor : map_->get_monitors()) {
+    link.probes.spawn(ping_monitor(id, {monitor.id, monitor.address}));
+    link.probes.spawn(ping_through_relay(id, {monitor.id, monitor.address}));
+  }
+  co_await wait_for_relay(id, kPingTimeout);
+}
+
+Task<bool> LinkProber::wait_for_relay(NodeId id, Duration timeout) {
+  const MonotonicTime deadline = scheduler_.get_time() + timeout;
+  const Link& link = links_.at(id);
+  while (!link.has_relay_answered && scheduler_.get_time() < deadline) {
+    co_await sleep_for(scheduler_, kSearchStepInterval / 4);
+  }
+  co_return link.has_relay_answered;
 }
 
 std::optional<LinkFault> LinkProber::classify_isolation(const Link& link) const {
@@ -201,11 +224,30 @@ std::optional<LinkFault> LinkProber::classify_isolation(const Link& link) const 
                                                                        : LinkFault::SenderIsolated;
 }
 
+void LinkProber::ping_through_connected_servers(NodeId id, Link& link) {
+  const Transport& transport = messenger_.get_transport();
+  size_t count = 0;
+  const auto ping_if_connected = [&](const Destination& relay) {
+    if (count == kConnectedCandidateCount || !transport.is_connected(relay, Channel::Data)) return;
+    ++count;
+    link.probes.spawn(ping_through_relay(id, relay));
+  };
+  if (mode_ == Mode::Client && last_relay_ && last_relay_->server_id != id)
+    ping_if_connected(*last_relay_);
+  for (size_t offset = 0; offset < map_->get_nodes().size(); ++offset) {
+    const NodeInfo& node = get_candidate(link.candidate_index + offset);
+    if (!links_.contains(node.id)) ping_if_connected({node.id, node.address});
+  }
+}
+
+const NodeInfo& LinkProber::get_candidate(uint64_t index) const {
+  return map_->get_nodes()[index * kCandidateStride % map_->get_nodes().size()];
+}
+
 // A node that is down may be running, and may be the only one that this process reaches.
 void LinkProber::ping_through_nodes(NodeId id, Link& link, size_t count) {
-  const std::span<const NodeInfo> nodes = map_->get_nodes();
-  for (size_t index = 0; index < std::min(count, nodes.size()); ++index) {
-    const NodeInfo& node = nodes[link.candidate_index++ * kCandidateStride % nodes.size()];
+  for (size_t index = 0; index < std::min(count, map_->get_nodes().size()); ++index) {
+    const NodeInfo& node = get_candidate(link.candidate_index++);
     if (node.id != id) link.probes.spawn(ping_through_relay(id, {node.id, node.address}));
   }
 }
@@ -232,7 +274,7 @@ Task<void> LinkProber::ping_through_relay(NodeId id, Destination relay) {
     spdlog::warn("no direct link to peer={}; using relay={}", id, relay.server_id.format_name());
   }
   link.fault = fault;
-  link.relay = std::move(relay);
+  last_relay_ = link.relay = std::move(relay);
   // Fails the calls that wait on the link, so that their callers repeat them.
   messenger_.get_transport().close_stalled_connections(get_destination(id));
 }

@@ -60,11 +60,16 @@ class LinkProber final : private CallRouter {
   void handle_reply(ConnectionId connection) override;
 
   Task<void> probe_link(NodeId id, Duration delay);
-  // Completes once the client has had contact with a server for long enough that TCP has resumed.
-  Task<void> wait_for_contact(NodeId id);
+  // Waits until, since `start_time`, the node was called and any server has replied. No relay can
+  // help a client that is cut off from every server.
+  Task<void> wait_for_demand(NodeId id, MonotonicTime start_time);
   bool needs_probes(NodeId id, const Link& link) const;
   Future<Result<PingRequest::Reply>> ping_directly(NodeId id, Link& link);
   Task<void> search_relay(NodeId id);
+  Task<void> ask_relay_candidates(NodeId id);
+  Task<bool> wait_for_relay(NodeId id, Duration timeout);
+  const NodeInfo& get_candidate(uint64_t index) const;
+  void ping_through_connected_servers(NodeId id, Link& link);
   void ping_through_nodes(NodeId id, Link& link, size_t count);
   Task<void> ping_through_relay(NodeId id, Destination relay);
   Task<void> ping_monitor(NodeId id, Destination monitor);
@@ -79,6 +84,8 @@ class LinkProber final : private CallRouter {
   MonotonicTime last_reply_time_ = MonotonicTime::min();
   // Every search starts here, so that the searches of one process share their connections.
   std::optional<uint32_t> first_candidate_index_;
+  std::optional<Destination> last_relay_;
+  size_t search_count_ = 0;
   absl::flat_hash_map<ConnectionId, NodeId> pinged_nodes_;
   std::map<NodeId, Link> links_;
 };

@@ -48,6 +48,9 @@ void FailureDetector::record_heartbeat(NodeId id, Heartbeat heartbeat) {
   observation.heartbeat = std::move(heartbeat);
   observation.heartbeat_time = now_;
   observation.process_fault.reset();
+  if (observation.get_queue_delay() > kMinSlowLatency / 4) {
+    observation.backlogged_until = now_ + options_.single_report_delay;
+  }
 }
 
 void FailureDetector::record_exit(NodeId id) {
@@ -153,9 +156,9 @@ void FailureDetector::evaluate_links(const ClusterMap& map) {
         if (map.get_liveness(id).is_up) nodes_with_failing_link_.insert(peer);
         if (map.get_liveness(peer).is_up) nodes_with_failing_link_.insert(id);
       }
-      // A node drops connection attempts while its listen backlog is full.
-      if (std::max(observation.get_queue_delay(), observations_.at(peer).get_queue_delay()) >
-          kMinSlowLatency) {
+      // A node drops packets while its listen backlog or its host is overloaded, and the report of
+      // that lasts longer than the load.
+      if (now_ < std::max(observation.backlogged_until, observations_.at(peer).backlogged_until)) {
         continue;
       }
       if (fault == LinkFault::PeerIsolated) links.with_isolated_peer.push_back({id, peer});

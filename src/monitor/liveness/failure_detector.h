@@ -57,6 +57,8 @@ class FailureDetector {
     Duration late_until{};
     Duration recently_suspected_until{};
     Duration reports_ignored_until{};
+    // The node has recently reported a long queue delay.
+    Duration backlogged_until{};
     // The node was one end of a tie-break, and loses the next one against any other node.
     Duration distrusted_until{};
 

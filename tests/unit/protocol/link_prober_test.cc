@@ -107,7 +107,7 @@ class LinkProberTest : public testing::Test {
 
 TEST_F(LinkProberTest, RelaysThroughANodeUntilTheLinkIsRepaired) {
   break_link(Role::Node);
-  EXPECT_LT(simulation_.get_time(), 700ms);
+  EXPECT_LT(simulation_.get_time(), 1s);
   simulation_.run_for(30s);
   EXPECT_THAT(prober_->list_faults(), ElementsAre(Pair(kPeer, LinkFault::RelayedByNode)));
   EXPECT_TRUE(simulation_.wait_for(call_peer(IdentifyRequest{})));
