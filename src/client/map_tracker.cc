@@ -15,6 +15,8 @@ constexpr size_t kMaxUnansweredPollCount = 8;
 constexpr int kBusyTimeoutFactor = 5;
 // Exceeds the transport's timeouts, so that no call abandons a handshake that may yet complete.
 constexpr Duration kBusyPeerTimeout = 15s;
+// Once this many seeds are unreachable, the monitor also relays the requests to further ones.
+constexpr size_t kMaxStalledSeedCount = 2;
 
 }  // namespace
 
@@ -165,6 +167,7 @@ void MapTracker::handle_addresses(const Address& monitor, MonotonicTime send_tim
   }
   if (!reply) return record_poll_error(monitor, reply.error());
   seeds_ = std::move(reply->seeds);
+  seed_monitor_ = monitor;
   if (seeds_.empty()) {
     return record_poll_error(monitor, {ErrorCode::Unavailable, "the cluster has no storage nodes"});
   }
@@ -180,11 +183,20 @@ void MapTracker::handle_addresses(const Address& monitor, MonotonicTime send_tim
 }
 
 void MapTracker::request_map_from_seed() {
-  request_map({seeds_.front().id, seeds_.front().address}, std::nullopt);
+  const Destination seed{seeds_.front().id, seeds_.front().address};
+  Transport& transport = context_.messenger.get_transport();
+  std::erase_if(seed_connections_, [&](ConnectionId id) { return !transport.is_stalled(id); });
+  if (seed_connections_.size() >= kMaxStalledSeedCount) {
+    RECKON_COUNT_EVENT("client_first_map_relayed");
+    request_map(seed, std::nullopt, seeds_.front().id);
+  }
+  request_map(seed, std::nullopt);
+  seed_connections_.push_back(transport.connect(seed, Channel::Data));
   seeds_.erase(seeds_.begin());
 }
 
-void MapTracker::request_map(const Destination& destination, std::optional<NodeId> node) {
+void MapTracker::request_map(const Destination& destination, std::optional<NodeId> node,
+                             std::optional<NodeId> relayed_id) {
   ++context_.counters.map_poll_count;
   const MonotonicTime send_time = context_.scheduler.get_time();
   const auto handle_reply = [this, address = destination.address, node, send_time,
@@ -215,6 +227,15 @@ void MapTracker::request_map(const Destination& destination, std::optional<NodeI
     for (const Future<>& waiter : std::exchange(poll_waiters_, {})) waiter.get_callback()();
   };
   const Duration timeout = (node ? 1 : kBusyTimeoutFactor) * context_.options.poll_timeout;
+  if (relayed_id) {
+    const ForwardRequest request{.node_id = *relayed_id,
+                                 .message = {GetMapRequest::kType, encode(GetMapRequest{stamp_})}};
+    return context_.messenger.call_for_encoded_reply(
+        seed_monitor_, request, {timeout}, guard_.bind([handle_reply](const Result<Bytes>& body) {
+          handle_reply(
+              body.and_then([](const Bytes& bytes) { return decode<ReplyHeader>(bytes); }));
+        }));
+  }
   context_.messenger.call(destination, GetMapRequest{stamp_},
                           {.timeout = timeout, .late_reply_timeout = kBusyPeerTimeout},
                           guard_.bind(handle_reply));

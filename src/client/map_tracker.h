@@ -53,7 +53,9 @@ class MapTracker {
   void handle_addresses(const Address& monitor, MonotonicTime send_time,
                         Result<BootstrapRequest::Reply> reply);
   void request_map_from_seed();
-  void request_map(const Destination& destination, std::optional<NodeId> node);
+  // Calls `destination` directly unless `relayed_id` is set, and then through `seed_monitor_`.
+  void request_map(const Destination& destination, std::optional<NodeId> node,
+                   std::optional<NodeId> relayed_id = {});
   void record_poll_error(const Address& address, const Error& error);
   Task<void> wait_for_poll(Duration timeout);
   // Polls once, after a delay if `schedule` has had a poll. `cause` explains a timeout.
@@ -82,6 +84,9 @@ class MapTracker {
   MonotonicTime next_monitor_call_time_ = MonotonicTime::min();
   // Node addresses from a monitor that have not been tried.
   std::vector<BootstrapRequest::Seed> seeds_;
+  // The monitor that supplied `seeds_`, and the connections to the seeds that were already asked.
+  Address seed_monitor_;
+  std::vector<ConnectionId> seed_connections_;
   // The failure of the last poll, if no node has answered since.
   std::optional<Error> poll_error_;
   std::vector<Future<>> poll_waiters_;

@@ -139,21 +139,9 @@ Future<Result<typename Request::Reply>> Peering::call_member(TaskScope& scope, N
   return context_.call_peer(peer, request, {timeout});
 }
 
-// A late seal or stage is no evidence against `peer`, which may be waiting for the monitors or for
-// a third node. It answers this request from memory.
-Task<void> Peering::probe_peer(NodeId peer) {
-  const Duration timeout = context_.options.peer_timeout;
-  if (is_unanswered(co_await context_.call_peer(peer, ConfirmRequest{get_pg()}, {timeout}))) {
-    context_.services.record_peer_response(peer, timeout, false);
-  }
-}
-
 Task<Result<SealReply>> Peering::seal_member(NodeId peer, SealRequest request) {
   TaskScope scope;
-  Result<SealReply> reply =
-      co_await call_member(scope, peer, request, context_.options.peering_timeout);
-  if (is_unanswered(reply)) tasks_.spawn(probe_peer(peer));
-  co_return reply;
+  co_return co_await call_member(scope, peer, request, context_.options.peering_timeout);
 }
 
 // Each seal saves the wait for that member's lease. But a former member may have failed, and no new
@@ -229,7 +217,6 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& r
     for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); is_unanswered(reply);) {
       // A silent member must not delay the pgs that it is not in.
       admission.permit.release();
-      tasks_.spawn(probe_peer(members[index].node_id));
       co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
       reply = co_await call_member(scope, members[index].node_id, request,
                                    context_.options.transfer_timeout);

@@ -34,7 +34,6 @@ class Peering {
   Task<void> wait_for_pacer();
   // Has no effect if `admission` is granted.
   Task<void> wait_for_admission(Admission& admission);
-  Task<void> probe_peer(NodeId peer);
   Task<Result<SealReply>> seal_member(NodeId peer, SealRequest request);
   Task<Result<std::vector<SealReply>>> seal_members(const PgRecord& record);
   StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies);

@@ -127,5 +127,12 @@ TEST_F(PartialPartition, ClientReachesAPrimaryThroughARelay) {
   EXPECT_EQ(get_epoch(), initial_epoch);
 }
 
+TEST_F(PartialPartition, ClientThatReachesOnlyTheMonitorsStartsThroughThem) {
+  SimulatedClient& new_client = cluster.add_client();
+  for (uint32_t id = 0; id < 6; ++id) network.block_port(new_client.get_machine(), get_machine(id));
+  EXPECT_TRUE(
+      cluster.wait_for(cluster.get_history().put_object(new_client, {"key"}, 1, {.timeout = 5s})));
+}
+
 }  // namespace
 }  // namespace reckon::simulation
