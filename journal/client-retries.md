@@ -9,6 +9,8 @@ heard from recently.
 
 ## Decisions
 
+[sender-policy.md](sender-policy.md) has since replaced the two budgets by one.
+
 **Every hedge is budgeted.** A read is hedged after 25 ms, within 5% of reads plus one a second.
 Unused credit halves each second. These alternatives were rejected on paper:
 

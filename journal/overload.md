@@ -3,6 +3,8 @@
 Goal: at twice the sustainable load, goodput stays above 80% of the peak and no healthy node is
 marked down.
 
+[sender-policy.md](sender-policy.md) has since replaced the client's windows and throttles.
+
 All figures are single runs on a 32-core machine that was also compiling (load average 20 to 127),
 so they show collapse or no collapse and nothing finer. Six nodes were pinned to one core, so that
 `reckon bench` (1,000 clients, workload `video`, 5,000 cached objects) could offer twice the

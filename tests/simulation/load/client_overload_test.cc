@@ -15,9 +15,7 @@ ClusterOptions make_options(uint32_t node_count, RoleCpuOptions client_cpus = {}
           .monitor_cpus = {.machines_per_cpu = 1, .cpu = {.slowdown = 10}},
           .node_cpus = kSlowCpu,
           .client_cpus = client_cpus,
-          .store = {.index_kind = IndexKind::Memory,
-                    .min_segment_bytes = 256 * kKiB,
-                    .max_segment_bytes = 256 * kKiB}};
+          .store = kLoadStoreOptions};
 }
 
 class ClientOverloadTest : public testing::Test {
@@ -32,7 +30,7 @@ class ClientOverloadTest : public testing::Test {
 
   void TearDown() override {
     if (!load) return;
-    EXPECT_LE(load->get_sends_per_success(), 1.2);
+    EXPECT_LE(load->get_sends_per_success(), max_sends_per_success);
     EXPECT_EQ(cluster->get_latest_map()->get_epoch().value, initial_epoch_.value)
         << "a node was marked down";
     std::cout << "sends_per_success=" << load->get_sends_per_success() << '\n';
@@ -43,6 +41,7 @@ class ClientOverloadTest : public testing::Test {
 
   std::optional<SimulatedCluster> cluster;
   std::optional<OpenLoopLoad> load;
+  double max_sends_per_success = 1.2;
 
  private:
   Epoch initial_epoch_;
@@ -55,6 +54,25 @@ TEST_F(ClientOverloadTest, ClientsThatStartAtOnceHaveNoFailure) {
   load->finish_operations();
   EXPECT_EQ(load->summarize_interval(0s, 25s).failure_count, 0);
   EXPECT_TRUE(load->summarize_interval(15s, 25s).meets_steady_slo());
+}
+
+TEST_F(ClientOverloadTest, ClientsThatAreCutOffForFiveSecondsHaveNoFailure) {
+  ClusterOptions options = make_options(12);
+  options.network.retransmit_timeout = 4s;
+  // Unlike in an overload, each client polls throughout the outage, as often as it starts
+  // operations.
+  max_sends_per_success = 2;
+  ASSERT_NO_FATAL_FAILURE(start_cluster(options, 300));
+  load->run_at_rate(600, 20s);
+  for (const SimulatedClient& client : cluster->get_clients()) {
+    cluster->get_network().isolate_machine(client.get_machine());
+  }
+  load->run_at_rate(600, 5s);
+  cluster->get_network().heal_partitions();
+  load->run_at_rate(600, 20s);
+  load->finish_operations();
+  EXPECT_EQ(load->summarize_interval(0s, 45s).failure_count, 0);
+  EXPECT_TRUE(load->summarize_interval(35s, 45s).meets_steady_slo());
 }
 
 // The shared core can send and receive 1,000 operations a second, or make 130 handshakes.

@@ -31,7 +31,7 @@ TEST_P(RestartWithManyPgs, TakesNoLongerThanTheirCreation) {
   EXPECT_EQ(cluster.get_latest_map()->get_epoch().value, epoch.value + 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RestartWithManyPgs, testing::Values(8, 16));
+INSTANTIATE_TEST_SUITE_P(, RestartWithManyPgs, testing::Values(16, 32));
 
 // The leader has more work than that of 1,000 nodes and 32,768 pgs at full speed.
 TEST(ClusterStart, ConvergesOnOneMachineWithSteal) {
@@ -43,6 +43,66 @@ TEST(ClusterStart, ConvergesOnOneMachineWithSteal) {
                                 .core_count = 32, .slowdown = 20, .steal_fraction = 0.25}});
   cluster.start();
   EXPECT_TRUE(measure_convergence_time(cluster, 1min));
+}
+
+// Nodes that share half-used cores, from which a quarter of the time is stolen.
+class FaultUnderSteal : public testing::Test {
+ protected:
+  static constexpr double kRate = 3000;
+
+  void SetUp() override {
+    cluster_.start();
+    ASSERT_TRUE(measure_convergence_time(cluster_, 1min));
+    load_.emplace(cluster_, /*client_count=*/8).run_at_rate(kRate, 5s);
+  }
+
+  size_t count_up_nodes() {
+    const MapPointer map = cluster_.get_latest_map();
+    return std::ranges::count_if(
+        map->get_nodes(), [&](const NodeInfo& node) { return map->get_liveness(node.id).is_up; });
+  }
+
+  static SimulatedCpuOptions make_cpu(size_t core_count) {
+    return {.core_count = core_count,
+            .slowdown = 8,
+            .steal_fraction = 0.25,
+            .max_steal_duration = 10ms};
+  }
+
+  SimulatedCluster cluster_{/*seed=*/1,
+                            {.node_count = 60,
+                             .rack_count = 15,
+                             .pool = {.name = "default", .pg_count = 2048},
+                             .is_damping_enabled = false,
+                             .monitor_cpus = {1, make_cpu(1)},
+                             .node_cpus = {60, make_cpu(6)},
+                             .store = kLoadStoreOptions}};
+  std::optional<OpenLoopLoad> load_;
+};
+
+TEST_F(FaultUnderSteal, PausedRackMeetsTheFlapSlo) {
+  std::vector<SimulatedProcess*> processes;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.get_options().rack == "rack0") processes.push_back(&node.get_process());
+  }
+  std::ranges::for_each(processes, &SimulatedProcess::pause);
+  load_->run_at_rate(kRate, 5s);
+  EXPECT_EQ(count_up_nodes(), cluster_.get_nodes().size() - processes.size());
+  std::ranges::for_each(processes, &SimulatedProcess::resume);
+  load_->run_at_rate(kRate, 5s);
+  load_->finish_operations();
+  const LoadSummary summary = load_->summarize_interval(5s, 15s);
+  EXPECT_TRUE(summary.meets_flap_slo() && summary.failure_count == 0) << summary;
+}
+
+TEST_F(FaultUnderSteal, ElectionFailsNoOperationAndEndsInTwoSeconds) {
+  const Epoch epoch = cluster_.get_latest_map()->get_epoch();
+  cluster_.find_leader()->crash();
+  load_->run_at_rate(kRate, 5s);
+  load_->finish_operations();
+  EXPECT_EQ(load_->summarize_interval(5s, 10s).failure_count, 0);
+  EXPECT_TRUE(load_->summarize_interval(7s, 10s).meets_steady_slo());
+  EXPECT_EQ(cluster_.get_latest_map()->get_epoch(), epoch);
 }
 
 }  // namespace

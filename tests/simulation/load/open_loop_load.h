@@ -4,6 +4,10 @@
 
 namespace reckon::simulation {
 
+// With the tiny segments of other simulations, creating files would limit the write rate.
+inline const StoreOptions kLoadStoreOptions{
+    .index_kind = IndexKind::Memory, .min_segment_bytes = kMiB, .max_segment_bytes = kMiB};
+
 // The operations that started in one interval. A failed or unfinished one has an infinite latency.
 struct LoadSummary {
   size_t operation_count = 0;
