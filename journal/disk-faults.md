@@ -70,6 +70,30 @@ but XFS accepts it and then waits for the flush. All writes now go to a kernel w
 did on ext4. The loop also waited in `statvfs` and `fallocate` for the reserve file, in access time
 updates, and in the last `close` of a removed segment.
 
+Reads waited too. With 10,000 `video` operations a second, no object cache and a device that takes 2 ms
+per request, we sampled the loop's kernel stack. It was waiting for room in the device's queue in 31%
+of the samples on ext4 and 20% on XFS, because a buffered read starts its I/O in the submitting thread.
+
+| Option | Result |
+|---|---|
+| Fewer reads in the ring than the device accepts | Rejected: writes and the index fill that queue too. |
+| A kernel worker for each read | Not built; disk threads took 34 to 51 us per read (`disk-io.md`). |
+| `IORING_SETUP_SQPOLL` | Not built; its thread spins. |
+| One thread submits the small reads, in a second ring (chosen) | No wait in 6,406 samples. Writes no longer queue behind reads. |
+
+The `RWF_NOWAIT` probe also starts I/O when it misses, so `cachestat` now precedes it. Before Linux 6.5
+the probe runs alone. `store_benchmark read` of 4 KiB objects, three alternating runs on a loaded machine:
+
+| CPU per read | Before | After |
+|---|---|---|
+| Uncached, on the loop | 16.3 to 23.5 us | 10.3 to 12.8 us |
+| Uncached, whole process | 18.3 to 25.4 us | 21.4 to 24.3 us |
+| From the page cache | 4.7 to 6.2 us | 6.6 to 8.9 us; `cachestat` is 11% of the profile |
+
+In the sampled runs, whose disk got several times the reads that it could serve, more reads timed out
+afterwards: 1,500 and 3,675 of 120,000 operations, against 767 and 0. Presumably the blocked loop had
+made the node look failed, which moved its load elsewhere.
+
 ## An unmounted disk
 
 An empty directory on the parent file system looks like a new disk, so the evidence must be elsewhere.

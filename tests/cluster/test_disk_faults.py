@@ -10,6 +10,7 @@ import pytest
 
 from harness.cluster import Daemon
 from harness.faulty_disk import FAILING_DATA, SECTOR_SIZE, FaultyDisk, can_create_faulty_disk
+from harness.metrics import read_metric
 from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
 
 
@@ -25,7 +26,7 @@ def start_on_faulty_disk(start_cluster):
         disk.create(cluster.directory / "disk", file_system)
         daemons = [daemon for daemon in cluster.daemons if daemon.id == 0 and daemon.role in roles]
         cluster.callback(cluster.kill_daemons, daemons)
-        cluster.callback(setattr, disk.faults, "blocks_flushes", False)
+        cluster.callback(setattr, disk.faults, "is_stalled", False)
         cluster.kill_daemons(daemons)
         for directory in map(cluster.get_data_directory, daemons):
             directory.symlink_to(shutil.move(directory, disk.path))
@@ -113,11 +114,39 @@ def test_event_loop_runs_during_a_flush(start_on_faulty_disk, file_system):
         write_count = cluster.read_metric(node, "reckon_store_log_writes_total")
         wait_until(lambda: cluster.read_metric(node, "reckon_store_log_writes_total")
                    > write_count + 5, "log writes")
-        disk.faults.has_blocked_flush, disk.faults.blocks_flushes = False, True
-        wait_until(lambda: disk.faults.has_blocked_flush, "a flush")
+        disk.faults.has_waiting_request, disk.faults.is_stalled = False, True
+        wait_until(lambda: disk.faults.has_waiting_request, "a flush")
         wait_until(lambda: cluster.read_metric(node, "reckon_store_write_delay_seconds") > 0,
                    "the event loop to report the waiting write")
-        disk.faults.blocks_flushes = False
+        disk.faults.is_stalled = False
+
+
+def test_event_loop_runs_while_reads_fill_the_device_queue(start_on_faulty_disk):
+    cluster, disk = start_on_faulty_disk(1)
+    [node] = cluster.nodes
+    objects = {f"key-{index}": os.urandom(10 * SECTOR_SIZE) for index in range(24)}
+    for key, data in objects.items():
+        cluster.put_object(key, data)
+    queue_size_path = Path("/sys/block", Path(disk.device).name, "queue/nr_requests")
+    disk.callback(queue_size_path.write_text, queue_size_path.read_text())
+    queue_size_path.write_text("4")
+    tasks = Path(f"/proc/{cluster.get_pid(node)}/task")
+    metrics_address = cluster.get_metrics_address(node)
+    disk.evict_page_cache()
+
+    def list_waiting_threads():
+        return run_command("grep", "-ls", "blk_mq_get_tag", *tasks.glob("*/stack"),
+                           expected_exit_code=None).stdout
+
+    # The kernel would merge the reads of adjacent objects.
+    keys = list(objects)[::2]
+    disk.faults.is_stalled = True
+    with ThreadPoolExecutor(len(keys)) as executor:
+        contents = executor.map(cluster.get_object, keys)
+        wait_until(list_waiting_threads, "a full device queue")
+        assert read_metric(metrics_address, "reckon_store_objects") == len(objects)
+        disk.faults.is_stalled = False
+        assert list(contents) == [objects[key] for key in keys]
 
 
 @pytest.mark.parametrize("role", ["node", "monitor"])

@@ -29,8 +29,9 @@ class Faults(ctypes.Structure):
         # A write that contains FAILING_DATA fails, and with `tears_writes` destroys its sectors.
         ("fails_writes", ctypes.c_bool),
         ("tears_writes", ctypes.c_bool),
-        ("blocks_flushes", ctypes.c_bool),
-        ("has_blocked_flush", ctypes.c_bool),
+        # Reads and flushes wait while this is set.
+        ("is_stalled", ctypes.c_bool),
+        ("has_waiting_request", ctypes.c_bool),
         # By sector. A write makes the sector readable again, as a drive that remaps it does.
         ("is_unreadable", ctypes.c_bool * (DISK_SIZE // SECTOR_SIZE)),
     ]
@@ -58,6 +59,7 @@ class ImageServer(fusepy.Operations):
                 "st_nlink": 1, "st_size": DISK_SIZE}
 
     def read(self, path: str, size: int, offset: int, handle: int) -> bytes:
+        self.wait_while_stalled()
         if any(self.faults.is_unreadable[get_sectors(offset, size)]):
             raise fusepy.FuseOSError(errno.EIO)
         return self.image[offset:offset + size]
@@ -73,8 +75,11 @@ class ImageServer(fusepy.Operations):
         return size
 
     def fsync(self, path: str, is_data_only: int, handle: int) -> None:
-        while self.faults.blocks_flushes:
-            self.faults.has_blocked_flush = True
+        self.wait_while_stalled()
+
+    def wait_while_stalled(self) -> None:
+        while self.faults.is_stalled:
+            self.faults.has_waiting_request = True
             time.sleep(0.01)
 
 
