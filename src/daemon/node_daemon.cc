@@ -1,11 +1,15 @@
+#include <spdlog/spdlog.h>
 #include <sys/utsname.h>
 
 #include <cmath>
+#include <csignal>
 
 #include "daemon/daemon_runtime.h"
 #include "daemon/data_directory.h"
+#include "daemon/quarantine.h"
 #include "node/storage_node.h"
 #include "runtime/address.h"
+#include "store/index/damage_marker.h"
 #include "store/open_store.h"
 
 namespace reckon {
@@ -120,21 +124,31 @@ Result<NodeConfig> build_config(const NodeArguments& arguments) {
   return config;
 }
 
-}  // namespace
+Result<std::unique_ptr<Store>> open_or_replace_store(EventLoop& loop, FileSystem& file_system,
+                                                     const StoreOptions& options) {
+  auto store = open_store(loop, file_system, options);
+  if (!has_error_code(store, ErrorCode::Corrupt)) return store;
+  spdlog::error("the store cannot be repaired: {}", store.error().message);
+  RECKON_RETURN_IF_ERROR(quarantine_store(file_system, options.directory));
+  return open_store(loop, file_system, options);
+}
 
-Result<void> run_node_daemon(const NodeArguments& arguments) {
-  const Result<NodeConfig> config = build_config(arguments);
-  RECKON_RETURN_IF_ERROR(config);
-  const auto runtime = DaemonRuntime::open("node", arguments.daemon, config->daemon);
+enum class NodeExit : uint8_t { Stopped, FoundIndexDamage };
+
+Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& config) {
+  const auto runtime = DaemonRuntime::open("node", arguments, config.daemon);
   RECKON_RETURN_IF_ERROR(runtime);
   EventLoop& loop = (*runtime)->get_loop();
   FileSystem& file_system = (*runtime)->get_file_system();
-  const auto store = open_store(loop, file_system, config->store);
+  const auto store = open_or_replace_store(loop, file_system, config.store);
   RECKON_RETURN_IF_ERROR(store);
 
-  StorageNode node(config->node, loop, (*runtime)->get_transport(), file_system, **store);
+  StorageNode node(config.node, loop, (*runtime)->get_transport(), file_system, **store);
   RECKON_RETURN_IF_ERROR(node.start());
-  loop.handle_termination_signals([&, is_handing_over = false]() mutable {
+  TaskScope tasks;
+  tasks.spawn(remove_redundant_quarantine(loop, node, config.store.directory));
+  bool is_handing_over = false;
+  loop.handle_termination_signals([&] {
     if (std::exchange(is_handing_over, true)) return loop.stop();
     node.hand_over([&] { loop.stop(); });
   });
@@ -142,7 +156,28 @@ Result<void> run_node_daemon(const NodeArguments& arguments) {
     add_node_metrics(metrics, node);
     add_store_metrics(metrics, **store);
   };
-  return (*runtime)->run_loop({collect_metrics, [&] { return node.check_health(); }});
+  const Result<void> result =
+      (*runtime)->run_loop({collect_metrics, [&] { return node.check_health(); }});
+  if (!result && !is_handing_over && has_damage_marker(file_system)) {
+    return NodeExit::FoundIndexDamage;
+  }
+  RECKON_RETURN_IF_ERROR(result);
+  return NodeExit::Stopped;
+}
+
+}  // namespace
+
+Result<void> run_node_daemon(const NodeArguments& arguments) {
+  const Result<NodeConfig> config = build_config(arguments);
+  RECKON_RETURN_IF_ERROR(config);
+  while (true) {
+    const Result<NodeExit> exit = run_node(arguments.daemon, *config);
+    RECKON_RETURN_IF_ERROR(exit);
+    if (*exit == NodeExit::Stopped) return {};
+    spdlog::warn("restarting to rebuild the index");
+    // As during the first start-up, no loop handles these signals.
+    for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, SIG_DFL);
+  }
 }
 
 }  // namespace reckon

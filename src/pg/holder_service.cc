@@ -84,14 +84,23 @@ Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest req
   SequenceRange range = request.range;
   const RangeSet missing = context.store.get_replica(pg).claims.get_missing(range);
   if (!missing.is_empty()) range.after = missing.ranges.back().through;
+  const Sequence claimed_prefix_end = context.store.get_replica(pg).claims.get_prefix_end();
   const std::vector<PageRead> reads =
       co_await start_page_reads(context.store, pg, range, request.max_bytes);
+  RangeSet verified_sequences = co_await context.store.list_verified_sequences(pg, range);
 
   // The state after the last scan accounts for every version that any of the scans omitted.
   const ReplicaState& state = context.store.get_replica(pg);
+  if (range.is_empty() || !state.claims.contains(range)) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "node {} cannot supply sequence number {} of pg {}", context.self.node_id,
+                         range.through, pg);
+  }
   CopyReply reply{.activation = state.activation,
                   .committed = state.committed,
-                  .purge_floor = state.purge_floor};
+                  .purge_floor = state.purge_floor,
+                  .verified_sequences = std::move(verified_sequences),
+                  .claimed_prefix_end = claimed_prefix_end};
   size_t reply_bytes = 0;
   for (const PageRead& read : reads) {
     Result<StoredObject> object = co_await read.object;
@@ -107,11 +116,6 @@ Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest req
     }
     reply_bytes += get_encoded_size(*object);
     reply.objects.push_back(std::move(*object));
-  }
-  if (range.is_empty()) {
-    co_return make_error(ErrorCode::Unavailable,
-                         "node {} cannot supply sequence number {} of pg {}", context.self.node_id,
-                         range.through, pg);
   }
   reply.after = range.after;
   co_return reply;

@@ -33,6 +33,7 @@ class PgHost {
   size_t count_assigned_pgs() const;
   bool is_primary(PgId id) const;
   PgContext& get_context() { return context_; }
+  const PgContext& get_context() const { return context_; }
 
  private:
   void handle_find_object(FindObjectRequest request, Responder<ListResult> responder);

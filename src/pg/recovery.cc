@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "map/placement.h"
+#include "pg/copy_page.h"
 #include "pg/holder_client.h"
 #include "runtime/backoff.h"
 
@@ -129,7 +130,7 @@ Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
   for (const NodeId holder : rank_holders(node_, request.view, newest)) {
     Result<CopyReply> reply =
         co_await node_.call_peer(holder, request, {node_.options.transfer_timeout, Channel::Bulk});
-    if (!reply || reply->after < gap.after || reply->after >= gap.through) continue;
+    if (!reply || !is_complete_page(*reply, gap)) continue;
     if (reply->activation > context_.activation.id) {
       co_return make_error(ErrorCode::Sealed, "pg {} has a later activation", pg);
     }
@@ -160,6 +161,7 @@ Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
   RECKON_COUNT_EVENT("pg_page_copied");
   const PgId pg = context_.get_pg();
   const Future<> prefetch;
+  // fetch_intact_copies() has loaded the index rows of `page.corrupt_objects`.
   node_.store.prefetch_copies(pg, page.objects, prefetch.get_callback());
   co_await prefetch;
 

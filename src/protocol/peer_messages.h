@@ -187,6 +187,10 @@ struct CopyReply {
   Sequence purge_floor = 0;
   // Further current versions in the range, which are corrupt at the holder. They have no data.
   std::vector<StoredObject> corrupt_objects;
+  // See Store::list_verified_sequences(). The reply has a version for each of them above `after`.
+  RangeSet verified_sequences;
+  // No write up to this sequence number has replaced or deleted a version in the reply.
+  Sequence claimed_prefix_end = 0;
 
   bool is_valid() const {
     return std::ranges::all_of(corrupt_objects, &ObjectInfo::exists, &StoredObject::info);

@@ -1,6 +1,7 @@
 #include "store/local_store.h"
 
 #include "common/assertion.h"
+#include "store/index/lookup_barrier.h"
 #include "store/maintenance/compactor.h"
 
 namespace reckon {
@@ -30,6 +31,7 @@ class LocalStore final : public Store {
         throttle_(scheduler, *state_, log_),
         compactor_(scheduler, *state_, log_, checkpointer_, scrubber_, throttle_),
         row_remover_(scheduler, [this] { return remove_obsolete_rows(); }) {
+    if (objects_.has_migrated()) checkpointer_.request_checkpoint();
     schedule_maintenance();
   }
 
@@ -48,6 +50,7 @@ class LocalStore final : public Store {
     statistics.segment_count = state_->segments.get_segments().size();
     statistics.data_bytes = objects_.get_state().data_bytes;
     statistics.scrub_age = scrubber_.get_scrub_age();
+    statistics.is_scrubbing = scrubber_.is_running();
     statistics.corrupt_object_count = objects_.get_state().corrupt_keys.size();
     return statistics;
   }
@@ -56,7 +59,8 @@ class LocalStore final : public Store {
 
   void sync_changes(Callback<> on_durable) override {
     log_request_floor();
-    throttle_.sync_records(std::move(on_durable));
+    // An entry commits only after a sync, so its commit finds the index row in memory.
+    throttle_.sync_records(commit_lookups_.delay_callback(std::move(on_durable)));
   }
 
   Duration get_write_delay() const override { return log_.get_write_delay(); }
@@ -193,6 +197,18 @@ class LocalStore final : public Store {
     return objects_.scan_sequences(pg, range, max_count);
   }
 
+  Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range) override {
+    return objects_.list_verified_sequences(pg, range);
+  }
+
+  PgContents get_contents(PgId pg) const override { return objects_.get_contents(pg); }
+
+  void start_scrub() override { scrubber_.request_scrub(); }
+
+  const std::set<std::pair<PgId, std::string>>& get_corrupt_keys() const override {
+    return objects_.get_state().corrupt_keys;
+  }
+
   std::vector<IndexedObject> list_corrupt_objects(size_t max_count) override {
     return objects_.list_corrupt_objects(max_count);
   }
@@ -206,13 +222,15 @@ class LocalStore final : public Store {
   void prepare_commit(PgId pg, const LogEntry& entry) {
     // Replay would take an invalid entry for the end of the log.
     RECKON_ASSERT(entry.is_valid() && entry.object.is_valid() && entry.object.info.is_valid());
-    if (entry.outcome == MutationOutcome::Applied) prefetch_object(pg, entry.object.key, [] {});
+    if (entry.outcome == MutationOutcome::Applied) {
+      prefetch_object(pg, entry.object.key, commit_lookups_.begin_lookup());
+    }
   }
 
   void buffer_change(LogRecord&& record) {
     log_request_floor();
     const RecordLocation location = log_.append_record(record);
-    throttle_.charge_bytes(location.get_size());
+    throttle_.charge_bytes(location.get_size() + compactor_.get_record_overhead_bytes());
     replicas_.apply_record(std::move(record), location);
     schedule_maintenance();
   }
@@ -248,6 +266,7 @@ class LocalStore final : public Store {
   ReplicaTable& replicas_;
   SegmentLog log_;
   ClusterTime logged_request_floor_;
+  LookupBarrier commit_lookups_;
   ObjectReader reader_;
   KeyScanner key_scanner_;
   Checkpointer checkpointer_;

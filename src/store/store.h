@@ -2,11 +2,13 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <span>
 
 #include "protocol/key_range.h"
 #include "protocol/object.h"
 #include "protocol/pg_record.h"
+#include "protocol/version_digest.h"
 #include "runtime/task.h"
 
 namespace reckon {
@@ -50,6 +52,13 @@ struct IndexedObject {
   ObjectInfo info;
 };
 
+struct PgContents {
+  // Of the current versions that are not tombstones. It is equal in all stores that claim the whole
+  // history up to the same watermark.
+  VersionDigest digest;
+  ObjectUsage usage;
+};
+
 struct StoreUsage {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
@@ -78,6 +87,8 @@ struct StoreStatistics {
   uint64_t scrubbed_bytes = 0;
   // The time since the last complete scrub ended or the store was created.
   Duration scrub_age{};
+  uint64_t completed_scrub_count = 0;
+  bool is_scrubbing = false;
   // Current versions that are known to be corrupt.
   uint64_t corrupt_object_count = 0;
 };
@@ -206,8 +217,17 @@ class Store {
   // Returns the newest current versions in `range`, tombstones included.
   virtual Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count) = 0;
 
-  // Returns up to `max_count` current versions that a read, compaction or scrub found corrupt. If
-  // there are more, the next call continues with those.
+  // Returns the sequence numbers in `range` of every version that is current throughout the call,
+  // and of some that were replaced meanwhile. A digest that no scan has produced confirms them.
+  virtual Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range) = 0;
+  virtual PgContents get_contents(PgId pg) const = 0;
+
+  // Starts a scrub now, or after the one that is running.
+  virtual void start_scrub() = 0;
+  // Returns the keys whose current versions a read, compaction or scrub found corrupt.
+  virtual const std::set<std::pair<PgId, std::string>>& get_corrupt_keys() const = 0;
+  // Returns up to `max_count` of those versions. The next call continues with the others, and later
+  // calls return any whose index rows were not yet in memory.
   virtual std::vector<IndexedObject> list_corrupt_objects(size_t max_count) = 0;
 
   // `listener` receives the key when a later version replaces a Manifest. It runs inside the

@@ -5,6 +5,10 @@
 #include "common/ids.h"
 #include "common/units.h"
 
+namespace rocksdb {
+class Env;
+}
+
 namespace reckon {
 
 enum class IndexKind : uint8_t {
@@ -15,6 +19,14 @@ enum class IndexKind : uint8_t {
   Memory = 1,
 };
 
+struct RocksDbOptions {
+  // The size of the files that a merge writes, and of their blocks.
+  uint64_t table_file_bytes = 64 * kMiB;
+  uint64_t block_bytes = 4 * kKiB;
+  // Performs the file operations, if it is not null.
+  rocksdb::Env* environment = nullptr;
+};
+
 struct StoreOptions {
   // Recorded when the store is created, and checked when it is opened.
   ClusterId cluster_id;
@@ -23,6 +35,7 @@ struct StoreOptions {
 
   // The path of the FileSystem. Only IndexKind::RocksDb uses it.
   std::filesystem::path directory;
+  RocksDbOptions rocksdb;
   // Limits the total size of the segments. With 0, the limit is the free space of the disk.
   uint64_t capacity_bytes = 0;
 

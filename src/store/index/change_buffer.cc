@@ -26,6 +26,7 @@ void ChangeBuffer::add_change(std::string_view key, std::string_view value) {
   runs_.back().push_back(change);
   ++unsorted_count_;
   ++change_count_;
+  byte_count_ += key.size() + value.size();
   if (runs_.back().size() == kRunSize) {
     sort_last_run();
     runs_.emplace_back();

@@ -18,6 +18,7 @@ class ChangeBuffer {
  public:
   void add_change(std::string_view key, std::string_view value);
   uint64_t get_change_count() const { return change_count_; }
+  uint64_t get_byte_count() const { return byte_count_; }
   std::optional<std::string_view> find_value(const HashedKey& key) const;
 
   // Must be called between add_change() and open_cursor().
@@ -48,6 +49,7 @@ class ChangeBuffer {
   uint16_t unsorted_count_ = 0;
   absl::flat_hash_map<HashedKey, std::string_view, HashedKey::Hash> values_;
   uint64_t change_count_ = 0;
+  uint64_t byte_count_ = 0;
 };
 
 }  // namespace reckon

@@ -15,7 +15,8 @@ class IndexCursor {
   // Moves to the first key that is not less than `key`. Must precede the other calls.
   virtual void seek_key(std::string_view key) = 0;
   virtual bool has_row() const = 0;
-  // Returns whether has_row() is false only because the next row is not in memory.
+  // Returns whether has_row() is false only because the next row is not in memory or could not be
+  // read. A scan is complete only if both are false.
   virtual bool needs_prefetch() const { return false; }
   // These require has_row().
   virtual void advance_key() = 0;
@@ -26,9 +27,16 @@ class IndexCursor {
 
 enum class CursorMode : uint8_t { NonBlocking, Blocking };
 
+struct IndexSize {
+  uint64_t disk_bytes = 0;
+  // The part of `disk_bytes` that replaces or erases rows until Index::begin_merge() removes those.
+  uint64_t unmerged_bytes = 0;
+  // What checkpoints will add to `disk_bytes` for the changes so far.
+  uint64_t buffered_bytes = 0;
+};
+
 // An ordered map from byte strings to non-empty byte strings. Changes stay in memory until a
-// checkpoint, and a reopened index has the contents of a checkpoint. A failed read stops the
-// process. Not thread-safe.
+// checkpoint, and a reopened index has the contents of a checkpoint. Not thread-safe.
 class Index {
  public:
   // Blocks, and may run on any thread. It may be called again after NoSpace.
@@ -51,6 +59,10 @@ class Index {
   virtual void prefetch_rows(std::string prefix, std::string key, Callback<> on_ready) = 0;
   // Returns the error of the first failed read.
   virtual Result<void> get_status() const = 0;
+  // Returns get_status(). From this call on, a failed read also stops the process.
+  virtual Result<void> finish_start_up() { return get_status(); }
+  // Has the effect of a failed read, because the rows contradict each other or a digest.
+  virtual void report_damage(std::string description) = 0;
 
   virtual void put_value(std::string_view key, std::string_view value) = 0;
   void erase_value(std::string_view key) { put_value(key, {}); }
@@ -64,7 +76,11 @@ class Index {
   // Returns a function that verifies the files. It fails unless the next checkpoint will repair
   // any damage.
   virtual BlockingWork begin_scrub() = 0;
-  virtual uint64_t get_disk_bytes() const = 0;
+  // Returns a function that frees the space of replaced and erased rows. While it runs, it needs
+  // room for a second copy of the other rows. Requires that IndexSize::unmerged_bytes is not 0.
+  virtual BlockingWork begin_merge() = 0;
+  virtual IndexSize get_size() const = 0;
+  uint64_t get_disk_bytes() const { return get_size().disk_bytes; }
 };
 
 }  // namespace reckon

@@ -15,6 +15,7 @@ enum class IndexTable : char {
   Objects = 'o',
   Requests = 'r',
   Sequences = 's',
+  // Only in an index of format version 1.
   Tombstones = 't',
 };
 
@@ -52,6 +53,12 @@ class IndexKey {
 
 inline IndexKey make_object_row_key(PoolId pool, std::string_view key) {
   return IndexKey(IndexTable::Objects, pool.value, key);
+}
+
+inline std::pair<PoolId, std::string_view> parse_object_row_key(std::string_view row_key) {
+  const auto* const pool = reinterpret_cast<const unsigned char*>(&row_key[sizeof(IndexTable)]);
+  return {PoolId{boost::endian::load_big_u32(pool)},
+          row_key.substr(sizeof(IndexTable) + sizeof(PoolId))};
 }
 
 }  // namespace reckon

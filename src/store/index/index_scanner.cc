@@ -1,26 +1,6 @@
 #include "store/index/index_scanner.h"
 
 namespace reckon {
-namespace {
-
-uint64_t decode_last_number(std::string_view key, size_t prefix_size) {
-  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(&key[prefix_size]));
-}
-
-ReferenceScan read_references(ScanStep step, size_t prefix_size, uint64_t last_number,
-                              size_t max_count) {
-  ReferenceScan scan;
-  uint64_t number = 0;
-  for (; step.has_row() && scan.keys.size() < max_count; step.advance_key()) {
-    number = decode_last_number(step.get_key(), prefix_size);
-    if (number > last_number) break;
-    if (!step.get_value().empty()) scan.keys.emplace_back(step.get_value());
-  }
-  if (number < last_number && step.get_next_key()) scan.next_number = number + 1;
-  return scan;
-}
-
-}  // namespace
 
 ScanStep::ScanStep(Scheduler& scheduler, const StoreOptions& options,
                    std::unique_ptr<IndexCursor> cursor)
@@ -60,23 +40,6 @@ Task<ScanStep> IndexScanner::open_step(std::string prefix, std::string start_key
     const Future<> prefetch;
     index_.prefetch_rows(prefix, start_key, prefetch.get_callback());
     co_await prefetch;
-  }
-}
-
-Task<ReferenceScan> IndexScanner::scan_references(ReferenceRange range, size_t max_count) {
-  const std::string prefix(IndexKey(range.table, range.generation));
-  const std::string start_key(IndexKey(range.table, range.generation, range.first_number));
-  while (true) {
-    ReferenceScan scan = read_references(co_await open_step(prefix, start_key), prefix.size(),
-                                         range.last_number, max_count);
-    std::vector<Future<>> prefetches;
-    for (const std::string& key : scan.keys) {
-      const IndexKey row_key = make_object_row_key(range.pool, key);
-      if (index_.is_value_cached(row_key)) continue;
-      index_.prefetch_value(row_key, prefetches.emplace_back().get_callback());
-    }
-    if (prefetches.empty()) co_return scan;
-    for (const Future<>& prefetch : prefetches) co_await prefetch;
   }
 }
 

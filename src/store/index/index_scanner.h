@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "runtime/task.h"
 #include "store/index/index.h"
 #include "store/index/index_key.h"
@@ -36,22 +34,6 @@ class ScanStep {
   std::string target_key_;
 };
 
-// The rows of `table` whose keys are `generation` and a number from `first_number` to
-// `last_number`. Their values are keys of `pool`.
-struct ReferenceRange {
-  IndexTable table;
-  PoolId pool;
-  uint64_t generation = 0;
-  uint64_t first_number = 0;
-  uint64_t last_number = 0;
-};
-
-struct ReferenceScan {
-  std::vector<std::string> keys;
-  // Where the scan continues, unless it is complete.
-  std::optional<uint64_t> next_number;
-};
-
 // Scans an index without blocking the loop. A task waits while the rows that it needs are loaded in
 // the background, and its result describes the index at the time that it completes.
 class IndexScanner {
@@ -62,8 +44,8 @@ class IndexScanner {
   // Starts a step at `start_key`, over the keys that start with `prefix`.
   Task<ScanStep> open_step(std::string prefix, std::string start_key);
 
-  // Returns up to `max_count` keys from the start of `range`, whose object rows are then cached.
-  Task<ReferenceScan> scan_references(ReferenceRange range, size_t max_count);
+  // Lets other work run between two steps.
+  Task<void> yield_to_loop() { return sleep_for(scheduler_, 0s); }
 
  private:
   Scheduler& scheduler_;

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <map>
 
+#include "common/assertion.h"
 #include "common/stored_value.h"
 #include "store/index/index_row.h"
 #include "store/index/row_cursor.h"
@@ -86,7 +87,11 @@ class MemoryIndex final : public Index {
 
   Result<void> get_status() const override { return {}; }
 
+  // The rows were verified when they were loaded, so the cause is not on the disk.
+  void report_damage(std::string description) override { RECKON_ASSERT(false, "{}", description); }
+
   void put_value(std::string_view key, std::string_view value) override {
+    changed_bytes_ += key.size() + value.size();
     next_file_.rows.emplace_back(key, value);
     apply_change(key, value);
   }
@@ -95,6 +100,7 @@ class MemoryIndex final : public Index {
 
   BlockingWork begin_checkpoint() override {
     ++last_number_;
+    changed_bytes_ = 0;
     if (has_damaged_file_->exchange(false)) {
       snapshot_key_.clear();
       snapshot_start_number_ = last_number_;
@@ -130,7 +136,15 @@ class MemoryIndex final : public Index {
         };
   }
 
-  uint64_t get_disk_bytes() const override { return disk_bytes_; }
+  // The rolling snapshot frees that space.
+  BlockingWork begin_merge() override {
+    return [] { return Result<void>(); };
+  }
+
+  // A checkpoint adds one snapshot row for each change.
+  IndexSize get_size() const override {
+    return {.disk_bytes = disk_bytes_, .buffered_bytes = 2 * changed_bytes_};
+  }
 
  private:
   Result<CheckpointFile> read_checkpoint_file(uint64_t number) {
@@ -175,6 +189,7 @@ class MemoryIndex final : public Index {
   std::string snapshot_key_;
   std::map<uint64_t, uint64_t> file_sizes_;
   uint64_t disk_bytes_ = 0;
+  uint64_t changed_bytes_ = 0;
   std::shared_ptr<std::atomic<bool>> has_damaged_file_ = std::make_shared<std::atomic<bool>>();
 };
 

@@ -13,21 +13,75 @@ namespace {
 // Further corrupt keys displace earlier ones, which the next scrub finds again.
 constexpr size_t kMaxCorruptKeyCount = 65536;
 
-// Sorts by descending sequence number.
-IndexKey make_sequence_row_key(Generation generation, Sequence sequence) {
-  return IndexKey(IndexTable::Sequences, generation, ~sequence);
+// A failure stops the process, but the call that found it returns. This never completes then, so
+// that no caller acts on an incomplete scan.
+Future<> suspend_if_failed(const Index& index) {
+  Future<> is_intact;
+  if (index.get_status()) is_intact.get_callback()();
+  return is_intact;
 }
 
-IndexKey make_tombstone_row_key(Generation generation, Sequence sequence) {
-  return IndexKey(IndexTable::Tombstones, generation, sequence);
+// `sign` is 1 to add the version and -1 to remove it.
+void count_version(IndexedPg& pg, std::string_view key, const ObjectInfo& info, int64_t sign) {
+  const VersionDigest digest = VersionDigest::from_version(key, info.sequence);
+  const VersionDigest change = sign > 0 ? digest : -digest;
+  pg.range_digests.apply_change(info.sequence, change);
+  if (!info.exists()) return;
+  pg.object_count += change.version_count;
+  pg.object_hash_sum += change.hash_sum;
+  if (get_key_space(key) == KeySpace::Object) {
+    pg.usage += {change.version_count, sign * info.size_bytes};
+  }
 }
 
 }  // namespace
+
+void IndexedPg::add_version(std::string_view key, const ObjectInfo& info) {
+  count_version(*this, key, info, 1);
+}
+
+void IndexedPg::remove_version(std::string_view key, const ObjectInfo& info) {
+  count_version(*this, key, info, -1);
+}
 
 ObjectRow decode_object_row(std::string_view value) {
   auto row = decode_stored<ObjectRow>(value);
   RECKON_ASSERT(row, "the index returned a row that the store did not write");
   return std::move(*row);
+}
+
+void ObjectIndex::restore_state(State state) {
+  state_ = std::move(state);
+  if (!state_.has_digests) migrate_rows();
+}
+
+void ObjectIndex::migrate_rows() {
+  for (auto& [pg, pg_state] : state_.pgs) pg_state.object_count = 0;
+  uint64_t object_count = 0;
+  std::vector<std::pair<Generation, SequenceRow>> tombstones;
+  const std::string prefix{IndexKey(IndexTable::Objects)};
+  auto cursor = index_.open_cursor(prefix, CursorMode::Blocking);
+  for (cursor->seek_key(prefix); cursor->has_row(); cursor->advance_key()) {
+    if (cursor->get_value().empty()) continue;
+    const auto [pool, key] = parse_object_row_key(cursor->get_key());
+    const ObjectRow row = decode_object_row(cursor->get_value());
+    if (!row.info.exists()) {
+      tombstones.push_back({row.generation, {row.info.sequence, std::string(key)}});
+    }
+    if (!is_visible(pool, row)) continue;
+    state_.pgs.at(PgId{pool, row.pg_index}).add_version(key, row.info);
+    if (row.info.exists()) ++object_count;
+  }
+  cursor.reset();
+  if (object_count != state_.object_count) {
+    index_.report_damage(fmt::format("it has rows for {} objects, but its checkpoint counts {}",
+                                     object_count, state_.object_count));
+  }
+  for (const auto& [generation, row] : tombstones) {
+    index_.erase_value(IndexKey(IndexTable::Tombstones, generation, row.sequence));
+    sequences_.put_row(generation, row.sequence, row.key, /*is_tombstone=*/true);
+  }
+  state_.has_digests = has_migrated_ = true;
 }
 
 bool ObjectIndex::is_row_cached(PgId pg, std::string_view key) {
@@ -68,17 +122,46 @@ bool ObjectIndex::is_visible(PoolId pool, const ObjectRow& row) const {
 Task<SequenceScan> ObjectIndex::scan_sequences(PgId pg, SequenceRange range, size_t max_count) {
   const Generation generation = get_generation(pg);
   if (generation == 0 || range.is_empty()) co_return {.remainder = {range.after, range.after}};
-  ReferenceScan references = co_await scanner_.scan_references(
-      {IndexTable::Sequences, pg.pool, generation, ~range.through, ~(range.after + 1)}, max_count);
-  SequenceScan scan{.remainder = range};
-  if (get_generation(pg) != generation) co_return scan;
-  scan.remainder.through = references.next_number ? ~*references.next_number : range.after;
-  for (std::string& key : references.keys) {
-    if (auto row = find_row(pg, key)) {
-      scan.objects.push_back({pg, std::move(key), std::move(row->info)});
-    }
+  const SequenceSelection selection{pg.pool, generation, range};
+  SequenceRows found = co_await sequences_.scan_rows(selection, max_count);
+  if (get_generation(pg) != generation) co_return {.remainder = range};
+  SequenceScan scan{.remainder = found.remainder};
+  for (SequenceRow& row : found.rows) {
+    std::optional<ObjectRow> object_row = resolve_row(selection, row);
+    if (object_row) scan.objects.push_back({pg, std::move(row.key), std::move(object_row->info)});
   }
+  co_await suspend_if_failed(index_);
   co_return scan;
+}
+
+std::optional<ObjectRow> ObjectIndex::resolve_row(const SequenceSelection& selection,
+                                                  const SequenceRow& row) {
+  std::optional<ObjectRow> object_row = find_any_row(selection.pool, row.key);
+  if (object_row && object_row->generation == selection.generation &&
+      object_row->info.sequence == row.sequence && object_row->info.exists() != row.is_tombstone) {
+    return object_row;
+  }
+  index_.report_damage(fmt::format("key {:?} lacks the row of sequence number {} in generation {}",
+                                   row.key, row.sequence, selection.generation));
+  return std::nullopt;
+}
+
+Task<RangeSet> ObjectIndex::list_verified_sequences(PgId pg, SequenceRange range) {
+  const Generation generation = get_generation(pg);
+  if (generation == 0 || range.is_empty()) co_return RangeSet();
+  const RangeDigest expected = state_.pgs.at(pg).range_digests.find_enclosing_range(range);
+  const RangeSet sequences = co_await sequences_.verify_rows(generation, expected);
+  co_await suspend_if_failed(index_);
+  RangeSet requested;
+  if (get_generation(pg) == generation) requested.add(range);
+  co_return sequences.get_intersection(requested);
+}
+
+PgContents ObjectIndex::get_contents(PgId pg) const {
+  const auto position = state_.pgs.find(pg);
+  if (position == state_.pgs.end()) return {};
+  const IndexedPg& pg_state = position->second;
+  return {{pg_state.object_count, pg_state.object_hash_sum}, pg_state.usage};
 }
 
 Generation ObjectIndex::get_generation(PgId pg) const {
@@ -94,67 +177,81 @@ IndexedPg& ObjectIndex::get_or_create_pg(PgId pg) {
 
 void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
                                  const RecordLocation& location) {
-  const Sequence sequence = object.info.sequence;
-  bool has_existed = false;
-  if (const auto old_row = find_any_row(pg.pool, object.key)) {
-    if (is_visible(pg.pool, *old_row)) {
-      const ObjectInfo& old_info = old_row->info;
-      if (old_info.sequence > sequence) return;
-      has_existed = old_info.exists();
-      if (old_info.kind == ObjectKind::Manifest && old_info.sequence < sequence &&
-          manifest_listener_) {
-        manifest_listener_(pg, object.key);
-      }
-    }
-    unlink_row(pg.pool, *old_row);
-    cache_.erase_object(pg, object.key);
-    if (is_corrupt(pg, object.key)) state_.corrupt_keys.erase({pg, object.key});
-  }
+  const std::string& key = object.key;
+  const std::optional<ObjectRow> old_row = find_any_row(pg.pool, key);
+  const ObjectInfo* const old_info =
+      old_row && is_visible(pg.pool, *old_row) ? &old_row->info : nullptr;
+  if (old_info != nullptr && old_info->sequence > object.info.sequence) return;
 
-  IndexedPg& pg_state = get_or_create_pg(pg);
-  ObjectRow row{pg.index, pg_state.generation, object.info};
-  if (object.info.exists()) {
-    row.location = location;
-    if (row.is_placeholder()) {
-      pg_state.placeholders.add(SequenceRange{sequence - 1, sequence});
-    } else {
-      segments_.add_live_bytes(location.position.segment, location.get_size());
-      state_.data_bytes += location.data_size;
-    }
-    ++pg_state.object_count;
-    ++state_.object_count;
-    if (!has_existed) empty_ranges_.record_creation(pg.pool, object.key);
-  } else {
-    index_.put_value(make_tombstone_row_key(row.generation, sequence), object.key);
-    pg_state.lowest_tombstone = std::min(pg_state.lowest_tombstone, sequence);
-    schedule_purge(pg, pg_state);
-    empty_ranges_.record_deletion(pg.pool, object.key);
+  const ObjectRow row{pg.index, get_or_create_pg(pg).generation, object.info,
+                      object.info.exists() ? location : RecordLocation()};
+  if (old_row) {
+    cache_.erase_object(pg, key);
+    if (is_corrupt(pg, key)) state_.corrupt_keys.erase({pg, key});
   }
-  index_.put_value(make_object_row_key(pg.pool, object.key), encode_stored(row).view());
-  index_.put_value(make_sequence_row_key(row.generation, sequence), object.key);
+  if (old_info != nullptr && *old_info == object.info) {
+    unlink_location(pg.pool, *old_row);
+    link_location(pg, row);
+  } else {
+    const ObjectKind old_kind = old_info == nullptr ? ObjectKind::Tombstone : old_info->kind;
+    if (old_kind == ObjectKind::Manifest && manifest_listener_) manifest_listener_(pg, key);
+    if (!object.info.exists()) {
+      empty_ranges_.record_deletion(pg.pool, key);
+    } else if (old_kind == ObjectKind::Tombstone) {
+      empty_ranges_.record_creation(pg.pool, key);
+    }
+    if (old_row) unlink_row(pg.pool, key, *old_row);
+    link_row(pg, key, row);
+  }
+  index_.put_value(make_object_row_key(pg.pool, key), encode_stored(row).view());
 }
 
-void ObjectIndex::unlink_row(PoolId pool, const ObjectRow& row) {
-  index_.erase_value(make_sequence_row_key(row.generation, row.info.sequence));
-  if (!row.info.exists()) {
-    return index_.erase_value(make_tombstone_row_key(row.generation, row.info.sequence));
+void ObjectIndex::link_row(PgId pg, std::string_view key, const ObjectRow& row) {
+  const Sequence sequence = row.info.sequence;
+  IndexedPg& pg_state = state_.pgs.at(pg);
+  sequences_.put_row(row.generation, sequence, key, !row.info.exists());
+  pg_state.add_version(key, row.info);
+  link_location(pg, row);
+  if (row.info.exists()) {
+    ++state_.object_count;
+    return;
   }
-  if (!row.is_placeholder()) {
+  pg_state.lowest_tombstone = std::min(pg_state.lowest_tombstone, sequence);
+  if (purge_.pg == pg) purge_.lowest_tombstone = std::min(purge_.lowest_tombstone, sequence);
+  schedule_purge(pg, pg_state);
+}
+
+void ObjectIndex::unlink_row(PoolId pool, std::string_view key, const ObjectRow& row) {
+  sequences_.erase_row(row.generation, row.info.sequence, key);
+  unlink_location(pool, row);
+  if (!is_visible(pool, row)) return;
+  state_.pgs.at(PgId{pool, row.pg_index}).remove_version(key, row.info);
+  if (row.info.exists()) --state_.object_count;
+}
+
+void ObjectIndex::link_location(PgId pg, const ObjectRow& row) {
+  if (row.is_placeholder()) {
+    state_.pgs.at(pg).placeholders.add(SequenceRange{row.info.sequence - 1, row.info.sequence});
+  } else if (row.info.exists()) {
+    segments_.add_live_bytes(row.location.position.segment, row.location.get_size());
+    state_.data_bytes += row.location.data_size;
+  }
+}
+
+void ObjectIndex::unlink_location(PoolId pool, const ObjectRow& row) {
+  if (row.is_placeholder()) {
+    if (!is_visible(pool, row)) return;
+    state_.pgs.at(PgId{pool, row.pg_index})
+        .placeholders.remove(SequenceRange{row.info.sequence - 1, row.info.sequence});
+  } else if (row.info.exists()) {
     segments_.add_live_bytes(row.location.position.segment,
                              -static_cast<int64_t>(row.location.get_size()));
     state_.data_bytes -= row.location.data_size;
   }
-  if (!is_visible(pool, row)) return;
-  IndexedPg& pg_state = state_.pgs.at(PgId{pool, row.pg_index});
-  --pg_state.object_count;
-  --state_.object_count;
-  if (row.is_placeholder()) {
-    pg_state.placeholders.remove(SequenceRange{row.info.sequence - 1, row.info.sequence});
-  }
 }
 
-void ObjectIndex::erase_key(PoolId pool, std::string_view key) {
-  if (const auto row = find_any_row(pool, key)) unlink_row(pool, *row);
+void ObjectIndex::erase_row(PoolId pool, std::string_view key, const ObjectRow& row) {
+  unlink_row(pool, key, row);
   index_.erase_value(make_object_row_key(pool, key));
 }
 
@@ -162,7 +259,7 @@ bool ObjectIndex::check_liveness(PgId pg, std::string_view key, const RecordLoca
   const auto row = find_any_row(pg.pool, key);
   if (!row || row->location != location) return false;
   if (is_visible(pg.pool, *row)) return true;
-  erase_key(pg.pool, key);
+  erase_row(pg.pool, key, *row);
   return false;
 }
 
@@ -183,6 +280,8 @@ void ObjectIndex::drop_pg(PgId pg) {
 void ObjectIndex::set_purge_floor(PgId pg, Sequence floor) {
   IndexedPg& pg_state = get_or_create_pg(pg);
   pg_state.purge_floor = floor;
+  // Above the floor, copies may still fill the gap between two ranges.
+  pg_state.range_digests.merge_ranges(floor);
   schedule_purge(pg, pg_state);
 }
 
@@ -202,38 +301,41 @@ Task<void> ObjectIndex::remove_obsolete_rows(size_t max_count) {
   }
 }
 
+Task<void> ObjectIndex::erase_versions(SequenceSelection& remainder, size_t max_count) {
+  const SequenceRows scan = co_await sequences_.scan_rows(remainder, max_count);
+  for (const SequenceRow& row : scan.rows) {
+    if (const auto object_row = resolve_row(remainder, row)) {
+      erase_row(remainder.pool, row.key, *object_row);
+    }
+    if (remainder.has_only_tombstones) RECKON_COUNT_EVENT("store_tombstone_purged");
+  }
+  remainder.range = scan.remainder;
+}
+
 Task<void> ObjectIndex::remove_dropped_rows(size_t max_count) {
   const auto [generation, pool] = *state_.dropped_generations.begin();
-  if (removal_range_.generation != generation) {
-    removal_range_ = {IndexTable::Sequences, pool, generation, 0, UINT64_MAX};
-  }
-  const ReferenceScan scan = co_await scanner_.scan_references(removal_range_, max_count);
-  for (const std::string& key : scan.keys) erase_key(pool, key);
-  if (scan.next_number) {
-    removal_range_.first_number = *scan.next_number;
-  } else {
-    state_.dropped_generations.erase({generation, pool});
-    RECKON_COUNT_EVENT("store_dropped_pg_removed");
-  }
+  if (dropped_rows_.generation != generation) dropped_rows_ = {pool, generation, {0, UINT64_MAX}};
+  co_await erase_versions(dropped_rows_, max_count);
+  if (!dropped_rows_.range.is_empty()) co_return;
+  state_.dropped_generations.erase({generation, pool});
+  RECKON_COUNT_EVENT("store_dropped_pg_removed");
 }
 
 Task<void> ObjectIndex::purge_tombstones(size_t max_count) {
-  const PgId pg = *state_.purgeable_pgs.begin();
-  const IndexedPg initial = state_.pgs.at(pg);
-  const ReferenceScan scan =
-      co_await scanner_.scan_references({IndexTable::Tombstones, pg.pool, initial.generation,
-                                         initial.lowest_tombstone, initial.purge_floor},
-                                        max_count);
-  if (get_generation(pg) != initial.generation) co_return;
-  for (const std::string& key : scan.keys) {
-    erase_key(pg.pool, key);
-    RECKON_COUNT_EVENT("store_tombstone_purged");
+  if (purge_.remainder.range.is_empty()) {
+    const PgId pg = *state_.purgeable_pgs.begin();
+    const IndexedPg& pg_state = state_.pgs.at(pg);
+    const SequenceRange range{pg_state.lowest_tombstone - 1, pg_state.purge_floor};
+    purge_ = {pg, {pg.pool, pg_state.generation, range, true}, range.through + 1};
   }
-  // A lower tombstone may have been copied during the scan.
-  IndexedPg& pg_state = state_.pgs.at(pg);
-  if (pg_state.lowest_tombstone < initial.lowest_tombstone) co_return;
-  pg_state.lowest_tombstone = scan.next_number.value_or(initial.purge_floor + 1);
-  if (pg_state.lowest_tombstone > pg_state.purge_floor) state_.purgeable_pgs.erase(pg);
+  co_await erase_versions(purge_.remainder, max_count);
+  if (!purge_.remainder.range.is_empty() ||
+      get_generation(purge_.pg) != purge_.remainder.generation) {
+    co_return;
+  }
+  IndexedPg& pg_state = state_.pgs.at(purge_.pg);
+  pg_state.lowest_tombstone = purge_.lowest_tombstone;
+  if (pg_state.lowest_tombstone > pg_state.purge_floor) state_.purgeable_pgs.erase(purge_.pg);
 }
 
 void ObjectIndex::mark_corrupt(PgId pg, std::string_view key) {
@@ -254,12 +356,16 @@ std::vector<IndexedObject> ObjectIndex::list_corrupt_objects(size_t max_count) {
   const auto& keys = state_.corrupt_keys;
   for (auto position = keys.lower_bound(std::exchange(next_corrupt_key_, {}));
        position != keys.end(); ++position) {
-    if (objects.size() == max_count) {
+    if (max_count-- == 0) {
       next_corrupt_key_ = *position;
       break;
     }
     const auto& [pg, key] = *position;
-    if (auto row = find_row(pg, key)) objects.push_back({pg, key, std::move(row->info)});
+    if (!is_row_cached(pg, key)) {
+      prefetch_row(pg, key, [] {});
+    } else if (auto row = find_row(pg, key)) {
+      objects.push_back({pg, key, std::move(row->info)});
+    }
   }
   return objects;
 }

@@ -3,14 +3,11 @@
 #include <set>
 
 #include "store/index/empty_range_table.h"
-#include "store/index/index_scanner.h"
+#include "store/index/sequence_table.h"
 #include "store/log/segment_table.h"
 #include "store/read/object_cache.h"
 
 namespace reckon {
-
-// Identifies the rows that a pg has added since it was last dropped. Never reused.
-using Generation = uint64_t;
 
 // The value of a row in IndexTable::Objects.
 struct ObjectRow {
@@ -35,6 +32,14 @@ struct IndexedPg {
   Sequence lowest_tombstone = std::numeric_limits<Sequence>::max();
   // See Store::list_placeholders().
   RangeSet placeholders;
+  // With `object_count`, PgContents::digest.
+  uint64_t object_hash_sum = 0;
+  ObjectUsage usage;
+  RangeDigests range_digests;
+
+  // Each updates the counts and digests.
+  void add_version(std::string_view key, const ObjectInfo& info);
+  void remove_version(std::string_view key, const ObjectInfo& info);
 };
 
 // The current version of each key, by key and by sequence number. Keeps the live bytes of the
@@ -54,24 +59,31 @@ class ObjectIndex {
     uint64_t object_count = 0;
     // The part of the live bytes that is object data.
     uint64_t data_bytes = 0;
+    // False in a checkpoint of format version 1.
+    bool has_digests = false;
   };
 
   ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, ObjectCache& cache,
               const StoreOptions& options)
       : index_(index),
-        scanner_(scanner),
+        sequences_(index, scanner),
         segments_(segments),
         cache_(cache),
         empty_ranges_(options) {}
 
   const State& get_state() const { return state_; }
-  void restore_state(State state) { state_ = std::move(state); }
+  // Without digests in `state`, computes them from all rows. Blocks.
+  void restore_state(State state);
+  // Returns whether restore_state() did so.
+  bool has_migrated() const { return has_migrated_; }
 
   bool is_row_cached(PgId pg, std::string_view key);
   void prefetch_row(PgId pg, std::string_view key, Callback<> on_ready);
   void prefetch_rows(PgId pg, std::span<const StoredObject> objects, Callback<> on_ready);
   std::optional<ObjectRow> find_row(PgId pg, std::string_view key);
   Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count);
+  Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range);
+  PgContents get_contents(PgId pg) const;
   EmptyRangeTable& get_empty_ranges() { return empty_ranges_; }
   // Returns false if `row`, a row of `pool`, belongs to a pg that has been dropped.
   bool is_visible(PoolId pool, const ObjectRow& row) const;
@@ -98,25 +110,43 @@ class ObjectIndex {
   RangeSet list_placeholders(PgId pg) const;
 
  private:
+  struct Purge {
+    PgId pg;
+    SequenceSelection remainder;
+    // IndexedPg::lowest_tombstone once `remainder` is empty.
+    Sequence lowest_tombstone = 0;
+  };
+
+  void migrate_rows();
   IndexedPg& get_or_create_pg(PgId pg);
   // Returns 0 for a pg without rows.
   Generation get_generation(PgId pg) const;
   std::optional<ObjectRow> find_any_row(PoolId pool, std::string_view key);
-  // Removes everything that `row` contributes, except the row itself.
-  void unlink_row(PoolId pool, const ObjectRow& row);
-  void erase_key(PoolId pool, std::string_view key);
+  // These two add and remove everything that `row` contributes, except the row itself.
+  void link_row(PgId pg, std::string_view key, const ObjectRow& row);
+  void unlink_row(PoolId pool, std::string_view key, const ObjectRow& row);
+  // These two do so for its location alone.
+  void link_location(PgId pg, const ObjectRow& row);
+  void unlink_location(PoolId pool, const ObjectRow& row);
+  void erase_row(PoolId pool, std::string_view key, const ObjectRow& row);
+  // Returns the object row of the version that `row` names, or reports damage to the index.
+  std::optional<ObjectRow> resolve_row(const SequenceSelection& selection, const SequenceRow& row);
   void schedule_purge(PgId pg, const IndexedPg& pg_state);
+  // Erases the newest versions of `remainder`, and narrows it to the others.
+  Task<void> erase_versions(SequenceSelection& remainder, size_t max_count);
   Task<void> remove_dropped_rows(size_t max_count);
   Task<void> purge_tombstones(size_t max_count);
 
   Index& index_;
-  IndexScanner& scanner_;
+  SequenceTable sequences_;
   SegmentTable& segments_;
   ObjectCache& cache_;
-  State state_;
+  State state_{.has_digests = true};
+  bool has_migrated_ = false;
   EmptyRangeTable empty_ranges_;
   // Where the removal of dropped rows continues, so that it need not skip the erased rows.
-  ReferenceRange removal_range_{};
+  SequenceSelection dropped_rows_;
+  Purge purge_;
   // Where list_corrupt_objects() continues, so that irreparable objects do not hide the others.
   std::pair<PgId, std::string> next_corrupt_key_;
   Callback<PgId, std::string_view> manifest_listener_;

@@ -16,6 +16,10 @@ RocksDbCursor::RocksDbCursor(rocksdb::DB& database, std::string_view prefix, Cur
   rocksdb::ReadOptions options;
   options.iterate_upper_bound = &upper_bound_;
   options.max_skippable_internal_keys = kMaxSkippedKeyCount;
+  // The index has no range deletions. The code that handles them in RocksDB 7.8 drops the status of
+  // a failed or uncached read at the start of a table file, and skips the rest of that level
+  // (RocksDB pull request 11782).
+  options.ignore_range_deletions = true;
   if (mode == CursorMode::NonBlocking) options.read_tier = rocksdb::kBlockCacheTier;
   iterator_.reset(database.NewIterator(options));
 }

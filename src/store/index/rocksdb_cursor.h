@@ -15,7 +15,7 @@ class RocksDbCursor final : public IndexCursor {
 
   void seek_key(std::string_view key) override;
   bool has_row() const override { return is_at_erased_key_ || iterator_->Valid(); }
-  bool needs_prefetch() const override { return !has_row() && iterator_->status().IsIncomplete(); }
+  bool needs_prefetch() const override { return !has_row() && !iterator_->status().ok(); }
   void advance_key() override;
   std::string_view get_key() const override { return key_; }
   std::string_view get_value() const override;

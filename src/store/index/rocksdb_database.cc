@@ -6,14 +6,19 @@
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
+#include <optional>
+#include <set>
+
 #include "common/result.h"
 #include "common/units.h"
+#include "store/index/damage_marker.h"
 
 namespace reckon {
 namespace {
 
 constexpr size_t kBlockCacheBytes = 640 * kMiB;
 constexpr double kFilterBitsPerKey = 12;
+constexpr char kIngestedFileName[] = "checkpoint.tmp";
 
 // Replaces RocksDB's log file, whose writer fails an assertion after ENOSPC.
 class WarningLogger final : public rocksdb::Logger {
@@ -30,15 +35,18 @@ class WarningLogger final : public rocksdb::Logger {
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::Options make_database_options() {
+rocksdb::Options make_database_options(const RocksDbOptions& index_options) {
   rocksdb::BlockBasedTableOptions table;
+  table.block_size = index_options.block_bytes;
   table.block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kFilterBitsPerKey));
   table.checksum = rocksdb::kXXH3;
   table.data_block_index_type = rocksdb::BlockBasedTableOptions::kDataBlockBinaryAndHash;
 
   rocksdb::Options options;
+  if (index_options.environment != nullptr) options.env = index_options.environment;
   options.create_if_missing = true;
+  options.target_file_size_base = index_options.table_file_bytes;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kLZ4Compression;
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
@@ -56,7 +64,8 @@ rocksdb::Options make_database_options() {
   options.write_buffer_size = kMiB;
   options.allow_fallocate = false;
   options.bytes_per_sync = kMiB;
-  options.max_manifest_file_size = 4 * kMiB;
+  // Each edit writes a new manifest, because an append could tear the sector of an earlier edit.
+  options.max_manifest_file_size = 1;
   // Ingested files have no id in the manifest, about which the check would warn in every process.
   options.verify_sst_unique_id_in_manifest = false;
   options.info_log_level = rocksdb::WARN_LEVEL;
@@ -64,60 +73,144 @@ rocksdb::Options make_database_options() {
   return options;
 }
 
+// Returns the errno with which the disk or the file system reported damage. A status has only its
+// text. Other errors, such as EACCES or EMFILE, say nothing about the files.
+std::optional<int> find_damage_errno(const rocksdb::Status& status) {
+  for (const int number : {EIO, EBADMSG, EUCLEAN}) {
+    if (status.ToString().ends_with(std::generic_category().message(number))) return number;
+  }
+  return std::nullopt;
+}
+
+std::set<std::filesystem::path> list_table_files(rocksdb::DB& handle) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  handle.GetLiveFilesMetaData(&files);
+  std::set<std::filesystem::path> names;
+  for (const rocksdb::LiveFileMetaData& file : files) names.emplace(file.relative_filename);
+  return names;
+}
+
 }  // namespace
 
-Result<void> convert_status(const rocksdb::Status& status) {
+Result<void> RocksDbDatabase::check_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
-  ErrorCode code = ErrorCode::IoError;
-  if (status.IsNoSpace()) code = ErrorCode::NoSpace;
-  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::Corrupt;
-  return make_error(code, "RocksDB index: {}", status.ToString());
+  Error error{status.IsNoSpace() ? ErrorCode::NoSpace : ErrorCode::IoError,
+              "RocksDB index: " + status.ToString()};
+  const std::optional<int> damage_errno = find_damage_errno(status);
+  if (damage_errno) error.message += fmt::format(" (errno {})", *damage_errno);
+  if (damage_errno || status.IsCorruption() || status.IsPathNotFound()) {
+    error.code = ErrorCode::Corrupt;
+    create_damage_marker(file_system_, error);
+  }
+  return tl::unexpected(std::move(error));
 }
 
 Result<void> RocksDbDatabase::open_if_present() {
   const rocksdb::Status status = rocksdb::Env::Default()->FileExists(directory_ / "CURRENT");
   if (status.IsNotFound()) return {};
-  RECKON_RETURN_IF_ERROR(convert_status(status));
-  return open_handle();
+  RECKON_RETURN_IF_ERROR(check_status(status));
+  if (Result<void> opened = open_writable(); !has_error_code(opened, ErrorCode::NoSpace)) {
+    return opened;
+  }
+  RECKON_RETURN_IF_ERROR(open_read_only());
+  remove_unused_files();
+  return {};
 }
 
-Result<void> RocksDbDatabase::open_handle() {
+Result<void> RocksDbDatabase::open_read_only() {
+  rocksdb::DB* handle = nullptr;
+  RECKON_RETURN_IF_ERROR(check_status(
+      rocksdb::DB::OpenForReadOnly(make_database_options(options_), directory_, &handle)));
+  handle_.reset(handle);
+  measure_size(*handle_);
+  return {};
+}
+
+Result<void> RocksDbDatabase::open_writable() {
   // RocksDB would create it too, but only after it has logged an error.
-  RECKON_RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
+  RECKON_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
   rocksdb::DB* handle = nullptr;
   RECKON_RETURN_IF_ERROR(
-      convert_status(rocksdb::DB::Open(make_database_options(), directory_, &handle)));
+      check_status(rocksdb::DB::Open(make_database_options(options_), directory_, &handle)));
   handle_.reset(handle);
-  handle_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &disk_bytes_);
+  is_writable_ = true;
+  measure_size(*handle_);
   return file_system_.sync_directory();
 }
 
+// A writable open removes the output of an interrupted merge too, but only after it has written.
+void RocksDbDatabase::remove_unused_files() {
+  const std::set<std::filesystem::path> used_names = list_table_files(*handle_);
+  std::error_code ignored_error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, ignored_error)) {
+    const std::filesystem::path name = entry.path().filename();
+    if (name == kIngestedFileName || (name.extension() == ".sst" && !used_names.contains(name))) {
+      remove(entry.path(), ignored_error);
+    }
+  }
+}
+
 Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
-  if (!handle_) RECKON_RETURN_IF_ERROR(open_handle());
-  const std::string path = directory_ / "checkpoint.tmp";
-  RECKON_RETURN_IF_ERROR(write_table_file(path, rows));
+  if (!is_writable_) RECKON_RETURN_IF_ERROR(open_writable());
+  const std::string path = directory_ / kIngestedFileName;
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
-  RECKON_RETURN_IF_ERROR(convert_status(handle_->IngestExternalFile({path}, options)));
-  handle_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &disk_bytes_);
-  return {};
+  Result<void> ingested = write_table_file(path, rows).and_then([&] {
+    return check_status(handle_->IngestExternalFile({path}, options));
+  });
+  // A partial file would keep the disk full until the next attempt.
+  if (!ingested) handle_->GetEnv()->DeleteFile(path).PermitUncheckedError();
+  measure_size(*handle_);
+  return ingested;
 }
 
 Result<void> RocksDbDatabase::write_table_file(const std::string& path, IndexCursor& rows) {
   // After a crash, `path` may be a hard link to a file that the database uses.
   if (const auto removed = handle_->GetEnv()->DeleteFile(path); !removed.IsPathNotFound()) {
-    RECKON_RETURN_IF_ERROR(convert_status(removed));
+    RECKON_RETURN_IF_ERROR(check_status(removed));
   }
   rocksdb::SstFileWriter writer({}, handle_->GetOptions(), /*column_family=*/nullptr,
                                 /*invalidate_page_cache=*/false);
-  RECKON_RETURN_IF_ERROR(convert_status(writer.Open(path)));
+  RECKON_RETURN_IF_ERROR(check_status(writer.Open(path)));
   for (rows.seek_key(""); rows.has_row(); rows.advance_key()) {
-    RECKON_RETURN_IF_ERROR(convert_status(rows.get_value().empty()
-                                              ? writer.Delete(rows.get_key())
-                                              : writer.Put(rows.get_key(), rows.get_value())));
+    RECKON_RETURN_IF_ERROR(check_status(rows.get_value().empty()
+                                            ? writer.Delete(rows.get_key())
+                                            : writer.Put(rows.get_key(), rows.get_value())));
   }
-  return convert_status(writer.Finish());
+  return check_status(writer.Finish());
+}
+
+Result<std::string> RocksDbDatabase::read_value(rocksdb::DB& handle, std::string_view key) {
+  std::string value;
+  const rocksdb::Status status = handle.Get({}, key, &value);
+  if (!status.IsNotFound()) RECKON_RETURN_IF_ERROR(check_status(status));
+  return value;
+}
+
+Result<void> RocksDbDatabase::merge_files(rocksdb::DB& handle) {
+  const rocksdb::Status status = handle.CompactRange({}, nullptr, nullptr);
+  measure_size(handle);
+  return check_status(status);
+}
+
+Result<void> RocksDbDatabase::verify_files(rocksdb::DB& handle) {
+  for (const std::filesystem::path& name : list_table_files(handle)) {
+    std::unique_ptr<rocksdb::RandomAccessFile> file;
+    // A concurrent merge removes files.
+    if (handle.GetEnv()->NewRandomAccessFile(directory_ / name, &file, {}).ok()) {
+      file->InvalidateCache(0, 0).PermitUncheckedError();
+    }
+  }
+  return check_status(handle.VerifyChecksum());
+}
+
+void RocksDbDatabase::measure_size(rocksdb::DB& handle) {
+  rocksdb::ColumnFamilyMetaData metadata;
+  handle.GetColumnFamilyMetaData(&metadata);
+  disk_bytes_ = metadata.size;
+  // The first ingested file and the output of a full merge are in the last level.
+  unmerged_bytes_ = metadata.size - metadata.levels.back().size;
 }
 
 }  // namespace reckon

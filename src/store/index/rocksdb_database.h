@@ -2,39 +2,59 @@
 
 #include <rocksdb/db.h>
 
+#include <atomic>
 #include <filesystem>
 
 #include "runtime/file_system.h"
 #include "store/index/index.h"
+#include "store/store_options.h"
 
 namespace reckon {
-
-Result<void> convert_status(const rocksdb::Status& status);
 
 // A RocksDB database that is written only by ingesting sorted files. Its methods block.
 class RocksDbDatabase {
  public:
   // `directory` is a subdirectory of `file_system`.
-  RocksDbDatabase(FileSystem& file_system, std::filesystem::path directory)
-      : file_system_(file_system), directory_(std::move(directory)) {}
+  RocksDbDatabase(FileSystem& file_system, std::filesystem::path directory,
+                  const RocksDbOptions& options)
+      : file_system_(file_system), directory_(std::move(directory)), options_(options) {}
 
+  // Succeeds on a full disk too, by leaving the writes of an open to the next ingest_rows().
   Result<void> open_if_present();
+  Result<void> open_read_only();
   // Applies `rows` atomically and durably, creating the database if necessary. An empty value
   // erases its key.
   Result<void> ingest_rows(IndexCursor& rows);
-
   // Null until the database exists. These two must not run concurrently with ingest_rows().
-  rocksdb::DB* get_handle() const { return handle_.get(); }
-  uint64_t get_disk_bytes() const { return disk_bytes_; }
+  std::shared_ptr<rocksdb::DB> get_handle() const { return handle_; }
+  bool is_writable() const { return is_writable_; }
+
+  // The remaining methods are thread-safe.
+
+  // Returns an empty value if `key` is absent.
+  Result<std::string> read_value(rocksdb::DB& handle, std::string_view key);
+  // Rewrites the files without their replaced and erased rows.
+  Result<void> merge_files(rocksdb::DB& handle);
+  // Reads every file from the disk, not from the page cache.
+  Result<void> verify_files(rocksdb::DB& handle);
+  // Leaves `buffered_bytes` at zero.
+  IndexSize get_size() const { return {disk_bytes_, unmerged_bytes_}; }
+  // Returns Corrupt, and creates the damage marker, if a file is corrupt, unreadable or missing.
+  Result<void> check_status(const rocksdb::Status& status);
 
  private:
-  Result<void> open_handle();
+  Result<void> open_writable();
+  void remove_unused_files();
   Result<void> write_table_file(const std::string& path, IndexCursor& rows);
+  void measure_size(rocksdb::DB& handle);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
-  std::unique_ptr<rocksdb::DB> handle_;
-  uint64_t disk_bytes_ = 0;
+  RocksDbOptions options_;
+  std::shared_ptr<rocksdb::DB> handle_;
+  bool is_writable_ = false;
+  std::atomic<uint64_t> disk_bytes_ = 0;
+  std::atomic<uint64_t> unmerged_bytes_ = 0;
 };
 
 }  // namespace reckon

@@ -1,11 +1,13 @@
 #include "store/index/rocksdb_index.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include "common/event_counter.h"
 #include "common/result.h"
 #include "common/units.h"
 #include "runtime/background.h"
 #include "store/index/change_buffer.h"
+#include "store/index/damage_marker.h"
 #include "store/index/index_key.h"
 #include "store/index/merging_cursor.h"
 #include "store/index/rocksdb_cursor.h"
@@ -31,30 +33,33 @@ rocksdb::Status load_into_block_cache(rocksdb::DB& database, std::string_view pr
   return status;
 }
 
-using KeySet = absl::flat_hash_set<std::string>;
+// An absent key has an empty value.
+using ValuesByKey = absl::flat_hash_map<std::string, std::string>;
 
-// Also fills the block cache. An error recurs in find_value(), which reports it.
-KeySet find_absent_keys(rocksdb::DB* database, std::vector<std::string> keys) {
-  KeySet absent_keys(keys.size());
-  std::string value;
+Result<ValuesByKey> read_values(RocksDbDatabase& database, rocksdb::DB* handle,
+                                std::vector<std::string> keys) {
+  ValuesByKey values(keys.size());
   for (std::string& key : keys) {
-    if (database == nullptr || database->Get({}, key, &value).IsNotFound()) {
-      absent_keys.insert(std::move(key));
-    }
+    Result<std::string> value = handle == nullptr ? "" : database.read_value(*handle, key);
+    RECKON_RETURN_IF_ERROR(value);
+    values.emplace(std::move(key), std::move(*value));
   }
-  return absent_keys;
+  return values;
 }
 
 // Changes collect in a buffer of this class instead of a RocksDB memtable. The loop therefore never
 // meets a write stall, and the database never holds a change whose log record is not durable.
 class RocksDbIndex final : public Index {
  public:
-  RocksDbIndex(Scheduler& scheduler, std::shared_ptr<RocksDbDatabase> database)
-      : scheduler_(scheduler), database_(std::move(database)) {
+  RocksDbIndex(Scheduler& scheduler, FileSystem& file_system,
+               std::shared_ptr<RocksDbDatabase> database)
+      : scheduler_(scheduler), file_system_(file_system), database_(std::move(database)) {
     finish_checkpoint();
   }
 
   std::string_view find_value(std::string_view key) override {
+    if (const auto value = load_value(key, rocksdb::kBlockCacheTier)) return *value;
+    RECKON_COUNT_EVENT("store_index_lookup_blocked");
     return load_value(key, rocksdb::kReadAllTier).value_or("");
   }
 
@@ -64,26 +69,28 @@ class RocksDbIndex final : public Index {
 
   void prefetch_value(std::string_view key, Callback<> on_ready) override {
     if (is_value_cached(key)) return on_ready();
-    // Fills the block cache. An error recurs in find_value(), which reports it.
-    scheduler_.run_in_background(
-        [owner = database_, handle = handle_, key = std::string(key)] {
-          std::string value;
-          handle->Get({}, key, &value).PermitUncheckedError();
-        },
-        guard_.bind(std::move(on_ready)));
+    prefetch_batch({std::string(key)},
+                   [this, key = std::string(key), on_ready = std::move(on_ready)]() mutable {
+                     cache_.put_value(HashedKey::from_text(key), std::string(find_value(key)));
+                     on_ready();
+                   });
   }
 
   void prefetch_batch(std::vector<std::string> keys, Callback<> on_ready) override {
     compute_in_background(
         scheduler_,
-        [owner = database_, handle = handle_, keys = std::move(keys)]() mutable {
-          return find_absent_keys(handle, std::move(keys));
+        [database = database_, handle = handle_, keys = std::move(keys)]() mutable {
+          return read_values(*database, handle.get(), std::move(keys));
         },
         guard_.bind([this, checkpoint_count = checkpoint_count_,
-                     on_ready = std::move(on_ready)](KeySet absent_keys) mutable {
-          if (checkpoint_count == checkpoint_count_) absent_batch_keys_ = std::move(absent_keys);
+                     on_ready = std::move(on_ready)](Result<ValuesByKey> values) mutable {
+          if (!values) return stop_with_error(values.error());
+          if (checkpoint_count != checkpoint_count_) {
+            return repeat_prefetch(*values, std::move(on_ready));
+          }
+          batch_values_ = std::move(*values);
           on_ready();
-          absent_batch_keys_.clear();
+          batch_values_.clear();
         }));
   }
 
@@ -102,7 +109,7 @@ class RocksDbIndex final : public Index {
   void prefetch_rows(std::string prefix, std::string key, Callback<> on_ready) override {
     compute_in_background(
         scheduler_,
-        [owner = database_, handle = handle_, prefix = std::move(prefix), key = std::move(key)] {
+        [handle = handle_, prefix = std::move(prefix), key = std::move(key)] {
           return load_into_block_cache(*handle, prefix, key);
         },
         guard_.bind([this, on_ready = std::move(on_ready)](const rocksdb::Status& status) mutable {
@@ -113,11 +120,24 @@ class RocksDbIndex final : public Index {
 
   Result<void> get_status() const override { return status_; }
 
+  Result<void> finish_start_up() override {
+    has_started_ = true;
+    return status_;
+  }
+
+  void report_damage(std::string description) override {
+    // A failed read is not always damage, but makes the rows look inconsistent.
+    if (!status_) return;
+    const Error error{ErrorCode::Corrupt, std::move(description)};
+    create_damage_marker(file_system_, error);
+    stop_with_error(error);
+  }
+
   void put_value(std::string_view key, std::string_view value) override {
     changes_->add_change(key, value);
     if (!supports_lookup(key)) return;
     const HashedKey hashed_key = HashedKey::from_text(key);
-    if (is_absent_batch_key(key) && !cache_.find_value(hashed_key)) return;
+    if (find_batch_value(key) && !cache_.find_value(hashed_key)) return;
     cache_.put_value(hashed_key, value);
   }
 
@@ -133,23 +153,42 @@ class RocksDbIndex final : public Index {
 
   void finish_checkpoint() override {
     handle_ = database_->get_handle();
-    disk_bytes_ = database_->get_disk_bytes();
+    is_writable_ = database_->is_writable();
     checkpoint_changes_.reset();
     ++checkpoint_count_;
   }
 
   BlockingWork begin_scrub() override {
-    return [owner = database_, handle = handle_] {
-      return handle == nullptr ? Result<void>() : convert_status(handle->VerifyChecksum());
+    return [database = database_, handle = handle_] {
+      return handle == nullptr ? Result<void>() : database->verify_files(*handle);
     };
   }
 
-  uint64_t get_disk_bytes() const override { return disk_bytes_; }
+  BlockingWork begin_merge() override {
+    return [database = database_, handle = handle_] { return database->merge_files(*handle); };
+  }
+
+  IndexSize get_size() const override {
+    IndexSize size = database_->get_size();
+    if (!is_writable_) size.unmerged_bytes = 0;
+    size.buffered_bytes = changes_->get_byte_count();
+    if (checkpoint_changes_) size.buffered_bytes += checkpoint_changes_->get_byte_count();
+    return size;
+  }
 
  private:
-  bool is_absent_batch_key(std::string_view key) const {
-    return !absent_batch_keys_.empty() &&
-           absent_batch_keys_.contains(absl::string_view(key.data(), key.size()));
+  // A checkpoint that finishes during a prefetch removes changes that `stale_values` may lack.
+  void repeat_prefetch(const ValuesByKey& stale_values, Callback<> on_ready) {
+    std::vector<std::string> keys;
+    for (const auto& [key, value] : stale_values) keys.push_back(key);
+    prefetch_batch(std::move(keys), std::move(on_ready));
+  }
+
+  std::optional<std::string_view> find_batch_value(std::string_view key) const {
+    if (batch_values_.empty()) return std::nullopt;
+    const auto position = batch_values_.find(absl::string_view(key.data(), key.size()));
+    if (position == batch_values_.end()) return std::nullopt;
+    return position->second;
   }
 
   // Returns nothing if `tier` does not have the answer or the read fails.
@@ -158,7 +197,7 @@ class RocksDbIndex final : public Index {
     if (const auto cached = cache_.find_value(key)) return cached;
     auto changed = changes_->find_value(key);
     if (!changed && checkpoint_changes_) changed = checkpoint_changes_->find_value(key);
-    if (!changed && is_absent_batch_key(key_text)) return "";
+    if (const auto value = find_batch_value(key_text); value && !changed) return value;
     if (changed || handle_ == nullptr) return cache_.put_value(key, changed.value_or(""));
 
     rocksdb::ReadOptions options;
@@ -173,34 +212,41 @@ class RocksDbIndex final : public Index {
   }
 
   void check_status(const rocksdb::Status& status) {
-    if (status.ok() || !status_) return;
-    status_ = convert_status(status);
-    scheduler_.stop_with_error(status_.error());
+    if (!status.ok()) stop_with_error(database_->check_status(status).error());
+  }
+
+  void stop_with_error(const Error& error) {
+    if (!status_) return;
+    status_ = tl::unexpected(error);
+    if (has_started_) scheduler_.stop_with_error(error);
   }
 
   Scheduler& scheduler_;
+  FileSystem& file_system_;
   std::shared_ptr<RocksDbDatabase> database_;
   // Copied from `database_` while no checkpoint is being written.
-  rocksdb::DB* handle_ = nullptr;
-  uint64_t disk_bytes_ = 0;
+  std::shared_ptr<rocksdb::DB> handle_;
+  bool is_writable_ = false;
   std::shared_ptr<ChangeBuffer> changes_ = std::make_shared<ChangeBuffer>();
   std::shared_ptr<const ChangeBuffer> checkpoint_changes_;
   RowCache cache_{kRowCacheBytes};
   uint64_t checkpoint_count_ = 0;
-  // During the callback of prefetch_batch(), its keys that the database lacks. They do not enter
-  // `cache_`, where they would cost time and displace the rows that clients read.
-  KeySet absent_batch_keys_;
+  // During the callback of prefetch_batch(), the values of its keys in the database. They do not
+  // enter `cache_`, where they would cost time and displace the rows that clients read.
+  ValuesByKey batch_values_;
   Result<void> status_;
+  bool has_started_ = false;
   LifetimeGuard guard_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Index>> open_rocksdb_index(Scheduler& scheduler, FileSystem& file_system,
-                                                  const std::filesystem::path& directory) {
-  auto database = std::make_shared<RocksDbDatabase>(file_system, directory);
+                                                  const std::filesystem::path& directory,
+                                                  const RocksDbOptions& options) {
+  auto database = std::make_shared<RocksDbDatabase>(file_system, directory, options);
   RECKON_RETURN_IF_ERROR(database->open_if_present());
-  return std::make_unique<RocksDbIndex>(scheduler, std::move(database));
+  return std::make_unique<RocksDbIndex>(scheduler, file_system, std::move(database));
 }
 
 }  // namespace reckon

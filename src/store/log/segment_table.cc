@@ -16,9 +16,10 @@ constexpr uint64_t kLargeSegmentDivisor = 32;
 constexpr uint64_t kSmallSegmentDivisor = 128;
 constexpr uint64_t kSmallSegmentGarbageDivisor = 8;
 constexpr uint64_t kOversizeFactor = 3;
-// Large segments: one for accepted puts and deletes, one for the output of compaction, and one that
-// is preallocated.
-constexpr uint64_t kReservedSegmentCount = 3;
+// Large segments: one for the output of compaction, and one that is preallocated.
+constexpr uint64_t kReclamationSegmentCount = 2;
+// Deletes and accepted puts have a further large segment, and this fraction of the index's size.
+constexpr uint64_t kDeletionReserveDivisor = 4;
 constexpr Duration kSpacePollInterval = 1s;
 
 std::string get_file_name(SegmentNumber number) {
@@ -169,11 +170,22 @@ uint64_t SegmentTable::get_live_bytes(SegmentNumber number) const {
   return position == segments_.end() ? 0 : position->second.live_bytes;
 }
 
-uint64_t SegmentTable::get_usable_bytes() const {
-  // The index needs room for a second copy of itself.
+uint64_t SegmentTable::get_deletion_limit_bytes() const {
+  // A checkpoint writes the buffered changes, and a merge then needs a second copy of the index.
+  const IndexSize index = index_.get_size();
   const uint64_t reserve_bytes =
-      kReservedSegmentCount * compute_segment_size(kLargeSegmentDivisor) + index_.get_disk_bytes();
+      kReclamationSegmentCount * compute_segment_size(kLargeSegmentDivisor) + index.disk_bytes +
+      2 * index.buffered_bytes;
   return capacity_bytes_ - std::min(capacity_bytes_, reserve_bytes);
+}
+
+uint64_t SegmentTable::get_usable_bytes() const {
+  const IndexSize index = index_.get_size();
+  const uint64_t reserve_bytes =
+      compute_segment_size(kLargeSegmentDivisor) +
+      (index.disk_bytes + index.buffered_bytes) / kDeletionReserveDivisor;
+  const uint64_t limit_bytes = get_deletion_limit_bytes();
+  return limit_bytes - std::min(limit_bytes, reserve_bytes);
 }
 
 StoreUsage SegmentTable::get_usage() const {

@@ -58,6 +58,8 @@ class SegmentTable {
   uint64_t get_live_bytes(SegmentNumber number) const;
   // Returns the disk use above which the store is full.
   uint64_t get_usable_bytes() const;
+  // Returns the disk use above which deletes take the room that reclaiming their space needs.
+  uint64_t get_deletion_limit_bytes() const;
   // Leaves `object_count` at zero.
   StoreUsage get_usage() const;
   // Returns whether the segment got its size when the log was several times larger.

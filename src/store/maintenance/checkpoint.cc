@@ -5,14 +5,20 @@
 
 namespace reckon {
 
+std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments) {
+  std::map<SegmentNumber, uint64_t> live_bytes;
+  for (const auto& [number, segment] : segments.get_segments()) {
+    if (segment.live_bytes > 0) live_bytes[number] = segment.live_bytes;
+  }
+  return live_bytes;
+}
+
 Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
   Checkpoint checkpoint{.position = position,
+                        .live_bytes = list_live_bytes(state.segments),
                         .objects = state.objects.get_state(),
                         .replicas = state.replicas.save_state(),
                         .scrub = state.scrub};
-  for (const auto& [number, segment] : state.segments.get_segments()) {
-    if (segment.live_bytes > 0) checkpoint.live_bytes[number] = segment.live_bytes;
-  }
   state.index->put_value(IndexKey(IndexTable::Checkpoint), encode_stored(checkpoint).view());
   return state.index->begin_checkpoint();
 }

@@ -16,6 +16,8 @@ struct Checkpoint {
   ScrubProgress scrub;
 };
 
+std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments);
+
 // Captures `state`, which reflects the log up to `position`. The log must be durable up to there
 // before the returned function is called. See Index::begin_checkpoint().
 Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position);

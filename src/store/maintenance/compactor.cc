@@ -59,6 +59,10 @@ Task<bool> Compactor::reclaim_space() {
   const SegmentSurvey survey = survey_segments();
   removal_task_.request_run();
   admission_bytes_ = budget.admission_bytes;
+  if (budget.is_index_merge_due && merged_checkpoint_count_ != state_.statistics.checkpoint_count) {
+    co_await merge_index();
+    co_return true;
+  }
   if (survey.garbage_bytes + survey.unused_bytes <= budget.min_garbage_bytes) {
     admission_bytes_.reset();
   }
@@ -84,6 +88,16 @@ Task<void> Compactor::wait_for_removal() {
   if (!std::exchange(has_compacted_, false)) {
     update_throttle(initial_bytes - std::min(initial_bytes, get_used_bytes()));
   }
+}
+
+Task<void> Compactor::merge_index() {
+  RECKON_COUNT_EVENT("store_index_merged");
+  update_throttle(/*freed_bytes=*/0);
+  const Future<Result<void>> merge = compute_in_background(scheduler_, state_.index->begin_merge());
+  const Result<void> merged = co_await merge;
+  if (!merged) co_await wait_for_space_or_stop(scheduler_, merged.error());
+  merged_checkpoint_count_ = state_.statistics.checkpoint_count;
+  state_.segments.request_space_measurement();
 }
 
 Compactor::SegmentSurvey Compactor::survey_segments() {
@@ -159,6 +173,7 @@ Task<void> Compactor::remove_unused_segments() {
 void Compactor::update_throttle(uint64_t freed_bytes) {
   const SpaceBudget budget = compute_space_budget(state_);
   const uint64_t used_bytes = get_used_bytes();
+  is_reserve_exhausted_ = used_bytes > state_.segments.get_deletion_limit_bytes();
   if (used_bytes <= budget.throttle_bytes) return throttle_.stop_throttling();
   // After many deletions the use is far above the budget, and writers must still proceed.
   const uint64_t min_burst_bytes = state_.segments.choose_segment_size() / 2;

@@ -17,6 +17,9 @@ class Compactor {
   // Call after a change that may have left garbage. Checks are rate-limited unless the log grows.
   void request_check();
   bool is_over_budget() const { return admission_bytes_ && get_used_bytes() > *admission_bytes_; }
+  // Returns the space to charge for a record beyond its size. Once deletes have used up their
+  // reserve, that is the worst case for its padding, summary and index rows.
+  uint64_t get_record_overhead_bytes() const { return is_reserve_exhausted_ ? File::kPageSize : 0; }
 
  private:
   struct SegmentSurvey {
@@ -32,6 +35,7 @@ class Compactor {
   Task<bool> reclaim_space();
   // Waits for a checkpoint to remove the unused segments.
   Task<void> wait_for_removal();
+  Task<void> merge_index();
   SegmentSurvey survey_segments();
   bool should_compact(const SegmentSurvey& survey, const SpaceBudget& budget);
   Task<void> compact_segment(SegmentNumber number);
@@ -50,8 +54,12 @@ class Compactor {
   std::set<SegmentNumber> damaged_segments_;
   // From the last budget. Unset if there is too little garbage to reclaim.
   std::optional<uint64_t> admission_bytes_;
+  // Whether the use was above SegmentTable::get_deletion_limit_bytes() at the last update.
+  bool is_reserve_exhausted_ = false;
   // Whether a segment was compacted since the last wait_for_removal().
   bool has_compacted_ = false;
+  // StoreStatistics::checkpoint_count at the last merge. Only a checkpoint justifies another.
+  std::optional<uint64_t> merged_checkpoint_count_;
   // The disk use at the last request_check().
   uint64_t last_used_bytes_ = 0;
   // Ends the pause between two checks.

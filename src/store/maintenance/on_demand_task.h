@@ -16,6 +16,8 @@ class OnDemandTask {
     scope_.spawn(run_while_requested());
   }
 
+  bool is_running() const { return scope_.get_task_count() > 0; }
+
  private:
   Task<void> run_while_requested() {
     while (is_requested_) {

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kDelayPerObject = 500us;
 constexpr Duration kDelayPerMebibyte = 15625us;
 constexpr size_t kObjectsPerStep = 16;
+// Verifying this many index rows counts as one object.
+constexpr size_t kRowsPerObject = 16;
 
 }  // namespace
 
@@ -37,7 +39,9 @@ void Scrubber::schedule_scrub() {
 Task<void> Scrubber::run_scrub() {
   timer_.cancel();
   co_await scrub_objects();
+  for (const PgId pg : state_.replicas.list_pgs()) co_await verify_rows(pg);
   co_await scrub_other_files();
+  ++state_.statistics.completed_scrub_count;
   RECKON_COUNT_EVENT("store_scrub_completed");
   state_.scrub = {.completion_time = scheduler_.get_wall_time()};
   // Also moves the start of replay past any corrupt record.
@@ -51,6 +55,9 @@ Task<void> Scrubber::scrub_objects() {
     if (objects.empty()) co_return;
     uint64_t byte_count = 0;
     for (const IndexedObject& object : objects) {
+      const Future<> prefetch;
+      state_.objects.prefetch_row(object.pg, object.key, prefetch.get_callback());
+      co_await prefetch;
       const Future<Result<StoredObject>> read;
       reader_.read_from_log(object.pg, object.key, {}, ReadSource::Disk, read.get_callback());
       if (const auto stored = co_await read) byte_count += stored->data.size();
@@ -58,6 +65,17 @@ Task<void> Scrubber::scrub_objects() {
     state_.statistics.scrubbed_bytes += byte_count;
     co_await sleep_for(scheduler_, std::max<Duration>(kDelayPerObject * objects.size(),
                                                       kDelayPerMebibyte * byte_count / kMiB));
+  }
+}
+
+Task<void> Scrubber::verify_rows(PgId pg) {
+  ObjectIndex& objects = state_.objects;
+  for (SequenceRange range{0, std::numeric_limits<Sequence>::max()}; !range.is_empty();) {
+    const SequenceScan scan =
+        co_await objects.scan_sequences(pg, range, kObjectsPerStep * kRowsPerObject);
+    co_await objects.list_verified_sequences(pg, {scan.remainder.through, range.through});
+    range = scan.remainder;
+    co_await sleep_for(scheduler_, kDelayPerObject * scan.objects.size() / kRowsPerObject);
   }
 }
 

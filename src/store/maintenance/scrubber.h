@@ -14,12 +14,15 @@ class Scrubber {
            Checkpointer& checkpointer);
 
   void request_scrub() { task_.request_run(); }
+  bool is_running() const { return task_.is_running(); }
   Duration get_scrub_age() const;
 
  private:
   void schedule_scrub();
   Task<void> run_scrub();
   Task<void> scrub_objects();
+  // Checks the sequence rows against the digests, and the object rows against the sequence rows.
+  Task<void> verify_rows(PgId pg);
   Task<void> scrub_other_files();
   // Returns the next keys and advances the progress past them. Empty at the end of the store.
   Task<std::vector<IndexedObject>> take_next_objects();

@@ -14,6 +14,8 @@ constexpr uint64_t kCompactionMarginCount = 4;
 // reach this size for each, which covers the commit record and the summary of its first write.
 constexpr uint64_t kGarbageDivisor = 6;
 constexpr uint64_t kGarbageBytesPerObject = 160;
+// A full store merges its index once this fraction of it is unmerged.
+constexpr uint64_t kUnmergedDivisor = 16;
 
 }  // namespace
 
@@ -37,7 +39,14 @@ SpaceBudget compute_space_budget(const StoreState& state) {
   SpaceBudget budget{.admission_bytes = limit - 2 * margin};
   budget.throttle_bytes = budget.admission_bytes + pending_bytes;
   // The reserve of a full store has room for the copies of one segment.
-  if (usage.is_full) return budget;
+  if (usage.is_full) {
+    const uint64_t deletion_limit = state.segments.get_deletion_limit_bytes();
+    const IndexSize index = state.index->get_size();
+    budget.admission_bytes = std::min(budget.admission_bytes, deletion_limit);
+    budget.throttle_bytes = std::min(budget.throttle_bytes, deletion_limit);
+    budget.is_index_merge_due = index.unmerged_bytes > index.disk_bytes / kUnmergedDivisor;
+    return budget;
+  }
   budget.compaction_bytes = limit - kCompactionMarginCount * margin;
   budget.removal_wait_bytes = limit - margin + pending_bytes;
   budget.removal_batch_bytes = margin;

@@ -234,6 +234,16 @@ void ReplicaTable::restore_state(const State& state) {
   raise_request_floor(state.request_floor);
 }
 
+void ReplicaTable::load_uncommitted_rows() {
+  const auto load_rows = [&](PgId pg, const auto& entries) {
+    for (const LogEntry& entry : entries) objects_.find_row(pg, entry.object.key);
+  };
+  for (const auto& [pg, replica] : replicas_) {
+    load_rows(pg, replica.state.pending);
+    for (const auto& [activation, stage] : replica.state.stages) load_rows(pg, stage.tail);
+  }
+}
+
 void ReplicaTable::remove_unreadable_entries(const std::set<LogPosition>& positions) {
   const auto is_unreadable = [&](const RecordLocation& location) {
     return positions.contains(location.position);

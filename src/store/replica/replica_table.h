@@ -65,6 +65,9 @@ class ReplicaTable {
   // The caller has added the data and metadata to `state.entries`.
   void restore_state(const State& state);
 
+  // Reads the index rows that the commits of the pending and staged entries need. Blocks.
+  void load_uncommitted_rows();
+
   // Removes each pending entry at one of `positions` with those after it, and marks its pg as
   // truncated. Removes each stage with an entry at one of `positions`.
   void remove_unreadable_entries(const std::set<LogPosition>& positions);

@@ -19,6 +19,7 @@ class DiskStoreHarness final : public StoreHarness {
 
   Result<void> restart_store() override {
     process_.emplace();
+    loop_status = {};
     auto file_system = open_posix_file_system(process_->loop, options.directory, {backend_});
     RECKON_RETURN_IF_ERROR(file_system);
     process_->file_system = std::move(*file_system);
@@ -32,13 +33,18 @@ class DiskStoreHarness final : public StoreHarness {
   bool run_until(const std::function<bool()>& predicate, Duration timeout) override {
     EventLoop& loop = process_->loop;
     const MonotonicTime deadline = loop.get_time() + timeout;
-    while (!predicate()) {
-      if (loop.get_time() > deadline) return false;
-      loop.start_timer(20us, [&] { loop.stop(); });
-      loop_status = loop.run();
-      if (!loop_status) return false;
-    }
-    return true;
+    // One run, because the end of each waits for the background threads, which would hide races.
+    bool is_satisfied = predicate();
+    if (is_satisfied) return true;
+    Timer timer(loop);
+    const std::function<void()> poll_predicate = [&] {
+      is_satisfied = predicate();
+      if (is_satisfied || loop.get_time() > deadline) return loop.stop();
+      timer.start(20us, poll_predicate);
+    };
+    timer.start(0us, poll_predicate);
+    loop_status = loop.run();
+    return is_satisfied && loop_status;
   }
 
   Result<void> loop_status;

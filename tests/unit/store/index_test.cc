@@ -18,7 +18,7 @@ class IndexTest : public testing::TestWithParam<IndexKind> {
     FileSystem& files = process_.get_file_system();
     index_ = (GetParam() == IndexKind::Memory
                   ? open_memory_index(files)
-                  : open_rocksdb_index(process_, files, directory_.get_path() / "index"))
+                  : open_rocksdb_index(process_, files, directory_.get_path() / "index", {}))
                  .value();
   }
 

@@ -1,0 +1,28 @@
+#include "store/index/damage_marker.h"
+
+#include <spdlog/spdlog.h>
+
+namespace reckon {
+namespace {
+
+constexpr char kFileName[] = "index-damaged";
+
+}  // namespace
+
+void create_damage_marker(FileSystem& file_system, const Error& cause) {
+  if (has_damage_marker(file_system)) return;
+  spdlog::error("the index is damaged: {}", cause.message);
+  if (const auto file = file_system.open_file(kFileName, OpenMode::CreateIfAbsent); !file) {
+    spdlog::error("cannot record the damage: {}", file.error().message);
+  }
+}
+
+bool has_damage_marker(FileSystem& file_system) {
+  return file_system.open_file(kFileName, OpenMode::Existing).has_value();
+}
+
+Result<void> remove_damage_marker(FileSystem& file_system) {
+  return file_system.remove_file(kFileName);
+}
+
+}  // namespace reckon

@@ -1,0 +1,65 @@
+#include "unit/store/faulty_rocksdb_files.h"
+
+#include <thread>
+
+namespace reckon {
+
+class FaultyRocksDbFiles::FaultyFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
+ public:
+  FaultyFile(std::unique_ptr<rocksdb::FSRandomAccessFile> file, FaultyRocksDbFiles& owner,
+             std::string path)
+      : FSRandomAccessFileOwnerWrapper(std::move(file)), owner_(owner), path_(std::move(path)) {
+    std::error_code removed_error;
+    write_time_ = std::filesystem::last_write_time(path_, removed_error);
+  }
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
+                         rocksdb::Slice* result, char* buffer,
+                         rocksdb::IODebugContext* context) const override {
+    std::this_thread::sleep_for(owner_.read_delay.load());
+    const ReadFault fault = owner_.get_read_fault();
+    if (fault.path == path_ && fault.write_time == write_time_ && fault.offset >= offset &&
+        fault.offset < offset + size) {
+      return rocksdb::IOStatus::IOError("While pread: " + path_,
+                                        std::generic_category().message(fault.error_number));
+    }
+    return target()->Read(offset, size, options, result, buffer, context);
+  }
+
+ private:
+  FaultyRocksDbFiles& owner_;
+  std::string path_;
+  std::filesystem::file_time_type write_time_;
+};
+
+void FaultyRocksDbFiles::fail_reads(const std::filesystem::path& path, uint64_t offset,
+                                    int error_number) {
+  set_read_fault({path, last_write_time(path), offset, error_number});
+}
+
+void FaultyRocksDbFiles::set_read_fault(ReadFault fault) {
+  const std::lock_guard lock(mutex_);
+  read_fault_ = std::move(fault);
+}
+
+FaultyRocksDbFiles::ReadFault FaultyRocksDbFiles::get_read_fault() {
+  const std::lock_guard lock(mutex_);
+  return read_fault_;
+}
+
+rocksdb::IOStatus FaultyRocksDbFiles::NewRandomAccessFile(
+    const std::string& path, const rocksdb::FileOptions& options,
+    std::unique_ptr<rocksdb::FSRandomAccessFile>* file, rocksdb::IODebugContext* context) {
+  rocksdb::IOStatus status = target()->NewRandomAccessFile(path, options, file, context);
+  if (status.ok()) *file = std::make_unique<FaultyFile>(std::move(*file), *this, path);
+  return status;
+}
+
+rocksdb::IOStatus FaultyRocksDbFiles::NewWritableFile(
+    const std::string& path, const rocksdb::FileOptions& options,
+    std::unique_ptr<rocksdb::FSWritableFile>* file, rocksdb::IODebugContext* context) {
+  if (is_disk_full) return rocksdb::IOStatus::NoSpace(path);
+  return target()->NewWritableFile(path, options, file, context);
+}
+
+}  // namespace reckon

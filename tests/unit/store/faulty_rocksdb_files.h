@@ -1,0 +1,51 @@
+#pragma once
+
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+
+namespace reckon {
+
+// Passes RocksDB's file operations to the real file system, and fails some as a disk would.
+class FaultyRocksDbFiles final : public rocksdb::FileSystemWrapper {
+ public:
+  FaultyRocksDbFiles() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  // Reads of that byte fail with `error_number`, until the next call. A later file of the same
+  // name is not affected.
+  void fail_reads(const std::filesystem::path& path, uint64_t offset, int error_number);
+  void stop_failing_reads() { set_read_fault({}); }
+  // While set, creating a file fails with ENOSPC.
+  std::atomic<bool> is_disk_full = false;
+  std::atomic<std::chrono::milliseconds> read_delay{};
+
+  const char* Name() const override { return "FaultyRocksDbFiles"; }
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
+                                        const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* context) override;
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* context) override;
+
+ private:
+  class FaultyFile;
+
+  struct ReadFault {
+    std::string path;
+    std::filesystem::file_time_type write_time;
+    uint64_t offset = 0;
+    int error_number = 0;
+  };
+
+  void set_read_fault(ReadFault fault);
+  ReadFault get_read_fault();
+
+  std::mutex mutex_;
+  ReadFault read_fault_;
+};
+
+}  // namespace reckon
