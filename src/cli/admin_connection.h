@@ -44,6 +44,20 @@ class AdminConnection {
     return replies;
   }
 
+  // Sends `request` once to each storage node that is up in `map`, concurrently.
+  template <typename Request>
+  std::map<NodeId, Result<typename Request::Reply>> call_up_nodes(const ClusterMap& map,
+                                                                  const Request& request) {
+    std::map<NodeId, Future<Result<typename Request::Reply>>> futures;
+    for (const NodeInfo& node : map.get_nodes()) {
+      if (!map.get_liveness(node.id).is_up) continue;
+      futures[node.id] = messenger_.call({node.id, node.address}, request, {timeout_});
+    }
+    std::map<NodeId, Result<typename Request::Reply>> replies;
+    for (const auto& [id, future] : futures) replies.emplace(id, wait_for(future));
+    return replies;
+  }
+
   // Returns the leader's map of `epoch`, by default the current one.
   Result<MapPointer> read_map(std::optional<Epoch> epoch = {},
                               Duration max_timeout = Duration::max());

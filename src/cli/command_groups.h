@@ -23,6 +23,7 @@ void add_node_report_commands(Command root);
 void add_object_commands(Command root);
 void add_pool_commands(Command root);
 void add_prefix_commands(Command root);
+void add_scrub_commands(Command root);
 void add_status_commands(Command root);
 
 }  // namespace reckon

@@ -21,6 +21,7 @@ void add_all_commands(Command root) {
   add_status_commands(root);
   add_pool_commands(root);
   add_key_commands(root);
+  add_scrub_commands(root);
   add_log_commands(root);
   // Several files add subcommands to these groups.
   root.add_group("node", "Run and administer storage nodes");

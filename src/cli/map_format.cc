@@ -61,7 +61,7 @@ Json make_pool_array(const ClusterMap& map) {
   return pools;
 }
 
-void print_pool_table(std::span<const PoolInfo> pools) {
+std::vector<TableRow> make_pool_table(std::span<const PoolInfo> pools) {
   std::vector<TableRow> rows{
       {"POOL", "ID", "PGS", "REPLICAS", "FAILURE DOMAIN", "PROTECTED", "STATE"}};
   for (const PoolInfo& pool : pools) {
@@ -70,8 +70,10 @@ void print_pool_table(std::span<const PoolInfo> pools) {
                     get_failure_domain_name(pool.failure_domain), pool.is_protected ? "on" : "off",
                     get_pool_state_name(pool)});
   }
-  print_table(rows);
+  return rows;
 }
+
+void print_pool_table(std::span<const PoolInfo> pools) { print_table(make_pool_table(pools)); }
 
 Json make_pg_summary_json(const PgSummary& summary) {
   Json json{{"total", summary.get_total_count()}, {"unavailable", summary.get_unavailable_count()}};

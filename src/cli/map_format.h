@@ -20,6 +20,8 @@ Json make_usage_json(const NodeUsage& usage);
 
 Json make_pool_json(const PoolInfo& pool);
 Json make_pool_array(const ClusterMap& map);
+// Returns a header and one row for each of `pools`.
+std::vector<TableRow> make_pool_table(std::span<const PoolInfo> pools);
 void print_pool_table(std::span<const PoolInfo> pools);
 
 Json make_pg_summary_json(const PgSummary& summary);

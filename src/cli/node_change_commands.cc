@@ -30,12 +30,10 @@ struct RetireArguments : AdminArguments {
 };
 
 // Returns how many pg replicas the selected nodes still hold. Fails if the drain was cancelled.
-Result<uint64_t> count_undrained_replicas(AdminConnection& admin, const NodeSelection& nodes) {
-  const Result<NodeListing> listing = fetch_selected_nodes(admin, nodes);
-  RECKON_RETURN_IF_ERROR(listing);
+Result<uint64_t> count_undrained_replicas(const NodeListing& listing) {
   uint64_t replica_count = 0;
-  for (const NodeId id : listing->selected_ids) {
-    const NodeStatus& status = listing->statuses.at(id);
+  for (const NodeId id : listing.selected_ids) {
+    const NodeStatus& status = listing.statuses.at(id);
     if (!status.is_drained) {
       return make_error(ErrorCode::ConditionFailed, "the drain of node {} was cancelled", id);
     }
@@ -44,13 +42,29 @@ Result<uint64_t> count_undrained_replicas(AdminConnection& admin, const NodeSele
   return replica_count;
 }
 
+std::optional<std::string> describe_irreparable_objects(const NodeListing& listing) {
+  DamageReport damage;
+  for (const auto& [id, status] : listing.statuses) {
+    if (listing.map->get_liveness(id).is_up) damage.merge_report(status.report.damage);
+  }
+  return describe_irreparable_objects(*listing.map, damage);
+}
+
 Result<void> wait_until_drained(AdminConnection& admin, const NodeSelection& nodes) {
   ProgressLine progress;
   uint64_t total_count = 0;
+  std::optional<std::string> printed_damage;
   while (true) {
-    const Result<uint64_t> remaining_count = count_undrained_replicas(admin, nodes);
+    const Result<NodeListing> listing = fetch_selected_nodes(admin, nodes);
+    const Result<uint64_t> remaining_count = listing.and_then(count_undrained_replicas);
     RECKON_RETURN_IF_ERROR(remaining_count);
     if (*remaining_count == 0) return {};
+    if (auto damage = describe_irreparable_objects(*listing); damage && damage != printed_damage) {
+      progress.erase_line();
+      fmt::print(stderr, "warning: a pg with a corrupt object does not finish draining: {}\n",
+                 *damage);
+      printed_damage = std::move(damage);
+    }
     total_count = std::max(total_count, *remaining_count);
     progress.show_count("pg replicas moved", total_count - *remaining_count, total_count);
     std::this_thread::sleep_for(kDrainPollInterval);

@@ -34,7 +34,8 @@ void configure_logging(const LogOptions& options, const std::string& process_nam
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<JsonMessageFormatter>('J').set_pattern(
       options.format == LogFormat::Json ? kJsonPattern : kTextPattern);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(process_name));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      process_name, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(options.level);
 }

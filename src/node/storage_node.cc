@@ -90,7 +90,10 @@ HeartbeatRequest StorageNode::build_heartbeat() {
                     .has_corrupt_objects = store_.get_statistics().corrupt_object_count > 0,
                     .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time()),
                     .link_faults = links_.list_faults()};
-  if (pg_host_) report.peering_pgs = pg_host_->list_peering_pgs();
+  if (pg_host_) {
+    report.peering_pgs = pg_host_->list_peering_pgs();
+    report.damage = pg_host_->get_damage_report();
+  }
   return {.cluster_id = options_.cluster_id,
           .node_id = options_.node_id,
           .boot_id = maps_.get_boot_id(),

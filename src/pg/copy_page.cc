@@ -14,4 +14,9 @@ bool is_complete_page(const CopyReply& page, SequenceRange range) {
   return missing.is_empty();
 }
 
+bool can_merge_page(const ReplicaState& state, const CopyReply& page, SequenceRange range) {
+  return state.claims.get_prefix_end() >= range.through &&
+         state.purge_floor <= page.claimed_prefix_end;
+}
+
 }  // namespace reckon

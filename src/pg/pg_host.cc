@@ -1,17 +1,10 @@
 #include "pg/pg_host.h"
 
-#include <spdlog/spdlog.h>
-
 #include "common/event_counter.h"
 #include "pg/holder_client.h"
 #include "pg/member_listing.h"
 
 namespace reckon {
-namespace {
-
-constexpr size_t kRepairBatchSize = 1024;
-
-}  // namespace
 
 PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Messenger& messenger,
                Store& store, NodeServices& services)
@@ -19,6 +12,7 @@ PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Mess
       assignments_(self.node_id),
       pgs_(context_),
       dispatcher_(context_, pgs_),
+      scrub_service_(context_, pgs_),
       maintenance_timer_(scheduler) {
   for (const PgId id : store.list_pgs()) pgs_.get_or_create_pg(id);
   messenger.register_handler<FindObjectRequest>({Role::Monitor},
@@ -201,25 +195,7 @@ void PgHost::run_maintenance() {
       pgs_.drop_pg(id);
     }
   }
-  if (repair_task_.get_task_count() == 0) repair_task_.spawn(repair_objects());
-}
-
-Task<void> PgHost::repair_objects() {
-  for (const IndexedObject& corrupt : context_.store.list_corrupt_objects(kRepairBatchSize)) {
-    Pg* const pg = pgs_.find_pg(corrupt.pg);
-    if (pg == nullptr || !pg->is_active()) continue;
-    const Sequence version = corrupt.info.sequence;
-    const PgView view{corrupt.pg, pg->get_membership().get_replica().get_record()};
-    Result<StoredObject> object = co_await read_through_holders(context_, view, corrupt.key, {});
-    // Any other version arrives by replication or recovery, which also claim its range.
-    if (!object || object->info.sequence != version ||
-        context_.store.find_object(corrupt.pg, corrupt.key).sequence != version) {
-      continue;
-    }
-    RECKON_COUNT_EVENT("pg_object_repaired");
-    spdlog::warn("pg {}: repaired corrupt version {} from another holder", corrupt.pg, version);
-    context_.store.insert_copy(corrupt.pg, std::move(*object));
-  }
+  scrub_service_.run_maintenance();
 }
 
 }  // namespace reckon

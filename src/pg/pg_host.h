@@ -2,6 +2,7 @@
 
 #include "map/assignment_tracker.h"
 #include "pg/peer_dispatcher.h"
+#include "pg/scrub_service.h"
 #include "protocol/list_messages.h"
 
 namespace reckon {
@@ -32,6 +33,9 @@ class PgHost {
   // Returns the number of pgs whose replica set contains this node.
   size_t count_assigned_pgs() const;
   bool is_primary(PgId id) const;
+  DamageReport get_damage_report() const {
+    return scrub_service_.get_damage_report(DamageReport::kMaxExampleCount);
+  }
   PgContext& get_context() { return context_; }
   const PgContext& get_context() const { return context_; }
 
@@ -44,15 +48,14 @@ class PgHost {
   tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
   void schedule_maintenance();
   void run_maintenance();
-  Task<void> repair_objects();
 
   PgContext context_;
   AssignmentTracker assignments_;
   PgTable pgs_;
   PeerDispatcher dispatcher_;
+  ScrubService scrub_service_;
   Timer maintenance_timer_;
   TaskScope read_tasks_;
-  TaskScope repair_task_;
 };
 
 }  // namespace reckon

@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "map/cluster_map.h"
+#include "protocol/damage_report.h"
 #include "protocol/link_messages.h"
 #include "protocol/mount_point.h"
 #include "protocol/object.h"
@@ -109,6 +110,7 @@ struct NodeReport {
   bool is_disk_stalled = false;
   NodeLatencies latencies;
   bool has_corrupt_objects = false;
+  DamageReport damage;
   // Peers that have stopped answering, or that answer far more slowly than the node's other peers.
   std::vector<NodeId> failing_peers;
   // By peer, whether that is up or down.

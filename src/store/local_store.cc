@@ -48,6 +48,7 @@ class LocalStore final : public Store {
   StoreStatistics get_statistics() const override {
     StoreStatistics statistics = state_->statistics;
     statistics.segment_count = state_->segments.get_segments().size();
+    statistics.index_bytes = state_->index->get_disk_bytes();
     statistics.data_bytes = objects_.get_state().data_bytes;
     statistics.scrub_age = scrubber_.get_scrub_age();
     statistics.is_scrubbing = scrubber_.is_running();

@@ -75,6 +75,8 @@ struct StoreStatistics {
   uint64_t log_written_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t segment_count = 0;
+  // The part of StoreUsage::used_bytes that is the index.
+  uint64_t index_bytes = 0;
   // The part of StoreUsage::live_bytes that is object data.
   uint64_t data_bytes = 0;
   uint64_t compacted_segment_count = 0;

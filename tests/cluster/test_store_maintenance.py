@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness.processes import ExitCode, wait_until
+from harness.processes import RECKON, ExitCode, start_process, wait_until
 
 MIB = 1 << 20
 
@@ -72,6 +72,54 @@ def test_object_that_is_corrupt_everywhere_is_reported_and_loses_no_other(start_
                             "a warning about corrupt objects")
     cluster.run_cli("delete", "default/key-5", "--timeout=60s")
     cluster.wait_until_healthy()
+
+
+def test_commands_name_the_objects_that_are_corrupt_everywhere(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4)
+    contents = put_objects(cluster, [1000, 3 * MIB, 1000, 1000])
+    lost_keys = ["key-0", "key-1"]
+    for key in lost_keys:
+        corrupt_content(cluster, cluster.locate_replicas(key), contents[key])
+    corrupt_content(cluster, cluster.locate_replicas("key-2")[:1], contents["key-2"])
+    assert cluster.query_json("scrub", "status")["damaged_objects"] == []
+
+    def has_scrub_finished():
+        scrub = cluster.query_json("scrub", "status")
+        damage = sorted((row["pool"], row["key"], row["state"]) for row in scrub["damaged_objects"])
+        return (all(node["state"] == "idle" for node in scrub["nodes"])
+                and damage == [("default", key, "irreparable") for key in lost_keys])
+
+    assert cluster.query_json("scrub", "start") == {"nodes": [0, 1, 2, 3]}
+    wait_until(has_scrub_finished, "the scrub")
+    assert b"key-1" in cluster.run_cli("scrub", "status").stdout
+    status = cluster.wait_for_status(
+        lambda status: all(f'"default/{key}"' in str(status["warnings"]) for key in lost_keys),
+        "a warning that names the objects")
+    assert status["pgs"]["min_copy_count"] == 0
+
+    log_path = tmp_path / "drain.log"
+    with log_path.open("w") as log, start_process(
+        RECKON, "node", "drain", cluster.locate_replicas("key-0")[0].id,
+        "--config", cluster.config_path, stderr=log,
+    ) as drain:
+        wait_until(lambda: '"default/key-0"' in log_path.read_text(), "the drain's warning")
+        for key in lost_keys:
+            cluster.run_cli("delete", f"default/{key}", "--timeout=60s")
+        wait_until(lambda: drain.poll() == 0, "the drain")
+
+
+def test_pool_list_counts_each_object_once(cluster):
+    def get_usage():
+        [pool] = cluster.query_json("pool", "list")
+        return pool["object_count"], pool["size_bytes"]
+
+    assert get_usage() == (0, 0)
+    put_objects(cluster, [10, 3 * MIB, 1000])
+    cluster.put_object("key-0", b"x")
+    cluster.run_cli("delete", "default/key-2")
+    assert get_usage() == (2, 3 * MIB + 1)
+    cluster.kill_daemons(cluster.nodes)
+    assert get_usage() == (None, None)
 
 
 def test_disk_use_follows_the_live_data_after_ten_overwrites(start_cluster):

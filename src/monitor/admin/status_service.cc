@@ -76,6 +76,21 @@ NodeUsage sum_usage(const ClusterMap& map, const FailureDetector& detector) {
   return total;
 }
 
+void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetector& detector) {
+  DamageReport damage;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const FailureDetector::Heartbeat* const heartbeat = detector.find_heartbeat(node.id);
+    if (heartbeat != nullptr && map.get_liveness(node.id).is_up) {
+      damage.merge_report(heartbeat->report.damage);
+    }
+  }
+  if (auto warning = describe_irreparable_objects(map, damage)) {
+    status.pgs.min_copy_count = 0;
+    status.warnings.insert(status.warnings.begin(), std::move(*warning));
+  }
+  if (auto warning = describe_differing_pgs(damage)) status.warnings.push_back(std::move(*warning));
+}
+
 }  // namespace
 
 StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness,
@@ -115,6 +130,7 @@ Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_ti
   status.pgs = co_await summarize_pgs(map);
 
   status.warnings = list_pg_warnings(status.pgs);
+  add_damage(status, *map, liveness_.get_detector());
   for (const MonitorInfo& monitor : map->get_monitors()) {
     if (std::ranges::count(status.quorum, monitor.id) > 0) continue;
     status.warnings.push_back(

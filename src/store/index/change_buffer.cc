@@ -8,6 +8,8 @@ namespace reckon {
 namespace {
 
 constexpr size_t kRunSize = 4096;
+// What a table file adds to a row: a sequence number, lengths, and bits of the filter.
+constexpr size_t kRowOverheadBytes = 13;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ void ChangeBuffer::add_change(std::string_view key, std::string_view value) {
   runs_.back().push_back(change);
   ++unsorted_count_;
   ++change_count_;
-  byte_count_ += key.size() + value.size();
+  byte_count_ += key.size() + value.size() + kRowOverheadBytes;
   if (runs_.back().size() == kRunSize) {
     sort_last_run();
     runs_.emplace_back();

@@ -18,6 +18,7 @@ class ChangeBuffer {
  public:
   void add_change(std::string_view key, std::string_view value);
   uint64_t get_change_count() const { return change_count_; }
+  // Returns about the most that the changes take in a table file.
   uint64_t get_byte_count() const { return byte_count_; }
   std::optional<std::string_view> find_value(const HashedKey& key) const;
 

@@ -145,6 +145,7 @@ class RocksDbIndex final : public Index {
 
   BlockingWork begin_checkpoint() override {
     changes_->sort_last_run();
+    size_before_checkpoint_ = database_->get_size();
     checkpoint_changes_ = std::exchange(changes_, std::make_shared<ChangeBuffer>());
     return [database = database_, changes = checkpoint_changes_] {
       return database->ingest_rows(*changes->open_cursor(""));
@@ -169,7 +170,8 @@ class RocksDbIndex final : public Index {
   }
 
   IndexSize get_size() const override {
-    IndexSize size = database_->get_size();
+    // The database may already contain `checkpoint_changes_`, which must not count twice.
+    IndexSize size = checkpoint_changes_ ? size_before_checkpoint_ : database_->get_size();
     if (!is_writable_) size.unmerged_bytes = 0;
     size.buffered_bytes = changes_->get_byte_count();
     if (checkpoint_changes_) size.buffered_bytes += checkpoint_changes_->get_byte_count();
@@ -229,6 +231,7 @@ class RocksDbIndex final : public Index {
   bool is_writable_ = false;
   std::shared_ptr<ChangeBuffer> changes_ = std::make_shared<ChangeBuffer>();
   std::shared_ptr<const ChangeBuffer> checkpoint_changes_;
+  IndexSize size_before_checkpoint_;
   RowCache cache_{kRowCacheBytes};
   uint64_t checkpoint_count_ = 0;
   // During the callback of prefetch_batch(), the values of its keys in the database. They do not

@@ -19,7 +19,9 @@ class Compactor {
   bool is_over_budget() const { return admission_bytes_ && get_used_bytes() > *admission_bytes_; }
   // Returns the space to charge for a record beyond its size. Once deletes have used up their
   // reserve, that is the worst case for its padding, summary and index rows.
-  uint64_t get_record_overhead_bytes() const { return is_reserve_exhausted_ ? File::kPageSize : 0; }
+  uint64_t get_record_overhead_bytes() const {
+    return is_reserve_exhausted_ ? File::kSectorSize : 0;
+  }
 
  private:
   struct SegmentSurvey {

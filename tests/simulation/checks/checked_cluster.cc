@@ -90,7 +90,9 @@ void CheckedCluster::check_survival_of_maximum_loss() {
 
 void CheckedCluster::run_periodic_checks(uint64_t round_number) {
   log_checker_.collect_commits();
-  if (round_number % kRoundsPerClaimCheck == 0) log_checker_.check_claims();
+  if (checks_claims_periodically_ && round_number % kRoundsPerClaimCheck == 0) {
+    log_checker_.check_claims();
+  }
   schedule_event(kCheckInterval, [=, this] { run_periodic_checks(round_number + 1); });
 }
 

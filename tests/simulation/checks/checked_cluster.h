@@ -28,6 +28,9 @@ class CheckedCluster : public SimulatedCluster {
 
   History& get_history() { return history_; }
 
+  // For a test that plants false claims. check_final_state() still checks them.
+  void skip_periodic_claim_checks() { checks_claims_periodically_ = false; }
+
   // Runs until `condition` holds. Aborts with its error after kLivenessTimeout.
   void wait_until(const std::function<Result<void>(SimulatedCluster&)>& condition);
 
@@ -49,6 +52,7 @@ class CheckedCluster : public SimulatedCluster {
   QuorumChecker quorum_checker_;
   LogChecker log_checker_;
   History history_;
+  bool checks_claims_periodically_ = true;
 };
 
 }  // namespace reckon::simulation

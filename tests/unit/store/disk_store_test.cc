@@ -60,7 +60,7 @@ TEST_P(DiskStoreTest, ReadsBackMixedDirectAndBufferedWrites) {
   }
 }
 
-TEST_P(DiskStoreTest, StopsInsteadOfAnsweringFromACorruptIndexFile) {
+TEST_P(DiskStoreTest, RefusesToOpenWithACorruptCheckpointRow) {
   write_indexed_objects(500, 1000);
   for (const auto& entry :
        std::filesystem::directory_iterator(harness_.options.directory / "index")) {

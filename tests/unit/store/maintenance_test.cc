@@ -122,10 +122,18 @@ TEST_F(StoreMaintenanceTest, MeasuresFreeSpaceAgainWhenTheIndexMakesAnIdleStoreF
   options.checkpoint_interval_bytes = kGiB;
   options.max_segment_bytes = options.min_segment_bytes = 64 * kKiB;
   ASSERT_TRUE(restart_store());
-  for (int index = 0; index < 500; ++index) put_object(fmt::format("{:0400}", index), 4000);
+  for (Sequence sequence = 1; sequence <= 12'000; ++sequence) {
+    get_store().append_entry(kTestPg, {{UINT64_MAX, sequence},
+                                       MutationOutcome::NotFound,
+                                       {make_object_key("absent"), {.sequence = sequence}}});
+    if (sequence % 25 != 24) continue;
+    // Keeps every segment live, so that the checkpoint removes none.
+    put_object(std::to_string(++sequence), 60'000);
+    sync_changes();
+  }
   run_for(10s);
-  // The last measurement finds room for the reserve of three segments, but not for an index.
-  disk.get_options().capacity_bytes = disk.get_used_bytes() + 4 * options.min_segment_bytes;
+  // The last measurement finds room for the reserve, but not for the request rows in the index.
+  disk.get_options().capacity_bytes = disk.get_used_bytes() + 8 * options.min_segment_bytes;
   put_object("last", 1);
   sync_changes();
   run_for(10s);

@@ -1,0 +1,32 @@
+#include "cli/pool_usage.h"
+
+#include "map/placement.h"
+#include "protocol/scrub_messages.h"
+
+namespace reckon {
+
+std::map<PoolId, ObjectUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map) {
+  const auto replies = admin.call_up_nodes(map, ListReplicaUsageRequest{});
+  std::map<PgId, ReplicaUsage> best_replicas;
+  for (const auto& [node_id, reply] : replies) {
+    if (!reply) continue;
+    for (const auto& [pg, replica] : *reply) {
+      if (replica.claimed_count > best_replicas[pg].claimed_count) best_replicas[pg] = replica;
+    }
+  }
+
+  const auto has_answered = [&](NodeId node_id) { return replies.at(node_id).has_value(); };
+  std::map<PoolId, ObjectUsage> usage_by_pool;
+  for (const PoolInfo& pool : map.get_pools()) {
+    for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+      if (std::ranges::none_of(compute_replica_set(map, pg), has_answered)) {
+        usage_by_pool.erase(pool.id);
+        break;
+      }
+      usage_by_pool[pool.id] += best_replicas[pg].usage;
+    }
+  }
+  return usage_by_pool;
+}
+
+}  // namespace reckon

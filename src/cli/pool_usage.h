@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/admin_connection.h"
+#include "protocol/version_digest.h"
+
+namespace reckon {
+
+// Asks the nodes that are up, and counts each pg by the most complete replica among their replies.
+// Omits a pool that has a pg of which no member answered.
+std::map<PoolId, ObjectUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map);
+
+}  // namespace reckon
