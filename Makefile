@@ -12,8 +12,8 @@ CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAK
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 
-.PHONY: build build-tests package wheel demo test test-unit test-simulation test-cluster \
-    test-mutations fuzz lint format clean
+.PHONY: build build-tests build-next-release package wheel demo test test-unit test-simulation \
+    test-cluster test-mutations fuzz lint format clean
 
 build:
 	scripts/install-packages.sh build
@@ -24,6 +24,13 @@ build-tests:
 	scripts/install-packages.sh build test
 	$(CONFIGURE) -DRECKON_BUILD_TESTS=ON
 	$(BUILD)
+
+# A stand-in for the next release, for the rolling upgrade test.
+build-next-release:
+	scripts/install-packages.sh build
+	$(PYTHON) tests/cluster/write_next_release.py $@/source
+	cmake -S $@/source -B $@ -G Ninja --log-level=WARNING
+	cmake --build $@ --parallel $(JOB_COUNT) --target reckon
 
 package: build
 	$(BUILD) --target reckon_shared reckon_completion reckon_copyright
@@ -47,7 +54,7 @@ test-simulation: build-tests
 	$(BUILD_DIRECTORY)/reckon_simulator --seed 1 --count $(SEED_COUNT) --jobs $(JOB_COUNT)
 
 # Each test runs a whole cluster, so it gets four cores.
-test-cluster: build-tests
+test-cluster: build-tests build-next-release
 	RECKON_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest tests \
 	    --numprocesses $$((($(JOB_COUNT) + 3) / 4)) $(PYTEST_OPTIONS)
 

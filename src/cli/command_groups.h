@@ -25,5 +25,6 @@ void add_pool_commands(Command root);
 void add_prefix_commands(Command root);
 void add_scrub_commands(Command root);
 void add_status_commands(Command root);
+void add_upgrade_commands(Command root);
 
 }  // namespace reckon

@@ -18,6 +18,7 @@ void add_all_commands(Command root) {
   root.end_section("Objects");
 
   add_cluster_commands(root);
+  add_upgrade_commands(root);
   add_status_commands(root);
   add_pool_commands(root);
   add_key_commands(root);

@@ -140,6 +140,7 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
   RECKON_RETURN_IF_ERROR(runtime);
   EventLoop& loop = (*runtime)->get_loop();
   FileSystem& file_system = (*runtime)->get_file_system();
+  RECKON_RETURN_IF_ERROR(check_required_feature_level(file_system));
   const auto store = open_or_replace_store(loop, file_system, config.store);
   RECKON_RETURN_IF_ERROR(store);
 

@@ -8,9 +8,6 @@
 namespace reckon {
 namespace {
 
-// The highest level whose formats this release reads and writes.
-constexpr uint32_t kMaxFeatureLevel = 1;
-
 Result<void> validate_delta(const MapDelta& delta) {
   if (delta.stamp.epoch <= delta.base.epoch || delta.stamp.epoch > kMaxEpoch) {
     return make_error(ErrorCode::InvalidArgument, "the epoch must increase and be at most {}",
@@ -28,14 +25,6 @@ Result<void> validate_delta(const MapDelta& delta) {
 tl::unexpected<Error> make_malformed_error(const MapDelta& delta, std::string_view cause) {
   return make_error(ErrorCode::ProtocolError, "malformed map delta from epoch {} to {}: {}",
                     delta.base.epoch, delta.stamp.epoch, cause);
-}
-
-Result<void> check_feature_level(const MapDelta& delta) {
-  if (!delta.settings || delta.settings->feature_level <= kMaxFeatureLevel) return {};
-  return make_error(ErrorCode::MapConflict,
-                    "the cluster has feature level {} at epoch {}, but this release supports at "
-                    "most {}; upgrade this program",
-                    delta.settings->feature_level, delta.stamp.epoch, kMaxFeatureLevel);
 }
 
 Result<void> check_same_history(const ClusterMap& map, const MapDelta& delta) {
@@ -108,7 +97,6 @@ Result<MapPointer> build_map(const ClusterMap& base, const MapDelta& delta) {
 }  // namespace
 
 Result<MapPointer> apply_delta(const MapPointer& base, const MapDelta& delta) {
-  RECKON_RETURN_IF_ERROR(check_feature_level(delta));
   if (const auto valid = validate_delta(delta); !valid) {
     return make_malformed_error(delta, valid.error().message);
   }

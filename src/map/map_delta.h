@@ -32,7 +32,7 @@ struct MapDelta {
 // Returns the map at `delta.stamp`, or `base` itself if it is at least as new. A null `base` is
 // epoch 0. `delta` may be untrusted. Errors:
 //   EpochGap       `base` is older than `delta.base`
-//   MapConflict    another cluster id, another hash of an epoch, or a later feature level; fatal
+//   MapConflict    another cluster id, or another hash of an epoch; fatal
 //   ProtocolError  `delta` is malformed
 Result<MapPointer> apply_delta(const MapPointer& base, const MapDelta& delta);
 

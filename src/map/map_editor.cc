@@ -121,6 +121,12 @@ Result<void> MapEditor::set_monitors(std::vector<MonitorInfo> monitors) {
   return replace_settings(std::move(settings));
 }
 
+Result<void> MapEditor::set_feature_level(uint32_t level) {
+  MapSettings settings = get_settings();
+  settings.feature_level = level;
+  return replace_settings(std::move(settings));
+}
+
 void MapEditor::set_maintenance(bool is_in_maintenance) {
   if (!settings_) settings_ = base_->get_settings();
   settings_->is_in_maintenance = is_in_maintenance;

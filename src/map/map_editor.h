@@ -34,6 +34,7 @@ class MapEditor {
   Result<void> delete_pool(PoolId id);
 
   Result<void> set_monitors(std::vector<MonitorInfo> monitors);
+  Result<void> set_feature_level(uint32_t level);
   void set_maintenance(bool is_in_maintenance);
 
   // False if the edited map equals the base.

@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 
 namespace reckon {
 namespace {
@@ -44,6 +45,7 @@ Result<std::vector<MapPointer>> MapHistory::apply_content(const MapUpdateContent
   std::vector<const MapDelta*> new_deltas;
   MapPointer newest_map = map_;
   for (const MapDelta& delta : content.deltas) {
+    if (delta.settings) RECKON_RETURN_IF_ERROR(check_feature_level(delta.settings->feature_level));
     const auto map = apply_delta(newest_map, delta);
     RECKON_RETURN_IF_ERROR(map);
     RECKON_RETURN_IF_ERROR(check_stamp(delta.stamp));

@@ -106,7 +106,7 @@ struct NodeLiveness {
 // Everything in the map that is not per node.
 struct MapSettings {
   static constexpr size_t kVersion1FieldCount = 5;
-  // Gates new formats during a rolling upgrade: apply_delta() refuses a later release's level.
+  // See map/feature_level.h.
   uint32_t feature_level = 1;
   // While set, the monitors mark no node out automatically.
   bool is_in_maintenance = false;

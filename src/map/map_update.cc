@@ -9,6 +9,7 @@
 namespace reckon {
 namespace {
 
+// Also the minimum level of clients: a release raises it to exclude those of earlier releases.
 constexpr uint8_t kFormatVersion = 2;
 constexpr size_t kMinCompressedSize = 96;
 // Exceeds the size of a map with every count and label at its limit.
@@ -109,8 +110,9 @@ Result<Bytes> decompress_bytes(const Bytes& input) {
 
 Result<PackedContent> decode_packed_content(const Bytes& encoded) {
   if (const auto version = static_cast<uint8_t>(encoded.view().front()); version > kFormatVersion) {
-    return make_error(ErrorCode::ProtocolError,
-                      "a map update has format version {}; this program supports version {}",
+    return make_error(ErrorCode::MapConflict,
+                      "a map update has format version {}, but this release reads at most {}; "
+                      "upgrade this program",
                       version, kFormatVersion);
   }
   const auto envelope = decode<Envelope>(encoded);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/admin/cluster_admin_service.h"
+#include "monitor/admin/feature_level_service.h"
 #include "monitor/admin/gateway_service.h"
 #include "monitor/admin/node_admin_service.h"
 #include "monitor/admin/status_service.h"
@@ -26,6 +27,7 @@ struct Leadership {
         status(context, liveness, pool_deleter),
         node_admin(context, changes, liveness),
         cluster_admin(context, edits, changes),
+        feature_levels(context, changes),
         gateways(context, changes) {}
 
   EditQueue edits;
@@ -40,6 +42,7 @@ struct Leadership {
   StatusService status;
   NodeAdminService node_admin;
   ClusterAdminService cluster_admin;
+  FeatureLevelService feature_levels;
   GatewayService gateways;
   TaskScope requests;
 };

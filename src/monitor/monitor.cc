@@ -32,6 +32,10 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         heartbeats_(context_, std::bind_front(&LeaderRouter::route_relay, &router_)),
         router_(context_) {
     serve_key_name(context_);
+    messenger_.register_handler<GetMaxFeatureLevelRequest>(
+        {Role::Monitor}, [](GetMaxFeatureLevelRequest, const auto& responder) {
+          responder.send_reply(kMaxFeatureLevel);
+        });
     messenger_.register_handler<GetMonitorStatusRequest>(
         {Role::Admin}, [this](GetMonitorStatusRequest /*request*/, const auto& responder) {
           responder.send_reply(get_monitor_status());
@@ -147,6 +151,7 @@ Result<void> create_monitor_state(FileSystem& file_system, MonitorId id, const C
   }
   MapEditor editor(seed.cluster_id);
   RECKON_RETURN_IF_ERROR(editor.set_monitors(seed.monitors));
+  RECKON_RETURN_IF_ERROR(editor.set_feature_level(kMaxFeatureLevel));
   ClusterRecord record{.access_keys = {.version = 1, .keys = seed.access_keys}};
   std::ranges::sort(record.access_keys.keys, {}, &AccessKey::name);
 

@@ -69,7 +69,7 @@ Task<Result<void>> MonitorClient::replicate_commit_stamp(MapPointer map,
   co_return {};
 }
 
-Task<Result<BootId>> MonitorClient::register_node() {
+Task<Result<RegisterNodeRequest::Reply>> MonitorClient::register_node() {
   RegisterNodeRequest request{.cluster_id = options_.cluster_id,
                               .node = make_node_info(options_, store_id_),
                               .process_nonce = process_nonce_,
@@ -80,7 +80,7 @@ Task<Result<BootId>> MonitorClient::register_node() {
     if (reply) {
       if (reply->is_registered) {
         spdlog::info("the monitors accepted mount_point={:?}", options_.mount_point.path);
-        co_return reply->boot_id;
+        co_return reply;
       }
       request.previous_boot_id = reply->boot_id;
     } else if (reply.error().code == ErrorCode::AlreadyExists ||

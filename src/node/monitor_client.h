@@ -30,7 +30,7 @@ class MonitorClient {
   Task<Result<PgRecord>> activate_pg(MapPointer map, ActivatePgRequest request);
 
   // Obtains this process's boot id, retrying until the leader grants or finally refuses it.
-  Task<Result<BootId>> register_node();
+  Task<Result<RegisterNodeRequest::Reply>> register_node();
 
   // Sends the witness state to every monitor periodically, starting one interval from now. Each
   // lease proves that a leader exists, and restarts the interval.

@@ -146,11 +146,13 @@ Task<void> StorageNode::join_cluster() {
   do {
     // The map with the new boot id may precede the reply, and would look like another process's.
     maps_.set_boot_id(BootId{});
-    const Result<BootId> boot_id = co_await monitors_.register_node();
-    if (!boot_id) co_return scheduler_.stop_with_error(boot_id.error());
-    spdlog::info("registered node={} boot_id={} address={}", options_.node_id, *boot_id,
-                 options_.advertised_address);
-    maps_.set_boot_id(*boot_id);
+    const auto registration = co_await monitors_.register_node();
+    if (!registration) co_return scheduler_.stop_with_error(registration.error());
+    const auto level = co_await feature_level_.require_level(registration->feature_level);
+    if (!level) co_return scheduler_.stop_with_error(level.error());
+    spdlog::info("registered node={} boot_id={} address={}", options_.node_id,
+                 registration->boot_id, options_.advertised_address);
+    maps_.set_boot_id(registration->boot_id);
     heartbeats_.restart_heartbeats();
   } while (!co_await maps_.wait_for_epoch(Epoch{1}, options_.leader_timeout));
 }

@@ -2,6 +2,7 @@
 
 #include "node/access_key_table.h"
 #include "node/client_service.h"
+#include "node/feature_level_file.h"
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
 #include "node/self_test.h"
@@ -79,6 +80,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   LinkProber links_;
   ForwardingService forwarding_;
   PeerHealth peer_health_;
+  FeatureLevelFile feature_level_{scheduler_, messenger_, file_system_};
   WitnessFile witness_;
   MapFile map_file_{scheduler_, file_system_};
   StoreReporter store_reporter_{options_, scheduler_, messenger_, store_, witness_, map_file_};

@@ -56,6 +56,7 @@ struct RegisterNodeRequest {
     bool is_registered = false;
     BootId boot_id;
     ClusterId cluster_id;
+    uint32_t feature_level = 0;
   };
 
   // 0 if the node's directory has not yet joined a cluster.

@@ -129,7 +129,8 @@ RegisterNodeRequest::Reply RegistrationService::make_reply(
           .boot_id = is_registered
                          ? liveness.boot_id
                          : get_last_boot_id(liveness, context_.state.get_cluster_record()),
-          .cluster_id = map.get_cluster_id()};
+          .cluster_id = map.get_cluster_id(),
+          .feature_level = map.get_feature_level()};
 }
 
 Task<Result<Epoch>> RegistrationService::handle_request(StopNodeRequest request) {

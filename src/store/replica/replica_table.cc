@@ -17,9 +17,9 @@ void mark_truncated(ReplicaState& state) {
 
 void save_entries(PgId pg, const auto& entries, const auto& locations, ReplicaTable::State& state) {
   for (size_t index = 0; index < entries.size(); ++index) {
-    const auto& [request_id, outcome, object, is_continued] = entries[index];
-    state.entries[locations[index].position] = {
-        pg, {request_id, outcome, {object.key, object.info}, is_continued}};
+    LogEntry entry = entries[index];
+    entry.object.metadata = entry.object.data = {};
+    state.entries[locations[index].position] = {pg, std::move(entry)};
   }
 }
 

@@ -1,4 +1,5 @@
-#include "map/map_update.h"
+#include "map/feature_level.h"
+#include "map/map_history.h"
 #include "unit/map/map_generators.h"
 
 namespace reckon {
@@ -42,9 +43,16 @@ TEST_F(MapDeltaTest, RejectsMalformedDeltas) {
   }
 }
 
-TEST_F(MapDeltaTest, FeatureLevelOfALaterReleaseIsFatal) {
-  EXPECT_EQ(get_error_code([](MapDelta& delta) { ++delta.settings->feature_level; }),
-            ErrorCode::MapConflict);
+TEST_F(MapDeltaTest, FeatureLevelOfALaterReleaseStopsDaemonsButNotClients) {
+  MapDelta delta = make_full_delta(*map);
+  delta.settings->feature_level = kMaxFeatureLevel + 1;
+  EXPECT_TRUE(has_error_code(MapHistory().append_delta(delta), ErrorCode::MapConflict));
+  EXPECT_TRUE(apply_map_update(nullptr, encode_map_update({.deltas = {delta}})));
+}
+
+TEST_F(MapDeltaTest, UpdateOfALaterClientLevelStopsClients) {
+  EXPECT_TRUE(
+      has_error_code(apply_map_update(nullptr, {Bytes::copy_from("\3")}), ErrorCode::MapConflict));
 }
 
 TEST_F(MapDeltaTest, RejectsAnotherClusterOrParent) {

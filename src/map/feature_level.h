@@ -1,0 +1,25 @@
+#pragma once
+
+// A daemon uses the fields, messages and records of a feature level only once the map has that
+// level. Until then, daemons of the preceding release can run beside it or replace it.
+
+#include "common/result.h"
+
+namespace reckon {
+
+using FeatureLevel = uint32_t;
+
+// The highest level that this release supports. A new cluster starts with it.
+inline constexpr FeatureLevel kMaxFeatureLevel = 2;
+
+// Fails with MapConflict, which is fatal to a daemon, if `level` exceeds kMaxFeatureLevel. Clients
+// store nothing, so they do not check the level.
+inline Result<void> check_feature_level(FeatureLevel level) {
+  if (level <= kMaxFeatureLevel) return {};
+  return make_error(ErrorCode::MapConflict,
+                    "the cluster has feature level {}, but this release supports at most {}; "
+                    "upgrade this program",
+                    level, kMaxFeatureLevel);
+}
+
+}  // namespace reckon

@@ -1,0 +1,48 @@
+#include "node/feature_level_file.h"
+
+#include "protocol/feature_level_messages.h"
+#include "runtime/background.h"
+#include "runtime/numbered_files.h"
+
+namespace reckon {
+namespace {
+
+constexpr std::string_view kFilePrefix = "feature-level-";
+// The format version of the store's identity already requires this level.
+constexpr FeatureLevel kImpliedLevel = 2;
+
+}  // namespace
+
+Result<void> check_required_feature_level(FileSystem& file_system) {
+  const auto levels = list_file_numbers(file_system, kFilePrefix);
+  RECKON_RETURN_IF_ERROR(levels);
+  return check_feature_level(levels->empty() ? kImpliedLevel : levels->back());
+}
+
+FeatureLevelFile::FeatureLevelFile(Scheduler& scheduler, Messenger& messenger,
+                                   FileSystem& file_system)
+    : scheduler_(scheduler), file_system_(file_system) {
+  messenger.register_handler<GetMaxFeatureLevelRequest>(
+      {Role::Monitor}, [](GetMaxFeatureLevelRequest, const auto& responder) {
+        responder.send_reply(kMaxFeatureLevel);
+      });
+  messenger.register_handler<RequireFeatureLevelRequest>(
+      {Role::Monitor}, [this](RequireFeatureLevelRequest request, const auto& responder) {
+        tasks_.spawn(forward_result(require_level(request.level), [responder](const auto& result) {
+          responder.send_result(result);
+        }));
+      });
+}
+
+Task<Result<FeatureLevel>> FeatureLevelFile::require_level(FeatureLevel level) {
+  RECKON_CO_RETURN_IF_ERROR(check_feature_level(level));
+  if (level <= kImpliedLevel) co_return level;
+  const auto create_file = [&file_system = file_system_, level] {
+    return file_system.open_file(make_numbered_name(kFilePrefix, level), OpenMode::CreateIfAbsent)
+        .and_then([&](const auto& /*file*/) { return file_system.sync_directory(); });
+  };
+  RECKON_CO_RETURN_IF_ERROR(co_await compute_in_background(scheduler_, create_file));
+  co_return level;
+}
+
+}  // namespace reckon

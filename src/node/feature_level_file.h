@@ -1,0 +1,29 @@
+#pragma once
+
+// An empty file "feature-level-N" in a node's directory means that the store may use level N. An
+// earlier release would drop the fields of that level, or take its records for damage.
+
+#include "map/feature_level.h"
+#include "rpc/messenger.h"
+#include "runtime/file_system.h"
+
+namespace reckon {
+
+// Fails if the directory requires a later release. Call it before opening the store. Blocks.
+Result<void> check_required_feature_level(FileSystem& file_system);
+
+// Also answers the monitor leader's requests in protocol/feature_level_messages.h.
+class FeatureLevelFile {
+ public:
+  FeatureLevelFile(Scheduler& scheduler, Messenger& messenger, FileSystem& file_system);
+
+  // Durably records `level`, or fails if this release does not support it.
+  Task<Result<FeatureLevel>> require_level(FeatureLevel level);
+
+ private:
+  Scheduler& scheduler_;
+  FileSystem& file_system_;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon
