@@ -20,8 +20,8 @@ def start_on_faulty_disk(start_cluster):
     if not can_create_faulty_disk():
         pytest.skip("a faulty disk needs root, /dev/fuse and loop devices")
 
-    def start_on_faulty_disk(daemon_count, file_system="ext4", roles=("node",)):
-        cluster = start_cluster(monitor_count=daemon_count, node_count=daemon_count)
+    def start_on_faulty_disk(daemon_count, file_system="ext4", roles=("node",), options=()):
+        cluster = start_cluster(*options, monitor_count=daemon_count, node_count=daemon_count)
         disk = cluster.enter_context(FaultyDisk())
         disk.create(cluster.directory / "disk", file_system)
         daemons = [daemon for daemon in cluster.daemons if daemon.id == 0 and daemon.role in roles]
@@ -100,6 +100,36 @@ def test_daemons_repair_unreadable_sectors(start_on_faulty_disk):
     wait_until(are_small_files_readable, "the small files to be rewritten")
     cluster.kill_daemons(cluster.nodes[1:])
     assert cluster.get_object("key") == data
+
+
+@pytest.mark.parametrize("pattern", ["*.sst", "MANIFEST-*", "CURRENT", "IDENTITY"])
+def test_node_repairs_an_unreadable_index(start_on_faulty_disk, pattern):
+    cluster, disk = start_on_faulty_disk(3, options=["--set=store.checkpoint_interval=64KiB"])
+    objects = {f"key-{index}": os.urandom(10_000) for index in range(20)}
+    for key, data in objects.items():
+        cluster.put_object(key, data)
+    node = cluster.nodes[0]
+    wait_until(lambda: cluster.read_metric(node, "reckon_store_checkpoints_total"), "a checkpoint")
+    cluster.kill_daemons([node])
+
+    for path in disk.path.glob(f"node-0/index/{pattern}"):
+        disk.make_sector_unreadable(path, 0)
+    disk.evict_page_cache()
+    cluster.start_daemons([node])
+    wait_for_io_error(cluster, node)
+    cluster.wait_until_healthy()
+    cluster.kill_daemons(cluster.nodes[1:])
+    assert {key: cluster.get_object(key) for key in objects} == objects
+
+
+def test_scrub_repairs_an_unreadable_sector_beneath_a_cached_page(start_on_faulty_disk):
+    cluster, disk = start_on_faulty_disk(3, options=["--set=store.scrub_interval=1s"])
+    node, data = cluster.nodes[0], os.urandom(SECTOR_SIZE)
+    cluster.put_object("key", data)
+    segment = disk.path / "node-0/segment-000000000001"
+    disk.make_sector_unreadable(segment, segment.read_bytes().index(data))
+    wait_for_io_error(cluster, node)
+    wait_until(lambda: cluster.read_metric(node, "reckon_store_copied_bytes_total"), "a repair")
 
 
 @pytest.mark.parametrize("file_system", ["ext4", "xfs"])
