@@ -58,8 +58,10 @@ struct AdminChange {
   std::optional<Error> error;
   // The pool that was created, or whose deletion began or ended.
   std::optional<PoolInfo> pool;
-  // `error` is the result of every earlier request that began or joined this deletion of `pool`.
+  // The deletion of `pool` has finished, or has failed with `error`.
   bool ends_deletion = false;
+  // This request changed the phase of `pool`, rather than joining another request's deletion.
+  bool advances_deletion = false;
 };
 
 // Returns the newest entries of the log, oldest first.

@@ -70,10 +70,11 @@ Task<Result<AdminChange>> PoolDeleter::begin_deletion(const DeletePoolRequest& r
     const Result<PoolInfo> pool = get_deletable_pool(draft.get_map(), request.pool);
     RECKON_RETURN_IF_ERROR(pool);
     change.pool = *pool;
-    if (request.deletes_objects) return set_phase(draft, *pool, PoolPhase::Fencing);
-    if (pool->phase != PoolPhase::Active) return {};
+    const PoolPhase phase = request.deletes_objects ? PoolPhase::Fencing : PoolPhase::Frozen;
+    if (pool->phase >= phase) return {};
     RECKON_RETURN_IF_ERROR(emptiness);
-    return set_phase(draft, *pool, PoolPhase::Frozen);
+    change.advances_deletion = true;
+    return set_phase(draft, *pool, phase);
   };
   co_return co_await changes_.commit_change(request.origin, std::move(description), edit);
 }
@@ -86,13 +87,12 @@ Task<Result<Epoch>> PoolDeleter::wait_for_result(ChangeId id) {
     const ChangeLog& log = context_.state.get_change_log();
     const Result<const AdminChange*> start = log.find_change(id);
     RECKON_CO_RETURN_IF_ERROR(start);
-    const AdminChange* end = *start;
-    if (end != nullptr && !end->error && end->pool) end = log.find_deletion_end(*end);
-    if (end != nullptr) {
-      const AdminChange result = *end;
-      if (result.ends_deletion) RECKON_CO_RETURN_IF_ERROR(co_await confirmer_.confirm_commits());
-      if (result.error) co_return tl::unexpected(*result.error);
-      co_return result.epoch;
+    if (const AdminChange* const entry = *start) {
+      if (entry->error) co_return tl::unexpected(*entry->error);
+      if (const auto result = entry->pool ? log.find_deletion_result(*entry) : std::nullopt) {
+        RECKON_CO_RETURN_IF_ERROR(co_await confirmer_.confirm_commits());
+        co_return *result;
+      }
     }
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
   }

@@ -37,10 +37,20 @@ Result<const AdminChange*> ChangeLog::find_change(ChangeId id) const {
                     kMaxEntryCount);
 }
 
-const AdminChange* ChangeLog::find_deletion_end(const AdminChange& start) const {
-  return find_first_entry(entries, start.number, [&](const AdminChange& change) {
-    return change.ends_deletion && change.pool->id == start.pool->id;
-  });
+std::optional<Result<Epoch>> ChangeLog::find_deletion_result(const AdminChange& start) const {
+  const auto find_later_entry = [&](bool AdminChange::* flag) {
+    return find_first_entry(entries, start.number + 1, [&](const AdminChange& change) {
+      return change.*flag && change.pool->id == start.pool->id;
+    });
+  };
+  const AdminChange* const end = find_later_entry(&AdminChange::ends_deletion);
+  if (end == nullptr) return std::nullopt;
+  if (end->error) return tl::unexpected(*end->error);
+  if (start.advances_deletion && find_later_entry(&AdminChange::advances_deletion) == nullptr) {
+    return end->epoch;
+  }
+  return make_error(ErrorCode::PoolNotFound, "pool {:?} was deleted by another request",
+                    start.pool->name);
 }
 
 }  // namespace reckon

@@ -16,8 +16,9 @@ struct ChangeLog {
   // Returns the entry of `id`, or null if that change has not been executed. Fails with
   // OutcomeUnknown if the entry may have been dropped.
   Result<const AdminChange*> find_change(ChangeId id) const;
-  // Returns the entry that ends the deletion that `start` began or joined, or null.
-  const AdminChange* find_deletion_end(const AdminChange& start) const;
+  // Returns the result of the deletion request `start`, or nothing while it is pending. Only the
+  // last request that advanced a deletion succeeds; the others get PoolNotFound.
+  std::optional<Result<Epoch>> find_deletion_result(const AdminChange& start) const;
 
   std::deque<AdminChange> entries;
   uint64_t next_number = 1;

@@ -29,10 +29,6 @@ class BucketModel {
   explicit BucketModel(bool exists) : exists_(exists) {}
 
   ModelResult apply_operation(const S3Operation& operation) {
-    // A DeleteBucket that arrives during a deletion joins it, and succeeds at the same instant.
-    if (was_just_deleted_ && operation.action == DeleteBucket && operation.error_code.empty())
-      return {};
-    was_just_deleted_ = false;
     if (operation.action == CreateBucket) {
       return {std::exchange(exists_, true) ? "BucketAlreadyOwnedByYou" : ""};
     }
@@ -41,7 +37,6 @@ class BucketModel {
       case DeleteBucket:
         if (!etag_.empty()) return {"BucketNotEmpty"};
         *this = BucketModel(false);
-        was_just_deleted_ = true;
         return {};
       case HeadBucket:
         return {};
@@ -105,7 +100,6 @@ class BucketModel {
   }
 
   bool exists_;
-  bool was_just_deleted_ = false;
   // Both are empty if the key is absent.
   std::string md5_hex_;
   std::string etag_;

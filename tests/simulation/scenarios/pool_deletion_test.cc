@@ -127,6 +127,16 @@ TEST_F(PoolDeletion, WritesResumeIfTheCheckGetsNoAnswer) {
   EXPECT_EQ(wait_for_result(deletion), "unavailable");
 }
 
+TEST_F(PoolDeletion, OnlyOneOfSeveralOverlappingRequestsSucceeds) {
+  const auto first = start_deletion_around([&] { holds.hold_messages<FindObjectRequest>(); });
+  const auto forcing = start_deletion(/*deletes_objects=*/true);
+  wait_for_phase(PoolPhase::Fencing);
+  const auto joining = start_deletion(/*deletes_objects=*/true);
+  EXPECT_EQ(wait_for_result(first), "pool_not_found");
+  EXPECT_EQ(wait_for_result(forcing), "ok");
+  EXPECT_EQ(wait_for_result(joining), "pool_not_found");
+}
+
 TEST_F(PoolDeletion, NewLeaderResumesEachPhaseWithoutARequest) {
   std::ignore = start_deletion_around([&] { holds.hold_messages<FindObjectRequest>(); });
   tasks.cancel_all();
