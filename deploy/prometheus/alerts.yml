@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: "No monitor is the leader, so the map cannot change. Run `reckon status`."
 
+      - alert: ReckonDegraded
+        expr: min(reckon_cluster_healthy) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The health is not ok. `reckon status` names the causes."
+
       - alert: ReckonNoQuorumMargin
         expr: min(reckon_cluster_quorum_margin) < 1
         for: 5m

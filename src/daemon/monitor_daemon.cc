@@ -54,6 +54,9 @@ void add_monitor_metrics(MetricSet& metrics, const Monitor& monitor) {
   metrics.add_gauge("reckon_cluster_held_down_nodes", "Nodes held down because they flap.",
                     statistics.held_down_node_count);
   add_node_counts(metrics, *map);
+  if (statistics.is_healthy) {
+    metrics.add_gauge("reckon_cluster_healthy", "1 if the health is ok.", *statistics.is_healthy);
+  }
   if (statistics.pgs) add_pg_metrics(metrics, *statistics.pgs);
 }
 

@@ -61,6 +61,8 @@ void MetricSet::add_duration_histogram(const std::string& name, const std::strin
 }
 
 void MetricSet::add_process_metrics() {
+  add_gauge("reckon_build_info", "1, with the release as a label.", 1,
+            {{"version", RECKON_VERSION}});
   add_counter("process_cpu_seconds_total", "User and system CPU time.",
               static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   uint64_t virtual_page_count = 0;

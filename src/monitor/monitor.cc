@@ -71,7 +71,10 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
                                  .quorum_count = status.quorum.size()};
     if (const Leadership* const leadership = router_.get_leadership()) {
       statistics.held_down_node_count = leadership->liveness.get_held_down_nodes().size();
-      statistics.pgs = leadership->status.get_recent_summary();
+      if (const auto& cluster = leadership->status.get_recent_status()) {
+        statistics.pgs = cluster->pgs;
+        statistics.is_healthy = cluster->health == Health::Ok;
+      }
     }
     return statistics;
   }

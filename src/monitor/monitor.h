@@ -28,8 +28,9 @@ struct MonitorStatistics {
   // The rest is set only on the leader.
   size_t quorum_count = 0;
   size_t held_down_node_count = 0;
-  // At most MonitorOptions::statistics_interval old.
+  // Both are at most MonitorOptions::statistics_interval old.
   std::optional<PgSummary> pgs;
+  std::optional<bool> is_healthy;
 };
 
 // One monitor process. Not thread-safe.

@@ -9,6 +9,7 @@ tests:
       - {series: 'reckon_monitor_leader{instance="m1"}', values: 0x10 1x10}
       - {series: reckon_monitor_epoch, values: 5x10 7x10}
       - {series: reckon_cluster_unavailable_pgs, values: 0x19 40}
+      - {series: reckon_cluster_healthy, values: 1x16 0x3}
       - {series: reckon_cluster_fewest_copies, values: 2x20}
       - {series: reckon_cluster_quorum_margin, values: 1x17 0x3}
       - {series: reckon_cluster_held_down_nodes, values: 0x17 1 0 0}
@@ -39,6 +40,19 @@ tests:
           - {labels: '{alertname="ReckonLastCopy"}', value: 1}
           - {labels: '{alertname="ReckonNoQuorumMargin"}', value: 1}
           - {labels: '{alertname="ReckonNodesFlapping"}', value: 1}
+
+  - name: a dead rack fires although every pg serves
+    interval: 1m
+    input_series:
+      - {series: reckon_monitor_leader, values: 1x20}
+      - {series: reckon_cluster_unavailable_pgs, values: 0x20}
+      - {series: reckon_cluster_fewest_copies, values: 2x20}
+      - {series: reckon_cluster_healthy, values: 0x20}
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="ReckonDegraded"}', value: 1}
 
   - name: damped flapping fires although the epoch rises slowly
     interval: 1m

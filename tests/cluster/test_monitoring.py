@@ -4,12 +4,15 @@ import json
 import re
 import shutil
 import socket
+from contextlib import suppress
 from pathlib import Path
+from urllib.parse import quote
 
 import pytest
 
 from harness import metrics
-from harness.processes import run_command, wait_until
+from harness.local_cluster import reserve_ports
+from harness.processes import run_command, start_process, wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -33,6 +36,40 @@ def test_promtool_accepts_the_metrics_of_every_daemon(cluster):
         status, text = fetch_path(cluster, daemon, "/metrics")
         assert status == 200
         run_command("promtool", "check", "metrics", stdin=text.encode())
+
+
+def start_prometheus(cluster):
+    """Returns a function that evaluates a query on the metrics of the cluster's daemons."""
+    address = f"127.0.0.1:{cluster.enter_context(reserve_ports()).getsockname()[1] - 1}"
+    config_path = cluster.directory / "prometheus.yml"
+    targets = list(map(cluster.get_metrics_address, cluster.daemons))
+    config_path.write_text(json.dumps({
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(REPOSITORY / "deploy/prometheus/alerts.yml")],
+        "scrape_configs": [{"job_name": "reckon", "static_configs": [{"targets": targets}]}],
+    }))
+    cluster.enter_context(start_process(
+        "prometheus", f"--config.file={config_path}", f"--web.listen-address={address}",
+        f"--storage.tsdb.path={cluster.directory / 'prometheus'}",
+    ))
+
+    def evaluate_query(query):
+        with suppress(ConnectionError):
+            status, body = metrics.fetch_path(address, f"/api/v1/query?query={quote(query)}")
+            return status == 200 and json.loads(body)["data"]["result"]
+
+    return evaluate_query
+
+
+@needs_promtool
+def test_prometheus_answers_the_dashboard_and_alerts_on_a_dead_rack(cluster):
+    evaluate_query = start_prometheus(cluster)
+    for panel in json.loads((REPOSITORY / "deploy/grafana/dashboard.json").read_text())["panels"]:
+        [query] = (target["expr"].replace("$__rate_interval", "1m") for target in panel["targets"])
+        wait_until(lambda: evaluate_query(query), f"a result of {query}")
+    wait_until(lambda: evaluate_query("reckon_cluster_healthy == 1"), "health")
+    cluster.run_launcher("kill", "--rack=rack0")
+    wait_until(lambda: evaluate_query('ALERTS{alertname="ReckonDegraded"}'), "a pending alert")
 
 
 def test_exported_metrics_are_those_in_the_manual_and_cover_the_alert_rules(cluster, gateway, s3):

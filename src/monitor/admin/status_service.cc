@@ -119,10 +119,14 @@ Task<Result<ClusterStatus>> StatusService::handle_request(GetStatusRequest reque
 Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_time) {
   co_await wait_for_reports(arrival_time);
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-
   const MapPointer map = context_.state.get_map();
-  ClusterStatus status{.map = encode_full_map(*map),
-                       .leader = context_.options.id,
+  ClusterStatus status = co_await assess_cluster(map);
+  status.map = encode_full_map(*map);
+  co_return status;
+}
+
+Task<ClusterStatus> StatusService::assess_cluster(MapPointer map) {
+  ClusterStatus status{.leader = context_.options.id,
                        .quorum = context_.replica.get_status().quorum,
                        .usage = sum_usage(*map, liveness_.get_detector()),
                        .settings = context_.state.get_settings()};
@@ -208,7 +212,7 @@ Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& re
 Task<void> StatusService::refresh_summary() {
   while (true) {
     co_await wait_for_reports(context_.scheduler.get_time());
-    recent_summary_ = co_await summarize_pgs(context_.state.get_map());
+    recent_status_ = co_await assess_cluster(context_.state.get_map());
     co_await sleep_for(context_.scheduler, context_.options.statistics_interval);
   }
 }

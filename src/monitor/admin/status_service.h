@@ -20,10 +20,12 @@ class StatusService {
   Task<Result<PgSummary>> handle_request(PreviewStopRequest request);
 
   // At most MonitorOptions::statistics_interval old. Absent early in a leadership.
-  const std::optional<PgSummary>& get_recent_summary() const { return recent_summary_; }
+  const std::optional<ClusterStatus>& get_recent_status() const { return recent_status_; }
 
  private:
   Task<Result<ClusterStatus>> build_status(MonotonicTime arrival_time);
+  // Sets every field but `map`.
+  Task<ClusterStatus> assess_cluster(MapPointer map);
   Task<Result<ListNodesRequest::Reply>> list_nodes(MonotonicTime arrival_time);
   Task<Result<PgSummary>> preview_stop(const PreviewStopRequest& request);
 
@@ -41,7 +43,7 @@ class StatusService {
   const MonitorContext& context_;
   const LivenessService& liveness_;
   const PoolDeleter& pool_deleter_;
-  std::optional<PgSummary> recent_summary_;
+  std::optional<ClusterStatus> recent_status_;
   ScanQueue<GetStatusRequest> status_scans_;
   ScanQueue<ListNodesRequest> node_list_scans_;
   ScanQueue<PreviewStopRequest> preview_scans_;
