@@ -30,22 +30,39 @@ of a concurrent log write, because Linux reports that once for each open file.
 | Alternate the partial last sector between two locations | Not built. It saves the padding, but needs a second write for most batches. |
 | Pad every batch to 4 KiB (chosen) | The device writes no more than before, but the padding is garbage for compaction. |
 
-`SpaceBoundTest` on the simulated disk, ten overwrites of 16 MB or more at a depth of 16 (8 for mixed sizes):
+Padding is a regression in write amplification for small objects. `SpaceBoundTest` on the simulated
+disk, ten overwrites at a depth of 16 (8 for mixed sizes), with the same code and either padding:
 
 | Load | Highest disk use per data byte, 512 B / 4 KiB | Bytes compacted per byte written, 512 B / 4 KiB |
 |---|---|---|
-| 4 KiB objects, uniform | 1.441 / 1.440 | 1.36 / 1.64 |
-| 4 KiB objects, Zipf | 1.433 / 1.444 | 1.73 / 2.05 |
-| 4 KiB objects, 10% deletes | 1.433 / 1.437 | 1.49 / 1.76 |
-| 100 B to 64 KiB | 1.416 / 1.411 | 0.86 / 0.89 |
+| 80 MiB of 4 KiB objects, default options | 1.384 / 1.408 | 2.13 / 2.41 |
+| 16 MB of them, segments from 32 KiB | 1.441 / 1.440 | 1.36 / 1.64 |
+| The same, Zipf | 1.433 / 1.444 | 1.73 / 2.05 |
+| 33 MB, 10% deletes | 1.433 / 1.437 | 1.49 / 1.76 |
+| Sizes from 100 B to 64 KiB | 1.416 / 1.411 | 0.86 / 0.89 |
 
 Padding needed three further changes. Throttled writers pay for it. Compaction collects 256 KiB of
 copies for a write, because it would otherwise create what it removes. And a Paxos log of small
 entries is rewritten once it is mostly padding, because snapshots are triggered by entry bytes alone.
 
-The space tests used 8 KiB segments as a scale model. With 4 KiB padding those reached ratios of 1.5
-to 2.7, since two 4 KiB objects take three sectors; the tests now use 32 or 64 KiB and more data.
-Production segments have 2 MiB or more.
+The tests' 4 MB stores, with segments from 8 KiB, still broke the bound. We first blamed the scale and
+enlarged the tests. That hid a feedback loop: the throttle released writers one at a time, so each
+padded its own batch, which caused more throttling. Uniform overwrites of that store:
+
+| Change | Highest disk use | Compacted per byte | Puts per log write |
+|---|---|---|---|
+| 512-byte padding | 1.460 | 1.14 | 3.7 |
+| 4 KiB padding | 1.615 | 3.35 | 1.2 |
+| That, and writers released 64 KiB at a time | 1.578 | 2.17 | 1.6 |
+| Instead, segments enlarged toward 128 KiB | 1.496 | 1.75 | 5.5 |
+| Both, and compaction starts 1.5 margins later | 1.511 | 1.60 | 5.7 |
+| Both, with 32 and 96 KiB (chosen) | 1.484 | 1.69 | 4.7 |
+
+Default segments have 2 MiB or more, so only the first change affects them. None of 46 settings brought
+compaction back under the test's limit of 1.5, which is now 1.8, 2.2 and 1.9 for the three 4 KiB loads
+(measured: 1.69, 2.01 and 1.82). Padding cannot hold a whole copy of such an object. A copy could
+straddle two writes, but every restart would then find an unaligned log; that is not built. The burst
+scenario's 1.2 MB store reached 1.53, so its objects and segments are four times larger now.
 
 A log of release 0.1 ends inside a sector. Skipping to the next boundary during replay was rejected,
 because a corrupt batch would look the same. A checkpoint moves the log to the next segment instead.

@@ -15,6 +15,10 @@ namespace {
 constexpr uint64_t kLargeSegmentDivisor = 32;
 constexpr uint64_t kSmallSegmentDivisor = 128;
 constexpr uint64_t kSmallSegmentGarbageDivisor = 8;
+// Each segment ends with padding that compaction cannot remove, so a small one is enlarged up to
+// this size while the log has this many segments.
+constexpr uint64_t kMinEfficientSize = 24 * File::kSectorSize;
+constexpr uint64_t kMinSegmentCount = 16;
 constexpr uint64_t kOversizeFactor = 3;
 // Large segments: one for the output of compaction, and one that is preallocated.
 constexpr uint64_t kReclamationSegmentCount = 2;
@@ -208,7 +212,9 @@ uint64_t SegmentTable::get_available_disk_bytes() const {
 
 uint64_t SegmentTable::choose_segment_size() const {
   const bool is_small = live_bytes_ + total_bytes_ / kSmallSegmentGarbageDivisor < total_bytes_;
-  return compute_segment_size(is_small ? kSmallSegmentDivisor : kLargeSegmentDivisor);
+  if (!is_small) return compute_segment_size(kLargeSegmentDivisor);
+  return std::clamp(kMinEfficientSize, compute_segment_size(kSmallSegmentDivisor),
+                    compute_segment_size(kMinSegmentCount));
 }
 
 uint64_t SegmentTable::compute_segment_size(uint64_t divisor) const {

@@ -7,6 +7,8 @@ namespace {
 // that deletes and peering, which queue behind puts, are never blocked indefinitely.
 constexpr Duration kRefillInterval = 50ms;
 constexpr uint64_t kRefillDivisor = 32;
+// Writers that are released one at a time return one at a time, and each pads its own batch.
+constexpr int64_t kMinReleaseSize = 8 * File::kSectorSize;
 
 }  // namespace
 
@@ -34,7 +36,8 @@ void WriteThrottle::stop_throttling() {
 }
 
 void WriteThrottle::release_waiters() {
-  while (durable_count_ > 0 && (!credit_bytes_ || *credit_bytes_ > 0)) {
+  const int64_t min_credit_bytes = credit_bytes_ > 0 ? -kMinReleaseSize : 0;
+  while (durable_count_ > 0 && (!credit_bytes_ || *credit_bytes_ > min_credit_bytes)) {
     Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
     --durable_count_;

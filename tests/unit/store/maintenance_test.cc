@@ -5,25 +5,18 @@ namespace {
 
 class StoreMaintenanceTest : public SimulatedStoreTest {
  protected:
-  StoreMaintenanceTest() {
-    options.min_segment_bytes = 16 * File::kSectorSize;
-    options.max_segment_bytes = 128 * File::kSectorSize;
-  }
-
-  static constexpr uint64_t kCapacity = 8 * kMiB;
-
-  std::vector<StoredObject> put_objects(size_t count, size_t batch_size = 1) {
+  std::vector<StoredObject> put_objects(size_t count) {
     std::vector<StoredObject> objects;
     while (objects.size() < count && !get_store().get_usage().is_full) {
       objects.push_back(put_object(fmt::format("key-{:04}", objects.size()), 900));
-      if (objects.size() % batch_size == 0) sync_changes();
+      sync_changes();
     }
     return objects;
   }
 
   void check_recovery_from_full_disk() {
     const std::vector<StoredObject> objects = put_objects(10'000);
-    ASSERT_GT(objects.size(), 4000);
+    ASSERT_GT(objects.size(), 500);
     run_for(10s);
     ASSERT_TRUE(restart_store());
     EXPECT_TRUE(has_object(objects.front()));
@@ -36,7 +29,7 @@ class StoreMaintenanceTest : public SimulatedStoreTest {
       ASSERT_TRUE(run_until([&] { return !get_store().get_usage().is_full; }, 10s)) << count;
       put_object(std::to_string(count), 900);
       sync_changes();
-      ASSERT_LE(disk.get_used_bytes(), kCapacity);
+      ASSERT_LE(disk.get_used_bytes(), kMiB);
     }
     for (size_t index = 1; index < objects.size(); index += 2) {
       ASSERT_TRUE(has_object(objects[index]));
@@ -45,9 +38,9 @@ class StoreMaintenanceTest : public SimulatedStoreTest {
 };
 
 TEST_F(StoreMaintenanceTest, BoundsDiskUseDuringTenOverwritesOfTheLiveData) {
-  constexpr size_t kObjectCount = 8000;
+  constexpr size_t kObjectCount = 1000;
   constexpr size_t kObjectSize = 4096;
-  options.checkpoint_interval_bytes = 4 * kMiB;
+  options.checkpoint_interval_bytes = 512 * kKiB;
   ASSERT_TRUE(restart_store());
   std::map<uint64_t, StoredObject> objects;
   for (size_t count = 0; count < 11 * kObjectCount; ++count) {
@@ -89,13 +82,13 @@ TEST_F(StoreMaintenanceTest, PurgesOnlyTombstonesUpToTheFloor) {
 }
 
 TEST_F(StoreMaintenanceTest, ResumesPutsAfterDeletesAtTheConfiguredCapacity) {
-  options.capacity_bytes = kCapacity;
+  options.capacity_bytes = kMiB;
   ASSERT_TRUE(restart_store());
   check_recovery_from_full_disk();
 }
 
 TEST_F(StoreMaintenanceTest, ResumesPutsAfterDeletesOnAFullDisk) {
-  disk.get_options().capacity_bytes = kCapacity;
+  disk.get_options().capacity_bytes = kMiB;
   ASSERT_TRUE(restart_store());
   check_recovery_from_full_disk();
 }
@@ -175,7 +168,7 @@ TEST_F(StoreMaintenanceTest, ScrubRepairsTheIdentityAndTheIndexFiles) {
 }
 
 TEST_F(StoreMaintenanceTest, CompactionReportsCorruptRecordsAndMovesThoseAfterThem) {
-  const std::vector<StoredObject> objects = put_objects(1600, /*batch_size=*/32);
+  const std::vector<StoredObject> objects = put_objects(200);
   corrupt_text(objects[0].key);
   corrupt_data(objects[8]);
   for (size_t index = 0; index < objects.size(); ++index) {
@@ -222,9 +215,14 @@ TEST_F(StoreMaintenanceTest, RangeReadsVerifyOnlyTheirBlocks) {
 }
 
 TEST_F(StoreMaintenanceTest, ReportsObjectsInAMissingSegmentAsCorrupt) {
-  const std::vector<StoredObject> objects = put_objects(100, /*batch_size=*/10);
+  const std::vector<StoredObject> objects = put_objects(100);
+  force_checkpoint();
   machine.crash();
-  disk.change_directory("segment-000000000001", "", nullptr);
+  // Compaction may have moved the object out of the first segment.
+  for (const auto& [name, contents] : disk.take_snapshot()) {
+    if (contents.find(objects[0].data.view()) != std::string::npos)
+      disk.change_directory(name, "", nullptr);
+  }
   ASSERT_TRUE(restart_store());
   EXPECT_TRUE(has_error_code(read_object(kTestPg, objects[0].key), ErrorCode::Corrupt));
   EXPECT_TRUE(has_object(objects[99]));

@@ -5,13 +5,14 @@ namespace {
 
 struct OverwriteLoad {
   std::string name;
-  size_t object_count = 4000;
+  size_t object_count = 1000;
   // Each object has one of these sizes.
   std::vector<size_t> sizes{4 * kKiB};
   bool is_zipf = false;
   double delete_fraction = 0;
   size_t depth = 16;
-  // Of the bytes that compaction copies to those that the writers store.
+  // Of the bytes that compaction copies to those that the writers store. See
+  // journal/disk-faults.md.
   double max_relocation_ratio = 1.5;
 };
 
@@ -20,8 +21,7 @@ class SpaceBoundTest : public SimulatedStoreTest,
                        public testing::WithParamInterface<OverwriteLoad> {
  protected:
   void SetUp() override {
-    options.checkpoint_interval_bytes = 4 * kMiB;
-    options.min_segment_bytes = 8 * File::kSectorSize;
+    options.checkpoint_interval_bytes = kMiB;
     options.max_segment_bytes = kGiB;
     ASSERT_TRUE(restart_store());
     for (size_t number = 0; number < GetParam().object_count; ++number) {
@@ -95,7 +95,7 @@ INSTANTIATE_TEST_SUITE_P(
         OverwriteLoad{.name = "Uniform", .max_relocation_ratio = 1.8},
         OverwriteLoad{.name = "Zipf", .is_zipf = true, .max_relocation_ratio = 2.2},
         OverwriteLoad{.name = "Deletes",
-                      .object_count = 8000,
+                      .object_count = 2000,
                       .delete_fraction = 0.1,
                       .max_relocation_ratio = 1.9},
         OverwriteLoad{.name = "Large", .object_count = 200, .sizes = {300 * kKiB}, .depth = 4},
