@@ -88,6 +88,7 @@ Json build_report(const BenchResult& result, ReportWindow window) {
       {"exited_client_count", counters.exited_client_count},
       {"connection_count", counters.connection_count},
       {"handshake_count", counters.handshake_count},
+      {"resumption_count", counters.resumption_count},
       {"epoch_count", result.last_epoch - result.first_epoch},
       {"map_bytes_per_client_per_s",
        divide_rounded(counters.map_update_bytes, result.duration / 1.0s * counters.client_count)},

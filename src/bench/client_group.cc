@@ -33,7 +33,8 @@ BenchCounters ClientGroup::ConnectionPool::get_counters() const {
           .monitor_request_count = counters.monitor_request_count,
           .retry_count = counters.retry_count,
           .hedge_count = counters.hedge_count,
-          .rejection_count = counters.rejection_count};
+          .rejection_count = counters.rejection_count,
+          .resumption_count = statistics.resumption_count};
 }
 
 ClientGroup::ClientGroup(EventLoop& loop, const BenchOptions& options, uint32_t thread_index)

@@ -48,6 +48,8 @@ void DaemonRuntime::add_transport_metrics(MetricSet& metrics) const {
   const TransportStatistics statistics = transport_->get_statistics();
   metrics.add_gauge("reckon_connections", "Open connections.", statistics.connection_count);
   metrics.add_counter("reckon_handshakes_total", "TLS handshakes.", statistics.handshake_count);
+  metrics.add_counter("reckon_resumed_handshakes_total", "TLS handshakes that used a ticket.",
+                      statistics.resumption_count);
   metrics.add_counter("reckon_received_bytes_total", "Bytes received.", statistics.received_bytes);
   metrics.add_counter("reckon_sent_bytes_total", "Bytes sent.", statistics.sent_bytes);
 }

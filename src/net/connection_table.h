@@ -19,6 +19,11 @@ struct Connection : boost::intrusive::list_base_hook<> {
   bool is_inbound() const { return stream.get_session().is_server(); }
   bool is_control() const { return stream.get_session().get_channel() == Channel::Control; }
   bool is_bulk() const { return stream.get_session().get_channel() == Channel::Bulk; }
+  // Requires an established session.
+  bool is_peer_monitor() const {
+    return is_inbound() ? stream.get_session().get_peer_key()->role == Role::Monitor
+                        : !peer.server_id.get_node_id();
+  }
 
   enum class State : uint8_t { Opening, Established, Closed };
 

@@ -17,6 +17,8 @@ constexpr size_t kBatchSize = 128 * kKiB;
 constexpr int kMaxTransferBatchCount = 16;
 // Bounds the replies that asynchronous reads can add to a queue that is already congested.
 constexpr size_t kMaxUnansweredCount = 8;
+// This much unsent ciphertext, such as a client's Finished message, shares a write with new frames.
+constexpr size_t kMaxPrefixSize = 128;
 
 struct ThreadBuffers {
   std::array<char, kBatchSize> received_ciphertext;
@@ -49,6 +51,12 @@ void FrameStream::close() {
   socket_ = {};
 }
 
+void FrameStream::restart_without_ticket() {
+  session_.restart_without_ticket();
+  unsent_ciphertext_.clear();
+  socket_ = {};
+}
+
 void FrameStream::enqueue(Frame frame) {
   std::erase(unanswered_call_ids_, frame.call_id);
   const size_t previous_size = get_queued_size();
@@ -57,16 +65,19 @@ void FrameStream::enqueue(Frame frame) {
 }
 
 Result<void> FrameStream::flush() {
-  if (!unsent_ciphertext_.empty()) return write_ciphertext(unsent_ciphertext_, counters_);
-  if (get_queued_size() == 0 || !session_.is_established()) return {};
-  return write_frames(encoder_, counters_);
+  if (get_queued_size() > 0 && session_.is_established() &&
+      unsent_ciphertext_.size() <= kMaxPrefixSize) {
+    return write_frames(encoder_, counters_);
+  }
+  return unsent_ciphertext_.empty() ? Result<void>()
+                                    : write_ciphertext(unsent_ciphertext_, counters_);
 }
 
 Result<void> FrameStream::write_frames(FrameEncoder& encoder, StreamCounters& counters) {
   ThreadBuffers& buffers = get_thread_buffers();
   const std::string_view plaintext = encoder.read(buffers.sent_plaintext);
   counters.queued_bytes -= plaintext.size();
-  buffers.sent_ciphertext.clear();
+  buffers.sent_ciphertext = unsent_ciphertext_;
   session_.encrypt(plaintext, buffers.sent_ciphertext);
   return write_ciphertext(buffers.sent_ciphertext, counters);
 }

@@ -33,6 +33,8 @@ class FrameStream {
         session_(key_lookup, server_id) {}
 
   void attach_socket(FileDescriptor socket) { socket_ = std::move(socket); }
+  // Closes the socket of a client whose ticket was refused, and keeps the queued frames.
+  void restart_without_ticket();
   // Closes the socket and discards queued frames.
   void close();
 
@@ -61,6 +63,7 @@ class FrameStream {
   bool has_pending_batch() const;
 
   const FileDescriptor& get_socket() const { return socket_; }
+  TlsSession& get_session() { return session_; }
   const TlsSession& get_session() const { return session_; }
   size_t get_queued_size() const { return encoder_.get_queued_size() + transfer_queued_size_; }
   bool is_transferring() const { return transfer_ != nullptr; }

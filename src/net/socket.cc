@@ -23,6 +23,18 @@ bool set_option(const FileDescriptor& socket, int level, int name, int value) {
   return ::setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
 }
 
+// Each message of a handshake then acknowledges the previous one, which saves a packet for each.
+// listen() resets this, and accepted sockets inherit it.
+bool delay_acknowledgements(const FileDescriptor& socket) {
+  return set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
+// A reset is one packet instead of three, and leaves no local port in TIME_WAIT.
+bool enable_reset_on_close(const FileDescriptor& socket) {
+  const linger setting{.l_onoff = 1, .l_linger = 0};
+  return ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &setting, sizeof setting) == 0;
+}
+
 Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_timeout) {
   FileDescriptor socket(
       ::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -42,8 +54,9 @@ Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_
 
 Result<FileDescriptor> listen_on_endpoint(Endpoint endpoint, Duration dead_peer_timeout) {
   Result<FileDescriptor> socket = open_socket(endpoint, dead_peer_timeout);
-  if (socket && (::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
-                 ::listen(socket->get(), kListenBacklog) != 0)) {
+  if (socket &&
+      (::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
+       ::listen(socket->get(), kListenBacklog) != 0 || !delay_acknowledgements(*socket))) {
     return make_socket_error(errno);
   }
   return socket;
@@ -111,8 +124,9 @@ Result<FileDescriptor> open_listening_socket(const Address& address, Duration de
 
 Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout) {
   Result<FileDescriptor> socket = open_socket(endpoint, dead_peer_timeout);
-  if (socket && ::connect(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 &&
-      errno != EINPROGRESS) {
+  if (socket && (!delay_acknowledgements(*socket) || !enable_reset_on_close(*socket) ||
+                 (::connect(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 &&
+                  errno != EINPROGRESS))) {
     return make_socket_error(errno);
   }
   return socket;

@@ -1,10 +1,6 @@
 #include "net/tls_record_layer.h"
 
-#include <openssl/core_names.h>
-#include <openssl/crypto.h>
-#include <openssl/kdf.h>
-#include <openssl/params.h>
-#include <openssl/ssl.h>
+#include <gnutls/crypto.h>
 
 #include <boost/endian/conversion.hpp>
 
@@ -31,29 +27,20 @@ constexpr uint64_t kMaxRecordsPerKey = 1 << 22;
 
 // HKDF-Expand-Label with an empty context.
 template <size_t kSize>
-Secret<kSize> expand_label(TrafficSecret secret, std::string label) {
-  static EVP_KDF* const algorithm = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
-  int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
-  std::string digest = "SHA256";
-  std::string prefix = "tls13 ";
-  const OSSL_PARAM parameters[] = {
-      OSSL_PARAM_int(OSSL_KDF_PARAM_MODE, &mode),
-      OSSL_PARAM_utf8_string(OSSL_KDF_PARAM_DIGEST, digest.data(), digest.size()),
-      OSSL_PARAM_octet_string(OSSL_KDF_PARAM_KEY, secret.bytes.data(), secret.bytes.size()),
-      OSSL_PARAM_octet_string(OSSL_KDF_PARAM_PREFIX, prefix.data(), prefix.size()),
-      OSSL_PARAM_octet_string(OSSL_KDF_PARAM_LABEL, label.data(), label.size()),
-      OSSL_PARAM_END};
-  EVP_KDF_CTX* const context = EVP_KDF_CTX_new(algorithm);
+Secret<kSize> expand_label(TrafficSecret secret, std::string_view label) {
+  constexpr std::string_view kPrefix = "tls13 ";
+  // The output size, and the length-prefixed label and context.
+  std::array<uint8_t, 32> info{0, kSize, static_cast<uint8_t>(kPrefix.size() + label.size())};
+  const uint8_t* end = std::ranges::copy(label, std::ranges::copy(kPrefix, &info[3]).out).out + 1;
+  const gnutls_datum_t secret_datum{secret.bytes.data(), sizeof secret.bytes};
+  const gnutls_datum_t info_datum{info.data(), static_cast<unsigned>(end - info.data())};
   Secret<kSize> output;
-  const int status = EVP_KDF_derive(context, output.bytes.data(), kSize, parameters);
-  EVP_KDF_CTX_free(context);
-  RECKON_ASSERT(status == 1, "OpenSSL cannot derive a TLS 1.3 key");
+  RECKON_ASSERT(gnutls_hkdf_expand(GNUTLS_MAC_SHA256, &secret_datum, &info_datum,
+                                   output.bytes.data(), kSize) == 0);
   return output;
 }
 
 }  // namespace
-
-void erase_secret(std::span<uint8_t> bytes) { OPENSSL_cleanse(bytes.data(), bytes.size()); }
 
 TlsRecordLayer::TrafficKey::TrafficKey(const TrafficSecret& traffic_secret)
     : secret(traffic_secret),
@@ -164,9 +151,11 @@ Result<size_t> TlsRecordLayer::decrypt_record(std::string_view record, char* out
 
 Result<void> TlsRecordLayer::handle_control_message(ContentType type, std::string_view content) {
   if (type == ContentType::Alert && content.size() == 2) {
+    const char* const name =
+        gnutls_alert_get_name(static_cast<gnutls_alert_description_t>(content[1] & 0x7f));
     // The peer has closed the connection, and a new one may work.
     return make_error(ErrorCode::ConnectionLost, "the peer sent the TLS alert \"{}\"",
-                      SSL_alert_desc_string_long(static_cast<uint8_t>(content[1])));
+                      name != nullptr ? name : "unknown");
   }
   if (type != ContentType::Handshake ||
       (content != kKeyUpdate && content != kKeyUpdateWithRequest)) {

@@ -6,24 +6,15 @@
 #include "common/result.h"
 #include "common/units.h"
 #include "net/aes_gcm.h"
+#include "net/secret.h"
 
 namespace reckon::net {
-
-void erase_secret(std::span<uint8_t> bytes);
-
-// Key material that is erased from memory when destroyed.
-template <size_t kSize>
-struct Secret {
-  ~Secret() { erase_secret(bytes); }
-
-  std::array<uint8_t, kSize> bytes{};
-};
 
 // An application traffic secret of TLS_AES_128_GCM_SHA256.
 using TrafficSecret = Secret<32>;
 
 // The records of a TLS 1.3 connection after its handshake (RFC 8446 sections 5.2 to 5.5, 4.6.3,
-// 6, 7.2 and 7.3). It replaces OpenSSL's record layer, which costs more time and memory
+// 6, 7.2 and 7.3). It replaces GnuTLS's record layer, which costs more time and memory
 // (journal/tls-record-layer.md). Performs no I/O.
 class TlsRecordLayer {
  public:

@@ -1,18 +1,18 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <optional>
 #include <span>
 
+#include "net/ticket_exchange.h"
 #include "net/tls_record_layer.h"
-#include "runtime/transport.h"
 
 namespace reckon::net {
 
-// One end of a TLS 1.3 connection with an external pre-shared key, X25519 and AES-128-GCM. The ALPN
-// protocol name carries the wire version and the channel, and the server name the ServerId. OpenSSL
-// runs the handshake, and is then replaced by a TlsRecordLayer. Performs no I/O.
+// One end of a TLS 1.3 connection with AES-128-GCM and an external pre-shared key: an access key
+// with X25519, or a Ticket without a key exchange. The ALPN protocol name carries the wire version
+// and the channel, and the server name the ServerId. There is no early data, so replayed packets
+// deliver nothing. GnuTLS runs the handshake, and is then replaced by a TlsRecordLayer. Performs no
+// I/O.
 class TlsSession {
  public:
   static constexpr size_t kMaxRecordSize = TlsRecordLayer::kMaxContentSize;
@@ -23,6 +23,12 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
+
+  // Makes a client present the ticket that `tickets` has when the handshake starts, and a server
+  // accept tickets. `tickets` must outlive the session.
+  void enable_tickets(TicketExchange& tickets) { tickets_ = &tickets; }
+  // Returns a client whose ticket was refused to its initial state, in which it presents its key.
+  void restart_without_ticket();
 
   // Consumes all of `ciphertext` and returns the count of bytes decrypted into `plaintext`, which
   // must be larger by kMaxRecordSize. Appends handshake messages and alerts to `output`. A client
@@ -38,36 +44,26 @@ class TlsSession {
 
   // Whether the peer has proved that it has the key.
   bool is_established() const { return records_.has_value(); }
-  bool has_started() const;
+  bool has_started() const { return is_established() || handshake_; }
   bool is_server() const { return key_lookup_ != nullptr; }
 
-  // On a server both are only the client's claims until is_established().
+  // On a server these are only the client's claims until is_established().
+  bool uses_ticket() const { return uses_ticket_; }
   Channel get_channel() const { return channel_; }
   const std::shared_ptr<const AccessKey>& get_peer_key() const { return peer_key_; }
 
  private:
-  // The process-wide OpenSSL configuration, and its callbacks.
-  struct Context;
-
-  TlsSession();
-  Result<void> advance_handshake(std::string_view& ciphertext, std::string& output);
-  Result<void> finish_handshake();
-  Error take_error() const;
+  friend class TlsHandshake;
 
   std::optional<TlsRecordLayer> records_;
   const AccessKey* own_key_ = nullptr;
   const KeyLookup* key_lookup_ = nullptr;
+  TicketExchange* tickets_ = nullptr;
   std::shared_ptr<const AccessKey> peer_key_;
   Channel channel_ = Channel::Data;
-
-  // The remaining members serve only the handshake.
-  SSL* ssl_;
+  bool uses_ticket_ = false;
   ServerId server_id_;
-  std::optional<TrafficSecret> send_secret_;
-  std::optional<TrafficSecret> receive_secret_;
-  // What OpenSSL reads and writes during the current call.
-  std::string_view input_;
-  std::string* output_ = nullptr;
+  std::unique_ptr<class TlsHandshake> handshake_;
 };
 
 }  // namespace reckon::net

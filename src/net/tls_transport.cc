@@ -40,6 +40,7 @@ Result<void> TlsTransport::listen(const Destination& self, KeyLookup key_lookup)
   server_id_ = self.server_id;
   key_lookup_ = std::move(key_lookup);
   listener_.emplace(loop_, std::move(*socket), static_cast<Handler&>(*this));
+  if (key_.role == Role::Monitor) tickets_.start_key_rotation();
   return {};
 }
 
@@ -49,6 +50,7 @@ ConnectionId TlsTransport::connect(const Destination& destination, Channel chann
   }
   Connection& connection = connections_.add(std::make_unique<Connection>(
       loop_, destination, counters_, key_, channel, destination.server_id));
+  if (channel != Channel::Control) connection.stream.get_session().enable_tickets(tickets_);
   schedule_handshake_step(connection);
   return connection.id;
 }
@@ -176,7 +178,7 @@ void TlsTransport::close_stalled_connections(const Destination& destination) {
 }
 
 TransportStatistics TlsTransport::get_statistics() const {
-  return {connections_.get_count(), handshake_count_, counters_.received_bytes,
+  return {connections_.get_count(), handshake_count_, resumption_count_, counters_.received_bytes,
           counters_.sent_bytes};
 }
 
@@ -184,10 +186,11 @@ size_t TlsTransport::get_accept_limit() const { return handshake_queue_.get_acce
 
 void TlsTransport::handle_accept(FileDescriptor socket, Address peer_address) {
   if (connections_.get_count() >= options_.max_connection_count && !evict_connection()) return;
-  start_handshake(connections_.add(std::make_unique<Connection>(
-                      loop_, std::move(peer_address), counters_, key_lookup_,
-                      options_.backpressure_threshold_bytes, server_id_)),
-                  std::move(socket));
+  Connection& connection = connections_.add(
+      std::make_unique<Connection>(loop_, std::move(peer_address), counters_, key_lookup_,
+                                   options_.backpressure_threshold_bytes, server_id_));
+  connection.stream.get_session().enable_tickets(tickets_);
+  start_handshake(connection, std::move(socket));
 }
 
 bool TlsTransport::evict_connection() {
@@ -233,10 +236,20 @@ void TlsTransport::run_handshake_step(Connection& connection) {
     }
   }
   receive_frames(connection);
+  if (connection.connector) return;
   if (connection.state == State::Opening && connection.stream.get_session().is_established()) {
     finish_handshake(connection);
   }
   flush_connection(connection);
+}
+
+// No frame has been sent, so the handler need not learn of the first attempt.
+void TlsTransport::restart_without_ticket(Connection& connection) {
+  RECKON_COUNT_EVENT("net_ticket_refused");
+  loop_.unwatch_descriptor(connection.stream.get_socket().get());
+  connection.handshake_timer.cancel();
+  connection.stream.restart_without_ticket();
+  start_connector(connection);
 }
 
 void TlsTransport::finish_handshake(Connection& connection) {
@@ -252,6 +265,18 @@ void TlsTransport::finish_handshake(Connection& connection) {
   if (connection.is_high_priority) {
     loop_.set_watch_priority(connection.stream.get_socket().get(), EventLoop::Priority::High);
   }
+  resumption_count_ += session.uses_ticket();
+  const AccessKey* client_key = session.uses_ticket() ? nullptr : session.get_peer_key().get();
+  for (Frame& frame : tickets_.build_initial_frames(session.get_channel(), client_key)) {
+    send(connection.id, std::move(frame));
+  }
+}
+
+void TlsTransport::broadcast_control_frame(const Frame& frame) {
+  for (const Connection* connection : connections_.get_all()) {
+    if (connection->is_control() && connection->state == State::Established)
+      send(connection->id, frame);
+  }
 }
 
 void TlsTransport::handle_events(Connection& connection, uint32_t events) {
@@ -266,18 +291,30 @@ void TlsTransport::handle_events(Connection& connection, uint32_t events) {
 
 void TlsTransport::receive_frames(Connection& connection) {
   const Result<void> result = connection.stream.receive([&](Frame&& frame) {
-    if ((frame.kind == FrameKind::Reply || frame.kind == FrameKind::ErrorReply) &&
-        --connection.unanswered_count > 0) {
-      connection.progress_time = loop_.get_time();
-    }
-    if (handler_ != nullptr && !loop_.has_failed()) {
-      handler_->handle_frame(connection.id, connection.stream.get_session().get_peer_key(),
-                             std::move(frame));
-    }
+    deliver_frame(connection, std::move(frame));
     // Each request on a Bulk connection may read or append 1 MiB, so it gets a step of its own.
     return connection.state != State::Closed && !(connection.is_bulk() && connection.is_inbound());
   });
-  if (!result) close_connection(connection, result.error());
+  if (result) return;
+  if (result.error().code == ErrorCode::AccessDenied && !connection.is_inbound() &&
+      connection.stream.get_session().uses_ticket()) {
+    return restart_without_ticket(connection);
+  }
+  close_connection(connection, result.error());
+}
+
+void TlsTransport::deliver_frame(Connection& connection, Frame&& frame) {
+  // The ticket must precede the first reply, after which a client may close the connection.
+  if (connection.state == State::Opening) finish_handshake(connection);
+  if (frame.kind == FrameKind::Notice) {
+    if (tickets_.handle_frame(frame, !connection.is_inbound(), connection.is_peer_monitor()))
+      return;
+  } else if (frame.kind != FrameKind::Request && --connection.unanswered_count > 0) {
+    connection.progress_time = loop_.get_time();
+  }
+  if (handler_ == nullptr || loop_.has_failed()) return;
+  handler_->handle_frame(connection.id, connection.stream.get_session().get_peer_key(),
+                         std::move(frame));
 }
 
 void TlsTransport::flush_connection(Connection& connection) {

@@ -14,6 +14,8 @@ namespace reckon {
 struct TransportStatistics {
   size_t connection_count = 0;
   uint64_t handshake_count = 0;
+  // The handshakes that used a ticket.
+  uint64_t resumption_count = 0;
   uint64_t received_bytes = 0;
   uint64_t sent_bytes = 0;
 };
@@ -56,10 +58,13 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void start_handshake(Connection& connection, FileDescriptor socket);
   void schedule_handshake_step(Connection& connection);
   void run_handshake_step(Connection& connection);
+  void restart_without_ticket(Connection& connection);
   void finish_handshake(Connection& connection);
+  void broadcast_control_frame(const Frame& frame);
 
   void handle_events(Connection& connection, uint32_t events);
   void receive_frames(Connection& connection);
+  void deliver_frame(Connection& connection, Frame&& frame);
   void flush_connection(Connection& connection);
   void flush_small_frames(Connection& connection);
   void schedule_output();
@@ -87,6 +92,9 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
 
   net::StreamCounters counters_;
   uint64_t handshake_count_ = 0;
+  uint64_t resumption_count_ = 0;
+  net::TicketExchange tickets_{loop_, options_.ticket_key_lifetime,
+                               [this](const Frame& frame) { broadcast_control_frame(frame); }};
   MonotonicTime next_refusal_log_time_;
   net::ConnectionTable connections_;
   // Declared after `connections_`, which its threads use.

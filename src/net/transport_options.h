@@ -25,6 +25,8 @@ struct TlsTransportOptions {
   Duration dead_peer_timeout = 4s;
   // Longer than a busy server needs to work through a full listen backlog.
   Duration handshake_timeout = 10s;
+  // Resumed connections have forward secrecy after this time.
+  Duration ticket_key_lifetime = 1h;
 };
 
 }  // namespace reckon

@@ -188,11 +188,11 @@ TEST_F(TlsRecordLayerTest, RefusesAuthenticRecordsWithInvalidContent) {
            "\x04\0\0\0\x16"sv,        // NewSessionTicket.
        }) {
     EXPECT_EQ(get_alert_message(build_first_record(inner_plaintext)),
-              "the peer sent the TLS alert \"unexpected_message\"");
+              "the peer sent the TLS alert \"Unexpected message\"");
   }
   const std::string padded = "\x17" + std::string(kMaxContentSize + 1, '\0');
   EXPECT_EQ(get_alert_message(build_first_record(padded).substr(0, 100)),
-            "the peer sent the TLS alert \"record overflow\"");
+            "the peer sent the TLS alert \"Record overflow\"");
 }
 
 TEST_F(TlsRecordLayerTest, DoesNotAnswerAnAlert) {

@@ -56,8 +56,9 @@ class TransportFixture : public testing::Test {
   }
 
   // Sets `address_`.
-  RecordingPeer& add_server(std::string_view host = "127.0.0.1", ServerId id = {}) {
-    RecordingPeer& server = add_client();
+  RecordingPeer& add_server(std::string_view host = "127.0.0.1", ServerId id = {},
+                            AccessKey key = make_key("alice", 'a')) {
+    RecordingPeer& server = add_client(std::move(key));
     const KeyLookup find_key = [this](std::string_view name) {
       const auto key = std::ranges::find(keys_, name, &AccessKey::name);
       return key == keys_.end() ? nullptr : std::make_shared<const AccessKey>(*key);
