@@ -14,6 +14,9 @@ class Connector {
             const Address& address, Callback<Result<FileDescriptor>> on_done);
   ~Connector() { release_socket(); }
 
+  // Asks the kernel, because a busy loop may not have seen the end of the attempt yet.
+  bool is_waiting_for_peer() const { return is_connecting(socket_); }
+
  private:
   void handle_resolution(Result<std::vector<Endpoint>> endpoints);
   void start_attempt();

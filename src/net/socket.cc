@@ -23,6 +23,14 @@ bool set_option(const FileDescriptor& socket, int level, int name, int value) {
   return ::setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
 }
 
+// All fields are 0 for a closed socket.
+tcp_info get_tcp_info(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 // Each message of a handshake then acknowledges the previous one, which saves a packet for each.
 // listen() resets this, and accepted sockets inherit it.
 bool delay_acknowledgements(const FileDescriptor& socket) {
@@ -148,11 +156,12 @@ Result<void> get_connect_result(const FileDescriptor& socket) {
   return make_socket_error(ETIMEDOUT);
 }
 
+bool is_connecting(const FileDescriptor& socket) {
+  return get_tcp_info(socket).tcpi_state == TCP_SYN_SENT;
+}
+
 bool is_retransmitting(const FileDescriptor& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  return ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-         info.tcpi_retransmits > 0;
+  return get_tcp_info(socket).tcpi_retransmits > 0;
 }
 
 }  // namespace reckon::net

@@ -35,6 +35,8 @@ Result<FileDescriptor> listen_on_free_loopback_port(Duration dead_peer_timeout);
 Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_peer_timeout);
 // Reports a timeout if the attempt has not ended.
 Result<void> get_connect_result(const FileDescriptor& socket);
+// Returns whether a SYN is unanswered.
+bool is_connecting(const FileDescriptor& socket);
 // Returns whether the retransmission timer has expired since the peer last acknowledged data.
 bool is_retransmitting(const FileDescriptor& socket);
 

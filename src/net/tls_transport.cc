@@ -160,8 +160,9 @@ void TlsTransport::close_revoked_connections() {
 
 bool TlsTransport::is_stalled(ConnectionId id) const {
   const Connection* connection = connections_.find(id);
-  return connection != nullptr &&
-         (connection->connector || net::is_retransmitting(connection->stream.get_socket()));
+  if (connection == nullptr) return false;
+  if (connection->connector) return connection->connector->is_waiting_for_peer();
+  return net::is_retransmitting(connection->stream.get_socket());
 }
 
 void TlsTransport::close_stalled_connections(const Destination& destination) {

@@ -95,6 +95,16 @@ TEST_F(FaultyPeer, UnsupportedAlpnProtocolIsRefusedAtBothEnds) {
   EXPECT_THAT(session.decrypt(alert, buffer, output_).error().message, HasSubstr("wire version"));
 }
 
+TEST_F(FaultyPeer, ConnectionThatWaitsOnlyForItsOwnLoopIsNotStalled) {
+  add_server();
+  RecordingPeer& client = add_client();
+  const size_t initial_socket_count = SocketReservation::get_process_count();
+  const ConnectionId connection = client.transport.connect(address_, Channel::Data);
+  run_until([&] { return SocketReservation::get_process_count() > initial_socket_count; });
+  while (find_client_socket() < 0) std::this_thread::yield();
+  EXPECT_FALSE(client.transport.is_stalled(connection));
+}
+
 TEST_F(FaultyPeer, ConnectionClosedInTheBacklogGetsNoHandshake) {
   RecordingPeer& server = add_server();
   {
