@@ -28,8 +28,13 @@ Version: {VERSION}
 Summary: {PROJECT["description"]}
 Requires-Python: {PROJECT["requires-python"]}
 """.encode()
-# Every Debian machine with Python has these. OpenSSL must get the system's security updates.
-SYSTEM_LIBRARIES = {"libc", "libcrypto", "libgcc_s", "libm", "libssl", "libstdc++"}
+# Every Debian machine with Python has these. The TLS libraries must get its security updates.
+SYSTEM_LIBRARIES = {
+    "libc", "libcrypto", "libgcc_s", "libm", "libssl", "libstdc++",
+    # GnuTLS, which apt needs, and its dependencies.
+    "libgnutls", "libffi", "libgmp", "libhogweed", "libidn2", "libnettle", "libp11-kit",
+    "libtasn1", "libunistring",
+}
 
 
 def list_bundled_libraries(extension_path: Path) -> list[Path]:
