@@ -68,7 +68,9 @@ def test_broken_link_is_relayed_and_named_in_status(start_routed_cluster):
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_pgs_serve_during_random_lasting_faults(start_routed_cluster, seed):
     cluster = start_routed_cluster(monitor_count=[3, 5][seed % 2], node_count=[6, 5, 9][seed % 3])
-    load = Load(cluster, "--connection-pools=4", rate=300)
+    cluster.run_cli("pool", "create", "large", "--pgs", 512)
+    cluster.wait_until_healthy()
+    load = Load(cluster, "--pool=large", "--connection-pools=4", rate=300, object_count=2000)
     faults = LastingFaults(cluster, seed, find_leader(cluster))
     faults.inject_faults()
     load.require_service(max_stall_s=5)

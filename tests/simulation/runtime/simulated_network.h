@@ -22,8 +22,8 @@ struct SimulatedNetworkOptions {
   Duration max_stall = 300ms;
   // A reset closes the connection and loses some of the frames in flight.
   double reset_probability = 0;
-  // Applies between two listening processes, except to a relayed frame, which may be a client's.
-  // The copy arrives up to `max_stall` later.
+  // Applies between two listening processes, except on Channel::Relayed, which carries clients'
+  // calls. The copy arrives up to `max_stall` later.
   double duplicate_probability = 0;
 
   // A connection that cannot reach its peer retries at this interval until a timeout.

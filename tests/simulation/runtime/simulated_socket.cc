@@ -1,6 +1,5 @@
 #include "simulation/runtime/simulated_socket.h"
 
-#include "protocol/link_messages.h"
 #include "simulation/runtime/simulated_machine.h"
 
 namespace reckon {
@@ -41,8 +40,7 @@ void SimulatedSocket::send_frame(Frame frame) {
   SeededRandom& random = events_.get_random();
   const SimulatedNetworkOptions& options = network_.options_;
   if (transport_.is_listening() && peer_transport_ != nullptr && peer_transport_->is_listening() &&
-      sent.frame.type != ForwardedRequest::kType &&
-      random.draw_bool(options.duplicate_probability)) {
+      channel_ != Channel::Relayed && random.draw_bool(options.duplicate_probability)) {
     events_.schedule_event(random.draw_log_uniform_duration(1us, options.max_stall),
                            [socket = shared_from_this(), copy = sent.frame] {
                              if (socket->is_open_) socket->transmit_packet(copy);
