@@ -19,6 +19,7 @@ from pathlib import Path
 
 from audit import verification
 from audit.cpp_interface import CppInterface
+from audit.life_cycles import rounds
 from audit.python_interface import PythonInterface
 from audit.recorder import Recorder, get_time_ns
 from audit.s3_interface import S3Interface
@@ -47,6 +48,8 @@ def parse_options():
     parser.add_argument("--pool", default="default")
     parser.add_argument("--prefix", default=f"audit-{uuid.uuid4().hex[:8]}/", help="must be unused")
     parser.add_argument("--clients", type=int, default=6, help="processes for each interface")
+    parser.add_argument("--life-cycle-clients", type=int, default=0, metavar="COUNT",
+                        help="processes that race pool and upload life cycles, in pools audit-*")
     parser.add_argument("--duration", type=float, default=60, help="seconds of load")
     parser.add_argument("--timeout", type=float, default=2, help="seconds for a C++ or Python call")
     return parser.parse_args()
@@ -61,13 +64,23 @@ def run_client(options, phase_name, index, run_phase):
         run_phase(Workload(recorder, options.prefix), index)
 
 
-def start_clients(options, phase_name, run_phase):
-    """Calls `run_phase(workload, index)` in a process for each client."""
+def run_life_cycle_client(options, phase_name, index, run_phase):
+    path = options.output_directory / f"life-cycle-{phase_name}-{index}.jsonl"
+    with path.open("ab", buffering=0) as history_file:
+        run_phase(rounds.RoundRunner(options, history_file), index)
+
+
+def start_clients(options, phase_name, run_phase, run_life_cycle_phase):
+    """Calls `run_phase(workload, index)` or `run_life_cycle_phase(runner, index)` in each."""
     processes = [
         multiprocessing.get_context("fork").Process(
-            target=run_client, args=(options, phase_name, index, run_phase), daemon=True
+            target=target, args=(options, phase_name, index, function), daemon=True
         )
-        for index in range(options.clients * len(INTERFACES))
+        for target, function, count in [
+            (run_client, run_phase, options.clients * len(INTERFACES)),
+            (run_life_cycle_client, run_life_cycle_phase, options.life_cycle_clients),
+        ]
+        for index in range(count)
     ]
     for process in processes:
         process.start()
@@ -90,7 +103,11 @@ def run_load(options):
         while not stop_event.is_set() and os.getppid() == parent_pid:
             workload.run_random_call(is_read_only)
 
-    processes = start_clients(options, "load", run_phase)
+    def run_rounds(runner, _):
+        while not stop_event.is_set() and os.getppid() == parent_pid:
+            runner.run_round()
+
+    processes = start_clients(options, "load", run_phase, run_rounds)
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     signal.sigtimedwait([signal.SIGTERM], options.duration)
     signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
@@ -101,6 +118,7 @@ def run_load(options):
 def read_back_keys(options):
     """Lists the prefix through each interface, and gets each key through one."""
     keys = verification.list_written_keys(verification.read_records(options.output_directory))
+    pools = sorted(rounds.read_histories(options.output_directory))
     deadline = time.monotonic() + READ_BACK_TIMEOUT_S
 
     def retry_read(call, *arguments):
@@ -113,7 +131,13 @@ def read_back_keys(options):
         for key in keys[index::options.clients * len(INTERFACES)]:
             retry_read(workload.recorder.get_object, key, "blocking")
 
-    join_clients(start_clients(options, "final", run_phase), READ_BACK_TIMEOUT_S)
+    def read_pools(runner, index):
+        for pool in pools[index::options.life_cycle_clients]:
+            while (time.monotonic() < deadline
+                   and runner.record_call(pool, "read") in ("refused", "unknown")):
+                time.sleep(0.1)
+
+    join_clients(start_clients(options, "final", run_phase, read_pools), READ_BACK_TIMEOUT_S)
 
 
 def main():
@@ -130,6 +154,9 @@ def main():
               *(f"{name}={count}" for name, count in sorted(counts.items())))
         if not counts["ok"]:
             violations.append(f"no {op} succeeded through {interface}")
+    histories = rounds.read_histories(options.output_directory)
+    violations += rounds.find_violations(histories, load_end_ns)
+    print(f"life cycles: pools={len(histories)} calls={sum(map(len, histories.values()))}")
     if violations:
         sys.exit("\n".join(f"violation: {violation}" for violation in violations))
     print(f"no violation in {len(records)} calls")

@@ -5,11 +5,14 @@ RECKON_FAULT_SEEDS and RECKON_FAULT_ROUNDS lengthen the campaign, as in test_ran
 
 import os
 import sys
+import time
+from itertools import product
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
+from audit.life_cycles.model import is_linearizable
 from audit.recorder import get_time_ns
 from audit.verification import find_violations, read_records
 from harness.faults import FaultInjector
@@ -21,6 +24,8 @@ from harness.processes import (
 TESTS_DIRECTORY = Path(__file__).parents[1]
 SEED_COUNT = int(os.environ.get("RECKON_FAULT_SEEDS", 1))
 ROUND_COUNT = int(os.environ.get("RECKON_FAULT_ROUNDS", 3))
+# Longer than a pool stays frozen without progress.
+PARTITION_DURATION_S = 5
 # With the defaults, a short run has no index checkpoint, scrub or tombstone purge.
 FREQUENT_MAINTENANCE = """
 [store]
@@ -45,6 +50,29 @@ def wait_for_puts(audit_process, output_directory):
     wait_until(has_every_interface_written, "a put through each interface")
 
 
+def start_audit(cluster, *arguments):
+    key_path = cluster.directory / "audit-key.json"
+    key_path.write_bytes(
+        cluster.run_cli("key", "create", "audit", "--read=*", "--write=*", "--json").stdout
+    )
+    output_directory = cluster.directory / "audit"
+    gateway = Gateway(cluster, "gateway.bucket_pg_count=4")
+    process = cluster.enter_context(start_process(
+        *cluster.get_command_prefix("load"), sys.executable, "-m", "audit", *arguments,
+        "--duration=86400", "--config", cluster.config_path, "--gateway", gateway.url,
+        "--s3-key", key_path, "--output-directory", output_directory,
+        env={**os.environ, "PYTHONPATH": f"{TESTS_DIRECTORY}:{TESTS_DIRECTORY / 'cluster'}"},
+    ))
+    wait_for_puts(process, output_directory)
+    return process, output_directory
+
+
+def stop_and_check(cluster, process):
+    process.terminate()
+    assert process.wait(TIMEOUT_S) == 0
+    run_command(CHECK_HISTORY, "--logs", *map(cluster.get_log_path, cluster.daemons))
+
+
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_all_interfaces_stay_linearizable_during_faults(start_routed_cluster, seed):
     cluster = start_routed_cluster()
@@ -52,25 +80,26 @@ def test_all_interfaces_stay_linearizable_during_faults(start_routed_cluster, se
         config.write(FREQUENT_MAINTENANCE)
     # This restarts every node, which applies the configuration.
     injector = FaultInjector(cluster, f"audit-{seed}")
-    key_path = cluster.directory / "audit-key.json"
-    key_path.write_bytes(
-        cluster.run_cli("key", "create", "audit", "--read=*", "--write=*", "--json").stdout
-    )
-    output_directory = cluster.directory / "audit"
-    process = cluster.enter_context(start_process(
-        *cluster.get_command_prefix("load"), sys.executable, "-m", "audit", "--clients=3",
-        "--duration=86400", "--config", cluster.config_path, "--gateway", Gateway(cluster).url,
-        "--s3-key", key_path, "--output-directory", output_directory,
-        env={**os.environ, "PYTHONPATH": f"{TESTS_DIRECTORY}:{TESTS_DIRECTORY / 'cluster'}"},
-    ))
-    wait_for_puts(process, output_directory)
+    process, output_directory = start_audit(cluster, "--clients=3")
     for _ in range(ROUND_COUNT):
         injector.run_round(fault_count=8)
         wait_for_puts(process, output_directory)
+    stop_and_check(cluster, process)
 
-    process.terminate()
-    assert process.wait(TIMEOUT_S) == 0
-    run_command(CHECK_HISTORY, "--logs", *map(cluster.get_log_path, cluster.daemons))
+
+def test_life_cycles_stay_linearizable_while_only_clients_reach_a_replica_set(start_routed_cluster):
+    cluster = start_routed_cluster()
+    process, output_directory = start_audit(cluster, "--clients=1", "--life-cycle-clients=3")
+    for isolated in (cluster.nodes[:3], [*cluster.nodes[3:], cluster.monitors[0]]):
+        others = set(cluster.daemons) - set(isolated)
+        cluster.network.block_links([*product(isolated, others), *product(others, isolated)])
+        time.sleep(PARTITION_DURATION_S)
+        cluster.network.unblock_all_links()
+        wait_for_puts(process, output_directory)
+        cluster.kill_daemons(cluster.daemons)
+        cluster.start_daemons(cluster.daemons)
+        wait_for_puts(process, output_directory)
+    stop_and_check(cluster, process)
 
 
 PUT_A = {"op": "put", "value": "a", "size": 1}
@@ -105,3 +134,25 @@ def test_verification_of_sequential_calls(tmp_path, calls, expected_text):
     violations = find_violations(records, load_end_ns=0, options=options)
     assert len(violations) == (expected_text is not None), violations
     assert all(expected_text in violation for violation in violations)
+
+
+@pytest.mark.parametrize("calls, wrong_result", [
+    ("put:a:ok delete_pool::not_empty", "ok"),
+    ("delete_pool::ok delete_pool::no_pool", "ok"),
+    ("delete_pool::refused read::no_key", "no_pool"),
+    ("delete_pool::unknown read::no_pool create_pool::ok read::no_key", "no_pool"),
+    ("put:a:ok delete_pool_and_objects::ok create_pool::ok read::no_key", "a"),
+    ("complete:part:ok abort::no_upload", "ok"),
+    ("upload_part:a:ok complete:part:invalid_part", "ok"),
+    ("complete:part:ok delete::ok complete:part:ok read::no_key", "part"),
+    ("delete_pool::ok create_pool::ok complete:part:no_upload", "ok"),
+])
+def test_life_cycle_model_rejects_a_wrong_last_result(calls, wrong_result):
+    records = []
+    for index, call in enumerate(f"create_pool::ok start_upload:part:ok {calls}".split()):
+        op, value, result = call.split(":")
+        records.append({"op": op, "value": value or None, "result": result,
+                        "start_ns": 2 * index, "end_ns": 2 * index + 1})
+    assert is_linearizable(records)
+    records[-1]["result"] = wrong_result
+    assert not is_linearizable(records)
