@@ -17,10 +17,11 @@ struct Leadership {
   explicit Leadership(const MonitorContext& context)
       : edits(context),
         confirmer(context, edits),
+        returns(context, edits, confirmer),
         leases(context.options.lease_duration, context.scheduler.get_time()),
         liveness(context, edits, leases),
         registration(context, edits, leases, liveness),
-        pg_records(context, leases, confirmer),
+        pg_records(context, leases, confirmer, returns),
         changes(context, edits, confirmer),
         pool_admin(context, changes),
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
@@ -32,6 +33,7 @@ struct Leadership {
 
   EditQueue edits;
   CommitConfirmer confirmer;
+  ReturnConfirmer returns;
   LeaseTable leases;
   LivenessService liveness;
   RegistrationService registration;

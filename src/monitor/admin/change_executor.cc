@@ -59,7 +59,7 @@ Task<Result<AdminChange>> ChangeExecutor::commit_change(ChangeOrigin origin,
                  change.error ? get_error_name(change.error->code) : "ok");
   }
   if (change.error) co_return tl::unexpected(*change.error);
-  RECKON_CO_RETURN_IF_ERROR(co_await confirmer_.confirm_commits(replaced_monitor));
+  RECKON_CO_RETURN_IF_ERROR(co_await confirmer_.confirm_commits({replaced_monitor}));
   co_return change;
 }
 

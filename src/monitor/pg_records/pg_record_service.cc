@@ -14,12 +14,18 @@ Task<Result<PgRecord>> PgRecordService::handle_request(ActivatePgRequest request
     RECKON_COUNT_EVENT("monitor_activation_refused");
     co_return read_record(pg);
   }
+  const bool is_writable = request.activation.members.size() ==
+                           context_.state.get_map()->find_pool(pg.pool)->replica_count;
   const MonotonicTime fence_time = get_fence_time(request);
   if (const MonotonicTime now = context_.scheduler.get_time(); now < fence_time) {
     RECKON_COUNT_EVENT("monitor_activation_waited_for_lease");
     co_await sleep_for(context_.scheduler, fence_time - now);
   }
-  // Only the wait needs them, so they stay out of the log.
+  // A read-only activation acknowledges no write, so a cold start may lose it.
+  if (is_writable && !co_await returns_.confirm_members(request.activation.members)) {
+    co_return read_record(pg);
+  }
+  // Only get_fence_time() reads `sealed_members`, so they stay out of the log.
   request.sealed_members.clear();
   RECKON_CO_RETURN_IF_ERROR(co_await context_.commit_command(std::move(request)));
   co_return read_record(pg);

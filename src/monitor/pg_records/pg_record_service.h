@@ -3,6 +3,7 @@
 #include "monitor/liveness/lease_table.h"
 #include "monitor/monitor_context.h"
 #include "monitor/pg_records/purge_floor_queue.h"
+#include "monitor/state/return_confirmer.h"
 
 namespace reckon {
 
@@ -10,8 +11,8 @@ namespace reckon {
 class PgRecordService {
  public:
   PgRecordService(const MonitorContext& context, const LeaseTable& leases,
-                  CommitConfirmer& confirmer)
-      : context_(context), leases_(leases), purge_floors_(context, confirmer) {}
+                  CommitConfirmer& confirmer, ReturnConfirmer& returns)
+      : context_(context), leases_(leases), returns_(returns), purge_floors_(context, confirmer) {}
 
   Task<Result<PgRecord>> handle_request(ReadPgRecordRequest request);
   Task<Result<PgRecord>> handle_request(ActivatePgRequest request);
@@ -25,6 +26,7 @@ class PgRecordService {
 
   const MonitorContext& context_;
   const LeaseTable& leases_;
+  ReturnConfirmer& returns_;
   PurgeFloorQueue purge_floors_;
 };
 

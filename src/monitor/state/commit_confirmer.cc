@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "monitor/state/witness_set.h"
 #include "runtime/backoff.h"
 
@@ -12,29 +14,29 @@ CommitConfirmer::CommitConfirmer(const MonitorContext& context, EditQueue& edits
   tasks_.spawn(confirm_added_witnesses());
 }
 
-Task<Result<Epoch>> CommitConfirmer::commit_edit(EditQueue::Edit edit,
-                                                 std::optional<MonitorId> replaced_monitor) {
-  const Result<Epoch> epoch = co_await edits_.commit_edit(std::move(edit));
-  RECKON_CO_RETURN_IF_ERROR(epoch);
-  RECKON_CO_RETURN_IF_ERROR(co_await confirm_commits(replaced_monitor));
-  co_return epoch;
-}
-
-Task<Result<void>> CommitConfirmer::confirm_commits(std::optional<MonitorId> replaced_monitor) {
+Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
   const MonitorOptions& options = context_.options;
   const uint64_t index = context_.replica.get_commit_stamp().index;
   const MonotonicTime start_time = context_.scheduler.get_time();
   Backoff backoff(1ms, 20ms);
   while (true) {
     std::vector<MonitorId> lagging_ids = context_.replica.list_lagging_members(index);
-    std::erase(lagging_ids, replaced_monitor);
+    std::erase(lagging_ids, rule.replaced_monitor);
     if (lagging_ids.empty()) co_return {};
 
     const Duration elapsed = context_.scheduler.get_time() - start_time;
     if (elapsed >= options.lagging_monitor_timeout) {
-      const size_t witness_count = poll_witnesses(index);
-      const size_t required_count = count_required_witnesses(
-          *context_.state.get_map(), context_.state.get_cluster_record().min_witness_count);
+      const ClusterMap& map = *context_.state.get_map();
+      size_t required_count = select_witnesses(map).max_absent_count + 1;
+      size_t witness_count = 0;
+      if (rule.required_reporters.size() >= required_count) {
+        witness_count = poll_witnesses(rule.required_reporters, index, required_count);
+      } else {
+        required_count =
+            count_required_witnesses(map, context_.state.get_cluster_record().min_witness_count);
+        witness_count =
+            poll_witnesses(std::views::transform(map.get_nodes(), &NodeInfo::id), index, SIZE_MAX);
+      }
       if (witness_count >= required_count) {
         RECKON_COUNT_EVENT("monitor_commit_confirmed_by_witnesses");
         co_return {};
@@ -53,16 +55,19 @@ Task<Result<void>> CommitConfirmer::confirm_commits(std::optional<MonitorId> rep
   }
 }
 
-size_t CommitConfirmer::poll_witnesses(uint64_t index) {
+template <typename NodeIds>
+size_t CommitConfirmer::poll_witnesses(const NodeIds& node_ids, uint64_t index,
+                                       size_t max_call_count) {
   const ClusterMap& map = *context_.state.get_map();
   size_t witness_count = 0;
-  for (const NodeInfo& node : map.get_nodes()) {
-    const NodeLiveness liveness = map.get_liveness(node.id);
-    const WitnessProgress& witness = witnesses_[node.id];
+  size_t call_count = 0;
+  for (const NodeId id : node_ids) {
+    const NodeLiveness liveness = map.get_liveness(id);
+    const WitnessProgress& witness = witnesses_[id];
     if (witness.persisted_index >= index) {
       witness_count += !liveness.is_lost;
-    } else if (liveness.is_up && !witness.has_pending_call) {
-      tasks_.spawn(send_commit_stamp(node.id, node.address));
+    } else if (liveness.is_up && !witness.has_pending_call && call_count++ < max_call_count) {
+      tasks_.spawn(send_commit_stamp(id, map.find_node(id)->address));
     }
   }
   return witness_count;

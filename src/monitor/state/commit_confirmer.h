@@ -4,19 +4,21 @@
 
 namespace reckon {
 
+struct ConfirmationRule {
+  // Its disk counts as damaged, so the confirmation does not need it.
+  std::optional<MonitorId> replaced_monitor;
+  // Nodes that are up in every map that a cold start can recover. It hears one of any R of them.
+  std::set<NodeId> required_reporters;
+};
+
 // Confirms that no cold start can lose a commit: every monitor has it on disk, or enough storage
 // nodes have persisted its stamp. See journal/admin-change-durability.md.
 class CommitConfirmer {
  public:
   CommitConfirmer(const MonitorContext& context, EditQueue& edits);
 
-  // Confirms everything committed before the call, or fails with OutcomeUnknown. The disk of
-  // `replaced_monitor` counts as damaged, so the confirmation does not need it.
-  Task<Result<void>> confirm_commits(std::optional<MonitorId> replaced_monitor = std::nullopt);
-
-  // For admin changes: EditQueue::commit_edit(), followed by confirm_commits().
-  Task<Result<Epoch>> commit_edit(EditQueue::Edit edit,
-                                  std::optional<MonitorId> replaced_monitor = std::nullopt);
+  // Confirms everything committed before the call, or fails with OutcomeUnknown.
+  Task<Result<void>> confirm_commits(ConfirmationRule rule = {});
 
  private:
   struct WitnessProgress {
@@ -24,8 +26,10 @@ class CommitConfirmer {
     bool has_pending_call = false;
   };
 
-  // Returns how many nodes have persisted the commit of `index`, and asks the others that are up.
-  size_t poll_witnesses(uint64_t index);
+  // Returns how many of `node_ids` have persisted the commit of `index`, and asks up to
+  // `max_call_count` of the others that are up.
+  template <typename NodeIds>
+  size_t poll_witnesses(const NodeIds& node_ids, uint64_t index, size_t max_call_count);
   Task<void> send_commit_stamp(NodeId id, Address address);
   // Raises ClusterRecord::min_witness_count after nodes have joined.
   Task<void> confirm_added_witnesses();

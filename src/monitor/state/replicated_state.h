@@ -25,6 +25,8 @@ struct NodeRecord {
   std::string mount_point;
   // The access key of the process that has the boot id.
   std::string key_name;
+  // The epoch that last marked the node up, or 0 once that is confirmed. See ReturnConfirmer.
+  Epoch unconfirmed_up_epoch;
 };
 
 // The replicated values that are neither in the map nor per node or pg.

@@ -43,6 +43,9 @@ void StateDraft::set_liveness(NodeId id, NodeLiveness liveness) {
 }
 
 void StateDraft::mark_node_up(NodeId id) {
+  if (!map_.get_liveness(id).is_up) {
+    edit_node_record(id).unconfirmed_up_epoch = Epoch{base_.get_map()->get_epoch().value + 1};
+  }
   set_liveness(id, {.boot_id = map_.get_liveness(id).boot_id,
                     .is_up = true,
                     .is_in = !get_node_record(id).is_drained});

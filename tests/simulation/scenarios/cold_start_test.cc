@@ -131,6 +131,26 @@ TEST_F(ColdStart, MembersOtherThanThePrimaryWitnessAnActivation) {
   EXPECT_EQ(read_value(c, "key"), "acknowledged");
 }
 
+// The case of journal/absent-rack.md: all members are absent, but two are down in the old map.
+TEST_F(ColdStart, ActivationOnReturnedNodesIsWitnessedByOthers) {
+  SimulatedNode& added = cluster.add_node();
+  cluster.run_for(1s);
+  change_nodes(NodeAction::Drain, {added});
+  crash_nodes({b, c});
+  wait_for_activation({a, d, e});
+  cluster.run_for(1s);
+  snapshot_followers();
+  crash_nodes({d, e}, CrashMode::PowerLoss);
+  start_nodes({b, c});
+  wait_for_activation({a, b, c});
+  put_value(a, "key", "acknowledged");
+
+  crash_nodes({a, b, c, f, added}, CrashMode::PowerLoss);
+  restart_followers();
+  start_nodes({d, e, f, added});
+  ASSERT_FALSE(elects_leader());
+}
+
 // The next four are the cases of journal/admin-change-durability.md.
 TEST_F(ColdStart, AdminChangeIsWitnessedBeforeItIsAcknowledged) {
   cluster.run_for(1s);

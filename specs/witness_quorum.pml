@@ -1,0 +1,90 @@
+/*
+ * Which storage nodes must report to a cold start, so that it loses no activation that may have
+ * acknowledged a write. monitor_recovery.pml assumes the result, as its single witness. Follows
+ * src/paxos/cold_start.cc and src/monitor/state/{witness_set,commit_confirmer,return_confirmer}.cc.
+ *
+ * One of three monitors stops receiving commits at some moment, the fork. A second later restarts
+ * on its disk of that moment while the third is absent, which the first two cannot tell from an
+ * intact restart. Defining a WITHOUT_* macro removes one rule, and a WITH_* macro adds one.
+ */
+
+#include "macros.pml"
+
+#define NODES 6
+#define REPLICAS 2
+#define ALL_NODES (BIT(NODES) - 1)
+#define SIZE(nodes) (COUNT(nodes) + HAS(nodes, 5))
+#define IS_IN_RACK(nodes, rack) (((nodes) & ~(3 << 2 * (rack))) == 0)
+#define SHARE_A_RACK(nodes) (IS_IN_RACK(nodes, 0) || IS_IN_RACK(nodes, 1) || IS_IN_RACK(nodes, 2))
+
+byte up_nodes = ALL_NODES;
+/* Marked up by a commit that is not yet confirmed. */
+byte returned_nodes;
+
+bool has_forked;
+/* The nodes that will not report to the cold start. Any other witness would make it wait. */
+byte absent_nodes = ALL_NODES;
+
+#define ARE_ABSENT(nodes) (((nodes) & ~absent_nodes) == 0)
+
+/* Placement uses distinct racks while enough are up, and distinct hosts otherwise. */
+#ifdef WITH_TWO_RACK_ACTIVATIONS
+#define IS_PLACED(nodes) !SHARE_A_RACK(nodes)
+#else
+#define IS_PLACED(nodes) (!SHARE_A_RACK(nodes) || SHARE_A_RACK(up_nodes))
+#endif
+
+#ifdef WITHOUT_RETURN_CONFIRMATION
+#define CAN_ACTIVATE(nodes) (((nodes) & ~up_nodes) == 0)
+#else
+#define CAN_ACTIVATE(nodes) (((nodes) & (~up_nodes | returned_nodes)) == 0)
+#endif
+
+#ifdef WITH_ABSENT_RACK
+#define MAY_BE_ABSENT(nodes) (SIZE(nodes) < REPLICAS || SHARE_A_RACK(nodes))
+#else
+#define MAY_BE_ABSENT(nodes) (SIZE(nodes) < REPLICAS)
+#endif
+
+/* The steps that concern one set of nodes, in the runs whose cold start succeeds. */
+proctype run_subset(byte nodes) {
+end:
+  do
+  :: d_step {
+      SIZE(nodes) == 1 ->
+      up_nodes = up_nodes ^ nodes;
+      returned_nodes = (returned_nodes | nodes) & up_nodes
+    }
+  /* Returns are witnessed by half of all nodes, or by R whose own return is confirmed. */
+  :: d_step {
+      ARE_ABSENT(nodes) &&
+      (2 * SIZE(nodes) == NODES || SIZE(nodes) == REPLICAS && CAN_ACTIVATE(nodes)) ->
+      returned_nodes = 0
+    }
+  /* An activation commits, and its members witness it. */
+  :: d_step {
+#ifndef WITHOUT_MEMBER_WITNESSES
+      ARE_ABSENT(nodes) &&
+#endif
+      SIZE(nodes) == REPLICAS && CAN_ACTIVATE(nodes) && IS_PLACED(nodes) -> assert(!has_forked)
+    }
+  /* The cold start will recover the current map, and tolerate the absence of `nodes`. */
+  :: d_step {
+      !has_forked && 2 * SIZE(nodes) < NODES && MAY_BE_ABSENT(nodes & up_nodes) ->
+      has_forked = true;
+      absent_nodes = nodes
+    }
+  od
+}
+
+init {
+  byte subset;
+  atomic {
+    for (subset : 0 .. ALL_NODES) {
+      if
+      :: 2 * SIZE(subset) <= NODES -> run run_subset(subset)
+      :: else
+      fi
+    }
+  }
+}
