@@ -1,9 +1,13 @@
-// `reckon monitor list|replace|lost`.
+// `reckon monitor list|add|remove|replace|lost`.
+
+#include <thread>
 
 #include "cli/admin_command.h"
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
 #include "cli/monitor_survey.h"
+#include "daemon/daemon_config.h"
+#include "protocol/membership_messages.h"
 #include "runtime/address.h"
 
 namespace reckon {
@@ -40,6 +44,36 @@ Result<void> run_monitor_list(AdminConnection& admin, const AdminArguments& argu
   return {};
 }
 
+// Repeats `request` under one change id until it is complete or `timeout` has passed.
+Result<Epoch> change_monitors(AdminConnection& admin, ChangeMonitorsRequest request,
+                              Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const Result<ChangeId> change_id = admin.call_leader(BeginChangeRequest{});
+  RECKON_RETURN_IF_ERROR(change_id);
+  request.origin.id = *change_id;
+  while (true) {
+    Result<Epoch> epoch = admin.call_leader(request);
+    const bool is_pending = has_error_code(epoch, ErrorCode::Unavailable) ||
+                            has_error_code(epoch, ErrorCode::OutcomeUnknown);
+    if (!is_pending || std::chrono::steady_clock::now() >= deadline) return epoch;
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+Result<void> run_monitor_add(AdminConnection& admin, const MonitorArguments& arguments) {
+  RECKON_RETURN_IF_ERROR(validate_advertised_address(arguments.address));
+  return print_change(arguments,
+                      change_monitors(admin, {MonitorId{arguments.id}, arguments.address},
+                                      arguments.connection.timeout),
+                      fmt::format("monitor {} at {} now votes", arguments.id, arguments.address));
+}
+
+Result<void> run_monitor_remove(AdminConnection& admin, const MonitorArguments& arguments) {
+  return print_change(
+      arguments, change_monitors(admin, {MonitorId{arguments.id}}, arguments.connection.timeout),
+      fmt::format("monitor {} is removed; stop it and delete its directory", arguments.id));
+}
+
 Result<void> run_monitor_replace(AdminConnection& admin, const MonitorArguments& arguments) {
   RECKON_RETURN_IF_ERROR(parse_address(arguments.address));
   return print_change(
@@ -68,6 +102,13 @@ Result<void> run_monitor_lost(AdminConnection& admin, const MonitorArguments& ar
                       fmt::format("the monitors no longer wait for the state of monitor {}", id));
 }
 
+void add_address_options(Command command, MonitorArguments& arguments) {
+  command.add_option("ID", arguments.id, "Monitor id").set_required();
+  command.add_option("--address", arguments.address, "The new address")
+      .set_value_name("HOST:PORT")
+      .set_required();
+}
+
 }  // namespace
 
 void add_monitor_commands(Command root) {
@@ -76,14 +117,20 @@ void add_monitor_commands(Command root) {
                                           "reckon monitor list"),
                    run_monitor_list);
 
+  const Command add =
+      monitor.add_subcommand("add", "Add a fourth or fifth monitor, which is already running",
+                             "reckon monitor add 3 --address 10.0.0.4:7100");
+  add_address_options(add, set_admin_action(add, run_monitor_add));
+
+  const Command remove = monitor.add_subcommand("remove", "Remove one of four or five monitors",
+                                                "reckon monitor remove 4");
+  remove.add_option("ID", set_admin_action(remove, run_monitor_remove).id, "Monitor id")
+      .set_required();
+
   const Command replace =
       monitor.add_subcommand("replace", "Move a monitor that has stopped to a new address",
                              "reckon monitor replace 2 --address 10.0.0.9:7100");
-  MonitorArguments& arguments = set_admin_action(replace, run_monitor_replace);
-  replace.add_option("ID", arguments.id, "Monitor id").set_required();
-  replace.add_option("--address", arguments.address, "The new address")
-      .set_value_name("HOST:PORT")
-      .set_required();
+  add_address_options(replace, set_admin_action(replace, run_monitor_replace));
 
   const Command lost = monitor.add_subcommand(
       "lost", "Let monitors without a quorum recover although one's disk is gone for good",

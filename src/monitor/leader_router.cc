@@ -126,8 +126,9 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<UpdateKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<ListKeysRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<RevokeKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
-  add_route<ReplaceMonitorRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<FinalizeUpgradeRequest>({Role::Admin}, &Leadership::feature_levels);
+  add_route<ReplaceMonitorRequest>({Role::Admin}, &Leadership::membership);
+  add_route<ChangeMonitorsRequest>({Role::Admin}, &Leadership::membership);
 
   add_route<GetDirectoryRequest>({Role::Admin, Role::Gateway}, &Leadership::gateways);
   add_route<DeleteBucketRequest>({Role::Admin, Role::Gateway}, &Leadership::pool_deleter);

@@ -3,6 +3,7 @@
 #include "monitor/admin/cluster_admin_service.h"
 #include "monitor/admin/feature_level_service.h"
 #include "monitor/admin/gateway_service.h"
+#include "monitor/admin/membership_service.h"
 #include "monitor/admin/node_admin_service.h"
 #include "monitor/admin/status_service.h"
 #include "monitor/liveness/registration_service.h"
@@ -27,8 +28,9 @@ struct Leadership {
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
         status(context, liveness, pool_deleter),
         node_admin(context, changes, liveness),
-        cluster_admin(context, edits, changes),
+        cluster_admin(context, changes),
         feature_levels(context, changes),
+        membership(context, edits, confirmer, changes),
         gateways(context, changes) {}
 
   EditQueue edits;
@@ -45,6 +47,7 @@ struct Leadership {
   NodeAdminService node_admin;
   ClusterAdminService cluster_admin;
   FeatureLevelService feature_levels;
+  MembershipService membership;
   GatewayService gateways;
   TaskScope requests;
 };

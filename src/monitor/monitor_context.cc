@@ -29,7 +29,10 @@ Result<void> MonitorContext::check_recovered() const {
 
 Address MonitorContext::get_remote_leader_address() const {
   const std::optional<MonitorId> leader = replica.get_leader_hint();
-  return leader && *leader != options.id ? replica.get_members().at(*leader) : Address();
+  if (!leader || *leader == options.id) return {};
+  // This monitor may not yet have the entry that added the leader.
+  const auto member = replica.get_members().find(*leader);
+  return member == replica.get_members().end() ? Address() : member->second;
 }
 
 }  // namespace reckon

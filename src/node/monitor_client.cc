@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "map/map_update.h"
 
 namespace reckon {
 
@@ -26,7 +27,17 @@ MonitorClient::MonitorClient(const NodeOptions& options, StoreId store_id, Sched
       });
 }
 
+Result<void> MonitorClient::add_report_addresses(const MapUpdate& saved_map) {
+  const Result<MapPointer> map = apply_map_update(nullptr, saved_map);
+  RECKON_RETURN_IF_ERROR(map);
+  if (!*map) return {};
+  for (const MonitorInfo& monitor : (*map)->get_monitors())
+    saved_addresses_.insert(monitor.address);
+  return {};
+}
+
 void MonitorClient::update_addresses(const ClusterMap& map) {
+  saved_addresses_.clear();
   if (std::ranges::equal(map.get_monitors(), addresses_, {}, &MonitorInfo::address)) return;
   addresses_.clear();
   for (const MonitorInfo& monitor : map.get_monitors()) addresses_.push_back(monitor.address);
@@ -104,7 +115,9 @@ void MonitorClient::schedule_witness_reports() {
 Task<void> MonitorClient::report_witness_state() {
   co_await witness_.sync_state();
   const WitnessReport report{options_.node_id, store_id_, witness_.get_durable_state()};
-  for (const Address& address : addresses_) {
+  std::set<Address> addresses = saved_addresses_;
+  addresses.insert(addresses_.begin(), addresses_.end());
+  for (const Address& address : addresses) {
     messenger_.call(address, report, {options_.leader_timeout, Channel::Control},
                     [this](const Result<WitnessReply>& reply) {
                       if (reply) handle_witness_reply(*reply);

@@ -17,6 +17,9 @@ class MonitorClient {
 
   const std::vector<Address>& get_addresses() const { return addresses_; }
   void update_addresses(const ClusterMap& map);
+  // Until the first map arrives, also sends witness reports to the monitors of `saved_map`. The
+  // configuration may predate the monitor that leads a cold start.
+  Result<void> add_report_addresses(const MapUpdate& saved_map);
   void set_monitor(const Address& address) { leader_.set_monitor(address); }
 
   template <typename Request>
@@ -64,6 +67,7 @@ class MonitorClient {
   WitnessFile& witness_;
   uint64_t process_nonce_;
   std::vector<Address> addresses_;
+  std::set<Address> saved_addresses_;
   LeaderConnection leader_;
   Timer report_timer_;
   TaskScope report_task_;

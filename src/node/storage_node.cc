@@ -34,7 +34,9 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
 
 Result<void> StorageNode::start() {
   RECKON_RETURN_IF_ERROR(witness_.load_state(file_system_));
-  RECKON_RETURN_IF_ERROR(map_file_.load_map());
+  const Result<MapUpdate> saved_map = map_file_.load_map();
+  RECKON_RETURN_IF_ERROR(saved_map);
+  RECKON_RETURN_IF_ERROR(monitors_.add_report_addresses(*saved_map));
   store_reporter_.start_reports();
   monitors_.schedule_witness_reports();
   heartbeats_.restart_heartbeats();

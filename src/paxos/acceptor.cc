@@ -54,6 +54,8 @@ void Acceptor::handle_tick() {
   // A candidate that waits for this monitor's disk is not silent.
   if (unsynced_promise_count_ == 0) ++silent_tick_count_;
   finish_cold_start_if_committed();
+  // A removed monitor gets no further commits, so it must stop publishing its state.
+  if (!context_.is_member(context_.options.id)) incarnation_.reset();
 }
 
 void Acceptor::handle_request(const PreVoteRequest& request, Callback<StateReply> on_reply) {

@@ -38,6 +38,11 @@ Result<void> Applier::install_snapshot(const Bytes& encoded_snapshot, const Comm
   return {};
 }
 
+const Members& Applier::get_members() const {
+  const Members* const uncommitted = storage_.get_log().find_members_after(applied_index_);
+  return uncommitted != nullptr ? *uncommitted : members_;
+}
+
 Result<void> Applier::load_snapshot(const Snapshot& snapshot) {
   members_ = snapshot.members;
   skipped_generation_ = snapshot.skipped_generation;
@@ -50,7 +55,9 @@ Bytes Applier::apply_entry(const Entry& entry) {
   if (const auto* command = std::get_if<Bytes>(&entry.payload)) {
     return state_machine_.apply_command(*command);
   }
-  if (const auto* replacement = std::get_if<MemberReplacement>(&entry.payload)) {
+  if (const auto* membership = std::get_if<Membership>(&entry.payload)) {
+    members_ = membership->members;
+  } else if (const auto* replacement = std::get_if<MemberReplacement>(&entry.payload)) {
     members_[replacement->id] = replacement->address;
   } else if (std::get<LeaderStart>(entry.payload).may_have_lost_commits) {
     // The total skipped is proportional to the generation, so it also exceeds the skips of cold

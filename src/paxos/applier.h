@@ -33,8 +33,9 @@ class Applier {
   // Adopts another monitor's snapshot, which `stamp` covers.
   Result<void> install_snapshot(const Bytes& encoded_snapshot, const CommitStamp& stamp);
 
-  const Members& get_members() const { return members_; }
-  size_t get_majority_size() const { return members_.size() / 2 + 1; }
+  // Includes a change that is not yet committed. Valid until the log changes.
+  const Members& get_members() const;
+  size_t get_majority_size() const { return get_members().size() / 2 + 1; }
 
  private:
   Result<void> load_snapshot(const Snapshot& snapshot);

@@ -44,9 +44,8 @@ Future<Candidate::Replies> Candidate::broadcast(const Request& request, Duration
     Replies replies;
     Future<Replies> result;
   };
-  const Members& members = context_.applier.get_members();
-  const auto round = std::make_shared<Round>(members.size(), std::move(is_complete));
-  for (const auto& [id, address] : members) {
+  const auto round = std::make_shared<Round>(members_.size(), std::move(is_complete));
+  for (const auto& [id, address] : members_) {
     auto on_reply = guard_.bind([this, id, round](Result<StateReply> reply) {
       if (reply && reply->vote.id == id) {
         context_.storage.merge_incarnations(reply->vote.incarnations);
@@ -68,9 +67,11 @@ Future<Candidate::Replies> Candidate::broadcast(const Request& request, Duration
 
 void Candidate::handle_tick() {
   witnesses_.discard_expired_reports();
-  if (scope_.get_task_count() > 0) return;
-  if (acceptor_.is_voter() &&
-      acceptor_.get_silent_tick_count() < context_.options.election_timeout_ticks) {
+  if (scope_.get_task_count() > 0 || context_.scheduler.get_time() < next_attempt_time_) return;
+  if (!context_.is_member(context_.options.id)) {
+    waiting_reason_ = "not a member; stop this process, or run `reckon monitor add`";
+  } else if (acceptor_.is_voter() &&
+             acceptor_.get_silent_tick_count() < context_.options.election_timeout_ticks) {
     remaining_delay_ticks_ = draw_delay_ticks();
     cold_start_possible_time_.reset();
     waiting_reason_.clear();
@@ -82,11 +83,16 @@ void Candidate::handle_tick() {
   }
 }
 
+void Candidate::postpone_attempts() {
+  next_attempt_time_ = context_.scheduler.get_time() + context_.options.call_timeout;
+}
+
 uint32_t Candidate::draw_delay_ticks() {
   return context_.scheduler.generate_random() % (context_.options.election_timeout_ticks / 2 + 1);
 }
 
 Task<void> Candidate::run_attempt() {
+  members_ = context_.applier.get_members();
   // The leader contacts only a member's current address, so a replaced process never recovers.
   const Result<void> result = co_await (acceptor_.get_leader() ? run_recovery() : campaign());
   std::string reason = result ? "" : result.error().message;
@@ -128,8 +134,8 @@ Task<Result<void>> Candidate::run_election(Ballot ballot) {
   const StateReply& source = find_most_recent(promises);
   if (source.last_position > context_.get_log().get_last_position()) {
     RECKON_COUNT_EVENT("paxos_candidate_adopted_log");
-    const Result<void> fetched = co_await fetch_log(
-        context_, {source.vote.id, context_.applier.get_members().at(source.vote.id)}, ballot);
+    const Result<void> fetched =
+        co_await fetch_log(context_, {source.vote.id, members_.at(source.vote.id)}, ballot);
     if (!fetched) {
       co_return make_error(ErrorCode::Unavailable, "waiting for the log of monitor {}: {}",
                            source.vote.id, fetched.error().message);
@@ -176,6 +182,7 @@ Task<Result<void>> Candidate::run_recovery() {
     }
     co_await sleep_for(context_.scheduler, options.tick_interval);
   }
+  RECKON_CO_RETURN_IF_ERROR(check_members_unchanged());
   RECKON_COUNT_EVENT("paxos_recovered");
   acceptor_.start_voting(incarnation);
   co_return {};
@@ -185,7 +192,7 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
   const MonotonicTime now = context_.scheduler.get_time();
   const MonotonicTime possible_time =
       std::exchange(cold_start_possible_time_, std::nullopt).value_or(now);
-  const Result<ColdStartPlan> plan = plan_cold_start(context_.applier.get_members(), pre_votes);
+  const Result<ColdStartPlan> plan = plan_cold_start(members_, pre_votes);
   RECKON_RETURN_IF_ERROR(plan);
   if (!std::ranges::all_of(pre_votes, &StateReply::is_granted)) {
     return make_error(ErrorCode::Unavailable, "waiting for a message from the leader");
@@ -213,7 +220,7 @@ Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
   RECKON_CO_RETURN_IF_ERROR(plan);
 
   const uint64_t generation = choose_generation(
-      context_.applier.get_members(), context_.options.id,
+      context_.options.id,
       std::max(find_highest_promise(pre_votes).generation, witnesses_.get_highest_generation()));
   PrepareRequest request{{generation, 0, context_.options.id}};
   for (const StateReply& reply : pre_votes) request.cold_start_run_ids.insert(reply.run_id);
@@ -253,19 +260,26 @@ Result<void> Candidate::start_leading(const Ballot& ballot, LeaderStart start) {
     return make_error(ErrorCode::Unavailable, "waiting for monitor {}, which has a higher ballot",
                       context_.get_promised_ballot().proposer);
   }
+  RECKON_RETURN_IF_ERROR(check_members_unchanged());
   cold_start_possible_time_.reset();
   on_elected_(start);
   return {};
 }
 
+Result<void> Candidate::check_members_unchanged() const {
+  if (context_.applier.get_members() == members_) return {};
+  RECKON_COUNT_EVENT("paxos_members_changed_in_attempt");
+  return make_error(ErrorCode::Unavailable, "waiting for a majority of the changed members");
+}
+
 PreVoteRequest Candidate::make_pre_vote() const {
-  return {context_.options.id, context_.applier.get_members().at(context_.options.id)};
+  return {context_.options.id, members_.at(context_.options.id)};
 }
 
 bool Candidate::has_voter_majority(const Replies& replies) const {
   const size_t voter_count = std::ranges::count_if(
       replies, [this](const StateReply& reply) { return acceptor_.is_countable(reply.vote); });
-  return voter_count >= context_.applier.get_majority_size();
+  return voter_count >= members_.size() / 2 + 1;
 }
 
 bool Candidate::has_granting_majority(const Replies& replies) const {

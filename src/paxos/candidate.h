@@ -18,6 +18,8 @@ class Candidate {
 
   void register_handlers() { witnesses_.register_handler(); }
   void handle_tick();
+  // Leaves the next election to the other monitors.
+  void postpone_attempts();
 
   // Returns why the last attempt failed, or an empty string if none is needed.
   const std::string& get_waiting_reason() const { return waiting_reason_; }
@@ -34,6 +36,8 @@ class Candidate {
   Result<ColdStartPlan> check_cold_start(const Replies& pre_votes);
   Task<Result<void>> fence_witnesses(uint64_t generation);
   Result<void> start_leading(const Ballot& ballot, LeaderStart start);
+  // A majority of `members_` proves nothing about a log that has other members.
+  Result<void> check_members_unchanged() const;
 
   // Sends `request` to every monitor, including this one. Returns the replies once `is_complete`
   // accepts them or every call has ended.
@@ -49,6 +53,9 @@ class Candidate {
   Acceptor& acceptor_;
   Callback<LeaderStart> on_elected_;
   WitnessRegistry witnesses_;
+  // As they were when the current attempt began.
+  Members members_;
+  MonotonicTime next_attempt_time_ = MonotonicTime::min();
   uint32_t remaining_delay_ticks_ = 0;
   // Since when enough monitors for a cold start have been present.
   std::optional<MonotonicTime> cold_start_possible_time_;

@@ -70,10 +70,9 @@ Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const St
   return ColdStartPlan{state_count < members.size(), !absent_ids.empty()};
 }
 
-uint64_t choose_generation(const Members& members, MonitorId id, uint64_t highest_generation) {
-  const size_t rank = std::distance(members.begin(), members.find(id));
+uint64_t choose_generation(MonitorId id, uint64_t highest_generation) {
   uint64_t generation = highest_generation + 1;
-  while ((generation - 1) % members.size() != rank) ++generation;
+  while ((generation - 1) % kMaxMemberCount != id.value) ++generation;
   return generation;
 }
 

@@ -22,7 +22,7 @@ Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const St
 
 // Returns the lowest generation above `highest_generation` that belongs to monitor `id`. No two
 // monitors share one, because a rolled-back monitor can join two concurrent cold starts.
-uint64_t choose_generation(const Members& members, MonitorId id, uint64_t highest_generation);
+uint64_t choose_generation(MonitorId id, uint64_t highest_generation);
 
 // Collects the storage nodes' recent witness reports.
 class WitnessRegistry {

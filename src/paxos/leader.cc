@@ -22,7 +22,8 @@ Leader::Leader(Context& context, Acceptor& acceptor, const Ballot& ballot, Leade
 std::vector<MonitorId> Leader::get_quorum() const {
   std::vector<MonitorId> ids;
   for (const auto& [id, peer] : peers_) {
-    if (peer.silent_tick_count <= context_.options.election_timeout_ticks &&
+    if (context_.is_member(id) &&
+        peer.silent_tick_count <= context_.options.election_timeout_ticks &&
         acceptor_.is_countable(peer.acknowledged.vote)) {
       ids.push_back(id);
     }
@@ -33,12 +34,39 @@ std::vector<MonitorId> Leader::get_quorum() const {
 std::vector<MonitorId> Leader::list_lagging_members(uint64_t index) const {
   std::vector<MonitorId> ids;
   for (const auto& [id, peer] : peers_) {
-    if (peer.acknowledged.durable_index < index) ids.push_back(id);
+    if (context_.is_member(id) && peer.acknowledged.durable_index < index) ids.push_back(id);
   }
   return ids;
 }
 
+std::vector<MonitorId> Leader::list_current_members() const {
+  std::vector<MonitorId> ids = get_quorum();
+  for (const MonitorId id : list_lagging_members(membership_index_)) std::erase(ids, id);
+  return ids;
+}
+
+bool Leader::replicate_to_observer(MonitorId id, const Address& address) {
+  Peer& peer = peers_[id];
+  if (!observer_ || observer_->id != id || observer_->address != address) {
+    observer_ = {id, address, context_.storage.get_state().commit_index};
+    peer.acknowledged = {};
+    peer.is_reachable = false;
+  }
+  observer_->end_time = context_.scheduler.get_time() + context_.options.call_timeout;
+  return peer.is_reachable && peer.acknowledged.durable_index >= observer_->required_index;
+}
+
+const Address* Leader::find_address(MonitorId id) const {
+  const Members& members = context_.applier.get_members();
+  if (const auto member = members.find(id); member != members.end()) return &member->second;
+  return observer_ && observer_->id == id ? &observer_->address : nullptr;
+}
+
 void Leader::propose(Payload payload, Callback<Result<Bytes>> on_done) {
+  if (std::holds_alternative<Membership>(payload)) {
+    membership_index_ = context_.get_log().get_last_index() + 1;
+    observer_.reset();
+  }
   const size_t size_bytes = sizeof(Entry) + get_encoded_size(payload);
   uncommitted_bytes_ += size_bytes;
   proposals_.push_back({size_bytes, std::move(on_done)});
@@ -64,6 +92,7 @@ void Leader::handle_tick() {
     return resign();
   }
   acceptor_.record_leader_contact();
+  if (observer_ && context_.scheduler.get_time() >= observer_->end_time) observer_.reset();
   for (auto& [id, peer] : peers_) {
     ++peer.silent_tick_count;
     if (id != context_.options.id) send_accept(id, peer, {});
@@ -98,7 +127,8 @@ void Leader::flush() {
   const bool starts_round = !confirmations_.empty() && confirmations_.front().round > round_;
   if (starts_round) ++round_;
   for (auto& [id, peer] : peers_) {
-    if (id != context_.options.id && peer.is_reachable) send_updates(id, peer);
+    if (id != context_.options.id && peer.is_reachable && find_address(id) != nullptr)
+      send_updates(id, peer);
   }
 
   const uint64_t last_index = context_.get_log().get_last_index();
@@ -124,6 +154,8 @@ void Leader::send_updates(MonitorId id, Peer& peer) {
 }
 
 void Leader::send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries) {
+  const Address* const address = find_address(id);
+  if (address == nullptr) return;
   const Log& log = context_.get_log();
   const Members& members = context_.applier.get_members();
   const AcceptorState& state = context_.storage.get_state();
@@ -141,7 +173,7 @@ void Leader::send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries) {
       request.entries.empty() ? peer.pending_heartbeat_count : peer.pending_batch_count;
   ++pending_count;
   context_.messenger.call(
-      {id, members.at(id)}, request, {context_.options.call_timeout, Channel::Control},
+      {id, *address}, request, {context_.options.call_timeout, Channel::Control},
       guard_.bind([this, id, &peer, &pending_count, round = round_](Result<AcceptReply> reply) {
         --pending_count;
         peer.is_reachable = reply && reply->vote.id == id;
@@ -176,6 +208,7 @@ uint64_t Leader::get_majority_value(uint64_t Acknowledgement::* field) const {
   std::vector<uint64_t> values;
   values.reserve(peers_.size());
   for (const auto& [id, peer] : peers_) {
+    if (!context_.is_member(id)) continue;
     values.push_back(acceptor_.is_countable(peer.acknowledged.vote) ? peer.acknowledged.*field : 0);
   }
   std::ranges::sort(values, std::greater());
@@ -194,6 +227,7 @@ void Leader::advance_commit() {
 void Leader::advance_full_replication() {
   uint64_t index = context_.get_log().get_last_index();
   for (const auto& [id, peer] : peers_) {
+    if (!context_.is_member(id)) continue;
     const Acknowledgement& acknowledged = peer.acknowledged;
     index =
         std::min(index, acceptor_.is_countable(acknowledged.vote) ? acknowledged.durable_index : 0);

@@ -20,10 +20,15 @@ class Leader {
   std::vector<MonitorId> get_quorum() const;
   // Returns the monitors that have not acknowledged entry `index` as durable in this ballot.
   std::vector<MonitorId> list_lagging_members(uint64_t index) const;
+  // Returns those of get_quorum() that have the last Membership entry on disk.
+  std::vector<MonitorId> list_current_members() const;
   size_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
 
   // These require is_ready().
   void propose(Payload payload, Callback<Result<Bytes>> on_done);
+  // Replicates the log, for `call_timeout` from now, to one monitor that is not a member. Returns
+  // whether it has what was committed when that began.
+  bool replicate_to_observer(MonitorId id, const Address& address);
   void confirm_leadership(Callback<Result<void>> on_done);
   void wait_for_full_replication(Callback<bool> on_done);
 
@@ -53,6 +58,13 @@ class Leader {
     bool is_reachable = true;
   };
 
+  struct Observer {
+    MonitorId id;
+    Address address;
+    uint64_t required_index = 0;
+    MonotonicTime end_time;
+  };
+
   struct Proposal {
     size_t size_bytes = 0;
     Callback<Result<Bytes>> on_done;
@@ -63,6 +75,8 @@ class Leader {
     Callback<Result<void>> on_done;
   };
 
+  // Returns null unless monitor `id` is a member or the observer.
+  const Address* find_address(MonitorId id) const;
   void schedule_flush();
   void flush();
   void send_updates(MonitorId id, Peer& peer);
@@ -80,8 +94,11 @@ class Leader {
   const Ballot ballot_;
   const uint64_t first_index_;
   Phase phase_ = Phase::Starting;
-  // Includes this monitor.
+  // Includes this monitor, and every former member or observer of this ballot.
   std::map<MonitorId, Peer> peers_;
+  std::optional<Observer> observer_;
+  // No Membership entry has a higher index.
+  uint64_t membership_index_ = first_index_;
   uint64_t tick_count_without_quorum_ = 0;
   // One for each uncommitted entry after `first_index_`.
   std::deque<Proposal> proposals_;

@@ -29,17 +29,34 @@ std::vector<Entry> Log::read_after(uint64_t index, size_t max_bytes) const {
   return entries;
 }
 
-void Log::truncate_after(uint64_t index) { entries_.resize(index - base_.index); }
+const Members* Log::find_members_after(uint64_t index) const {
+  if (membership_indexes_.empty() || membership_indexes_.back() <= index) return nullptr;
+  return &std::get<Membership>(get_entry(membership_indexes_.back()).payload).members;
+}
+
+void Log::append(Entry entry) {
+  if (std::holds_alternative<Membership>(entry.payload)) {
+    membership_indexes_.push_back(get_last_index() + 1);
+  }
+  entries_.push_back(std::move(entry));
+}
+
+void Log::truncate_after(uint64_t index) {
+  entries_.resize(index - base_.index);
+  std::erase_if(membership_indexes_, [&](uint64_t each) { return each > index; });
+}
 
 void Log::discard_through(uint64_t index) {
   const PaxosPosition base = get_position(index);
   entries_.erase(entries_.begin(), entries_.begin() + (index - base_.index));
+  std::erase_if(membership_indexes_, [&](uint64_t each) { return each <= index; });
   base_ = base;
 }
 
 void Log::reset(const PaxosPosition& base) {
   base_ = base;
   entries_.clear();
+  membership_indexes_.clear();
 }
 
 }  // namespace reckon::paxos

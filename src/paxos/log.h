@@ -21,7 +21,10 @@ class Log {
   // Returns the entries after `index`, up to the first with which they reach `max_bytes`.
   std::vector<Entry> read_after(uint64_t index, size_t max_bytes = SIZE_MAX) const;
 
-  void append(Entry entry) { entries_.push_back(std::move(entry)); }
+  // Returns the members of the last Membership entry after `index`, or null.
+  const Members* find_members_after(uint64_t index) const;
+
+  void append(Entry entry);
   void truncate_after(uint64_t index);
   // Makes `index` the base.
   void discard_through(uint64_t index);
@@ -30,6 +33,8 @@ class Log {
  private:
   PaxosPosition base_;
   std::deque<Entry> entries_;
+  // Of the Membership entries, ascending.
+  std::vector<uint64_t> membership_indexes_;
 };
 
 }  // namespace reckon::paxos

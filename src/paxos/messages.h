@@ -18,14 +18,20 @@ struct LeaderStart {
   bool may_have_lost_commits = false;
 };
 
+// Only release 0.1 wrote this.
 struct MemberReplacement {
   static constexpr size_t kVersion1FieldCount = 2;
   MonitorId id;
   Address address;
 };
 
+// Takes effect on each monitor when it enters the log, before it commits.
+struct Membership {
+  Members members;
+};
+
 // Bytes is a command of the state machine.
-using Payload = std::variant<Bytes, LeaderStart, MemberReplacement>;
+using Payload = std::variant<Bytes, LeaderStart, MemberReplacement, Membership>;
 
 struct Entry {
   static constexpr size_t kVersion1FieldCount = 2;

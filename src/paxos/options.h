@@ -8,8 +8,9 @@
 
 namespace reckon::paxos {
 
-// The ids are fixed when the cluster is created. An address changes by Replica::replace_member().
 using Members = std::map<MonitorId, Address>;
+// Every id is below this.
+inline constexpr uint32_t kMaxMemberCount = 5;
 
 // The index of the snapshot that starts a new or rebuilt cluster. Index 0 means "no state".
 inline constexpr uint64_t kFirstIndex = 1;

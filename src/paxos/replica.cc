@@ -1,5 +1,6 @@
 #include "paxos/replica.h"
 
+#include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "paxos/candidate.h"
 #include "paxos/leader.h"
@@ -46,7 +47,6 @@ Replica::~Replica() = default;
 Result<void> Replica::start() {
   RECKON_RETURN_IF_ERROR(context_->storage.load());
   RECKON_RETURN_IF_ERROR(context_->applier.load());
-  RECKON_RETURN_IF_ERROR(check_member(context_->options.id));
   acceptor_->register_handlers();
   candidate_->register_handlers();
   tick_timer_.start(0ms, [this] { handle_tick(); });
@@ -88,7 +88,50 @@ void Replica::wait_for_full_replication(Callback<bool> on_done) {
 void Replica::replace_member(MonitorId id, Address address, Callback<Result<void>> on_done) {
   const Result<void> checked = check_replacement(id, address);
   if (!checked) return defer_error(checked.error(), std::move(on_done));
-  leader_->propose(MemberReplacement{id, std::move(address)},
+  Members members = get_members();
+  members[id] = std::move(address);
+  propose_members(std::move(members), std::move(on_done));
+}
+
+Result<Members> Replica::prepare_member_change(const MemberChange& change) {
+  RECKON_RETURN_IF_ERROR(check_proposal(0));
+  Result<Members> members = apply_member_change(get_members(), change);
+  RECKON_RETURN_IF_ERROR(members);
+  RECKON_RETURN_IF_ERROR(
+      check_remaining_members(get_members(), *members, leader_->list_current_members()));
+  if (change.address && !leader_->replicate_to_observer(change.id, *change.address)) {
+    return make_error(ErrorCode::Unavailable,
+                      "monitor {} has not caught up; start it at {} on an empty directory",
+                      change.id, *change.address);
+  }
+  if (change.id == context_->options.id) {
+    candidate_->postpone_attempts();
+    context_->scheduler.defer(guard_.bind([this] { leader_->resign(); }));
+    return make_error(ErrorCode::Unavailable, "monitor {} is handing over its leadership",
+                      change.id);
+  }
+  return members;
+}
+
+void Replica::change_members(const MemberChange& change, Callback<Result<void>> on_done) {
+  Result<Members> members = prepare_member_change(change);
+  if (!members) return defer_error(members.error(), std::move(on_done));
+  RECKON_COUNT_EVENT("paxos_members_changed");
+  if (change.address) return propose_members(std::move(*members), std::move(on_done));
+  // A removed monitor never leads a cold start, so it must not be the only one with the entry.
+  propose_members(std::move(*members), [this, id = change.id, address = get_members().at(change.id),
+                                        on_done = std::move(on_done)](Result<void> result) mutable {
+    if (result) leader_->replicate_to_observer(id, address);
+    on_done(std::move(result));
+  });
+}
+
+Result<void> Replica::check_members_current() const {
+  return check_remaining_members(get_members(), get_members(), leader_->list_current_members());
+}
+
+void Replica::propose_members(Members members, Callback<Result<void>> on_done) {
+  leader_->propose(Membership{std::move(members)},
                    [on_done = std::move(on_done)](const Result<Bytes>& result) mutable {
                      on_done(result ? Result<void>() : forward_error(result));
                    });

@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "paxos/options.h"
+#include "paxos/membership_change.h"
 #include "paxos/state_machine.h"
 #include "paxos/status.h"
 #include "rpc/messenger.h"
@@ -57,6 +57,16 @@ class Replica {
   // as propose() does, with NotFound, or with Unsafe while monitor `id` still votes.
   void replace_member(MonitorId id, Address address, Callback<Result<void>> on_done);
 
+  // Succeeds if change_members() would now propose `change`, which is not yet in effect. Otherwise
+  // fails as propose() does, or with Unavailable if a later call may succeed. To that end, it sends
+  // the log to a monitor that is to be added, and resigns if this monitor is to be removed.
+  Result<Members> prepare_member_change(const MemberChange& change);
+  // Requires that enough storage nodes have witnessed the previous change for any cold start to
+  // hear of it. Fails as prepare_member_change() does.
+  void change_members(const MemberChange& change, Callback<Result<void>> on_done);
+  // Fails with Unavailable unless every member votes and has the last change. Requires is_leader().
+  Result<void> check_members_current() const;
+
   // Records the operator's statement that the state of monitor `id` is gone for good, so that the
   // current cold start stops waiting for it. Any running monitor may be told; it needs no quorum.
   // Fails with NotFound, or with InvalidArgument if a leader exists.
@@ -79,6 +89,7 @@ class Replica {
   Result<void> check_member(MonitorId id) const;
   Result<void> check_proposal(size_t size_bytes) const;
   Result<void> check_replacement(MonitorId id, const Address& address) const;
+  void propose_members(Members members, Callback<Result<void>> on_done);
   template <typename T>
   void defer_error(const Error& error, Callback<Result<T>> on_done);
 

@@ -7,9 +7,11 @@
 #include "protocol/client_messages.h"
 #include "protocol/gateway_messages.h"
 #include "protocol/list_messages.h"
+#include "protocol/membership_messages.h"
 #include "protocol/monitor_messages.h"
 #include "protocol/peer_messages.h"
 #include "protocol/pg_record_messages.h"
+#include "protocol/rebuild.h"
 #include "protocol/witness.h"
 
 namespace reckon {
@@ -51,10 +53,10 @@ void check_input(FuzzedDataProvider& input) {
       UpdatePoolRequest, UpdateKeyRequest, DeleteBucketRequest, FindObjectRequest,
       ListChangesRequest, UpdateSettingsRequest, ListNodesRequest, ChangeNodesRequest,
       SetWeightsRequest, PreviewStopRequest, CreateKeyRequest, ListKeysRequest, RevokeKeyRequest,
-      GetMonitorStatusRequest, ReplaceMonitorRequest, DeclareMonitorLostRequest,
-      GetDirectoryRequest, UpdateBucketRequest, RelayRequest, paxos::PreVoteRequest,
-      paxos::PrepareRequest, paxos::RecoverRequest, paxos::AcceptRequest, paxos::FetchRequest>(
-      input);
+      GetMonitorStatusRequest, ReplaceMonitorRequest, ChangeMonitorsRequest, StoreReport,
+      DeclareMonitorLostRequest, GetDirectoryRequest, UpdateBucketRequest, RelayRequest,
+      paxos::PreVoteRequest, paxos::PrepareRequest, paxos::RecoverRequest, paxos::AcceptRequest,
+      paxos::FetchRequest>(input);
 }
 
 }  // namespace reckon

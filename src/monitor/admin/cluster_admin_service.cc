@@ -93,22 +93,6 @@ Result<void> remove_key(StateDraft& draft, const std::string& name) {
 
 }  // namespace
 
-std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica) {
-  std::vector<MonitorInfo> monitors;
-  for (const auto& [id, address] : replica.get_members()) monitors.push_back({id, address});
-  return monitors;
-}
-
-ClusterAdminService::ClusterAdminService(const MonitorContext& context, EditQueue& edits,
-                                         ChangeExecutor& changes)
-    : context_(context), changes_(changes) {
-  // The previous leader may have failed between the two steps of a replacement.
-  if (list_monitors(context.replica) != context.state.get_map()->get_settings().monitors) {
-    std::ignore =
-        edits.commit_edit([this](StateDraft& draft) { return copy_paxos_members(draft); });
-  }
-}
-
 Task<Result<ClusterSettings>> ClusterAdminService::handle_request(UpdateSettingsRequest request) {
   if (!request.is_in_maintenance && !request.is_damping_enabled) {
     RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
@@ -168,33 +152,6 @@ Task<Result<Epoch>> ClusterAdminService::change_keys(ChangeOrigin origin, std::s
   // continues.
   if (epoch) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);
   co_return epoch;
-}
-
-Task<Result<Epoch>> ClusterAdminService::handle_request(ReplaceMonitorRequest request) {
-  const MonitorInfo& monitor = request.monitor;
-  const Result<const AdminChange*> original =
-      context_.state.get_change_log().find_change(request.origin.id);
-  RECKON_CO_RETURN_IF_ERROR(original);
-  if (*original == nullptr) RECKON_CO_RETURN_IF_ERROR(co_await replace_paxos_member(monitor));
-  co_return co_await changes_.commit_edit(
-      request.origin, fmt::format("move monitor {} to {:?}", monitor.id, monitor.address),
-      [this](StateDraft& draft) { return copy_paxos_members(draft); }, monitor.id);
-}
-
-Task<Result<void>> ClusterAdminService::replace_paxos_member(MonitorInfo monitor) {
-  const std::vector<MonitorInfo> monitors = list_monitors(context_.replica);
-  if (std::ranges::count(monitors, monitor) > 0) co_return {};
-  if (std::ranges::count(monitors, monitor.address, &MonitorInfo::address) > 0) {
-    co_return make_error(ErrorCode::InvalidArgument, "another monitor has the address {}",
-                         monitor.address);
-  }
-  const Future<Result<void>> replacement;
-  context_.replica.replace_member(monitor.id, monitor.address, replacement.get_callback());
-  co_return co_await replacement;
-}
-
-Result<void> ClusterAdminService::copy_paxos_members(StateDraft& draft) const {
-  return draft.edit_map().set_monitors(list_monitors(context_.replica));
 }
 
 }  // namespace reckon

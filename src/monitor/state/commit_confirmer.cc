@@ -22,10 +22,10 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
   while (true) {
     std::vector<MonitorId> lagging_ids = context_.replica.list_lagging_members(index);
     std::erase(lagging_ids, rule.replaced_monitor);
-    if (lagging_ids.empty()) co_return {};
+    if (lagging_ids.empty() && !rule.needs_witnesses) co_return {};
 
     const Duration elapsed = context_.scheduler.get_time() - start_time;
-    if (elapsed >= options.lagging_monitor_timeout) {
+    if (rule.needs_witnesses || elapsed >= options.lagging_monitor_timeout) {
       const ClusterMap& map = *context_.state.get_map();
       size_t required_count = select_witnesses(map).max_absent_count + 1;
       size_t witness_count = 0;

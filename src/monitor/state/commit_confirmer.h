@@ -9,6 +9,8 @@ struct ConfirmationRule {
   std::optional<MonitorId> replaced_monitor;
   // Nodes that are up in every map that a cold start can recover. It hears one of any R of them.
   std::set<NodeId> required_reporters;
+  // It does not suffice that every monitor has the commit.
+  bool needs_witnesses = false;
 };
 
 // Confirms that no cold start can lose a commit: every monitor has it on disk, or enough storage

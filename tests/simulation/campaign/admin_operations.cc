@@ -123,7 +123,7 @@ void update_configured_monitor(SimulatedCluster& cluster, const MonitorInfo& inf
 // Only the last monitor moves, so that clients with the first configuration still find the others.
 Task<void> replace_monitor(FaultContext& context) {
   SimulatedMonitor& monitor = context.cluster.get_monitors().back();
-  if (!context.budget.reserve_damage(monitor) ||
+  if (context.has_resized_monitors || !context.budget.reserve_damage(monitor) ||
       std::exchange(context.has_replaced_monitor, true)) {
     co_return;
   }

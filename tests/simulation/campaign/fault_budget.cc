@@ -25,12 +25,17 @@ bool FaultBudget::reserve_damage(SimulatedNode& node) {
 }
 
 bool FaultBudget::reserve_damage(const SimulatedMonitor& monitor) {
-  const auto& monitors = cluster_.get_monitors();
-  return 2 * std::ranges::count_if(monitors,
-                                   [&](const SimulatedMonitor& other) {
-                                     return &other == &monitor || other.is_damaged();
-                                   }) <
-         std::ssize(monitors);
+  return 2 * (count_damaged_monitors() + !monitor.is_damaged()) < monitor_count_;
+}
+
+bool FaultBudget::set_monitor_count(size_t count) {
+  if (2 * count_damaged_monitors() >= count) return false;
+  monitor_count_ = count;
+  return true;
+}
+
+size_t FaultBudget::count_damaged_monitors() const {
+  return std::ranges::count_if(cluster_.get_monitors(), &SimulatedMonitor::is_damaged);
 }
 
 bool FaultBudget::reserve_removal(const SimulatedNode& node) {

@@ -20,6 +20,9 @@ class FaultBudget {
   // for a node.
   [[nodiscard]] bool reserve_removal(const SimulatedNode& node);
 
+  // Returns whether the damaged monitors are a minority of `count`, which then applies.
+  bool set_monitor_count(size_t count);
+
   void release_repaired_damage();
 
   // Covers the whole run, including damage that has been repaired.
@@ -37,10 +40,12 @@ class FaultBudget {
     std::set<PgId> verified_pgs;
   };
 
+  size_t count_damaged_monitors() const;
   // Updates `damage.verified_pgs` too.
   bool is_repaired(SimulatedNode& node, StoreDamage& damage);
 
   SimulatedCluster& cluster_;
+  size_t monitor_count_ = cluster_.get_options().monitor_count;
   std::map<NodeId, StoreDamage> damaged_stores_;
   bool has_damaged_store_ = false;
   std::set<NodeId> removed_nodes_;

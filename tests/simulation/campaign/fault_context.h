@@ -54,6 +54,7 @@ struct FaultContext {
   bool has_created_pool = false;
   bool is_cycling_pool = false;
   bool has_replaced_monitor = false;
+  bool has_resized_monitors = false;
   bool has_drawn_rebuild = false;
   // For each key whose last change was acknowledged, whether it must exist.
   std::map<std::string, bool> acknowledged_keys;

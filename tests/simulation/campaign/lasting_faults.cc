@@ -56,12 +56,13 @@ class LastingFaults {
 
   void draw_faulty_monitors() {
     std::deque<SimulatedMonitor>& monitors = cluster_.get_monitors();
+    const size_t member_count = cluster_.get_options().monitor_count;
     SimulatedMonitor* const leader = cluster_.find_leader();
     const size_t first_index = leader && random_.draw_bool()
                                    ? leader->get_options().id.value
-                                   : random_.draw_integer(0, monitors.size() - 1);
-    for (size_t offset = 0; offset < monitors.size() / 2; ++offset) {
-      faulty_servers_.push_back(&monitors[(first_index + offset) % monitors.size()]);
+                                   : random_.draw_integer(0, member_count - 1);
+    for (size_t offset = 0; offset < member_count / 2; ++offset) {
+      faulty_servers_.push_back(&monitors[(first_index + offset) % member_count]);
     }
   }
 

@@ -1,7 +1,8 @@
-// The loss and rebuild of the monitors' state.
+// Additions and removals of monitors, and the loss and rebuild of their state.
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/membership_messages.h"
 #include "simulation/campaign/fault_context.h"
 #include "simulation/cluster/simulated_rebuild.h"
 
@@ -10,6 +11,50 @@ namespace {
 
 // Longer than any fault that needs no monitor.
 constexpr Duration kOutageDuration = 1min;
+
+// Adds or removes monitor `id`. Until that is acknowledged, the smaller count limits the damage.
+Task<void> toggle_member(FaultContext& context, std::set<uint32_t>& member_ids, uint32_t id) {
+  const size_t previous_count = member_ids.size();
+  ChangeMonitorsRequest request{MonitorId{id}};
+  if (member_ids.erase(id) == 0) {
+    member_ids.insert(id);
+    request.address = context.cluster.get_monitors()[id].get_options().listen_address;
+  }
+  while (!context.budget.set_monitor_count(std::min(previous_count, member_ids.size()))) {
+    co_await context.sleep_for(200ms);
+  }
+  spdlog::info("{} monitor{}", request.address ? "add" : "remove", id);
+  while (request.origin.id == ChangeId{}) {
+    request.origin.id =
+        (co_await context.cluster.call_admin(BeginChangeRequest{})).value_or(ChangeId{});
+  }
+  while (true) {
+    const Result<Epoch> epoch = co_await context.cluster.call_admin(request);
+    if (epoch) break;
+    context.last_admin_error = epoch.error().message;
+    co_await context.sleep_for(100ms);
+  }
+  context.budget.set_monitor_count(member_ids.size());
+}
+
+// Ends with the first members, which the final checks assume. Removed monitors keep running.
+Task<void> resize_monitors(FaultContext& context) {
+  SimulatedCluster& cluster = context.cluster;
+  if (context.has_replaced_monitor || std::exchange(context.has_resized_monitors, true)) co_return;
+  std::set<uint32_t> member_ids;
+  for (uint32_t id = 0; id < cluster.get_options().monitor_count; ++id) member_ids.insert(id);
+  while (cluster.get_monitors().size() < paxos::kMaxMemberCount) cluster.add_spare_monitor();
+  while (cluster.get_time() < context.end_time) {
+    const uint32_t id = context.random.draw_integer(0, paxos::kMaxMemberCount - 1);
+    if (member_ids.size() == 3 && member_ids.contains(id)) continue;
+    co_await toggle_member(context, member_ids, id);
+    co_await context.sleep_for(context.random.draw_log_uniform_duration(1ms, 3s));
+  }
+  for (uint32_t id = 0; id < paxos::kMaxMemberCount; ++id) {
+    if (member_ids.contains(id) == (id < cluster.get_options().monitor_count)) continue;
+    co_await toggle_member(context, member_ids, id);
+  }
+}
 
 // Declares the stopped nodes lost, and each node for which the command then asks.
 Task<void> run_rebuild(FaultContext& context, SimulatedMonitor& survivor) {
@@ -44,8 +89,8 @@ Task<void> rebuild_monitors(FaultContext& context) {
   DiskSnapshot old_disk = survivor.get_disk().take_snapshot();
   co_await context.sleep_for(std::max<Duration>(context.end_time - cluster.get_time(), 0s));
   co_await context.wait_for_protocol_step();
-  // History needs the result of each pool change, which a rebuild can lose.
-  if (context.is_cycling_pool) co_return;
+  // These operators need the result of each change, which a rebuild can lose.
+  if (context.is_cycling_pool || context.has_resized_monitors) co_return;
   spdlog::info("stop every server for a rebuild");
   for (SimulatedServer* server : cluster.get_servers()) {
     context.supervisor.prevent_restart(*server);
@@ -71,6 +116,8 @@ Task<void> rebuild_monitors(FaultContext& context) {
 
 }  // namespace
 
-std::vector<Fault> list_monitor_changes() { return {{"monitor_rebuild", rebuild_monitors}}; }
+std::vector<Fault> list_monitor_changes() {
+  return {{"monitor_resize", resize_monitors}, {"monitor_rebuild", rebuild_monitors}};
+}
 
 }  // namespace reckon::simulation

@@ -66,7 +66,7 @@ void CheckedCluster::check_survival_of_maximum_loss() {
   ReplicaSet lost_nodes = get_replica_set(pg);
   lost_nodes.erase(lost_nodes.begin() + get_random().draw_integer(0, replica_count - 1));
   for (const NodeId id : lost_nodes) get_node(id).crash(CrashMode::PowerLoss);
-  const size_t monitor_count = get_monitors().size();
+  const size_t monitor_count = get_options().monitor_count;
   const size_t first_index = get_random().draw_integer(0, monitor_count - 1);
   for (size_t index = first_index; index < first_index + monitor_count / 2; ++index) {
     get_monitors()[index % monitor_count].crash(CrashMode::PowerLoss);

@@ -8,7 +8,8 @@ namespace {
 constexpr ErrorCode kPending = ErrorCode::Unavailable;
 
 Result<void> check_servers(SimulatedCluster& cluster, const ClusterMap& map) {
-  for (const SimulatedMonitor& monitor : cluster.get_monitors()) {
+  for (const MonitorInfo& member : map.get_monitors()) {
+    const SimulatedMonitor& monitor = cluster.get_monitors().at(member.id.value);
     if (!monitor.is_running()) return make_error(kPending, "{} is not running", monitor.get_name());
     if (!monitor.is_voting()) {
       return make_error(kPending, "{} does not vote: {}", monitor.get_name(),

@@ -47,6 +47,7 @@ QuorumChecker::QuorumChecker(SimulatedCluster& cluster) : cluster_(cluster) {
 
 void QuorumChecker::check_majority_since(Duration time, std::string_view grant) {
   const auto& monitors = cluster_.get_monitors();
+  size_t member_count = monitors.size();
   const auto has_heard_majority = [&](const SimulatedMonitor& receiver) {
     return 2 * std::ranges::count_if(monitors,
                                      [&](const SimulatedMonitor& sender) {
@@ -55,8 +56,14 @@ void QuorumChecker::check_majority_since(Duration time, std::string_view grant) 
                                                                     &receiver.get_machine()}] >=
                                                   time;
                                      }) >
-           std::ssize(monitors);
+           static_cast<ptrdiff_t>(member_count);
   };
+  if (std::ranges::any_of(monitors, has_heard_majority)) return;
+  // Some of the monitors may not be members.
+  for (const SimulatedMonitor& monitor : monitors) {
+    if (!monitor.get_map()) continue;
+    member_count = std::min(member_count, monitor.get_monitor()->get_statistics().monitor_count);
+  }
   RECKON_ASSERT(std::ranges::any_of(monitors, has_heard_majority),
                 "P5: the monitors granted {} requested at {:.6f} s without a majority", grant,
                 time / 1.0s);

@@ -52,18 +52,11 @@ void SimulatedCluster::start_monitors() {
     seed.access_keys.push_back(make_test_key(role));
   }
   for (const MonitorInfo& info : seed.monitors) {
-    SimulatedMachine& machine = add_role_machine("monitor", info.id.value, options_.monitor_cpus);
-    machine.get_disk().get_options() = options_.disk;
+    SimulatedMachine& machine = create_monitor().get_machine();
     const auto created =
         create_monitor_state(machine.start_process().get_file_system(), info.id, seed);
     RECKON_ASSERT(created, "cannot create monitor {}: {}", info.id, created.error().message);
     machine.crash();
-    MonitorOptions options = options_.monitor;
-    options.id = info.id;
-    options.listen_address = info.address;
-    options.monitors = seed.monitors;
-    options.monitor_key = make_test_key(Role::Monitor);
-    servers_.push_back(&monitors_.emplace_back(machine, std::move(options)));
     monitors_.back().start();
   }
 }
@@ -79,6 +72,26 @@ SimulatedMachine& SimulatedCluster::add_role_machine(const std::string& role, si
   SimulatedMachine& machine = add_machine(fmt::format("{}{}", role, index));
   machine.set_cpu(cpu);
   return machine;
+}
+
+SimulatedMonitor& SimulatedCluster::create_monitor() {
+  MonitorOptions options = options_.monitor;
+  options.id = MonitorId{static_cast<uint32_t>(monitors_.size())};
+  for (uint32_t id = 0; const Address& address : make_monitor_addresses(
+                            std::max(options_.monitor_count, options.id.value + 1))) {
+    options.monitors.push_back({MonitorId{id++}, address});
+  }
+  options.listen_address = options.monitors[options.id.value].address;
+  options.monitor_key = make_test_key(Role::Monitor);
+  SimulatedMachine& machine = add_role_machine("monitor", options.id.value, options_.monitor_cpus);
+  machine.get_disk().get_options() = options_.disk;
+  servers_.push_back(&monitors_.emplace_back(machine, std::move(options)));
+  return monitors_.back();
+}
+
+SimulatedMonitor& SimulatedCluster::add_spare_monitor() {
+  create_monitor().start();
+  return monitors_.back();
 }
 
 SimulatedNode& SimulatedCluster::add_node() {

@@ -73,14 +73,15 @@ class SimulatedCluster : public Simulation {
 
   const ClusterOptions& get_options() const { return options_; }
 
-  // Each starts the process.
+  // Each starts the process. A spare monitor has an empty directory and is not a member.
+  SimulatedMonitor& add_spare_monitor();
   SimulatedNode& add_node();
   SimulatedClient& add_client();
 
   std::deque<SimulatedMonitor>& get_monitors() { return monitors_; }
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   std::deque<SimulatedClient>& get_clients() { return clients_; }
-  // The monitors, then the nodes.
+  // The monitors and the nodes.
   const std::vector<SimulatedServer*>& get_servers() const { return servers_; }
   SimulatedNode& get_node(NodeId id) { return nodes_.at(id.value); }
   // These return null if `machine` has no such server.
@@ -108,6 +109,7 @@ class SimulatedCluster : public Simulation {
 
  private:
   void start_monitors();
+  SimulatedMonitor& create_monitor();
   // Adds the machine with the name `role` + `index`. Calls for one role have consecutive indexes.
   SimulatedMachine& add_role_machine(const std::string& role, size_t index,
                                      const RoleCpuOptions& cpus);

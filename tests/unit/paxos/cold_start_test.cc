@@ -133,7 +133,7 @@ TEST(PaxosGeneration, NoTwoMonitorsChooseTheSame) {
   std::map<uint64_t, MonitorId> owners;
   for (uint64_t highest_generation = 0; highest_generation < 10; ++highest_generation) {
     for (const auto& [id, address] : members) {
-      const uint64_t generation = choose_generation(members, id, highest_generation);
+      const uint64_t generation = choose_generation(id, highest_generation);
       EXPECT_GT(generation, highest_generation);
       EXPECT_EQ(owners.emplace(generation, id).first->second, id);
     }

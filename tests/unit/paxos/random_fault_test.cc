@@ -13,8 +13,9 @@ namespace {
 // confirmed, that the commits that must survive do, and that the monitors converge afterwards.
 class RandomFaultRun {
  public:
-  explicit RandomFaultRun(uint64_t seed)
-      : monitor_count_(seed % 2 == 0 ? 3 : 5),
+  RandomFaultRun(uint64_t seed, bool changes_members)
+      : monitor_count_(seed % 2 == 0 && !changes_members ? 3 : 5),
+        changes_members_(changes_members),
         has_disk_faults_(seed % 3 != 0),
         has_witnesses_(seed % 3 != 1),
         cluster_({monitor_count_,
@@ -22,7 +23,8 @@ class RandomFaultRun {
                   {.max_batch_bytes = 64 + seed % 7 * 200,
                    .max_pipeline_depth = 4,
                    .snapshot_threshold_bytes = 100 + seed % 5 * 1000},
-                  Bytes::from_string(std::string(300, 'p'))}),
+                  Bytes::from_string(std::string(300, 'p')),
+                  changes_members && seed % 2 == 0 ? 2U : 0U}),
         old_disks_(monitor_count_, std::vector<DiskSnapshot>(1)) {}
 
   void run() {
@@ -56,6 +58,7 @@ class RandomFaultRun {
     const Status status = cluster_.get_status(id);
     if (status.role != ReplicaRole::Learner) damaged_monitors_.erase(id);
     if (status.role != ReplicaRole::Leader) return;
+    if (changes_members_) change_members(cluster_.get_replica(id));
     for (uint32_t count = draw_below(4); count > 0; --count) {
       cluster_.propose(id, [this, id](const Result<TestMap>& map) {
         if (map) publish_map(*map, cluster_.get_replica(id).get_commit_stamp());
@@ -65,6 +68,21 @@ class RandomFaultRun {
     cluster_.get_replica(id).confirm_leadership([is_deposed](const Result<void>& result) {
       EXPECT_FALSE(result && is_deposed) << "a deposed leader was confirmed";
     });
+  }
+
+  // Stands for MembershipService, which has each change witnessed before the next.
+  void change_members(Replica& leader) {
+    if (draw_below(20) == 0) changed_id_ = draw_below(monitor_count_);
+    MemberChange change{{changed_id_}};
+    if (!leader.get_members().contains(change.id)) {
+      change.address = cluster_.get_machine(changed_id_).get_address();
+    }
+    if (!leader.prepare_member_change(change)) return;
+    for (uint32_t id = 0; id < TestCluster::kWitnessCount; ++id) {
+      if (!cluster_.get_witness(id).state.admit_stamp(leader.get_commit_stamp())) return;
+    }
+    leader.change_members(change, [](const Result<void>&) {});
+    changed_id_ = draw_below(monitor_count_);
   }
 
   // Every commit must survive, unless a cold start relies on witnesses and meets a rolled-back
@@ -120,7 +138,8 @@ class RandomFaultRun {
   // At most a minority has a disk that is empty, old or corrupt and has not yet recovered.
   void restart_monitor(uint32_t id) {
     SimulatedDisk& disk = cluster_.get_machine(id).get_disk();
-    if (has_disk_faults_ && damaged_monitors_.size() < monitor_count_ / 2 && draw_below(3) > 0) {
+    const size_t max_damaged_count = changes_members_ ? 1 : monitor_count_ / 2;
+    if (has_disk_faults_ && damaged_monitors_.size() < max_damaged_count && draw_below(3) > 0) {
       damaged_monitors_.insert(id);
       disk.restore_snapshot(old_disks_[id][draw_below(old_disks_[id].size())]);
       for (const auto& [name, contents] : disk.take_snapshot()) {
@@ -146,6 +165,7 @@ class RandomFaultRun {
   }
 
   const uint32_t monitor_count_;
+  const bool changes_members_;
   const bool has_disk_faults_;
   const bool has_witnesses_;
   TestCluster cluster_;
@@ -154,6 +174,7 @@ class RandomFaultRun {
   std::set<uint32_t> damaged_monitors_;
   // Witnesses with a lower id learn of no commits.
   uint32_t first_informed_witness_ = 0;
+  uint32_t changed_id_ = 0;
   std::vector<TestMap> required_maps_;
 };
 
@@ -162,15 +183,19 @@ uint64_t get_environment_integer(const char* name, uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(PaxosRandomFaults, StaysSafeAndConverges) {
+void run_seeds(bool changes_members) {
   const uint64_t first_seed = get_environment_integer("PAXOS_FIRST_SEED", 1);
   const uint64_t end_seed = first_seed + get_environment_integer("PAXOS_SEED_COUNT", 300);
-  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("PAXOS_FIRST_SEED={} PAXOS_SEED_COUNT=1", seed));
-    RandomFaultRun(seed).run();
+    RandomFaultRun(seed, changes_members).run();
   }
   for (const auto& [name, count] : get_event_counts()) fmt::print("{:>10} {}\n", count, name);
 }
+
+TEST(PaxosRandomFaults, StaysSafeAndConverges) { run_seeds(/*changes_members=*/false); }
+
+TEST(PaxosRandomFaults, StaysSafeWhileMembersChange) { run_seeds(/*changes_members=*/true); }
 
 }  // namespace
 }  // namespace reckon::paxos

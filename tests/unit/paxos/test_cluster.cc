@@ -52,10 +52,13 @@ TestCluster::TestCluster(TestClusterOptions options)
     machines_.push_back(&simulation_.add_machine(fmt::format("monitor{}", id)));
     members[MonitorId{id}] = machines_[id]->get_address();
   }
+  const Members first_members(members.begin(), std::prev(members.end(), options_.spare_count));
   const Bytes snapshot = encode(std::pair(TestMap{.epoch = 1}, options_.padding));
   for (uint32_t id = 0; id < options_.monitor_count; ++id) {
     FileSystem& file_system = machines_[id]->start_process().get_file_system();
-    EXPECT_TRUE(create_replica_directory(file_system, members, snapshot));
+    if (id < first_members.size()) {
+      EXPECT_TRUE(create_replica_directory(file_system, first_members, snapshot));
+    }
     restart_monitor(id);
   }
   send_witness_reports(simulation_.add_machine("witnesses").start_process());
@@ -134,9 +137,18 @@ uint32_t TestCluster::wait_for_leader() {
   return *find_leader();
 }
 
+std::vector<uint32_t> TestCluster::list_running_members() {
+  std::vector<uint32_t> ids = list_running_monitors();
+  if (const std::optional<uint32_t> leader = find_leader()) {
+    std::erase_if(ids,
+                  [&](uint32_t id) { return !get_replica(*leader).get_members().contains({id}); });
+  }
+  return ids;
+}
+
 bool TestCluster::has_converged() {
   const std::optional<uint32_t> leader = find_leader();
-  return leader && std::ranges::all_of(list_running_monitors(), [&](uint32_t id) {
+  return leader && std::ranges::all_of(list_running_members(), [&](uint32_t id) {
            const Status status = get_status(id);
            return status.role != ReplicaRole::Learner && status.leader == MonitorId{*leader} &&
                   monitors_[id]->get_map() == monitors_[*leader]->get_map();
@@ -145,7 +157,7 @@ bool TestCluster::has_converged() {
 
 std::vector<uint32_t> TestCluster::wait_for_convergence() {
   const bool is_converged = simulation_.run_until([&] { return has_converged(); }, 30s);
-  std::vector<uint32_t> ids = list_running_monitors();
+  std::vector<uint32_t> ids = list_running_members();
   std::string reasons;
   for (const uint32_t id : ids) reasons += fmt::format("\n{}: {}", id, get_status(id).waiting_for);
   RECKON_ASSERT(is_converged, "no convergence with seed {}{}", options_.seed, reasons);

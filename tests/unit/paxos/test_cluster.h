@@ -55,6 +55,8 @@ struct TestClusterOptions {
   Options replica;
   // Part of every snapshot.
   Bytes padding;
+  // The last of the monitors, which start empty and are not members.
+  uint32_t spare_count = 0;
 };
 
 // Simulated monitors, and kWitnessCount storage nodes that only send witness reports.
@@ -94,7 +96,7 @@ class TestCluster {
   // Returns the running leader with the highest ballot.
   std::optional<uint32_t> find_leader();
   uint32_t wait_for_leader();
-  // Waits until the running monitors all vote, follow one leader and have one map. Returns their
+  // Waits until the running members all vote, follow one leader and have one map. Returns their
   // ids, with the leader's first.
   std::vector<uint32_t> wait_for_convergence();
 
@@ -106,6 +108,7 @@ class TestCluster {
   Future<Result<void>> confirm_leadership(uint32_t id);
 
  private:
+  std::vector<uint32_t> list_running_members();
   bool has_converged();
   void send_witness_reports(SimulatedProcess& process);
 
