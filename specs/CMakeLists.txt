@@ -17,12 +17,23 @@ endfunction()
 set(two_elections MONITORS=3 ELECTIONS=2 RESTARTS=1 COLD_STARTS=1)
 set(two_restarts MONITORS=3 ELECTIONS=1 RESTARTS=2 COLD_STARTS=1)
 set(five_monitors MONITORS=5 ELECTIONS=1 RESTARTS=1 COLD_STARTS=0)
-foreach(bounds two_elections two_restarts five_monitors)
+set(removal MONITORS=4 FIRST_MEMBERS=4 CHANGES=1 ELECTIONS=1 RESTARTS=1 COLD_STARTS=1)
+foreach(bounds two_elections two_restarts five_monitors removal)
   reckon_add_model_test(monitor_recovery ${bounds} holds ${${bounds}})
 endforeach()
 reckon_add_rule_tests(monitor_recovery "${five_monitors}" INCARNATIONS)
 reckon_add_rule_tests(monitor_recovery "${two_elections}" LEARNER_PHASE PROMISE_RECOVERY CATCH_UP
                       WITNESS_CHECK WITNESS_FENCE EPOCH_SKIP COMMIT_BEFORE_VOTING)
+
+reckon_add_model_test(monitor_membership from_three holds FIRST_MEMBERS=3 ENTRIES=4)
+reckon_add_model_test(monitor_membership from_five holds FIRST_MEMBERS=5 ENTRIES=3)
+reckon_add_rule_tests(monitor_membership "FIRST_MEMBERS=3;ENTRIES=3" SINGLE_CHANGE CHANGE_WITNESSES)
+
+reckon_add_model_test(witness_quorum current_rules holds)
+reckon_add_model_test(witness_quorum absent_rack violated WITH_ABSENT_RACK)
+reckon_add_model_test(witness_quorum absent_rack_and_two_rack_activations holds WITH_ABSENT_RACK
+                      WITH_TWO_RACK_ACTIVATIONS)
+reckon_add_rule_tests(witness_quorum "" MEMBER_WITNESSES RETURN_CONFIRMATION)
 
 set(two_replicas NODES=3 FAULTY_NODES=3 REPLICAS=2 MAP_CHANGES=2 ATTEMPTS=2 WRITES=1 RESTARTS=1
                  DISK_FAULTS=1 BACKUPS=0)

@@ -4,11 +4,19 @@
  * src/paxos/{candidate,acceptor,leader,cold_start}.cc. README.md lists the abstractions.
  *
  * Each ballot proposes one entry, which publishes one map. Logs therefore form a tree, and a log is
- * named by its last entry. Defining a WITHOUT_* macro removes one rule.
+ * named by its last entry. A membership change is a further entry of its ballot.
+ * Defining a WITHOUT_* macro removes one rule.
  */
 
-#define MAJORITY (MONITORS / 2 + 1)
-#define ALL_MONITORS ((1 << MONITORS) - 1)
+/* If CHANGES is 1, the last monitor is added or removed, before any restart or election. */
+#ifndef CHANGES
+#define CHANGES 0
+#define FIRST_MEMBERS MONITORS
+#endif
+
+#define MEMBERS(m) (entry[monitor[m].log].members)
+#define IS_MEMBER(m) HAS(MEMBERS(m), m)
+#define MAJORITY(members) (COUNT(members) / 2 + 1)
 #define EPOCHS_PER_GENERATION 10
 
 #include "macros.pml"
@@ -22,8 +30,9 @@
 /* Entry 0 stands for an empty directory and entry 1 for a new cluster. Monitor 0 proposes entry 2. */
 #define EMPTY 0
 #define CREATED 1
-#define ENTRIES (ELECTIONS + 3)
-#define IS_LATER(left, right) (entry[left].ballot > entry[right].ballot)
+#define ENTRIES (ELECTIONS + CHANGES + 3)
+#define IS_LATER(left, right) \
+  (entry[left].ballot * 256 + entry[left].prefix > entry[right].ballot * 256 + entry[right].prefix)
 #define IS_FENCED(e) (GENERATION(entry[e].ballot) < witness_generation)
 #define CONTAINS(log, other) HAS(entry[log].prefix, other)
 
@@ -32,6 +41,7 @@ mtype = { Idle, Electing, ColdStarting, Leading, Recovering, CatchingUp };
 typedef Entry {
   byte ballot;
   byte prefix; /* This entry and its predecessors; 0 until its ballot has completed phase 1. */
+  byte members;
   byte epoch;
   byte skipped_generation
 }
@@ -48,6 +58,7 @@ typedef Monitor {
   /* The round that this monitor runs. */
   mtype phase;
   byte proposal;
+  byte members; /* Whose majority counts. */
   byte vote[MONITORS]; /* 1 + the incarnation that voted, or 0. */
   byte latest_log;
   byte highest_promise;
@@ -62,6 +73,8 @@ Monitor monitor[MONITORS];
 byte witness_stamp;
 byte witness_generation;
 byte entry_count = 3;
+byte last_ballot_entry;
+byte change_count;
 byte restart_count;
 byte incarnations_of[MONITORS];
 
@@ -97,6 +110,7 @@ inline end_round(m) {
   monitor[m].phase = (monitor[m].is_voter -> Idle : Recovering);
   for (i : 0 .. MONITORS - 1) { monitor[m].vote[i] = 0 }
   monitor[m].proposal = 0;
+  monitor[m].members = 0;
   monitor[m].latest_log = 0;
   monitor[m].highest_promise = 0;
   monitor[m].awaited_monitors = 0;
@@ -141,8 +155,11 @@ inline receive_state_reply(id, sender) {
 #define IS_COUNTABLE(m, voter) (monitor[m].vote[voter] != 0 && \
   (monitor[m].known_incarnations & incarnations_of[voter]) >> monitor[m].vote[voter] == 0)
 #endif
-#define VOTE(m, voter) (voter < MONITORS && IS_COUNTABLE(m, voter % MONITORS))
-#define HAS_MAJORITY(m) (VOTE(m, 0) + VOTE(m, 1) + VOTE(m, 2) + VOTE(m, 3) + VOTE(m, 4) >= MAJORITY)
+#define VOTE(m, voter) (HAS(monitor[m].members, voter) && IS_COUNTABLE(m, voter % MONITORS))
+#define HAS_MAJORITY(m) \
+  (VOTE(m, 0) + VOTE(m, 1) + VOTE(m, 2) + VOTE(m, 3) + VOTE(m, 4) >= MAJORITY(monitor[m].members))
+
+#define KEEPS_MEMBERS(m) (entry[monitor[m].latest_log].members == monitor[m].members)
 
 inline start_ballot(id, new_phase, new_ballot) {
   entry[entry_count].ballot = new_ballot;
@@ -150,6 +167,8 @@ inline start_ballot(id, new_phase, new_ballot) {
   monitor[id].promise = entry[entry_count].ballot;
   monitor[id].phase = new_phase;
   monitor[id].proposal = entry_count;
+  monitor[id].members = MEMBERS(id);
+  last_ballot_entry = (entry_count - change_count == ELECTIONS + 2 -> entry_count : 0);
   entry_count++
 }
 
@@ -157,6 +176,7 @@ inline start_leading(m) {
   value = monitor[m].proposal;
   j = monitor[m].latest_log;
   entry[value].prefix = entry[j].prefix | BIT(value);
+  entry[value].members = entry[value].members ^ entry[j].members;
   entry[value].skipped_generation =
     (monitor[m].may_have_lost_commits -> GENERATION(entry[value].ballot) : entry[j].skipped_generation);
   entry[value].epoch = entry[j].epoch + 1;
@@ -168,6 +188,7 @@ inline start_leading(m) {
   monitor[m].phase = Leading;
   monitor[m].proposal = value;
   monitor[m].log = value;
+  monitor[m].members = MEMBERS(m);
   receive_reply(m, m);
   check_properties()
 }
@@ -200,15 +221,15 @@ inline start_cold_start(m, present) {
     j = j + (HAS(present, i) && monitor[i].is_voter);
     value = MAX(value, HAS(present, i) * GENERATION(monitor[i].promise))
   }
-  value = MAX(value, ((present) != ALL_MONITORS) * witness_generation);
+  value = MAX(value, ((present) != MEMBERS(m)) * witness_generation);
   if
-  :: HAS(present, m) && count >= MAJORITY && j < MAJORITY ->
+  :: HAS(present, m) && count >= MAJORITY(MEMBERS(m)) && j < MAJORITY(MEMBERS(m)) ->
     start_ballot(m, ColdStarting, BALLOT(NEXT_GENERATION(value, m), 0, m));
     join_cold_start(m, monitor[m].proposal);
     monitor[m].latest_log = monitor[m].log;
     monitor[m].awaited_monitors = (present) & ~BIT(m);
-    monitor[m].awaits_witness = (present) != ALL_MONITORS;
-    monitor[m].may_have_lost_commits = count < MONITORS
+    monitor[m].awaits_witness = (present) != MEMBERS(m);
+    monitor[m].may_have_lost_commits = count < COUNT(MEMBERS(m))
   :: else
   fi
 }
@@ -231,9 +252,25 @@ inline restart(m) {
   }
 }
 
-/* Monitors 1 and up start in the same state, so the first restart need not try them all. */
-#define CAN_RESTART(m) (restart_count < RESTARTS && m <= restart_count + 1 + entry_count - 3)
-#define CAN_CAMPAIGN(m) (entry_count < ENTRIES && m <= restart_count + 1 + entry_count - 3)
+/* Without changes, monitors 1 and up start in the same state, so a fault need not try them all. */
+#define CAN_FAIL(m) \
+  (change_count == CHANGES && (CHANGES || m <= restart_count + 1 + entry_count - 3))
+#define CAN_RESTART(m) (restart_count < RESTARTS && CAN_FAIL(m))
+#define CAN_CAMPAIGN(m) (!last_ballot_entry && IS_MEMBER(m) && CAN_FAIL(m))
+
+#define IS_CURRENT(m, peer) (peer >= MONITORS - 1 || monitor[peer % MONITORS].log == monitor[m].log)
+#define CAN_CHANGE(m) (change_count < CHANGES && m == 0 && HAS(committed, monitor[m].log) && \
+  IS_CURRENT(m, 1) && IS_CURRENT(m, 2) && IS_CURRENT(m, 3) && witness_stamp == monitor[m].log)
+
+inline change_members(m) {
+  entry[entry_count].ballot = monitor[m].promise;
+  entry[entry_count].members = BIT(MONITORS - 1);
+  monitor[m].proposal = entry_count;
+  monitor[m].latest_log = monitor[m].log;
+  entry_count++;
+  change_count++;
+  start_leading(m)
+}
 
 proctype run_monitor(byte m) {
 end:
@@ -244,8 +281,18 @@ end:
       start_ballot(m, Electing, NEXT_BALLOT(monitor[m].promise, m));
       receive_state_reply(m, m)
     }
-  :: d_step { monitor[m].phase == Electing && HAS_MAJORITY(m) -> start_leading(m); skip }
-  :: d_step { CAN_CAMPAIGN(m) && COLD_STARTS -> start_cold_start(m, ALL_MONITORS) }
+  :: d_step {
+      monitor[m].phase == Electing && HAS_MAJORITY(m) && KEEPS_MEMBERS(m) -> start_leading(m); skip
+    }
+#if CHANGES
+  :: d_step {
+      monitor[m].phase == Electing && HAS_MAJORITY(m) && !KEEPS_MEMBERS(m) ->
+      monitor[m].log = monitor[m].latest_log;
+      end_round(m)
+    }
+  :: d_step { CAN_CHANGE(m) -> change_members(m); skip }
+#endif
+  :: d_step { CAN_CAMPAIGN(m) && COLD_STARTS -> start_cold_start(m, MEMBERS(m)) }
   :: d_step {
 #ifndef WITHOUT_WITNESS_CHECK
       !IS_LATER(witness_stamp, monitor[m].log) &&
@@ -274,23 +321,28 @@ end:
   :: d_step {
       monitor[m].phase == Recovering && HAS_MAJORITY(m) ->
       value = monitor[m].latest_log;
+      count = monitor[m].members;
 #ifndef WITHOUT_PROMISE_RECOVERY
       raise_promise(m, monitor[m].highest_promise);
 #endif
       end_round(m);
       monitor[m].phase = CatchingUp;
+      monitor[m].members = count;
 #ifndef WITHOUT_CATCH_UP
       monitor[m].latest_log = value
 #endif
     }
   :: d_step {
       monitor[m].phase == CatchingUp && !IS_LATER(monitor[m].latest_log, monitor[m].log) ->
-      start_voting(m)
+      if
+      :: monitor[m].members != MEMBERS(m) -> end_round(m)
+      :: else -> start_voting(m)
+      fi
     }
   od
 }
 
-#define NEEDS_VOTE(m, peer) (!IS_COUNTABLE(m, peer) && !HAS_MAJORITY(m))
+#define NEEDS_VOTE(m, peer) (HAS(MEMBERS(m), peer) && !IS_COUNTABLE(m, peer) && !HAS_MAJORITY(m))
 
 /* `peer` answers a request of `m`. */
 proctype run_link(byte m; byte peer) {
@@ -303,7 +355,9 @@ end:
       receive_state_reply(m, peer)
     }
   :: d_step {
-      monitor[m].phase == Recovering && NEEDS_VOTE(m, peer) && monitor[peer].is_voter ->
+      monitor[m].phase == Recovering && IS_MEMBER(m) && NEEDS_VOTE(m, peer) &&
+      monitor[peer].is_voter ->
+      monitor[m].members = (monitor[m].members -> monitor[m].members : MEMBERS(m));
       monitor[peer].known_incarnations =
         monitor[peer].known_incarnations | BIT(monitor[m].incarnation);
       monitor[m].highest_promise = MAX(monitor[m].highest_promise, monitor[peer].promise);
@@ -322,7 +376,7 @@ end:
       monitor[m].awaited_monitors = monitor[m].awaited_monitors & ~BIT(peer)
     }
   /* A cold start without `peer`. */
-  :: d_step { CAN_CAMPAIGN(m) && COLD_STARTS -> start_cold_start(m, ALL_MONITORS & ~BIT(peer)) }
+  :: d_step { CAN_CAMPAIGN(m) && COLD_STARTS -> start_cold_start(m, MEMBERS(m) & ~BIT(peer)) }
   od
 }
 
@@ -332,16 +386,18 @@ end:
   do
   /* A prepare request whose reply is lost, or a heartbeat. */
   :: d_step {
-      e < ENTRIES - 1 && entry[e].ballot > monitor[m].promise -> raise_promise(m, entry[e].ballot)
+      e != last_ballot_entry && entry[e].ballot > monitor[m].promise ->
+      raise_promise(m, entry[e].ballot)
     }
   /* The properties hold for the last ballot's phase 2 if they hold when it starts. */
   :: d_step {
-      e < ENTRIES - 1 && entry[e].prefix && entry[e].ballot == monitor[m].promise ->
+      e != last_ballot_entry && entry[e].prefix && entry[e].ballot == monitor[m].promise &&
+      IS_LATER(e, monitor[m].log) ->
       monitor[m].log = e
     }
   /* A restart with an old disk whose log ends at `e`, or with an empty one. */
   :: d_step {
-      CAN_RESTART(m) && COUNT(damaged_monitors | BIT(m)) < MAJORITY &&
+      CAN_RESTART(m) && COUNT(damaged_monitors | BIT(m)) <= (MONITORS - 1) / 2 &&
       (e == EMPTY || entry[e].prefix) && !IS_LATER(e, monitor[m].log) ->
       restart(m);
       monitor[m].log = e;
@@ -372,17 +428,19 @@ init {
   atomic {
     entry[CREATED].ballot = 1;
     entry[CREATED].prefix = BIT(CREATED);
+    entry[CREATED].members = BIT(FIRST_MEMBERS) - 1;
+    entry[EMPTY].members = entry[CREATED].members;
     entry[2].ballot = BALLOT(0, 1, 0);
     for (first : 0 .. MONITORS - 1) {
       monitor[first].promise = entry[2].ballot;
       monitor[first].log = CREATED;
-      monitor[first].is_voter = true;
-      monitor[first].phase = Idle;
+      monitor[first].is_voter = first < FIRST_MEMBERS;
+      monitor[first].phase = (first < FIRST_MEMBERS -> Idle : Recovering);
       run run_monitor(first);
       for (second : 1 .. MONITORS - 1) { run run_link(first, (first + second) % MONITORS) }
       for (second : 0 .. ENTRIES - 1) { run run_delivery(first, second) }
     }
-    for (first : 2 .. ENTRIES - 2) { run run_publication(first) }
+    for (first : 2 .. ENTRIES - 1) { run run_publication(first) }
     monitor[0].proposal = 2;
     monitor[0].latest_log = CREATED;
     d_step { start_leading(0); skip }

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "monitor/state/witness_set.h"
+#include "protocol/link_messages.h"
 #include "runtime/backoff.h"
 
 namespace reckon {
@@ -74,12 +75,38 @@ size_t CommitConfirmer::poll_witnesses(const NodeIds& node_ids, uint64_t index,
 }
 
 Task<void> CommitConfirmer::send_commit_stamp(NodeId id, Address address) {
+  using Reply = PersistCommitStampRequest::Reply;
   WitnessProgress& witness = witnesses_[id];
   witness.has_pending_call = true;
   const PersistCommitStampRequest request{context_.replica.get_commit_stamp()};
-  const auto reply = co_await context_.messenger.call(
-      {id, address}, request, {context_.options.confirmation_timeout, Channel::Control});
-  if (reply && reply->is_admitted) witness.persisted_index = request.stamp.index;
+  const CallOptions options{context_.options.confirmation_timeout, Channel::Control};
+  const Future<Result<Reply>> first_reply;
+  context_.messenger.call({id, address}, request, options,
+                          [on_reply = first_reply.get_callback()](const Result<Reply>& reply) {
+                            if (reply) on_reply(reply);
+                          });
+  Timer timer(context_.scheduler);
+  timer.start(options.timeout, std::bind_front(first_reply.get_callback(), Reply{}));
+  // A node is up as long as it reaches any monitor, which need not be the leader.
+  if (witness.has_failed_call) {
+    const ForwardRequest relayed{.node_id = id,
+                                 .epoch = context_.state.get_map()->get_epoch(),
+                                 .message = {PersistCommitStampRequest::kType, encode(request)}};
+    for (const auto& [monitor_id, monitor_address] : context_.replica.get_members()) {
+      if (monitor_id == context_.options.id) continue;
+      context_.messenger.call_for_encoded_reply(
+          {monitor_id, monitor_address}, relayed, options,
+          [on_reply = first_reply.get_callback()](const Result<Bytes>& body) {
+            if (body) on_reply(decode<Reply>(*body));
+          });
+    }
+  }
+  const Result<Reply> reply = co_await first_reply;
+  if (reply && reply->is_admitted) {
+    witness.persisted_index = request.stamp.index;
+  } else {
+    witness.has_failed_call = true;
+  }
   witness.has_pending_call = false;
 }
 

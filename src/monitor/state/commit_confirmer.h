@@ -26,6 +26,7 @@ class CommitConfirmer {
   struct WitnessProgress {
     uint64_t persisted_index = 0;
     bool has_pending_call = false;
+    bool has_failed_call = false;
   };
 
   // Returns how many of `node_ids` have persisted the commit of `index`, and asks up to

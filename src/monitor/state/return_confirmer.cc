@@ -1,5 +1,7 @@
 #include "monitor/state/return_confirmer.h"
 
+#include <spdlog/spdlog.h>
+
 namespace reckon {
 
 ReturnConfirmer::ReturnConfirmer(const MonitorContext& context, EditQueue& edits,
@@ -43,6 +45,10 @@ Task<void> ReturnConfirmer::confirm_returns() {
   bool has_succeeded = true;
   if (!returned_nodes.empty()) {
     has_succeeded = (co_await confirmer_.confirm_commits(std::move(rule))).has_value();
+  }
+  if (!has_succeeded && returned_nodes != blocked_nodes_) {
+    spdlog::warn("writes to the pgs of {} wait until every monitor or more nodes are up",
+                 format_node_ids(returned_nodes));
   }
   blocked_nodes_ = has_succeeded ? std::set<NodeId>() : returned_nodes;
   if (has_succeeded && !returned_nodes.empty()) {

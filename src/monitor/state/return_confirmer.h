@@ -16,9 +16,6 @@ class ReturnConfirmer {
   // Waits for the confirmation of a recent return, unless an attempt at it fails.
   Task<bool> confirm_members(std::span<const Member> members);
 
-  // Returns the nodes that are up, but for which the last attempt at a confirmation failed.
-  const std::set<NodeId>& get_blocked_nodes() const { return blocked_nodes_; }
-
  private:
   bool is_confirmed(NodeId id) const;
   void start_confirmation();
@@ -30,6 +27,7 @@ class ReturnConfirmer {
   CommitConfirmer& confirmer_;
   // The node records follow it after a further commit.
   Epoch confirmed_epoch_;
+  // The returns that the last attempt failed to confirm.
   std::set<NodeId> blocked_nodes_;
   bool is_confirming_ = false;
   std::vector<Callback<bool>> waiters_;

@@ -144,9 +144,10 @@ void check_service_during_lasting_faults(CheckedCluster& cluster) {
   SimulatedClient& client =
       random.draw_bool(0.25) ? cluster.add_client() : cluster.get_clients().front();
   LastingFaults faults(cluster, client);
+  ServiceChecker checker(cluster, client, faults.get_core_nodes());
+  checker.exempt_unwitnessed_returns(cluster.get_latest_map()->get_epoch());
   faults.inject_faults();
-  const Duration stall = ServiceChecker(cluster, client, faults.get_core_nodes())
-                             .check_service(random.draw_element<Duration>({6s, 6s, 6s, 25s}));
+  const Duration stall = checker.check_service(random.draw_element<Duration>({6s, 6s, 6s, 25s}));
   ++get_event_counter(fmt::format("simulator_lasting_fault_stall_below_{}s", stall / 1s + 1));
   faults.end_faults();
 }

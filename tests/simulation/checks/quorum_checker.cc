@@ -59,10 +59,12 @@ void QuorumChecker::check_majority_since(Duration time, std::string_view grant) 
            static_cast<ptrdiff_t>(member_count);
   };
   if (std::ranges::any_of(monitors, has_heard_majority)) return;
-  // Some of the monitors may not be members.
+  // Some of the monitors may not be members. An addition may be later than the commit, and the map
+  // shows it only once it has committed too.
   for (const SimulatedMonitor& monitor : monitors) {
     if (!monitor.get_map()) continue;
-    member_count = std::min(member_count, monitor.get_monitor()->get_statistics().monitor_count);
+    member_count = std::min({member_count, monitor.get_monitor()->get_statistics().monitor_count,
+                             monitor.get_map()->get_monitors().size()});
   }
   RECKON_ASSERT(std::ranges::any_of(monitors, has_heard_majority),
                 "P5: the monitors granted {} requested at {:.6f} s without a majority", grant,

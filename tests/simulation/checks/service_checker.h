@@ -16,6 +16,10 @@ class ServiceChecker {
   ServiceChecker(CheckedCluster& cluster, SimulatedClient& client, std::set<NodeId> core_nodes,
                  Duration max_stall = kPromisedMaxStall);
 
+  // P1 takes precedence if a node of the core was marked down after `epoch`, and the core is too
+  // small to witness its return. See journal/absent-rack.md.
+  void exempt_unwitnessed_returns(Epoch epoch) { first_epoch_ = epoch; }
+
   // Runs for `duration`, and until every operation has ended. Returns the longest stall of a pg
   // that the promise covers.
   Duration check_service(Duration duration);
@@ -25,11 +29,13 @@ class ServiceChecker {
   Task<Result<void>> write_and_read(ObjectName written_name, ObjectName read_name,
                                     Duration deadline);
   bool is_promised(PgId pg) const;
+  Task<bool> can_witness_returns();
 
   CheckedCluster& cluster_;
   SimulatedClient& client_;
   std::set<NodeId> core_nodes_;
   Duration max_stall_;
+  Epoch first_epoch_ = kMaxEpoch;
   Duration longest_stall_{};
   TaskScope tasks_;
 };

@@ -151,6 +151,17 @@ TEST_F(ColdStart, ActivationOnReturnedNodesIsWitnessedByOthers) {
   ASSERT_FALSE(elects_leader());
 }
 
+TEST_F(ColdStart, LeaderReachesWitnessesThroughAFollower) {
+  stopped_follower.crash();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    cluster.get_network().block_port(leader.get_machine(), node.get_machine());
+  }
+  // The first attempt detects the blocked links.
+  std::ignore = create_pool();
+  EXPECT_TRUE(create_pool());
+  EXPECT_GT(count_events("rpc_message_forwarded"), 0);
+}
+
 // The next four are the cases of journal/admin-change-durability.md.
 TEST_F(ColdStart, AdminChangeIsWitnessedBeforeItIsAcknowledged) {
   cluster.run_for(1s);
