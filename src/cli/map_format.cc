@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "config/quantity.h"
+
 namespace reckon {
 namespace {
 
@@ -10,7 +12,8 @@ std::string get_failure_domain_name(FailureDomain domain) {
 }
 
 const char* get_pool_state_name(const PoolInfo& pool) {
-  return pool.phase == PoolPhase::Active ? "active" : "deleting";
+  if (pool.phase != PoolPhase::Active) return "deleting";
+  return pool.has_reached_quota ? "full" : "active";
 }
 
 }  // namespace
@@ -52,6 +55,7 @@ Json make_pool_json(const PoolInfo& pool) {
           {"replica_count", pool.replica_count},
           {"failure_domain", get_failure_domain_name(pool.failure_domain)},
           {"protected", pool.is_protected},
+          {"quota_bytes", pool.quota_bytes > 0 ? Json(pool.quota_bytes) : Json()},
           {"state", get_pool_state_name(pool)}};
 }
 
@@ -63,11 +67,12 @@ Json make_pool_array(const ClusterMap& map) {
 
 std::vector<TableRow> make_pool_table(std::span<const PoolInfo> pools) {
   std::vector<TableRow> rows{
-      {"POOL", "ID", "PGS", "REPLICAS", "FAILURE DOMAIN", "PROTECTED", "STATE"}};
+      {"POOL", "ID", "PGS", "REPLICAS", "FAILURE DOMAIN", "PROTECTED", "QUOTA", "STATE"}};
   for (const PoolInfo& pool : pools) {
     rows.push_back({pool.name, fmt::to_string(pool.id.value), fmt::to_string(pool.pg_count),
                     fmt::to_string(pool.replica_count),
                     get_failure_domain_name(pool.failure_domain), pool.is_protected ? "on" : "off",
+                    pool.quota_bytes > 0 ? format_approximate_size(pool.quota_bytes) : "-",
                     get_pool_state_name(pool)});
   }
   return rows;

@@ -2,6 +2,7 @@
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
 #include "cli/pool_usage.h"
+#include "config/quantity.h"
 
 namespace reckon {
 namespace {
@@ -16,6 +17,7 @@ struct CreateArguments : AdminArguments {
 struct SetArguments : AdminArguments {
   std::string name;
   std::optional<std::string> protection;
+  std::optional<std::string> quota;
 };
 
 struct DeleteArguments : AdminArguments {
@@ -72,14 +74,21 @@ Result<PoolId> resolve_pool(AdminConnection& admin, const std::string& name) {
 }
 
 Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments) {
-  if (!arguments.protection) {
+  if (!arguments.protection && !arguments.quota) {
     return make_error(ErrorCode::InvalidArgument,
                       "no setting to change; see `reckon pool set --help`");
   }
+  UpdatePoolRequest request;
+  if (arguments.protection) request.is_protected = arguments.protection == "on";
+  if (arguments.quota) {
+    const Result<uint64_t> quota_bytes = parse_size(*arguments.quota);
+    RECKON_RETURN_IF_ERROR(quota_bytes);
+    request.quota_bytes = *quota_bytes;
+  }
   const Result<PoolId> id = resolve_pool(admin, arguments.name);
   RECKON_RETURN_IF_ERROR(id);
-  const Result<PoolInfo> pool = admin.call_leader(
-      UpdatePoolRequest{.pool = *id, .is_protected = arguments.protection == "on"});
+  request.pool = *id;
+  const Result<PoolInfo> pool = admin.call_leader(request);
   RECKON_RETURN_IF_ERROR(pool);
   if (arguments.prints_json) {
     print_json(make_pool_json(*pool));
@@ -103,12 +112,16 @@ Result<void> run_pool_delete(AdminConnection& admin, const DeleteArguments& argu
 }
 
 void add_set_command(Command pool) {
-  const Command set = pool.add_subcommand("set", "Change the settings of a pool",
-                                          "reckon pool set videos --protected on");
+  const Command set = pool.add_subcommand(
+      "set", "Change the settings of a pool",
+      "reckon pool set videos --protected on\nreckon pool set videos --quota 10TiB");
   SetArguments& arguments = set_admin_action(set, run_pool_set);
   set.add_option("NAME", arguments.name, "Name of the pool").set_required();
   set.add_option("--protected", arguments.protection, "Refuse to delete the pool or its bucket")
       .set_choices({"on", "off"});
+  set.add_option("--quota", arguments.quota,
+                 "Refuse puts once the objects total this size; 0 removes the quota")
+      .set_value_name("SIZE");
 }
 
 void add_create_command(Command pool) {

@@ -71,6 +71,10 @@ struct PoolInfo {
   PoolPhase phase = PoolPhase::Active;
   // The pool cannot be deleted.
   bool is_protected = false;
+  // The limit on the total size of the objects; 0 means none.
+  uint64_t quota_bytes = 0;
+  // Primaries refuse puts.
+  bool has_reached_quota = false;
 
   friend bool operator==(const PoolInfo&, const PoolInfo&) = default;
 };

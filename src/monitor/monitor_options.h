@@ -62,6 +62,8 @@ struct MonitorOptions {
   // A deletion fails, and the pool's writes resume, if its check for objects makes no progress for
   // this long.
   Duration pool_check_timeout = 4s;
+  // How often the leader compares the usage of pools with their quotas.
+  Duration quota_interval = 1s;
   // How often the leader checks whether nodes have joined that can serve as witnesses.
   Duration witness_count_interval = 200ms;
   // Further requests to the leader fail with ErrorCode::Overloaded.

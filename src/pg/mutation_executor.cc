@@ -124,6 +124,13 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
                       creation_time.time_since_epoch().count(), now.time_since_epoch().count());
   }
   if (!mutation.has_put()) return {};
+  if (const PoolInfo& pool = *node_.map->find_pool(context_.get_pg().pool);
+      pool.has_reached_quota) {
+    return make_error(ErrorCode::NoSpace,
+                      "put refused: pool {0:?} has reached its quota of {1} bytes; delete objects, "
+                      "or raise it with `reckon pool set {0} --quota`",
+                      pool.name, pool.quota_bytes);
+  }
   if (const std::optional<NodeId> full_member = replicator_.find_full_member()) {
     RECKON_COUNT_EVENT("pg_put_refused_when_full");
     return make_error(

@@ -17,6 +17,9 @@ PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Mess
   for (const PgId id : store.list_pgs()) pgs_.get_or_create_pg(id);
   messenger.register_handler<FindObjectRequest>({Role::Monitor},
                                                 std::bind_front(&PgHost::handle_find_object, this));
+  messenger.register_handler<SampleUsageRequest>(
+      {Role::Monitor},
+      [this](SampleUsageRequest, const auto& responder) { responder.send_reply(sample_usage()); });
   schedule_maintenance();
 }
 
@@ -94,6 +97,18 @@ void PgHost::handle_find_object(FindObjectRequest request, Responder<ListResult>
             [responder = std::move(responder)](const Result<ListResult>& result) {
               responder.send_result(result);
             });
+}
+
+SampleUsageRequest::Reply PgHost::sample_usage() const {
+  SampleUsageRequest::Reply samples;
+  for (const PgId id : pgs_.list_pgs([](const Pg& pg) { return pg.is_active(); })) {
+    const ActiveMember& member = *pgs_.find_pg(id)->get_membership().get_active_member();
+    if (context_.map->find_pool(id.pool)->quota_bytes > 0 &&
+        member.get_context().has_whole_history()) {
+      samples[id.pool] += {1, context_.store.get_contents(id).usage.size_bytes};
+    }
+  }
+  return samples;
 }
 
 bool PgHost::is_quiescent(PgId id) const {

@@ -4,6 +4,7 @@
 #include "pg/peer_dispatcher.h"
 #include "pg/scrub_service.h"
 #include "protocol/list_messages.h"
+#include "protocol/quota_messages.h"
 
 namespace reckon {
 
@@ -44,6 +45,7 @@ class PgHost {
   // Returns whether this node is the primary of `id`, and no write that it has accepted can still
   // commit.
   bool is_quiescent(PgId id) const;
+  SampleUsageRequest::Reply sample_usage() const;
   Task<Result<ListResult>> list_after_barriers(ListRequest request);
   tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
   void schedule_maintenance();

@@ -60,6 +60,7 @@ struct UpdatePoolRequest {
 
   PoolId pool;
   std::optional<bool> is_protected;
+  std::optional<uint64_t> quota_bytes;
   ChangeOrigin origin;
 };
 

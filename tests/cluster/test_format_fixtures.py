@@ -29,7 +29,7 @@ class RestoredCluster(LocalCluster):
 
 def check_monitor_state(cluster, expected):
     for pool in expected["map"]["pools"]:
-        pool.update({"protected": False, "state": "active"} | pool)
+        pool.update({"protected": False, "quota_bytes": None, "state": "active"} | pool)
     assert cluster.query_json("map", "show", expected["map"]["epoch"]) == expected["map"]
     assert cluster.query_json("node", "show", 0)["store_id"] == (
         expected["map"]["nodes"][0]["store_id"]

@@ -138,6 +138,38 @@ def test_pool_above_the_pg_limit_is_refused(cluster):
     assert list(list_pools(cluster)) == ["default"]
 
 
+def test_pool_at_its_quota_refuses_only_puts(cluster, reckon, python_client, s3):
+    def is_put_accepted():
+        try:
+            return bool(python_client.put("videos", "empty", b""))
+        except reckon.NoSpaceError as error:
+            assert "quota" in str(error)
+            return False
+
+    def fill_pool():
+        python_client.put("videos", "large", bytes(3 * 2**20))
+        wait_until(lambda: not is_put_accepted(), "the quota to apply")
+
+    create_pool(cluster)
+    upload = {"Bucket": "videos", "Key": "unfinished"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    assert cluster.query_json("pool", "set", "videos", "--quota=3MiB")["quota_bytes"] == 3 * 2**20
+    fill_pool()
+    assert list_pools(cluster)["videos"]["state"] == "full"
+    with expect_error("InsufficientCapacity"):
+        s3.put_object(Bucket="videos", Key="empty")
+    s3.abort_multipart_upload(**upload)
+    python_client.put("default", "key", b"data")
+    python_client.delete("videos", "large")
+    wait_until(is_put_accepted, "puts to resume after a delete")
+
+    cluster.wait_until_healthy()
+    fill_pool()
+    cluster.run_cli("pool", "set", "videos", "--quota=0")
+    wait_until(is_put_accepted, "puts to resume without a quota")
+    cluster.run_cli("pool", "set", "videos", "--quota=much", expected_exit_code=2)
+
+
 def test_protected_pool_is_not_deleted_and_the_log_names_each_key(cluster, gateway, s3):
     assert cluster.query_json("pool", "set", "default", "--protected", "on")["protected"]
     result = cluster.run_cli("pool", "delete", "default", "--delete-objects", expected_exit_code=4)

@@ -68,6 +68,11 @@ Result<PoolInfo> update_pool(StateDraft& draft, const UpdatePoolRequest& request
   RECKON_RETURN_IF_ERROR(pool);
   RECKON_RETURN_IF_ERROR(check_active(draft, *pool));
   pool->is_protected = request.is_protected.value_or(pool->is_protected);
+  if (const std::optional<uint64_t> quota_bytes = request.quota_bytes) {
+    // Puts resume at once under a higher quota. QuotaEnforcer stops them if it is still too low.
+    if (*quota_bytes == 0 || *quota_bytes > pool->quota_bytes) pool->has_reached_quota = false;
+    pool->quota_bytes = *quota_bytes;
+  }
   RECKON_RETURN_IF_ERROR(map.update_pool(*pool));
   return pool;
 }
@@ -101,8 +106,9 @@ Task<Result<PoolInfo>> PoolAdminService::handle_request(CreatePoolRequest reques
 Task<Result<PoolInfo>> PoolAdminService::handle_request(UpdatePoolRequest request) {
   co_return co_await commit_pool_edit(
       changes_, request.origin,
-      fmt::format("set pool {}{}", describe_pool(*context_.state.get_map(), request.pool),
-                  describe_setting("protected", request.is_protected)),
+      fmt::format("set pool {}{}{}", describe_pool(*context_.state.get_map(), request.pool),
+                  describe_setting("protected", request.is_protected),
+                  describe_setting("quota_bytes", request.quota_bytes)),
       [&](StateDraft& draft) { return update_pool(draft, request); });
 }
 

@@ -1,15 +1,15 @@
 #pragma once
 
-#include "monitor/admin/change_executor.h"
+#include "monitor/pools/quota_enforcer.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
 
-// Creates pools and changes their settings, on the leader.
+// Creates pools, changes their settings and enforces their quotas, on the leader.
 class PoolAdminService {
  public:
   PoolAdminService(const MonitorContext& context, ChangeExecutor& changes)
-      : context_(context), changes_(changes) {}
+      : context_(context), changes_(changes), quotas_(context, changes) {}
 
   Task<Result<PoolInfo>> handle_request(CreatePoolRequest request);
   Task<Result<PoolInfo>> handle_request(UpdatePoolRequest request);
@@ -17,6 +17,7 @@ class PoolAdminService {
  private:
   const MonitorContext& context_;
   ChangeExecutor& changes_;
+  QuotaEnforcer quotas_;
 };
 
 }  // namespace reckon
