@@ -154,18 +154,26 @@ Task<MonotonicTime> PoolDeleter::wait_for_seals(const PoolInfo& pool) {
   };
   for (Backoff backoff(context_.options.failure_detector.tick_interval, 1s);;) {
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
+    bool is_sealed = true;
     std::set<NodeId> awaited_nodes;
     MonotonicTime lease_expiry = MonotonicTime::min();
     co_await context_.scan_pg_records(std::span(&pool, 1), [&](PgId, const PgRecord& record) {
       const PgFence fence = assess_pg_fence(*context_.state.get_map(), record, has_applied_phase);
+      is_sealed &= fence.is_sealed;
+      // A member that is up applies the phase without an operator.
+      const bool is_blocked =
+          !fence.is_sealed &&
+          std::ranges::none_of(fence.unsealed_members, [&](const Member& member) {
+            return is_store_up(*context_.state.get_map(), member.node_id, member.store_id);
+          });
       for (const Member& member : fence.unsealed_members) {
-        if (!fence.is_sealed) awaited_nodes.insert(member.node_id);
+        if (is_blocked) awaited_nodes.insert(member.node_id);
         lease_expiry =
             std::max(lease_expiry, leases_.get_expiry(member.node_id, member.boot_id, epoch));
       }
     });
     awaited_nodes_[pool.id] = awaited_nodes;
-    if (awaited_nodes.empty()) co_return lease_expiry;
+    if (is_sealed) co_return lease_expiry;
   }
 }
 

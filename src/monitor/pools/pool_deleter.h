@@ -40,7 +40,7 @@ class PoolDeleter {
   ChangeExecutor& changes_;
   const LeaseTable& leases_;
   const LivenessService& liveness_;
-  // For each pool with a running deletion, the nodes whose seal it waits for.
+  // For each pool with a running deletion, the members of its unsealed pgs that have no member up.
   std::map<PoolId, std::set<NodeId>> awaited_nodes_;
   // The requests that are in begin_deletion().
   std::set<ChangeId> starting_changes_;
