@@ -16,3 +16,26 @@ daemon now owns the file and polls the free space.
 
 4 MiB is enough to start and to delete, and is cheap for 1,000 nodes on one machine. It is not enough
 for a large checkpoint, so such a node reclaims space only after the operator has freed some.
+
+## Deleting tiny objects from a full store
+
+Deleting 100-byte objects used the last free space, and the nodes could then not open their index.
+
+| Cause | Fix |
+|---|---|
+| A tombstone had three rows with its key, and an object two. The index grew by about what the log freed. | Its sequence row marks a tombstone, and a purge scans those rows. |
+| Compaction rewrote both rows of each object that it moved. | It rewrites the object row alone. |
+| RocksDB merges by the number of files, whatever the free space. | A full store merges once 1/16 of the index is unmerged. |
+| The reserve ignored the changes that await a checkpoint. | It counts them. |
+| Opening RocksDB writes files. | After ENOSPC it opens read-only until a checkpoint. |
+
+These were measured only together. Three nodes on tmpfs were filled and emptied, once at each size,
+with no failed write: 42,808 objects on 48 MiB, 228,255 on 200 MiB, and 777,263 of 10 bytes on 600 MiB.
+The cost is that such a store is full at about 60% of its disk, because its index is a third of its
+size.
+
+Filling the disk under load then found two defects of RocksDB 7.8.3. After a failed manifest write it
+resumes the handle, whose next ingestion fails an assertion; the index now closes and reopens it. The
+test for that, which fails each file creation of a checkpoint in turn, found the worse one in about a
+third of its runs: if only the replacement of `CURRENT` fails, RocksDB removes the manifest that
+`CURRENT` still names. A wrapper around its file system refuses that removal.

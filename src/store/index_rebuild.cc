@@ -112,7 +112,7 @@ class IndexRebuild {
   // Succeeds without effect if the object row is unreadable.
   Result<void> copy_version(PgId pg, const SequenceRow& row) {
     const IndexKey row_key = make_object_row_key(pg.pool, row.key);
-    const Result<std::string> value = damaged_.read_value(*damaged_.get_handle(), row_key);
+    const Result<std::string> value = damaged_.read_value(row_key);
     if (!has_error_code(value, ErrorCode::Corrupt)) RECKON_RETURN_IF_ERROR(value);
     if (value && !value->empty()) {
       copy_object_row(row_key, *value);
@@ -148,7 +148,7 @@ Result<void> write_new_index(Scheduler& scheduler, FileSystem& file_system,
                              const StoreOptions& options) {
   RocksDbDatabase damaged(file_system, options.directory / kIndexDirectoryName, options.rocksdb);
   RECKON_RETURN_IF_ERROR(damaged.open_read_only());
-  const auto value = damaged.read_value(*damaged.get_handle(), IndexKey(IndexTable::Checkpoint));
+  const auto value = damaged.read_value(IndexKey(IndexTable::Checkpoint));
   RECKON_RETURN_IF_ERROR(value);
   // Without a checkpoint the new index is empty too, and replay starts at the first segment.
   if (value->empty()) return {};

@@ -1,6 +1,7 @@
 #include "store/index/rocksdb_database.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
@@ -8,10 +9,12 @@
 
 #include <optional>
 #include <set>
+#include <thread>
 
 #include "common/result.h"
 #include "common/units.h"
 #include "store/index/damage_marker.h"
+#include "store/index/manifest_guard.h"
 
 namespace reckon {
 namespace {
@@ -44,7 +47,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& index_options) {
   table.data_block_index_type = rocksdb::BlockBasedTableOptions::kDataBlockBinaryAndHash;
 
   rocksdb::Options options;
-  if (index_options.environment != nullptr) options.env = index_options.environment;
+  options.env = index_options.environment;
   options.create_if_missing = true;
   options.target_file_size_base = index_options.table_file_bytes;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
@@ -60,7 +63,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& index_options) {
   options.stats_persist_period_sec = 0;
   // Releasing an iterator on the loop must not delete files.
   options.avoid_unnecessary_blocking_io = true;
-  // Memtables are unused. After NoSpace, RocksDB resumes once this many bytes are free.
+  // Memtables are unused.
   options.write_buffer_size = kMiB;
   options.allow_fallocate = false;
   options.bytes_per_sync = kMiB;
@@ -92,6 +95,57 @@ std::set<std::filesystem::path> list_table_files(rocksdb::DB& handle) {
 
 }  // namespace
 
+// Keeps the error after which a handle refuses writes, and prevents RocksDB from resuming that
+// handle: in version 7.8, the next ingestion can then fail an assertion.
+class RocksDbDatabase::ErrorListener final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
+                         rocksdb::Status* status) override {
+    const std::lock_guard lock(mutex_);
+    if (status_.ok()) status_ = *status;
+  }
+
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*status*/,
+                            bool* resumes_handle) override {
+    *resumes_handle = false;
+  }
+
+  rocksdb::Status get_status() {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+ private:
+  std::mutex mutex_;
+  rocksdb::Status status_;
+};
+
+RocksDbDatabase::RocksDbDatabase(FileSystem& file_system, std::filesystem::path directory,
+                                 const RocksDbOptions& options)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      environment_(create_manifest_guard(
+          options.environment != nullptr ? *options.environment : *rocksdb::Env::Default())),
+      options_(options) {
+  options_.environment = environment_.get();
+}
+
+std::shared_ptr<rocksdb::DB> RocksDbDatabase::get_handle() const {
+  const std::lock_guard lock(mutex_);
+  return handle_;
+}
+
+void RocksDbDatabase::set_handle(rocksdb::DB* handle) {
+  measure_size(*handle);
+  std::shared_ptr<rocksdb::DB> other(handle);
+  {
+    const std::lock_guard lock(mutex_);
+    handle_.swap(other);
+  }
+  // This thread closes the previous handle, so that has finished on return.
+  while (other.use_count() > 1) std::this_thread::sleep_for(1ms);
+}
+
 Result<void> RocksDbDatabase::check_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
   Error error{status.IsNoSpace() ? ErrorCode::NoSpace : ErrorCode::IoError,
@@ -121,21 +175,33 @@ Result<void> RocksDbDatabase::open_read_only() {
   rocksdb::DB* handle = nullptr;
   RECKON_RETURN_IF_ERROR(check_status(
       rocksdb::DB::OpenForReadOnly(make_database_options(options_), directory_, &handle)));
-  handle_.reset(handle);
-  measure_size(*handle_);
+  set_handle(handle);
   return {};
 }
 
 Result<void> RocksDbDatabase::open_writable() {
   // RocksDB would create it too, but only after it has logged an error.
   RECKON_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
+  const auto error_listener = std::make_shared<ErrorListener>();
+  rocksdb::Options options = make_database_options(options_);
+  options.listeners.push_back(error_listener);
   rocksdb::DB* handle = nullptr;
-  RECKON_RETURN_IF_ERROR(
-      check_status(rocksdb::DB::Open(make_database_options(options_), directory_, &handle)));
-  handle_.reset(handle);
-  is_writable_ = true;
-  measure_size(*handle_);
+  RECKON_RETURN_IF_ERROR(check_status(rocksdb::DB::Open(options, directory_, &handle)));
+  set_handle(handle);
+  error_listener_ = error_listener;
   return file_system_.sync_directory();
+}
+
+// If a merge or a manifest write has failed, replaces the handle with a read-only one.
+Result<void> RocksDbDatabase::close_failed_handle() {
+  if (!error_listener_) return {};
+  Result<void> status = check_status(error_listener_->get_status());
+  if (!has_error_code(status, ErrorCode::NoSpace)) return status;
+  rocksdb::CancelAllBackgroundWork(handle_.get(), /*wait=*/true);
+  RECKON_RETURN_IF_ERROR(open_read_only());
+  error_listener_.reset();
+  remove_unused_files();
+  return {};
 }
 
 // A writable open removes the output of an interrupted merge too, but only after it has written.
@@ -151,7 +217,8 @@ void RocksDbDatabase::remove_unused_files() {
 }
 
 Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
-  if (!is_writable_) RECKON_RETURN_IF_ERROR(open_writable());
+  RECKON_RETURN_IF_ERROR(close_failed_handle());
+  if (!error_listener_) RECKON_RETURN_IF_ERROR(open_writable());
   const std::string path = directory_ / kIngestedFileName;
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
@@ -181,28 +248,35 @@ Result<void> RocksDbDatabase::write_table_file(const std::string& path, IndexCur
   return check_status(writer.Finish());
 }
 
-Result<std::string> RocksDbDatabase::read_value(rocksdb::DB& handle, std::string_view key) {
+Result<std::string> RocksDbDatabase::read_value(std::string_view key) {
+  const std::shared_ptr<rocksdb::DB> handle = get_handle();
   std::string value;
-  const rocksdb::Status status = handle.Get({}, key, &value);
+  if (!handle) return value;
+  const rocksdb::Status status = handle->Get({}, key, &value);
   if (!status.IsNotFound()) RECKON_RETURN_IF_ERROR(check_status(status));
   return value;
 }
 
-Result<void> RocksDbDatabase::merge_files(rocksdb::DB& handle) {
-  const rocksdb::Status status = handle.CompactRange({}, nullptr, nullptr);
-  measure_size(handle);
+Result<void> RocksDbDatabase::merge_files() {
+  const std::shared_ptr<rocksdb::DB> handle = get_handle();
+  const rocksdb::Status status = handle->CompactRange({}, nullptr, nullptr);
+  // The handle is read-only or is being closed.
+  if (status.IsNotSupported() || status.IsShutdownInProgress()) return {};
+  measure_size(*handle);
   return check_status(status);
 }
 
-Result<void> RocksDbDatabase::verify_files(rocksdb::DB& handle) {
-  for (const std::filesystem::path& name : list_table_files(handle)) {
+Result<void> RocksDbDatabase::verify_files() {
+  const std::shared_ptr<rocksdb::DB> handle = get_handle();
+  if (!handle) return {};
+  for (const std::filesystem::path& name : list_table_files(*handle)) {
     std::unique_ptr<rocksdb::RandomAccessFile> file;
     // A concurrent merge removes files.
-    if (handle.GetEnv()->NewRandomAccessFile(directory_ / name, &file, {}).ok()) {
+    if (handle->GetEnv()->NewRandomAccessFile(directory_ / name, &file, {}).ok()) {
       file->InvalidateCache(0, 0).PermitUncheckedError();
     }
   }
-  return check_status(handle.VerifyChecksum());
+  return check_status(handle->VerifyChecksum());
 }
 
 void RocksDbDatabase::measure_size(rocksdb::DB& handle) {

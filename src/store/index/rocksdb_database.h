@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <mutex>
 
 #include "runtime/file_system.h"
 #include "store/index/index.h"
@@ -16,8 +17,7 @@ class RocksDbDatabase {
  public:
   // `directory` is a subdirectory of `file_system`.
   RocksDbDatabase(FileSystem& file_system, std::filesystem::path directory,
-                  const RocksDbOptions& options)
-      : file_system_(file_system), directory_(std::move(directory)), options_(options) {}
+                  const RocksDbOptions& options);
 
   // Succeeds on a full disk too, by leaving the writes of an open to the next ingest_rows().
   Result<void> open_if_present();
@@ -25,34 +25,41 @@ class RocksDbDatabase {
   // Applies `rows` atomically and durably, creating the database if necessary. An empty value
   // erases its key.
   Result<void> ingest_rows(IndexCursor& rows);
-  // Null until the database exists. These two must not run concurrently with ingest_rows().
-  std::shared_ptr<rocksdb::DB> get_handle() const { return handle_; }
-  bool is_writable() const { return is_writable_; }
 
   // The remaining methods are thread-safe.
 
+  // Null until the database exists. Hold it for one operation, because reopening waits for that.
+  std::shared_ptr<rocksdb::DB> get_handle() const;
   // Returns an empty value if `key` is absent.
-  Result<std::string> read_value(rocksdb::DB& handle, std::string_view key);
+  Result<std::string> read_value(std::string_view key);
   // Rewrites the files without their replaced and erased rows.
-  Result<void> merge_files(rocksdb::DB& handle);
+  Result<void> merge_files();
   // Reads every file from the disk, not from the page cache.
-  Result<void> verify_files(rocksdb::DB& handle);
+  Result<void> verify_files();
   // Leaves `buffered_bytes` at zero.
   IndexSize get_size() const { return {disk_bytes_, unmerged_bytes_}; }
   // Returns Corrupt, and creates the damage marker, if a file is corrupt, unreadable or missing.
   Result<void> check_status(const rocksdb::Status& status);
 
  private:
+  class ErrorListener;
+
+  void set_handle(rocksdb::DB* handle);
   Result<void> open_writable();
+  Result<void> close_failed_handle();
   void remove_unused_files();
   Result<void> write_table_file(const std::string& path, IndexCursor& rows);
   void measure_size(rocksdb::DB& handle);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
+  std::unique_ptr<rocksdb::Env> environment_;
   RocksDbOptions options_;
+  // Guards `handle_` against readers on other threads than the one that opens or ingests.
+  mutable std::mutex mutex_;
   std::shared_ptr<rocksdb::DB> handle_;
-  bool is_writable_ = false;
+  // Null unless `handle_` is writable.
+  std::shared_ptr<ErrorListener> error_listener_;
   std::atomic<uint64_t> disk_bytes_ = 0;
   std::atomic<uint64_t> unmerged_bytes_ = 0;
 };

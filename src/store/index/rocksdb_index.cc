@@ -36,11 +36,10 @@ rocksdb::Status load_into_block_cache(rocksdb::DB& database, std::string_view pr
 // An absent key has an empty value.
 using ValuesByKey = absl::flat_hash_map<std::string, std::string>;
 
-Result<ValuesByKey> read_values(RocksDbDatabase& database, rocksdb::DB* handle,
-                                std::vector<std::string> keys) {
+Result<ValuesByKey> read_values(RocksDbDatabase& database, std::vector<std::string> keys) {
   ValuesByKey values(keys.size());
   for (std::string& key : keys) {
-    Result<std::string> value = handle == nullptr ? "" : database.read_value(*handle, key);
+    Result<std::string> value = database.read_value(key);
     RECKON_RETURN_IF_ERROR(value);
     values.emplace(std::move(key), std::move(*value));
   }
@@ -53,9 +52,7 @@ class RocksDbIndex final : public Index {
  public:
   RocksDbIndex(Scheduler& scheduler, FileSystem& file_system,
                std::shared_ptr<RocksDbDatabase> database)
-      : scheduler_(scheduler), file_system_(file_system), database_(std::move(database)) {
-    finish_checkpoint();
-  }
+      : scheduler_(scheduler), file_system_(file_system), database_(std::move(database)) {}
 
   std::string_view find_value(std::string_view key) override {
     if (const auto value = load_value(key, rocksdb::kBlockCacheTier)) return *value;
@@ -79,8 +76,8 @@ class RocksDbIndex final : public Index {
   void prefetch_batch(std::vector<std::string> keys, Callback<> on_ready) override {
     compute_in_background(
         scheduler_,
-        [database = database_, handle = handle_, keys = std::move(keys)]() mutable {
-          return read_values(*database, handle.get(), std::move(keys));
+        [database = database_, keys = std::move(keys)]() mutable {
+          return read_values(*database, std::move(keys));
         },
         guard_.bind([this, checkpoint_count = checkpoint_count_,
                      on_ready = std::move(on_ready)](Result<ValuesByKey> values) mutable {
@@ -99,9 +96,11 @@ class RocksDbIndex final : public Index {
     changes_->sort_last_run();
     sources.push_back(changes_->open_cursor(prefix));
     if (checkpoint_changes_) sources.push_back(checkpoint_changes_->open_cursor(prefix));
-    if (handle_ != nullptr) {
+    if (const std::shared_ptr<rocksdb::DB> handle = database_->get_handle()) {
+      // The callback keeps `handle` open for as long as the cursor exists.
       sources.push_back(std::make_unique<RocksDbCursor>(
-          *handle_, prefix, mode, [this](const rocksdb::Status& status) { check_status(status); }));
+          *handle, prefix, mode,
+          [this, handle](const rocksdb::Status& status) { check_status(status); }));
     }
     return std::make_unique<MergingCursor>(std::move(sources));
   }
@@ -109,8 +108,8 @@ class RocksDbIndex final : public Index {
   void prefetch_rows(std::string prefix, std::string key, Callback<> on_ready) override {
     compute_in_background(
         scheduler_,
-        [handle = handle_, prefix = std::move(prefix), key = std::move(key)] {
-          return load_into_block_cache(*handle, prefix, key);
+        [database = database_, prefix = std::move(prefix), key = std::move(key)] {
+          return load_into_block_cache(*database->get_handle(), prefix, key);
         },
         guard_.bind([this, on_ready = std::move(on_ready)](const rocksdb::Status& status) mutable {
           check_status(status);
@@ -153,26 +152,21 @@ class RocksDbIndex final : public Index {
   }
 
   void finish_checkpoint() override {
-    handle_ = database_->get_handle();
-    is_writable_ = database_->is_writable();
     checkpoint_changes_.reset();
     ++checkpoint_count_;
   }
 
   BlockingWork begin_scrub() override {
-    return [database = database_, handle = handle_] {
-      return handle == nullptr ? Result<void>() : database->verify_files(*handle);
-    };
+    return [database = database_] { return database->verify_files(); };
   }
 
   BlockingWork begin_merge() override {
-    return [database = database_, handle = handle_] { return database->merge_files(*handle); };
+    return [database = database_] { return database->merge_files(); };
   }
 
   IndexSize get_size() const override {
     // The database may already contain `checkpoint_changes_`, which must not count twice.
     IndexSize size = checkpoint_changes_ ? size_before_checkpoint_ : database_->get_size();
-    if (!is_writable_) size.unmerged_bytes = 0;
     size.buffered_bytes = changes_->get_byte_count();
     if (checkpoint_changes_) size.buffered_bytes += checkpoint_changes_->get_byte_count();
     return size;
@@ -200,12 +194,13 @@ class RocksDbIndex final : public Index {
     auto changed = changes_->find_value(key);
     if (!changed && checkpoint_changes_) changed = checkpoint_changes_->find_value(key);
     if (const auto value = find_batch_value(key_text); value && !changed) return value;
-    if (changed || handle_ == nullptr) return cache_.put_value(key, changed.value_or(""));
+    const std::shared_ptr<rocksdb::DB> handle = changed ? nullptr : database_->get_handle();
+    if (!handle) return cache_.put_value(key, changed.value_or(""));
 
     rocksdb::ReadOptions options;
     options.read_tier = tier;
     rocksdb::PinnableSlice value;
-    const auto status = handle_->Get(options, handle_->DefaultColumnFamily(), key_text, &value);
+    const auto status = handle->Get(options, handle->DefaultColumnFamily(), key_text, &value);
     if (status.IsNotFound()) return cache_.put_value(key, {});
     // For a block that is not cached, RocksDB 7 returns either Incomplete or OK with no value.
     if (status.ok() && !value.empty()) return cache_.put_value(key, value.ToStringView());
@@ -226,9 +221,6 @@ class RocksDbIndex final : public Index {
   Scheduler& scheduler_;
   FileSystem& file_system_;
   std::shared_ptr<RocksDbDatabase> database_;
-  // Copied from `database_` while no checkpoint is being written.
-  std::shared_ptr<rocksdb::DB> handle_;
-  bool is_writable_ = false;
   std::shared_ptr<ChangeBuffer> changes_ = std::make_shared<ChangeBuffer>();
   std::shared_ptr<const ChangeBuffer> checkpoint_changes_;
   IndexSize size_before_checkpoint_;

@@ -58,7 +58,7 @@ rocksdb::IOStatus FaultyRocksDbFiles::NewRandomAccessFile(
 rocksdb::IOStatus FaultyRocksDbFiles::NewWritableFile(
     const std::string& path, const rocksdb::FileOptions& options,
     std::unique_ptr<rocksdb::FSWritableFile>* file, rocksdb::IODebugContext* context) {
-  if (is_disk_full) return rocksdb::IOStatus::NoSpace(path);
+  if (creatable_file_count-- <= 0) return rocksdb::IOStatus::NoSpace(path);
   return target()->NewWritableFile(path, options, file, context);
 }
 

@@ -18,8 +18,8 @@ class FaultyRocksDbFiles final : public rocksdb::FileSystemWrapper {
   // name is not affected.
   void fail_reads(const std::filesystem::path& path, uint64_t offset, int error_number);
   void stop_failing_reads() { set_read_fault({}); }
-  // While set, creating a file fails with ENOSPC.
-  std::atomic<bool> is_disk_full = false;
+  // After this many further files, creating one fails with ENOSPC.
+  std::atomic<int64_t> creatable_file_count = INT64_MAX;
   std::atomic<std::chrono::milliseconds> read_delay{};
 
   const char* Name() const override { return "FaultyRocksDbFiles"; }

@@ -13,12 +13,12 @@ namespace {
 
 class IndexTest : public testing::TestWithParam<IndexKind> {
  protected:
-  void reopen_index() {
+  void reopen_index(const RocksDbOptions& options = {}) {
     index_.reset();
     FileSystem& files = process_.get_file_system();
     index_ = (GetParam() == IndexKind::Memory
                   ? open_memory_index(files)
-                  : open_rocksdb_index(process_, files, directory_.get_path() / "index", {}))
+                  : open_rocksdb_index(process_, files, directory_.get_path() / "index", options))
                  .value();
   }
 
@@ -118,6 +118,25 @@ TEST_P(IndexTest, FindsTheRowsBetweenLongRunsOfErasedKeys) {
   write_checkpoint();
   reopen_index();
   check_prefix("o");
+}
+
+TEST_P(IndexTest, ScanContinuesAtAnUncachedTableFile) {
+  const RocksDbOptions options{.table_file_bytes = 1};
+  reopen_index(options);
+  for (int round = 0; round < 2; ++round) {
+    apply_changes(5000);
+    write_checkpoint();
+  }
+  ASSERT_TRUE(index_->begin_merge()());
+  reopen_index(options);
+  for (const auto& [key, value] : expected_) {
+    // Caches the block of `key`, and no later one.
+    ASSERT_EQ(index_->find_value(key), value);
+    const auto cursor = index_->open_cursor("o", CursorMode::NonBlocking);
+    cursor->seek_key(key);
+    if (cursor->has_row()) cursor->advance_key();
+    ASSERT_TRUE(cursor->has_row() || cursor->needs_prefetch() || key == expected_.rbegin()->first);
+  }
 }
 
 TEST_P(IndexTest, BatchPrefetchReflectsChangesAndCheckpointsWhileItRuns) {

@@ -30,18 +30,24 @@ class RealStoreTest : public testing::TestWithParam<uint64_t> {
 
   void SetUp() override {
     StoreOptions& options = harness_.options;
-    options.rocksdb = {random_.draw_element({2, 8}) * kKiB, 512, environment_.get()};
+    options.rocksdb = {random_.draw_element({1, 4}) * kKiB, 2 * kKiB, environment_.get()};
     options.min_segment_bytes = options.max_segment_bytes = 256 * kKiB;
     options.checkpoint_interval_bytes = 32 * kKiB;
     options.max_scan_row_count = random_.draw_element({7, 1024});
+    // The background scans that deletions start would fill the block cache.
+    options.deletion_sample_interval = SIZE_MAX;
     ASSERT_TRUE(harness_.restart_store());
+  }
+
+  void TearDown() override {
+    EXPECT_TRUE(harness_.loop_status) << harness_.loop_status.error().message;
   }
 
   Store& get_store() { return harness_.get_store(); }
 
   LogEntry append_random_entry(PgId pg) {
     const Sequence sequence = get_store().get_replica(pg).get_end() + 1;
-    const std::string name = fmt::format("{}/{}", random_.draw_integer(0, 700), pg.index);
+    const std::string name = fmt::format("{}/{}", random_.draw_integer(0, 1500), pg.index);
     StoredObject object = make_test_object(name, sequence, random_.draw_integer(0, 100));
     if (random_.draw_bool(0.25)) object = {object.key, {.sequence = sequence}};
     // The request rows expire at once, so that the table files consist of objects.
@@ -121,13 +127,12 @@ class RealStoreTest : public testing::TestWithParam<uint64_t> {
     // Leaves some blocks cached, so that scans meet uncached ones at every kind of position.
     for (const auto& [pg, objects] : expected_) {
       for (const auto& [key, object] : objects) {
-        if (random_.draw_bool(0.05)) get_store().prefetch_object(pg, key, [] {});
+        if (random_.draw_bool(0.005)) get_store().prefetch_object(pg, key, [] {});
       }
     }
     harness_.run_for(1ms);
     try {
-      for (const char digit : std::string_view("97531"))
-        check_listing(make_object_key({&digit, 1}));
+      check_listing(make_object_key(std::to_string(random_.draw_integer(0, 200))));
       check_listing("");
       for (const auto& [pg, objects] : expected_) check_sequences(pg, objects);
     } catch (const std::bad_optional_access&) {
@@ -251,17 +256,33 @@ TEST_P(RealStoreFaultTest, NoLookupWaitsForTheDiskOnTheLoop) {
 TEST_P(RealStoreFaultTest, OpensAndServesWhileTheIndexCannotCreateAFile) {
   apply_random_batches(20);
   harness_.close_store();
-  files_->is_disk_full = true;
+  files_->creatable_file_count = 0;
   ASSERT_TRUE(harness_.restart_store());
   apply_random_batches(5);
   ASSERT_TRUE(check_scans());
   EXPECT_EQ(get_store().get_statistics().checkpoint_count, 0);
 
-  files_->is_disk_full = false;
+  files_->creatable_file_count = INT64_MAX;
   ASSERT_TRUE(
       harness_.run_until([&] { return get_store().get_statistics().checkpoint_count > 0; }, 1min));
   apply_random_batches(10);
   ASSERT_TRUE(check_scans());
+  ASSERT_TRUE(harness_.restart_store());
+  check_objects();
+}
+
+TEST_P(RealStoreFaultTest, CheckpointsResumeWhicheverFileFoundTheDiskFull) {
+  apply_random_batches(10);
+  for (int64_t file_count = 0; file_count < 6; ++file_count) {
+    files_->creatable_file_count = file_count;
+    while (files_->creatable_file_count >= 0) apply_random_batches(1);
+    ASSERT_TRUE(check_scans());
+    files_->creatable_file_count = INT64_MAX;
+    const uint64_t initial_count = get_store().get_statistics().checkpoint_count;
+    apply_random_batches(3);
+    ASSERT_TRUE(harness_.run_until(
+        [&] { return get_store().get_statistics().checkpoint_count > initial_count; }, 1min));
+  }
   ASSERT_TRUE(harness_.restart_store());
   check_objects();
 }
