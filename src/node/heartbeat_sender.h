@@ -27,6 +27,8 @@ class HeartbeatSender {
 
   // Sends a heartbeat now, and the next one an interval later.
   void restart_heartbeats();
+  // Keeps the node running even if a majority of the monitors denies its key.
+  void record_key_acceptance() { is_key_accepted_ = true; }
 
  private:
   const Address& get_monitor_address() const;

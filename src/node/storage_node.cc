@@ -37,6 +37,8 @@ Result<void> StorageNode::start() {
   const Result<MapUpdate> saved_map = map_file_.load_map();
   RECKON_RETURN_IF_ERROR(saved_map);
   RECKON_RETURN_IF_ERROR(monitors_.add_report_addresses(*saved_map));
+  // Most monitors may then be empty, and know no node key.
+  if (store_reporter_.awaits_rebuilt_monitors()) heartbeats_.record_key_acceptance();
   store_reporter_.start_reports();
   monitors_.schedule_witness_reports();
   heartbeats_.restart_heartbeats();

@@ -40,6 +40,11 @@ void StoreReporter::start_reports() {
   for (const Address& address : options_.monitor_addresses) tasks_.spawn(send_reports(address));
 }
 
+bool StoreReporter::awaits_rebuilt_monitors() const {
+  const uint64_t generation = witness_.get_state().highest_commit.ballot.generation;
+  return generation > 0 && generation % kGenerationsPerRebuild == 0;
+}
+
 Result<void> StoreReporter::check_rebuild_number(const CommitStamp& stamp) const {
   const uint64_t rebuild_number = get_rebuild_number(stamp.ballot);
   if (rebuild_number <= checked_rebuild_number_) return {};

@@ -17,6 +17,9 @@ class StoreReporter {
   // Must precede any change to the store, because a rebuild relies on what was reported.
   void stop_reports() { tasks_.cancel_all(); }
 
+  // Returns whether the node has taken part in a rebuild, and has witnessed no commit since.
+  bool awaits_rebuilt_monitors() const;
+
   // Fails if the monitor that sent `stamp` descends from a rebuild that did not read this store.
   // Its pg records may then have reused the store's sequence numbers, and its map may lack pools
   // that the store holds.

@@ -120,6 +120,7 @@ void Messenger::dispatch_enclosed_message(EnclosedMessage message, const PeerKey
 Result<Messenger::Route*> Messenger::find_route(MessageType type, const PeerKey& peer_key) {
   const auto route = routes_.find(type);
   if (route == routes_.end()) {
+    if (unhandled_error_) return tl::unexpected(*unhandled_error_);
     return make_error(ErrorCode::ProtocolError, "unsupported message type {}", type);
   }
   const bool is_allowed = peer_key

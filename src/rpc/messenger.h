@@ -161,6 +161,9 @@ class Messenger final : private TransportHandler {
   // `router` may be null.
   void set_router(CallRouter* router) { router_ = router; }
 
+  // Replaces the ProtocolError that answers a request without a handler.
+  void set_unhandled_error(Error error) { unhandled_error_ = std::move(error); }
+
   // `listener` learns of every closed connection, inbound or outbound.
   void add_disconnect_listener(Callback<ConnectionId> listener);
 
@@ -207,6 +210,7 @@ class Messenger final : private TransportHandler {
   Transport& transport_;
   CallRouter* router_ = nullptr;
   uint64_t last_call_id_ = 0;
+  std::optional<Error> unhandled_error_;
   absl::flat_hash_map<MessageType, Route> routes_;
   absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;
   // Lets a disconnect skip the scan of `pending_calls_` for connections without calls.

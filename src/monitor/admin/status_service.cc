@@ -94,9 +94,10 @@ void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetec
 }  // namespace
 
 StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness,
-                             const PoolDeleter& pool_deleter)
+                             const ReturnConfirmer& returns, const PoolDeleter& pool_deleter)
     : context_(context),
       liveness_(liveness),
+      returns_(returns),
       pool_deleter_(pool_deleter),
       status_scans_(context,
                     [this](const auto& /*request*/, MonotonicTime arrival_time) {
@@ -141,6 +142,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map) {
         fmt::format("monitor {} ({}) is not in the quorum", monitor.id, monitor.address));
   }
   std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
+  std::ranges::copy(returns_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(pool_deleter_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(list_link_warnings(*map, liveness_.get_detector()),
                     std::back_inserter(status.warnings));

@@ -3,6 +3,7 @@
 #include "monitor/admin/scan_queue.h"
 #include "monitor/liveness/liveness_service.h"
 #include "monitor/pools/pool_deleter.h"
+#include "monitor/state/return_confirmer.h"
 #include "protocol/admin_messages.h"
 
 namespace reckon {
@@ -12,7 +13,7 @@ namespace reckon {
 class StatusService {
  public:
   StatusService(const MonitorContext& context, const LivenessService& liveness,
-                const PoolDeleter& pool_deleter);
+                const ReturnConfirmer& returns, const PoolDeleter& pool_deleter);
 
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
   Task<Result<MapUpdate>> handle_request(ReadMapRequest request);
@@ -42,6 +43,7 @@ class StatusService {
 
   const MonitorContext& context_;
   const LivenessService& liveness_;
+  const ReturnConfirmer& returns_;
   const PoolDeleter& pool_deleter_;
   std::optional<ClusterStatus> recent_status_;
   ScanQueue<GetStatusRequest> status_scans_;

@@ -8,6 +8,7 @@ namespace reckon {
 namespace {
 
 constexpr size_t kMaxListedPgCount = 10;
+constexpr const char* kRefusalMessage = "`reckon monitor recover` is running";
 
 Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
                                            std::span<FileSystem* const> directories) {
@@ -47,9 +48,10 @@ class MonitorRebuild {
         });
     messenger_.register_handler<HeartbeatRequest>(
         {Role::Node}, [](const HeartbeatRequest& /*request*/, const auto& responder) {
-          responder.send_result(
-              make_error(ErrorCode::Unavailable, "`reckon monitor recover` is running"));
+          responder.send_result(make_error(ErrorCode::Unavailable, "{}", kRefusalMessage));
         });
+    // Callers of the leader then retry as they do for a stopped monitor.
+    messenger_.set_unhandled_error({ErrorCode::ConnectFailed, kRefusalMessage});
   }
 
   Task<Result<RebuildSummary>> rebuild_directory(FileSystem& directory) {

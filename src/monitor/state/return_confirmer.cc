@@ -1,7 +1,5 @@
 #include "monitor/state/return_confirmer.h"
 
-#include <spdlog/spdlog.h>
-
 namespace reckon {
 
 ReturnConfirmer::ReturnConfirmer(const MonitorContext& context, EditQueue& edits,
@@ -26,6 +24,12 @@ Task<bool> ReturnConfirmer::confirm_members(std::span<const Member> members) {
   co_return false;
 }
 
+std::vector<std::string> ReturnConfirmer::list_warnings() const {
+  if (blocked_nodes_.empty()) return {};
+  return {fmt::format("writes to the pgs of {} wait until every monitor or more nodes are up",
+                      format_node_ids(blocked_nodes_))};
+}
+
 bool ReturnConfirmer::is_confirmed(NodeId id) const {
   return context_.state.get_node_record(id).unconfirmed_up_epoch <= confirmed_epoch_;
 }
@@ -45,10 +49,6 @@ Task<void> ReturnConfirmer::confirm_returns() {
   bool has_succeeded = true;
   if (!returned_nodes.empty()) {
     has_succeeded = (co_await confirmer_.confirm_commits(std::move(rule))).has_value();
-  }
-  if (!has_succeeded && returned_nodes != blocked_nodes_) {
-    spdlog::warn("writes to the pgs of {} wait until every monitor or more nodes are up",
-                 format_node_ids(returned_nodes));
   }
   blocked_nodes_ = has_succeeded ? std::set<NodeId>() : returned_nodes;
   if (has_succeeded && !returned_nodes.empty()) {

@@ -16,6 +16,9 @@ class ReturnConfirmer {
   // Waits for the confirmation of a recent return, unless an attempt at it fails.
   Task<bool> confirm_members(std::span<const Member> members);
 
+  // For `reckon status`.
+  std::vector<std::string> list_warnings() const;
+
  private:
   bool is_confirmed(NodeId id) const;
   void start_confirmation();

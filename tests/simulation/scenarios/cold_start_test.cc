@@ -1,6 +1,8 @@
 // Pg records and admin changes across a monitor cold start with one monitor absent and another on
 // an old disk.
 
+#include <gmock/gmock.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace reckon::simulation {
@@ -149,6 +151,22 @@ TEST_F(ColdStart, ActivationOnReturnedNodesIsWitnessedByOthers) {
   restart_followers();
   start_nodes({d, e, f, added});
   ASSERT_FALSE(elects_leader());
+}
+
+TEST_F(ColdStart, ReturnWithTooFewWitnessesWaitsAndIsReported) {
+  cluster.run_for(1s);
+  stopped_follower.crash();
+  crash_nodes({b, c, d, e, f});
+  wait_for_activation({a});
+  b.start();
+  wait_for_activation({a, b});
+  cluster.run_for(2s);
+  EXPECT_THAT(cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value().warnings,
+              testing::Contains(testing::HasSubstr("wait until every monitor or more nodes")));
+
+  c.start();
+  wait_for_activation({a, b, c});
+  put_value(a, "key", "value");
 }
 
 TEST_F(ColdStart, LeaderReachesWitnessesThroughAFollower) {

@@ -262,6 +262,27 @@ TEST_F(Rebuild, RefusesToLoseAllMembersOfAPg) {
   EXPECT_EQ(summary.epoch.value, kEpochsPerRebuild);
 }
 
+TEST_F(Rebuild, RestartedNodeOutlastsTheKeyDenialsOfEmptyMonitors) {
+  destroy_majority();
+  restart_running_nodes();
+  ASSERT_TRUE(run_rebuild());
+  second.start();
+  third.start();
+  restart_running_nodes();
+  cluster.run_for(5s);
+  EXPECT_TRUE(a.is_running());
+}
+
+TEST_F(Rebuild, AdminRequestIsUnavailableMeanwhile) {
+  destroy_majority();
+  restart_running_nodes();
+  const auto rebuild = start_rebuild(survivor, {});
+  EXPECT_TRUE(has_error_code(cluster.wait_for(cluster.call_admin(GetStatusRequest{}, 1s)),
+                             ErrorCode::Unavailable));
+  ASSERT_TRUE(cluster.wait_for(rebuild));
+  survivor.crash();
+}
+
 TEST_F(Rebuild, LostStoreStopsInsteadOfRejoining) {
   put_value(a, "key", "value");
   const DiskSnapshot disk = a.get_disk().take_snapshot();
