@@ -27,7 +27,8 @@ default made them pass. It also means that a field costs nothing until a feature
 
 Every version 1 value starts with a minimal LEB128 integer, so `82 00`, a non-minimal 2, starts none.
 Since fields are only appended, the version 1 reader is the same template, told how many fields each
-struct had. There is no migration pass to interrupt.
+struct had. No pass rewrites values. One reads the index to compute its digests
+([verified-scans.md](verified-scans.md)), and is repeated if a crash precedes the next checkpoint.
 
 That also replaced the plan to separate disk structs from wire structs. Both now obey the same
 append-only rule, so a second set would add conversions and remove no hazard.

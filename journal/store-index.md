@@ -61,7 +61,4 @@ and the step starts again (`IndexScanner`). Listing, recovery, scrubbing, chunk 
 and the removal of dropped pgs all scan this way. A cursor also stops after 256 deletion markers,
 because one `Next()` could otherwise pass millions.
 
-## What can still block the loop
-
-A commit looks up the old version; the append prefetches it, but the commit does not wait for that
-prefetch. The list of corrupt objects also looks its rows up without a prefetch.
+[verified-scans.md](verified-scans.md) covers the lookups of commits, and incomplete scans.
