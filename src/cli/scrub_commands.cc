@@ -80,7 +80,7 @@ TableRow make_node_row(NodeId id, const Result<ScrubStatus>& status) {
   if (!status) return {fmt::to_string(id.value), "unknown", "-", "-", "-", status.error().message};
   return {fmt::to_string(id.value),
           get_state_name(*status),
-          fmt::format("{:.1f} h", status->scrub_age / 1.0h),
+          fmt::format("{} h {} min", status->scrub_age / 1h, status->scrub_age % 1h / 1min),
           fmt::to_string(status->corrupt_key_count),
           fmt::to_string(status->reconciled_version_count),
           status->corrupt_key_count > ScrubStatus::kMaxListedKeyCount
