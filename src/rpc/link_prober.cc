@@ -19,6 +19,7 @@ constexpr uint64_t kRoundsPerSearchWhileDown = 4;
 // isolated node from probing the whole cluster.
 constexpr size_t kMaxSpeculativeLinkCount = 16;
 constexpr Duration kClientIdleTimeout = 10 * kPingTimeout;
+constexpr Duration kMaxProbeDelay = 5 * kPingTimeout;
 // A prime above any node count, so that its multiples visit every node, in distant racks.
 constexpr uint64_t kCandidateStride = 1'000'003;
 
@@ -61,6 +62,7 @@ std::map<NodeId, LinkFault> LinkProber::list_faults() const {
   return faults;
 }
 
+// NOLINTBEGIN(bugprone-return-const-ref-from-parameter): the caller passes an lvalue.
 const Destination& LinkProber::route_frame(const Destination& destination, Frame& frame,
                                            const CallOptions& options) {
   const auto entry = links_.find(*destination.server_id.get_node_id());
@@ -77,6 +79,7 @@ const Destination& LinkProber::route_frame(const Destination& destination, Frame
   frame = build_frame(frame.kind, ForwardRequest::kType, frame.call_id, request);
   return *link.relay;
 }
+// NOLINTEND(bugprone-return-const-ref-from-parameter)
 
 void LinkProber::handle_failed_call(const FailedCall& call) {
   const NodeId id = call.node_id;
@@ -84,6 +87,8 @@ void LinkProber::handle_failed_call(const FailedCall& call) {
     if (call.is_blocked || call.connection == link->second.connection) {
       link->second.is_blocked = call.is_blocked;
     }
+    if (mode_ == Mode::Client && call.is_blocked && !link->second.has_searched)
+      watch_connection(id, link->second, call.connection);
     return;
   }
   const bool is_relevant = mode_ == Mode::Client
@@ -93,13 +98,10 @@ void LinkProber::handle_failed_call(const FailedCall& call) {
   if (!first_candidate_index_) first_candidate_index_ = scheduler_.generate_random();
   Link& link = links_[id];
   link.boot_id = map_->get_liveness(id).boot_id;
-  link.last_call_time = scheduler_.get_time();
+  link.first_failure_time = link.last_call_time = scheduler_.get_time();
   link.is_blocked = call.is_blocked;
   link.candidate_index = *first_candidate_index_;
-  if (mode_ == Mode::Client) {
-    link.connection = call.connection;
-    pinged_nodes_[call.connection] = id;
-  }
+  if (mode_ == Mode::Client) watch_connection(id, link, call.connection);
   // A connection usually closes because its process has exited, which the map soon shows.
   link.task.spawn(probe_link(id, call.is_overdue ? 0s : kStallCheckDelay));
 }
@@ -108,7 +110,19 @@ void LinkProber::handle_reply(ConnectionId connection) {
   if (mode_ == Mode::Client) last_reply_time_ = scheduler_.get_time();
   if (pinged_nodes_.empty()) return;
   const auto entry = pinged_nodes_.find(connection);
-  if (entry != pinged_nodes_.end()) remove_link(entry->second);
+  if (entry == pinged_nodes_.end()) return;
+  postpone_probes(scheduler_.get_time() - links_.at(entry->second).first_failure_time);
+  remove_link(entry->second);
+}
+
+void LinkProber::watch_connection(NodeId id, Link& link, ConnectionId connection) {
+  pinged_nodes_.erase(std::exchange(link.connection, connection));
+  pinged_nodes_[connection] = id;
+}
+
+void LinkProber::postpone_probes(Duration outage_duration) {
+  const Duration delay = std::clamp(outage_duration / 2, kStallCheckDelay / 2, kMaxProbeDelay);
+  earliest_probe_time_ = std::max(earliest_probe_time_, scheduler_.get_time() + delay);
 }
 
 bool LinkProber::needs_probes(NodeId id, const Link& link) const {
@@ -150,19 +164,25 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
 
 Task<void> LinkProber::wait_for_demand(NodeId id, MonotonicTime start_time) {
   const Link& link = links_.at(id);
-  const bool was_cut_off = last_reply_time_ < start_time;
-  while (std::min(last_reply_time_, link.last_call_time) < start_time && needs_probes(id, link)) {
+  while (last_reply_time_ < start_time && needs_probes(id, link)) {
+    const Duration silence = scheduler_.get_time() - start_time;
+    co_await sleep_for(scheduler_, std::clamp(silence / 4, kSearchStepInterval, kPingTimeout));
+    if (last_reply_time_ >= start_time)
+      postpone_probes(link.relay ? 0s : last_reply_time_ - start_time);
+  }
+  while (link.last_call_time < start_time && needs_probes(id, link)) {
     co_await sleep_for(scheduler_, kSearchStepInterval);
   }
   // If the outage has ended, the other connections resume at their next retransmission.
-  if (was_cut_off) co_await sleep_for(scheduler_, kStallCheckDelay / 2);
+  while (scheduler_.get_time() < earliest_probe_time_) {
+    co_await sleep_for(scheduler_, earliest_probe_time_ - scheduler_.get_time());
+  }
 }
 
 Future<Result<PingRequest::Reply>> LinkProber::ping_directly(NodeId id, Link& link) {
   RECKON_COUNT_EVENT("rpc_link_probed");
-  pinged_nodes_.erase(link.connection);
-  link.connection = messenger_.get_transport().connect(get_destination(id), Channel::Data);
-  pinged_nodes_[link.connection] = id;
+  watch_connection(id, link,
+                   messenger_.get_transport().connect(get_destination(id), Channel::Data));
   // handle_reply() or handle_failed_call() gets the result.
   return messenger_.call(get_destination(id), PingRequest{},
                          {.timeout = kPingTimeout, .is_direct = true});

@@ -37,6 +37,7 @@ class LinkProber final : private CallRouter {
  private:
   struct Link {
     BootId boot_id;
+    MonotonicTime first_failure_time;
     MonotonicTime last_call_time;
     bool is_blocked = false;
     bool has_searched = false;
@@ -59,10 +60,15 @@ class LinkProber final : private CallRouter {
   void handle_failed_call(const FailedCall& call) override;
   void handle_reply(ConnectionId connection) override;
 
+  // A reply on `connection` will show that the link works.
+  void watch_connection(NodeId id, Link& link, ConnectionId connection);
   Task<void> probe_link(NodeId id, Duration delay);
   // Waits until, since `start_time`, the node was called and any server has replied. No relay can
   // help a client that is cut off from every server.
   Task<void> wait_for_demand(NodeId id, MonotonicTime start_time);
+  // An outage of `outage_duration` has ended. While its backlog drains, working links retransmit
+  // too, and the searches of all clients would sustain that congestion.
+  void postpone_probes(Duration outage_duration);
   bool needs_probes(NodeId id, const Link& link) const;
   Future<Result<PingRequest::Reply>> ping_directly(NodeId id, Link& link);
   Task<void> search_relay(NodeId id);
@@ -82,6 +88,7 @@ class LinkProber final : private CallRouter {
   MapPointer map_;
   // On any connection. Maintained only in Mode::Client.
   MonotonicTime last_reply_time_ = MonotonicTime::min();
+  MonotonicTime earliest_probe_time_ = MonotonicTime::min();
   // Every search starts here, so that the searches of one process share their connections.
   std::optional<uint32_t> first_candidate_index_;
   std::optional<Destination> last_relay_;

@@ -149,6 +149,24 @@ TEST_F(LinkProberTest, ClientThatHearsNoServerSendsNoProbes) {
   EXPECT_EQ(forward_frame_count_, 0);
 }
 
+TEST_F(LinkProberTest, ClientPostponesItsSearchAfterAnOutage) {
+  start_sender(Role::Client);
+  network_.block_port(sender_, *nodes_[0]);
+  network_.isolate_machine(sender_);
+  for (int second = 0; second < 5; ++second) {
+    std::ignore = call_peer(IdentifyRequest{});
+    simulation_.run_for(1s);
+  }
+  network_.rejoin_machine(sender_);
+  std::ignore = call_peer(IdentifyRequest{});
+  ASSERT_TRUE(simulation_.wait_for(
+      sender_.get_process().get_messenger().call(monitors_[0]->get_address(), PingRequest{}, {})));
+  simulation_.run_for(2s);
+  EXPECT_EQ(forward_frame_count_, 0);
+  simulation_.run_for(2s);
+  EXPECT_TRUE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+}
+
 TEST_F(LinkProberTest, IdleClientStopsProbing) {
   break_link(Role::Client);
   simulation_.run_for(7s);
