@@ -32,3 +32,25 @@ One run each of `benchmarks/scale/run.sh degraded-node FAULT --duration 60 --rat
 |---|---|---|---|
 | `packet-loss` | 3 / 1 | 7 / 2 | 1,664 / 1,399 |
 | `slow-disk` | 3 / 1 | 10 / 2 | 3,977 / 1,234 |
+
+## Fixed thresholds were wrong
+
+At a round trip of 60 ms, a heartbeat through a follower takes three round trips, so every node exceeded
+200 ms and no hold-down ended. And a disk with writes just under 100 ms passed its test, although an
+append waits for two writes. It was readmitted and reported again, and the second penalty then held it
+down for 16 s after it had recovered.
+
+Nodes now report measurements, each the median of seven heartbeats, and the leader compares them. A
+hold-down does not run while the round-trip time plus two write latencies exceeds both 100 ms and four
+times the median of the nodes that are up. Peers report at eight times, so a node near the limit does not
+alternate. Test writes come in bursts of four, because a cap on operations per second passes a single
+one. A fault that shows in these measurements weighs one failure instead of three.
+
+| | Before | After |
+|---|---|---|
+| Up again after a pause, with proxies that add a 60 ms round trip | Never | 1.9 s (4.5 s at 150 ms), one run each |
+| A simulated disk with 90 ms writes | Readmitted while slow | Down for all 30 s, and up within 3 s of its recovery |
+
+A disk whose bandwidth alone is capped still passes the 4 KiB test writes, and keeps the doubling
+hold-down. Peers now do probe a broken link while its node is down
+([partial-partitions.md](partial-partitions.md)).

@@ -29,6 +29,11 @@ scale quadruple the timeout. Reports on that scale are ignored for 5 s. Nodes th
 because of reports count, so a cascade cannot proceed one node at a time. A refused probe is never
 ignored. The cost: three unrelated slow disks in a small cluster all stay up.
 
+**A busy node says so.** Each heartbeat carries the node's queue delay: the lateness of its heartbeat
+timer, or the age of its handshake backlog. Reports by and about a node are ignored while that exceeds
+12.5 ms, and its heartbeat timeout grows by eight times the delay. Ignoring every delayed node would keep
+a starved one up for ever, so a delay above both 100 ms and eight times the median is no excuse.
+
 **A slow node stays up if writes need its host.** Slow writes are better than none.
 
 **The hold-down counts stable time, not time since the failure.** With the latter, a node that flaps

@@ -1,0 +1,89 @@
+# Serving through partial partitions
+
+## Problem
+
+Three faults stopped release 0.1 for as long as they lasted. No test saw them, because liveness was
+checked only after all faults had ended, and the simulator could not block a single port.
+
+| Fault | Cause |
+|---|---|
+| The leader's port is unreachable, but its own connections work | Paxos uses only the leader's connections, so it kept its quorum. Heartbeats need connections to it, so it marked every node down. |
+| The leader is cut off from one rack, and another node dies | Followers relayed heartbeats, but redirected pg record requests to the leader. |
+| Packets from node 0 to node 1 are dropped | Only appends, seals and stages counted as evidence. A member that could not fetch request rows from a third node reported nothing. |
+
+## Options for a broken link
+
+| Option | Problem |
+|---|---|
+| Mark one end down, on evidence from every call | Cannot give P9. Up and down hold for the whole cluster, but the promise holds for each pg and client: two pgs may need opposite ends of one link, and a client may miss a primary that all servers reach. Reports from clients cannot be trusted. One link also costs a whole node. |
+| A replica set for each pg that avoids broken links | The map would have state for each pg. It does nothing for clients. |
+| Relay around the link, and mark down only where no relay helps (chosen) | One more hop. A relay must pass on the caller's key, and must never turn a lost reply into a refusal. |
+
+The first two were rejected by these arguments and not built.
+
+Monitors must be relays too. Two groups that each satisfy P9 may share no storage node, but their
+majorities share a monitor. The same fact decides which node to mark down: if no relay joins two nodes,
+one of them lacks links with a majority of the monitors, and the reporter knows whether it is itself.
+The greedy vertex cover of [failure-detection.md](failure-detection.md) would remove the smaller side,
+which may be the one that the client reaches.
+
+**Busy or broken.** A search for a relay costs up to about 20 calls, so overload must not start one. The
+kernel of a busy or paused process still acknowledges packets, so a search requires that TCP is
+connecting or retransmitting. A full listen backlog looks the same as a broken link; nodes therefore
+report how long their handshake queue has been non-empty, and the leader ignores the isolation of such a
+node.
+
+**No background probes.** Pinging all pairs would find a link before a request needs it, at a million
+connections for 1,000 nodes. Instead a node's failed probe of a relay candidate starts a probe of that
+link, up to 16. The links of a small cluster are then found in parallel.
+
+## Options for the monitors
+
+| Option | Problem |
+|---|---|
+| Followers send requests back over the leader's connection | A lagging follower's log fetch needs the same, and status would still show a full quorum. |
+| A follower refuses a leader or candidate that it cannot ping (chosen) | Four pings a second. The link then fails in both directions, which the pre-vote already handles. |
+| A node asks a follower to forward after the leader has timed out | Each unreachable monitor costs a timeout, up to 4 s with five. |
+| A node always sends to the monitor that carries its heartbeats, which forwards (chosen) | One more hop for two thirds of the requests. Heartbeats try a monitor every 100 ms. |
+
+## Measured
+
+The longest operation during each fault, on 6 nodes. Real processes had 64 pgs and 300 operations a
+second on a machine busy with other work, two runs each. The simulator had 32 pgs and no CPU time.
+
+| Fault | `test_lasting_faults.py`, s | `PartialPartition.*`, s | Nodes marked down in the simulator |
+|---|---|---|---|
+| The leader's port | 0.03, 0.08 | 0.005 | None |
+| A rack cut off from the leader, then a kill | 0.31, 0.41 | 0.26 | The killed one |
+| Packets from node 0 to node 1 | 0.62, 0.65 | 0.63 | None |
+| A node's port | | 1.28 | That node, once |
+| A client cut off from three nodes | | 0.66 | None |
+
+Twelve random configurations on real processes with 512 pgs gave 0.7 to 2.1 s. Of 753 simulated ones, the
+longest stall was under 1 s in 568, under 2 s in 133, under 3 s in 48 and under 4 s in 3; the last entry
+below explains the one that failed.
+
+## What failed
+
+- **Clients probed like nodes at first:** one search for each blocked link in each round, and further
+  links for failed probes. After a 5 s cut-off, 300 simulated clients made 18.7 sends for each success,
+  and 20,000 real ones caused a connection storm in which healthy nodes were marked down. A client now
+  sends no probe while no server answers it, runs one search at a time, asks connected nodes first, and
+  probes only a node that it is calling.
+- **Ignoring append timeouts on a blocked link,** since the probes report it. With 50% packet loss on one
+  of 24 nodes, the link works often enough to end each probe. The longest write was 2.7, 2.9 and 3.0 s,
+  against 1.2, 1.9 and 2.7 s in release 0.1, so the timeouts count again. That marks a node with a
+  blocked port down before its probe ends, and the first version then forgot the link and readmitted the
+  node. A probe now continues once its search has begun. The longest write is now 1.9, 2.1 and 2.2 s against
+  1.2, 1.4 and 1.9 s. All these runs were on an overloaded machine; relayed replies, which withdraw a
+  report, may explain the rest.
+- **Probing a dead node for ever.** Heartbeat replies now name the down peers that send no heartbeats.
+- **Forwarding clients' calls on the replication connection** gave any key replication's priority and
+  unbounded replies. They now have their own channel, and each reserves 1 MiB of its key's budget.
+- **Passing on a relay's `access_denied`.** A monitor with an empty disk has no keys, and failed
+  operations that the node would have accepted. About one seed in 1,000 found it.
+- **A starting client has no map, and so no relay.** With 2 reachable nodes among 24, its start took 3.9 s
+  of the 5. The monitor that supplied the seeds now relays the request for the first map.
+- **Blocked pgs starved a client's other writes.** A failover shrank its send window to one. Retries to
+  blocked pgs, each held for 250 ms and then refused, took turns in it and never enlarged it. Such a
+  refusal now does.
