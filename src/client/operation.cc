@@ -94,7 +94,10 @@ void Operation::record_reply_delay(const Send& send, const ReplyHeader& header,
     sample.reported_delay = Duration::max();
   } else if (header.error) {
     // Any other error is late because it has waited for a failover, not in a queue.
-    if (!get_policy().get_window(kind_).is_prompt(sample)) return;
+    if (!get_policy().get_window(kind_).is_prompt(sample)) {
+      if (SendWindow* const window = find_node_window(send.node)) window->record_held_refusal();
+      return get_policy().get_window(kind_).record_held_refusal();
+    }
   }
   if (SendWindow* const window = find_node_window(send.node)) window->record_sample(sample);
   get_policy().record_reply(kind_, sample,

@@ -64,6 +64,11 @@ void SendWindow::record_sample(const Sample& sample) {
   schedule_wakeup();
 }
 
+void SendWindow::record_held_refusal() {
+  if (limit_) *limit_ += kGain;
+  schedule_wakeup();
+}
+
 void SendWindow::schedule_wakeup() {
   if (!has_waiters() || wakeup_timer_.is_running()) return;
   wakeup_timer_.start(0s, [this] {

@@ -61,6 +61,9 @@ class SendWindow {
   void set_target_delay(Duration target_delay) { options_.target_delay = target_delay; }
   // Adjusts the limit. Call it before remove_requests().
   void record_sample(const Sample& sample);
+  // Records a refusal that was late because its pg could not serve. It raises the limit as a prompt
+  // reply does, or else the retries to such pgs would occupy a small window for ever.
+  void record_held_refusal();
   // Returns whether the queue delay of `sample` was a small part of the target.
   bool is_prompt(const Sample& sample) const;
   // Returns whether a request that was sent after `send_time` had a prompt reply. The earlier one

@@ -21,6 +21,17 @@ TEST_F(SlowPrimaryTest, PutsForAnOverloadedNodeWaitInTheClient) {
   for (const auto& put : puts) EXPECT_EQ(get_outcome(simulation.wait_for(put)), "ok");
 }
 
+TEST_F(SlowPrimaryTest, RetriesToABlockedPgDoNotStarveOtherPuts) {
+  get_primary().reply_delay = 250ms;
+  get_primary().error_code = ErrorCode::Unavailable;
+  get_primary().request_ids.clear();
+  for (int index = 0; index < 10; ++index) std::ignore = start_put();
+  simulation.run_for(3s);
+  std::set<uint64_t> request_numbers;
+  for (const RequestId& id : get_primary().request_ids) request_numbers.insert(id.number);
+  EXPECT_EQ(request_numbers.size(), 10);
+}
+
 TEST_F(SlowPrimaryTest, SlowPutsDoNotDelayReads) {
   const std::array puts = {start_put(), start_put(), start_put()};
   simulation.run_for(1ms);
