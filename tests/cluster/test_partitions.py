@@ -17,11 +17,11 @@ def test_isolated_replica_refuses_reads_after_an_overwrite(start_routed_cluster)
 
     cluster.put_object("key", b"new")
 
-    stale_location = cluster.query_json("locate", "default/key", host="interactive")
-    assert isolated_node.id in stale_location["replicas"]
     # A monitor relays this read to a current member.
     assert cluster.run_cli("get", "default/key", "-", host="interactive").stdout == b"new"
     cluster.network.block_ports(itertools.product(cluster.monitors, other_nodes), cluster.PORT)
+    stale_location = cluster.query_json("locate", "default/key", host="interactive")
+    assert isolated_node.id in stale_location["replicas"]
     cluster.run_cli("get", "default/key", "-", "--timeout=5s", host="interactive",
                     expected_exit_code=ExitCode.UNAVAILABLE)
     cluster.network.unblock_all_links()
