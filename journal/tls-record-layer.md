@@ -59,3 +59,25 @@ took 14.4 us to 12.1 us, and the choice of AES-GCM alone was 13.7 us against 12.
 The cached get targets are missed with or without it. It stays because production traffic is
 unbatched, where it saves the most. The library adds 3.5 MiB of shared pages to a node's resident
 size, and 0.6 ms to a process's first connection.
+
+## Measured again for release 0.2
+
+The layer was to be deleted unless it saves 10% of the CPU time of small or real sizes. GnuTLS now runs
+the handshake ([resumed-connections.md](resumed-connections.md)). `tls_benchmark` gives the CPU time of
+both ends in us, over three interleaved runs on a busy machine with VAES. wolfSSL had a separate probe.
+
+| Library | X25519 handshake | Without key exchange | 4 KiB | 128 KiB | Memory of one end |
+|---|---|---|---|---|---|
+| OpenSSL 3.0 | 512 to 515 | Not measured | 6.2 to 6.6 | 141 to 157 | 14 KiB (above) |
+| wolfSSL 5.5, as Debian builds it | 327 to 515 | 162 to 175 | 57 to 79 | | |
+| GnuTLS 3.7 | 337 to 340 | | 4.9 to 5.5 | 134 to 146 | 10.3 kB |
+| GnuTLS and our records | 354 to 365 | 122 to 129 | 1.1 to 1.2 | 30 to 34 | 2.4 kB |
+
+For small objects the layer saves 5 us, about 1% of an operation with independent clients. For
+`video-real` on loopback, an operation moved 470 to 600 KiB for 1,430 to 1,660 us of CPU in the client
+and three nodes. By the table, GnuTLS's records would add 400 to 500 us before replication, so the layer
+saves over 20%, and stays. That share is computed; no cluster ran with GnuTLS's records.
+
+AES-GCM is now selected by `init_mb_mgr_auto()`, because the header declares no VAES function. That
+restores the cost that [process-footprint.md](process-footprint.md) had removed, and adds 9 MB to the
+program.
