@@ -11,6 +11,7 @@ namespace {
 constexpr int kCallTimeoutFactor = 5;
 // A mutation waits in about this many queues in turn, where a read waits in one.
 constexpr int kMutationTimeoutFactor = 2;
+constexpr std::chrono::milliseconds kMaxReportedDelay = 2s;
 
 }  // namespace
 
@@ -89,7 +90,8 @@ bool Operation::handle_reply(uint32_t send_number, NodeId node, const ReplyHeade
 void Operation::record_reply_delay(const Send& send, const ReplyHeader& header,
                                    MonotonicTime time) {
   if (send.needs_handshake) get_policy().record_stall(time);
-  SendWindow::Sample sample{send.time, time};
+  reported_queue_delay_ = std::clamp<std::chrono::milliseconds>(header.queue_delay, 0s, kMaxReportedDelay);
+  SendWindow::Sample sample{send.time, time, reported_queue_delay_};
   if (header.error && header.error->code == ErrorCode::Overloaded) {
     sample.reported_delay = Duration::max();
   } else if (header.error) {
@@ -289,7 +291,8 @@ void Operation::ensure_send(MonotonicTime time) {
   // A node holds a request while its pg peers. A further delay could outlast the peering.
   const bool was_held = !was_shed && !failed_nodes_.empty() &&
                         time - last_send_time_ >= session_->context.options.failover_retry_delay;
-  start_timer(was_held ? 0s : schedule_.get_next_delay(), time);
+  const Duration min_delay = was_shed ? reported_queue_delay_ : 0s;
+  start_timer(was_held ? 0s : std::max(min_delay, schedule_.get_next_delay()), time);
 }
 
 std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,

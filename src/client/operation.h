@@ -55,6 +55,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   template <typename Derived, typename Request>
   static void send_message(Derived* operation, const Destination& destination, Request& request) {
     request.header = operation->session_->make_request_header();
+    request.header.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(operation->schedule_.get_deadline() - operation->sends_in_flight_.back().time);
     operation->session_->context.messenger.call(
         destination, request, operation->send_options_,
         [operation = boost::intrusive_ptr(operation), send_number = operation->send_count_,
@@ -149,6 +150,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   std::optional<NodeId> permit_node_;
 
   MonotonicTime last_send_time_;
+  // From the last reply. It is the retry delay if that was a refusal with Overloaded.
+  Duration reported_queue_delay_{};
   uint32_t send_count_ = 0;
   ExecutionTracker executions_;
   absl::InlinedVector<Send, 2> sends_in_flight_;

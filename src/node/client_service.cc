@@ -7,6 +7,8 @@ namespace {
 
 // No node is this far behind, although a monitor cold start skips millions of epochs.
 constexpr uint64_t kMaxEpochLead = 1'000'000'000'000;
+// Keeps a deadline from overflowing.
+constexpr std::chrono::milliseconds kMaxRemainingTime = 1h;
 
 size_t get_request_size(const ReadRequest& request) { return request.key.size(); }
 
@@ -33,19 +35,8 @@ void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, 
 
 void ClientService::execute_request(const PoolInfo& pool, MutateRequest& request, auto on_done) {
   const PgId pg = get_pg(pool, get_key_hash(request.mutation.object.key));
-  const size_t data_size = request.mutation.object.data.size();
-  statistics_.mutations.data_bytes += data_size;
-  if (!is_bulk_mutation(request)) {
-    return pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done));
-  }
-  bulk_window_.submit_write(data_size, [this, pg, mutation = std::move(request.mutation),
-                                        on_done](BulkWriteWindow::WriteId id) mutable {
-    pg_host_->mutate_object(pg, std::move(mutation),
-                            [this, id, on_done](Result<MutationResult> result) {
-                              bulk_window_.finish_write(id, result.has_value());
-                              on_done(std::move(result));
-                            });
-  });
+  statistics_.mutations.data_bytes += request.mutation.object.data.size();
+  pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done));
 }
 
 void ClientService::execute_request(const PoolInfo& /*pool*/, ListRequest& request, auto on_done) {
@@ -55,8 +46,9 @@ void ClientService::execute_request(const PoolInfo& /*pool*/, ListRequest& reque
 template <typename Body>
 void ClientService::send_result(const RequestHeader& request,
                                 const Responder<ClientReply<Body>>& responder,
-                                std::type_identity_t<Result<Body>> result) {
+                                std::type_identity_t<Result<Body>> result, Duration queue_delay) {
   ClientReply<Body> reply{headers_.build_header(request, responder.get_connection())};
+  reply.header.queue_delay = std::chrono::floor<std::chrono::milliseconds>(queue_delay);
   if (result) {
     reply.body = std::move(*result);
   } else {
@@ -75,16 +67,52 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
   if (!pool) return send_result(header, responder, forward_error(pool));
 
   const size_t size_bytes = get_request_size(request);
-  if (!request_class.admission.admit_request(size_bytes)) {
-    return send_result(header, responder, make_overload_error(request_class.admission));
+  const AccessKey& key = responder.get_peer_key();
+  AdmissionCounter& admission = request_class.admission;
+  if (!admission.admit_request(size_bytes) &&
+      !admission.admit_request(size_bytes, request_class.scheduler.is_below_share(key.name))) {
+    return send_result(header, responder, make_overload_error(admission), request_class.scheduler.get_queue_delay());
   }
-  execute_request(**pool, request,
-                  [this, &request_class, header, size_bytes, start_time = scheduler_.get_time(),
-                   responder = std::move(responder)](auto result) {
-                    request_class.admission.release_request(size_bytes);
-                    request_class.statistics.record_latency(scheduler_.get_time() - start_time);
-                    send_result(header, responder, std::move(result));
-                  });
+  const MonotonicTime start_time = scheduler_.get_time();
+  auto on_done = [this, &request_class, header, size_bytes, start_time,
+                  responder = std::move(responder)](auto result, Duration queue_delay = 0s) {
+    request_class.admission.release_request(size_bytes);
+    request_class.statistics.record_latency(scheduler_.get_time() - start_time);
+    send_result(header, responder, std::move(result), queue_delay);
+  };
+  if (detect_key_contention(key, start_time) || &request_class == &bulk_mutations_) {
+    return schedule_request(request_class, std::move(request), key, std::move(on_done));
+  }
+  execute_request(**pool, request, std::move(on_done));
+}
+
+template <typename Request, typename Function>
+void ClientService::schedule_request(RequestClass& request_class, Request request, const AccessKey& key, Function on_done) {
+  const auto remaining_time = std::min(request.header.remaining_time, kMaxRemainingTime);
+  const MonotonicTime deadline = scheduler_.get_time() + (remaining_time > 0ms ? remaining_time : kMaxRemainingTime);
+  const size_t size_bytes = get_request_size(request);
+  // The responder in `on_done` owns `key`.
+  auto start = [this, &request_class, &key, request = std::move(request),
+                on_done = std::move(on_done)](RequestScheduler::Grant grant) mutable {
+    if (!grant.id) return on_done(make_expiry_error(grant.queue_delay), grant.queue_delay);
+    auto finish = [&request_class, grant, on_done = std::move(on_done)](Result<decltype(Request::Reply::body)> result) {
+      request_class.scheduler.finish_request(*grant.id, result.has_value());
+      on_done(std::move(result), grant.queue_delay);
+    };
+    // The map may have changed during the wait.
+    const Result<const PoolInfo*> pool = authorize_request(request.header.map_stamp, request.pool, key, request_class.access);
+    if (!pool) return finish(forward_error(pool));
+    execute_request(**pool, request, std::move(finish));
+  };
+  request_class.scheduler.submit_request(key.name, size_bytes, deadline, std::move(start));
+}
+
+bool ClientService::detect_key_contention(const AccessKey& key, MonotonicTime time) {
+  if (key.name != last_key_name_) {
+    if (!last_key_name_.empty()) key_contention_end_time_ = time + options_.key_contention_duration;
+    last_key_name_ = key.name;
+  }
+  return time < key_contention_end_time_;
 }
 
 template <typename Request>
@@ -129,12 +157,11 @@ ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, M
       scheduler_(scheduler),
       maps_(maps),
       headers_(options.map_resend_interval, scheduler, maps, clock),
-      reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads},
+      reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads, {options.read, scheduler}},
       mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
-                 statistics_.mutations},
+                 statistics_.mutations, {options.small_write, scheduler}},
       bulk_mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
-                      statistics_.mutations},
-      bulk_window_(options.bulk_write, scheduler),
+                      statistics_.mutations, {options.bulk_write, scheduler}},
       map_waits_(options.map_wait_limits) {
   register_request<ReadRequest>(messenger);
   register_request<ListRequest>(messenger);
@@ -192,6 +219,11 @@ tl::unexpected<Error> ClientService::make_overload_error(const AdmissionCounter&
   return make_error(ErrorCode::Overloaded,
                     "storage node {} has {} such requests of {} bytes in flight; retry later",
                     options_.node_id, admission.get_request_count(), admission.get_total_bytes());
+}
+
+tl::unexpected<Error> ClientService::make_expiry_error(Duration queue_delay) const {
+  RECKON_COUNT_EVENT("node_request_expired_in_queue");
+  return make_error(ErrorCode::Overloaded, "the request timed out after {} ms in the queue of storage node {}", queue_delay / 1ms, options_.node_id);
 }
 
 tl::unexpected<Error> ClientService::make_behind_error(Epoch request_epoch) const {

@@ -9,7 +9,8 @@ namespace reckon {
 //   1. wait until the node's epoch is at least the request's;
 //   2. check the map hash, the pool and the key's rights;
 //   3. admission control;
-//   4. execute_request(), in which the PgHost checks ownership.
+//   4. wait in the RequestScheduler of its class, if it is large or access keys compete;
+//   5. execute_request(), in which the PgHost checks ownership.
 class ClientService {
  public:
   ClientService(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
@@ -26,13 +27,14 @@ class ClientService {
     PoolAccess access;
     AdmissionCounter admission;
     OperationStatistics& statistics;
+    RequestScheduler scheduler;
   };
 
   template <typename Request>
   using ResponderOf = Responder<typename Request::Reply>;
 
   bool is_bulk_mutation(const MutateRequest& request) const {
-    return request.mutation.object.data.size() >= options_.bulk_write.min_data_bytes;
+    return request.mutation.object.data.size() >= options_.min_bulk_write_bytes;
   }
   RequestClass& classify_request(const auto& /*read_or_list*/) { return reads_; }
   RequestClass& classify_request(const MutateRequest& request) {
@@ -49,7 +51,12 @@ class ClientService {
                      ResponderOf<Request>& responder);
   template <typename Body>
   void send_result(const RequestHeader& request, const Responder<ClientReply<Body>>& responder,
-                   std::type_identity_t<Result<Body>> result);
+                   std::type_identity_t<Result<Body>> result, Duration queue_delay = 0s);
+  // Calls `on_done` with the Result of the reply's body and the time that `request` has waited.
+  template <typename Request, typename Function>
+  void schedule_request(RequestClass& request_class, Request request, const AccessKey& key, Function on_done);
+  // Records a request of `key`, and returns whether another key has recently sent one.
+  bool detect_key_contention(const AccessKey& key, MonotonicTime time);
 
   // Each consumes `request` and calls `on_done` once, with the Result of the reply's body.
   void execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done);
@@ -61,6 +68,7 @@ class ClientService {
   Result<const PoolInfo*> authorize_request(MapStamp stamp, PoolId pool_id, const AccessKey& key,
                                             PoolAccess access) const;
   tl::unexpected<Error> make_overload_error(const AdmissionCounter& admission) const;
+  tl::unexpected<Error> make_expiry_error(Duration queue_delay) const;
   tl::unexpected<Error> make_behind_error(Epoch request_epoch) const;
   void count_reply(const ReplyHeader& header);
 
@@ -73,8 +81,9 @@ class ClientService {
   RequestClass reads_;
   RequestClass mutations_;
   RequestClass bulk_mutations_;
-  BulkWriteWindow bulk_window_;
   AdmissionCounter map_waits_;
+  std::string last_key_name_;
+  MonotonicTime key_contention_end_time_ = MonotonicTime::min();
   TaskScope tasks_;
 };
 

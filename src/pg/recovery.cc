@@ -93,7 +93,7 @@ Task<void> Recovery::run_recovery() {
     co_await report_claims();
   } else if (!copy_result) {
     // A newer record may name other holders for the next attempt.
-    apply_record(co_await node_.services.read_pg_record({context_.get_pg()}));
+    apply_record(co_await node_.call_in_background(node_.services.read_pg_record({context_.get_pg()})));
   }
 }
 
@@ -181,7 +181,7 @@ Task<void> Recovery::report_claims() {
                               context_.replica.get_intact_claims()};
   next_purge_report_time_ = node_.scheduler.get_time() + node_.options.purge_interval;
   co_await node_.sync_store();
-  apply_record(co_await node_.services.update_holder(std::move(request)));
+  apply_record(co_await node_.call_in_background(node_.services.update_holder(std::move(request))));
 }
 
 void Recovery::apply_record(const Result<PgRecord>& record) {

@@ -29,6 +29,8 @@ struct ReplyHeader {
   // Only for a GetMapRequest: `map_stamp` includes every change that the monitors had committed
   // this long before the reply. Absent if the node knows no such bound.
   std::optional<Duration> max_map_age;
+  // How long the request waited in the node's scheduler. With Overloaded, the delay before a retry.
+  std::chrono::milliseconds queue_delay{};
 };
 
 template <typename Body>
@@ -41,6 +43,8 @@ struct ClientReply {
 struct RequestHeader {
   MapStamp map_stamp;
   uint64_t client_id = 0;
+  // The client stops waiting this long after it has sent the request. 0 means no limit.
+  std::chrono::milliseconds remaining_time{};
 };
 
 // Also sent by a storage node to a peer that has shown a newer epoch.

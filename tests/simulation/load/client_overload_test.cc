@@ -84,6 +84,23 @@ TEST_F(ClientOverloadTest, ClientsWithTooLittleCpuReachTheRateThatItAllows) {
   EXPECT_GE(load->summarize_interval(35s, 50s).successes_per_second, 800);
 }
 
+TEST_F(ClientOverloadTest, KeyWithinItsShareMeetsTheSloWhileAnotherSaturatesTheCluster) {
+  ClusterOptions options = make_options(3);
+  options.node_cpus.cpu = {.slowdown = 10, .handshake_cost = 0s};
+  ASSERT_NO_FATAL_FAILURE(start_cluster(options, 600));
+  OpenLoopLoad light_load(*cluster, 5, 0.1, make_test_key(Role::Admin));
+  for (Duration time = 0s; time < 8s; time += 4ms) {
+    cluster->schedule_event(time, [&] { light_load.start_operation(); });
+  }
+  const double rate = load->measure_closed_loop_rate(100, 3s);
+  load->run_at_rate(2 * rate, 5s);
+  load->finish_operations();
+  EXPECT_GE(load->summarize_interval(3s, 8s).successes_per_second, 0.8 * rate);
+  const LoadSummary summary = light_load.summarize_interval(5s, 8s);
+  std::cout << "light key: " << summary << '\n';
+  EXPECT_TRUE(summary.meets_steady_slo());
+}
+
 struct OverloadCase {
   std::string name;
   uint32_t node_count = 0;

@@ -31,9 +31,14 @@ std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary) {
              format_latency(summary.p999));
 }
 
-OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction)
+OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction, const AccessKey& key)
     : cluster_(cluster), write_fraction_(write_fraction), start_time_(cluster.get_time()) {
-  while (clients_.size() < client_count) clients_.push_back(&cluster.add_client());
+  while (clients_.size() < client_count) {
+    // A new client has sent nothing yet, so its process can be replaced by one with `key`.
+    SimulatedMachine& machine = cluster.add_client().get_machine();
+    machine.crash();
+    clients_.push_back(&SimulatedClient(machine, cluster.get_options().client, key).get_core());
+  }
   cluster.get_network().add_frame_observer([send_count = send_count_](const SentFrame& sent) {
     if (sent.source->get_name().starts_with("client")) ++*send_count;
   });
@@ -73,7 +78,7 @@ void OpenLoopLoad::start_operation() {
     ++success_count_;
     record.success_time = get_time();
   };
-  ClientCore& client = random.draw_element(clients_)->get_core();
+  ClientCore& client = *random.draw_element(clients_);
   const std::string& pool = cluster_.get_options().pool.name;
   const std::string key = fmt::to_string(random.draw_integer(1, kKeyCount));
   if (!record.is_write) return client.get(pool, key, {}, on_done);

@@ -29,8 +29,9 @@ std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary);
 class OpenLoopLoad {
  public:
   // Adds `client_count` independent clients without a map or a connection.
-  OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction = 0.1);
+  OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction = 0.1, const AccessKey& key = make_test_key(Role::Client));
 
+  void start_operation();
   void run_at_rate(double operations_per_second, Duration duration);
   // Keeps `operation_count` operations in flight instead, and returns their rate.
   double measure_closed_loop_rate(size_t operation_count, Duration duration);
@@ -49,12 +50,10 @@ class OpenLoopLoad {
     Duration success_time = Duration::max();
   };
 
-  void start_operation();
-
   SimulatedCluster& cluster_;
   const double write_fraction_;
   const Duration start_time_;
-  std::vector<SimulatedClient*> clients_;
+  std::vector<ClientCore*> clients_;
   std::deque<Record> records_;
   size_t finished_count_ = 0;
   size_t success_count_ = 0;

@@ -16,7 +16,12 @@ SimulatedProcess::SimulatedProcess(EventQueue& events, SimulatedNetwork& network
     event_loop_ = std::make_unique<SimulatedEventLoop>(events, machine.get_cpu());
 }
 
-MonotonicTime SimulatedProcess::get_time() const { return machine_.get_clock().get_time(); }
+MonotonicTime SimulatedProcess::get_time() const {
+  const MonotonicTime time = machine_.get_clock().get_time();
+  if (!event_loop_) return time;
+  // The clock advances during an event, so that a loop with a time limit ends.
+  return last_time_ = std::max(last_time_, time + event_loop_->get_charged_time());
+}
 
 WallTime SimulatedProcess::get_wall_time() const { return machine_.get_clock().get_wall_time(); }
 

@@ -89,6 +89,7 @@ class SimulatedProcess final : public Scheduler {
   SimulatedTransport transport_;
   SimulatedFileSystem file_system_;
   std::unique_ptr<SimulatedEventLoop> event_loop_;
+  mutable MonotonicTime last_time_ = MonotonicTime::min();
   std::map<TimerId, Callback<>> timers_;
   uint64_t last_timer_number_ = 0;
   // The deadline of the one wakeup event that is not superseded, and its number.

@@ -35,6 +35,7 @@ TEST_F(SlowPrimaryTest, RetriesToABlockedPgDoNotStarveOtherPuts) {
 TEST_F(SlowPrimaryTest, SlowPutsDoNotDelayReads) {
   const std::array puts = {start_put(), start_put(), start_put()};
   simulation.run_for(1ms);
+  ASSERT_TRUE(context.data_policy.get_window(RequestKind::Mutation).has_waiters());
   get_primary().reply_delay = 0s;
   for (int index = 0; index < 100; ++index) {
     EXPECT_TRUE(simulation.wait_for(start_get(fmt::to_string(index)), 5ms));

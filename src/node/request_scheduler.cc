@@ -1,0 +1,94 @@
+#include "node/request_scheduler.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// A request that has taken this many times the target latency is probably waiting for a failed
+// member.
+constexpr int kStallFactor = 8;
+// The weight of the latest request in the window size is the inverse of this.
+constexpr uint64_t kAverageRequestCount = 4;
+// A slice lasts this long, or the rest of its loop iteration divided by that. Requests are then read
+// faster than they start, which moves a backlog from the sockets into the fair queue.
+constexpr Duration kMinSliceDuration = 250us;
+constexpr int kSliceDivisor = 8;
+
+}  // namespace
+
+void RequestScheduler::submit_request(const std::string& key_name, uint64_t size_bytes,
+                                      MonotonicTime deadline, Callback<Grant> start) {
+  size_bytes = std::max(size_bytes, options_.min_request_bytes);
+  queue_.push_item(key_name, size_bytes, {size_bytes, scheduler_.get_time(), deadline, std::move(start)});
+  schedule_slice();
+}
+
+void RequestScheduler::finish_request(ExecutionId id, bool has_succeeded) {
+  const auto node = active_requests_.extract(id);
+  if (node.empty()) return;
+  const ActiveRequest& request = node.mapped();
+  active_bytes_ -= request.size_bytes;
+  schedule_slice();
+  if (!has_succeeded) return;
+
+  const Duration latency = scheduler_.get_time() - request.start_time;
+  min_latency_ = std::min(min_latency_.value_or(latency), latency);
+  // On a saturated disk the latency is proportional to the bytes in progress. The estimate at most
+  // doubles them, because a faster request says little about where the disk saturates.
+  const Duration target = get_target_latency();
+  const double ratio = 1.0 * target / std::max(latency, target / 2);
+  const auto estimate = static_cast<uint64_t>(ratio * request.concurrent_bytes);
+  window_bytes_ =
+      std::max(options_.min_window_bytes,
+               (window_bytes_ * (kAverageRequestCount - 1) + estimate) / kAverageRequestCount);
+}
+
+void RequestScheduler::schedule_slice() {
+  if (queue_.is_empty() || slice_request_time_) return;
+  slice_request_time_ = scheduler_.get_time();
+  timer_.start(0s, [this] { run_slice(); });
+}
+
+void RequestScheduler::run_slice() {
+  MonotonicTime time = scheduler_.get_time();
+  const MonotonicTime end_time = time + std::max(kMinSliceDuration, (time - *slice_request_time_) / kSliceDivisor);
+  release_stalled_requests(time);
+  while (!queue_.is_empty() && active_bytes_ < window_bytes_ && time < end_time) {
+    start_next_request(time);
+    time = scheduler_.get_time();
+  }
+  slice_request_time_.reset();
+  if (active_bytes_ < window_bytes_) {
+    schedule_slice();
+  } else if (!queue_.is_empty()) {
+    timer_.start(get_stall_time() - time, [this] { schedule_slice(); });
+  }
+}
+
+void RequestScheduler::start_next_request(MonotonicTime time) {
+  QueuedRequest request = queue_.pop_item();
+  last_queue_delay_ = time - request.arrival_time;
+  if (time >= request.deadline) return request.start({std::nullopt, last_queue_delay_});
+  active_bytes_ += request.size_bytes;
+  active_requests_[++last_id_] = {request.size_bytes, active_bytes_, time};
+  request.start({last_id_, last_queue_delay_});
+}
+
+// The requests of a stalled pg must not block those of the other pgs.
+void RequestScheduler::release_stalled_requests(MonotonicTime time) {
+  while (!active_requests_.empty() && get_stall_time() <= time) {
+    RECKON_COUNT_EVENT("node_request_stalled");
+    active_bytes_ -= active_requests_.extract(active_requests_.begin()).mapped().size_bytes;
+  }
+}
+
+Duration RequestScheduler::get_target_latency() const {
+  return std::max(options_.target_latency, 2 * min_latency_.value_or(0s));
+}
+
+MonotonicTime RequestScheduler::get_stall_time() const {
+  return active_requests_.begin()->second.start_time + kStallFactor * get_target_latency();
+}
+
+}  // namespace reckon

@@ -1,0 +1,120 @@
+#include "node/request_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/runtime/simulation.h"
+
+namespace reckon {
+namespace {
+
+// Sends a backlog of 1 MiB writes through a scheduler to a model of a disk that serves them in order.
+class RequestSchedulerTest : public testing::Test {
+ protected:
+  void submit_writes(size_t write_count) {
+    for (size_t index = 0; index < write_count; ++index) {
+      scheduler_.submit_request("key", kMiB, MonotonicTime::max(), [this](RequestScheduler::Grant grant) {
+        disk_idle_time_ = std::max(disk_idle_time_, process_.get_time()) + transfer_time_;
+        const Duration queue_delay = disk_idle_time_ - process_.get_time();
+        max_queue_delay_ = std::max(max_queue_delay_, queue_delay);
+        process_.start_timer(queue_delay + round_trip_time_, [this, id = *grant.id] {
+          ++finished_count_;
+          scheduler_.finish_request(id, /*has_succeeded=*/true);
+        });
+      });
+    }
+  }
+
+  // Returns the fraction of the time for which the disk was busy.
+  double run_writes(size_t write_count) {
+    finished_count_ = 0;
+    max_queue_delay_ = 0s;
+    const MonotonicTime start_time = process_.get_time();
+    submit_writes(write_count);
+    EXPECT_TRUE(simulation_.run_until([&] { return finished_count_ == write_count; }, 1h));
+    return 1.0 * write_count * transfer_time_ / (process_.get_time() - start_time);
+  }
+
+  Simulation simulation_;
+  SimulatedProcess& process_ =
+      simulation_.add_machine("node").start_process(make_test_key(Role::Node));
+  RequestSchedulerOptions options_;
+  RequestScheduler scheduler_{options_, process_};
+  Duration transfer_time_ = 1ms;
+  Duration round_trip_time_ = 2ms;
+  MonotonicTime disk_idle_time_;
+  // What a small write would have waited for the disk.
+  Duration max_queue_delay_{};
+  size_t finished_count_ = 0;
+};
+
+TEST_F(RequestSchedulerTest, KeepsTheDiskBusyAndItsQueueShort) {
+  EXPECT_GT(run_writes(1000), 0.98);
+  EXPECT_LT(max_queue_delay_ / 1ms, 25);
+}
+
+TEST_F(RequestSchedulerTest, ShrinksWhenTheDiskSlowsDown) {
+  run_writes(1000);
+  transfer_time_ = 5ms;
+  run_writes(50);
+  EXPECT_GT(run_writes(1000), 0.98);
+  EXPECT_LT(max_queue_delay_ / 1ms, 30);
+}
+
+TEST_F(RequestSchedulerTest, KeepsTheDiskBusyIfTheRoundTripExceedsTheTargetLatency) {
+  round_trip_time_ = 2 * options_.target_latency;
+  run_writes(1000);
+  EXPECT_GT(run_writes(1000), 0.95);
+}
+
+TEST_F(RequestSchedulerTest, StalledWritesDelayOthersOnlyBriefly) {
+  std::vector<RequestScheduler::ExecutionId> stalled_ids;
+  for (int index = 0; index < 2; ++index) {
+    scheduler_.submit_request("key", kMiB, MonotonicTime::max(), [&](RequestScheduler::Grant grant) { stalled_ids.push_back(*grant.id); });
+  }
+  EXPECT_GT(run_writes(1000), 0.8);
+  ASSERT_EQ(stalled_ids.size(), 2);
+  for (const auto id : stalled_ids) scheduler_.finish_request(id, /*has_succeeded=*/true);
+  EXPECT_GT(run_writes(1000), 0.98);
+}
+
+TEST_F(RequestSchedulerTest, StartsWritesInOrderWhenEachIsRefusedAtOnce) {
+  size_t started_count = 0;
+  for (size_t index = 0; index < 100; ++index) {
+    scheduler_.submit_request("key", kMiB, MonotonicTime::max(), [&, index](RequestScheduler::Grant grant) {
+      EXPECT_EQ(started_count++, index);
+      scheduler_.finish_request(*grant.id, /*has_succeeded=*/false);
+    });
+  }
+  simulation_.run_for(5ms);
+  EXPECT_EQ(started_count, 100);
+}
+
+TEST_F(RequestSchedulerTest, KeysShareTheBytesEquallyWhateverTheirRequestSizes) {
+  std::map<std::string, uint64_t> started_bytes;
+  for (const auto& key : {std::pair{"large", kMiB}, std::pair{"small", kMiB / 8}}) {
+    for (uint64_t offset = 0; offset < 100 * kMiB; offset += key.second) {
+      scheduler_.submit_request(key.first, key.second, MonotonicTime::max(), [&, key](RequestScheduler::Grant grant) {
+        started_bytes[key.first] += key.second;
+        EXPECT_NEAR(started_bytes["large"], started_bytes["small"], kMiB);
+        scheduler_.finish_request(*grant.id, /*has_succeeded=*/true);
+      });
+    }
+  }
+  EXPECT_FALSE(scheduler_.is_below_share("small"));
+  EXPECT_TRUE(scheduler_.is_below_share("other"));
+  simulation_.run_for(5ms);
+  EXPECT_EQ(started_bytes["small"], 100 * kMiB);
+  EXPECT_FALSE(scheduler_.is_below_share("other"));
+}
+
+TEST_F(RequestSchedulerTest, RequestWhoseDeadlinePassesInTheQueueDoesNotExecute) {
+  submit_writes(100);
+  const Future<RequestScheduler::Grant> result;
+  scheduler_.submit_request("key", kMiB, process_.get_time() + 50ms, result.get_callback());
+  const RequestScheduler::Grant grant = simulation_.wait_for(result);
+  EXPECT_FALSE(grant.id);
+  EXPECT_GT(grant.queue_delay, 50ms);
+}
+
+}  // namespace
+}  // namespace reckon
