@@ -107,7 +107,8 @@ bool MapTracker::are_all_nodes_silent(MonotonicTime time) const {
       context_.node_health.has_any_replied_since(first_unanswered_poll_time_);
   const Duration timeout =
       std::max((are_others_served ? kBusyTimeoutFactor : 1) * context_.options.poll_timeout,
-               kBusyTimeoutFactor * context_.data_policy.get_timeout());
+               kBusyTimeoutFactor *
+                   std::min(context_.data_policy.get_timeout(), context_.options.poll_timeout));
   return unanswered_poll_count_ >= std::min(node_count, kMaxUnansweredPollCount) &&
          time - first_unanswered_poll_time_ >= timeout;
 }

@@ -61,8 +61,14 @@ bool Operation::is_pipelined() const {
 
 Duration Operation::get_reply_timeout() const {
   const Duration timeout = get_policy().get_timeout();
-  if (kind_ == RequestKind::Read || send_options_.channel == Channel::Bulk) return timeout;
-  return std::max(session_->context.options.mutation_poll_delay, kMutationTimeoutFactor * timeout);
+  // The estimate may date from an earlier outage, and must not keep the client from polling.
+  const Duration max_timeout =
+      send_count_ > 1 ? session_->context.options.max_retry_delay : send_timeout_;
+  if (kind_ == RequestKind::Read || send_options_.channel == Channel::Bulk) {
+    return std::min(timeout, max_timeout);
+  }
+  return std::max(session_->context.options.mutation_poll_delay,
+                  std::min(kMutationTimeoutFactor * timeout, max_timeout));
 }
 
 bool Operation::handle_reply(uint32_t send_number, NodeId node, const ReplyHeader& header) {
@@ -90,7 +96,8 @@ bool Operation::handle_reply(uint32_t send_number, NodeId node, const ReplyHeade
 void Operation::record_reply_delay(const Send& send, const ReplyHeader& header,
                                    MonotonicTime time) {
   if (send.needs_handshake) get_policy().record_stall(time);
-  reported_queue_delay_ = std::clamp<std::chrono::milliseconds>(header.queue_delay, 0s, kMaxReportedDelay);
+  reported_queue_delay_ =
+      std::clamp<std::chrono::milliseconds>(header.queue_delay, 0s, kMaxReportedDelay);
   SendWindow::Sample sample{send.time, time, reported_queue_delay_};
   if (header.error && header.error->code == ErrorCode::Overloaded) {
     sample.reported_delay = Duration::max();

@@ -55,7 +55,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   template <typename Derived, typename Request>
   static void send_message(Derived* operation, const Destination& destination, Request& request) {
     request.header = operation->session_->make_request_header();
-    request.header.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(operation->schedule_.get_deadline() - operation->sends_in_flight_.back().time);
+    request.header.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(
+        operation->schedule_.get_deadline() - operation->sends_in_flight_.back().time);
     operation->session_->context.messenger.call(
         destination, request, operation->send_options_,
         [operation = boost::intrusive_ptr(operation), send_number = operation->send_count_,

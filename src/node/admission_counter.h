@@ -16,10 +16,12 @@ class AdmissionCounter {
   explicit AdmissionCounter(AdmissionLimits limits) : limits_(limits) {}
 
   // Counts the request unless a limit has been reached. The last request may exceed `max_bytes`, so
-  // that small requests cannot starve large ones. A request that `may_use_reserve` has twice the limits.
+  // that small requests cannot starve large ones. A request that `may_use_reserve` has twice the
+  // limits.
   [[nodiscard]] bool admit_request(uint64_t size_bytes, bool may_use_reserve = false) {
     const uint64_t factor = may_use_reserve ? 2 : 1;
-    if (request_count_ >= factor * limits_.max_request_count || total_bytes_ >= factor * limits_.max_bytes) {
+    if (request_count_ >= factor * limits_.max_request_count ||
+        total_bytes_ >= factor * limits_.max_bytes) {
       return false;
     }
     ++request_count_;

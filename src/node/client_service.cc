@@ -71,7 +71,8 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
   AdmissionCounter& admission = request_class.admission;
   if (!admission.admit_request(size_bytes) &&
       !admission.admit_request(size_bytes, request_class.scheduler.is_below_share(key.name))) {
-    return send_result(header, responder, make_overload_error(admission), request_class.scheduler.get_queue_delay());
+    return send_result(header, responder, make_overload_error(admission),
+                       request_class.scheduler.get_queue_delay());
   }
   const MonotonicTime start_time = scheduler_.get_time();
   auto on_done = [this, &request_class, header, size_bytes, start_time,
@@ -87,20 +88,24 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
 }
 
 template <typename Request, typename Function>
-void ClientService::schedule_request(RequestClass& request_class, Request request, const AccessKey& key, Function on_done) {
+void ClientService::schedule_request(RequestClass& request_class, Request request,
+                                     const AccessKey& key, Function on_done) {
   const auto remaining_time = std::min(request.header.remaining_time, kMaxRemainingTime);
-  const MonotonicTime deadline = scheduler_.get_time() + (remaining_time > 0ms ? remaining_time : kMaxRemainingTime);
+  const MonotonicTime deadline =
+      scheduler_.get_time() + (remaining_time > 0ms ? remaining_time : kMaxRemainingTime);
   const size_t size_bytes = get_request_size(request);
   // The responder in `on_done` owns `key`.
   auto start = [this, &request_class, &key, request = std::move(request),
                 on_done = std::move(on_done)](RequestScheduler::Grant grant) mutable {
     if (!grant.id) return on_done(make_expiry_error(grant.queue_delay), grant.queue_delay);
-    auto finish = [&request_class, grant, on_done = std::move(on_done)](Result<decltype(Request::Reply::body)> result) {
+    auto finish = [&request_class, grant,
+                   on_done = std::move(on_done)](Result<decltype(Request::Reply::body)> result) {
       request_class.scheduler.finish_request(*grant.id, result.has_value());
       on_done(std::move(result), grant.queue_delay);
     };
     // The map may have changed during the wait.
-    const Result<const PoolInfo*> pool = authorize_request(request.header.map_stamp, request.pool, key, request_class.access);
+    const Result<const PoolInfo*> pool =
+        authorize_request(request.header.map_stamp, request.pool, key, request_class.access);
     if (!pool) return finish(forward_error(pool));
     execute_request(**pool, request, std::move(finish));
   };
@@ -157,11 +162,18 @@ ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, M
       scheduler_(scheduler),
       maps_(maps),
       headers_(options.map_resend_interval, scheduler, maps, clock),
-      reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads, {options.read, scheduler}},
-      mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
-                 statistics_.mutations, {options.small_write, scheduler}},
-      bulk_mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
-                      statistics_.mutations, {options.bulk_write, scheduler}},
+      reads_{PoolAccess::Read,
+             AdmissionCounter(options.read_limits),
+             statistics_.reads,
+             {options.read, scheduler}},
+      mutations_{PoolAccess::Write,
+                 AdmissionCounter(options.mutation_limits),
+                 statistics_.mutations,
+                 {options.small_write, scheduler}},
+      bulk_mutations_{PoolAccess::Write,
+                      AdmissionCounter(options.mutation_limits),
+                      statistics_.mutations,
+                      {options.bulk_write, scheduler}},
       map_waits_(options.map_wait_limits) {
   register_request<ReadRequest>(messenger);
   register_request<ListRequest>(messenger);
@@ -223,7 +235,9 @@ tl::unexpected<Error> ClientService::make_overload_error(const AdmissionCounter&
 
 tl::unexpected<Error> ClientService::make_expiry_error(Duration queue_delay) const {
   RECKON_COUNT_EVENT("node_request_expired_in_queue");
-  return make_error(ErrorCode::Overloaded, "the request timed out after {} ms in the queue of storage node {}", queue_delay / 1ms, options_.node_id);
+  return make_error(ErrorCode::Overloaded,
+                    "the request timed out after {} ms in the queue of storage node {}",
+                    queue_delay / 1ms, options_.node_id);
 }
 
 tl::unexpected<Error> ClientService::make_behind_error(Epoch request_epoch) const {

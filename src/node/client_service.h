@@ -54,7 +54,8 @@ class ClientService {
                    std::type_identity_t<Result<Body>> result, Duration queue_delay = 0s);
   // Calls `on_done` with the Result of the reply's body and the time that `request` has waited.
   template <typename Request, typename Function>
-  void schedule_request(RequestClass& request_class, Request request, const AccessKey& key, Function on_done);
+  void schedule_request(RequestClass& request_class, Request request, const AccessKey& key,
+                        Function on_done);
   // Records a request of `key`, and returns whether another key has recently sent one.
   bool detect_key_contention(const AccessKey& key, MonotonicTime time);
 

@@ -2,8 +2,8 @@
 
 #include "map/map_history.h"
 #include "node/admission_counter.h"
-#include "node/request_scheduler.h"
 #include "node/peer_health.h"
+#include "node/request_scheduler.h"
 #include "pg/pg_host.h"
 #include "protocol/mount_point.h"
 
@@ -56,8 +56,10 @@ struct NodeOptions {
   RequestSchedulerOptions bulk_write;
   // The size of a read is unknown beforehand, so each counts as one small object.
   RequestSchedulerOptions read{.min_request_bytes = 4 * kKiB, .min_window_bytes = 256 * kKiB};
-  RequestSchedulerOptions small_write{.min_request_bytes = 4 * kKiB, .min_window_bytes = 32 * kKiB, .target_latency = 40ms};
-  // Reads and small mutations bypass their schedulers once only one access key has sent requests for this long.
+  RequestSchedulerOptions small_write{
+      .min_request_bytes = 4 * kKiB, .min_window_bytes = 32 * kKiB, .target_latency = 40ms};
+  // Reads and small mutations bypass their schedulers once only one access key has sent requests
+  // for this long.
   Duration key_contention_duration = 10s;
 
   MapHistoryOptions map_history;

@@ -10,8 +10,8 @@ namespace {
 constexpr int kStallFactor = 8;
 // The weight of the latest request in the window size is the inverse of this.
 constexpr uint64_t kAverageRequestCount = 4;
-// A slice lasts this long, or the rest of its loop iteration divided by that. Requests are then read
-// faster than they start, which moves a backlog from the sockets into the fair queue.
+// A slice lasts this long, or the rest of its loop iteration divided by that. Requests are then
+// read faster than they start, which moves a backlog from the sockets into the fair queue.
 constexpr Duration kMinSliceDuration = 250us;
 constexpr int kSliceDivisor = 8;
 
@@ -20,7 +20,8 @@ constexpr int kSliceDivisor = 8;
 void RequestScheduler::submit_request(const std::string& key_name, uint64_t size_bytes,
                                       MonotonicTime deadline, Callback<Grant> start) {
   size_bytes = std::max(size_bytes, options_.min_request_bytes);
-  queue_.push_item(key_name, size_bytes, {size_bytes, scheduler_.get_time(), deadline, std::move(start)});
+  queue_.push_item(key_name, size_bytes,
+                   {size_bytes, scheduler_.get_time(), deadline, std::move(start)});
   schedule_slice();
 }
 
@@ -52,7 +53,8 @@ void RequestScheduler::schedule_slice() {
 
 void RequestScheduler::run_slice() {
   MonotonicTime time = scheduler_.get_time();
-  const MonotonicTime end_time = time + std::max(kMinSliceDuration, (time - *slice_request_time_) / kSliceDivisor);
+  const MonotonicTime end_time =
+      time + std::max(kMinSliceDuration, (time - *slice_request_time_) / kSliceDivisor);
   release_stalled_requests(time);
   while (!queue_.is_empty() && active_bytes_ < window_bytes_ && time < end_time) {
     start_next_request(time);

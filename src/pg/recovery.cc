@@ -93,7 +93,8 @@ Task<void> Recovery::run_recovery() {
     co_await report_claims();
   } else if (!copy_result) {
     // A newer record may name other holders for the next attempt.
-    apply_record(co_await node_.call_in_background(node_.services.read_pg_record({context_.get_pg()})));
+    apply_record(
+        co_await node_.call_in_background(node_.services.read_pg_record({context_.get_pg()})));
   }
 }
 

@@ -13,7 +13,8 @@ bool SenderPolicy::try_start_extra_send(MonotonicTime time) {
 }
 
 bool SenderPolicy::try_start_poll(MonotonicTime time) {
-  return budget_.try_spend_credit(time, std::max(kMinProbeInterval, get_timeout()));
+  return budget_.try_spend_credit(
+      time, std::clamp(get_timeout(), kMinProbeInterval, 2 * kMinProbeInterval));
 }
 
 void SenderPolicy::record_reply(RequestKind kind, const SendWindow::Sample& sample,

@@ -88,7 +88,7 @@ TEST_F(ClientOverloadTest, KeyWithinItsShareMeetsTheSloWhileAnotherSaturatesTheC
   ClusterOptions options = make_options(3);
   options.node_cpus.cpu = {.slowdown = 10, .handshake_cost = 0s};
   ASSERT_NO_FATAL_FAILURE(start_cluster(options, 600));
-  OpenLoopLoad light_load(*cluster, 5, 0.1, make_test_key(Role::Admin));
+  OpenLoopLoad light_load(*cluster, 5, 0.1, Role::Admin);
   for (Duration time = 0s; time < 8s; time += 4ms) {
     cluster->schedule_event(time, [&] { light_load.start_operation(); });
   }

@@ -16,6 +16,13 @@ Duration compute_quantile(std::vector<Duration> latencies, double fraction) {
   return latencies[static_cast<size_t>(fraction * static_cast<double>(latencies.size()))];
 }
 
+ClientCore& add_client(SimulatedCluster& cluster, Role role) {
+  if (role == Role::Client) return cluster.add_client().get_core();
+  SimulatedProcess& process = cluster.add_machine("client").start_process(make_test_key(role));
+  return process.create_object<ClientCore>(process.create_object<ClientContext>(
+      process, process.get_messenger(), cluster.get_options().client));
+}
+
 std::string format_latency(Duration latency) {
   return latency > 1h ? "failed" : fmt::format("{}ms", latency / 1ms);
 }
@@ -31,14 +38,10 @@ std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary) {
              format_latency(summary.p999));
 }
 
-OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction, const AccessKey& key)
+OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction,
+                           Role role)
     : cluster_(cluster), write_fraction_(write_fraction), start_time_(cluster.get_time()) {
-  while (clients_.size() < client_count) {
-    // A new client has sent nothing yet, so its process can be replaced by one with `key`.
-    SimulatedMachine& machine = cluster.add_client().get_machine();
-    machine.crash();
-    clients_.push_back(&SimulatedClient(machine, cluster.get_options().client, key).get_core());
-  }
+  while (clients_.size() < client_count) clients_.push_back(&add_client(cluster, role));
   cluster.get_network().add_frame_observer([send_count = send_count_](const SentFrame& sent) {
     if (sent.source->get_name().starts_with("client")) ++*send_count;
   });

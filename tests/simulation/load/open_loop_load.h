@@ -29,7 +29,8 @@ std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary);
 class OpenLoopLoad {
  public:
   // Adds `client_count` independent clients without a map or a connection.
-  OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction = 0.1, const AccessKey& key = make_test_key(Role::Client));
+  OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction = 0.1,
+               Role role = Role::Client);
 
   void start_operation();
   void run_at_rate(double operations_per_second, Duration duration);

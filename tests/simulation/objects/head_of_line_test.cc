@@ -99,7 +99,8 @@ TEST_F(HeadOfLineTest, SmallPutOvertakesLargePutsThatFillTheAdmissionLimit) {
   const Version small_version = cluster_.wait_for(start_put("small", small_)).value();
   const auto overtaken_count = std::ranges::count_if(
       large_puts, [&](const auto& put) { return cluster_.wait_for(put).value() > small_version; });
-  EXPECT_EQ(overtaken_count, large_puts.size() - NodeOptions().bulk_write.min_window_bytes / kLargeSize);
+  EXPECT_EQ(overtaken_count,
+            large_puts.size() - NodeOptions().bulk_write.min_window_bytes / kLargeSize);
 }
 
 TEST_F(HeadOfLineTest, GetAssemblesChunksOnBackgroundThreadsInOrder) {

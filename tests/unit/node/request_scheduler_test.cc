@@ -7,20 +7,22 @@
 namespace reckon {
 namespace {
 
-// Sends a backlog of 1 MiB writes through a scheduler to a model of a disk that serves them in order.
+// Sends a backlog of 1 MiB writes through a scheduler to a model of a disk that serves them in
+// order.
 class RequestSchedulerTest : public testing::Test {
  protected:
   void submit_writes(size_t write_count) {
     for (size_t index = 0; index < write_count; ++index) {
-      scheduler_.submit_request("key", kMiB, MonotonicTime::max(), [this](RequestScheduler::Grant grant) {
-        disk_idle_time_ = std::max(disk_idle_time_, process_.get_time()) + transfer_time_;
-        const Duration queue_delay = disk_idle_time_ - process_.get_time();
-        max_queue_delay_ = std::max(max_queue_delay_, queue_delay);
-        process_.start_timer(queue_delay + round_trip_time_, [this, id = *grant.id] {
-          ++finished_count_;
-          scheduler_.finish_request(id, /*has_succeeded=*/true);
-        });
-      });
+      scheduler_.submit_request(
+          "key", kMiB, MonotonicTime::max(), [this](RequestScheduler::Grant grant) {
+            disk_idle_time_ = std::max(disk_idle_time_, process_.get_time()) + transfer_time_;
+            const Duration queue_delay = disk_idle_time_ - process_.get_time();
+            max_queue_delay_ = std::max(max_queue_delay_, queue_delay);
+            process_.start_timer(queue_delay + round_trip_time_, [this, id = *grant.id] {
+              ++finished_count_;
+              scheduler_.finish_request(id, /*has_succeeded=*/true);
+            });
+          });
     }
   }
 
@@ -69,7 +71,9 @@ TEST_F(RequestSchedulerTest, KeepsTheDiskBusyIfTheRoundTripExceedsTheTargetLaten
 TEST_F(RequestSchedulerTest, StalledWritesDelayOthersOnlyBriefly) {
   std::vector<RequestScheduler::ExecutionId> stalled_ids;
   for (int index = 0; index < 2; ++index) {
-    scheduler_.submit_request("key", kMiB, MonotonicTime::max(), [&](RequestScheduler::Grant grant) { stalled_ids.push_back(*grant.id); });
+    scheduler_.submit_request(
+        "key", kMiB, MonotonicTime::max(),
+        [&](RequestScheduler::Grant grant) { stalled_ids.push_back(*grant.id); });
   }
   EXPECT_GT(run_writes(1000), 0.8);
   ASSERT_EQ(stalled_ids.size(), 2);
@@ -80,10 +84,11 @@ TEST_F(RequestSchedulerTest, StalledWritesDelayOthersOnlyBriefly) {
 TEST_F(RequestSchedulerTest, StartsWritesInOrderWhenEachIsRefusedAtOnce) {
   size_t started_count = 0;
   for (size_t index = 0; index < 100; ++index) {
-    scheduler_.submit_request("key", kMiB, MonotonicTime::max(), [&, index](RequestScheduler::Grant grant) {
-      EXPECT_EQ(started_count++, index);
-      scheduler_.finish_request(*grant.id, /*has_succeeded=*/false);
-    });
+    scheduler_.submit_request("key", kMiB, MonotonicTime::max(),
+                              [&, index](RequestScheduler::Grant grant) {
+                                EXPECT_EQ(started_count++, index);
+                                scheduler_.finish_request(*grant.id, /*has_succeeded=*/false);
+                              });
   }
   simulation_.run_for(5ms);
   EXPECT_EQ(started_count, 100);
@@ -93,11 +98,12 @@ TEST_F(RequestSchedulerTest, KeysShareTheBytesEquallyWhateverTheirRequestSizes) 
   std::map<std::string, uint64_t> started_bytes;
   for (const auto& key : {std::pair{"large", kMiB}, std::pair{"small", kMiB / 8}}) {
     for (uint64_t offset = 0; offset < 100 * kMiB; offset += key.second) {
-      scheduler_.submit_request(key.first, key.second, MonotonicTime::max(), [&, key](RequestScheduler::Grant grant) {
-        started_bytes[key.first] += key.second;
-        EXPECT_NEAR(started_bytes["large"], started_bytes["small"], kMiB);
-        scheduler_.finish_request(*grant.id, /*has_succeeded=*/true);
-      });
+      scheduler_.submit_request(key.first, key.second, MonotonicTime::max(),
+                                [&, key](RequestScheduler::Grant grant) {
+                                  started_bytes[key.first] += key.second;
+                                  EXPECT_NEAR(started_bytes["large"], started_bytes["small"], kMiB);
+                                  scheduler_.finish_request(*grant.id, /*has_succeeded=*/true);
+                                });
     }
   }
   EXPECT_FALSE(scheduler_.is_below_share("small"));
