@@ -172,6 +172,7 @@ bool Operation::fail_if_final(MonotonicTime time) {
     error = schedule_.make_timeout_error(last_error_);
   } else if (is_waiting_for_permit() && time >= get_admission_deadline()) {
     RECKON_COUNT_EVENT("client_operation_shed");
+    get_policy().record_shed(time);
     error = {
         ErrorCode::Unavailable,
         fmt::format(
@@ -382,7 +383,9 @@ void Operation::continue_permit_wait(MonotonicTime time) {
 MonotonicTime Operation::get_admission_deadline() const {
   const MonotonicTime deadline = schedule_.get_deadline();
   if (send_count_ > 0) return deadline;
-  const Duration max_wait = (deadline - get_start_time()) / 3;
+  // Once operations fail anyway, a long backlog only delays the end of the overload.
+  const bool is_shedding = get_policy().get_last_shed_time() >= get_start_time();
+  const Duration max_wait = (deadline - get_start_time()) / (is_shedding ? 4 : 3);
   return std::min(
       std::max(get_start_time(), get_policy().get_last_stall_time() + max_wait) + max_wait,
       deadline - std::min(get_policy().get_timeout(), max_wait / 2));

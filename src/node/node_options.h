@@ -57,7 +57,7 @@ struct NodeOptions {
   // The size of a read is unknown beforehand, so each counts as one small object.
   RequestSchedulerOptions read{.min_request_bytes = 4 * kKiB, .min_window_bytes = 256 * kKiB};
   RequestSchedulerOptions small_write{
-      .min_request_bytes = 4 * kKiB, .min_window_bytes = 32 * kKiB, .target_latency = 40ms};
+      .min_request_bytes = 4 * kKiB, .min_window_bytes = 256 * kKiB, .target_latency = 40ms};
   // Reads and small mutations bypass their schedulers once only one access key has sent requests
   // for this long.
   Duration key_contention_duration = 10s;

@@ -12,8 +12,8 @@ constexpr int kStallFactor = 8;
 constexpr uint64_t kAverageRequestCount = 4;
 // A slice lasts this long, or the rest of its loop iteration divided by that. Requests are then
 // read faster than they start, which moves a backlog from the sockets into the fair queue.
-constexpr Duration kMinSliceDuration = 250us;
-constexpr int kSliceDivisor = 8;
+constexpr Duration kMinSliceDuration = 125us;
+constexpr int kSliceDivisor = 16;
 
 }  // namespace
 

@@ -4,6 +4,10 @@ namespace reckon {
 namespace {
 
 constexpr Duration kMinProbeInterval = 500ms;
+// After this long without a reply, an outage is more likely than the overload that was estimated.
+constexpr Duration kEstimateLifetime = 3s;
+// Added to the target delay of reads, divided by the count of requests in flight.
+constexpr Duration kSmallWindowExtraDelay = 320ms;
 
 }  // namespace
 
@@ -13,8 +17,8 @@ bool SenderPolicy::try_start_extra_send(MonotonicTime time) {
 }
 
 bool SenderPolicy::try_start_poll(MonotonicTime time) {
-  return budget_.try_spend_credit(
-      time, std::clamp(get_timeout(), kMinProbeInterval, 2 * kMinProbeInterval));
+  const Duration timeout = last_reply_time_ > time - kEstimateLifetime ? get_timeout() : 0s;
+  return budget_.try_spend_credit(time, std::max(kMinProbeInterval, timeout));
 }
 
 void SenderPolicy::record_reply(RequestKind kind, const SendWindow::Sample& sample,
@@ -22,6 +26,12 @@ void SenderPolicy::record_reply(RequestKind kind, const SendWindow::Sample& samp
   last_reply_time_ = sample.end_time;
   if (affects_timeout) latencies_.record_latency(sample.end_time - sample.send_time);
   SendWindow& window = get_window(kind);
+  if (kind == RequestKind::Read) {
+    // Senders see equal delays, so with equal targets one with a small window would never catch up.
+    const auto in_flight_count = static_cast<int64_t>(window.get_in_flight_count());
+    window.set_target_delay(SendWindowOptions().target_delay +
+                            kSmallWindowExtraDelay / std::max<int64_t>(1, in_flight_count));
+  }
   window.record_sample(sample);
   budget_.record_reply(window.is_prompt(sample) && !window.is_limited(sample.end_time),
                        windows_.get_in_flight_count());
@@ -35,6 +45,8 @@ void SenderPolicy::record_refused_connection(const SendWindow::Sample& sample) {
 bool SenderPolicy::record_silence(RequestKind kind, const SendWindow::Sample& sample) {
   if (windows_.is_overtaken(sample.send_time)) return false;
   get_window(kind).record_sample(sample);
+  // No disk makes every peer silent.
+  if (kind != RequestKind::Read) get_window(RequestKind::Read).record_sample(sample);
   return true;
 }
 

@@ -29,9 +29,9 @@ class RequestWindows {
   }
 
  private:
-  // Twice that of reads, because a mutation waits at its primary and then at the other
-  // members.
-  static constexpr Duration kMutationTargetDelay = 500ms;
+  // A mutation waits in several queues in turn. With less than four times the target of reads, a
+  // shortage of CPU time limits only mutations, which then starve.
+  static constexpr Duration kMutationTargetDelay = 1s;
 
   SendWindow read_window_;
   SendWindow mutation_window_;
@@ -53,6 +53,10 @@ class SenderPolicy {
   void record_stall(MonotonicTime time) { last_stall_time_ = time; }
   MonotonicTime get_last_stall_time() const { return last_stall_time_; }
 
+  // Records that an operation has failed without being sent, which shows excess demand.
+  void record_shed(MonotonicTime time) { last_shed_time_ = time; }
+  MonotonicTime get_last_shed_time() const { return last_shed_time_; }
+
   // Counts a hedge, or a retry that would add load, unless it must not be sent.
   bool try_start_extra_send(MonotonicTime time);
   // The same for a poll. While no peer answers, only polls get the budget's probes.
@@ -71,6 +75,7 @@ class SenderPolicy {
   LatencyEstimator latencies_;
   RequestWindows windows_;
   RetryBudget budget_;
+  MonotonicTime last_shed_time_ = MonotonicTime::min();
   MonotonicTime last_reply_time_ = MonotonicTime::min();
   MonotonicTime last_stall_time_ = MonotonicTime::min();
 };

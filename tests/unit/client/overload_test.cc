@@ -7,7 +7,7 @@ class SlowPrimaryTest : public ScriptedClusterTest {
  protected:
   void SetUp() override {
     ASSERT_TRUE(put_key());
-    get_primary().reply_delay = 600ms;
+    get_primary().reply_delay = 1200ms;
     for (int index = 0; index < 6; ++index) ASSERT_TRUE(put_key());
   }
 };
@@ -87,7 +87,7 @@ class SilentNodesTest : public ScriptedClusterTest {
   }
 
   uint64_t count_sent_puts() {
-    return context.data_policy.get_window(RequestKind::Mutation).get_in_flight_count();
+    return context.data_policy.get_window(RequestKind::Read).get_in_flight_count();
   }
 
   void expect_puts_succeed() {
@@ -124,7 +124,7 @@ TEST_F(SilentNodesTest, PutBehindTheWindowOfAFailedPrimaryPollsForAMap) {
   ClientCore idle_client(context);
   ASSERT_TRUE(simulation.wait_for(start_put(idle_client)));
   const NodeId failed_node = get_members().front();
-  get_primary().reply_delay = 600ms;
+  get_primary().reply_delay = 1200ms;
   for (int index = 0; index < 6; ++index) ASSERT_TRUE(put_key());
   get_primary().machine->get_process().pause();
   start_puts(context.options.send_timeout + 500ms);
