@@ -24,7 +24,7 @@ if a later request had a prompt reply, an earlier late one is no evidence of a q
 | 200 clients share a core that allows 1,000 ops/s | 4.67 | 1.11 | 340 and 880 ops/s in the last 15 s |
 
 Two further runs of the old code had 3.03 (1,500 quiet clients, 24 nodes) and 1.47 (only puts), at
-offered rates other than those of [today's scenarios](../docs/scale.md), which have 1.05 and 1.02.
+offered rates other than those of [today's scenarios](../docs/scale.md), which have 1.05 and 1.06.
 
 What failed on the way:
 
@@ -37,6 +37,12 @@ What failed on the way:
 | Failing every operation that is unsent after a third of its timeout | 32 failures in the cold start | Not within two thirds of the timeout after a handshake or an outage |
 | Letting hedges use the send that an empty budget permits | A client with a very old map hedged between two dead nodes for 10 s and never polled | While nobody answers, only polls get it |
 | A relay search for each stalled link, outside the budget | Clients that were cut off for 5 s made 18.7 sends per success, and 7,898 operations failed | A client that hears no server sends no probes: 1.47, and no failure |
+| Trusting the estimate after an outage | Late replies raised it to seconds, and a read to a dead node then never polled | A reply is overdue after at most the send timeout |
+| Polling once a second whatever the estimate | 1.26 sends per success with too little client CPU | The estimate holds until 3 s after the last reply |
+| A target of 500 ms for writes, and the same read target for every client | Real clients in a closed loop starved: 1,692 failures in 14 s even with 1 s for writes | 1 s for writes, and a longer read target for a small window: 127 |
+
+That last run had 6,000 operations in flight from 300 clients, and six nodes on one core of a busy machine.
+**Release 0.1 has no failure in that loop,** because its windows never close there. This is not solved.
 
 A request is no longer sent again merely because 2 s have passed. An open connection loses nothing, so
 that needs budget, and a silent node gets one such request in 500 ms.
@@ -61,6 +67,9 @@ timely attempts. A pg that waits for a silent member gives its permit back.
 Other changes, such as followers that forward requests, lie between the two columns, so the slower
 creation is not attributed. The second row is the likely cause of the real 1,000-node start that did not
 converge, but that run left no trace to confirm it.
+
+With real processes on one core of a busy machine, 65,536 pgs were created in 59 s, and peered in 94 s after
+a restart.
 
 `PeeringPacer` stays. Even one attempt on each of 600 nodes saturates a shared disk, which no window at
 one node can prevent.
@@ -90,5 +99,5 @@ production does not use.
   lapsed and the state persists: 3,300 ops/s, with the old and the new code alike. The simulated cores
   are FIFO and Linux's are fair, but either gives a monitor only the share of one process.
 
-So an overloaded machine must give its monitor priority. The real run that collapsed had separate monitor
+So an overloaded machine must give its monitor priority. The systemd unit now does; that was not measured. The real run that collapsed had separate monitor
 cores and about 40% steal; the same loop is plausible there, but was not reproduced.

@@ -1,0 +1,39 @@
+# A fair share for each access key
+
+## Problem
+
+A saturated node serves its sockets in turn, so a key's share follows its count of connections, and a key
+with little traffic waits as long as the key that caused the overload.
+
+## Decision
+
+The window for large puts became `RequestScheduler`, with one instance each for reads, small puts and large
+puts. It uses self-clocked fair queuing rather than deficit round robin, because that needs no quantum for
+sizes from 1 byte to 1 MiB. With only one active key, reads and small puts bypass it.
+
+A cached read has no queue inside the node. So requests start for only a small part of each loop iteration,
+and the node reads its sockets faster than it executes. In the simulator, with one key at twice the capacity:
+
+| Slice | The other key's read p99, ms | Write p99, ms |
+|---|---|---|
+| 250 us, or 1/8 of the iteration | 73 | 95 |
+| 125 us, or 1/16 (chosen) | 8 | 25 |
+
+## Real processes
+
+Six nodes shared one core of a machine that was also compiling (load average 70 to 100). One key kept 6,000
+`video` operations in flight from 300 independent clients for 14 s, and another sent 300 a second. These
+single runs decide nothing, and **none meets the SLO**. The client's policy also changed between rows.
+
+| Version | Smallest window for small puts | Light key: read p50, p99, ms | Write p50, p99, ms | Heavy key: ops/s | Failures |
+|---|---|---|---|---|---|
+| 0.1 | | 141, 623 | 344, 1,393 | 26,500 | 0 |
+| 250 us | 8 | 15, 114 | 139, 1,098 | 22,100 | 5,036 |
+| 250 us | 128 | 79, 373 | 299, 598 | 23,300 | 2,015 |
+| 250 us | 24 | 35, 207 | 182, 414 | 25,800 | 754 |
+| 125 us (chosen) | 64 | 60, 315 | 231, 516 | 25,600 | 245 |
+
+A small window helps the light key, but starves the heavy key's puts when syncs are slow: with 8, their
+median was 1.7 s. The failures are operations that [the client](sender-policy.md) never sent.
+
+Recovery, compaction and scrubbing keep their own limits, and a gateway counts as one key.
