@@ -74,6 +74,7 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
     return send_result(header, responder, make_overload_error(admission),
                        request_class.scheduler.get_queue_delay());
   }
+  pg_host_->get_context().recovery_throttle.record_client_request();
   const MonotonicTime start_time = scheduler_.get_time();
   auto on_done = [this, &request_class, header, size_bytes, start_time,
                   responder = std::move(responder)](auto result, Duration queue_delay = 0s) {

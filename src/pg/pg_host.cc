@@ -56,7 +56,6 @@ tl::unexpected<Error> PgHost::make_ownership_error(PgId id, std::string_view rol
 
 void PgHost::read_object(PgId id, std::string key, ByteRange range,
                          Callback<Result<StoredObject>> on_done) {
-  context_.recovery_throttle.record_client_request();
   Pg* const pg = pgs_.find_pg(id);
   if (pg != nullptr && pg->is_active() &&
       pg->get_membership().get_active_member()->can_read_locally(key)) {
@@ -159,7 +158,6 @@ void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>
 }
 
 void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done) {
-  context_.recovery_throttle.record_client_request();
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_primary()) return on_done(make_ownership_error(id, "the primary"));
   if (context_.map->find_pool(id.pool)->phase == PoolPhase::Frozen) {
