@@ -54,15 +54,17 @@ concept Version1Struct = FixedStruct<T> || requires { T::kVersion1FieldCount; };
 
 enum class Layout : uint8_t { Version1, Extensible };
 
+template <Layout kLayout, typename T>
+constexpr size_t count_fields() {
+  if constexpr (kLayout == Layout::Version1 && !FixedStruct<T>) return T::kVersion1FieldCount;
+  return boost::pfr::tuple_size_v<T>;
+}
+
 // Calls `function` with each field that `value` has in `kLayout`.
 template <Layout kLayout, typename T, typename Function>
 void visit_fields(T& value, Function function) {
   boost::pfr::for_each_field(value, [&](auto& field, auto index) {
-    if constexpr (kLayout == Layout::Extensible || FixedStruct<T>) {
-      function(field);
-    } else if constexpr (decltype(index)::value < T::kVersion1FieldCount) {
-      function(field);
-    }
+    if constexpr (decltype(index)::value < count_fields<kLayout, T>()) function(field);
   });
 }
 

@@ -1,18 +1,7 @@
 // Any message or reply that decodes also survives a round trip through its encoding.
 
+#include "all_messages.h"
 #include "fuzz/fuzz_target.h"
-#include "monitor/relay_messages.h"
-#include "paxos/messages.h"
-#include "protocol/admin_messages.h"
-#include "protocol/client_messages.h"
-#include "protocol/gateway_messages.h"
-#include "protocol/list_messages.h"
-#include "protocol/membership_messages.h"
-#include "protocol/monitor_messages.h"
-#include "protocol/peer_messages.h"
-#include "protocol/pg_record_messages.h"
-#include "protocol/rebuild.h"
-#include "protocol/witness.h"
 
 namespace reckon {
 namespace {
@@ -43,20 +32,7 @@ void check_one_message(FuzzedDataProvider& input) {
 }  // namespace
 
 void check_input(FuzzedDataProvider& input) {
-  check_one_message<
-      Error, LeaderRequest<GetStatusRequest>, GetMapRequest, ReadRequest, MutateRequest,
-      ListRequest, ScanStoreRequest, AppendRequest, CommitNotice, ConfirmRequest, SealedNotice,
-      SealRequest, StageRequest, RecordNotice, FetchRequestRowsRequest, LookupRequest, CopyRequest,
-      WitnessReport, PersistCommitStampRequest, RegisterNodeRequest, StopNodeRequest,
-      HeartbeatRequest, WatchMapRequest, ProbeRequest, BootstrapRequest, ReadPgRecordRequest,
-      ActivatePgRequest, UpdateHolderRequest, ReadMapRequest, CreatePoolRequest, DeletePoolRequest,
-      UpdatePoolRequest, UpdateKeyRequest, DeleteBucketRequest, FindObjectRequest,
-      ListChangesRequest, UpdateSettingsRequest, ListNodesRequest, ChangeNodesRequest,
-      SetWeightsRequest, PreviewStopRequest, CreateKeyRequest, ListKeysRequest, RevokeKeyRequest,
-      GetMonitorStatusRequest, ReplaceMonitorRequest, ChangeMonitorsRequest, StoreReport,
-      DeclareMonitorLostRequest, GetDirectoryRequest, UpdateBucketRequest, RelayRequest,
-      paxos::PreVoteRequest, paxos::PrepareRequest, paxos::RecoverRequest, paxos::AcceptRequest,
-      paxos::FetchRequest>(input);
+  check_one_message<Error, LeaderRequest<GetStatusRequest>, RECKON_ALL_MESSAGES>(input);
 }
 
 }  // namespace reckon
