@@ -43,7 +43,7 @@ void LogChecker::observe_frame(const SentFrame& sent) {
     record_proposals(append->pg, append->activation, append->entries);
   } else if (const auto stage = decode_message<StageRequest>(sent)) {
     record_proposals(stage->pg, stage->activation.id, stage->tail);
-    commit_proposals(*cluster_.find_node(sent.source), stage->pg, stage->record.writable.id,
+    commit_proposals(cluster_.get_node(stage->sender), stage->pg, stage->record.writable.id,
                      stage->committed);
   }
 }
