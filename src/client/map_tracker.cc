@@ -200,9 +200,18 @@ void MapTracker::request_map(const Destination& destination, std::optional<NodeI
                              std::optional<NodeId> relayed_id) {
   ++context_.counters.map_poll_count;
   const MonotonicTime send_time = context_.scheduler.get_time();
-  const auto handle_reply = [this, address = destination.address, node, send_time,
+  const bool was_connected =
+      !relayed_id && context_.messenger.get_transport().is_connected(destination, Channel::Data);
+  const auto handle_reply = [this, destination, node, send_time, was_connected,
                              request_epoch = stamp_.epoch](const Result<ReplyHeader>& reply) {
     const MonotonicTime time = context_.scheduler.get_time();
+    const Address& address = destination.address;
+    // An idle connection may have outlived the process at its other end, which says nothing about
+    // the present one.
+    if (was_connected && has_error_code(reply, ErrorCode::ConnectionLost) &&
+        refresh_time_ < send_time) {
+      return request_map(destination, node);
+    }
     if (reply) context_.data_policy.record_reply(RequestKind::Read, {send_time, time});
     if (has_error_code(reply, ErrorCode::ConnectFailed))
       context_.data_policy.record_refused_connection({send_time, time});
@@ -232,7 +241,10 @@ void MapTracker::request_map(const Destination& destination, std::optional<NodeI
     const ForwardRequest request{.node_id = *relayed_id,
                                  .message = {GetMapRequest::kType, encode(GetMapRequest{stamp_})}};
     return context_.messenger.call_for_encoded_reply(
-        seed_monitor_, request, {timeout}, guard_.bind([handle_reply](const Result<Bytes>& body) {
+        seed_monitor_, request, {timeout}, guard_.bind([handle_reply](Result<Bytes> body) {
+          // Only `key_denials_` may conclude from monitors that the key is invalid.
+          if (has_error_code(body, ErrorCode::AccessDenied))
+            body.error().code = ErrorCode::Unavailable;
           handle_reply(
               body.and_then([](const Bytes& bytes) { return decode<ReplyHeader>(bytes); }));
         }));
