@@ -84,6 +84,10 @@ below explains the one that failed.
   operations that the node would have accepted. About one seed in 1,000 found it.
 - **A starting client has no map, and so no relay.** With 2 reachable nodes among 24, its start took 3.9 s
   of the 5. The monitor that supplied the seeds now relays the request for the first map.
+- **A call outlived its relay.** A repeated stage request, with its 5 s timeout, went to a relay whose own
+  link had broken, 180 ms before the prober replaced that relay. A relayed call now checks its route every
+  500 ms and fails if it has changed. Closing the connection to the old relay would also fail the calls to
+  that healthy server.
 - **Blocked pgs starved a client's other writes.** A failover shrank its send window to one. Retries to
   blocked pgs, each held for 250 ms and then refused, took turns in it and never enlarged it. Such a
   refusal now does.

@@ -5,6 +5,17 @@
 #include "common/assertion.h"
 
 namespace reckon {
+namespace {
+
+Task<void> poll_route(Scheduler& scheduler, std::function<bool()> has_changed,
+                      Callback<> on_change) {
+  while (true) {
+    co_await sleep_for(scheduler, CallRouter::kStallCheckDelay);
+    if (has_changed()) co_return on_change();
+  }
+}
+
+}  // namespace
 
 Messenger::Messenger(Scheduler& scheduler, Transport& transport)
     : scheduler_(scheduler), transport_(transport) {
@@ -36,8 +47,24 @@ void Messenger::start_call(const Destination& destination, Frame request, CallOp
   const Destination& next_hop = route_frame(destination, request, options);
   if (next_hop.server_id != destination.server_id) {
     options.prefers_reverse_connection = false;
+    // The connection to a relay stays open when the relay's own link to `destination` breaks. The
+    // call therefore fails once the router has left that relay, so that the caller repeats it.
+    const auto has_changed = [this, destination, options, relay_id = next_hop.server_id] {
+      Frame empty_frame;
+      const ServerId hop_id = route_frame(destination, empty_frame, options).server_id;
+      // A lossy direct link returns so often that no long transfer would complete.
+      if (options.channel == Channel::Bulk && hop_id == destination.server_id) return false;
+      return hop_id != relay_id;
+    };
+    const auto fail_call = [this, call_id = request.call_id] {
+      finish_call(call_id, make_error(ErrorCode::ConnectionLost, "the relay is no longer in use"));
+    };
+    // `on_reply` owns the scope, so polling ends with the call.
+    auto scope = std::make_unique<TaskScope>();
+    scope->spawn(poll_route(scheduler_, has_changed, fail_call));
     // A relay that lacks the key does not prove that `destination` would refuse it.
-    on_reply = [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
+    on_reply = [on_reply = std::move(on_reply),
+                scope = std::move(scope)](const Result<Bytes>& body) mutable {
       if (!has_error_code(body, ErrorCode::AccessDenied)) return on_reply(body);
       on_reply(make_error(ErrorCode::ConnectFailed, "{}", body.error().message));
     };

@@ -88,9 +88,9 @@ class LinkProberTest : public testing::Test {
   }
 
   template <typename Request>
-  Future<Result<typename Request::Reply>> call_peer(const Request& request) {
+  Future<Result<typename Request::Reply>> call_peer(const Request& request, Duration timeout = 3s) {
     return sender_.get_process().get_messenger().call({kPeer, nodes_[0]->get_address()}, request,
-                                                      {3s});
+                                                      {timeout});
   }
 
   Simulation simulation_{1};
@@ -127,6 +127,21 @@ TEST_F(LinkProberTest, ClassifiesALinkAsItsRelaysFail) {
   EXPECT_EQ(get_fault(), LinkFault::PeerIsolated);
   network_.partition_machines({&sender_}, {monitors_[0], monitors_[1]});
   EXPECT_EQ(get_fault(), LinkFault::SenderIsolated);
+}
+
+TEST_F(LinkProberTest, CallFailsOnceItsRelayIsReplaced) {
+  break_link(Role::Node);
+  network_.partition_machines({nodes_[0]}, {nodes_[1], nodes_[2]});
+  const auto reply = call_peer(IdentifyRequest{}, 60s);
+  ASSERT_TRUE(simulation_.run_until([&] { return reply.is_ready(); }, 2s));
+  EXPECT_TRUE(has_error_code(simulation_.wait_for(reply), ErrorCode::ConnectionLost));
+  EXPECT_TRUE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+}
+
+TEST_F(LinkProberTest, CallThroughAWorkingRelayWaitsForItsTimeout) {
+  break_link(Role::Node);
+  EXPECT_TRUE(
+      has_error_code(simulation_.wait_for(call_peer(IdentifyRequest{"x"})), ErrorCode::Timeout));
 }
 
 TEST_F(LinkProberTest, NodeThatOnlyAnswersLateCausesNoSearch) {
