@@ -1,1 +1,1 @@
-reckon_add_unit_test(load reckon_simulation_checks)
+reckon_add_unit_test(load SHARD_COUNT 4 reckon_simulation_checks)
