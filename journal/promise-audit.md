@@ -251,3 +251,127 @@ Also not checked here: a rolling upgrade between different builds; `monitor repl
 rotation of daemon keys; refusal of a second process or of another node's directory; the expiry of idle
 uploads; and the gateway's presigned URLs, anonymous access, rejection of wrong checksums, HTTPS and
 shutdown on SIGTERM.
+
+## Release 0.2
+
+This part is model-reviewed: a model that wrote none of the product read every change to a test of
+0.1, and recorded clients during faults. Random faults had found none of the defects of 0.1, so it chose
+each fault to meet a particular mechanism.
+
+`tests/audit/life_cycles` is new. Three sessions race 21 calls on one pool name through the command line,
+Python and two gateways: create, both kinds of deletion, put, read, delete, part, completion and abort.
+Each name is read again after all faults, and its history is checked against a model that shares no code
+with the simulator's. The command line has one exit code for `unavailable` and `outcome_unknown`, so both
+count as unknown.
+
+### Findings
+
+| Finding | Fix | Checked again |
+|---|---|---|
+| Overlapping deletions of one pool all succeeded, in 17 of 95 rounds without a fault. The simulator had shown this too, and its model had been relaxed to allow it. | 8959a27 | Every run after the fix. Earlier runs pass only with that case allowed. |
+| Another program filled a node's disk during a write of RocksDB's manifest. When space returned, the node aborted in a RocksDB assertion. | 2dd63bd | 3 runs; only 1 of 2 had hit it before |
+| After `monitor recover`, two empty monitors were a majority that denied the node key, and a starting node exited. | 170744b | 4 recoveries; only 1 of 8 had hit it before |
+| During `monitor recover`, admin commands failed with `unsupported message type`, even the retry of a deletion with an unknown outcome. | 170744b | The same 4 |
+| Status advised declaring up to six healthy nodes lost, because a pool deletion briefly waited for them. | e4a031b | No |
+| `scrub status` printed an age of `0.00011960799527777777778 h`. | 964eb0c | No |
+
+No run showed a lost write, a stale read or two maps for one epoch.
+
+### Runs on one machine
+
+32 runs from d9c4748 to 5615a17 had 6 nodes, 3 monitors and 2 gateways in network namespaces. They
+recorded 407,548 object calls and 109,064 life-cycle calls. Two runs, with 36,063 and 14,621 of those
+calls, were not checked: one stopped at the third finding, and the other is the last row below.
+
+| Faults | Runs |
+|---|---|
+| None; the random faults of `test_random_faults.py` | 1 each |
+| One node of each rack, with or without a monitor, is cut off from the other daemons but not from clients | 3 |
+| Kills and pauses of the leader, all monitors, two nodes or everything; paused gateways | 3 |
+| Lasting one-way faults on up to 20 links, while possible relays are killed or paused | 3 |
+| Stores of 400 MiB fill up and restart, then another program fills their disks | 5 |
+| Corrupt, truncated and removed files on two nodes and a monitor, stopped or running | 2 |
+| A degraded 0.1 cluster is killed under load, and 0.2 is killed eight times while it starts. One history spans both releases. | 3 |
+| `monitor recover` from an old copy, with pools re-created since and up to two nodes lost | 6 |
+| `monitor add` and `remove`, with kills during each | 2 |
+| Rolling restart, drain, scrub and 25 gateway kills | 1 |
+| Destroyed indexes on two nodes | 1 |
+| Destroyed indexes on all nodes, which exceeds the fault model. The pgs stayed blocked, reads were refused, and each node kept its old store in `quarantine/`. | 1 |
+
+The nine scripts that reproduce the data faults of 0.1 pass at 3c1f48f. One-off commands showed that a
+relayed client has only its key's rights, and that running clients lose a narrowed or revoked right.
+
+### Runs on separate machines
+
+Six 2-core servers in three racks ran 12 nodes and 5 monitors, with 256 pgs and up to 2,400 more in
+life-cycle pools. A seventh machine ran 12 object clients with a timeout of 5 s, 4 life-cycle clients and
+2 gateways. One history covers these steps:
+
+1. Release 0.1 under load loses power on one server, then on all. 0.2 starts, loses power at once, and
+   starts again.
+2. Power loss of one server, two, and twice all. A 5 s pause of one.
+3. Four partitions of 14 s: one way between two servers, from all servers to one, and from the clients to
+   two; and both ways between two racks.
+4. Three servers are cut off from the other three. Then a three-way partition with a power loss of all.
+5. Two servers return with disks that are three minutes old.
+6. A power loss of all servers, after which one has an old disk and one an empty disk.
+7. Two servers are destroyed and declared lost. Every key and pool is read back.
+
+| Commit | Object calls | Life-cycle calls | Epochs | Violations | Longest call in step 3 |
+|---|---|---|---|---|---|
+| f5c4ed4 | 174,357 | 19,909 | 3,569 | 0 | 1.3 s |
+
+No daemon exited. With 0.2, object calls timed out only in step 4, where P9 does not cover every pg; the
+audit did not check that only uncovered pgs were affected.
+
+### Changed tests
+
+These are weaker than in 0.1:
+
+| Test | Change |
+|---|---|
+| `SpaceBoundTest.HoldsThroughoutTenOverwrites` | Compaction may copy 1.8, 2.2 and 1.9 times the written bytes, not 1.5. This is the cost of padding; see [disk-faults.md](disk-faults.md). |
+| `SmallSegments.BurstOfOverwrites*` | Objects and segments are four times larger, because the old sizes reached 1.53 times the data. |
+| `SlowPrimaryTest.*`, `SilentNodesTest.PutBehind*`, `AppendWindow.*` | A window closes after six replies of 1,200 ms, or four late appends. One reply of 600 ms, or one late append, sufficed. The new sender policy reacts later on purpose. |
+| `QuorumChecker` (P5) | In seeds that add or remove monitors, it takes the smallest member count that any monitor holds, and counts non-members too. Other seeds are checked as before. |
+
+Three more were weakened, and restored after this review:
+
+- `SpaceBoundTest` and `StoreMaintenanceTest` had stores four to eight times larger. Restoring the sizes
+  exposed a feedback loop in the write throttle, which 58d5eb2 fixes.
+- The simulated network duplicated no relayed call between daemons.
+- `SlowPutsDoNotDelayReads` no longer asserted that a put was waiting.
+
+These changed but are as strict:
+
+| Test | Why |
+|---|---|
+| A repeated abort or completion succeeds; a put that outlasts its bucket is refused; publishing needs an admin key; fewer S3 features are refused | CHANGELOG.md has each change, and the tests assert the new result. |
+| `test_isolated_replica_refuses_reads*` | The first read is relayed and must be current. With the relay blocked, the old assertion holds. |
+| `test_memory_and_connections_are_limited` | It sends the bytes that it used to declare. |
+| The simulator's final health check | It allows only the placement warnings of the final map. It gets those from the product's own function. |
+| `Corruption.*`, two `StoreRecoveryTest` cases, `ReportsObjectsInAMissingSegment*`, `MeasuresFreeSpaceAgain*`, `ColdStart.*LostPurgeFloor*`, `HeartbeatThatArrivesWhileALossCommits*` | Only the setup changed, to reach the same state. |
+| `SendWindow.*`, `BulkWriteWindowTest.*` | `SenderPolicyTest.*` tests the mechanism that replaced the first. `RequestSchedulerTest.*` has the cases and limits of the second. |
+
+As a check of compatibility, 98 unchanged cluster tests of 0.1 for the command line, operations, Python and
+S3 ran against 0.2. Four fail, all from the first and third rows above.
+
+### Promises new in 0.2
+
+| Promise | Checked here by |
+|---|---|
+| P4 by pool name; a put and the deletion of an empty pool never both succeed; `pool_not_found` is true at some time during the call | Histories |
+| One request closes an upload; its repetition changes nothing; a completion uses the acknowledged part | Histories |
+| A retried pool creation or deletion executes once | Histories |
+| P9 | Step 3, and one-off commands for seven more link faults: at most 2.2 s |
+| `monitor recover`, `add` and `remove` keep P1 and P2 | Histories, without power loss |
+| Directories of 0.1 open whole; 0.1 refuses those of 0.2 | Histories; one-off commands |
+| Failed syncs, torn sectors and unreadable sectors lose nothing | The reproduction scripts only: the machines' power loss tears no sector |
+
+These rest on their authors' tests: P6, P7, the SLO and all speed figures, quotas, fair shares, the control
+channel's rights, rolling upgrades and downgrades after 0.2, the 14 days of an upload's receipt, and retries
+of other admin changes. Wall clock steps were not repeated. The load was about 700 calls a second, so no
+history covers saturation.
+
+The audit found no automated test of a 5 GiB transfer, or of power loss on a real disk that tears sectors.
+The deployment of 3 billion objects on 600 servers is checked only at smaller scale.
