@@ -70,3 +70,74 @@ Three alternating runs on another idle 32-core AMD EPYC guest, for 5 s per workl
 - `lifecycle rebuild --scale 0.04` at a load average of 76 served less than the offered 20,000 ops/s,
   and 2,871 and 12,188 operations failed, with a write p99 at the 10 s timeout. On the idle machine,
   with `--scale 0.5`, none failed.
+
+## Cost of the correctness work after release 0.1
+
+Release 0.1 (b0c6e27) alternated three times with b01a242, without a warm-up, on an otherwise idle
+32-core AMD EPYC guest with one ext4 disk. Each run had a new cluster of 3 monitors and 6 nodes.
+
+```sh
+make build
+build/reckon cluster start --dir /tmp/baseline
+run_bench() { build/reckon bench --config /tmp/baseline/admin.toml --json --duration 8s "$@"; }
+run_bench --workload get --objects 20000 --clients 256 --concurrency 256
+run_bench --workload put --clients 256 --concurrency 256
+run_bench --workload video --objects 20000 --clients 256 --concurrency 256
+run_bench --workload get --objects 500 --size 1MiB --clients 64 --concurrency 64
+run_bench --workload put --size 1MiB --clients 64 --concurrency 64
+build/reckon cluster stop --dir /tmp/baseline && rm -r /tmp/baseline && sync -f /tmp
+```
+
+Median ops/s, with the range. No request failed, and no reply was wrong.
+
+| Workload | b0c6e27 | b01a242 | Ratio of the medians | Ratio in each pair of runs |
+|---|---|---|---|---|
+| 4 KiB `get` | 528,479 (379,389-537,918) | 475,657 (460,566-609,646) | 0.90 | 1.21, 0.90, 1.13 |
+| 4 KiB `put` | 36,276 (36,180-57,288) | 44,056 (40,568-63,702) | 1.21 | 1.12, 1.22, 1.11 |
+| `video` | 154,116 (109,944-243,532) | 205,943 (187,426-249,374) | 1.34 | 1.70, 1.34, 1.02 |
+| 1 MiB `get` | 3,186 (3,150-3,828) | 3,523 (2,932-3,776) | 1.11 | 0.93, 1.11, 0.99 |
+| 1 MiB `put` | 409 (367-426) | 270 (240-364) | **0.66** | 0.99, 0.63, 0.59 |
+
+- 1 MiB puts regressed: every run of b01a242 is below every run of b0c6e27, and its slowest had
+  almost no CPU steal. This measurement does not identify the cause.
+- The other ranges overlap, so they show neither a loss nor a gain. CPU steal reached 13% and mostly
+  fell from run to run, which favors b01a242, the second of each pair.
+- The load generator limits both `get` workloads. Its CPU time per operation times the rate is 3.4 to
+  4.0 cores for its 4 threads at 4 KiB, and 0.87 to 0.99 for its one thread at 1 MiB. These rows
+  would not reveal a moderate loss in the nodes, and are not comparable with `docs/performance.md`.
+
+Every run follows, in order of execution within each workload. CPU steal is from `/proc/stat`, and
+includes the preload.
+
+| Workload | Run | Commit | ops/s | Read p99, ms | Write p99, ms | Retries | Generator CPU, us/op | CPU steal, % |
+|---|---|---|---|---|---|---|---|---|
+| 4 KiB `get` | 1 | b0c6e27 | 379,389 | 5.57 | | 0 | 9.0 | 4.80 |
+| 4 KiB `get` | 1 | b01a242 | 460,566 | 1.25 | | 0 | 8.6 | 0.88 |
+| 4 KiB `get` | 2 | b0c6e27 | 528,479 | 0.95 | | 0 | 7.5 | 0.73 |
+| 4 KiB `get` | 2 | b01a242 | 475,657 | 1.09 | | 0 | 8.3 | 0.65 |
+| 4 KiB `get` | 3 | b0c6e27 | 537,918 | 0.93 | | 0 | 7.4 | 0.52 |
+| 4 KiB `get` | 3 | b01a242 | 609,646 | 0.98 | | 0 | 6.6 | 0.02 |
+| 4 KiB `put` | 1 | b0c6e27 | 36,276 | | 20.7 | 0 | 27.6 | 8.10 |
+| 4 KiB `put` | 1 | b01a242 | 40,568 | | 17.7 | 0 | 26.6 | 6.67 |
+| 4 KiB `put` | 2 | b0c6e27 | 36,180 | | 28.4 | 0 | 27.8 | 8.76 |
+| 4 KiB `put` | 2 | b01a242 | 44,056 | | 17.4 | 0 | 25.9 | 5.82 |
+| 4 KiB `put` | 3 | b0c6e27 | 57,288 | | 12.5 | 0 | 21.7 | 2.29 |
+| 4 KiB `put` | 3 | b01a242 | 63,702 | | 14.2 | 0 | 23.3 | 0.21 |
+| `video` | 1 | b0c6e27 | 109,944 | 12.2 | 44.5 | 0 | 21.4 | 13.17 |
+| `video` | 1 | b01a242 | 187,426 | 4.16 | 20.0 | 0 | 19.8 | 6.19 |
+| `video` | 2 | b0c6e27 | 154,116 | 7.49 | 28.4 | 0 | 19.7 | 9.98 |
+| `video` | 2 | b01a242 | 205,943 | 3.65 | 18.4 | 0 | 18.5 | 5.35 |
+| `video` | 3 | b0c6e27 | 243,532 | 2.75 | 13.1 | 0 | 16.2 | 3.04 |
+| `video` | 3 | b01a242 | 249,374 | 2.82 | 9.6 | 0 | 16.0 | 1.16 |
+| 1 MiB `get` | 1 | b0c6e27 | 3,150 | 99 | | 0 | 282 | 5.43 |
+| 1 MiB `get` | 1 | b01a242 | 2,932 | 98 | | 0 | 297 | 5.42 |
+| 1 MiB `get` | 2 | b0c6e27 | 3,186 | 100 | | 0 | 284 | 4.65 |
+| 1 MiB `get` | 2 | b01a242 | 3,523 | 85 | | 0 | 261 | 4.25 |
+| 1 MiB `get` | 3 | b0c6e27 | 3,828 | 70 | | 0 | 251 | 2.70 |
+| 1 MiB `get` | 3 | b01a242 | 3,776 | 88 | | 0 | 262 | 0.67 |
+| 1 MiB `put` | 1 | b0c6e27 | 367 | | 1,851 | 14 | 310 | 1.55 |
+| 1 MiB `put` | 1 | b01a242 | 364 | | 1,868 | 21 | 328 | 4.20 |
+| 1 MiB `put` | 2 | b0c6e27 | 426 | | 1,180 | 0 | 300 | 2.12 |
+| 1 MiB `put` | 2 | b01a242 | 270 | | 1,343 | 0 | 358 | 3.19 |
+| 1 MiB `put` | 3 | b0c6e27 | 409 | | 1,196 | 0 | 297 | 0.47 |
+| 1 MiB `put` | 3 | b01a242 | 240 | | 2,130 | 37 | 348 | 0.06 |
