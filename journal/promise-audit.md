@@ -320,9 +320,11 @@ life-cycle pools. A seventh machine ran 12 object clients with a timeout of 5 s,
 | Commit | Object calls | Life-cycle calls | Epochs | Violations | Longest call in step 3 |
 |---|---|---|---|---|---|
 | f5c4ed4 | 174,357 | 19,909 | 3,569 | 0 | 1.3 s |
+| 06acbf8 | 135,836 | 17,947 | 3,066 | 0 | 1.5 s |
 
-No daemon exited. With 0.2, object calls timed out only in step 4, where P9 does not cover every pg; the
-audit did not check that only uncovered pgs were affected.
+No daemon exited. With 0.2, one object call timed out during a power loss of all servers. The others that
+did were in step 4, where P9 does not cover every pg; the audit did not check that only uncovered pgs were
+affected.
 
 ### Changed tests
 
@@ -370,7 +372,7 @@ S3 ran against 0.2. Four fail, all from the first and third rows above.
 
 These rest on their authors' tests: P6, P7, the SLO and all speed figures, quotas, fair shares, the control
 channel's rights, rolling upgrades and downgrades after 0.2, the 14 days of an upload's receipt, and retries
-of other admin changes. Wall clock steps were not repeated. The load was about 700 calls a second, so no
+of other admin changes. Wall clock steps were not repeated. The load was under 1,000 calls a second, so no
 history covers saturation.
 
 The audit found no automated test of a 5 GiB transfer, or of power loss on a real disk that tears sectors.
