@@ -16,6 +16,9 @@ object cost about 20 more bytes across its record, its batch summary and its ind
 `SpaceBoundTest` cases failed at a ratio of 1.51 against 1.5. Omitting last fields that are zero by
 default made them pass. It also means that a field costs nothing until a feature level lets it be used.
 
+The fuzzers found a hole in "missing fields take their defaults": a missing nested struct was never
+validated, so a request could omit its object and pass with an empty key. Defaults are now validated too.
+
 ## Migration
 
 | Option | Why not |

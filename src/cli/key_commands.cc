@@ -51,6 +51,7 @@ std::vector<PoolRights> make_pool_rights(const RightsArguments& arguments) {
   std::map<std::string, PoolRights> rights_by_pool;
   for (const std::string& pool : arguments.readable_pools) rights_by_pool[pool].can_read = true;
   for (const std::string& pool : arguments.writable_pools) rights_by_pool[pool].can_write = true;
+  pool_rights.reserve(rights_by_pool.size());
   for (const auto& [pool, rights] : rights_by_pool) {
     pool_rights.push_back({pool, rights.can_read, rights.can_write});
   }

@@ -163,6 +163,23 @@ void write_value(Output& output, const T& value) {
   }
 }
 
+// Checks the default of a missing field. A field whose default is not valid is thereby required.
+template <typename T>
+bool is_valid_default(const T& value) {
+  bool is_valid = true;
+  if constexpr (kIsInstance<T, std::variant>) {
+    is_valid =
+        std::visit([](const auto& alternative) { return is_valid_default(alternative); }, value);
+  } else if constexpr (kIsInstance<T, std::pair>) {
+    is_valid = is_valid_default(value.first) && is_valid_default(value.second);
+  } else if constexpr (std::is_aggregate_v<T>) {
+    boost::pfr::for_each_field(
+        value, [&](const auto& field) { is_valid = is_valid && is_valid_default(field); });
+    if constexpr (requires { value.is_valid(); }) is_valid = is_valid && value.is_valid();
+  }
+  return is_valid;
+}
+
 // Reads values from untrusted input. Memory use is proportional to the size of the input.
 template <Layout kLayout>
 class Reader {
@@ -231,7 +248,8 @@ class Reader {
       if (!read_length(size)) return false;
       const size_t outer_end = std::exchange(end_, offset_ + size);
       visit_fields<kLayout>(value, [&](auto& field) {
-        is_valid = is_valid && (offset_ == end_ || this->read_value(field));
+        is_valid =
+            is_valid && (offset_ == end_ ? is_valid_default(field) : this->read_value(field));
       });
       offset_ = std::exchange(end_, outer_end);
     } else if constexpr (Version1Struct<T>) {

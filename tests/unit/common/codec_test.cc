@@ -90,6 +90,22 @@ TEST(Codec, OmitsLastFieldsOnlyIfTheyAndTheirDefaultsAreZero) {
   EXPECT_EQ(decode<NewItem>(encode(NewItem{0, ""})).value(), (NewItem{0, ""}));
 }
 
+struct PositiveNumber {
+  uint32_t value = 0;
+  bool is_valid() const { return value > 0; }
+};
+
+template <typename T>
+struct Wrapper {
+  T field;
+};
+
+TEST(Codec, RejectsAMissingFieldWhoseDefaultIsInvalid) {
+  using Nested = Wrapper<Wrapper<std::variant<PositiveNumber>>>;
+  EXPECT_TRUE(decode<Nested>(encode(Nested{{PositiveNumber{1}}})));
+  EXPECT_FALSE(decode<Nested>(encode(Empty{})));
+}
+
 TEST(Codec, UnknownFieldsAreSkipped) {
   const Bytes input = encode(std::vector<NewItem>{{1, std::string(200, 'x')}, {300, "b"}});
   EXPECT_EQ(decode<std::vector<OldItem>>(input).value().at(1).number, 300);
