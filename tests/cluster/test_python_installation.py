@@ -14,7 +14,11 @@ assert reckon.__file__.startswith(sys.prefix)
 version: int = reckon.Client(sys.argv[1]).put("default", "key", b"from the wheel")
 """
 LIST_ADDED_LIBRARIES = """
+import ctypes
 import ssl
+
+# Both TLS libraries come from the system. apt depends on this one.
+ctypes.CDLL("libgnutls.so.30")
 
 def list_libraries():
     return {line.split()[-1] for line in open("/proc/self/maps") if ".so." in line}

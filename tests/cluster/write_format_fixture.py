@@ -31,10 +31,10 @@ def make_content(name, size):
 class FixtureWriter:
     """One monitor and one replica, so that nothing unreadable can be recovered from a peer."""
 
-    MONITOR_COUNT, NODE_COUNT = 1, 1
+    monitor_count, node_count = 1, 1
     # The monitors' state fixes their ports. Other tests take these ranges last.
-    BASE_PORT = BASE_PORTS[-1]
-    START_ARGUMENTS = []
+    base_port = BASE_PORTS[-1]
+    start_arguments = []
 
     def __init__(self, cluster):
         self.cluster = cluster
@@ -119,9 +119,9 @@ class FixtureWriter:
 class DegradedFixtureWriter(FixtureWriter):
     """A cluster with an absent node and monitor, substitutes, a pending write and open uploads."""
 
-    MONITOR_COUNT, NODE_COUNT = 3, 4
-    BASE_PORT = BASE_PORTS[-2]
-    START_ARGUMENTS = ["--racks=4", "--set=store.index=memory",
+    monitor_count, node_count = 3, 4
+    base_port = BASE_PORTS[-2]
+    start_arguments = ["--racks=4", "--set=store.index=memory",
                        "--set=store.checkpoint_interval=1MiB"]
 
     def put_small_objects(self, prefix):
@@ -185,9 +185,9 @@ def main():
     arguments = parser.parse_args()
     writer_type = DegradedFixtureWriter if arguments.degraded else FixtureWriter
     with TemporaryDirectory() as directory, LocalCluster(
-        Path(directory), writer_type.MONITOR_COUNT, writer_type.NODE_COUNT
+        Path(directory), writer_type.monitor_count, writer_type.node_count
     ) as cluster:
-        cluster.create(*writer_type.START_ARGUMENTS, base_ports=[writer_type.BASE_PORT])
+        cluster.create(*writer_type.start_arguments, base_ports=[writer_type.base_port])
         writer = writer_type(cluster)
         writer.write_directories()
         cluster.kill_daemons(cluster.daemons)
