@@ -76,7 +76,7 @@ TEST_F(Copying, S12HolderIgnoresAReleaseFromBeforeItsLastActivation) {
 
   Messenger& peer = cluster.add_machine("peer").start_process().get_messenger();
   const auto deliver_release = [&] {
-    peer.send_notice(c.get_machine().get_address(), release);
+    peer.send_notice(c.get_destination(), release);
     cluster.run_for(5s);
   };
   deliver_release();
