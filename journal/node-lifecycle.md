@@ -65,3 +65,13 @@ With 200 idle nodes, each had 4 threads, 0.24% of a core, and 24.3 MiB resident,
 was its proportional share; the rest is code shared by all the processes. The metrics endpoint uses
 Beast on one sleeping thread and prometheus-cpp's serializer, because that library's own server
 cannot add a `/health` path. The serializer was later replaced; see `process-footprint.md`.
+
+## A restart that hung under AddressSanitizer
+
+About 1 in 80 restarts of a sanitized monitor hung after "stopped", with LeakSanitizer's tracer attached
+and an io_uring worker that had not stopped. The wrong guess was that such workers cannot be traced.
+Ending them before the leak check left 9 hangs in 7,700 restarts, now with only the main thread.
+
+The launcher sent SIGTERM and then SIGCONT, for paused processes. If it was preempted between the two,
+SIGCONT arrived during the leak check and discarded the tracer's pending SIGSTOP. With the order
+reversed and no other change, 5,372 restarts had no hang.

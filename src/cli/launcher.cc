@@ -62,8 +62,9 @@ Result<void> Launcher::kill_daemons(const std::vector<LocalDaemon>& daemons) {
 }
 
 Result<void> Launcher::stop_daemons(const std::vector<LocalDaemon>& daemons) {
-  signal_daemons(daemons, SIGTERM);
+  // In the other order, SIGCONT could discard the SIGSTOP of LeakSanitizer's check at exit.
   signal_daemons(daemons, SIGCONT);
+  signal_daemons(daemons, SIGTERM);
   return wait_until([&] { return check_exited(daemons); });
 }
 
