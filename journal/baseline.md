@@ -141,3 +141,7 @@ includes the preload.
 | 1 MiB `put` | 2 | b01a242 | 270 | | 1,343 | 0 | 358 | 3.19 |
 | 1 MiB `put` | 3 | b0c6e27 | 409 | | 1,196 | 0 | 297 | 0.47 |
 | 1 MiB `put` | 3 | b01a242 | 240 | | 2,130 | 37 | 348 | 0.06 |
+
+The loss for 1 MiB puts did not recur on another 32-core machine. Three alternating runs of 6 s, each on
+a new cluster, gave 217, 237 and 236 puts a second for release 0.1, and 229, 257 and 232 at 21c0357. That
+disk was slower, and no other workload preceded the puts, so the loss above remains unexplained.

@@ -14,7 +14,7 @@ import pytest
 
 from audit.life_cycles.model import is_linearizable
 from audit.recorder import get_time_ns
-from audit.verification import find_violations, read_records
+from audit.verification import count_results, find_violations, read_records
 from harness.faults import FaultInjector
 from harness.gateway import Gateway
 from harness.processes import (
@@ -68,6 +68,12 @@ def start_audit(cluster, *arguments):
 
 
 def stop_and_check(cluster, process):
+    def has_every_operation_succeeded():
+        results = count_results(read_records(cluster.directory / "audit"))
+        return all(counts["ok"] for counts in results.values()) and len(results) == len(
+            {interface for interface, _ in results}) * len({op for _, op in results})
+
+    wait_until(has_every_operation_succeeded, "each operation to succeed through each interface")
     process.terminate()
     assert process.wait(TIMEOUT_S) == 0
     run_command(CHECK_HISTORY, "--logs", *map(cluster.get_log_path, cluster.daemons))

@@ -81,7 +81,9 @@ def test_name_stays_reserved_while_isolated_replicas_serve(start_routed_cluster)
                     expected_exit_code=ExitCode.UNAVAILABLE)
     cluster.run_cli("pool", "create", "default", expected_exit_code=ExitCode.UNAVAILABLE)
     assert list_pools(cluster)["default"]["state"] == "deleting"
-    assert "is being deleted: waiting for nodes" in cluster.run_cli("status").stdout.decode()
+    # The warning names the nodes only once they are marked down.
+    wait_until(lambda: b"is being deleted: waiting for nodes" in cluster.run_cli("status").stdout,
+               "the status to name the isolated nodes")
 
     cluster.network.unblock_all_links()
     wait_until(lambda: not list_pools(cluster), "the deletion to finish")
