@@ -21,9 +21,6 @@ class RequestWindows {
   uint64_t get_in_flight_count() const {
     return read_window_.get_in_flight_count() + mutation_window_.get_in_flight_count();
   }
-  bool is_any_limited(MonotonicTime time) const {
-    return read_window_.is_limited(time) || mutation_window_.is_limited(time);
-  }
   bool is_overtaken(MonotonicTime send_time) const {
     return read_window_.is_overtaken(send_time) || mutation_window_.is_overtaken(send_time);
   }
