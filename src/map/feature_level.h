@@ -9,8 +9,12 @@ namespace reckon {
 
 using FeatureLevel = uint32_t;
 
+// Gates the fields, messages and records that release 0.2 does not know:
+// `map.get_feature_level() >= kRelease03FeatureLevel`.
+inline constexpr FeatureLevel kRelease03FeatureLevel = 3;
+
 // The highest level that this release supports. A new cluster starts with it.
-inline constexpr FeatureLevel kMaxFeatureLevel = 2;
+inline constexpr FeatureLevel kMaxFeatureLevel = 3;
 
 // Fails with MapConflict, which is fatal to a daemon, if `level` exceeds kMaxFeatureLevel. Clients
 // store nothing, so they do not check the level.
