@@ -1,10 +1,13 @@
 // Compares the field names, defaults and encoded bytes of every message and record with
-// version-2.txt. The release fixtures in tests/cluster cover structs that no header declares.
+// version-2.txt, which release 0.2 fixed, and with level-3.txt, which has the structs that were
+// added or extended since. The fixtures in tests/cluster cover structs that no header declares.
 
 #include <gtest/gtest.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/core/demangle.hpp>
 #include <fstream>
+#include <regex>
 
 #include "all_messages.h"
 #include "common/codec.h"
@@ -25,13 +28,86 @@ std::string get_type_name() {
   return boost::core::demangle(typeid(T).name());
 }
 
+std::string format_hex(std::string_view bytes) {
+  return boost::algorithm::hex_lower(std::string(bytes));
+}
+
 template <typename T>
 std::string encode_as_hex(const T& value) {
-  std::string text;
-  for (const Bytes bytes = encode(value); const char byte : bytes.view()) {
-    text += fmt::format("{:02x}", static_cast<uint8_t>(byte));
-  }
-  return text;
+  return format_hex(encode(value).view());
+}
+
+// A line of version-2.txt. A variant has only a name.
+struct ReleasedType {
+  // The message type, if any, and the field names, each after a space.
+  std::string signature;
+  size_t field_count = 0;
+  std::string default_hex;
+  std::string sample_hex;
+};
+
+const std::map<std::string, ReleasedType>& get_released_types() {
+  static const auto types = [] {
+    const std::regex pattern(R"((.*?)((?: type=\d+)?:((?: \w+)*)) default=(\w*) sample=(\w*))");
+    std::map<std::string, ReleasedType> result;
+    std::ifstream file(RELEASED_PATH);
+    for (std::string line; std::getline(file, line);) {
+      if (std::smatch match; std::regex_match(line, match, pattern)) {
+        const auto field_count = static_cast<size_t>(std::ranges::count(match.str(3), ' '));
+        result[match[1]] = {match[2], field_count, match[4], match[5]};
+      } else {
+        result[line] = {};
+      }
+    }
+    return result;
+  }();
+  return types;
+}
+
+template <typename T>
+size_t count_released_fields() {
+  const auto type = get_released_types().find(get_type_name<T>());
+  return type == get_released_types().end() ? 0 : type->second.field_count;
+}
+
+// An output for the codec that omits the fields that were appended after release 0.2.
+struct ReleasedWriter {
+  static constexpr auto kLayout = codec_internal::Layout::Extensible;
+  std::string encoding;
+  void append(const char* data, size_t length) { encoding.append(data, length); }
+};
+
+// The codec finds this overload by argument-dependent lookup.
+template <typename T>
+  requires(std::is_aggregate_v<T> && !codec_internal::FixedStruct<T>)
+void write_value(ReleasedWriter& output, const T& value) {
+  using codec_internal::is_zero;
+  using codec_internal::write_value;
+  const T defaults{};
+  ReleasedWriter fields;
+  size_t required_size = 0;
+  boost::pfr::for_each_field(value, [&](const auto& field, auto index) {
+    if (index >= count_released_fields<T>()) return;
+    write_value(fields, field);
+    if (!is_zero(field) || !is_zero(boost::pfr::get<decltype(index)::value>(defaults))) {
+      required_size = fields.encoding.size();
+    }
+  });
+  write_value(output, fields.encoding.substr(0, required_size));
+}
+
+// `value` has defaults in its appended fields, and release 0.2 encoded it as `released_hex`.
+template <typename T>
+void expect_released_bytes(const T& value, const std::string& released_hex) {
+  using codec_internal::write_value;
+  ReleasedWriter writer;
+  write_value(writer, value);
+  EXPECT_EQ(format_hex(writer.encoding), released_hex);
+  // The is_valid() of some structs rejects the default or the sample.
+  if (!decode<T>(encode(value))) return;
+  const Result<T> decoded = decode<T>(std::string_view(boost::algorithm::unhex(released_hex)));
+  ASSERT_TRUE(decoded);
+  EXPECT_EQ(encode_as_hex(*decoded), encode_as_hex(value));
 }
 
 // Receives the calls of __builtin_dump_struct(), which passes the indentation, type and name of
@@ -49,8 +125,8 @@ class FormatCatalog {
   // Adds `T` and every struct in it.
   template <typename T>
   void add_type() {
-    uint8_t counter = 0;
-    make_sample<T>(counter);
+    SampleState state;
+    make_sample<T>(state);
   }
 
   template <typename... Types>
@@ -58,68 +134,110 @@ class FormatCatalog {
     (add_type<Types>(), ...);
   }
 
-  std::string format_lines() const {
+  // Returns a line for each type that is new or has appended fields or alternatives.
+  std::string format_additions() const {
     std::string text;
-    for (const auto& [name, description] : structs_) text += name + description + "\n";
+    for (const auto& [name, description] : types_) {
+      if (description.is_addition) text += name + description.text + "\n";
+    }
     return text;
   }
 
+  // A variant also matches one with appended alternatives.
+  bool contains_type(const std::string& name) const {
+    if (types_.contains(name)) return true;
+    if (!name.starts_with("std::variant<")) return false;
+    const std::string prefix = name.substr(0, name.size() - (name.ends_with(" >") ? 2 : 1)) + ',';
+    const auto next = types_.lower_bound(prefix);
+    return next != types_.end() && next->first.starts_with(prefix);
+  }
+
  private:
-  // Returns a value whose integers and strings are consecutive values of `counter`.
+  struct Description {
+    std::string text;
+    bool is_addition = false;
+  };
+
+  struct SampleState {
+    // Whether appended fields keep their defaults.
+    bool has_only_released_fields = false;
+    uint8_t counter = 0;
+  };
+
+  // Returns a value whose integers and strings are consecutive values of `state.counter`.
   template <typename T>
-  T make_sample(uint8_t& counter) {
+  T make_sample(SampleState& state) {
     if constexpr (codec_internal::Integer<T>) {
-      return static_cast<T>(++counter);
+      return static_cast<T>(++state.counter);
     } else if constexpr (std::is_same_v<T, std::string>) {
-      return std::string(1, static_cast<char>(++counter));
+      return std::string(1, static_cast<char>(++state.counter));
     } else if constexpr (std::is_same_v<T, Bytes>) {
-      return Bytes::from_string(make_sample<std::string>(counter));
+      return Bytes::from_string(make_sample<std::string>(state));
     } else if constexpr (kIsInstance<T, std::chrono::duration>) {
-      return std::chrono::seconds(++counter);
+      return std::chrono::seconds(++state.counter);
     } else if constexpr (kIsInstance<T, std::chrono::time_point>) {
-      return T(make_sample<typename T::duration>(counter));
+      return T(make_sample<typename T::duration>(state));
     } else if constexpr (kIsInstance<T, std::variant>) {
-      return make_variant<T>(counter, std::make_index_sequence<std::variant_size_v<T>>());
+      return make_variant<T>(state, std::make_index_sequence<std::variant_size_v<T>>());
     } else if constexpr (kIsInstance<T, std::pair>) {
-      return {make_sample<std::remove_const_t<typename T::first_type>>(counter),
-              make_sample<typename T::second_type>(counter)};
+      return {make_sample<std::remove_const_t<typename T::first_type>>(state),
+              make_sample<typename T::second_type>(state)};
     } else if constexpr (kIsInstance<T, std::optional> || codec_internal::Container<T>) {
-      return T{make_sample<typename T::value_type>(counter)};
+      return T{make_sample<typename T::value_type>(state)};
     } else {
       add_struct<T>();
-      return make_struct<T>(counter);
+      return make_struct<T>(state);
     }
   }
 
   template <typename T, size_t... Indexes>
-  T make_variant(uint8_t& counter, std::index_sequence<Indexes...> /*indexes*/) {
-    structs_.try_emplace(get_type_name<T>());
+  T make_variant(SampleState& state, std::index_sequence<Indexes...> /*indexes*/) {
+    const std::string name = get_type_name<T>();
+    types_[name].is_addition = !get_released_types().contains(name);
     add_types<std::variant_alternative_t<Indexes, T>...>();
-    return T(std::in_place_index<0>, make_sample<std::variant_alternative_t<0, T>>(counter));
+    return T(std::in_place_index<0>, make_sample<std::variant_alternative_t<0, T>>(state));
   }
 
   template <typename T>
-  T make_struct(uint8_t& counter) {
+  T make_struct(SampleState& state) {
     T value{};
-    boost::pfr::for_each_field(
-        value, [&]<typename Field>(Field& field) { field = this->make_sample<Field>(counter); });
+    boost::pfr::for_each_field(value, [&]<typename Field>(Field& field, size_t index) {
+      if (!state.has_only_released_fields || index < count_released_fields<T>()) {
+        field = this->make_sample<Field>(state);
+      } else {
+        EXPECT_TRUE(codec_internal::is_valid_default(field)) << "appended field " << index;
+      }
+    });
     return value;
   }
 
   template <typename T>
   void add_struct() {
-    std::string& description = structs_[get_type_name<T>()];
-    if (!description.empty()) return;
-    if constexpr (requires { T::kType; }) description = fmt::format(" type={}", T::kType);
-    description += ':';
-    uint8_t counter = 0;
-    const T sample = make_struct<T>(counter);
-    __builtin_dump_struct(&sample, append_field_name, description);
-    description += fmt::format(" default={} sample={}", encode_as_hex(T{}), encode_as_hex(sample));
+    const std::string name = get_type_name<T>();
+    const auto [entry, is_new] = types_.try_emplace(name);
+    if (!is_new) return;
+    std::string signature = ":";
+    if constexpr (requires { T::kType; }) signature = fmt::format(" type={}:", T::kType);
+    SampleState state;
+    const T sample = make_struct<T>(state);
+    __builtin_dump_struct(&sample, append_field_name, signature);
+    const auto released = get_released_types().find(name);
+    entry->second = {
+        fmt::format("{} default={} sample={}", signature, encode_as_hex(T{}),
+                    encode_as_hex(sample)),
+        released == get_released_types().end() || released->second.signature != signature};
+    if (released != get_released_types().end()) {
+      SCOPED_TRACE(name);
+      EXPECT_TRUE((signature + ' ').starts_with(released->second.signature + ' '))
+          << "release 0.2 has" << released->second.signature << ", and this build" << signature;
+      SampleState released_state{.has_only_released_fields = true};
+      expect_released_bytes(T{}, released->second.default_hex);
+      expect_released_bytes(make_struct<T>(released_state), released->second.sample_hex);
+    }
     if constexpr (requires { typename T::Reply; }) add_type<typename T::Reply>();
   }
 
-  std::map<std::string, std::string> structs_;
+  std::map<std::string, Description> types_;
 };
 
 TEST(Formats, MessagesAndRecordsHaveFixedBytes) {
@@ -127,12 +245,15 @@ TEST(Formats, MessagesAndRecordsHaveFixedBytes) {
   catalog.add_types<RECKON_ALL_MESSAGES, Error, LeaderRequest<ReadMapRequest>, MapUpdateContent,
                     MonitorCommand, paxos::LogRecord, paxos::Snapshot, StoreIdentity, LocatedRecord,
                     Checkpoint, ObjectRow, Manifest, UploadMarker>();
-  const std::string actual = catalog.format_lines();
+  ASSERT_FALSE(get_released_types().empty());
+  for (const auto& [name, type] : get_released_types()) {
+    EXPECT_TRUE(catalog.contains_type(name)) << name << " of release 0.2 is missing";
+  }
+  const std::string actual = catalog.format_additions();
   std::ofstream(ACTUAL_PATH) << actual;
   std::ifstream expected(EXPECTED_PATH);
   EXPECT_TRUE(actual == std::string(std::istreambuf_iterator(expected), {}))
-      << "if the change only appends fields, alternatives or messages, copy " ACTUAL_PATH
-         " to " EXPECTED_PATH;
+      << "if this is the only failure, copy " ACTUAL_PATH " to " EXPECTED_PATH;
 }
 
 template <typename... Messages>
