@@ -26,7 +26,7 @@ struct Leadership {
         changes(context, edits, confirmer),
         pool_admin(context, changes),
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
-        status(context, liveness, returns, pool_deleter),
+        status(context, liveness, returns, pool_deleter, pool_admin.get_quotas()),
         node_admin(context, changes, liveness),
         cluster_admin(context, changes),
         feature_levels(context, changes),

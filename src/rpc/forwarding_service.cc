@@ -18,10 +18,10 @@ Channel choose_next_channel(const ForwardRequest& request, Role sender_role) {
   return is_replication ? request.channel : Channel::Relayed;
 }
 
-// A reply cannot be refused, so a client's call reserves an object's maximum size. Storage nodes
+// A reply cannot be refused, so a client's call reserves an object's maximum size. Servers
 // limit their own transfers.
-size_t get_cost_bytes(const EnclosedMessage& message, Channel channel) {
-  const bool reserves_reply = channel == Channel::Relayed && message.type != PingRequest::kType;
+size_t get_cost_bytes(const EnclosedMessage& message, bool is_client_call) {
+  const bool reserves_reply = is_client_call && message.type != PingRequest::kType;
   return message.body.size() + (reserves_reply ? kMaxInlineSize : kCallOverheadBytes);
 }
 
@@ -67,8 +67,9 @@ void ForwardingService::forward_message(ForwardRequest request,
     return messenger_.send_notice(*destination, forwarded, channel);
   }
 
-  RelayBudget& budget = channel == Channel::Relayed ? client_budget_ : node_budget_;
-  const size_t cost_bytes = get_cost_bytes(forwarded.message, channel);
+  const bool is_client_call = channel == Channel::Relayed && key.role != Role::Monitor;
+  RelayBudget& budget = is_client_call ? client_budget_ : node_budget_;
+  const size_t cost_bytes = get_cost_bytes(forwarded.message, is_client_call);
   if (!budget.try_reserve_bytes(key.name, cost_bytes)) {
     return responder.send_result(make_error(
         ErrorCode::ConnectFailed, "the relay has too many calls in flight for key {:?}", key.name));

@@ -1,5 +1,7 @@
 #include "monitor/admin/feature_level_service.h"
 
+#include "monitor/node_caller.h"
+
 namespace reckon {
 namespace {
 
@@ -15,12 +17,16 @@ std::vector<Member> list_node_processes(const ClusterMap& map) {
 
 // Sends `request` to each of `daemons`, concurrently. Fails unless all reply.
 template <typename Request>
-Task<Result<LevelsByDaemon>> call_daemons(Messenger& messenger,
+Task<Result<LevelsByDaemon>> call_daemons(const MonitorContext& context,
                                           std::map<std::string, Destination> daemons,
                                           Request request) {
+  const CallOptions options{.channel = Channel::Control};
+  TaskScope scope;
   std::map<std::string, Future<Result<FeatureLevel>>> calls;
   for (const auto& [name, destination] : daemons) {
-    calls.emplace(name, messenger.call(destination, request, {.channel = Channel::Control}));
+    calls.emplace(name, destination.server_id.get_node_id()
+                            ? start_task(scope, call_node(context, destination, request, options))
+                            : context.messenger.call(destination, request, options));
   }
   LevelsByDaemon levels;
   for (const auto& [name, call] : calls) {
@@ -62,11 +68,11 @@ Task<Result<FeatureLevel>> FeatureLevelService::handle_request(FinalizeUpgradeRe
   }
 
   const Result<FeatureLevel> level =
-      (co_await call_daemons(context_.messenger, daemons, GetMaxFeatureLevelRequest{}))
+      (co_await call_daemons(context_, daemons, GetMaxFeatureLevelRequest{}))
           .and_then(find_common_level);
   RECKON_CO_RETURN_IF_ERROR(level);
   RECKON_CO_RETURN_IF_ERROR(
-      co_await call_daemons(context_.messenger, nodes, RequireFeatureLevelRequest{*level}));
+      co_await call_daemons(context_, nodes, RequireFeatureLevelRequest{*level}));
 
   const auto raise_level = [&](StateDraft& draft) -> Result<void> {
     // A node that registers after this edit records the level of its registration reply.

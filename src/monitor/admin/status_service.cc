@@ -2,7 +2,6 @@
 
 #include "map/placement.h"
 #include "map/placement_warnings.h"
-#include "monitor/pg_records/pg_health.h"
 
 namespace reckon {
 namespace {
@@ -94,11 +93,13 @@ void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetec
 }  // namespace
 
 StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness,
-                             const ReturnConfirmer& returns, const PoolDeleter& pool_deleter)
+                             const ReturnConfirmer& returns, const PoolDeleter& pool_deleter,
+                             const QuotaEnforcer& quotas)
     : context_(context),
       liveness_(liveness),
       returns_(returns),
       pool_deleter_(pool_deleter),
+      quotas_(quotas),
       status_scans_(context,
                     [this](const auto& /*request*/, MonotonicTime arrival_time) {
                       return build_status(arrival_time);
@@ -144,6 +145,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map) {
   std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(returns_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(pool_deleter_.list_warnings(), std::back_inserter(status.warnings));
+  std::ranges::copy(quotas_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(list_link_warnings(*map, liveness_.get_detector()),
                     std::back_inserter(status.warnings));
   std::ranges::copy(list_placement_warnings(*map, Eligibility::UpAndIn),
@@ -206,7 +208,7 @@ Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& re
   PgSummary summary;
   co_await context_.scan_pg_records(map, [&](PgId pg, const PgRecord& record) {
     if (!has_holder_among(*map, record, request.node_ids)) return;
-    add_pg_to_summary(summary, *map, pg, record, /*is_peering=*/false);
+    add_pg_to_summary(summary, *map, pg, record, {});
   });
   co_return summary;
 }
@@ -223,14 +225,24 @@ Task<PgSummary> StatusService::summarize_pgs(MapPointer map) {
   PgSummary summary;
   co_await context_.scan_pg_records(map, [&](PgId pg, const PgRecord& record) {
     const ClusterMap& current_map = *context_.state.get_map();
-    add_pg_to_summary(summary, current_map, pg, record, is_pg_peering(current_map, pg, record));
+    add_pg_to_summary(summary, current_map, pg, record, observe_pg(current_map, pg, record));
   });
   co_return summary;
 }
 
-bool StatusService::is_pg_peering(const ClusterMap& map, PgId pg, const PgRecord& record) const {
-  const std::vector<Member>& members = record.get_latest_activation().members;
-  if (members.empty() || members != get_members(map, compute_replica_set(map, pg))) return true;
+PgObservation StatusService::observe_pg(const ClusterMap& map, PgId pg,
+                                        const PgRecord& record) const {
+  const std::vector<Member> members = get_members(map, compute_replica_set(map, pg));
+  const auto find_report = [this](NodeId id) -> const NodeReport* {
+    const auto* const heartbeat = liveness_.get_detector().find_heartbeat(id);
+    return heartbeat == nullptr ? nullptr : &heartbeat->report;
+  };
+  return {is_pg_peering(pg, record, members), list_unresponsive_members(members, find_report)};
+}
+
+bool StatusService::is_pg_peering(PgId pg, const PgRecord& record,
+                                  const std::vector<Member>& members) const {
+  if (members.empty() || members != record.get_latest_activation().members) return true;
   // Only the primary knows whether an activation with the right members has been sealed.
   const auto* const heartbeat = liveness_.get_detector().find_heartbeat(members.front().node_id);
   return heartbeat != nullptr && std::ranges::binary_search(heartbeat->report.peering_pgs, pg);

@@ -2,7 +2,9 @@
 
 #include "monitor/admin/scan_queue.h"
 #include "monitor/liveness/liveness_service.h"
+#include "monitor/pg_records/pg_health.h"
 #include "monitor/pools/pool_deleter.h"
+#include "monitor/pools/quota_enforcer.h"
 #include "monitor/state/return_confirmer.h"
 #include "protocol/admin_messages.h"
 
@@ -13,7 +15,8 @@ namespace reckon {
 class StatusService {
  public:
   StatusService(const MonitorContext& context, const LivenessService& liveness,
-                const ReturnConfirmer& returns, const PoolDeleter& pool_deleter);
+                const ReturnConfirmer& returns, const PoolDeleter& pool_deleter,
+                const QuotaEnforcer& quotas);
 
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
   Task<Result<MapUpdate>> handle_request(ReadMapRequest request);
@@ -32,7 +35,9 @@ class StatusService {
 
   Task<void> refresh_summary();
   Task<PgSummary> summarize_pgs(MapPointer map);
-  bool is_pg_peering(const ClusterMap& map, PgId pg, const PgRecord& record) const;
+  // Returns what the latest heartbeats of the pg's current replica set say about it.
+  PgObservation observe_pg(const ClusterMap& map, PgId pg, const PgRecord& record) const;
+  bool is_pg_peering(PgId pg, const PgRecord& record, const std::vector<Member>& members) const;
 
   // Returns the nodes that are up in `map` but have not yet reported on their pgs under it.
   std::set<NodeId> find_lagging_nodes(const ClusterMap& map) const;
@@ -45,6 +50,7 @@ class StatusService {
   const LivenessService& liveness_;
   const ReturnConfirmer& returns_;
   const PoolDeleter& pool_deleter_;
+  const QuotaEnforcer& quotas_;
   std::optional<ClusterStatus> recent_status_;
   ScanQueue<GetStatusRequest> status_scans_;
   ScanQueue<ListNodesRequest> node_list_scans_;

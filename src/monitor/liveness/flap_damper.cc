@@ -32,6 +32,11 @@ void FlapDamper::record_measured_fault() {
   penalty_ -= std::min(penalty_, std::exchange(unmeasured_penalty_, 0));
 }
 
+void FlapDamper::record_isolation() {
+  record_measured_fault();
+  was_partial_failure_ = false;
+}
+
 void FlapDamper::advance_time(Duration elapsed, bool is_responsive) {
   responsive_duration_ = is_responsive ? responsive_duration_ + elapsed : Duration{};
   if (responsive_duration_ > 2 * options_.max_hold_down) penalty_ = 0;

@@ -17,6 +17,9 @@ class FlapDamper {
   // Notes that the cause of the last failure is measurable while the node is down. Its end is then
   // measurable too, so the failure weighs no more than a crash.
   void record_measured_fault();
+  // No path joins the node, which is down, and a peer. That explains the peers' reports, and their
+  // probes show when it ends, so the failure counts as DownReason::Isolated.
+  void record_isolation();
 
   // `is_responsive` says whether the node sent heartbeats, and showed no fault, during
   // `elapsed`.

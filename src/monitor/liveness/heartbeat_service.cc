@@ -48,7 +48,9 @@ Task<void> HeartbeatService::handle_disconnect(ConnectionId connection) {
   const auto sender = senders_.extract(connection);
   if (sender.empty()) co_return;
   const auto [node_id, boot_id] = sender.mapped();
-  if (co_await probe_process(context_, node_id, boot_id) != ProcessState::Exited) co_return;
+  // The next heartbeat corrects a wrong result.
+  const ProcessState state = co_await probe_process(context_, node_id, boot_id, /*is_direct=*/true);
+  if (state != ProcessState::Exited) co_return;
   RECKON_COUNT_EVENT("monitor_node_exit_detected");
   batch_.exited_processes[node_id] = boot_id;
   schedule_batch();

@@ -121,8 +121,10 @@ void LivenessService::evaluate_return(const ClusterMap& map, const NodeInfo& nod
       detector_.is_isolated(node.id) ? nullptr : detector_.find_heartbeat(node.id);
   const bool can_serve = heartbeat != nullptr && !heartbeat->report.is_disk_stalled;
   const bool is_degraded = heartbeat != nullptr && (!can_serve || detector_.is_degraded(node.id));
-  if ((is_degraded || detector_.is_isolated(node.id)) && !map.get_liveness(node.id).is_up)
-    state.damper.record_measured_fault();
+  if (!map.get_liveness(node.id).is_up) {
+    if (is_degraded) state.damper.record_measured_fault();
+    if (detector_.is_isolated(node.id)) state.damper.record_isolation();
+  }
   state.damper.advance_time(elapsed, can_serve && !is_degraded);
   if (state.has_edit_in_flight) return;
 

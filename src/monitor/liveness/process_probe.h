@@ -6,7 +6,10 @@ namespace reckon {
 
 enum class ProcessState : uint8_t { Running, Exited, Unknown };
 
-// Asks the address that the map has for `node_id` whether the process `boot_id` still runs.
-Task<ProcessState> probe_process(const MonitorContext& context, NodeId node_id, BootId boot_id);
+// Asks the address that the map has for `node_id` whether the process `boot_id` still runs. With
+// `is_direct`, a refused connection is conclusive at once, but a broken link hides a running
+// process.
+Task<ProcessState> probe_process(const MonitorContext& context, NodeId node_id, BootId boot_id,
+                                 bool is_direct = false);
 
 }  // namespace reckon

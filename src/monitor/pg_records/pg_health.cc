@@ -80,17 +80,37 @@ PgAvailability assess_availability(const ClusterMap& map, const PgRecord& record
   return availability;
 }
 
+std::set<NodeId> list_unresponsive_members(
+    std::span<const Member> members, absl::FunctionRef<const NodeReport*(NodeId)> find_report) {
+  std::set<NodeId> node_ids;
+  for (const Member& member : members) {
+    const NodeReport* const report = find_report(member.node_id);
+    if (report == nullptr) continue;
+    if (report->is_disk_stalled) node_ids.insert(member.node_id);
+    for (const Member& peer : members) {
+      const auto link = report->link_faults.find(peer.node_id);
+      if (link == report->link_faults.end()) continue;
+      const LinkFault fault = link->second;
+      if (fault == LinkFault::RelayedByNode || fault == LinkFault::RelayedByMonitor) continue;
+      node_ids.insert(fault == LinkFault::SenderIsolated ? member.node_id : peer.node_id);
+    }
+  }
+  return node_ids;
+}
+
 void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const PgRecord& record,
-                       bool is_peering) {
+                       PgObservation observation) {
   if (map.find_pool(pg.pool)->phase == PoolPhase::Fencing) return;
   PgAvailability availability = assess_availability(map, record);
+  availability.is_blocked |= !observation.unresponsive_members.empty();
+  availability.needed_nodes.merge(observation.unresponsive_members);
   const uint32_t replica_count = map.find_pool(pg.pool)->replica_count;
   const uint32_t copy_count = availability.copy_count.value_or(replica_count);
   const PgState state = [&] {
     const size_t member_count = compute_replica_set(map, pg).size();
     if (availability.is_blocked || member_count == 0) return PgState::Blocked;
     if (member_count < replica_count) return PgState::ReadOnly;
-    if (is_peering) return PgState::Peering;
+    if (observation.is_peering) return PgState::Peering;
     if (copy_count < replica_count) return PgState::Degraded;
     return is_recovery_complete(record) ? PgState::Healthy : PgState::Recovering;
   }();

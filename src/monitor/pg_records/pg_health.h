@@ -22,9 +22,21 @@ struct PgAvailability {
 // Assumes that each store that is up holds what `record` says.
 PgAvailability assess_availability(const ClusterMap& map, const PgRecord& record);
 
-// Adds `pg` to `summary`. `is_peering` says that its current replica set does not serve yet.
+// What the heartbeats of a pg's current replica set add to its record.
+struct PgObservation {
+  // The replica set does not serve yet.
+  bool is_peering = false;
+  std::set<NodeId> unresponsive_members;
+};
+
+// Returns the `members` that are up but block every write: one whose disk is stalled, or from which
+// another member gets no answer on any path. The monitors keep such a node up while too few hosts
+// would remain. `find_report` returns a node's latest report, or null.
+std::set<NodeId> list_unresponsive_members(
+    std::span<const Member> members, absl::FunctionRef<const NodeReport*(NodeId)> find_report);
+
 void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const PgRecord& record,
-                       bool is_peering);
+                       PgObservation observation);
 
 // Returns whether every pool would be writable if `excluded_nodes` were down.
 bool has_enough_hosts(const ClusterMap& map, const std::set<NodeId>& excluded_nodes = {});

@@ -1,5 +1,6 @@
 #include "monitor/pools/emptiness_check.h"
 
+#include "monitor/node_caller.h"
 #include "protocol/list_messages.h"
 #include "runtime/backoff.h"
 
@@ -10,7 +11,7 @@ namespace {
 using Cursors = std::map<uint32_t, std::string>;
 using ListFuture = Future<Result<ListResult>>;
 
-std::vector<ListFuture> send_requests(const MonitorContext& context, PoolId pool,
+std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& scope, PoolId pool,
                                       const Cursors& cursors) {
   const ClusterMap& map = *context.state.get_map();
   std::map<std::pair<NodeId, std::string>, std::vector<uint32_t>> groups;
@@ -28,8 +29,8 @@ std::vector<ListFuture> send_requests(const MonitorContext& context, PoolId pool
                                      .pg_indexes = std::move(pg_indexes),
                                      .range = {make_object_key(""), group.second},
                                      .max_entry_count = 1}};
-    replies.push_back(context.messenger.call({node.id, node.address}, request,
-                                             {context.options.pool_check_timeout / 2}));
+    replies.push_back(start_task(scope, call_node(context, {node.id, node.address}, request,
+                                                  {context.options.pool_check_timeout / 2})));
   }
   return replies;
 }
@@ -50,7 +51,8 @@ Task<Result<void>> check_pool_empty(const MonitorContext& context, PoolInfo pool
           "whether they have objects; see `reckon status`",
           pool.name, cursors.size(), PgId{pool.id, cursors.begin()->first});
     }
-    for (const ListFuture& future : send_requests(context, pool.id, cursors)) {
+    TaskScope scope;
+    for (const ListFuture& future : send_requests(context, scope, pool.id, cursors)) {
       const Result<ListResult> reply = co_await future;
       if (!reply) continue;
       if (!reply->batch.entries.empty()) {

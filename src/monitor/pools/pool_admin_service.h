@@ -14,6 +14,8 @@ class PoolAdminService {
   Task<Result<PoolInfo>> handle_request(CreatePoolRequest request);
   Task<Result<PoolInfo>> handle_request(UpdatePoolRequest request);
 
+  const QuotaEnforcer& get_quotas() const { return quotas_; }
+
  private:
   const MonitorContext& context_;
   ChangeExecutor& changes_;

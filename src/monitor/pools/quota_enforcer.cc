@@ -1,9 +1,13 @@
 #include "monitor/pools/quota_enforcer.h"
 
 #include "monitor/admin/names.h"
+#include "monitor/node_caller.h"
 
 namespace reckon {
 namespace {
+
+// A node that has failed is marked down before it misses this many samples.
+constexpr size_t kStaleSampleCount = 2;
 
 // Scaling the mean replica to the pg count is exact if every pg has equally many in `sample`.
 bool has_reached_quota(const PoolInfo& pool, UsageSample sample) {
@@ -19,11 +23,24 @@ QuotaEnforcer::QuotaEnforcer(const MonitorContext& context, ChangeExecutor& chan
   tasks_.spawn(enforce_quotas());
 }
 
+std::vector<std::string> QuotaEnforcer::list_warnings() const {
+  std::set<NodeId> node_ids;
+  for (const auto& [id, count] : missed_sample_counts_) {
+    if (count >= kStaleSampleCount) node_ids.insert(id);
+  }
+  if (node_ids.empty()) return {};
+  return {fmt::format("quotas may be stale: the monitor leader gets no usage report from {}",
+                      format_node_ids(node_ids))};
+}
+
 Task<void> QuotaEnforcer::enforce_quotas() {
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.quota_interval);
     const MapPointer map = context_.state.get_map();
-    if (std::ranges::none_of(map->get_pools(), &PoolInfo::quota_bytes)) continue;
+    if (std::ranges::none_of(map->get_pools(), &PoolInfo::quota_bytes)) {
+      missed_sample_counts_.clear();
+      continue;
+    }
     const SampleUsageRequest::Reply samples = co_await collect_samples(map);
     for (const auto& [id, sample] : samples) {
       const PoolInfo* const pool = context_.state.get_map()->find_pool(id);
@@ -48,19 +65,26 @@ Task<void> QuotaEnforcer::update_pool(PoolInfo pool, UsageSample sample) {
       co_await changes_.commit_edit({changes_.generate_change_id()}, std::move(description), edit);
 }
 
-Task<SampleUsageRequest::Reply> QuotaEnforcer::collect_samples(MapPointer map) const {
-  std::vector<Future<Result<SampleUsageRequest::Reply>>> calls;
+Task<SampleUsageRequest::Reply> QuotaEnforcer::collect_samples(MapPointer map) {
+  TaskScope scope;
+  std::map<NodeId, Future<Result<SampleUsageRequest::Reply>>> calls;
   for (const NodeInfo& node : map->get_nodes()) {
     if (!map->get_liveness(node.id).is_up) continue;
-    calls.push_back(context_.messenger.call({node.id, node.address}, SampleUsageRequest{},
-                                            {context_.options.quota_interval}));
+    calls[node.id] =
+        start_task(scope, call_node(context_, {node.id, node.address}, SampleUsageRequest{},
+                                    {context_.options.quota_interval}));
   }
   SampleUsageRequest::Reply totals;
-  for (const auto& call : calls) {
+  std::map<NodeId, size_t> missed_counts;
+  for (const auto& [node_id, call] : calls) {
     const Result<SampleUsageRequest::Reply> samples = co_await call;
-    if (!samples) continue;
+    if (!samples) {
+      missed_counts[node_id] = missed_sample_counts_[node_id] + 1;
+      continue;
+    }
     for (const auto& [id, sample] : *samples) totals[id] += sample;
   }
+  missed_sample_counts_ = std::move(missed_counts);
   co_return totals;
 }
 

@@ -11,13 +11,18 @@ class QuotaEnforcer {
  public:
   QuotaEnforcer(const MonitorContext& context, ChangeExecutor& changes);
 
+  // For `reckon status`.
+  std::vector<std::string> list_warnings() const;
+
  private:
   Task<void> enforce_quotas();
   Task<void> update_pool(PoolInfo pool, UsageSample sample);
-  Task<SampleUsageRequest::Reply> collect_samples(MapPointer map) const;
+  Task<SampleUsageRequest::Reply> collect_samples(MapPointer map);
 
   const MonitorContext& context_;
   ChangeExecutor& changes_;
+  // For each node that is up, how many of the latest samples it has missed, if any.
+  std::map<NodeId, size_t> missed_sample_counts_;
   TaskScope tasks_;
 };
 

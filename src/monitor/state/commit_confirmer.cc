@@ -4,8 +4,8 @@
 
 #include <ranges>
 
+#include "monitor/node_caller.h"
 #include "monitor/state/witness_set.h"
-#include "protocol/link_messages.h"
 #include "runtime/backoff.h"
 
 namespace reckon {
@@ -28,17 +28,9 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
     const Duration elapsed = context_.scheduler.get_time() - start_time;
     if (rule.needs_witnesses || elapsed >= options.lagging_monitor_timeout) {
       const ClusterMap& map = *context_.state.get_map();
-      size_t required_count = select_witnesses(map).max_absent_count + 1;
-      size_t witness_count = 0;
-      if (rule.required_reporters.size() >= required_count) {
-        witness_count = poll_witnesses(rule.required_reporters, index, required_count);
-      } else {
-        required_count =
-            count_required_witnesses(map, context_.state.get_cluster_record().min_witness_count);
-        witness_count =
-            poll_witnesses(std::views::transform(map.get_nodes(), &NodeInfo::id), index, SIZE_MAX);
-      }
-      if (witness_count >= required_count) {
+      const size_t min_witness_count = context_.state.get_cluster_record().min_witness_count;
+      const std::set<NodeId> witnesses = list_witnesses(index);
+      if (is_commit_witnessed(map, min_witness_count, rule.required_reporters, witnesses)) {
         RECKON_COUNT_EVENT("monitor_commit_confirmed_by_witnesses");
         co_return {};
       }
@@ -49,64 +41,51 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
             "the change is in effect, but a monitor restart from an old disk could undo it: "
             "monitors [{}] lack it, and only {} of the required {} storage nodes have witnessed "
             "it; repeat the command once those monitors or more nodes are up",
-            fmt::join(lagging_ids, ", "), witness_count, required_count);
+            fmt::join(lagging_ids, ", "), witnesses.size(),
+            count_required_witnesses(map, min_witness_count));
+      }
+      // R reporters cost far fewer writes than half of the nodes, so they are tried first.
+      const size_t reporter_count = select_witnesses(map).max_absent_count + 1;
+      if (rule.required_reporters.size() >= reporter_count &&
+          elapsed < options.confirmation_timeout / 3) {
+        poll_witnesses(rule.required_reporters, index, reporter_count);
+      } else {
+        poll_witnesses(std::views::transform(map.get_nodes(), &NodeInfo::id), index, SIZE_MAX);
       }
     }
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
   }
 }
 
+std::set<NodeId> CommitConfirmer::list_witnesses(uint64_t index) const {
+  std::set<NodeId> node_ids;
+  for (const auto& [id, witness] : witnesses_) {
+    if (witness.persisted_index >= index) node_ids.insert(node_ids.end(), id);
+  }
+  return node_ids;
+}
+
 template <typename NodeIds>
-size_t CommitConfirmer::poll_witnesses(const NodeIds& node_ids, uint64_t index,
-                                       size_t max_call_count) {
+void CommitConfirmer::poll_witnesses(const NodeIds& node_ids, uint64_t index,
+                                     size_t max_call_count) {
   const ClusterMap& map = *context_.state.get_map();
-  size_t witness_count = 0;
   size_t call_count = 0;
   for (const NodeId id : node_ids) {
-    const NodeLiveness liveness = map.get_liveness(id);
     const WitnessProgress& witness = witnesses_[id];
-    if (witness.persisted_index >= index) {
-      witness_count += !liveness.is_lost;
-    } else if (liveness.is_up && !witness.has_pending_call && call_count++ < max_call_count) {
+    if (witness.persisted_index < index && map.get_liveness(id).is_up &&
+        !witness.has_pending_call && call_count++ < max_call_count) {
       tasks_.spawn(send_commit_stamp(id, map.find_node(id)->address));
     }
   }
-  return witness_count;
 }
 
 Task<void> CommitConfirmer::send_commit_stamp(NodeId id, Address address) {
-  using Reply = PersistCommitStampRequest::Reply;
   WitnessProgress& witness = witnesses_[id];
   witness.has_pending_call = true;
   const PersistCommitStampRequest request{context_.replica.get_commit_stamp()};
-  const CallOptions options{context_.options.confirmation_timeout, Channel::Control};
-  const Future<Result<Reply>> first_reply;
-  context_.messenger.call({id, address}, request, options,
-                          [on_reply = first_reply.get_callback()](const Result<Reply>& reply) {
-                            if (reply) on_reply(reply);
-                          });
-  Timer timer(context_.scheduler);
-  timer.start(options.timeout, std::bind_front(first_reply.get_callback(), Reply{}));
-  // A node is up as long as it reaches any monitor, which need not be the leader.
-  if (witness.has_failed_call) {
-    const ForwardRequest relayed{.node_id = id,
-                                 .epoch = context_.state.get_map()->get_epoch(),
-                                 .message = {PersistCommitStampRequest::kType, encode(request)}};
-    for (const auto& [monitor_id, monitor_address] : context_.replica.get_members()) {
-      if (monitor_id == context_.options.id) continue;
-      context_.messenger.call_for_encoded_reply(
-          {monitor_id, monitor_address}, relayed, options,
-          [on_reply = first_reply.get_callback()](const Result<Bytes>& body) {
-            if (body) on_reply(decode<Reply>(*body));
-          });
-    }
-  }
-  const Result<Reply> reply = co_await first_reply;
-  if (reply && reply->is_admitted) {
-    witness.persisted_index = request.stamp.index;
-  } else {
-    witness.has_failed_call = true;
-  }
+  const auto reply = co_await call_node(context_, {id, std::move(address)}, request,
+                                        {context_.options.confirmation_timeout, Channel::Control});
+  if (reply && reply->is_admitted) witness.persisted_index = request.stamp.index;
   witness.has_pending_call = false;
 }
 

@@ -7,7 +7,7 @@ namespace reckon {
 struct ConfirmationRule {
   // Its disk counts as damaged, so the confirmation does not need it.
   std::optional<MonitorId> replaced_monitor;
-  // Nodes that are up in every map that a cold start can recover. It hears one of any R of them.
+  // As in is_commit_witnessed().
   std::set<NodeId> required_reporters;
   // It does not suffice that every monitor has the commit.
   bool needs_witnesses = false;
@@ -26,13 +26,13 @@ class CommitConfirmer {
   struct WitnessProgress {
     uint64_t persisted_index = 0;
     bool has_pending_call = false;
-    bool has_failed_call = false;
   };
 
-  // Returns how many of `node_ids` have persisted the commit of `index`, and asks up to
-  // `max_call_count` of the others that are up.
+  // Returns the nodes that have persisted the commit of `index`.
+  std::set<NodeId> list_witnesses(uint64_t index) const;
+  // Sends the latest stamp to up to `max_call_count` of `node_ids` that are up and lack `index`.
   template <typename NodeIds>
-  size_t poll_witnesses(const NodeIds& node_ids, uint64_t index, size_t max_call_count);
+  void poll_witnesses(const NodeIds& node_ids, uint64_t index, size_t max_call_count);
   Task<void> send_commit_stamp(NodeId id, Address address);
   // Raises ClusterRecord::min_witness_count after nodes have joined.
   Task<void> confirm_added_witnesses();

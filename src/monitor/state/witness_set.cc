@@ -34,4 +34,18 @@ size_t count_required_witnesses(const ClusterMap& map, size_t min_witness_count)
   return std::clamp(replica_count, intersecting_count, node_count);
 }
 
+bool is_commit_witnessed(const ClusterMap& map, size_t min_witness_count,
+                         const std::set<NodeId>& required_reporters,
+                         const std::set<NodeId>& witnesses) {
+  size_t witness_count = 0;
+  size_t reporter_count = 0;
+  for (const NodeId id : witnesses) {
+    if (map.find_node(id) == nullptr || map.get_liveness(id).is_lost) continue;
+    ++witness_count;
+    reporter_count += required_reporters.count(id);
+  }
+  return reporter_count > select_witnesses(map).max_absent_count ||
+         witness_count >= count_required_witnesses(map, min_witness_count);
+}
+
 }  // namespace reckon

@@ -91,7 +91,7 @@ TEST_F(PartialPartition, NodeWithAnUnreachablePortStaysDownUntilItIsRepaired) {
   EXPECT_FALSE(is_up(0));
   EXPECT_EQ(get_epoch().value, initial_epoch.value + 1);
   network.heal_partitions();
-  EXPECT_TRUE(cluster.run_until([&] { return is_up(0); }, 3s));
+  EXPECT_TRUE(cluster.run_until([&] { return is_up(0); }, 1500ms));
 }
 
 TEST_F(PartialPartition, NodeWhoseAddressReachesAnotherNodeIsMarkedDown) {
