@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/rate_change.h"
 #include "bench/workload.h"
 #include "common/local_file.h"
 #include "config/client_config.h"
@@ -25,13 +26,15 @@ struct BenchOptions {
   // If set, the loop is open, with Poisson arrivals. Otherwise `concurrency` operations are in
   // flight.
   std::optional<double> ops_per_s;
+  std::vector<RateChange> rate_changes;
   uint32_t concurrency = 64;
   Duration duration = 10s;
   Duration timeout = 10s;
   bool reads_only_from_primary = false;
 
   bool skips_preload = false;
-  // This process preloads the objects whose index modulo `preload_shard_count` is `preload_shard`.
+  // This process preloads and reads back the objects whose index modulo `preload_shard_count` is
+  // `preload_shard`.
   size_t preload_shard = 0;
   size_t preload_shard_count = 1;
   // The timed phase starts no earlier than this.

@@ -94,6 +94,7 @@ Json build_report(const BenchResult& result, ReportWindow window) {
        divide_rounded(counters.map_update_bytes, result.duration / 1.0s * counters.client_count)},
       {"full_map_fetch_count", counters.full_map_fetch_count},
       {"monitor_request_count", counters.monitor_request_count},
+      {"send_count", counters.send_count},
       {"retry_count", counters.retry_count},
       {"hedge_count", counters.hedge_count},
       {"rejection_count", counters.rejection_count},

@@ -41,6 +41,7 @@ struct BenchCounters {
   uint64_t rejection_count = 0;
   uint64_t exited_client_count = 0;
   uint64_t resumption_count = 0;
+  uint64_t send_count = 0;
 
   BenchCounters& operator+=(const BenchCounters& other);
   BenchCounters& operator-=(const BenchCounters& other);

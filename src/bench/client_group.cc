@@ -34,7 +34,8 @@ BenchCounters ClientGroup::ConnectionPool::get_counters() const {
           .retry_count = counters.retry_count,
           .hedge_count = counters.hedge_count,
           .rejection_count = counters.rejection_count,
-          .resumption_count = statistics.resumption_count};
+          .resumption_count = statistics.resumption_count,
+          .send_count = statistics.sent_request_count};
 }
 
 ClientGroup::ClientGroup(EventLoop& loop, const BenchOptions& options, uint32_t thread_index)
@@ -57,14 +58,14 @@ Epoch ClientGroup::get_max_epoch() const {
   return max_epoch;
 }
 
-void ClientGroup::fetch_maps(Callback<Result<void>> on_done) {
+void ClientGroup::fetch_maps(size_t client_count, Callback<Result<void>> on_done) {
   struct Progress {
     size_t pending_count;
     Callback<Result<void>> on_done;
     Result<void> result;
   };
-  const auto progress = std::make_shared<Progress>(Progress{clients_.size(), std::move(on_done)});
-  for (const auto& client : clients_) {
+  const auto progress = std::make_shared<Progress>(Progress{client_count, std::move(on_done)});
+  for (const auto& client : std::span(clients_).first(client_count)) {
     client->core.refresh_map(options_.timeout, [progress](Result<void> result) {
       if (progress->result) progress->result = std::move(result);
       if (--progress->pending_count == 0) progress->on_done(progress->result);

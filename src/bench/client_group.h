@@ -22,8 +22,8 @@ class ClientGroup {
   size_t get_client_count() const { return clients_.size(); }
   Epoch get_max_epoch() const;
 
-  // Makes every client fetch the map, all at once. Reports the first error.
-  void fetch_maps(Callback<Result<void>> on_done);
+  // Makes the first `client_count` clients fetch the map, all at once. Reports the first error.
+  void fetch_maps(size_t client_count, Callback<Result<void>> on_done);
 
   void send_operation(size_t client_index, const Operation& operation, ReplyHandler on_reply);
 

@@ -6,9 +6,9 @@ namespace reckon::bench {
 
 TimedPhase::TimedPhase(OperationGenerator& generator, LoadSchedule schedule, BenchResult& result)
     : generator_(generator),
-      schedule_(schedule),
+      schedule_(std::move(schedule)),
       result_(result),
-      arrival_time_(schedule.start_time) {
+      arrival_time_(schedule_.start_time) {
   if (schedule_.ops_per_s) advance_arrival_time();
 }
 
@@ -57,8 +57,14 @@ void TimedPhase::handle_completion(const Completion& completion) {
 }
 
 void TimedPhase::advance_arrival_time() {
-  arrival_time_ +=
-      std::chrono::round<Duration>(1.0s * absl::Exponential(random_, *schedule_.ops_per_s));
+  for (auto& changes = schedule_.rate_changes;; changes.pop_front()) {
+    arrival_time_ +=
+        std::chrono::round<Duration>(1.0s * absl::Exponential(random_, *schedule_.ops_per_s));
+    if (changes.empty() || arrival_time_ < schedule_.start_time + changes.front().offset) return;
+    // A Poisson process is memoryless, so the interval can be drawn again from the change.
+    arrival_time_ = schedule_.start_time + changes.front().offset;
+    schedule_.ops_per_s = changes.front().ops_per_s;
+  }
 }
 
 void TimedPhase::drop_expired_arrivals(MonotonicTime now) {

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <deque>
+
 #include "bench/bench_result.h"
 #include "bench/operation_generator.h"
 #include "bench/phase.h"
+#include "bench/rate_change.h"
 
 namespace reckon::bench {
 
@@ -20,6 +23,8 @@ struct LoadSchedule {
   // waiting for `timeout`.
   size_t max_in_flight_count;
   Duration timeout;
+  // Of an open loop, in order.
+  std::deque<RateChange> rate_changes;
 };
 
 // Generates the workload and records its statistics.

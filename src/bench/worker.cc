@@ -37,7 +37,9 @@ Worker::Worker(const BenchOptions& options, SharedKeyStates& key_states, uint32_
 }
 
 Result<void> Worker::fetch_maps() {
-  clients_.fetch_maps([this](Result<void> result) {
+  // A cold start replaces these clients, so one map suffices to learn the first epoch.
+  const size_t client_count = options_.starts_cold ? 1 : clients_.get_client_count();
+  clients_.fetch_maps(client_count, [this](Result<void> result) {
     if (status_) status_ = std::move(result);
     loop_.stop();
   });
@@ -46,11 +48,9 @@ Result<void> Worker::fetch_maps() {
 }
 
 Result<void> Worker::preload_objects() {
-  KeySequence keys = get_key_share(KeyClass::Preloaded, key_states_.preloaded.size());
-  keys.next_index = keys.next_index * options_.preload_shard_count + options_.preload_shard;
-  keys.stride *= options_.preload_shard_count;
-  ScanPhase phase(generator_, OperationKind::Put, {keys}, limit_concurrency(kScanConcurrency),
-                  options_.timeout);
+  ScanPhase phase(generator_, OperationKind::Put,
+                  {get_key_share(KeyClass::Preloaded, key_states_.preloaded.size())},
+                  limit_concurrency(kScanConcurrency), options_.timeout);
   RECKON_RETURN_IF_ERROR(run_phase(phase));
   return phase.get_result();
 }
@@ -64,9 +64,12 @@ Result<void> Worker::run_timed_phase(MonotonicTime start_time,
       .timeout = options_.timeout};
   if (options_.ops_per_s) {
     schedule.ops_per_s = *options_.ops_per_s / options_.thread_count;
+    for (const auto& [offset, ops_per_s] : options_.rate_changes) {
+      schedule.rate_changes.push_back({offset, ops_per_s / options_.thread_count});
+    }
     schedule.max_in_flight_count = limit_concurrency(kMaxOpenLoopConcurrency);
   }
-  TimedPhase phase(generator_, schedule, result_);
+  TimedPhase phase(generator_, std::move(schedule), result_);
 
   const auto read_counters = [this] {
     return clients_.get_counters() += {.cpu_ns = get_thread_cpu_ns()};
@@ -112,7 +115,9 @@ void Worker::cancel_phases(Error error) {
 }
 
 KeySequence Worker::get_key_share(KeyClass key_class, uint64_t key_count) const {
-  return {key_class, thread_index_, key_count, options_.thread_count};
+  const size_t shard_count = options_.preload_shard_count;
+  return {key_class, thread_index_ * shard_count + options_.preload_shard, key_count,
+          options_.thread_count * shard_count};
 }
 
 size_t Worker::limit_concurrency(size_t process_limit) const {

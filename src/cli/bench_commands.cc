@@ -27,6 +27,7 @@ struct BenchArguments {
   bench::WorkloadOverrides overrides;
   std::optional<std::string> key_prefix;
   std::optional<uint32_t> thread_count;
+  std::vector<std::string> rate_changes;
   double start_time_unix_s = 0;
   bool has_final_read = false;
   std::optional<std::string> history_path;
@@ -36,6 +37,7 @@ struct BenchArguments {
 
 struct MergeArguments {
   std::vector<std::string> result_paths;
+  std::optional<std::string> output_path;
   ReportArguments report;
 };
 
@@ -95,19 +97,22 @@ Result<void> print_report(const BenchResult& result, const ReportArguments& argu
   return make_error(ErrorCode::Corrupt, "{} replies were wrong", result.counters.wrong_count);
 }
 
-uint32_t choose_thread_count(const BenchArguments& arguments) {
+uint32_t choose_thread_count(const BenchOptions& options, std::optional<uint32_t> requested_count) {
   constexpr double kOpsPerThread = 25'000;
   constexpr double kClientsPerThread = 5000;
   constexpr double kPoolsPerThread = 250;
   constexpr double kConcurrencyPerThread = 64;
-  const BenchOptions& options = arguments.options;
+  double max_ops_per_s = options.ops_per_s.value_or(0);
+  for (const bench::RateChange& change : options.rate_changes) {
+    max_ops_per_s = std::max(max_ops_per_s, change.ops_per_s);
+  }
   const double needed_count = std::max(
-      {options.ops_per_s ? *options.ops_per_s / kOpsPerThread
+      {options.ops_per_s ? max_ops_per_s / kOpsPerThread
                          : options.concurrency / kConcurrencyPerThread,
        options.client_count / kClientsPerThread, options.connection_pool_count / kPoolsPerThread});
   const double available_count = std::max(std::thread::hardware_concurrency() / 2, 1U);
   const uint32_t default_count = std::ceil(std::min(needed_count, available_count));
-  return std::min(arguments.thread_count.value_or(default_count), options.client_count);
+  return std::min(requested_count.value_or(default_count), options.client_count);
 }
 
 Result<std::string> choose_key_prefix(const BenchArguments& arguments) {
@@ -143,6 +148,11 @@ Result<BenchOptions> make_bench_options(const BenchArguments& arguments) {
   RECKON_RETURN_IF_ERROR(workload);
   const auto key_prefix = choose_key_prefix(arguments);
   RECKON_RETURN_IF_ERROR(key_prefix);
+  const auto rate_changes = bench::parse_rate_changes(arguments.rate_changes);
+  RECKON_RETURN_IF_ERROR(rate_changes);
+  if (!rate_changes->empty() && !arguments.options.ops_per_s) {
+    return make_error(ErrorCode::InvalidArgument, "--rate-change needs an initial --rate");
+  }
   const auto cluster = load_client_config(arguments.connection.config_path);
   RECKON_RETURN_IF_ERROR(cluster);
 
@@ -150,7 +160,8 @@ Result<BenchOptions> make_bench_options(const BenchArguments& arguments) {
   options.cluster = *cluster;
   options.key_prefix = *key_prefix;
   options.workload = *workload;
-  options.thread_count = choose_thread_count(arguments);
+  options.rate_changes = *rate_changes;
+  options.thread_count = choose_thread_count(options, arguments.thread_count);
   if (options.starts_cold || options.client_lifetime > 0s)
     options.connection_pool_count = options.client_count;
   options.connection_pool_count =
@@ -163,12 +174,11 @@ Result<BenchOptions> make_bench_options(const BenchArguments& arguments) {
                       "raise `ulimit -n`",
                       options.connection_pool_count, limit);
   }
-  const bool reads_objects = options.duration > 0s || arguments.has_final_read;
   if (options.preload_shard >= options.preload_shard_count ||
-      (options.preload_shard_count > 1 && reads_objects)) {
+      (options.preload_shard_count > 1 && options.duration > 0s)) {
     return make_error(ErrorCode::InvalidArgument,
                       "--preload-shard must be below --preload-shards, and a partial preload needs "
-                      "--duration 0s and no --final-read");
+                      "--duration 0s");
   }
   const auto history_file = create_optional_file(arguments.history_path);
   RECKON_RETURN_IF_ERROR(history_file);
@@ -221,6 +231,9 @@ Result<void> run_bench_merge(const MergeArguments& arguments) {
   }
   const Result<BenchResult> total = merge_results(std::move(results));
   RECKON_RETURN_IF_ERROR(total);
+  const auto output_file = create_optional_file(arguments.output_path);
+  RECKON_RETURN_IF_ERROR(output_file);
+  if (*output_file) RECKON_RETURN_IF_ERROR((*output_file)->write(encode_result(*total)));
   return print_report(*total, arguments.report);
 }
 
@@ -263,7 +276,11 @@ void add_load_options(Command command, BenchArguments& arguments) {
   const Option rate = command
                           .add_option("--rate", options.ops_per_s,
                                       "Open loop: operations per second, over all clients")
-                          .set_range(0.01, 1e7);
+                          .set_range(bench::kMinOpsPerS, bench::kMaxOpsPerS);
+  command
+      .add_option("--rate-change", arguments.rate_changes,
+                  "Open loop: the rate from that time on, such as 30s:40000")
+      .set_value_name("TIME:RATE");
   command
       .add_option("--concurrency", options.concurrency,
                   "Closed loop: operations in flight, over all clients")
@@ -314,6 +331,8 @@ void add_bench_commands(Command root) {
       "reckon bench merge host1.result host2.result --window-start 10s --window-end 40s");
   MergeArguments& merge_arguments = merge.set_action(run_bench_merge);
   merge.add_option("FILE", merge_arguments.result_paths, "Files written by --save").set_required();
+  merge.add_option("--save", merge_arguments.output_path, "Write the combined histograms")
+      .set_value_name("FILE");
   add_report_options(merge, merge_arguments.report);
 }
 

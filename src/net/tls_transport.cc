@@ -126,6 +126,7 @@ void TlsTransport::send(ConnectionId id, Frame frame) {
   if (frame.kind == FrameKind::Request && connection->unanswered_count++ == 0) {
     connection->progress_time = loop_.get_time();
   }
+  if (frame.kind == FrameKind::Request) ++sent_request_count_;
   connection->stream.enqueue(std::move(frame));
   if (connection->stream.get_session().is_established() &&
       !std::exchange(connection->is_flush_scheduled, true)) {
@@ -190,8 +191,8 @@ void TlsTransport::close_stalled_connections(const Destination& destination) {
 }
 
 TransportStatistics TlsTransport::get_statistics() const {
-  return {connections_.get_count(), handshake_count_, resumption_count_, counters_.received_bytes,
-          counters_.sent_bytes};
+  return {connections_.get_count(), handshake_count_,     resumption_count_,
+          counters_.received_bytes, counters_.sent_bytes, sent_request_count_};
 }
 
 size_t TlsTransport::get_accept_limit() const { return handshake_queue_.get_accept_limit(); }

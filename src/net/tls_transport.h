@@ -19,6 +19,8 @@ struct TransportStatistics {
   uint64_t resumption_count = 0;
   uint64_t received_bytes = 0;
   uint64_t sent_bytes = 0;
+  // Includes those that still wait for their connection.
+  uint64_t sent_request_count = 0;
 };
 
 // The production Transport: TCP and TLS 1.3 with a pre-shared key. It must not be destroyed inside
@@ -98,6 +100,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   net::StreamCounters counters_;
   uint64_t handshake_count_ = 0;
   uint64_t resumption_count_ = 0;
+  uint64_t sent_request_count_ = 0;
   net::TicketExchange tickets_{loop_, options_.ticket_key_lifetime,
                                [this](const Frame& frame) { broadcast_control_frame(frame); }};
   MonotonicTime next_refusal_log_time_;

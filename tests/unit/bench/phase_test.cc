@@ -45,6 +45,31 @@ TEST_F(PhaseTest, OpenLoopCountsLatencyFromTheScheduledTime) {
   EXPECT_EQ(total.error_count, 0U);
 }
 
+TEST_F(PhaseTest, OpenLoopFollowsItsRateChanges) {
+  const auto changes = parse_rate_changes({"1s:20000", "2s:0.01", "3000ms:5e3"}).value();
+  run_with_stall({generator,
+                  {kStartTime,
+                   end_time,
+                   10'000,
+                   /*max_in_flight_count=*/4,
+                   10s,
+                   {changes.begin(), changes.end()}},
+                  result});
+  ASSERT_EQ(result.series.size(), 4U);
+  EXPECT_NEAR(result.series[0].read_latencies.get_count(), 10'000, 700);
+  EXPECT_NEAR(result.series[1].read_latencies.get_count(), 20'000, 1000);
+  EXPECT_LT(result.series[2].read_latencies.get_count(), 5U);
+  EXPECT_NEAR(result.series[3].read_latencies.get_count(), 5000, 500);
+}
+
+TEST(RateChange, RejectsMalformedValuesAndTimesThatDoNotIncrease) {
+  for (const char* text :
+       {"", "30s", "30s:", ":5", "0s:5", "30s:0", "30s:nan", "30s:1e8", "1s:2:3"}) {
+    EXPECT_FALSE(parse_rate_changes({text})) << text;
+  }
+  EXPECT_FALSE(parse_rate_changes({"2s:5", "2s:6"}));
+}
+
 TEST_F(PhaseTest, OpenLoopCountsAnArrivalThatExpiresUnsentAsAMiss) {
   const IntervalResult total = run_with_stall(make_timed_phase(10'000, 200ms));
   EXPECT_NEAR(total.error_count, 8000, 600);

@@ -1,0 +1,151 @@
+"""The step `run`: one load, with its faults, on the preloaded cluster."""
+
+import argparse
+import base64
+import json
+import re
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+from benchmarks.multi_machine.coordination import HostGroup
+from benchmarks.multi_machine.faults import FLAPPING_RACK_INDEX, CutOff, flap_node
+from benchmarks.multi_machine.load import Load, list_old_client_hosts
+from benchmarks.multi_machine.machine import Machine
+from benchmarks.multi_machine.machine_sampler import Sample, sample_machine
+from benchmarks.multi_machine.verdict import Verdict, merge_results
+
+# Every machine must learn the start time, and start its load generators, within this delay.
+START_DELAY_S = 2
+# Release 0.2 first fetches a map for every client.
+OLD_PROGRAM_START_DELAY_S = 6
+MAX_START_ERROR_S = 0.5
+
+
+class Run:
+    def __init__(self, machine: Machine, group: HostGroup, options: argparse.Namespace) -> None:
+        self.machine = machine
+        self.deployment = machine.deployment
+        self.group = group
+        self.options = options
+        self.directory: Path = machine.directory / "runs" / options.name
+        self.old_hosts = list_old_client_hosts(self.deployment, options)
+        self.problems: list[str] = []
+
+    def agree_on_start_time(self) -> float:
+        self.group.gather_values()
+        if self.group.is_coordinator:
+            self.machine.run_cli("damping", "off" if self.options.flap else "on")
+            self.machine.wait_until_healthy()
+        delay_s = OLD_PROGRAM_START_DELAY_S if self.old_hosts else START_DELAY_S
+        # A multiple of 0.25 is exact as a double, so stages start at whole seconds from it.
+        start_time: float = self.group.broadcast_value(round((time.time() + delay_s) * 4) / 4)
+        remaining_s = start_time - time.time()
+        if not -MAX_START_ERROR_S < remaining_s < delay_s + MAX_START_ERROR_S:
+            self.problems.append(f"the start time arrived {remaining_s:.1f} s before it was due, "
+                                 f"instead of {delay_s} s; check the clocks")
+        return start_time
+
+    def inject_faults_and_sample(self, start_time: float, load: Load,
+                                 cut_off: CutOff | None) -> list[Sample]:
+        options, machine, deployment = self.options, self.machine, self.deployment
+        with ThreadPoolExecutor(deployment.nodes_per_host + 1) as executor:
+            faults = [executor.submit(flap_node, machine, f"node-{node_id}", options, start_time)
+                      for node_id in deployment.list_local_node_ids()
+                      if options.flap and deployment.get_rack_index(node_id) == FLAPPING_RACK_INDEX]
+            if cut_off:
+                faults.append(
+                    executor.submit(cut_off.drop_packets, start_time + options.cut_off_at))
+            samples = sample_machine(start_time, options.duration, self.directory,
+                                     lambda: machine.list_daemon_pids() + load.list_pids())
+            for fault in faults:
+                fault.result()
+        return samples
+
+    def collect_load_result(self, load: Load, start_time: float) -> str | None:
+        """Returns this machine's merged result file, in base64."""
+        paths, problems = load.wait_for_results()
+        self.problems += problems
+        if not paths:
+            return None
+        merged_path = self.directory / "machine.result"
+        report = merge_results(self.deployment.program, paths, f"--save={merged_path}")
+        delay_s = (report["start_time_unix_s"] + report["duration_s"]
+                   - start_time - self.options.duration)
+        if delay_s > MAX_START_ERROR_S:
+            self.problems.append(f"a load generator started {delay_s:.1f} s late")
+        return base64.b64encode(merged_path.read_bytes()).decode()
+
+    def measure_machine(self) -> Any:
+        options, machine = self.options, self.machine
+        shutil.rmtree(self.directory, ignore_errors=True)
+        self.directory.mkdir(parents=True)
+        self.problems += [f"{name} was not running" for name in machine.list_exited_daemons()]
+        machine.start_daemons()
+        with ExitStack() as stack:
+            cut_off = None
+            if options.cut_off_at is not None:
+                cut_off = CutOff(self.deployment, options.cut_off_duration)
+                stack.callback(cut_off.remove_rules)
+            start_time = self.agree_on_start_time()
+            log_sizes = {path: path.stat().st_size
+                         for path in machine.directory.glob("monitor-*.log")}
+            load = stack.enter_context(Load(machine, options, self.directory))
+            if self.deployment.host in self.deployment.client_hosts:
+                load.start_processes(start_time)
+            samples = self.inject_faults_and_sample(start_time, load, cut_off)
+            result = self.collect_load_result(load, start_time)
+        # The servers are observed until the last operation has completed.
+        self.group.gather_values()
+        self.group.broadcast_value()
+        self.problems += [f"{name} exited; see {name}.log"
+                          for name in machine.list_exited_daemons()]
+        log = b"".join(path.read_bytes()[size:] for path, size in log_sizes.items())
+        down_events = re.findall(r"marking node (\d+) down: ([^\"\n]*)",
+                                 log.decode(errors="replace"))
+        return {"samples": samples, "result": result, "problems": self.problems,
+                "down_events": [(int(node_id), reason) for node_id, reason in down_events]}
+
+    def build_report(self, measurements: dict[str, Any], result_path: Path) -> Any:
+        program = self.deployment.program
+        problems = [f"{host}: {problem}" for host, measurement in measurements.items()
+                    for problem in measurement["problems"]]
+        with TemporaryDirectory() as temporary_directory:
+            paths: dict[str, list[Path]] = {}
+            for host, measurement in measurements.items():
+                if measurement["result"]:
+                    path = Path(temporary_directory) / f"{host}.result"
+                    path.write_bytes(base64.b64decode(measurement["result"]))
+                    label = "old clients" if host in self.old_hosts else "clients"
+                    paths.setdefault(label, []).append(path)
+            if not paths:
+                raise SystemExit(f"no load generator wrote a result: {problems[0]}")
+            report = merge_results(program, sum(paths.values(), []), f"--save={result_path}",
+                                   f"--window-start={self.options.window_start}s")
+            report["programs"] = {label: merge_results(program, program_paths)
+                                  for label, program_paths in paths.items()}
+        return report | {
+            "problems": problems,
+            "machines": {host: value["samples"] for host, value in measurements.items()},
+            "down_events": [event for value in measurements.values()
+                            for event in value["down_events"]]}
+
+    def run_load(self) -> None:
+        measurements = self.group.gather_values(self.measure_machine())
+        if not self.group.is_coordinator:
+            return
+        output_directory = self.options.output_directory or self.machine.directory / "reports"
+        output_directory.mkdir(parents=True, exist_ok=True)
+        prefix = output_directory / self.options.name
+        result_path = Path(f"{prefix}.result")
+        report = self.build_report(measurements, result_path)
+        Path(f"{prefix}.json").write_text(json.dumps(report))
+        verdict = Verdict(self.deployment, self.options, result_path).format_report(report)
+        Path(f"{prefix}.txt").write_text(verdict)
+        print(verdict)
+        if report["wrong_count"] or report["problems"]:
+            raise SystemExit(1)

@@ -1,0 +1,90 @@
+"""The driver of benchmarks/multi_machine, with one network namespace for each machine."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from harness.network import Network, can_create_namespaces
+from harness.processes import RECKON, TIMEOUT_S, run_command, start_process
+
+HOSTS = {"client": ["c0", "c1"], "monitor": ["m0"], "storage": ["s0", "s1", "s2", "s3"]}
+OLD_PROGRAM = os.environ.get("RECKON_OLD_PROGRAM", RECKON)
+
+
+class Machines:
+    def __init__(self, network, directory):
+        self.network = network
+        self.directory = directory
+        self.hosts = sum(HOSTS.values(), [])
+        for host in self.hosts:
+            network.add_host(host)
+        run_command(RECKON, "cluster", "init", "--dir", directory / "config",
+                    "--monitor", f"{network.ips['m0']}:7100")
+
+    def run_step(self, step, *arguments, get_host_arguments=lambda host: []):
+        """Returns the output of the first client host."""
+        with ExitStack() as stack:
+            processes = [stack.enter_context(start_process(
+                *self.network.get_command_prefix(host), sys.executable, "-m",
+                "benchmarks.multi_machine.driver", step, *arguments, *get_host_arguments(host),
+                "--directory", self.directory / host, "--timeout", TIMEOUT_S,
+                cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True,
+            )) for host in self.hosts]
+            outputs = [process.communicate(timeout=TIMEOUT_S)[0] for process in processes]
+        print(outputs[0])
+        assert [process.returncode for process in processes] == [0] * len(processes)
+        return outputs[0]
+
+    def start_cluster(self):
+        ips = self.network.ips
+        host_lists = [argument for role, hosts in HOSTS.items()
+                      for argument in [f"--{role}-hosts", *map(ips.get, hosts)]]
+        return self.run_step("start", *host_lists, "--config-directory", self.directory / "config",
+                             "--program", RECKON, "--nodes-per-host=1", "--pgs=32", "--objects=300",
+                             get_host_arguments=lambda host: ["--host", ips[host]])
+
+    def run_load(self, name, *arguments):
+        verdict = self.run_step("run", name, "--clients=12", *arguments)
+        return verdict, json.loads((self.directory / f"c0/reports/{name}.json").read_text())
+
+
+@pytest.fixture
+def machines(tmp_path):
+    if not can_create_namespaces() or not shutil.which("nft"):
+        pytest.skip("needs nft, and permission to create user and network namespaces")
+    with Network() as network:
+        machines = Machines(network, tmp_path)
+        try:
+            yield machines
+        finally:
+            machines.run_step("stop")
+
+
+def test_several_loads_run_on_one_preloaded_cluster(machines):
+    assert "300 objects of video verified" in machines.start_cluster()
+
+    verdict, report = machines.run_load("flap", "--load", "600:2", "100:2", "--flap=kill",
+                                        "--flap-period=4", "--client-lifetime=2s")
+    counts = [second["operation_count"] for second in report["series"]]
+    assert counts == pytest.approx([600, 600, 100, 100], abs=130)
+    assert report["send_count"] >= sum(counts) - report["error_count"] > 0
+    assert report["exited_client_count"] > 0
+    assert 0 in [node_id for node_id, _ in report["down_events"]]
+    assert [len(samples) for samples in report["machines"].values()] == [4] * 7
+    assert "after the rate change at second 2" in verdict
+
+    assert "verified" not in machines.start_cluster()
+    verdict, report = machines.run_load("cut", "--load", "200:2", "200:3", "--cut-off-at=1",
+                                        "--cut-off-duration=3", "--old-program", OLD_PROGRAM,
+                                        "--old-share=0.5")
+    assert report["series"][2]["operation_count"] > 0
+    assert report["series"][2]["ops_per_s"] == 0
+    assert report["error_count"] < report["series"][2]["operation_count"]
+    assert report["programs"].keys() == {"clients", "old clients"}
+    assert "after the end of the cut-off at second 4" in verdict
