@@ -3,7 +3,6 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -15,6 +14,8 @@
 #include "common/units.h"
 #include "store/index/damage_marker.h"
 #include "store/index/manifest_guard.h"
+#include "store/index/rocksdb_checkpoint_file.h"
+#include "store/index/rocksdb_merge_verifier.h"
 
 namespace reckon {
 namespace {
@@ -48,7 +49,6 @@ rocksdb::Options make_database_options(const RocksDbOptions& index_options) {
 
   rocksdb::Options options;
   options.env = index_options.environment;
-  options.create_if_missing = true;
   options.target_file_size_base = index_options.table_file_bytes;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kLZ4Compression;
@@ -67,6 +67,8 @@ rocksdb::Options make_database_options(const RocksDbOptions& index_options) {
   options.write_buffer_size = kMiB;
   options.allow_fallocate = false;
   options.bytes_per_sync = kMiB;
+  // Reads the output of a merge back, and compares it with the rows that were written.
+  options.paranoid_file_checks = true;
   // Each edit writes a new manifest, because an append could tear the sector of an earlier edit.
   options.max_manifest_file_size = 1;
   // Ingested files have no id in the manifest, about which the check would warn in every process.
@@ -77,12 +79,25 @@ rocksdb::Options make_database_options(const RocksDbOptions& index_options) {
 }
 
 // Returns the errno with which the disk or the file system reported damage. A status has only its
-// text. Other errors, such as EACCES or EMFILE, say nothing about the files.
+// text. Other errors, such as EACCES or EMFILE, say nothing about the files, and neither does a
+// failed write or sync, because RocksDB commits no file that it has not synced.
 std::optional<int> find_damage_errno(const rocksdb::Status& status) {
+  constexpr std::array kReadOperations{
+      "While pread", "While reading file sequentially", "While open a file for random read",
+      "While opening a file for sequentially reading", "while stat a file for size"};
+  const std::string text = status.ToString();
+  const auto is_named = [&](const char* name) { return text.find(name) != std::string::npos; };
+  if (std::ranges::none_of(kReadOperations, is_named)) return std::nullopt;
   for (const int number : {EIO, EBADMSG, EUCLEAN}) {
-    if (status.ToString().ends_with(std::generic_category().message(number))) return number;
+    if (text.ends_with(std::generic_category().message(number))) return number;
   }
   return std::nullopt;
+}
+
+Result<void> convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  return make_error(status.IsNoSpace() ? ErrorCode::NoSpace : ErrorCode::IoError,
+                    "RocksDB index: {}", status.ToString());
 }
 
 std::set<std::filesystem::path> list_table_files(rocksdb::DB& handle) {
@@ -91,6 +106,20 @@ std::set<std::filesystem::path> list_table_files(rocksdb::DB& handle) {
   std::set<std::filesystem::path> names;
   for (const rocksdb::LiveFileMetaData& file : files) names.emplace(file.relative_filename);
   return names;
+}
+
+// After a failed read, releases 0.1 and 0.2 recorded an ingested file with an empty key range.
+// Lookups miss its rows and cursors fail an assertion, so the index cannot be rebuilt either.
+Result<void> check_key_ranges(rocksdb::DB& handle) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  handle.GetLiveFilesMetaData(&files);
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    if (file.largestkey.empty()) {
+      return make_error(ErrorCode::Corrupt, "index file {} was ingested without its key range",
+                        file.relative_filename);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -124,32 +153,40 @@ RocksDbDatabase::RocksDbDatabase(FileSystem& file_system, std::filesystem::path 
                                  const RocksDbOptions& options)
     : file_system_(file_system),
       directory_(std::move(directory)),
-      environment_(create_manifest_guard(
-          options.environment != nullptr ? *options.environment : *rocksdb::Env::Default())),
+      checkpoint_file_(std::make_shared<CheckpointFile>(options.environment != nullptr
+                                                            ? options.environment->GetFileSystem()
+                                                            : rocksdb::FileSystem::Default(),
+                                                        directory_ / kIngestedFileName)),
+      manifest_guard_(std::make_shared<ManifestGuard>(checkpoint_file_)),
+      environment_(rocksdb::NewCompositeEnv(manifest_guard_)),
       options_(options) {
   options_.environment = environment_.get();
 }
+
+// A handle that is being closed does not call MergeVerifier.
+RocksDbDatabase::~RocksDbDatabase() { manifest_guard_->reject_edits(); }
 
 std::shared_ptr<rocksdb::DB> RocksDbDatabase::get_handle() const {
   const std::lock_guard lock(mutex_);
   return handle_;
 }
 
-void RocksDbDatabase::set_handle(rocksdb::DB* handle) {
-  measure_size(*handle);
+Result<void> RocksDbDatabase::set_handle(rocksdb::DB* handle) {
   std::shared_ptr<rocksdb::DB> other(handle);
+  RECKON_RETURN_IF_ERROR(check_key_ranges(*handle));
+  measure_size(*handle);
   {
     const std::lock_guard lock(mutex_);
     handle_.swap(other);
   }
   // This thread closes the previous handle, so that has finished on return.
   while (other.use_count() > 1) std::this_thread::sleep_for(1ms);
+  return {};
 }
 
 Result<void> RocksDbDatabase::check_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
-  Error error{status.IsNoSpace() ? ErrorCode::NoSpace : ErrorCode::IoError,
-              "RocksDB index: " + status.ToString()};
+  Error error = convert_status(status).error();
   const std::optional<int> damage_errno = find_damage_errno(status);
   if (damage_errno) error.message += fmt::format(" (errno {})", *damage_errno);
   if (damage_errno || status.IsCorruption() || status.IsPathNotFound()) {
@@ -160,10 +197,16 @@ Result<void> RocksDbDatabase::check_status(const rocksdb::Status& status) {
 }
 
 Result<void> RocksDbDatabase::open_if_present() {
-  const rocksdb::Status status = rocksdb::Env::Default()->FileExists(directory_ / "CURRENT");
-  if (status.IsNotFound()) return {};
-  RECKON_RETURN_IF_ERROR(check_status(status));
-  if (Result<void> opened = open_writable(); !has_error_code(opened, ErrorCode::NoSpace)) {
+  // RocksDB's own test takes EACCES for an absent file.
+  std::error_code error;
+  const bool is_present = exists(directory_ / "CURRENT", error);
+  if (error) {
+    return make_error(ErrorCode::IoError, "cannot open {}: {}", directory_.native(),
+                      error.message());
+  }
+  if (!is_present) return {};
+  if (Result<void> opened = open_writable(OpenMode::Existing);
+      !has_error_code(opened, ErrorCode::NoSpace)) {
     return opened;
   }
   RECKON_RETURN_IF_ERROR(open_read_only());
@@ -175,19 +218,20 @@ Result<void> RocksDbDatabase::open_read_only() {
   rocksdb::DB* handle = nullptr;
   RECKON_RETURN_IF_ERROR(check_status(
       rocksdb::DB::OpenForReadOnly(make_database_options(options_), directory_, &handle)));
-  set_handle(handle);
-  return {};
+  return set_handle(handle);
 }
 
-Result<void> RocksDbDatabase::open_writable() {
+Result<void> RocksDbDatabase::open_writable(OpenMode mode) {
   // RocksDB would create it too, but only after it has logged an error.
   RECKON_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
   const auto error_listener = std::make_shared<ErrorListener>();
   rocksdb::Options options = make_database_options(options_);
-  options.listeners.push_back(error_listener);
+  options.create_if_missing = mode == OpenMode::CreateIfAbsent;
+  options.listeners = {error_listener, std::make_shared<MergeVerifier>(manifest_guard_)};
+  manifest_guard_->resume_removals();
   rocksdb::DB* handle = nullptr;
   RECKON_RETURN_IF_ERROR(check_status(rocksdb::DB::Open(options, directory_, &handle)));
-  set_handle(handle);
+  RECKON_RETURN_IF_ERROR(set_handle(handle));
   error_listener_ = error_listener;
   return file_system_.sync_directory();
 }
@@ -206,6 +250,9 @@ Result<void> RocksDbDatabase::close_failed_handle() {
 
 // A writable open removes the output of an interrupted merge too, but only after it has written.
 void RocksDbDatabase::remove_unused_files() {
+  // Until then, a power loss can restore an earlier manifest, which lists other files.
+  std::unique_ptr<rocksdb::Directory> directory;
+  if (!environment_->NewDirectory(directory_, &directory).ok() || !directory->Fsync().ok()) return;
   const std::set<std::filesystem::path> used_names = list_table_files(*handle_);
   std::error_code ignored_error;
   for (const auto& entry : std::filesystem::directory_iterator(directory_, ignored_error)) {
@@ -218,34 +265,20 @@ void RocksDbDatabase::remove_unused_files() {
 
 Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
   RECKON_RETURN_IF_ERROR(close_failed_handle());
-  if (!error_listener_) RECKON_RETURN_IF_ERROR(open_writable());
-  const std::string path = directory_ / kIngestedFileName;
+  if (!error_listener_) {
+    RECKON_RETURN_IF_ERROR(open_writable(handle_ ? OpenMode::Existing : OpenMode::CreateIfAbsent));
+  }
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
-  Result<void> ingested = write_table_file(path, rows).and_then([&] {
-    return check_status(handle_->IngestExternalFile({path}, options));
-  });
+  Result<void> ingested =
+      convert_status(checkpoint_file_->write_rows(handle_->GetOptions(), rows)).and_then([&] {
+        return check_status(handle_->IngestExternalFile({checkpoint_file_->get_path()}, options));
+      });
   // A partial file would keep the disk full until the next attempt.
-  if (!ingested) handle_->GetEnv()->DeleteFile(path).PermitUncheckedError();
+  checkpoint_file_->remove_file().PermitUncheckedError();
   measure_size(*handle_);
-  return ingested;
-}
-
-Result<void> RocksDbDatabase::write_table_file(const std::string& path, IndexCursor& rows) {
-  // After a crash, `path` may be a hard link to a file that the database uses.
-  if (const auto removed = handle_->GetEnv()->DeleteFile(path); !removed.IsPathNotFound()) {
-    RECKON_RETURN_IF_ERROR(check_status(removed));
-  }
-  rocksdb::SstFileWriter writer({}, handle_->GetOptions(), /*column_family=*/nullptr,
-                                /*invalidate_page_cache=*/false);
-  RECKON_RETURN_IF_ERROR(check_status(writer.Open(path)));
-  for (rows.seek_key(""); rows.has_row(); rows.advance_key()) {
-    RECKON_RETURN_IF_ERROR(check_status(rows.get_value().empty()
-                                            ? writer.Delete(rows.get_key())
-                                            : writer.Put(rows.get_key(), rows.get_value())));
-  }
-  return check_status(writer.Finish());
+  return ingested.and_then([&] { return check_status(verify_ingested_rows(*handle_, rows)); });
 }
 
 Result<std::string> RocksDbDatabase::read_value(std::string_view key) {

@@ -12,18 +12,22 @@
 
 namespace reckon {
 
+class CheckpointFile;
+class ManifestGuard;
+
 // A RocksDB database that is written only by ingesting sorted files. Its methods block.
 class RocksDbDatabase {
  public:
   // `directory` is a subdirectory of `file_system`.
   RocksDbDatabase(FileSystem& file_system, std::filesystem::path directory,
                   const RocksDbOptions& options);
+  ~RocksDbDatabase();
 
   // Succeeds on a full disk too, by leaving the writes of an open to the next ingest_rows().
   Result<void> open_if_present();
   Result<void> open_read_only();
-  // Applies `rows` atomically and durably, creating the database if necessary. An empty value
-  // erases its key.
+  // Applies `rows` atomically and durably, creating the database if necessary, and verifies them.
+  // An empty value erases its key.
   Result<void> ingest_rows(IndexCursor& rows);
 
   // The remaining methods are thread-safe.
@@ -44,15 +48,16 @@ class RocksDbDatabase {
  private:
   class ErrorListener;
 
-  void set_handle(rocksdb::DB* handle);
-  Result<void> open_writable();
+  Result<void> set_handle(rocksdb::DB* handle);
+  Result<void> open_writable(OpenMode mode);
   Result<void> close_failed_handle();
   void remove_unused_files();
-  Result<void> write_table_file(const std::string& path, IndexCursor& rows);
   void measure_size(rocksdb::DB& handle);
 
   FileSystem& file_system_;
   std::filesystem::path directory_;
+  std::shared_ptr<CheckpointFile> checkpoint_file_;
+  std::shared_ptr<ManifestGuard> manifest_guard_;
   std::unique_ptr<rocksdb::Env> environment_;
   RocksDbOptions options_;
   // Guards `handle_` against readers on other threads than the one that opens or ingests.
