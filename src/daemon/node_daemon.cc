@@ -10,7 +10,6 @@
 #include "node/storage_node.h"
 #include "runtime/address.h"
 #include "store/index/damage_marker.h"
-#include "store/open_store.h"
 
 namespace reckon {
 namespace {
@@ -122,15 +121,6 @@ Result<NodeConfig> build_config(const NodeArguments& arguments) {
   RECKON_RETURN_IF_ERROR(
       validate_node({node.node_id, node.advertised_address, node.rack, node.host, node.weight}));
   return config;
-}
-
-Result<std::unique_ptr<Store>> open_or_replace_store(EventLoop& loop, FileSystem& file_system,
-                                                     const StoreOptions& options) {
-  auto store = open_store(loop, file_system, options);
-  if (!has_error_code(store, ErrorCode::Corrupt)) return store;
-  spdlog::error("the store cannot be repaired: {}", store.error().message);
-  RECKON_RETURN_IF_ERROR(quarantine_store(file_system, options.directory));
-  return open_store(loop, file_system, options);
 }
 
 enum class NodeExit : uint8_t { Stopped, FoundIndexDamage };

@@ -6,50 +6,33 @@
 #include "pg/former_stores.h"
 #include "runtime/background.h"
 #include "store/open_store.h"
+#include "store/quarantine_files.h"
 
 namespace reckon {
-namespace {
 
-constexpr std::string_view kDirectoryName = "quarantine";
-
-std::error_code move_entries(const std::filesystem::path& source, std::string_view prefix,
-                             const std::filesystem::path& destination) {
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(source, error)) {
-    const std::string name = entry.path().filename();
-    if (!error && name.starts_with(prefix)) rename(entry.path(), destination / name, error);
-  }
-  return error;
-}
-
-}  // namespace
-
-Result<void> quarantine_store(FileSystem& file_system, const std::filesystem::path& directory) {
+Result<std::unique_ptr<Store>> open_or_replace_store(Scheduler& scheduler, FileSystem& file_system,
+                                                     const StoreOptions& options) {
+  RECKON_RETURN_IF_ERROR(finish_store_moves(options.directory));
+  auto store = open_store(scheduler, file_system, options);
+  if (!has_error_code(store, ErrorCode::Corrupt)) return store;
+  spdlog::error("the store cannot be repaired: {}", store.error().message);
+  const Result<std::string> name = quarantine_store(options.directory);
+  RECKON_RETURN_IF_ERROR(name);
   RECKON_COUNT_EVENT("store_quarantined");
-  const std::filesystem::path destination =
-      directory / kDirectoryName /
-      std::to_string(std::chrono::system_clock::now().time_since_epoch().count());
-  std::error_code error;
-  create_directories(destination, error);
-  // Segments without an identity are a damaged store too, so the next start resumes after a crash.
-  for (const std::string_view prefix : kStoreFilePrefixes) {
-    if (!error) error = move_entries(directory, prefix, destination);
-    RECKON_RETURN_IF_ERROR(file_system.sync_directory());
-  }
-  if (error) {
-    return make_error(ErrorCode::IoError, "cannot move the damaged store to {}: {}",
-                      destination.string(), error.message());
-  }
   spdlog::error("moved the damaged store to {}; a new one copies the objects from other nodes",
-                destination.string());
-  return {};
+                (options.directory / kQuarantineDirectoryName / *name).string());
+  return open_store(scheduler, file_system, options);
 }
 
 Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& node,
                                        std::filesystem::path directory) {
-  directory /= kDirectoryName;
+  directory /= kQuarantineDirectoryName;
   std::error_code error;
   if (!exists(directory, error)) co_return;
+  spdlog::warn(
+      "{} stays until every pg of this node has all its copies; if some remain blocked, see "
+      "`reckon store restore --help`",
+      directory.string());
   while (node.get_pg_host() == nullptr) co_await sleep_for(scheduler, 1s);
   co_await wait_until_former_stores_are_redundant(node.get_pg_host()->get_context());
   const Future<std::error_code> removal = compute_in_background(scheduler, [directory] {
@@ -61,7 +44,8 @@ Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& 
   if (error) {
     spdlog::warn("cannot remove {}: {}", directory.string(), error.message());
   } else {
-    spdlog::info("removed {}, because other nodes hold its data", directory.string());
+    spdlog::info("removed {}, because every pg of this node has all its copies",
+                 directory.string());
   }
 }
 

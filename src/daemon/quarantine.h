@@ -1,18 +1,20 @@
 #pragma once
 
-// A node whose store cannot be opened continues with a new one. The old files stay in the
-// subdirectory "quarantine" for as long as they may hold the only copy of an object.
+// A node whose store cannot be repaired continues with a new one. The old files stay in the
+// quarantine (store/quarantine_files.h) until each pg of the node has R copies again.
 
 #include <filesystem>
 
 #include "node/storage_node.h"
+#include "store/store_options.h"
 
 namespace reckon {
 
-// Moves the files of the closed store in `directory`, the path of `file_system`. Blocks.
-Result<void> quarantine_store(FileSystem& file_system, const std::filesystem::path& directory);
+// As open_store(), but replaces a store that is beyond repair.
+Result<std::unique_ptr<Store>> open_or_replace_store(Scheduler& scheduler, FileSystem& file_system,
+                                                     const StoreOptions& options);
 
-// Removes any quarantined files once other nodes hold all their data.
+// Removes any quarantined files once they are redundant.
 Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& node,
                                        std::filesystem::path directory);
 

@@ -3,6 +3,7 @@
 #include "protocol/feature_level_messages.h"
 #include "runtime/background.h"
 #include "runtime/numbered_files.h"
+#include "runtime/space_wait.h"
 
 namespace reckon {
 namespace {
@@ -41,8 +42,12 @@ Task<Result<FeatureLevel>> FeatureLevelFile::require_level(FeatureLevel level) {
     return file_system.open_file(make_numbered_name(kFilePrefix, level), OpenMode::CreateIfAbsent)
         .and_then([&](const auto& /*file*/) { return file_system.sync_directory(); });
   };
-  RECKON_CO_RETURN_IF_ERROR(co_await compute_in_background(scheduler_, create_file));
-  co_return level;
+  while (true) {
+    const Result<void> created = co_await compute_in_background(scheduler_, create_file);
+    if (!has_error_code(created, ErrorCode::NoSpace)) co_return created.map([&] { return level; });
+    // The file is empty, but the file system may have no free inode or directory entry.
+    co_await wait_for_space_or_stop(scheduler_, created.error());
+  }
 }
 
 }  // namespace reckon

@@ -6,6 +6,7 @@
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "runtime/file_salvage.h"
+#include "runtime/space_wait.h"
 
 namespace reckon {
 namespace {
@@ -55,8 +56,11 @@ WitnessFile::WitnessFile(Scheduler& scheduler, Duration write_delay)
 Result<void> WitnessFile::load_state(FileSystem& file_system) {
   auto file = file_system.open_file(kFileName, OpenMode::Existing);
   if (has_error_code(file, ErrorCode::NotFound)) {
-    RECKON_RETURN_IF_ERROR(replace_file(file_system, kFileName, encode_slot({}) + encode_slot({})));
-    file = file_system.open_file(kFileName, OpenMode::Existing);
+    const auto created = replace_file(file_system, kFileName, encode_slot({}) + encode_slot({}));
+    // On a full disk the file starts empty, and the writes extend it.
+    if (!has_error_code(created, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(created);
+    file = file_system.open_file(kFileName, OpenMode::CreateIfAbsent);
+    if (!created) RECKON_RETURN_IF_ERROR(file_system.sync_directory());
   }
   RECKON_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
@@ -104,20 +108,23 @@ void WitnessFile::start_write() {
   is_writing_ = true;
   write_start_time_ = scheduler_.get_time();
   write_timer_.cancel();
-  const SlotContent content{write_number_ + 1, state_};
-  file_->write_durably_async(content.write_number % kSlotCount * kSlotSize,
-                             Bytes::from_string(encode_slot(content)),
-                             guard_.bind([this, content](const Result<void>& result) {
-                               if (!result) return scheduler_.stop_with_error(result.error());
-                               finish_write(content.state);
-                             }));
+  tasks_.spawn(write_slot());
 }
 
-void WitnessFile::finish_write(const WitnessState& written_state) {
+Task<void> WitnessFile::write_slot() {
+  const SlotContent content{write_number_ + 1, state_};
+  while (true) {
+    const Future<Result<void>> write;
+    file_->write_durably_async(content.write_number % kSlotCount * kSlotSize,
+                               Bytes::from_string(encode_slot(content)), write.get_callback());
+    const Result<void> written = co_await write;
+    if (written) break;
+    co_await wait_for_space_or_stop(scheduler_, written.error());
+  }
   is_writing_ = false;
   last_write_latency_ = scheduler_.get_time() - write_start_time_;
   ++write_number_;
-  durable_state_ = written_state;
+  durable_state_ = content.state;
   for (Callback<>& waiter : std::exchange(write_waiters_, {})) waiter();
 }
 

@@ -9,7 +9,8 @@ namespace reckon {
 // The node's WitnessState and its durable copy in the file "witness".
 //
 // The file has two 4 KiB slots that are overwritten alternately, so an update costs one write and a
-// torn write leaves the previous state. A failed write stops the process.
+// torn write leaves the previous state. A write waits for free space, and any other failure stops
+// the process.
 class WitnessFile {
  public:
   // An admitted stamp is written within `write_delay` even if nobody waits for it.
@@ -38,7 +39,7 @@ class WitnessFile {
 
  private:
   void start_write();
-  void finish_write(const WitnessState& written_state);
+  Task<void> write_slot();
 
   Scheduler& scheduler_;
   Duration write_delay_;
@@ -52,7 +53,7 @@ class WitnessFile {
   Duration last_write_latency_{};
   std::vector<Callback<>> write_waiters_;
   Timer write_timer_;
-  LifetimeGuard guard_;
+  TaskScope tasks_;
 };
 
 }  // namespace reckon

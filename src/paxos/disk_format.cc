@@ -12,11 +12,17 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 2;
 
-// Returns the bodies of the valid records at the start of file `name`, which may be absent.
-Result<std::vector<Bytes>> read_records(FileSystem& file_system, const char* name) {
+struct Records {
   std::vector<Bytes> bodies;
+  // Where a reader looks for the next record.
+  uint64_t end_offset = 0;
+};
+
+// Returns the valid records at the start of file `name`, which may be absent.
+Result<Records> read_records(FileSystem& file_system, const char* name) {
+  Records records;
   const Result<Bytes> contents = salvage_file(file_system, name);
-  if (has_error_code(contents, ErrorCode::NotFound)) return bodies;
+  if (has_error_code(contents, ErrorCode::NotFound)) return records;
   RECKON_RETURN_IF_ERROR(contents);
 
   Bytes remainder = *contents;
@@ -24,10 +30,12 @@ Result<std::vector<Bytes>> read_records(FileSystem& file_system, const char* nam
     const Result<Bytes> body = take_checksummed_record(remainder, kFormatVersion, name);
     if (has_error_code(body, ErrorCode::Corrupt)) break;
     RECKON_RETURN_IF_ERROR(body);
-    bodies.push_back(*body);
+    records.bodies.push_back(*body);
+    records.end_offset = contents->size() - remainder.size();
     // Version 1 has no padding.
     if (get_stored_version(body->view()) > 1) {
-      remainder = contents->slice(round_up_to_sector(contents->size() - remainder.size()));
+      records.end_offset = round_up_to_sector(records.end_offset);
+      remainder = contents->slice(records.end_offset);
     }
   }
   if (!remainder.empty()) {
@@ -35,16 +43,17 @@ Result<std::vector<Bytes>> read_records(FileSystem& file_system, const char* nam
     spdlog::warn("ignoring the last {} of {} bytes of {}: torn or corrupt record", remainder.size(),
                  contents->size(), name);
   }
-  return bodies;
+  return records;
 }
 
 Result<void> replay_log(FileSystem& file_system, DirectoryContents& contents) {
-  const auto bodies = read_records(file_system, kLogFileName);
-  RECKON_RETURN_IF_ERROR(bodies);
-  for (const Bytes& body : *bodies) {
+  const auto records = read_records(file_system, kLogFileName);
+  RECKON_RETURN_IF_ERROR(records);
+  if (!records->bodies.empty()) contents.append_offset = records->end_offset;
+  for (const Bytes& body : records->bodies) {
     Result<LogRecord> record = decode_stored<LogRecord>(body);
     RECKON_RETURN_IF_ERROR(record);
-    if (&body == &bodies->front()) contents.log.reset(record->previous);
+    if (&body == &records->bodies.front()) contents.log.reset(record->previous);
     if (!contents.log.contains(record->previous)) {
       return make_error(ErrorCode::Corrupt, "{} lacks entry {}", kLogFileName,
                         record->previous.index);
@@ -66,13 +75,13 @@ Result<DirectoryContents> read_directory(FileSystem& file_system) {
   DirectoryContents contents;
   RECKON_RETURN_IF_ERROR(replay_log(file_system, contents));
 
-  const auto bodies = read_records(file_system, kSnapshotFileName);
-  RECKON_RETURN_IF_ERROR(bodies);
+  const auto records = read_records(file_system, kSnapshotFileName);
+  RECKON_RETURN_IF_ERROR(records);
   PaxosPosition base;
-  if (!bodies->empty()) {
-    const Result<Snapshot> snapshot = decode_stored<Snapshot>(bodies->front());
+  if (!records->bodies.empty()) {
+    const Result<Snapshot> snapshot = decode_stored<Snapshot>(records->bodies.front());
     RECKON_RETURN_IF_ERROR(snapshot);
-    contents.encoded_snapshot = bodies->front();
+    contents.encoded_snapshot = records->bodies.front();
     base = snapshot->position;
   }
 
@@ -82,6 +91,7 @@ Result<DirectoryContents> read_directory(FileSystem& file_system) {
     contents.log.discard_through(base.index);
   } else {
     contents.log.reset(base);
+    contents.append_offset.reset();
   }
   state.commit_index = std::clamp(state.commit_index, base.index, contents.log.get_last_index());
   state.commit_stamp = std::max(state.commit_stamp, base);

@@ -37,6 +37,8 @@ struct DirectoryContents {
   Bytes encoded_snapshot;
   Log log;
   AcceptorState state;
+  // The size of the valid records of the log file, if a further record can continue `log` there.
+  std::optional<uint64_t> append_offset;
 };
 
 Bytes make_record(const Bytes& body);

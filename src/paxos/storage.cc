@@ -3,8 +3,18 @@
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "runtime/background.h"
+#include "runtime/space_wait.h"
 
 namespace reckon::paxos {
+namespace {
+
+Bytes pad_record(const Bytes& record) {
+  std::string padded(record.view());
+  padded.resize(round_up_to_sector(record.size()));
+  return Bytes::from_string(std::move(padded));
+}
+
+}  // namespace
 
 Result<void> Storage::load() {
   Result<DirectoryContents> contents = read_directory(file_system_);
@@ -14,10 +24,26 @@ Result<void> Storage::load() {
   encoded_snapshot_ = std::move(contents->encoded_snapshot);
   snapshot_index_ = log_.get_base_index();
   durable_snapshot_index_ = snapshot_index_;
-  // What was read may be only in the page cache. The first write replaces the log file, and with it
-  // any torn tail.
+  if (contents->append_offset) RECKON_RETURN_IF_ERROR(open_log_file(*contents->append_offset));
+  // The first write replaces the log file if it can, and with it any bad sector.
   has_changes_ = true;
   return file_system_.sync_directory();
+}
+
+Result<void> Storage::open_log_file(uint64_t append_offset) {
+  auto file = file_system_.open_file(kLogFileName, OpenMode::Existing);
+  RECKON_RETURN_IF_ERROR(file);
+  const Result<uint64_t> size = (*file)->get_size();
+  RECKON_RETURN_IF_ERROR(size);
+  // Valid records after a corrupt one could otherwise follow an appended record.
+  if (*size > append_offset) {
+    RECKON_RETURN_IF_ERROR((*file)->resize(append_offset));
+    RECKON_RETURN_IF_ERROR((*file)->sync());
+  }
+  log_file_ = std::move(*file);
+  log_file_size_ = append_offset;
+  log_file_index_ = log_.get_last_index();
+  return {};
 }
 
 PaxosPosition Storage::get_durable_position() const {
@@ -69,7 +95,7 @@ bool Storage::merge_entries(const PaxosPosition& previous, std::vector<Entry> en
 void Storage::save_snapshot(uint64_t index, Bytes encoded_snapshot) {
   snapshot_index_ = index;
   encoded_snapshot_ = std::move(encoded_snapshot);
-  if (!is_writing_snapshot_) write_snapshot();
+  if (!std::exchange(is_writing_snapshot_, true)) tasks_.spawn(write_snapshot());
 }
 
 void Storage::install_snapshot(const PaxosPosition& position, Bytes encoded_snapshot) {
@@ -84,6 +110,7 @@ void Storage::install_snapshot(const PaxosPosition& position, Bytes encoded_snap
 void Storage::limit_written_indexes(uint64_t index) {
   submitted_index_ = std::min(submitted_index_, index);
   durable_index_ = std::min(durable_index_, index);
+  log_file_index_ = std::min(log_file_index_, index);
 }
 
 void Storage::sync(Callback<> on_durable) {
@@ -101,72 +128,88 @@ void Storage::write_log() {
   is_write_scheduled_ = false;
   is_writing_log_ = true;
   current_write_waiters_ = std::exchange(next_write_waiters_, {});
-  if (!std::exchange(has_changes_, false)) return finish_log_write({});
+  if (!std::exchange(has_changes_, false)) return finish_log_write();
+  tasks_.spawn(can_append() && !is_replacement_due() ? append_log_record() : replace_log_file());
+}
 
-  const bool can_append = log_file_ && log_file_base_index_ == *durable_snapshot_index_ &&
-                          submitted_index_ >= log_file_base_index_ && !has_excess_padding();
-  if (!can_append) submitted_index_ = log_file_base_index_ = *durable_snapshot_index_;
-  Bytes record = make_record(encode_stored(
-      LogRecord{state_, log_.get_position(submitted_index_), log_.read_after(submitted_index_)}));
+bool Storage::can_append() const {
+  return log_file_ && log_file_size_ % File::kSectorSize == 0 &&
+         log_file_index_ >= log_.get_base_index();
+}
+
+bool Storage::is_replacement_due() const {
+  return scheduler_.get_time() >= next_replacement_time_ &&
+         (log_file_base_index_ != durable_snapshot_index_ ||
+          padding_bytes_ > std::max(max_padding_bytes_, log_file_size_ / 2));
+}
+
+Bytes Storage::make_log_record(uint64_t previous_index) {
   submitted_index_ = log_.get_last_index();
-  if (!can_append) padding_bytes_ = 0;
-  record = pad_record(record);
-  if (!can_append) return replace_log_file(std::move(record));
+  return make_record(encode_stored(
+      LogRecord{state_, log_.get_position(previous_index), log_.read_after(previous_index)}));
+}
 
+Task<void> Storage::append_log_record() {
+  const Bytes unpadded = make_log_record(log_file_index_);
+  const Bytes record = pad_record(unpadded);
+  padding_bytes_ += record.size() - unpadded.size();
   const uint64_t offset = std::exchange(log_file_size_, log_file_size_ + record.size());
-  log_file_->write_durably_async(
-      offset, std::move(record),
-      guard_.bind([this](const Result<void>& result) { finish_log_write(result); }));
+  while (true) {
+    const Future<Result<void>> write;
+    log_file_->write_durably_async(offset, record, write.get_callback());
+    const Result<void> written = co_await write;
+    if (written) co_return finish_log_write();
+    co_await wait_for_space_or_stop(scheduler_, written.error());
+  }
 }
 
-bool Storage::has_excess_padding() const {
-  return padding_bytes_ > std::max(max_padding_bytes_, log_file_size_ / 2);
-}
-
-Bytes Storage::pad_record(const Bytes& record) {
-  std::string padded(record.view());
-  padded.resize(round_up_to_sector(record.size()));
-  padding_bytes_ += padded.size() - record.size();
-  return Bytes::from_string(std::move(padded));
-}
-
-void Storage::replace_log_file(Bytes record) {
-  log_file_size_ = record.size();
-  auto write_file = [&file_system = file_system_, record = std::move(record)] {
+Task<void> Storage::replace_log_file() {
+  const uint64_t base_index = *durable_snapshot_index_;
+  const Bytes unpadded = make_log_record(base_index);
+  const Bytes record = pad_record(unpadded);
+  const auto write = compute_in_background(scheduler_, [&file_system = file_system_, record] {
     return replace_file(file_system, kLogFileName, record.view()).and_then([&] {
       return file_system.open_file(kLogFileName, OpenMode::Existing);
     });
-  };
-  auto handle_file = [this](const Result<std::shared_ptr<File>>& file) {
-    if (!file) return finish_log_write(forward_error(file));
+  });
+  const Result<std::shared_ptr<File>> file = co_await write;
+  if (file) {
     log_file_ = *file;
-    finish_log_write({});
-  };
-  compute_in_background(scheduler_, std::move(write_file), guard_.bind(handle_file));
+    log_file_size_ = record.size();
+    padding_bytes_ = record.size() - unpadded.size();
+    log_file_base_index_ = base_index;
+    co_return finish_log_write();
+  }
+  if (file.error().code == ErrorCode::NoSpace && can_append()) {
+    RECKON_COUNT_EVENT("paxos_log_replacement_postponed");
+    next_replacement_time_ = scheduler_.get_time() + kSpacePollInterval;
+  } else {
+    co_await wait_for_space_or_stop(scheduler_, file.error());
+  }
+  std::ranges::move(next_write_waiters_, std::back_inserter(current_write_waiters_));
+  next_write_waiters_ = std::exchange(current_write_waiters_, {});
+  has_changes_ = is_write_scheduled_ = true;
+  is_writing_log_ = false;
+  write_log();
 }
 
-void Storage::finish_log_write(const Result<void>& result) {
-  if (!result) return scheduler_.stop_with_error(result.error());
+void Storage::finish_log_write() {
   is_writing_log_ = false;
-  durable_index_ = submitted_index_;
+  log_file_index_ = durable_index_ = submitted_index_;
   for (Callback<>& waiter : std::exchange(current_write_waiters_, {})) waiter();
   write_log();
 }
 
-void Storage::write_snapshot() {
-  is_writing_snapshot_ = true;
-  auto write_file = [&file_system = file_system_, snapshot = encoded_snapshot_] {
-    return replace_file(file_system, kSnapshotFileName, make_record(snapshot).view());
-  };
-  auto handle_result = [this, snapshot = encoded_snapshot_](const Result<void>& result) {
-    if (!result) return scheduler_.stop_with_error(result.error());
-    finish_snapshot_write(snapshot);
-  };
-  compute_in_background(scheduler_, std::move(write_file), guard_.bind(std::move(handle_result)));
-}
-
-void Storage::finish_snapshot_write(const Bytes& written_snapshot) {
-  if (written_snapshot.data() != encoded_snapshot_.data()) return write_snapshot();
+Task<void> Storage::write_snapshot() {
+  while (true) {
+    const Bytes snapshot = encoded_snapshot_;
+    const auto write = compute_in_background(scheduler_, [&file_system = file_system_, snapshot] {
+      return replace_file(file_system, kSnapshotFileName, make_record(snapshot).view());
+    });
+    const Result<void> written = co_await write;
+    if (written && snapshot.data() == encoded_snapshot_.data()) break;
+    if (!written) co_await wait_for_space_or_stop(scheduler_, written.error());
+  }
   is_writing_snapshot_ = false;
   // The entries since the previous snapshot stay in memory, for followers that lag slightly.
   if (durable_snapshot_index_) log_.discard_through(*durable_snapshot_index_);

@@ -2,11 +2,13 @@
 
 #include "paxos/disk_format.h"
 #include "runtime/scheduler.h"
+#include "runtime/task.h"
 
 namespace reckon::paxos {
 
 // A monitor's persistent Paxos state. A change takes effect in memory at once, and reaches the disk
-// with the next sync(). A failed write stops the process.
+// with the next sync(). A write waits for free space, and any other failure stops the process.
+// While the disk has no room to replace the log file, records are appended to it.
 class Storage {
  public:
   // The log file is rewritten once its padding exceeds `max_padding_bytes` and half of its size.
@@ -44,13 +46,15 @@ class Storage {
 
  private:
   void limit_written_indexes(uint64_t index);
+  Result<void> open_log_file(uint64_t append_offset);
   void write_log();
-  bool has_excess_padding() const;
-  Bytes pad_record(const Bytes& record);
-  void replace_log_file(Bytes record);
-  void finish_log_write(const Result<void>& result);
-  void write_snapshot();
-  void finish_snapshot_write(const Bytes& written_snapshot);
+  bool can_append() const;
+  bool is_replacement_due() const;
+  Bytes make_log_record(uint64_t previous_index);
+  Task<void> append_log_record();
+  Task<void> replace_log_file();
+  void finish_log_write();
+  Task<void> write_snapshot();
 
   Scheduler& scheduler_;
   FileSystem& file_system_;
@@ -62,7 +66,11 @@ class Storage {
   std::shared_ptr<File> log_file_;
   uint64_t log_file_size_ = 0;
   uint64_t padding_bytes_ = 0;
-  uint64_t log_file_base_index_ = 0;
+  // Absent until this process has replaced the file.
+  std::optional<uint64_t> log_file_base_index_;
+  // The entries through this index are in `log_file_`.
+  uint64_t log_file_index_ = 0;
+  MonotonicTime next_replacement_time_ = MonotonicTime::min();
   // The entries through `submitted_index_` are on disk or in the write in progress.
   uint64_t submitted_index_ = 0;
   uint64_t durable_index_ = 0;
@@ -79,6 +87,7 @@ class Storage {
   bool is_writing_snapshot_ = false;
 
   LifetimeGuard guard_;
+  TaskScope tasks_;
 };
 
 }  // namespace reckon::paxos

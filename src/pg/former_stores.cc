@@ -4,17 +4,13 @@ namespace reckon {
 
 bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record,
                                  const Member& self) {
-  RangeSet needed;
-  RangeSet available;
-  for (const Holder& holder : record.holders) {
-    if (holder.node_id == self.node_id && holder.store_id != self.store_id) {
-      if (record.writable.find_member(holder.store_id) != nullptr) return false;
-      needed.add(SequenceRange{0, holder.last_activation_end});
-    } else if (is_store_up(map, holder.node_id, holder.store_id)) {
-      available.add(holder.ranges);
-    }
-  }
-  return available.contains(needed);
+  if (std::ranges::count(record.holders, self.node_id, &Holder::node_id) == 0) return true;
+  return std::ranges::all_of(record.writable.members, [&](const Member& member) {
+    if (member.node_id == self.node_id && member != self) return false;
+    const Holder* const holder = record.find_holder(member.store_id);
+    return holder != nullptr && is_store_up(map, member.node_id, member.store_id) &&
+           holder->ranges.get_prefix_end() >= record.writable.start_after;
+  });
 }
 
 Task<void> wait_until_former_stores_are_redundant(const PgContext& context) {

@@ -1,12 +1,13 @@
 #pragma once
 
-// The stores that this node had before its present one.
+// What this node stored before its present process started, which a quarantine may still hold.
 
 #include "pg/pg_context.h"
 
 namespace reckon {
 
-// Returns whether stores that are up hold everything that a former store of `self` may hold.
+// Returns whether the pg has no holder on the node of `self`, or else all its R members are up and
+// have reported the whole history. The report of an earlier process of that node does not count.
 bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record, const Member& self);
 
 // Completes once that has been true for the record of every pg.

@@ -41,7 +41,9 @@ void Replica::apply_purge_floor() {
   if (record_.purge_floor <= state.purge_floor) return;
   // A store that missed a purged tombstone could otherwise bring the deleted object back, from a
   // committed entry or a pending one.
-  if (state.get_end() > 0 && state.claims.get_prefix_end() < record_.purge_floor) {
+  RangeSet applied = state.claims;
+  applied.add(state.lost_versions);
+  if (state.get_end() > 0 && applied.get_prefix_end() < record_.purge_floor) {
     RECKON_COUNT_EVENT("pg_dropped_below_purge_floor");
     store_.drop_pg(pg_);
   }

@@ -3,17 +3,34 @@
 #include "common/result.h"
 
 namespace reckon {
+namespace {
+
+Result<void> write_file(FileSystem& file_system, const std::string& name,
+                        std::string_view contents) {
+  const auto file = file_system.open_file(name, OpenMode::CreateIfAbsent);
+  RECKON_RETURN_IF_ERROR(file);
+  RECKON_RETURN_IF_ERROR((*file)->resize(0));
+  RECKON_RETURN_IF_ERROR((*file)->write(0, contents));
+  return (*file)->sync();
+}
+
+}  // namespace
 
 Result<void> replace_file(FileSystem& file_system, const std::string& name,
                           std::string_view contents) {
   const std::string temporary_name = name + ".tmp";
-  const auto file = file_system.open_file(temporary_name, OpenMode::CreateIfAbsent);
-  RECKON_RETURN_IF_ERROR(file);
-  RECKON_RETURN_IF_ERROR((*file)->resize(0));
-  RECKON_RETURN_IF_ERROR((*file)->write(0, contents));
-  RECKON_RETURN_IF_ERROR((*file)->sync());
-  RECKON_RETURN_IF_ERROR(file_system.rename_file(temporary_name, name));
-  return file_system.sync_directory();
+  const Result<void> renamed = write_file(file_system, temporary_name, contents).and_then([&] {
+    return file_system.rename_file(temporary_name, name);
+  });
+  // A partial file would keep the disk full.
+  if (has_error_code(renamed, ErrorCode::NoSpace)) {
+    std::ignore = file_system.remove_file(temporary_name);
+  }
+  RECKON_RETURN_IF_ERROR(renamed);
+  Result<void> synced = file_system.sync_directory();
+  // NoSpace would tell the caller that the old file is still in place.
+  if (!synced) synced.error().code = ErrorCode::IoError;
+  return synced;
 }
 
 }  // namespace reckon

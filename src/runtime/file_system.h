@@ -77,7 +77,8 @@ class FileSystem {
   virtual Result<DiskSpace> get_space() = 0;
 };
 
-// Durably replaces the contents of file `name`. A crash leaves the old or the new contents. Blocks.
+// Durably replaces the contents of file `name`. A crash leaves the old or the new contents, and
+// NoSpace leaves the old file. Blocks.
 Result<void> replace_file(FileSystem& file_system, const std::string& name,
                           std::string_view contents);
 

@@ -6,22 +6,28 @@
 
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "runtime/numbered_files.h"
 #include "store/index/damage_marker.h"
 #include "store/index/rocksdb_cursor.h"
 #include "store/index/rocksdb_database.h"
 #include "store/index/rocksdb_index.h"
+#include "store/log/version_search.h"
 #include "store/maintenance/checkpoint.h"
+#include "store/quarantine_files.h"
 
 namespace reckon {
 namespace {
 
 constexpr std::string_view kNewDirectoryName = "index-rebuilt";
 
+enum class IndexMedium : uint8_t { Disk, Memory };
+
 class IndexRebuild {
  public:
   // `state` has an empty index.
-  IndexRebuild(RocksDbDatabase& damaged, Checkpoint checkpoint, StoreState& state)
-      : damaged_(damaged), checkpoint_(std::move(checkpoint)), state_(state) {}
+  IndexRebuild(RocksDbDatabase& damaged, Checkpoint checkpoint, StoreState& state,
+               IndexMedium medium)
+      : damaged_(damaged), checkpoint_(std::move(checkpoint)), state_(state), medium_(medium) {}
 
   Result<void> copy_index() {
     RECKON_RETURN_IF_ERROR(visit_rows(IndexKey(IndexTable::Requests),
@@ -35,6 +41,9 @@ class IndexRebuild {
       if (!objects_copied || !is_complete(pg, expected, {})) {
         RECKON_RETURN_IF_ERROR(copy_remaining_rows(pg, expected));
       }
+    }
+    if (!missing_versions_.empty()) RECKON_RETURN_IF_ERROR(restore_missing_versions());
+    for (const auto& [pg, expected] : checkpoint_.objects.pgs) {
       state_.objects.set_purge_floor(pg, expected.purge_floor);
     }
     for (const auto& [pg, key] : checkpoint_.objects.corrupt_keys) {
@@ -46,7 +55,7 @@ class IndexRebuild {
     return write_changes();
   }
 
-  uint64_t get_lost_count() const { return lost_count_; }
+  uint64_t get_lost_count() const { return missing_versions_.size(); }
 
  private:
   using RowVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
@@ -67,11 +76,13 @@ class IndexRebuild {
 
   // Never returns Corrupt, because a failure of the new index says nothing about the old one.
   Result<void> write_changes() {
+    if (medium_ == IndexMedium::Memory) return {};
     const Result<void> written =
         state_.index->get_status().and_then([&] { return state_.index->begin_checkpoint()(); });
     if (!written) {
-      return make_error(ErrorCode::IoError, "cannot write the rebuilt index: {}",
-                        written.error().message);
+      return make_error(
+          has_error_code(written, ErrorCode::NoSpace) ? ErrorCode::NoSpace : ErrorCode::IoError,
+          "cannot write the rebuilt index: {}", written.error().message);
     }
     state_.index->finish_checkpoint();
     return {};
@@ -101,13 +112,42 @@ class IndexRebuild {
       RECKON_RETURN_IF_ERROR(copy_version(pg, row));
       if (has_version(pg, row)) continue;
       lost += VersionDigest::from_version(row.key, row.sequence);
-      checkpoint_.replicas.replicas.at(pg).claims.remove(
-          SequenceRange{row.sequence - 1, row.sequence});
+      missing_versions_.insert({pg, row.key, row.sequence});
     }
-    lost_count_ += lost.version_count;
     if (is_complete(pg, expected, lost)) return {};
     return make_error(ErrorCode::Corrupt, "the index rows of pg {} do not match their digest", pg);
   }
+
+  // Leaves the versions that the log lacks in `missing_versions_`, and removes their claims.
+  Result<void> restore_missing_versions() {
+    RECKON_RETURN_IF_ERROR(state_.segments.open_files());
+    // Only these segments have live bytes for which no copied row accounts.
+    std::set<SegmentNumber> segments;
+    for (const auto& [number, live_bytes] : checkpoint_.live_bytes) {
+      if (state_.segments.get_live_bytes(number) < live_bytes) segments.insert(number);
+    }
+    BatchReader reader(state_.file_system, state_.segments.get_segments(), state_.codec);
+    const auto found =
+        find_logged_versions(reader, segments, checkpoint_.position, missing_versions_);
+    RECKON_RETURN_IF_ERROR(found);
+    for (const auto& [id, logged] : *found) {
+      // A placeholder has no record, so one with its sequence number may be a discarded entry.
+      if (checkpoint_.objects.pgs.at(id.pg).placeholders.contains(get_range(id))) continue;
+      RECKON_COUNT_EVENT("store_index_row_restored");
+      state_.objects.insert_version(id.pg, {id.key, logged.info}, logged.location);
+      missing_versions_.erase(id);
+    }
+    for (const VersionId& id : missing_versions_) {
+      ReplicaTable::SavedReplica& replica = checkpoint_.replicas.replicas.at(id.pg);
+      if (replica.claims.contains(get_range(id))) replica.lost_versions.add(get_range(id));
+      replica.claims.remove(get_range(id));
+    }
+    // Without checkpoints, no segment is removed.
+    if (missing_versions_.empty() || medium_ == IndexMedium::Memory) return {};
+    return retain_log(state_.options.directory, state_.identity.store_id.value);
+  }
+
+  static SequenceRange get_range(const VersionId& id) { return {id.sequence - 1, id.sequence}; }
 
   // Succeeds without effect if the object row is unreadable.
   Result<void> copy_version(PgId pg, const SequenceRow& row) {
@@ -141,50 +181,74 @@ class IndexRebuild {
   RocksDbDatabase& damaged_;
   Checkpoint checkpoint_;
   StoreState& state_;
-  uint64_t lost_count_ = 0;
+  IndexMedium medium_;
+  std::set<VersionId> missing_versions_;
 };
 
-Result<void> write_new_index(Scheduler& scheduler, FileSystem& file_system,
-                             const StoreOptions& options) {
-  RocksDbDatabase damaged(file_system, options.directory / kIndexDirectoryName, options.rocksdb);
-  RECKON_RETURN_IF_ERROR(damaged.open_read_only());
-  const auto value = damaged.read_value(IndexKey(IndexTable::Checkpoint));
+// Returns an empty value for an index without a checkpoint, if the log is complete without one.
+Result<std::string> read_checkpoint_row(RocksDbDatabase& damaged, FileSystem& file_system,
+                                        const std::filesystem::path& directory) {
+  if (std::error_code error; exists(directory / "CURRENT", error) || error) {
+    RECKON_RETURN_IF_ERROR(damaged.open_read_only());
+  }
+  Result<std::string> value = damaged.read_value(IndexKey(IndexTable::Checkpoint));
+  if (!value || !value->empty()) return value;
+  const auto segments = list_file_numbers(file_system, kSegmentFilePrefix);
+  RECKON_RETURN_IF_ERROR(segments);
+  if (segments->empty() || segments->front() == LogPosition().segment) return value;
+  return make_error(ErrorCode::Corrupt,
+                    "the index has no checkpoint, and the log starts at segment {}",
+                    segments->front());
+}
+
+Result<std::unique_ptr<Index>> build_new_index(Scheduler& scheduler, FileSystem& file_system,
+                                               const StoreOptions& options,
+                                               const StoreIdentity& identity, IndexMedium medium) {
+  const std::filesystem::path path = options.directory / kIndexDirectoryName;
+  RocksDbDatabase damaged(file_system, path, options.rocksdb);
+  const auto value = read_checkpoint_row(damaged, file_system, path);
   RECKON_RETURN_IF_ERROR(value);
+  auto index = open_rocksdb_index(scheduler, file_system, options.directory / kNewDirectoryName,
+                                  options.rocksdb);
   // Without a checkpoint the new index is empty too, and replay starts at the first segment.
-  if (value->empty()) return {};
+  if (!index || value->empty()) return index;
   Result<Checkpoint> checkpoint = decode_stored<Checkpoint>(*value);
   RECKON_RETURN_IF_ERROR(checkpoint);
 
-  auto index = open_rocksdb_index(scheduler, file_system, options.directory / kNewDirectoryName,
-                                  options.rocksdb);
-  RECKON_RETURN_IF_ERROR(index);
-  StoreState state(scheduler, file_system, options, StoreIdentity(), std::move(*index));
-  IndexRebuild rebuild(damaged, std::move(*checkpoint), state);
+  StoreState state(scheduler, file_system, options, identity, std::move(*index));
+  IndexRebuild rebuild(damaged, std::move(*checkpoint), state, medium);
   RECKON_RETURN_IF_ERROR(rebuild.copy_index());
   spdlog::warn("rebuilt the index with {} objects; other nodes must supply {} more",
                state.objects.get_state().object_count, rebuild.get_lost_count());
-  return {};
+  return std::move(state.index);
 }
 
 Result<void> check_error(const std::error_code& error, std::string_view operation,
                          const std::filesystem::path& path) {
   if (!error) return {};
-  return make_error(ErrorCode::IoError, "cannot {} {}: {}", operation, path.string(),
-                    error.message());
+  const bool is_full = error.value() == ENOSPC || error.value() == EDQUOT;
+  return make_error(is_full ? ErrorCode::NoSpace : ErrorCode::IoError, "cannot {} {}: {}",
+                    operation, path.string(), error.message());
 }
 
 }  // namespace
 
 Result<void> rebuild_index(Scheduler& scheduler, FileSystem& file_system,
-                           const StoreOptions& options) {
+                           const StoreOptions& options, const StoreIdentity& identity) {
   const std::filesystem::path path = options.directory / kIndexDirectoryName;
   const std::filesystem::path new_path = options.directory / kNewDirectoryName;
   std::error_code error;
   remove_all(new_path, error);
+  if (!error) create_directory(path, error);
   if (!error) create_directory(new_path, error);
   RECKON_RETURN_IF_ERROR(check_error(error, "create", new_path));
 
-  const Result<void> replaced = write_new_index(scheduler, file_system, options).and_then([&] {
+  // The new index is closed before its directory is renamed.
+  const Result<void> built = upgrade_identity(file_system, identity).and_then([&] {
+    return build_new_index(scheduler, file_system, options, identity, IndexMedium::Disk)
+        .map([](const auto& /*index*/) {});
+  });
+  const Result<void> replaced = built.and_then([&] {
     if (::renameat2(AT_FDCWD, new_path.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) != 0) {
       return check_error({errno, std::generic_category()}, "replace", path);
     }
@@ -196,6 +260,14 @@ Result<void> rebuild_index(Scheduler& scheduler, FileSystem& file_system,
   RECKON_RETURN_IF_ERROR(check_error(error, "remove", new_path));
   RECKON_COUNT_EVENT("store_index_rebuilt");
   return remove_damage_marker(file_system);
+}
+
+Result<std::unique_ptr<Index>> rebuild_index_in_memory(Scheduler& scheduler,
+                                                       FileSystem& file_system,
+                                                       const StoreOptions& options,
+                                                       const StoreIdentity& identity) {
+  RECKON_COUNT_EVENT("store_index_rebuilt_in_memory");
+  return build_new_index(scheduler, file_system, options, identity, IndexMedium::Memory);
 }
 
 }  // namespace reckon

@@ -1,19 +1,26 @@
 #pragma once
 
-#include "runtime/file_system.h"
-#include "runtime/scheduler.h"
-#include "store/store_options.h"
+#include "store/index/index.h"
+#include "store/store_identity.h"
 
 namespace reckon {
 
 // Atomically replaces the damaged RocksDB index of a closed store, and removes the damage marker.
 //
 // The object table and the sequence table each name every current version, and the digests in the
-// checkpoint prove that the readable rows account for all of them. The store stops claiming each
-// version whose object row is unreadable, so recovery copies just those.
+// checkpoint prove that the readable rows account for all of them. An unreadable object row is
+// restored from the log. If that fails too, the store keeps its log in the quarantine and stops
+// claiming the version, so recovery copies it.
 //
-// Returns Corrupt, and changes nothing, if too little is readable. Blocks.
+// Returns Corrupt if too little is readable, and NoSpace if the new index does not fit. The old
+// index is then unchanged. Blocks.
 Result<void> rebuild_index(Scheduler& scheduler, FileSystem& file_system,
-                           const StoreOptions& options);
+                           const StoreOptions& options, const StoreIdentity& identity);
+
+// As above, but returns the new index, which is only in memory and must not be checkpointed.
+Result<std::unique_ptr<Index>> rebuild_index_in_memory(Scheduler& scheduler,
+                                                       FileSystem& file_system,
+                                                       const StoreOptions& options,
+                                                       const StoreIdentity& identity);
 
 }  // namespace reckon

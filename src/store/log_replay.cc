@@ -6,7 +6,9 @@
 #include "common/stored_value.h"
 #include "store/index/index_key.h"
 #include "store/log/batch_reader.h"
+#include "store/log/last_sector.h"
 #include "store/maintenance/checkpoint.h"
+#include "store/quarantine_files.h"
 
 namespace reckon {
 namespace {
@@ -26,7 +28,7 @@ Result<void> check_no_gap(const SegmentTable& segments, SegmentNumber last_segme
 class LogReplay {
  public:
   explicit LogReplay(StoreState& state)
-      : state_(state), reader_(state.file_system, state.segments, state.codec) {}
+      : state_(state), reader_(state.file_system, state.segments.get_segments(), state.codec) {}
 
   Result<LogEnd> replay_log() {
     RECKON_RETURN_IF_ERROR(load_checkpoint());
@@ -35,11 +37,12 @@ class LogReplay {
     if (reader_.has_found_corruption() || !corrupt_records_.empty()) {
       RECKON_RETURN_IF_ERROR(record_damage());
     }
-    if (end_.position.offset % File::kSectorSize != 0) {
-      RECKON_RETURN_IF_ERROR(end_unpadded_segment());
-    }
     RECKON_RETURN_IF_ERROR(summarize_last_batches());
+    // On a full disk, the migration uses the space that the truncation frees.
     RECKON_RETURN_IF_ERROR(state_.segments.truncate_log(end_.position));
+    RECKON_RETURN_IF_ERROR(upgrade_identity(state_.file_system, state_.identity));
+    if (end_.position.offset % File::kSectorSize != 0) RECKON_RETURN_IF_ERROR(pad_log());
+    RECKON_RETURN_IF_ERROR(state_.segments.preallocate_last_segment(end_.position));
     return end_;
   }
 
@@ -102,6 +105,7 @@ class LogReplay {
 
   // Ends with a checkpoint, because truncating the log removes the evidence of the damage.
   Result<void> record_damage() {
+    RECKON_RETURN_IF_ERROR(upgrade_identity(state_.file_system, state_.identity));
     if (reader_.is_known_durable(end_.position)) {
       RECKON_COUNT_EVENT("store_log_truncated");
       spdlog::error(
@@ -109,6 +113,9 @@ class LogReplay {
           "writes of every pg",
           end_.position.offset, end_.position.segment);
       state_.replicas.mark_all_truncated();
+      // The records after the damage may be the only copies, so their segments stay unchanged.
+      RECKON_RETURN_IF_ERROR(retain_log(state_.options.directory, state_.identity.store_id.value));
+      end_.position = {state_.segments.get_segments().rbegin()->first + 1, 0};
     }
     std::set<LogPosition> positions;
     for (const auto& [pg, key, position] : corrupt_records_) {
@@ -123,14 +130,12 @@ class LogReplay {
     return write_checkpoint();
   }
 
-  // Release 0.1 padded batches to 512 bytes. Appending to its last sector or truncating inside it
-  // would rewrite acknowledged records, so a checkpoint moves the log to the next segment.
-  Result<void> end_unpadded_segment() {
-    RECKON_COUNT_EVENT("store_unpadded_segment_ended");
-    RECKON_RETURN_IF_ERROR(state_.segments.release_unused_space(end_.position));
-    end_.position = {end_.position.segment + 1, 0};
-    RECKON_RETURN_IF_ERROR(state_.segments.truncate_log(end_.position));
-    return write_checkpoint();
+  Result<void> pad_log() {
+    const Result<LogPosition> end =
+        pad_last_sector(state_.file_system, state_.codec, end_.position);
+    RECKON_RETURN_IF_ERROR(end);
+    end_.summaries.push_back(summarize_batch(std::exchange(end_.position, *end), *end, {}));
+    return {};
   }
 
   Result<void> write_checkpoint() {
@@ -164,6 +169,7 @@ class LogReplay {
 }  // namespace
 
 Result<LogEnd> replay_log(StoreState& state) {
+  RECKON_RETURN_IF_ERROR(finish_sector_padding(state.file_system));
   RECKON_RETURN_IF_ERROR(state.segments.open_files());
   return LogReplay(state).replay_log();
 }

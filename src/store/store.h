@@ -40,6 +40,8 @@ struct ReplicaState {
   Sequence purge_floor = 0;
   // Corruption may have removed acknowledged entries of the activations up to this one.
   std::optional<ActivationId> truncated_through;
+  // Once claimed, until a rebuild of the index lost these versions. None is a tombstone.
+  RangeSet lost_versions;
 
   Sequence get_end() const { return committed + pending.size(); }
   // Returns whether the log of `activation` may once have extended past get_end().

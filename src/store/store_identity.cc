@@ -10,9 +10,6 @@
 namespace reckon {
 namespace {
 
-// The log is unreadable without the checksum salt, so the identity has two copies.
-constexpr std::array kIdentityFileNames = {"store-identity", "store-identity-copy"};
-
 std::string_view get_index_name(IndexKind kind) {
   return kind == IndexKind::RocksDb ? "rocksdb" : "memory";
 }
@@ -71,6 +68,10 @@ Result<std::vector<Bytes>> read_intact_copies(FileSystem& file_system) {
   return copies;
 }
 
+bool is_outdated(const Bytes& contents) {
+  return get_stored_version(contents.view()) < kStoredValueVersion;
+}
+
 }  // namespace
 
 Result<StoreIdentity> load_identity(Scheduler& scheduler, FileSystem& file_system,
@@ -84,16 +85,32 @@ Result<StoreIdentity> load_identity(Scheduler& scheduler, FileSystem& file_syste
   RECKON_RETURN_IF_ERROR(file_system.sync_directory());
   auto identity = decode_identity(copies->front(), options);
   RECKON_RETURN_IF_ERROR(identity);
-  // An earlier release would take this release's log records for a torn write and truncate them, so
-  // the identity gets the new version, which that release refuses, before any other file does.
-  if (get_stored_version(copies->front().view()) < kStoredValueVersion) {
-    RECKON_RETURN_IF_ERROR(save_identity(file_system, *identity));
-  } else if (copies->size() < kIdentityFileNames.size()) {
-    // On a full disk, the next scrub repeats the repair.
-    const Result<void> repaired = save_identity(file_system, *identity);
-    if (!has_error_code(repaired, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(repaired);
+  if (is_outdated(copies->front()) || copies->size() < kIdentityFileNames.size()) {
+    // On a full disk, upgrade_identity() and the next scrub do the rest.
+    const Result<void> saved = save_identity(file_system, *identity);
+    if (!has_error_code(saved, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(saved);
   }
   return identity;
+}
+
+Result<StoreIdentity> read_any_identity(FileSystem& file_system) {
+  Result<Bytes> contents = read_checksummed_file(file_system, kRetainedIdentityFileName);
+  if (has_error_code(contents, ErrorCode::NotFound)) {
+    contents = read_intact_copies(file_system).map([](const auto& copies) { return copies[0]; });
+  }
+  if (has_error_code(contents, ErrorCode::NotFound)) {
+    return make_error(ErrorCode::NotFound, "file {} is missing", kIdentityFileNames[0]);
+  }
+  RECKON_RETURN_IF_ERROR(contents);
+  return decode_stored<StoreIdentity>(*contents);
+}
+
+Result<void> upgrade_identity(FileSystem& file_system, const StoreIdentity& identity) {
+  // Release 0.1 reads only the first copy.
+  const Result<Bytes> contents = read_checksummed_file(file_system, kIdentityFileNames[0]);
+  if (has_error_code(contents, ErrorCode::IoError)) return forward_error(contents);
+  if (!contents || !is_outdated(*contents)) return {};
+  return write_checksummed_file(file_system, kIdentityFileNames[0], encode_stored(identity).view());
 }
 
 Result<void> save_identity(FileSystem& file_system, const StoreIdentity& identity) {

@@ -34,7 +34,7 @@ struct StoreState {
   const StoreOptions options;
   const StoreIdentity identity;
   const RecordCodec codec;
-  const std::unique_ptr<Index> index;
+  std::unique_ptr<Index> index;
   SegmentTable segments;
   IndexScanner scanner;
   ObjectCache object_cache;
@@ -43,6 +43,9 @@ struct StoreState {
   ScrubProgress scrub{.completion_time = identity.creation_time};
   PageCacheBudget page_cache_budget{options.page_cache_budget_bytes};
   StoreStatistics statistics;
+  // Set while the disk has no room for a rebuilt index, which is then only in memory. The store
+  // writes no checkpoint, and stops once this many bytes are free, so that its next start saves it.
+  std::optional<uint64_t> rebuild_space_bytes;
 };
 
 }  // namespace reckon

@@ -64,7 +64,8 @@ def test_running_node_rebuilds_an_index_with_a_corrupt_block(start_cluster, reck
                "the second registration")
     check_objects_of_first_node(reckon, cluster, objects)
     assert cluster.get_pid(node) == pid
-    assert 0 < cluster.read_metric(node, "store_copied_bytes") < 500 * len(objects) / 10
+    assert cluster.read_metric(node, "store_index_row_restored") > 0
+    assert cluster.read_metric(node, "store_copied_bytes") == 0
 
 
 def test_node_replaces_a_store_whose_index_is_beyond_repair(start_cluster, reckon):

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/result.h"
+
 namespace reckon {
 namespace {
 
@@ -22,7 +24,8 @@ bool has_damage_marker(FileSystem& file_system) {
 }
 
 Result<void> remove_damage_marker(FileSystem& file_system) {
-  return file_system.remove_file(kFileName);
+  const Result<void> removed = file_system.remove_file(kFileName);
+  return has_error_code(removed, ErrorCode::NotFound) ? Result<void>() : removed;
 }
 
 }  // namespace reckon

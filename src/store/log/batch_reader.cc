@@ -75,14 +75,19 @@ Result<ReplayedBatch> BatchReader::restore_batch(const log_record::BatchSummary&
 }
 
 Result<void> BatchReader::collect_summaries(LogPosition first_batch) {
-  for (const auto& [number, segment] : segments_.get_segments()) {
+  const auto add_summary = [&](const LocatedRecord& located) {
+    const auto* const summary = std::get_if<log_record::BatchSummary>(&located.record);
+    if (summary != nullptr && summary->start >= first_batch) summaries_[summary->start] = *summary;
+  };
+  for (const auto& [number, segment] : segments_) {
     if (number < first_batch.segment) continue;
-    RECKON_RETURN_IF_ERROR(scan_segment(std::max(first_batch, {number, 0}), first_batch));
+    RECKON_RETURN_IF_ERROR(scan_segment(std::max(first_batch, {number, 0}), add_summary));
   }
   return {};
 }
 
-Result<void> BatchReader::scan_segment(LogPosition position, LogPosition first_batch) {
+Result<void> BatchReader::scan_segment(LogPosition position,
+                                       absl::FunctionRef<void(LocatedRecord&)> visit_record) {
   for (uint64_t gap_start = position.offset; position.offset - gap_start < kMaxGapSize;) {
     const auto window = read_window(position, kRecordPrefixSize);
     RECKON_RETURN_IF_ERROR(window);
@@ -91,12 +96,11 @@ Result<void> BatchReader::scan_segment(LogPosition position, LogPosition first_b
 
     const Result<Bytes> contents = read_record_contents(position);
     RECKON_RETURN_IF_ERROR(contents);
-    const auto record = codec_.decode_header(*contents, position);
+    auto record = codec_.decode_header(*contents, position);
     position.offset += record ? record->location.get_size() : 1;
     if (!record) continue;
     gap_start = position.offset;
-    const auto* const summary = std::get_if<log_record::BatchSummary>(&record->record);
-    if (summary != nullptr && summary->start >= first_batch) summaries_[summary->start] = *summary;
+    visit_record(*record);
   }
   return {};
 }
@@ -121,10 +125,10 @@ Result<Bytes> BatchReader::read_record_contents(LogPosition position) {
 Result<std::string_view> BatchReader::read_window(LogPosition position, size_t min_size) {
   if (position.segment != window_start_.segment || position.offset < window_start_.offset ||
       position.offset + min_size > window_start_.offset + window_.size()) {
-    const auto file = segments_.find_file(position.segment);
-    if (file == nullptr) return std::string_view();
-    auto window =
-        salvage_range(file_system_, *file, position.offset, std::max(min_size, kReadSize));
+    const auto segment = segments_.find(position.segment);
+    if (segment == segments_.end() || !segment->second.file) return std::string_view();
+    auto window = salvage_range(file_system_, *segment->second.file, position.offset,
+                                std::max(min_size, kReadSize));
     RECKON_RETURN_IF_ERROR(window);
     window_ = std::move(*window);
     window_start_ = position;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "store/log/segment_table.h"
@@ -20,7 +22,8 @@ struct ReplayedBatch {
 // Reads the log at start-up, with blocking calls. An unreadable sector counts as a corrupt one.
 class BatchReader {
  public:
-  BatchReader(FileSystem& file_system, const SegmentTable& segments, const RecordCodec& codec)
+  BatchReader(FileSystem& file_system, const SegmentTable::Segments& segments,
+              const RecordCodec& codec)
       : file_system_(file_system), segments_(segments), codec_(codec) {}
 
   // Returns the batch at `start`, restored from its summary if necessary. Returns nothing if its
@@ -35,19 +38,21 @@ class BatchReader {
   Result<std::optional<ReplayedBatch>> read_batch(LogPosition start);
   // Returns nothing unless the whole record at `position` is valid.
   Result<std::optional<LocatedRecord>> read_record(LogPosition position);
+  // Visits each valid header from `position` to the end of its segment. Objects have no data.
+  Result<void> scan_segment(LogPosition position,
+                            absl::FunctionRef<void(LocatedRecord&)> visit_record);
 
  private:
   Result<ReplayedBatch> restore_batch(const log_record::BatchSummary& summary);
-  // These add the summaries of the batches from `first_batch` on to `summaries_`.
+  // Adds the summaries of the batches from `first_batch` on to `summaries_`.
   Result<void> collect_summaries(LogPosition first_batch);
-  Result<void> scan_segment(LogPosition position, LogPosition first_batch);
   // Returns the unverified bytes of the record at `position`, or none if its prefix is invalid.
   Result<Bytes> read_record_contents(LogPosition position);
   // Returns the bytes from `position` on: at least `min_size`, unless the segment ends before.
   Result<std::string_view> read_window(LogPosition position, size_t min_size);
 
   FileSystem& file_system_;
-  const SegmentTable& segments_;
+  const SegmentTable::Segments& segments_;
   const RecordCodec& codec_;
   LogPosition window_start_;
   Bytes window_;

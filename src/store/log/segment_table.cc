@@ -1,7 +1,5 @@
 #include "store/log/segment_table.h"
 
-#include <spdlog/spdlog.h>
-
 #include <ranges>
 
 #include "common/event_counter.h"
@@ -24,7 +22,6 @@ constexpr uint64_t kOversizeFactor = 3;
 constexpr uint64_t kReclamationSegmentCount = 2;
 // Deletes and accepted puts have a further large segment, and this fraction of the index's size.
 constexpr uint64_t kDeletionReserveDivisor = 4;
-constexpr Duration kSpacePollInterval = 1s;
 
 std::string get_file_name(SegmentNumber number) {
   return make_numbered_name(kSegmentFilePrefix, number);
@@ -89,10 +86,8 @@ Result<void> SegmentTable::truncate_log(LogPosition end) {
   // The truncation comes first: it disconnects the later segments from the log, so a crash that
   // leaves some of them is harmless.
   if (const auto file = find_file(end.segment)) {
-    RECKON_RETURN_IF_ERROR(file->resize(end.offset));
+    RECKON_RETURN_IF_ERROR(file->resize(round_up_to_sector(end.offset)));
     RECKON_RETURN_IF_ERROR(file->sync());
-    extend_segment(end.segment, std::max(end.offset, options_.min_segment_bytes));
-    RECKON_RETURN_IF_ERROR(preallocate_file(*file, segments_[end.segment].size_bytes));
   }
   auto position = segments_.upper_bound(end.segment);
   if (position == segments_.end()) return {};
@@ -103,12 +98,11 @@ Result<void> SegmentTable::truncate_log(LogPosition end) {
   return file_system_.sync_directory();
 }
 
-Result<void> SegmentTable::release_unused_space(LogPosition end) {
-  Segment& segment = segments_[end.segment];
-  const uint64_t size = round_up_to_sector(end.offset);
-  if (!segment.file || segment.size_bytes <= size) return {};
-  total_bytes_ -= std::exchange(segment.size_bytes, size) - size;
-  return segment.file->resize(size);
+Result<void> SegmentTable::preallocate_last_segment(LogPosition end) {
+  const auto file = find_file(end.segment);
+  if (!file) return {};
+  extend_segment(end.segment, std::max(end.offset, options_.min_segment_bytes));
+  return preallocate_file(*file, segments_[end.segment].size_bytes);
 }
 
 std::shared_ptr<File> SegmentTable::find_file(SegmentNumber number) const {
@@ -246,16 +240,6 @@ Task<void> SegmentTable::measure_space() {
   // Another program may free space while this store is idle.
   if (get_usage().is_full) request_space_measurement();
   co_await sleep_for(scheduler_, kSpacePollInterval);
-}
-
-Task<void> wait_for_space_or_stop(Scheduler& scheduler, Error error) {
-  if (error.code == ErrorCode::NoSpace) {
-    RECKON_COUNT_EVENT("store_waited_for_space");
-    spdlog::warn("{}; retrying until the disk has free space", error.message);
-  } else {
-    scheduler.stop_with_error(std::move(error));
-  }
-  co_await sleep_for(scheduler, kSpacePollInterval);
 }
 
 }  // namespace reckon

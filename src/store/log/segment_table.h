@@ -6,6 +6,7 @@
 
 #include "runtime/background.h"
 #include "runtime/file_system.h"
+#include "runtime/space_wait.h"
 #include "store/index/index.h"
 #include "store/log/log_record.h"
 #include "store/maintenance/on_demand_task.h"
@@ -15,10 +16,6 @@
 namespace reckon {
 
 inline constexpr std::string_view kSegmentFilePrefix = "segment-";
-
-// Handles a failed write. After NoSpace, returns when it is time to retry. Any other `error` stops
-// the process, and the task never completes.
-Task<void> wait_for_space_or_stop(Scheduler& scheduler, Error error);
 
 struct Segment {
   // Null until the file has been created, and if it was missing when the store was opened.
@@ -38,10 +35,10 @@ class SegmentTable {
 
   // These three block, and are for start-up. After the first, reads return only durable data.
   Result<void> open_files();
-  // Durably removes everything from the sector boundary `end` on, so that no replay can see it.
+  // Durably removes every sector after `end`, so that no replay can see it.
   Result<void> truncate_log(LogPosition end);
-  // Frees the whole sectors after `end`, in a segment that gets no more writes.
-  Result<void> release_unused_space(LogPosition end);
+  // Allocates the rest of that segment again, if the disk has room.
+  Result<void> preallocate_last_segment(LogPosition end);
 
   const Segments& get_segments() const { return segments_; }
   std::shared_ptr<File> find_file(SegmentNumber number) const;

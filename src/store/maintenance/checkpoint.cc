@@ -4,6 +4,19 @@
 #include "store/index/index_key.h"
 
 namespace reckon {
+namespace {
+
+Result<void> report_unsaved_index(FileSystem& file_system, uint64_t required_bytes) {
+  const Result<DiskSpace> space = file_system.get_space();
+  RECKON_RETURN_IF_ERROR(space);
+  if (space->available_bytes >= required_bytes) {
+    return make_error(ErrorCode::Corrupt, "the disk now has room to replace the damaged index");
+  }
+  return make_error(ErrorCode::NoSpace, "saving the rebuilt index needs {} free bytes, but has {}",
+                    required_bytes, space->available_bytes);
+}
+
+}  // namespace
 
 std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments) {
   std::map<SegmentNumber, uint64_t> live_bytes;
@@ -14,6 +27,10 @@ std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments) 
 }
 
 Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
+  if (state.rebuild_space_bytes) {
+    return std::bind_front(report_unsaved_index, std::ref(state.file_system),
+                           *state.rebuild_space_bytes);
+  }
   Checkpoint checkpoint{.position = position,
                         .live_bytes = list_live_bytes(state.segments),
                         .objects = state.objects.get_state(),
@@ -27,7 +44,9 @@ Checkpointer::Checkpointer(Scheduler& scheduler, StoreState& state, SegmentLog& 
     : scheduler_(scheduler),
       state_(state),
       log_(log),
-      task_(scheduler, [this] { return write_checkpoint(); }) {}
+      task_(scheduler, [this] { return write_checkpoint(); }) {
+  if (state.rebuild_space_bytes) request_checkpoint();
+}
 
 void Checkpointer::check_interval() {
   const LogLength length = log_.get_length();

@@ -137,6 +137,7 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::RemoveStages
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::AddClaim& change) {
   replica.state.claims.add(change.range);
+  replica.state.lost_versions.remove(change.range);
 }
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::RaisePurgeFloor& change) {
@@ -202,9 +203,9 @@ ReplicaTable::State ReplicaTable::save_state() {
     Replica& replica = replicas_.at(pg);
     const ReplicaState& state = replica.state;
     replica.requests.save_rows(index_, pg);
-    saved.replicas[pg] = {state.activation,       state.committed, replica.pending_locations,
-                          replica.saved_stages,   state.claims,    state.purge_floor,
-                          state.truncated_through};
+    saved.replicas[pg] = {state.activation,        state.committed,    replica.pending_locations,
+                          replica.saved_stages,    state.claims,       state.purge_floor,
+                          state.truncated_through, state.lost_versions};
     save_entries(pg, state.pending, replica.pending_locations, saved);
     for (const auto& [activation, stage] : state.stages) {
       save_entries(pg, stage.tail, replica.saved_stages.at(activation).tail, saved);
@@ -220,7 +221,8 @@ void ReplicaTable::restore_state(const State& state) {
                      .committed = saved.committed,
                      .claims = saved.claims,
                      .purge_floor = saved.purge_floor,
-                     .truncated_through = saved.truncated_through};
+                     .truncated_through = saved.truncated_through,
+                     .lost_versions = saved.lost_versions};
     replica.requests.load_rows(index_, pg);
     replica.pending_locations = saved.pending;
     restore_entries(state, saved.pending, replica.state.pending);

@@ -27,6 +27,7 @@ class ReplicaTable {
     RangeSet claims;
     Sequence purge_floor = 0;
     std::optional<ActivationId> truncated_through;
+    RangeSet lost_versions;
   };
 
   // The part of a checkpoint that is not in rows.

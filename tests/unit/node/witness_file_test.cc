@@ -39,6 +39,22 @@ TEST(WitnessFile, KeepsEverySyncedStampThroughPowerLosses) {
   EXPECT_GT(synced_index, 200);
 }
 
+TEST(WitnessFile, StartsOnAFullDiskAndWaitsForFreeSpace) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("node");
+  machine.get_disk().get_options().capacity_bytes = 0;
+  WitnessFile& witness = start_witness(machine);
+  ASSERT_TRUE(witness.admit_stamp({.index = 7}));
+  simulation.run_for(5s);
+  ASSERT_TRUE(machine.is_running());
+  EXPECT_EQ(witness.get_durable_state().highest_commit.index, 0);
+
+  machine.get_disk().get_options() = {};
+  simulation.run_for(2s);
+  machine.crash(CrashMode::PowerLoss);
+  EXPECT_EQ(start_witness(machine).get_state().highest_commit.index, 7);
+}
+
 TEST(WitnessFile, WritesAnUnawaitedStampAfterTheDelay) {
   Simulation simulation;
   SimulatedMachine& machine = simulation.add_machine("node");

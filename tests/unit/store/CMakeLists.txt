@@ -1,4 +1,4 @@
-reckon_add_unit_test(store SHARD_COUNT 8 reckon_disk reckon_net reckon_simulation_runtime reckon_store
+reckon_add_unit_test(store SHARD_COUNT 8 reckon_disk reckon_net reckon_pg reckon_simulation_runtime reckon_store
                      RocksDB::rocksdb)
 
 file(ARCHIVE_EXTRACT INPUT ${PROJECT_SOURCE_DIR}/tests/cluster/fixtures/0.1.0-degraded.tar.xz

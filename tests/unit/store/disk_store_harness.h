@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "disk/posix_file_system.h"
 #include "net/event_loop.h"
 #include "unit/store/store_harness.h"
@@ -22,7 +24,8 @@ class DiskStoreHarness final : public StoreHarness {
     loop_status = {};
     auto file_system = open_posix_file_system(process_->loop, options.directory, {backend_});
     RECKON_RETURN_IF_ERROR(file_system);
-    process_->file_system = std::move(*file_system);
+    process_->file_system =
+        std::make_unique<SpaceOverride>(std::move(*file_system), available_bytes);
     auto store = open_store(process_->loop, *process_->file_system, options);
     RECKON_RETURN_IF_ERROR(store);
     process_->store = std::move(*store);
@@ -48,8 +51,35 @@ class DiskStoreHarness final : public StoreHarness {
   }
 
   Result<void> loop_status;
+  // Limits the free space that the store sees. Its writes still succeed.
+  std::atomic<uint64_t> available_bytes = UINT64_MAX;
 
  private:
+  class SpaceOverride final : public FileSystem {
+   public:
+    SpaceOverride(std::unique_ptr<FileSystem> base, const std::atomic<uint64_t>& available_bytes)
+        : base_(std::move(base)), available_bytes_(available_bytes) {}
+
+    Result<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
+      return base_->open_file(name, mode);
+    }
+    Result<std::vector<std::string>> list_files() override { return base_->list_files(); }
+    Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
+      return base_->rename_file(old_name, new_name);
+    }
+    Result<void> remove_file(const std::string& name) override { return base_->remove_file(name); }
+    Result<void> sync_directory() override { return base_->sync_directory(); }
+    Result<DiskSpace> get_space() override {
+      Result<DiskSpace> space = base_->get_space();
+      if (space) space->available_bytes = std::min(space->available_bytes, available_bytes_.load());
+      return space;
+    }
+
+   private:
+    std::unique_ptr<FileSystem> base_;
+    const std::atomic<uint64_t>& available_bytes_;
+  };
+
   struct Process {
     EventLoop loop;
     std::unique_ptr<FileSystem> file_system;

@@ -91,6 +91,38 @@ TEST_P(StoreMigrationTest, SurvivesACrashAtEveryDiskOperation) {
   }
 }
 
+// With `is_half_migrated`, release 0.2 has upgraded the identity and then found the disk full.
+void check_migration_on_full_disk(bool is_half_migrated) {
+  Version1Store reference(1);
+  ASSERT_TRUE(reference.restart_store());
+  const std::vector<StoredObject> expected = reference.read_old_objects();
+
+  Version1Store store(1);
+  if (is_half_migrated) {
+    SimulatedProcess& process = store.machine.start_process();
+    ASSERT_TRUE(load_identity(process, process.get_file_system(), store.options));
+  }
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    store.disk.get_options().capacity_bytes = store.disk.get_used_bytes();
+    const Result<void> started = store.restart_store();
+    ASSERT_TRUE(started) << started.error().message;
+    EXPECT_FALSE(store.is_accepted_by_version_1());
+    ASSERT_TRUE(store.read_old_objects() == expected);
+  }
+
+  store.disk.get_options() = {};
+  const StoredObject object = make_test_object("new", 1, 100);
+  store.get_store().insert_copy(kNewPg, object);
+  store.sync_changes();
+  ASSERT_TRUE(store.restart_store());
+  EXPECT_TRUE(store.read_object(kNewPg, object.key) == object);
+  EXPECT_TRUE(store.read_old_objects() == expected);
+}
+
+TEST(FullDiskMigration, OpensADirectoryOfVersion1) { check_migration_on_full_disk(false); }
+
+TEST(FullDiskMigration, OpensAHalfMigratedDirectory) { check_migration_on_full_disk(true); }
+
 INSTANTIATE_TEST_SUITE_P(Modes, StoreMigrationTest,
                          testing::Values(CrashMode::Kill, CrashMode::PowerLoss));
 

@@ -78,15 +78,16 @@ TEST_F(SilentRowLossTest, RangeThatLacksASequenceRowIsNotVerified) {
   EXPECT_EQ(harness_.list_by_sequence(kTestPg, {0, kObjectCount}, SIZE_MAX).size(), kObjectCount);
 }
 
-TEST_F(SilentRowLossTest, ScrubFindsAMissingObjectRowAndTheStoreStopsClaimingIt) {
+TEST_F(SilentRowLossTest, ScrubFindsAMissingObjectRowAndTheRebuildRestoresIt) {
   erase_row_and_restart(make_object_row_key(kTestPg.pool, make_object_key("600")));
   harness_.get_store().start_scrub();
   harness_.run_until([&] { return !harness_.get_store().get_statistics().is_scrubbing; }, 1min);
   EXPECT_TRUE(has_error_code(harness_.loop_status, ErrorCode::Corrupt));
 
   ASSERT_TRUE(harness_.restart_store());
-  EXPECT_EQ(harness_.get_store().get_replica(kTestPg).claims,
-            (RangeSet{{{0, 599}, {600, kObjectCount}}}));
+  EXPECT_EQ(harness_.get_store().get_replica(kTestPg).claims, (RangeSet{{{0, kObjectCount}}}));
+  EXPECT_TRUE(harness_.read_object(kTestPg, make_object_key("600")) ==
+              make_test_object("600", 600, 100));
 }
 
 }  // namespace

@@ -1,0 +1,35 @@
+#include "store/log/version_search.h"
+
+#include "common/result.h"
+
+namespace reckon {
+
+Result<std::map<VersionId, LoggedVersion>> find_logged_versions(
+    BatchReader& reader, const std::set<SegmentNumber>& segments, LogPosition end,
+    const std::set<VersionId>& versions) {
+  // A copy is always of a committed version. An entry may have been discarded, and then a later
+  // entry with its sequence number is the committed one. So an entry counts only if it is the last
+  // of its version and every later record is readable.
+  std::map<VersionId, LoggedVersion> copies;
+  std::map<VersionId, LoggedVersion> entries;
+  for (const SegmentNumber segment : segments) {
+    LogPosition expected{segment, 0};
+    RECKON_RETURN_IF_ERROR(reader.scan_segment(expected, [&](LocatedRecord& located) {
+      if (expected >= end) return;
+      if (located.location.position != expected) entries.clear();
+      expected = located.get_next_position();
+      const StoredObject* const object = find_record_object(located.record);
+      if (object == nullptr || !object->info.exists() || located.location.position >= end) return;
+      const LogEntry* const entry = find_record_entry(located.record);
+      if (entry != nullptr && entry->outcome != MutationOutcome::Applied) return;
+      const VersionId id{*find_record_pg(located.record), object->key, object->info.sequence};
+      if (!versions.contains(id)) return;
+      (entry != nullptr ? entries : copies)[id] = {object->info, located.location};
+    }));
+    if (expected.segment == segment && expected < end) entries.clear();
+  }
+  copies.merge(entries);
+  return copies;
+}
+
+}  // namespace reckon
