@@ -62,7 +62,8 @@ void SimulatedCluster::start_monitors() {
 }
 
 SimulatedMachine& SimulatedCluster::add_role_machine(const std::string& role, size_t index,
-                                                     const RoleCpuOptions& cpus) {
+                                                     const RoleCpuOptions& cpus,
+                                                     const RoleLinkOptions& links) {
   std::shared_ptr<SimulatedCpu>& cpu = latest_cpus_[options_.shared_cpu ? "" : role];
   if (options_.shared_cpu) {
     if (!cpu) cpu = std::make_shared<SimulatedCpu>(*this, *options_.shared_cpu);
@@ -71,6 +72,11 @@ SimulatedMachine& SimulatedCluster::add_role_machine(const std::string& role, si
   }
   SimulatedMachine& machine = add_machine(fmt::format("{}{}", role, index));
   machine.set_cpu(cpu);
+  if (links.link_count > 0) {
+    std::shared_ptr<SimulatedLink>& link = links_[{role, index % links.link_count}];
+    if (!link) link = std::make_shared<SimulatedLink>(links.link);
+    machine.set_link(link);
+  }
   return machine;
 }
 
@@ -83,7 +89,8 @@ SimulatedMonitor& SimulatedCluster::create_monitor() {
   }
   options.listen_address = options.monitors[options.id.value].address;
   options.monitor_key = make_test_key(Role::Monitor);
-  SimulatedMachine& machine = add_role_machine("monitor", options.id.value, options_.monitor_cpus);
+  SimulatedMachine& machine =
+      add_role_machine("monitor", options.id.value, options_.monitor_cpus, options_.monitor_links);
   machine.get_disk().get_options() = options_.disk;
   servers_.push_back(&monitors_.emplace_back(machine, std::move(options)));
   return monitors_.back();
@@ -96,7 +103,7 @@ SimulatedMonitor& SimulatedCluster::add_spare_monitor() {
 
 SimulatedNode& SimulatedCluster::add_node() {
   const auto id = static_cast<uint32_t>(nodes_.size());
-  SimulatedMachine& machine = add_role_machine("node", id, options_.node_cpus);
+  SimulatedMachine& machine = add_role_machine("node", id, options_.node_cpus, options_.node_links);
   machine.get_disk().get_options() = options_.disk;
   NodeOptions options = options_.node;
   StoreOptions store_options = options_.store;
@@ -113,8 +120,9 @@ SimulatedNode& SimulatedCluster::add_node() {
 }
 
 SimulatedClient& SimulatedCluster::add_client() {
-  return clients_.emplace_back(add_role_machine("client", clients_.size(), options_.client_cpus),
-                               options_.client);
+  return clients_.emplace_back(
+      add_role_machine("client", clients_.size(), options_.client_cpus, options_.client_links),
+      options_.client);
 }
 
 SimulatedServer* SimulatedCluster::find_server(const SimulatedMachine* machine) {

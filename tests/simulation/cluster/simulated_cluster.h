@@ -17,6 +17,13 @@ struct RoleCpuOptions {
   SimulatedCpuOptions cpu;
 };
 
+// The links of the machines of one role. They need SimulatedNetworkOptions::tcp.
+struct RoleLinkOptions {
+  // Machine n uses link n modulo `link_count`. With 0, the machines have no limit.
+  uint32_t link_count = 0;
+  SimulatedLinkOptions link;
+};
+
 struct ClusterOptions {
   uint32_t monitor_count = 3;
   uint32_t node_count = 6;
@@ -32,6 +39,9 @@ struct ClusterOptions {
   RoleCpuOptions client_cpus;
   // If set, every monitor, node and client runs on this one CPU instead.
   std::optional<SimulatedCpuOptions> shared_cpu;
+  RoleLinkOptions monitor_links;
+  RoleLinkOptions node_links;
+  RoleLinkOptions client_links;
 
   // The cluster fills in the ids, addresses and keys.
   MonitorOptions monitor;
@@ -112,12 +122,14 @@ class SimulatedCluster : public Simulation {
   SimulatedMonitor& create_monitor();
   // Adds the machine with the name `role` + `index`. Calls for one role have consecutive indexes.
   SimulatedMachine& add_role_machine(const std::string& role, size_t index,
-                                     const RoleCpuOptions& cpus);
+                                     const RoleCpuOptions& cpus, const RoleLinkOptions& links);
 
   ClusterOptions options_;
   ClusterId cluster_id_;
   // The CPU that was created last for each role. The shared one has the empty role.
   std::map<std::string, std::shared_ptr<SimulatedCpu>> latest_cpus_;
+  // By role and index.
+  std::map<std::pair<std::string, size_t>, std::shared_ptr<SimulatedLink>> links_;
   SimulatedProcess& admin_process_;
   LeaderConnection& leader_connection_;
   std::deque<SimulatedMonitor> monitors_;

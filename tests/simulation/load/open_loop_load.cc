@@ -7,27 +7,17 @@
 namespace reckon::simulation {
 namespace {
 
-constexpr uint64_t kKeyCount = 100'000;
-constexpr size_t kObjectSize = 256;
-
 Duration compute_quantile(std::vector<Duration> latencies, double fraction) {
   if (latencies.empty()) return 0s;
   std::ranges::sort(latencies);
   return latencies[static_cast<size_t>(fraction * static_cast<double>(latencies.size()))];
 }
 
-ClientCore& add_client(SimulatedCluster& cluster, Role role) {
-  if (role == Role::Client) return cluster.add_client().get_core();
-  SimulatedProcess& process = cluster.add_machine("client").start_process(make_test_key(role));
-  return process.create_object<ClientCore>(process.create_object<ClientContext>(
-      process, process.get_messenger(), cluster.get_options().client));
-}
+}  // namespace
 
 std::string format_latency(Duration latency) {
   return latency > 1h ? "failed" : fmt::format("{}ms", latency / 1ms);
 }
-
-}  // namespace
 
 std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary) {
   return stream << fmt::format(
@@ -40,11 +30,57 @@ std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary) {
 
 OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction,
                            Role role)
-    : cluster_(cluster), write_fraction_(write_fraction), start_time_(cluster.get_time()) {
-  while (clients_.size() < client_count) clients_.push_back(&add_client(cluster, role));
+    : cluster_(cluster),
+      write_fraction_(write_fraction),
+      role_(role),
+      start_time_(cluster.get_time()) {
+  while (clients_.size() < client_count) clients_.push_back(add_client());
   cluster.get_network().add_frame_observer([send_count = send_count_](const SentFrame& sent) {
     if (sent.source->get_name().starts_with("client")) ++*send_count;
   });
+}
+
+std::shared_ptr<OpenLoopLoad::Client> OpenLoopLoad::add_client() {
+  if (role_ == Role::Client) {
+    const SimulatedClient& client = cluster_.add_client();
+    return std::make_shared<Client>(Client{client.get_process(), client.get_core()});
+  }
+  SimulatedProcess& process = cluster_.add_machine("client").start_process(make_test_key(role_));
+  auto& context = process.create_object<ClientContext>(process, process.get_messenger(),
+                                                       cluster_.get_options().client);
+  return std::make_shared<Client>(Client{process, process.create_object<ClientCore>(context)});
+}
+
+void OpenLoopLoad::exit_if_finished(const Client& client) {
+  if (client.is_replaced && client.pending_count == 0)
+    client.process.crash_from_callback(CrashMode::Kill);
+}
+
+void OpenLoopLoad::preload_objects(uint64_t key_count, size_t object_size) {
+  key_count_ = key_count;
+  object_size_ = object_size;
+  const std::shared_ptr<Client> client = add_client();
+  const Bytes data = Bytes::from_string(std::string(object_size, 'x'));
+  for (uint64_t key = 1; key <= key_count; ++key) {
+    const Future<Result<Version>> version;
+    client->core.put(cluster_.get_options().pool.name, fmt::to_string(key), data, {},
+                     version.get_callback());
+    RECKON_ASSERT(cluster_.wait_for(version), "cannot preload key {}", key);
+  }
+  client->process.crash(CrashMode::Kill);
+  *send_count_ = 0;
+  start_time_ = cluster_.get_time();
+}
+
+void OpenLoopLoad::start_replacing_clients(Duration mean_lifetime) {
+  const Duration delay =
+      cluster_.get_random().draw_exponential_duration(mean_lifetime / clients_.size());
+  cluster_.schedule_event(delay, guard_.bind([this, mean_lifetime] {
+    const size_t index = cluster_.get_random().draw_integer(0, clients_.size() - 1);
+    clients_[index]->is_replaced = true;
+    exit_if_finished(*std::exchange(clients_[index], add_client()));
+    start_replacing_clients(mean_lifetime);
+  }));
 }
 
 void OpenLoopLoad::run_at_rate(double operations_per_second, Duration duration) {
@@ -75,17 +111,20 @@ void OpenLoopLoad::finish_operations() {
 void OpenLoopLoad::start_operation() {
   SeededRandom& random = cluster_.get_random();
   Record& record = records_.emplace_back(Record{random.draw_bool(write_fraction_), get_time()});
-  const auto on_done = [this, &record](const auto& result) {
+  const std::shared_ptr<Client> client = random.draw_element(clients_);
+  ++client->pending_count;
+  const auto on_done = [this, &record, client](const auto& result) {
     ++finished_count_;
+    --client->pending_count;
+    exit_if_finished(*client);
     if (!result && result.error().code != ErrorCode::NotFound) return;
     ++success_count_;
     record.success_time = get_time();
   };
-  ClientCore& client = *random.draw_element(clients_);
   const std::string& pool = cluster_.get_options().pool.name;
-  const std::string key = fmt::to_string(random.draw_integer(1, kKeyCount));
-  if (!record.is_write) return client.get(pool, key, {}, on_done);
-  client.put(pool, key, Bytes::from_string(std::string(kObjectSize, 'x')), {}, on_done);
+  const std::string key = fmt::to_string(random.draw_integer(1, key_count_));
+  if (!record.is_write) return client->core.get(pool, key, {}, on_done);
+  client->core.put(pool, key, Bytes::from_string(std::string(object_size_, 'x')), {}, on_done);
 }
 
 LoadSummary OpenLoopLoad::summarize_interval(Duration start_time, Duration end_time) const {

@@ -22,15 +22,21 @@ struct LoadSummary {
   bool meets_flap_slo() const { return read_p99 <= 100ms && write_p99 <= 500ms && p999 <= 2s; }
 };
 
+std::string format_latency(Duration latency);
 std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary);
 
 // Starts gets and puts of random keys on random clients, at times that do not depend on replies.
-// All times are relative to the construction.
+// All times are relative to the construction, or to the end of the preload.
 class OpenLoopLoad {
  public:
   // Adds `client_count` independent clients without a map or a connection.
   OpenLoopLoad(SimulatedCluster& cluster, size_t client_count, double write_fraction = 0.1,
                Role role = Role::Client);
+
+  // Writes `key_count` objects. All later operations use these keys and this size.
+  void preload_objects(uint64_t key_count, size_t object_size);
+  // From now on, new clients replace random ones, which exit when their operations have finished.
+  void start_replacing_clients(Duration mean_lifetime);
 
   void start_operation();
   void run_at_rate(double operations_per_second, Duration duration);
@@ -41,7 +47,9 @@ class OpenLoopLoad {
 
   Duration get_time() const { return cluster_.get_time() - start_time_; }
   LoadSummary summarize_interval(Duration start_time, Duration end_time) const;
-  // Returns the requests of any type that the clients have sent, for each successful operation.
+  size_t get_success_count() const { return success_count_; }
+  // Returns the requests of any type that the clients have sent.
+  size_t get_send_count() const { return *send_count_; }
   double get_sends_per_success() const;
 
  private:
@@ -51,15 +59,29 @@ class OpenLoopLoad {
     Duration success_time = Duration::max();
   };
 
+  struct Client {
+    SimulatedProcess& process;
+    ClientCore& core;
+    size_t pending_count = 0;
+    bool is_replaced = false;
+  };
+
+  std::shared_ptr<Client> add_client();
+  void exit_if_finished(const Client& client);
+
   SimulatedCluster& cluster_;
   const double write_fraction_;
-  const Duration start_time_;
-  std::vector<ClientCore*> clients_;
+  const Role role_;
+  Duration start_time_;
+  uint64_t key_count_ = 100'000;
+  size_t object_size_ = 256;
+  std::vector<std::shared_ptr<Client>> clients_;
   std::deque<Record> records_;
   size_t finished_count_ = 0;
   size_t success_count_ = 0;
   // Shared with a frame observer, which outlives this object.
   std::shared_ptr<size_t> send_count_ = std::make_shared<size_t>();
+  LifetimeGuard guard_;
 };
 
 // Runs until every node is up and every pg is active on its replica set with no stray copy.

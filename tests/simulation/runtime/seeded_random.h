@@ -34,6 +34,10 @@ class SeededRandom {
     return std::chrono::duration_cast<Duration>(min * std::pow(ratio, draw_fraction()));
   }
 
+  Duration draw_exponential_duration(Duration mean) {
+    return std::chrono::duration_cast<Duration>(mean * -std::log1p(-draw_fraction()));
+  }
+
   bool draw_bool(double probability = 0.5) {
     return probability > 0 && draw_fraction() < probability;
   }

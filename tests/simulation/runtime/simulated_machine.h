@@ -4,11 +4,12 @@
 
 #include "common/assertion.h"
 #include "simulation/runtime/simulated_clock.h"
+#include "simulation/runtime/simulated_link.h"
 #include "simulation/runtime/simulated_process.h"
 
 namespace reckon {
 
-// A clock, a disk, optionally a CPU, and at most one running process.
+// A clock, a disk, optionally a CPU and a link, and at most one running process.
 class SimulatedMachine {
  public:
   SimulatedMachine(EventQueue& events, SimulatedNetwork& network, std::string name)
@@ -26,6 +27,9 @@ class SimulatedMachine {
   // Applies to the processes that start later. With a null `cpu`, their work takes no time.
   void set_cpu(std::shared_ptr<SimulatedCpu> cpu) { cpu_ = std::move(cpu); }
   const std::shared_ptr<SimulatedCpu>& get_cpu() const { return cpu_; }
+  // With a null `link`, packets never wait and are lost only to partitions.
+  void set_link(std::shared_ptr<SimulatedLink> link) { link_ = std::move(link); }
+  SimulatedLink* get_link() const { return link_.get(); }
 
   // Restores power and starts a process whose outbound connections present `key`.
   SimulatedProcess& start_process(AccessKey key = make_test_key(Role::Node)) {
@@ -63,6 +67,7 @@ class SimulatedMachine {
   SimulatedClock clock_;
   SimulatedDisk disk_;
   std::shared_ptr<SimulatedCpu> cpu_;
+  std::shared_ptr<SimulatedLink> link_;
   bool has_power_ = true;
   std::list<SimulatedProcess> processes_;
 };

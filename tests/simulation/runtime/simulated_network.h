@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "net/transport_options.h"
 #include "runtime/transport.h"
 #include "simulation/runtime/event_queue.h"
 
@@ -10,6 +11,23 @@ namespace reckon {
 
 class SimulatedMachine;
 class SimulatedTransport;
+
+// The defaults are those of the production sockets on Linux.
+struct SimulatedTcpOptions {
+  size_t max_segment_size = 8900;
+  Duration connect_timeout = TlsTransportOptions().connect_timeout;
+  Duration dead_peer_timeout = TlsTransportOptions().dead_peer_timeout;
+  // TCP_THIN_LINEAR_TIMEOUTS: with under four segments in flight, this many retransmissions do not
+  // double the timeout.
+  int linear_retransmission_count = 6;
+
+  // A test that scales down the load and the links must scale down the servers' other traffic too,
+  // such as heartbeats and peering. This multiplies the link time of each packet between two
+  // servers, unless the connection is on Channel::Relayed or its latest frame satisfies
+  // `is_load_frame`.
+  double background_packet_weight = 1;
+  bool (*is_load_frame)(const Frame&) = [](const Frame&) { return false; };
+};
 
 // May be changed at any time. Probabilities are per frame.
 struct SimulatedNetworkOptions {
@@ -26,7 +44,11 @@ struct SimulatedNetworkOptions {
   // calls. The copy arrives up to `max_stall` later.
   double duplicate_probability = 0;
 
-  // A connection that cannot reach its peer retries at this interval until a timeout.
+  // If set, new connections exchange packets, which use the machines' SimulatedLinks. Otherwise
+  // each frame is delivered whole, and a link has no limit.
+  std::optional<SimulatedTcpOptions> tcp;
+  // Without `tcp`, a connection that cannot reach its peer retries at this interval until a
+  // timeout.
   Duration retransmit_interval = 50ms;
   Duration connect_timeout = 2s;
   Duration retransmit_timeout = 10s;
@@ -77,6 +99,12 @@ class SimulatedNetwork {
   // No partition affects the links of `machine`.
   void exempt_machine(const SimulatedMachine& machine) { exempt_machine_ = &machine; }
   bool is_reachable(const SimulatedMachine& source, const SimulatedMachine& destination) const;
+  bool is_port_blocked(const SimulatedMachine& source, const SimulatedMachine& listener) const {
+    return blocked_ports_.contains(std::pair(&source, &listener));
+  }
+
+  // Counts every connection attempt so far.
+  uint64_t get_connection_count() const { return last_connection_number_; }
 
   // New connections to `address` reach the listener on `target`, as with a wrong forwarding rule.
   // A `target` equal to `address` ends the fault.
@@ -99,6 +127,9 @@ class SimulatedNetwork {
  private:
   friend class SimulatedTransport;
   friend class SimulatedSocket;
+  friend class FrameSocket;
+  friend class TcpSocket;
+  friend class TcpEndpoint;
 
   struct HeldFrame {
     SentFrame sent;

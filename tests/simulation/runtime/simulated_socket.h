@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "simulation/runtime/simulated_event_loop.h"
@@ -8,56 +7,51 @@
 
 namespace reckon {
 
-// One end of a simulated connection, with the frames that it has sent and that are still in flight.
+// One end of a simulated connection: its identity, its CPU costs and the faults on single frames. A
+// subclass carries the frames to the peer.
 class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
  public:
   SimulatedSocket(SimulatedTransport& transport, ConnectionId id);
+  virtual ~SimulatedSocket() = default;
 
   ConnectionId get_id() const { return id_; }
   Channel get_channel() const { return channel_; }
   bool is_open() const { return is_open_; }
   bool is_established() const { return peer_transport_ != nullptr; }
   // Returns whether TCP would be retransmitting. A paused peer's kernel still acknowledges packets.
-  bool is_stalled() const;
+  virtual bool is_stalled() const = 0;
   // Null on an outbound connection.
   const std::shared_ptr<const AccessKey>& get_peer_key() const { return peer_key_; }
 
   void start_handshake(const Destination& destination, Channel channel);
   void send_frame(Frame frame);
 
-  // The peer sees the disconnect after the frames in flight.
-  void close_gracefully();
+  // As close() on a production socket.
+  virtual void close_gracefully() = 0;
   // Loses a suffix of the frames in flight. The peer sees the disconnect after the others.
-  void close_with_reset();
+  virtual void close_with_reset() = 0;
   // Loses a suffix of the frames in flight. The peer sees the disconnect only if it sends a frame.
-  void close_silently();
+  virtual void close_silently() = 0;
 
- private:
-  struct Packet {
-    Duration arrival_time;
-    // Empty at the end of the stream.
-    std::optional<Frame> frame;
-  };
+ protected:
+  enum class HandshakeStep : uint8_t { ClientHello, ServerHello, ClientFinished };
 
-  void schedule_call(Duration delay, void (SimulatedSocket::*method)());
-  void attempt_handshake();
-  // Spends the CPU time of a handshake at both ends, and then calls attempt_handshake() again.
-  void exchange_keys(SimulatedTransport& listener);
-  // Calls `on_done` once `transport` has spent `cost_fraction` of a handshake's cost.
-  void run_handshake_step(SimulatedTransport& transport, double cost_fraction, Callback<> on_done);
-  void handle_handshake_timeout();
-  bool is_high_priority() const;
-  void charge_frame_cost(const Frame& frame);
-  void transmit_packet(std::optional<Frame> frame);
-  void schedule_delivery();
-  void deliver_packets() { deliver_bytes(0); }
-  // A peer that uses CPU time receives only about `read_size` bytes, and the rest in a later read.
-  void deliver_bytes(int64_t read_size);
-  void schedule_read(SimulatedEventLoop& peer_loop);
+  // A process that uses CPU time receives about this many bytes in one read.
+  static constexpr int64_t kMaxReadSize = 128 * kKiB;
+
+  template <typename Socket>
+  static std::shared_ptr<Socket> share_this(Socket* socket) {
+    return {socket->shared_from_this(), socket};
+  }
+
+  virtual void start_connection() = 0;
+  // An empty `frame` ends the stream.
+  virtual void transmit_packet(std::optional<Frame> frame) = 0;
+
+  // Calls `on_done` once `transport` has spent the CPU time of `step`.
+  void run_handshake_step(SimulatedTransport& transport, HandshakeStep step, Callback<> on_done);
+  SimulatedEventLoop::Phase get_read_phase() const;
   void receive_packet(std::optional<Frame> frame);
-  void lose_packets();
-  bool is_port_blocked(const SimulatedMachine& peer) const;
-  bool has_round_trip(const SimulatedMachine& peer) const;
   void close_with_error(ErrorCode code, std::string message);
   SimulatedMachine* find_peer_machine() const;
 
@@ -69,19 +63,13 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   Channel channel_ = Channel::Data;
   Address peer_address_;
   ServerId peer_id_;
-  Duration connect_deadline_{};
   // Null until the handshake completes.
   SimulatedTransport* peer_transport_ = nullptr;
-  std::weak_ptr<SimulatedSocket> peer_;
   std::shared_ptr<const AccessKey> peer_key_;
-  std::deque<Packet> packets_;
   bool is_open_ = true;
-  // The acknowledgement of the last delivered frame was lost.
-  bool is_unacknowledged_ = false;
-  bool is_delivery_scheduled_ = false;
-  bool has_started_key_exchange_ = false;
-  // The listener dropped the last connection attempt.
-  bool is_backlog_full_ = false;
+
+ private:
+  void charge_frame_cost(const Frame& frame);
 };
 
 }  // namespace reckon

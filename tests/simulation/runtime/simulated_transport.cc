@@ -1,6 +1,8 @@
 #include "simulation/runtime/simulated_transport.h"
 
+#include "simulation/runtime/frame_socket.h"
 #include "simulation/runtime/simulated_machine.h"
+#include "simulation/runtime/tcp_socket.h"
 
 namespace reckon {
 
@@ -18,7 +20,12 @@ Result<void> SimulatedTransport::listen(const Destination& self, KeyLookup key_l
 ConnectionId SimulatedTransport::connect(const Destination& destination, Channel channel) {
   ConnectionId& connection = outbound_connections_[destination].at(static_cast<size_t>(channel));
   if (find_open_socket(connection) == nullptr) {
-    const std::shared_ptr<SimulatedSocket> socket = create_socket();
+    std::shared_ptr<SimulatedSocket> socket;
+    if (network_.options_.tcp) {
+      socket = create_socket<TcpSocket>();
+    } else {
+      socket = create_socket<FrameSocket>();
+    }
     connection = socket->get_id();
     if (process_.is_running()) socket->start_handshake(destination, channel);
   }
@@ -101,9 +108,30 @@ SimulatedMachine& SimulatedTransport::get_machine() const { return process_.get_
 
 bool SimulatedTransport::is_listening() const { return key_lookup_ && process_.is_running(); }
 
-std::shared_ptr<SimulatedSocket> SimulatedTransport::create_socket() {
-  ++last_connection_.value;
-  return sockets_[last_connection_] = std::make_shared<SimulatedSocket>(*this, last_connection_);
+bool SimulatedTransport::is_backlog_full() const {
+  const SimulatedEventLoop* const loop = process_.get_event_loop();
+  return loop != nullptr && loop->get_event_count(SimulatedEventLoop::Phase::Handshake) >=
+                                network_.options_.listen_backlog;
+}
+
+std::shared_ptr<const AccessKey> SimulatedTransport::authenticate_key(
+    const AccessKey& presented_key, Channel channel) const {
+  std::shared_ptr<const AccessKey> key = key_lookup_(presented_key.name);
+  const bool is_accepted =
+      key && key->secret == presented_key.secret && may_open_channel(key->role, channel);
+  return is_accepted ? key : nullptr;
+}
+
+net::ConnectPacer* SimulatedTransport::find_pacer(const ServerId& peer_id) {
+  if (key_.role == Role::Node || key_.role == Role::Monitor || !process_.is_running())
+    return nullptr;
+  net::ConnectPacer*& pacer = pacers_.at(peer_id.get_node_id() ? 1 : 0);
+  if (pacer == nullptr) {
+    pacer = &process_.create_object<net::ConnectPacer>(process_, [this](ConnectionId id) {
+      dynamic_cast<TcpSocket&>(*sockets_.at(id)).send_syn();
+    });
+  }
+  return pacer;
 }
 
 SimulatedSocket* SimulatedTransport::find_open_socket(ConnectionId connection) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "net/connect_pacer.h"
 #include "simulation/runtime/simulated_socket.h"
 
 namespace reckon {
@@ -34,11 +35,27 @@ class SimulatedTransport final : public Transport {
   void abort_connections();
 
  private:
+  friend class FrameSocket;
   friend class SimulatedSocket;
+  friend class TcpSocket;
 
   SimulatedMachine& get_machine() const;
   bool is_listening() const;
-  std::shared_ptr<SimulatedSocket> create_socket();
+  bool is_backlog_full() const;
+  // Returns the listener's copy of `presented_key`, or null if that may not open `channel`.
+  std::shared_ptr<const AccessKey> authenticate_key(const AccessKey& presented_key,
+                                                    Channel channel) const;
+  // Null for a server's transport, and after the process has stopped.
+  net::ConnectPacer* find_pacer(const ServerId& peer_id);
+
+  template <typename Socket>
+  std::shared_ptr<Socket> create_socket() {
+    ++last_connection_.value;
+    auto socket = std::make_shared<Socket>(*this, last_connection_);
+    sockets_[last_connection_] = socket;
+    return socket;
+  }
+
   SimulatedSocket* find_open_socket(ConnectionId connection) const;
   void receive_frame(const SimulatedSocket& socket, Frame frame);
   void report_disconnect(ConnectionId connection, Error reason);
@@ -55,6 +72,8 @@ class SimulatedTransport final : public Transport {
   // The latest connection to each destination, by channel.
   absl::flat_hash_map<Destination, std::array<ConnectionId, kChannelCount>> outbound_connections_;
   std::map<Destination, ConnectionId> reverse_connections_;
+  // For monitors and for nodes. The process owns them.
+  std::array<net::ConnectPacer*, 2> pacers_{};
 };
 
 // Returns a key with `role` and rights to every pool, which find_test_key() accepts.
