@@ -7,6 +7,7 @@
 #include "store/index/index_key.h"
 #include "store/log/batch_reader.h"
 #include "store/log/last_sector.h"
+#include "store/log/repair_file.h"
 #include "store/maintenance/checkpoint.h"
 #include "store/quarantine_files.h"
 
@@ -79,8 +80,15 @@ class LogReplay {
   }
 
   Result<void> replay_batches() {
+    RECKON_RETURN_IF_ERROR(state_.index->get_status());
+    const auto repairs = load_log_repairs(state_.file_system, end_.position);
+    RECKON_RETURN_IF_ERROR(repairs);
     while (true) {
       RECKON_RETURN_IF_ERROR(state_.index->get_status());
+      if (repairs->contains(end_.position)) {
+        repeat_repair(repairs->at(end_.position));
+        continue;
+      }
       auto batch = reader_.recover_batch(end_.position);
       RECKON_RETURN_IF_ERROR(batch);
       if (!*batch) return {};
@@ -104,30 +112,66 @@ class LogReplay {
   }
 
   // Ends with a checkpoint, because truncating the log removes the evidence of the damage.
+  // After NoSpace, the index is unusable, but the next replay succeeds.
   Result<void> record_damage() {
     RECKON_RETURN_IF_ERROR(upgrade_identity(state_.file_system, state_.identity));
-    if (reader_.is_known_durable(end_.position)) {
+    const SegmentTable::Segments& segments = state_.segments.get_segments();
+    LogRepair repair{
+        end_.position,
+        std::max(end_.position.segment, segments.empty() ? 0 : segments.rbegin()->first) + 1,
+        reader_.is_known_durable(end_.position)};
+    for (const CorruptRecord& record : corrupt_records_) {
+      repair.corrupt_records.insert(record.position);
+    }
+    if (repair.is_truncation) {
       RECKON_COUNT_EVENT("store_log_truncated");
       spdlog::error(
           "the changes at offset {} of segment {} are lost; other nodes must supply the later "
           "writes of every pg",
           end_.position.offset, end_.position.segment);
-      state_.replicas.mark_all_truncated();
       // The records after the damage may be the only copies, so their segments stay unchanged.
-      RECKON_RETURN_IF_ERROR(retain_log(state_.options.directory, state_.identity.store_id.value));
-      end_.position = {state_.segments.get_segments().rbegin()->first + 1, 0};
+      end_.position = {repair.next_segment, 0};
     }
-    std::set<LogPosition> positions;
-    for (const auto& [pg, key, position] : corrupt_records_) {
+    apply_repair(repair);
+    if (repair.is_truncation || has_truncated_pg()) {
+      RECKON_RETURN_IF_ERROR(retain_log(state_.options.directory, state_.identity.store_id.value));
+    }
+    Result<void> written = write_checkpoint();
+    if (has_error_code(written, ErrorCode::NoSpace)) {
+      RECKON_RETURN_IF_ERROR(save_log_repair(state_.file_system, repair));
+    }
+    return written;
+  }
+
+  void apply_repair(const LogRepair& repair) {
+    if (repair.is_truncation) state_.replicas.mark_all_truncated();
+    for (CorruptRecord& record : std::exchange(corrupt_records_, {})) {
+      const auto& [pg, key, position] = record;
+      if (!repair.corrupt_records.contains(position)) {
+        corrupt_records_.push_back(std::move(record));
+        continue;
+      }
       RECKON_COUNT_EVENT("store_corrupt_data_replayed");
-      positions.insert(position);
       const auto row = state_.objects.find_row(pg, key);
       if (row && row->location.position == position && row->info.exists()) {
         state_.objects.mark_corrupt(pg, key);
       }
     }
-    state_.replicas.remove_unreadable_entries(positions);
-    return write_checkpoint();
+    state_.replicas.remove_unreadable_entries(repair.corrupt_records);
+  }
+
+  void repeat_repair(const LogRepair& repair) {
+    RECKON_COUNT_EVENT("store_log_repair_repeated");
+    apply_repair(repair);
+    reader_.forget_corruption();
+    end_.position = summarized_end_ = {repair.next_segment, 0};
+    state_.has_unsaved_repairs = true;
+  }
+
+  bool has_truncated_pg() const {
+    return std::ranges::any_of(state_.replicas.list_pgs(), [&](PgId pg) {
+      return state_.replicas.get_replica(pg).state.is_truncated();
+    });
   }
 
   Result<void> pad_log() {

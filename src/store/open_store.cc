@@ -48,6 +48,7 @@ Result<std::unique_ptr<Store>> load_store_with_unsaved_index(Scheduler& schedule
   RECKON_RETURN_IF_ERROR(space);
   auto state =
       std::make_unique<StoreState>(scheduler, file_system, options, identity, std::move(*index));
+  state->has_unsaved_repairs = true;
   state->rebuild_space_bytes =
       space->available_bytes + state->index->get_size().buffered_bytes + options.min_segment_bytes;
   return start_store(scheduler, std::move(state));
@@ -70,10 +71,8 @@ Result<std::unique_ptr<Store>> repair_store(Scheduler& scheduler, FileSystem& fi
   return store;
 }
 
-}  // namespace
-
-Result<std::unique_ptr<Store>> open_store(Scheduler& scheduler, FileSystem& file_system,
-                                          const StoreOptions& options) {
+Result<std::unique_ptr<Store>> load_or_repair_store(Scheduler& scheduler, FileSystem& file_system,
+                                                    const StoreOptions& options) {
   // A full disk may have no room for the marker, so Corrupt starts a repair without one too.
   if (!has_damage_marker(file_system)) {
     auto store = load_store(scheduler, file_system, options);
@@ -85,6 +84,16 @@ Result<std::unique_ptr<Store>> open_store(Scheduler& scheduler, FileSystem& file
       return store;
     }
   }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_store(Scheduler& scheduler, FileSystem& file_system,
+                                          const StoreOptions& options) {
+  auto store = load_or_repair_store(scheduler, file_system, options);
+  if (!has_error_code(store, ErrorCode::NoSpace)) return store;
+  // The first replay has saved a LogRepair, with which the second needs no checkpoint.
+  return load_or_repair_store(scheduler, file_system, options);
 }
 
 }  // namespace reckon

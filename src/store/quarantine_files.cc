@@ -139,9 +139,10 @@ Result<void> retain_log(const fs::path& directory, uint64_t store_id) {
       if (exists(destination / link_name)) return;
       create_hard_link(directory / name, destination / link_name);
     };
-    link_file(kIdentityFileNames[0], kRetainedIdentityFileName);
     for (const std::string& name : list_names(directory)) {
       if (name.starts_with(kSegmentFilePrefix)) link_file(name, name);
+      if (std::ranges::count(kIdentityFileNames, name) > 0)
+        link_file(name, kRetainedIdentityFileName);
     }
     sync_directory(destination);
     spdlog::warn("keeping the log in {} until every pg of this node has all its copies",

@@ -33,6 +33,7 @@ class BatchReader {
   bool is_known_durable(LogPosition start) const;
   // Returns whether recover_batch() has met damage that a torn write does not explain.
   bool has_found_corruption() const { return !summaries_.empty(); }
+  void forget_corruption() { summaries_.clear(); }
 
   // Returns nothing if any header in the batch at `start` is invalid.
   Result<std::optional<ReplayedBatch>> read_batch(LogPosition start);

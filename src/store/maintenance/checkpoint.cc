@@ -45,7 +45,7 @@ Checkpointer::Checkpointer(Scheduler& scheduler, StoreState& state, SegmentLog& 
       state_(state),
       log_(log),
       task_(scheduler, [this] { return write_checkpoint(); }) {
-  if (state.rebuild_space_bytes) request_checkpoint();
+  if (state.has_unsaved_repairs) request_checkpoint();
 }
 
 void Checkpointer::check_interval() {

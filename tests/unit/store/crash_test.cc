@@ -99,7 +99,7 @@ TEST_P(StoreCrashTest, NeverGivesAWrongAnswerFromCorruptFiles) {
       harness_.disk.corrupt_byte(name, offset);
     }
     if (const auto restarted = harness_.restart_store(); !restarted) {
-      ASSERT_EQ(restarted.error().code, ErrorCode::Corrupt);
+      ASSERT_EQ(restarted.error().code, ErrorCode::Corrupt) << restarted.error().message;
       ASSERT_FALSE(name.starts_with("segment-")) << restarted.error().message;
       // Inverts the same bit again.
       harness_.disk.corrupt_byte(name, offset);

@@ -94,6 +94,70 @@ TEST_F(StoreRecoveryTest, TruncatesAtAnUnrestorableRecordAndNeverReplaysWhatFoll
   }
 }
 
+// The disk has room for a few batches, but not for a checkpoint.
+class FullDiskRepairTest : public SimulatedStoreTest {
+ protected:
+  void SetUp() override {
+    options.min_segment_bytes = options.max_segment_bytes = kMiB;
+    options.checkpoint_interval_bytes = kGiB;
+    ASSERT_TRUE(restart_store());
+    while (objects_.size() < 3000)
+      objects_.push_back(put_object(std::to_string(objects_.size()), 10));
+    sync_changes();
+  }
+
+  void check_restarts(bool is_truncated) {
+    disk.get_options().capacity_bytes = disk.get_used_bytes() + 48 * kKiB;
+    options.min_segment_bytes = options.max_segment_bytes = 32 * kKiB;
+    for (int round = 0; round < 5; ++round) {
+      if (round == 3) disk.get_options() = {};
+      machine.crash(CrashMode::PowerLoss);
+      ASSERT_TRUE(restart_store());
+      EXPECT_EQ(get_store().get_replica(kTestPg).is_truncated(), is_truncated);
+      for (const StoredObject& object : objects_) ASSERT_TRUE(has_object(object));
+      objects_.push_back(put_object(fmt::format("later{}", round), 10));
+      sync_changes();
+      run_for(100ms);
+      if (round < 4) EXPECT_EQ(get_store().get_statistics().checkpoint_count > 0, round == 3);
+    }
+    for (const std::string& name : disk.list_files())
+      EXPECT_FALSE(name.starts_with("store-repair"));
+  }
+
+  void write_later_summary() {
+    sync_changes();
+    run_for(2 * options.summary_delay);
+  }
+
+  std::vector<StoredObject> objects_;
+};
+
+TEST_F(FullDiskRepairTest, CorruptObjectIsMarked) {
+  const StoredObject object = put_object("corrupt", 700);
+  write_later_summary();
+  corrupt_text(object.key);
+  check_restarts(/*is_truncated=*/false);
+  EXPECT_EQ(get_store().get_statistics().corrupt_object_count, 1);
+}
+
+TEST_F(FullDiskRepairTest, CorruptPendingEntryIsRemoved) {
+  const StoredObject object = make_test_object("corrupt", objects_.size() + 1, 700);
+  get_store().append_entry(kTestPg, make_test_entry(object));
+  write_later_summary();
+  corrupt_data(object);
+  check_restarts(/*is_truncated=*/true);
+}
+
+TEST_F(FullDiskRepairTest, LogIsTruncated) {
+  const StoredObject object = put_object("corrupt", 700);
+  sync_changes();
+  put_object("lost", 700);
+  write_later_summary();
+  corrupt_text(object.key);
+  corrupt_text(object.key);
+  check_restarts(/*is_truncated=*/true);
+}
+
 TEST_F(StoreRecoveryTest, StaysTruncatedUntilItInstallsANewStage) {
   const ActivationId old_activation{Epoch{1}, 1};
   const ActivationId new_activation{Epoch{2}, 1};
