@@ -22,6 +22,11 @@ Result<MapPointer> AdminConnection::read_map(std::optional<Epoch> epoch, Duratio
   return call_leader(ReadMapRequest{epoch}, max_timeout).and_then(decode_full_map);
 }
 
+void AdminConnection::follow_monitors(const ClusterMap& map) {
+  config_.monitor_addresses = list_monitor_addresses(map);
+  leader_.set_monitor_addresses(config_.monitor_addresses);
+}
+
 Result<MapPointer> decode_full_map(const MapUpdate& update) {
   if (update.encoded.empty()) return make_error(ErrorCode::ProtocolError, "the reply has no map");
   return apply_map_update(nullptr, update);

@@ -4,7 +4,7 @@
 #include "config/client_config.h"
 #include "net/tls_transport.h"
 #include "protocol/admin_messages.h"
-#include "rpc/leader_connection.h"
+#include "rpc/access_propagation.h"
 
 namespace reckon {
 
@@ -61,6 +61,14 @@ class AdminConnection {
   // Returns the leader's map of `epoch`, by default the current one.
   Result<MapPointer> read_map(std::optional<Epoch> epoch = {},
                               Duration max_timeout = Duration::max());
+
+  // Sends later calls to the monitors of `map`, for a command that may outlast the configured ones.
+  void follow_monitors(const ClusterMap& map);
+
+  // Waits until every process has the current keys and buckets, and reports those that lack them.
+  Result<PropagationReport> wait_for_propagation() {
+    return wait_for(reckon::wait_for_propagation(loop_, leader_, {}, timeout_));
+  }
 
  private:
   Duration get_attempt_timeout() const { return std::min<Duration>(timeout_, 1s); }

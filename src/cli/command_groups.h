@@ -7,6 +7,7 @@ namespace reckon {
 // Each add_NAME_commands() is defined in NAME_commands.cc and called from main.cc. Keep them
 // sorted.
 
+void add_access_commands(Command root);
 void add_bench_commands(Command root);
 void add_cluster_commands(Command root);
 void add_completion_commands(Command root);

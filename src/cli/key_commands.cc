@@ -1,17 +1,14 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "cli/admin_command.h"
+#include "cli/access_propagation.h"
 #include "cli/command_groups.h"
-#include "cli/output.h"
+#include "cli/key_format.h"
 #include "config/secret.h"
 #include "protocol/gateway_messages.h"
 
 namespace reckon {
 namespace {
-
-// Indexed by Role.
-const std::vector<std::string> kRoleNames{"client", "node", "monitor", "admin", "gateway"};
 
 struct RightsArguments : AdminArguments {
   std::string name;
@@ -28,24 +25,6 @@ struct RevokeArguments : AdminArguments {
   std::string name;
 };
 
-const std::string& get_role_name(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
-
-std::vector<std::string> list_pools_with_right(const AccessKey& key, bool PoolRights::* right) {
-  std::vector<std::string> pool_names;
-  if (key.role == Role::Admin || key.role == Role::Gateway) pool_names.emplace_back("*");
-  for (const PoolRights& rights : key.pool_rights) {
-    if (rights.*right) pool_names.push_back(rights.pool_name);
-  }
-  return pool_names;
-}
-
-Json make_key_json(const AccessKey& key) {
-  return {{"name", key.name},
-          {"role", get_role_name(key.role)},
-          {"read", list_pools_with_right(key, &PoolRights::can_read)},
-          {"write", list_pools_with_right(key, &PoolRights::can_write)}};
-}
-
 std::vector<PoolRights> make_pool_rights(const RightsArguments& arguments) {
   std::vector<PoolRights> pool_rights;
   std::map<std::string, PoolRights> rights_by_pool;
@@ -61,8 +40,8 @@ std::vector<PoolRights> make_pool_rights(const RightsArguments& arguments) {
 Result<AccessKey> generate_key(const CreateArguments& arguments) {
   AccessKey key{.name = arguments.name,
                 .secret = generate_secret(),
-                .role = static_cast<Role>(std::ranges::find(kRoleNames, arguments.role) -
-                                          kRoleNames.begin())};
+                .role = static_cast<Role>(std::ranges::find(get_role_names(), arguments.role) -
+                                          get_role_names().begin())};
   key.pool_rights = make_pool_rights(arguments);
   if ((key.role == Role::Client) == key.pool_rights.empty()) {
     return make_error(ErrorCode::InvalidArgument,
@@ -80,10 +59,7 @@ Result<void> create_key_with_config(AdminConnection& admin, const AccessKey& key
   }
   const Result<MapPointer> map = admin.read_map();
   RECKON_RETURN_IF_ERROR(map);
-  ClientConfig config{.key = key};
-  for (const MonitorInfo& monitor : (*map)->get_monitors()) {
-    config.monitor_addresses.push_back(monitor.address);
-  }
+  const ClientConfig config{.monitor_addresses = list_monitor_addresses(**map), .key = key};
   RECKON_RETURN_IF_ERROR(save_client_config(path, config));
 
   const Result<Epoch> epoch = admin.call_leader(CreateKeyRequest{key});
@@ -122,37 +98,34 @@ Result<void> run_key_create(AdminConnection& admin, const CreateArguments& argum
 Result<void> run_key_list(AdminConnection& admin, const AdminArguments& arguments) {
   const Result<std::vector<AccessKey>> keys = admin.call_leader(ListKeysRequest{});
   RECKON_RETURN_IF_ERROR(keys);
-  Json array = Json::array();
-  std::vector<TableRow> rows{{"KEY", "ROLE", "READ", "WRITE"}};
-  for (const AccessKey& key : *keys) {
-    const auto format_pools = [&](bool PoolRights::* right) {
-      const std::vector<std::string> pool_names = list_pools_with_right(key, right);
-      return pool_names.empty() ? "-" : fmt::format("{}", fmt::join(pool_names, ","));
-    };
-    array.push_back(make_key_json(key));
-    rows.push_back({key.name, get_role_name(key.role), format_pools(&PoolRights::can_read),
-                    format_pools(&PoolRights::can_write)});
-  }
   if (arguments.prints_json) {
-    print_json(array);
+    print_json(make_key_array(*keys));
   } else {
-    print_table(rows);
+    print_key_table(*keys);
   }
   return {};
 }
 
-Result<void> run_key_revoke(AdminConnection& admin, const RevokeArguments& arguments) {
+// A suspended key exists too.
+Result<void> check_key_exists(AdminConnection& admin, const std::string& name) {
   const Result<std::vector<AccessKey>> keys = admin.call_leader(ListKeysRequest{});
   RECKON_RETURN_IF_ERROR(keys);
-  if (std::ranges::count(*keys, arguments.name, &AccessKey::name) == 0) {
-    return make_error(ErrorCode::NotFound, "key {:?} does not exist", arguments.name);
-  }
+  if (std::ranges::count(*keys, name, &AccessKey::name) > 0) return {};
+  const Result<SuspendedAccess> suspended = admin.call_leader(ListSuspendedAccessRequest{});
+  // Release 0.2 does not know the request.
+  if (!has_error_code(suspended, ErrorCode::ProtocolError)) RECKON_RETURN_IF_ERROR(suspended);
+  if (suspended && std::ranges::count(suspended->keys, name, &AccessKey::name) > 0) return {};
+  return make_error(ErrorCode::NotFound, "key {:?} does not exist", name);
+}
+
+Result<void> run_key_revoke(AdminConnection& admin, const RevokeArguments& arguments) {
+  RECKON_RETURN_IF_ERROR(check_key_exists(admin, arguments.name));
   if (arguments.name == admin.get_key_name()) {
     return make_error(ErrorCode::Unsafe, "key \"{}\" cannot revoke itself; use another admin key",
                       arguments.name);
   }
-  return print_change(arguments, admin.call_leader(RevokeKeyRequest{arguments.name}),
-                      fmt::format("revoked key \"{}\"", arguments.name));
+  return print_access_change(admin, arguments, admin.call_leader(RevokeKeyRequest{arguments.name}),
+                             fmt::format("revoked key \"{}\"", arguments.name));
 }
 
 Result<void> run_key_update(AdminConnection& admin, const RightsArguments& arguments) {
@@ -162,8 +135,8 @@ Result<void> run_key_update(AdminConnection& admin, const RightsArguments& argum
         ErrorCode::InvalidArgument,
         "a client key needs --read or --write; `reckon key revoke` removes all rights");
   }
-  return print_change(arguments, admin.call_leader(request),
-                      fmt::format("updated key \"{}\"", arguments.name));
+  return print_access_change(admin, arguments, admin.call_leader(request),
+                             fmt::format("updated key \"{}\"", arguments.name));
 }
 
 void add_rights_options(Command command, RightsArguments& arguments) {
@@ -189,7 +162,7 @@ void add_create_command(Command key) {
       "reckon key create admin-2 --role admin --output admin-2.toml");
   CreateArguments& arguments = set_admin_action(create, run_key_create);
   create.add_option("NAME", arguments.name, "Letters, digits, '-', '_' and '.'").set_required();
-  create.add_option("--role", arguments.role, "What the key acts as").set_choices(kRoleNames);
+  create.add_option("--role", arguments.role, "What the key acts as").set_choices(get_role_names());
   add_rights_options(create, arguments);
   create
       .add_option("--output", arguments.output_path,

@@ -22,6 +22,7 @@ void add_all_commands(Command root) {
   add_status_commands(root);
   add_pool_commands(root);
   add_key_commands(root);
+  add_access_commands(root);
   add_scrub_commands(root);
   add_log_commands(root);
   // Several files add subcommands to these groups.

@@ -19,8 +19,9 @@ std::string format_list(const auto& values) {
 std::vector<std::string> list_warnings(const RebuildSummary& summary) {
   std::vector<std::string> warnings{
       fmt::format("admin changes since epoch {} may be lost, including key revocations; check "
-                  "`reckon key list`, `reckon node list`, `reckon pool list` and bucket policies",
+                  "`reckon node list` and `reckon pool list`",
                   summary.survivor_epoch)};
+  if (summary.suspension_warning) warnings.push_back(*summary.suspension_warning);
   if (!summary.incomplete_pgs.empty()) {
     warnings.push_back(fmt::format("{} pgs have lost writes, and refuse the reads that need them",
                                    summary.incomplete_pgs.size()));
@@ -31,9 +32,14 @@ std::vector<std::string> list_warnings(const RebuildSummary& summary) {
 void print_summary_json(const RecoverArguments& arguments, const RebuildSummary& summary) {
   Json incomplete_pgs = Json::array();
   for (const PgId pg : summary.incomplete_pgs) incomplete_pgs.push_back(fmt::format("{}", pg));
+  Json monitors = Json::array();
+  for (const MonitorInfo& monitor : summary.monitors) {
+    monitors.push_back({{"id", monitor.id.value}, {"address", monitor.address}});
+  }
   print_json({{"dry_run", arguments.options.is_dry_run},
               {"survivor_epoch", summary.survivor_epoch.value},
               {"epoch", summary.epoch.value},
+              {"monitors", monitors},
               {"reached_node_count", summary.reached_node_count},
               {"lost_nodes", arguments.lost_node_ids},
               {"added_nodes", make_id_array(summary.added_node_ids)},
@@ -45,8 +51,14 @@ void print_summary_json(const RecoverArguments& arguments, const RebuildSummary&
 }
 
 void print_summary(const RecoverArguments& arguments, const RebuildSummary& summary) {
+  std::vector<std::string> monitors;
+  monitors.reserve(summary.monitors.size());
+  for (const MonitorInfo& monitor : summary.monitors) {
+    monitors.push_back(fmt::format("{} at {}", monitor.id, monitor.address));
+  }
   print_table({{"survivor's epoch", fmt::format("{}", summary.survivor_epoch)},
                {"new epoch", fmt::format("{}", summary.epoch)},
+               {"monitors", format_list(monitors)},
                {"storage nodes", fmt::format("{} reached; lost: {}", summary.reached_node_count,
                                              format_list(arguments.lost_node_ids))},
                {"nodes added since", format_list(summary.added_node_ids)},
@@ -89,7 +101,7 @@ void add_monitor_recover_commands(Command root) {
       .set_value_name("FILE");
   command
       .add_option("--admin-config", arguments.admin_config_paths,
-                  "Restore the admin key of this file, if it is newer than the survivor")
+                  "Keep or restore the admin key of this file; other keys are suspended")
       .set_value_name("FILE");
   command.add_flag("--accept-data-loss", arguments.options.accepts_data_loss,
                    "Continue although some writes were only on the lost nodes");

@@ -16,6 +16,7 @@ Result<NodeListing> fetch_all_nodes(AdminConnection& admin) {
   RECKON_RETURN_IF_ERROR(reply);
   const Result<MapPointer> map = decode_full_map(reply->map);
   RECKON_RETURN_IF_ERROR(map);
+  admin.follow_monitors(**map);
   NodeListing listing{.map = *map, .statuses = std::move(reply->nodes)};
   for (const NodeInfo& node : listing.map->get_nodes()) listing.selected_ids.insert(node.id);
   return listing;

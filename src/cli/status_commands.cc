@@ -77,6 +77,7 @@ Result<StatusReport> fetch_report(AdminConnection& admin) {
   RECKON_RETURN_IF_ERROR(status);
   const Result<MapPointer> map = decode_full_map(status->map);
   RECKON_RETURN_IF_ERROR(map);
+  admin.follow_monitors(**map);
   StatusReport report{.status = std::move(*status)};
   add_map_counts(report, **map);
   return report;

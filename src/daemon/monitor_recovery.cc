@@ -32,7 +32,9 @@ Result<std::unique_ptr<FileSystem>> open_survivor(EventLoop& loop, const std::st
 Result<RebuildSummary> run_monitor_recovery(const MonitorRecoveryArguments& arguments) {
   const Result<MonitorConfig> config = build_monitor_config(arguments.daemon);
   RECKON_RETURN_IF_ERROR(config);
-  RECKON_RETURN_IF_ERROR(validate_monitor_addresses(config->daemon.connection.monitor_addresses));
+  for (const Address& address : config->daemon.connection.monitor_addresses) {
+    RECKON_RETURN_IF_ERROR(validate_advertised_address(address));
+  }
   Result<std::vector<AccessKey>> keys = load_restored_keys(arguments);
   RECKON_RETURN_IF_ERROR(keys);
   RebuildOptions options = arguments.options;

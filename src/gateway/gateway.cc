@@ -1,7 +1,9 @@
 #include "gateway/gateway.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/utsname.h>
 
+#include "gateway/auth/directory_poller.h"
 #include "gateway/server/worker.h"
 #include "net/listener.h"
 
@@ -10,6 +12,13 @@ namespace {
 
 constexpr size_t kAcceptBatchSize = 64;
 
+// Stays the same across a restart.
+std::string make_gateway_name(const GatewayOptions& options) {
+  utsname system{};
+  uname(&system);
+  return fmt::format("{}@{}", options.listen_address, system.nodename).substr(0, kMaxLabelSize);
+}
+
 class ThreadedGateway final : public Gateway, private net::Listener::Handler {
  public:
   ThreadedGateway(EventLoop& loop, const ClientConfig& config, const GatewayOptions& options)
@@ -17,8 +26,16 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
 
   ~ThreadedGateway() override {
     listener_.reset();
+    if (workers_.empty()) return;
     for (Worker& worker : workers_) worker.request_stop(options_.client_timeout);
-    for (Worker& worker : workers_) worker.join_thread();
+    // The requests in progress still need the poller, which runs on `loop_`.
+    const auto have_finished = std::make_shared<bool>(false);
+    const std::jthread joiner([this, have_finished] {
+      for (Worker& worker : workers_) worker.join_thread();
+      loop_.post([have_finished] { *have_finished = true; });
+    });
+    loop_.run_until([&] { return *have_finished; });
+    if (*have_finished) std::ignore = wait_for(poller_.stop_polling());
   }
 
   Result<void> start_serving() {
@@ -26,12 +43,9 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
     Result<FileDescriptor> socket =
         net::open_listening_socket(options_.listen_address, options_.client_timeout);
     RECKON_RETURN_IF_ERROR(socket);
-    std::optional<Result<void>> connected;
-    tasks_.spawn(forward_result(connect_to_cluster(),
-                                [&](Result<void> result) { connected = std::move(result); }));
-    loop_.run_until([&] { return connected.has_value(); });
-    RECKON_RETURN_IF_ERROR(*connected);
-    tasks_.spawn(poll_directory());
+    RECKON_RETURN_IF_ERROR(wait_for(poller_.connect_to_cluster()));
+    poller_.start_polling();
+    tasks_.spawn(reload_certificates());
 
     while (workers_.size() < options_.thread_count) {
       workers_.emplace_back(config_, shared_, certificates_);
@@ -51,48 +65,27 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
                       shared_.memory.get_used_amount());
     metrics.add_gauge("reckon_gateway_directory_age_seconds",
                       "Time since the monitors confirmed the keys and buckets.",
-                      (loop_.get_time() - last_refresh_time_) / 1.0s);
+                      poller_.get_directory_age() / 1.0s);
   }
 
-  Result<void> check_health() const override { return health_; }
+  Result<void> check_health() const override { return poller_.check_health(); }
 
  private:
-  Task<Result<void>> refresh_directory() {
-    const Result<void> result =
-        co_await shared_.directory.refresh_directory(leader_, options_.cluster_timeout);
-    if (!result) {
-      co_return make_error(result.error().code,
-                           "cannot fetch the keys and buckets, which needs a monitor quorum and a "
-                           "gateway or admin key: {}",
-                           result.error().message);
-    }
-    last_refresh_time_ = loop_.get_time();
-    co_return {};
+  Result<void> wait_for(Task<Result<void>> task) {
+    std::optional<Result<void>> result;
+    TaskScope scope;
+    scope.spawn(
+        forward_result(std::move(task), [&](Result<void> value) { result = std::move(value); }));
+    loop_.run_until([&] { return result.has_value(); });
+    return result.value_or(make_error(ErrorCode::Unavailable, "the event loop has failed"));
   }
 
-  Future<Result<void>> refresh_map() {
-    Future<Result<void>> result;
-    client_.refresh_map(options_.cluster_timeout, result.get_callback());
-    return result;
-  }
-
-  Task<Result<void>> connect_to_cluster() {
-    RECKON_CO_RETURN_IF_ERROR(co_await refresh_directory());
-    co_return co_await refresh_map();
-  }
-
-  Task<void> poll_directory() {
-    for (bool was_current = true;;) {
+  Task<void> reload_certificates() {
+    while (true) {
       co_await sleep_for(loop_, kDirectoryPollInterval);
       if (const Result<void> loaded = certificates_.load_changed_files(); !loaded) {
         spdlog::warn("keeping the previous certificate: {}", loaded.error().message);
       }
-      const Result<void> result = co_await refresh_directory();
-      if (std::exchange(was_current, result.has_value()) && !result) {
-        spdlog::warn(result.error().message);
-      }
-      // Intact pgs serve without the monitors, so an answer from a storage node suffices.
-      health_ = result ? result : co_await refresh_map();
     }
   }
 
@@ -113,11 +106,15 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
 
   TlsTransport transport_{loop_, config_.key};
   Messenger messenger_{loop_, transport_};
-  LeaderConnection leader_{loop_, messenger_, config_.monitor_addresses};
   ClientContext client_context_{loop_, messenger_, {config_.monitor_addresses}};
   ClientCore client_{client_context_};
-  Result<void> health_;
-  MonotonicTime last_refresh_time_;
+  DirectoryPoller poller_{loop_,
+                          messenger_,
+                          client_,
+                          shared_.directory,
+                          config_.monitor_addresses,
+                          make_gateway_name(options_),
+                          options_.cluster_timeout};
 
   std::deque<Worker> workers_;
   std::optional<net::Listener> listener_;

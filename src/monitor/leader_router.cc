@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "monitor/state/suspended_access.h"
+
 namespace reckon {
 namespace {
 
@@ -83,8 +85,20 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
   roles.push_back(Role::Monitor);
   context_.messenger.register_handler<Message>(
       std::move(roles), [=, this](Message message, Responder<typename Message::Reply> responder) {
+        const AccessKey& key = responder.get_peer_key();
+        // The leader trusts this monitor's check of the key, which a learner may have kept past
+        // its revocation.
+        if ((key.role == Role::Admin || key.role == Role::Gateway) && !context_.check_recovered()) {
+          return responder.send_reply(LeaderRedirect{context_.get_remote_leader_address()});
+        }
+        if constexpr (!std::is_same_v<Request, GetStatusRequest>) {
+          const Result<void> is_active =
+              check_key_not_suspended(context_.state.get_cluster_record(), key.name);
+          if (!is_active && key.role == Role::Admin) {
+            return responder.send_result(forward_error(is_active));
+          }
+        }
         if constexpr (ChangeRequest<Request>) {
-          const AccessKey& key = responder.get_peer_key();
           if (key.role != Role::Monitor) message.body.origin.key_name = key.name;
         }
         const size_t max_count = context_.options.max_pending_request_count;
@@ -94,7 +108,7 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
               make_error(ErrorCode::Overloaded, "the leader has {} pending requests", max_count));
         }
         if (const Address leader = context_.get_remote_leader_address();
-            !leader.empty() && responder.get_peer_key().role != Role::Monitor) {
+            !leader.empty() && key.role != Role::Monitor) {
           return forward_request(leader, message, std::move(responder));
         }
         start_request(std::move(message.body), service,
@@ -103,6 +117,7 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
 }
 
 LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
+  serve_key_version(context);
   add_route<RegisterNodeRequest>({Role::Node}, &Leadership::registration);
   add_route<RegisterMonitorRequest>({}, &Leadership::registration);
   add_route<StopNodeRequest>({Role::Node}, &Leadership::registration);
@@ -126,6 +141,9 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<UpdateKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<ListKeysRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<RevokeKeyRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<ListSuspendedAccessRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<ResolveSuspendedAccessRequest>({Role::Admin}, &Leadership::cluster_admin);
+  add_route<CheckPropagationRequest>({Role::Admin, Role::Gateway}, &Leadership::propagation);
   add_route<FinalizeUpgradeRequest>({Role::Admin}, &Leadership::feature_levels);
   add_route<ReplaceMonitorRequest>({Role::Admin}, &Leadership::membership);
   add_route<ChangeMonitorsRequest>({Role::Admin}, &Leadership::membership);
@@ -137,6 +155,7 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
 
 void LeaderRouter::route_relay(RelayRequest request,
                                Callback<Result<RelayRequest::Reply>> on_done) {
+  if (leadership_) leadership_->propagation.record_heartbeats(request);
   start_request(std::move(request), &Leadership::liveness, std::move(on_done));
 }
 

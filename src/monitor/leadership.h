@@ -31,7 +31,8 @@ struct Leadership {
         cluster_admin(context, changes),
         feature_levels(context, changes),
         membership(context, edits, confirmer, changes),
-        gateways(context, changes) {}
+        propagation(context, edits),
+        gateways(context, changes, propagation) {}
 
   EditQueue edits;
   CommitConfirmer confirmer;
@@ -48,6 +49,7 @@ struct Leadership {
   ClusterAdminService cluster_admin;
   FeatureLevelService feature_levels;
   MembershipService membership;
+  PropagationService propagation;
   GatewayService gateways;
   TaskScope requests;
 };

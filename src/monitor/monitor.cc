@@ -6,6 +6,7 @@
 #include "monitor/liveness/heartbeat_service.h"
 #include "monitor/liveness/monitor_registration.h"
 #include "monitor/state/map_publisher.h"
+#include "monitor/state/suspended_access.h"
 #include "monitor/state/witness_set.h"
 #include "rpc/forwarding_service.h"
 
@@ -42,9 +43,10 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         });
     messenger_.register_handler<DeclareMonitorLostRequest>(
         {Role::Admin}, [this](DeclareMonitorLostRequest request, const auto& responder) {
-          responder.send_result(replica_.declare_member_lost(request.id).map([] {
-            return DeclareMonitorLostRequest::Reply{};
-          }));
+          responder.send_result(
+              check_key_not_suspended(state_.get_cluster_record(), responder.get_peer_key().name)
+                  .and_then([&] { return replica_.declare_member_lost(request.id); })
+                  .map([] { return DeclareMonitorLostRequest::Reply{}; }));
         });
   }
 
@@ -120,7 +122,11 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     if (name == options_.monitor_key.name) return std::make_shared<AccessKey>(options_.monitor_key);
     const std::vector<AccessKey>& keys = state_.get_cluster_record().access_keys.keys;
     const auto key = std::ranges::lower_bound(keys, name, {}, &AccessKey::name);
-    return key != keys.end() && key->name == name ? std::make_shared<AccessKey>(*key) : nullptr;
+    if (key != keys.end() && key->name == name) return std::make_shared<AccessKey>(*key);
+    // Such a key may read the status. The handlers of all other admin requests refuse it.
+    const AccessKey* const suspended = find_suspended_key(state_.get_cluster_record(), name);
+    return suspended && suspended->role == Role::Admin ? std::make_shared<AccessKey>(*suspended)
+                                                       : nullptr;
   }
 
   MonitorStatus get_monitor_status() const {

@@ -10,6 +10,7 @@ struct RelayedHeartbeat {
   BootId boot_id;
   Epoch applied_epoch;
   NodeReport report;
+  uint64_t access_key_version = 0;
 };
 
 // What one monitor has recently learned about its storage nodes, for the leader. Fails with

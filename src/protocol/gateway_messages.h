@@ -54,12 +54,23 @@ struct GatewayDirectory {
   std::map<std::string, BucketInfo> buckets;
 };
 
+// A gateway grants access for this long after it has sent a poll that the leader answered.
+inline constexpr Duration kDirectoryLeaseDuration = 5s;
+// A storage node that has had no leader for this long extends that lease. See DirectoryLease.
+inline constexpr Duration kMinLeaderOutage = 1s;
+
 struct GetDirectoryRequest {
   static constexpr MessageType kType{480};
   // Absent unless it is newer than `known_version`.
   using Reply = std::optional<GatewayDirectory>;
 
   uint64_t known_version = 0;
+  // Set in a gateway's periodic poll, whose `known_version` confirms the changes up to it.
+  std::string gateway_name;
+  // The gateway serves no more requests.
+  bool has_stopped = false;
+
+  bool is_valid() const { return gateway_name.size() <= kMaxLabelSize; }
 };
 
 // Changes the settings that are present.

@@ -4,6 +4,12 @@
 
 namespace reckon {
 
+std::vector<Address> list_monitor_addresses(const ClusterMap& map) {
+  std::vector<Address> addresses;
+  for (const MonitorInfo& monitor : map.get_monitors()) addresses.push_back(monitor.address);
+  return addresses;
+}
+
 LeaderConnection::LeaderConnection(Scheduler& scheduler, Messenger& messenger,
                                    std::vector<Address> monitor_addresses)
     : scheduler_(scheduler), messenger_(messenger) {

@@ -16,6 +16,8 @@ struct LeaderCallOptions {
   Duration attempt_timeout = 1s;
 };
 
+std::vector<Address> list_monitor_addresses(const ClusterMap& map);
+
 // Sends requests to whichever monitor is the leader. Not thread-safe.
 class LeaderConnection {
  public:

@@ -39,6 +39,16 @@ def test_all_monitor_addresses_change(cluster):
     assert b"including key revocations" in output.stdout
     cluster.start_daemons(cluster.monitors)
 
+    # Without --admin-config, the admin key can only read the status.
+    cluster.wait_for_status(
+        lambda status: any("reckon access confirm" in text for text in status["warnings"]),
+        "the warning about suspended keys",
+    )
+    for arguments in (("key", "list"), ("access", "confirm", "--all")):
+        refusal = cluster.run_cli(*arguments, expected_exit_code=ExitCode.DENIED)
+        assert b"--as-monitor" in refusal.stderr
+    cluster.run_cli("access", "confirm", "--all", "--as-monitor",
+                    config_path=cluster.directory / "monitor.toml")
     cluster.wait_until_healthy()
     assert list_monitor_addresses(cluster) == new_addresses
     assert "late" in list_key_names(cluster)
@@ -70,7 +80,8 @@ def test_destroyed_majority_with_a_lagging_survivor(cluster):
     assert b"no report from node" in refusal.stderr
     cluster.start_daemons([added_node])
     summary = json.loads(run_recover(
-        cluster, "--lost", lost_node.id, "--admin-config", late_admin_path, "--json"
+        cluster, "--lost", lost_node.id, "--json",
+        "--admin-config", late_admin_path, cluster.directory / "admin.toml",
     ).stdout)
     assert summary["survivor_epoch"] < epoch < summary["epoch"]
     assert (summary["added_pools"], summary["added_nodes"]) == (["late"], [added_node.id])
@@ -80,7 +91,10 @@ def test_destroyed_majority_with_a_lagging_survivor(cluster):
     cluster.wait_for_up_count(6)
     for key in keys:
         assert cluster.run_cli("get", key, "-", "--timeout=60s").stdout == key.encode()
-    assert {"revoked", "late-admin"} <= list_key_names(cluster)
+    assert "late-admin" in list_key_names(cluster)
+    assert "revoked" not in list_key_names(cluster)
+    assert [key["name"] for key in cluster.query_json("access", "list")["keys"]] == ["revoked"]
+    cluster.run_cli("key", "revoke", "revoked")
     cluster.start_daemons([lost_node])
     cluster.wait_until_healthy()
     load.wait_for_writes(50)

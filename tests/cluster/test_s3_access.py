@@ -186,10 +186,11 @@ def test_gateway_serves_without_monitors_but_not_without_nodes(cluster, gateway,
     # Each connection goes to the next thread.
     for _ in range(8):
         assert gateway.send_signed_request("GET", "/default/object").content == b"after"
-    assert get_health_status() == 200
+    wait_until(lambda: get_health_status() == 503, "the gateway to report its unconfirmed keys")
+    assert gateway.send_signed_request("GET", "/default/object").content == b"after"
 
     cluster.kill_daemons(cluster.daemons)
-    wait_until(lambda: get_health_status() == 503, "the gateway to report the outage")
+    wait_until(lambda: "refused" in fetch_path(gateway.metrics_address, "/health")[1], "expiry")
     cluster.start_daemons(cluster.daemons)
     cluster.wait_until_healthy()
     wait_until(lambda: get_health_status() == 200, "the gateway to recover")

@@ -4,7 +4,11 @@ namespace reckon::gateway {
 
 Task<HttpResult<Bytes>> AuthorizedBody::read_piece() {
   HttpResult<Bytes> piece = co_await body_.read_piece();
-  if (!grant_.access_key || is_still_granted()) co_return piece;
+  if (!grant_.access_key) co_return piece;
+  if (const Result<void> lease = co_await directory_.wait_for_lease(scheduler_); !lease) {
+    co_return make_http_error(kServiceUnavailable, "{}", lease.error().message);
+  }
+  if (is_still_granted()) co_return piece;
   co_return make_http_error(kAccessDenied,
                             "key {:?} lost its right on bucket {:?} during the request",
                             grant_.access_key->name, grant_.bucket_name);

@@ -15,8 +15,9 @@ class AuthorizedBody final : public ByteSource {
     std::string bucket_name;
   };
 
-  AuthorizedBody(ByteSource& body, const DirectoryCache& directory, Grant grant)
-      : body_(body), directory_(directory), grant_(std::move(grant)) {}
+  AuthorizedBody(ByteSource& body, Scheduler& scheduler, const DirectoryCache& directory,
+                 Grant grant)
+      : body_(body), scheduler_(scheduler), directory_(directory), grant_(std::move(grant)) {}
 
   Task<HttpResult<Bytes>> read_piece() override;
 
@@ -24,6 +25,7 @@ class AuthorizedBody final : public ByteSource {
   bool is_still_granted() const;
 
   ByteSource& body_;
+  Scheduler& scheduler_;
   const DirectoryCache& directory_;
   Grant grant_;
 };

@@ -2,6 +2,7 @@
 
 // A bucket is a pool. See journal/s3-buckets.md.
 
+#include "gateway/auth/gateway_confirmation.h"
 #include "gateway/s3/s3_request.h"
 
 namespace reckon::gateway {
@@ -23,16 +24,19 @@ Task<S3Result<BucketInfo>> open_bucket(const S3Request& request, Permission perm
 Task<Result<void>> wait_for_current_directory(Services& services);
 
 // Sends `change` to the monitors for the sender of `request`, and returns once this gateway's
-// directory has it.
+// directory has it. After a change that may reduce access, that holds for every gateway.
 template <ChangeRequest Change>
 Task<Result<void>> change_bucket(const S3Request& request, Change change) {
   Services& services = request.services;
   change.origin.user_key_name = request.identity.access_key->name;
-  RECKON_CO_RETURN_IF_ERROR(
-      co_await services.leader.call_leader(std::move(change), {services.get_timeout()}));
+  services.shared.directory.update_monitor_addresses(services.leader);
+  RECKON_CO_RETURN_IF_ERROR(co_await services.leader.call_leader(change, {services.get_timeout()}));
   // A request that needs the change waits for it, so a failure here is not the change's.
-  std::ignore =
-      co_await services.shared.directory.refresh_directory(services.leader, services.get_timeout());
+  std::ignore = co_await services.shared.directory.refresh_directory(services.loop, services.leader,
+                                                                     services.get_timeout());
+  if constexpr (std::is_same_v<Change, UpdateBucketRequest>) {
+    if (change.is_public != true) co_return co_await wait_for_other_gateways(services);
+  }
   co_return {};
 }
 

@@ -7,17 +7,52 @@ DirectoryPointer DirectoryCache::get_directory() const {
   return directory_;
 }
 
-Task<Result<void>> DirectoryCache::refresh_directory(LeaderConnection& leader, Duration timeout) {
+DirectoryLease DirectoryCache::get_lease() const {
+  const std::lock_guard lock(mutex_);
+  return lease_;
+}
+
+Task<Result<void>> DirectoryCache::refresh_directory(Scheduler& scheduler, LeaderConnection& leader,
+                                                     Duration timeout, std::string gateway_name) {
   const uint64_t refresh_number = ++started_refresh_count_;
-  auto reply =
-      co_await leader.call_leader(GetDirectoryRequest{get_directory()->version}, {timeout});
+  const MonotonicTime send_time = scheduler.get_time();
+  auto reply = co_await leader.call_leader(
+      GetDirectoryRequest{get_directory()->version, std::move(gateway_name)}, {timeout});
   RECKON_CO_RETURN_IF_ERROR(reply);
   const std::lock_guard lock(mutex_);
   if (reply->body && reply->body->version > directory_->version) {
     directory_ = std::make_shared<GatewayDirectory>(std::move(*reply->body));
   }
+  lease_.record_confirmation(send_time);
   finished_refresh_number_ = std::max(finished_refresh_number_.load(), refresh_number);
   co_return {};
+}
+
+void DirectoryCache::record_node_answers(MonotonicTime send_time, MonotonicTime leader_time) {
+  const std::lock_guard lock(mutex_);
+  lease_.record_node_answers(send_time, leader_time);
+}
+
+Task<Result<void>> DirectoryCache::wait_for_lease(Scheduler& scheduler) const {
+  const MonotonicTime deadline = scheduler.get_time() + 3 * kDirectoryPollInterval;
+  while (!get_lease().is_valid(scheduler.get_time())) {
+    if (scheduler.get_time() >= deadline) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "the gateway cannot confirm its keys and buckets with the monitors");
+    }
+    co_await sleep_for(scheduler, kDirectoryPollInterval / 4);
+  }
+  co_return {};
+}
+
+void DirectoryCache::set_monitor_addresses(std::vector<Address> addresses) {
+  const std::lock_guard lock(mutex_);
+  monitor_addresses_ = std::move(addresses);
+}
+
+void DirectoryCache::update_monitor_addresses(LeaderConnection& leader) const {
+  const std::lock_guard lock(mutex_);
+  if (!monitor_addresses_.empty()) leader.set_monitor_addresses(monitor_addresses_);
 }
 
 Task<Result<void>> DirectoryCache::wait_until_current(Scheduler& scheduler,

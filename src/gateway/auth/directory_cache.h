@@ -3,7 +3,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "protocol/gateway_messages.h"
+#include "gateway/auth/directory_lease.h"
 #include "rpc/leader_connection.h"
 
 namespace reckon::gateway {
@@ -18,8 +18,21 @@ class DirectoryCache {
  public:
   DirectoryPointer get_directory() const;
 
-  // `leader` belongs to the calling thread.
-  Task<Result<void>> refresh_directory(LeaderConnection& leader, Duration timeout);
+  DirectoryLease get_lease() const;
+
+  // `scheduler` and `leader` belong to the calling thread. Only DirectoryPoller sets
+  // `gateway_name`.
+  Task<Result<void>> refresh_directory(Scheduler& scheduler, LeaderConnection& leader,
+                                       Duration timeout, std::string gateway_name = {});
+  // See DirectoryLease.
+  void record_node_answers(MonotonicTime send_time, MonotonicTime leader_time);
+  // Waits for a poll or two, as after a pause of the process. Fails with Unavailable.
+  Task<Result<void>> wait_for_lease(Scheduler& scheduler) const;
+
+  void set_monitor_addresses(std::vector<Address> addresses);
+  // Gives `leader` the addresses that were set last, if any.
+  void update_monitor_addresses(LeaderConnection& leader) const;
+
   // Waits for a refresh that began after this call, and so has every change committed before it.
   // It starts none, so that requests cannot load the monitors. Fails with Unavailable.
   Task<Result<void>> wait_until_current(Scheduler& scheduler, Duration timeout) const;
@@ -30,6 +43,8 @@ class DirectoryCache {
   std::atomic<uint64_t> finished_refresh_number_ = 0;
   mutable std::mutex mutex_;
   DirectoryPointer directory_ = std::make_shared<GatewayDirectory>();
+  DirectoryLease lease_;
+  std::vector<Address> monitor_addresses_;
 };
 
 }  // namespace reckon::gateway

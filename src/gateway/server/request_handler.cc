@@ -76,7 +76,7 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
   RECKON_CO_RETURN_IF_ERROR(admission.grow_to(1));
   context.admission.emplace(std::move(admission));
 
-  AuthorizedBody authorized_body(body, services.shared.directory,
+  AuthorizedBody authorized_body(body, services.loop, services.shared.directory,
                                  {identity->access_key, route.permission, path.pool});
   S3Request request{services, http, authorized_body, std::move(path), std::move(*identity),
                     account};
@@ -108,6 +108,7 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
                             RequestContext& context) {
   S3Result<ObjectPath> path = parse_object_path(http, services.shared.options.domain);
   RECKON_CO_RETURN_IF_ERROR(path);
+  RECKON_CO_RETURN_IF_ERROR(co_await services.shared.directory.wait_for_lease(services.loop));
   const DirectoryPointer directory = services.shared.directory.get_directory();
   const std::span<const CorsRule> cors_rules = find_cors_rules(*directory, path->pool);
   if (http.method == "OPTIONS") {

@@ -2,6 +2,7 @@
 
 #include "monitor/admin/key_users.h"
 #include "monitor/admin/names.h"
+#include "monitor/state/suspended_access.h"
 
 namespace reckon {
 namespace {
@@ -39,44 +40,76 @@ Result<void> validate_key(const AccessKey& key) {
   return validate_rights(key.pool_rights);
 }
 
-Result<void> add_key(AccessKeySet& key_set, const AccessKey& key) {
+// Suspended keys count, so that their confirmation cannot exceed the limit.
+Result<void> check_key_set_size(const ClusterRecord& record, size_t added_bytes,
+                                size_t allowance = 0) {
+  const size_t size_bytes =
+      get_encoded_size(record.access_keys) + get_encoded_size(record.suspended_access.keys);
+  if (size_bytes + added_bytes <= kMaxKeySetBytes + allowance) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "the keys would exceed their total limit of {} bytes; revoke unused keys",
+                    kMaxKeySetBytes);
+}
+
+Result<void> add_key(ClusterRecord& record, const AccessKey& key) {
   RECKON_RETURN_IF_ERROR(validate_key(key));
+  if (find_suspended_key(record, key.name) != nullptr) {
+    return make_error(ErrorCode::AlreadyExists,
+                      "key \"{}\" already exists, and is suspended; see `reckon access list`",
+                      key.name);
+  }
+  AccessKeySet& key_set = record.access_keys;
   const auto position = std::ranges::lower_bound(key_set.keys, key.name, {}, &AccessKey::name);
   if (position != key_set.keys.end() && position->name == key.name) {
     if (*position == key) return {};
     return make_error(ErrorCode::AlreadyExists, "key \"{}\" already exists", key.name);
   }
-  if (get_encoded_size(key_set) + get_encoded_size(key) > kMaxKeySetBytes) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "the keys would exceed their total limit of {} bytes; revoke unused keys",
-                      kMaxKeySetBytes);
-  }
+  RECKON_RETURN_IF_ERROR(check_key_set_size(record, get_encoded_size(key)));
   key_set.keys.insert(position, key);
   ++key_set.version;
   return {};
 }
 
-Result<void> update_key(AccessKeySet& key_set, const UpdateKeyRequest& request) {
-  AccessKeySet new_key_set = key_set;
-  const auto position = std::ranges::find(new_key_set.keys, request.name, &AccessKey::name);
-  if (position == new_key_set.keys.end()) {
+bool reduces_rights(const AccessKey& key, const std::vector<PoolRights>& new_rights) {
+  return std::ranges::all_of(new_rights, [&](const PoolRights& rights) {
+    return (!rights.can_read || key.has_pool_access(rights.pool_name, PoolAccess::Read)) &&
+           (!rights.can_write || key.has_pool_access(rights.pool_name, PoolAccess::Write));
+  });
+}
+
+// A suspended key stays suspended.
+Result<void> update_key(ClusterRecord& record, const UpdateKeyRequest& request) {
+  std::vector<AccessKey>& keys = find_suspended_key(record, request.name) != nullptr
+                                     ? record.suspended_access.keys
+                                     : record.access_keys.keys;
+  const auto key = std::ranges::find(keys, request.name, &AccessKey::name);
+  if (key == keys.end()) {
     return make_error(ErrorCode::NotFound, "key {:?} does not exist",
                       request.name.substr(0, kMaxLabelSize));
   }
-  if (position->role != Role::Client) {
+  if (key->role != Role::Client) {
     return make_error(ErrorCode::InvalidArgument,
                       "key {:?} is not a client key, so its role decides its rights", request.name);
   }
-  AccessKey key = *position;
-  key.pool_rights = request.pool_rights;
-  new_key_set.keys.erase(position);
-  RECKON_RETURN_IF_ERROR(add_key(new_key_set, key));
-  key_set = std::move(new_key_set);
+  RECKON_RETURN_IF_ERROR(validate_rights(request.pool_rights));
+  const size_t old_size = get_encoded_size(key->pool_rights);
+  const size_t new_size = get_encoded_size(request.pool_rights);
+  // A list of pools that replaces "*" is longer, and may exceed the limit by this much in total.
+  const size_t allowance = reduces_rights(*key, request.pool_rights) ? kMaxKeySetBytes : 0;
+  if (new_size > old_size) {
+    RECKON_RETURN_IF_ERROR(check_key_set_size(record, new_size - old_size, allowance));
+  }
+  key->pool_rights = request.pool_rights;
+  ++record.access_keys.version;
   return {};
 }
 
 Result<void> remove_key(StateDraft& draft, const std::string& name) {
-  AccessKeySet& key_set = draft.edit_cluster_record().access_keys;
+  ClusterRecord& record = draft.edit_cluster_record();
+  if (find_suspended_key(record, name) != nullptr) {
+    return resolve_suspended_access(record, {.is_confirmed = false, .key_names = {name}});
+  }
+  AccessKeySet& key_set = record.access_keys;
   const auto key = std::ranges::find(key_set.keys, name, &AccessKey::name);
   if (key == key_set.keys.end()) return {};
   if (key->role != Role::Client && key->role != Role::Gateway &&
@@ -117,16 +150,14 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(CreateKeyRequest request
   const AccessKey& key = request.key;
   co_return co_await change_keys(
       request.origin, fmt::format("create key {:?}{}", key.name, describe_rights(key.pool_rights)),
-      [&](StateDraft& draft) { return add_key(draft.edit_cluster_record().access_keys, key); });
+      [&](StateDraft& draft) { return add_key(draft.edit_cluster_record(), key); });
 }
 
 Task<Result<Epoch>> ClusterAdminService::handle_request(UpdateKeyRequest request) {
   co_return co_await change_keys(
       request.origin,
       fmt::format("update key {:?}{}", request.name, describe_rights(request.pool_rights)),
-      [&](StateDraft& draft) {
-        return update_key(draft.edit_cluster_record().access_keys, request);
-      });
+      [&](StateDraft& draft) { return update_key(draft.edit_cluster_record(), request); });
 }
 
 Task<Result<std::vector<AccessKey>>> ClusterAdminService::handle_request(
@@ -142,6 +173,25 @@ Task<Result<Epoch>> ClusterAdminService::handle_request(RevokeKeyRequest request
   co_return co_await change_keys(
       request.origin, fmt::format("revoke key {:?}", request.name),
       [&](StateDraft& draft) { return remove_key(draft, request.name); });
+}
+
+Task<Result<SuspendedAccess>> ClusterAdminService::handle_request(
+    ListSuspendedAccessRequest /*request*/) {
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+  SuspendedAccess suspended = context_.state.get_cluster_record().suspended_access;
+  for (AccessKey& key : suspended.keys) key.secret.clear();
+  co_return suspended;
+}
+
+Task<Result<Epoch>> ClusterAdminService::handle_request(ResolveSuspendedAccessRequest request) {
+  std::string description = request.is_confirmed ? "confirm access" : "discard access";
+  for (const PoolId pool : request.pools) {
+    description += " bucket=" + describe_pool(*context_.state.get_map(), pool);
+  }
+  for (const std::string& name : request.key_names) description += fmt::format(" key={:?}", name);
+  co_return co_await change_keys(request.origin, std::move(description), [&](StateDraft& draft) {
+    return resolve_suspended_access(draft.edit_cluster_record(), request);
+  });
 }
 
 Task<Result<Epoch>> ClusterAdminService::change_keys(ChangeOrigin origin, std::string description,

@@ -16,6 +16,8 @@ class ClusterAdminService {
   Task<Result<Epoch>> handle_request(UpdateKeyRequest request);
   Task<Result<std::vector<AccessKey>>> handle_request(ListKeysRequest request);
   Task<Result<Epoch>> handle_request(RevokeKeyRequest request);
+  Task<Result<SuspendedAccess>> handle_request(ListSuspendedAccessRequest request);
+  Task<Result<Epoch>> handle_request(ResolveSuspendedAccessRequest request);
 
  private:
   using KeyEdit = absl::AnyInvocable<Result<void>(StateDraft&)>;

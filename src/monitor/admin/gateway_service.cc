@@ -1,28 +1,20 @@
 #include "monitor/admin/gateway_service.h"
 
 #include "monitor/admin/names.h"
+#include "monitor/state/suspended_access.h"
 
 namespace reckon {
 namespace {
 
-// A sum of change counters. The epoch would also change with every node failure.
-uint64_t get_directory_version(const ClusterRecord& record, const MapSettings& settings) {
-  const uint64_t created_pool_count = settings.next_pool_id.value - 1;
-  const uint64_t deleted_pool_count = created_pool_count - settings.pools.size();
-  const uint64_t fencing_pool_count =
-      std::ranges::count(settings.pools, PoolPhase::Fencing, &PoolInfo::phase);
-  return record.access_keys.version + record.buckets.version + created_pool_count +
-         fencing_pool_count + 2 * deleted_pool_count;
-}
-
-GatewayDirectory build_directory(const ClusterRecord& record, const MapSettings& settings) {
-  GatewayDirectory directory{.version = get_directory_version(record, settings)};
+GatewayDirectory build_directory(const ReplicatedState& state) {
+  const ClusterRecord& record = state.get_cluster_record();
+  GatewayDirectory directory{.version = get_directory_version(state)};
   for (const AccessKey& key : record.access_keys.keys) {
     if (const std::optional<std::string> secret = derive_s3_secret(key)) {
       directory.keys[key.name] = {key.name, *secret, key.role, key.pool_rights};
     }
   }
-  for (const PoolInfo& pool : settings.pools) {
+  for (const PoolInfo& pool : state.get_map()->get_settings().pools) {
     const auto entry = record.buckets.settings.find(pool.id);
     BucketInfo& bucket = directory.buckets[pool.name];
     bucket.pool = pool.id;
@@ -56,6 +48,7 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
     RECKON_RETURN_IF_ERROR(
         check_cors_size(draft.get_cluster_record().buckets, request.pool, *request.cors_rules));
   }
+  supersede_suspended_settings(draft.edit_cluster_record(), request);
   BucketSettings& settings = draft.edit_bucket(request.pool);
   settings.cors_rules = request.cors_rules.value_or(settings.cors_rules);
   settings.is_public = request.is_public.value_or(settings.is_public);
@@ -66,12 +59,11 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
 
 Task<Result<GetDirectoryRequest::Reply>> GatewayService::handle_request(
     GetDirectoryRequest request) {
+  RECKON_CO_RETURN_IF_ERROR(co_await propagation_.record_poll(request));
   // A gateway concludes from the reply that a bucket does not exist.
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-  const ClusterRecord& record = context_.state.get_cluster_record();
-  const MapSettings& settings = context_.state.get_map()->get_settings();
-  if (get_directory_version(record, settings) <= request.known_version) co_return std::nullopt;
-  co_return build_directory(record, settings);
+  if (get_directory_version(context_.state) <= request.known_version) co_return std::nullopt;
+  co_return build_directory(context_.state);
 }
 
 Task<Result<Epoch>> GatewayService::handle_request(UpdateBucketRequest request) {

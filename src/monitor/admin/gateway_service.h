@@ -1,15 +1,16 @@
 #pragma once
 
 #include "monitor/admin/change_executor.h"
-#include "protocol/gateway_messages.h"
+#include "monitor/admin/propagation_service.h"
 
 namespace reckon {
 
 // Serves the keys and buckets to S3 gateways, on the leader.
 class GatewayService {
  public:
-  GatewayService(const MonitorContext& context, ChangeExecutor& changes)
-      : context_(context), changes_(changes) {}
+  GatewayService(const MonitorContext& context, ChangeExecutor& changes,
+                 PropagationService& propagation)
+      : context_(context), changes_(changes), propagation_(propagation) {}
 
   Task<Result<GetDirectoryRequest::Reply>> handle_request(GetDirectoryRequest request);
   Task<Result<Epoch>> handle_request(UpdateBucketRequest request);
@@ -17,6 +18,7 @@ class GatewayService {
  private:
   const MonitorContext& context_;
   ChangeExecutor& changes_;
+  PropagationService& propagation_;
 };
 
 }  // namespace reckon

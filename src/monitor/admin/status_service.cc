@@ -2,6 +2,7 @@
 
 #include "map/placement.h"
 #include "map/placement_warnings.h"
+#include "monitor/state/suspended_access.h"
 
 namespace reckon {
 namespace {
@@ -141,6 +142,9 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map) {
     if (std::ranges::count(status.quorum, monitor.id) > 0) continue;
     status.warnings.push_back(
         fmt::format("monitor {} ({}) is not in the quorum", monitor.id, monitor.address));
+  }
+  if (auto warning = describe_suspended_access(context_.state)) {
+    status.warnings.push_back(std::move(*warning));
   }
   std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(returns_.list_warnings(), std::back_inserter(status.warnings));

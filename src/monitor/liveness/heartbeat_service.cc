@@ -28,9 +28,10 @@ void HeartbeatService::handle_heartbeat(HeartbeatRequest request,
 
   clock_.advance_time(request.cluster_time);
   senders_[responder.get_connection()] = {request.node_id, request.boot_id};
-  batch_.heartbeats.emplace(request.node_id,
-                            RelayedHeartbeat{request.boot_id, request.map_stamp.epoch,
-                                             std::exchange(request.report, {})});
+  batch_.heartbeats.emplace(
+      request.node_id,
+      RelayedHeartbeat{request.boot_id, request.map_stamp.epoch, std::exchange(request.report, {}),
+                       request.access_key_version});
   batch_heartbeats_.push_back({std::move(request), std::move(responder)});
   schedule_batch();
 }

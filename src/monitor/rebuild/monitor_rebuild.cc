@@ -26,8 +26,10 @@ Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
                     "backup of any age, as --dir or --survivor");
 }
 
-KeyLookup make_key_lookup(const AccessKeySet& key_set) {
-  return [keys = key_set.keys](std::string_view name) {
+KeyLookup make_key_lookup(const ClusterRecord& record) {
+  std::vector<AccessKey> all_keys = record.access_keys.keys;
+  std::ranges::copy(record.suspended_access.keys, std::back_inserter(all_keys));
+  return [keys = std::move(all_keys)](std::string_view name) {
     const auto key = std::ranges::find(keys, name, &AccessKey::name);
     return key == keys.end() ? nullptr : std::make_shared<const AccessKey>(*key);
   };
@@ -44,7 +46,8 @@ class MonitorRebuild {
         messenger_(scheduler, transport) {
     messenger_.register_handler<StoreReport>(
         {Role::Node}, [this](StoreReport report, const auto& responder) {
-          responder.send_result(survey_.handle_report(std::move(report)));
+          responder.send_result(
+              survey_.handle_report(std::move(report), responder.get_peer_key().name));
         });
     messenger_.register_handler<HeartbeatRequest>(
         {Role::Node}, [](const HeartbeatRequest& /*request*/, const auto& responder) {
@@ -74,7 +77,7 @@ class MonitorRebuild {
     const Result<RebuiltState> built = build_state(rebuild_number);
     RECKON_CO_RETURN_IF_ERROR(built);
     RECKON_CO_RETURN_IF_ERROR(paxos::write_first_snapshot(
-        directory, ballot, make_members(options_.monitor.monitors), built->state.save_snapshot()));
+        directory, ballot, make_members(built->summary.monitors), built->state.save_snapshot()));
     RECKON_COUNT_EVENT("monitor_state_rebuilt");
     co_return built->summary;
   }
@@ -120,12 +123,12 @@ Task<Result<RebuildSummary>> rebuild_monitor(
   for (const auto& other : other_survivors) directories.push_back(other.get());
   const Result<Survivor> survivor = load_most_recent_survivor(scheduler, directories);
   RECKON_CO_RETURN_IF_ERROR(survivor);
-  const Result<AccessKeySet> keys = merge_access_keys(options, *survivor);
-  RECKON_CO_RETURN_IF_ERROR(keys);
+  const Result<ClusterRecord> record = merge_access_keys(options, *survivor);
+  RECKON_CO_RETURN_IF_ERROR(record);
 
   MonitorRebuild rebuild(options, *survivor, scheduler, transport);
   RECKON_CO_RETURN_IF_ERROR(transport.listen({options.monitor.id, options.monitor.listen_address},
-                                             make_key_lookup(*keys)));
+                                             make_key_lookup(*record)));
   co_return co_await rebuild.rebuild_directory(directory);
 }
 

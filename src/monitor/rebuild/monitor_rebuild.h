@@ -11,11 +11,13 @@
 namespace reckon {
 
 struct RebuildOptions {
-  // `monitor.monitors` becomes the membership.
+  // `monitor.monitors` has the new addresses. The members are those of the newest map that it
+  // lists.
   MonitorOptions monitor;
   // The storage nodes whose disks are gone for good.
   std::set<NodeId> lost_node_ids;
-  // Keys that the survivors may predate.
+  // Keys that the operator presents as valid, and that the survivors may predate. All others are
+  // suspended, except the monitor's key and those with which the storage nodes report.
   std::vector<AccessKey> restored_keys;
   // Continues although RebuildSummary::incomplete_pgs is not empty.
   bool accepts_data_loss = false;
@@ -31,6 +33,9 @@ struct RebuildSummary {
   Epoch epoch;
   size_t reached_node_count = 0;
   size_t pg_count = 0;
+  std::vector<MonitorInfo> monitors;
+  // The state's warning about its suspended keys and bucket settings, if it has any.
+  std::optional<std::string> suspension_warning;
   // The differences from the map of `survivor_epoch`.
   std::vector<std::string> added_pools;
   std::vector<std::string> deleted_pools;

@@ -5,6 +5,7 @@
 #include "map/map_editor.h"
 #include "map/placement.h"
 #include "monitor/rebuild/pg_record_rebuild.h"
+#include "monitor/state/suspended_access.h"
 
 namespace reckon {
 namespace {
@@ -39,15 +40,52 @@ void add_undefined_pools(MapSettings& settings, const ReplicasByPg& replicas_by_
   }
 }
 
-Result<MapDelta> rebuild_map(const RebuildOptions& options, const StoreSurvey& survey,
-                             const ReplicasByPg& replicas, Epoch epoch) {
+// A configuration file keeps the entries of removed monitors, so it supplies only the addresses.
+Result<std::vector<MonitorInfo>> select_monitors(const MonitorOptions& options,
+                                                 const ClusterMap& map) {
+  constexpr size_t kMinMonitorCount = 3;
+  std::vector<MonitorInfo> monitors;
+  std::vector<MonitorId> member_ids;
+  for (const MonitorInfo& member : map.get_monitors()) {
+    member_ids.push_back(member.id);
+    const auto entry = std::ranges::find(options.monitors, member.id, &MonitorInfo::id);
+    if (entry == options.monitors.end()) continue;
+    if (std::ranges::count(monitors, entry->address, &MonitorInfo::address) > 0) {
+      return make_error(ErrorCode::InvalidArgument, "monitor address {} is repeated",
+                        entry->address);
+    }
+    monitors.push_back(*entry);
+  }
+  if (std::ranges::count(member_ids, options.id) == 0) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "monitor {} is not a member; run the command for one of monitors {}, and "
+                      "pass this directory as --survivor",
+                      options.id, fmt::join(member_ids, ", "));
+  }
+  if (monitors.size() < std::min(member_ids.size(), kMinMonitorCount)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the members are monitors {}, but `monitors` has only {} entries; list the "
+                      "address of each at the index of its id",
+                      fmt::join(member_ids, ", "), options.monitors.size());
+  }
+  return monitors;
+}
+
+Result<MapDelta> rebuild_map(const RebuildOptions& options, const Survivor& survivor,
+                             const StoreSurvey& survey, const ReplicasByPg& replicas, Epoch epoch) {
   MapDelta newest_map = make_full_delta(*survey.get_newest_map());
   add_undefined_pools(*newest_map.settings, replicas);
   const Result<MapPointer> base = apply_delta(nullptr, newest_map);
   RECKON_RETURN_IF_ERROR(base);
 
+  // The last entries of the survivor's log may be an acknowledged removal that no node has saved.
+  const MapPointer& logged_map = survivor.state.get_map();
+  Result<std::vector<MonitorInfo>> monitors = select_monitors(
+      options.monitor, logged_map->get_epoch() > (*base)->get_epoch() ? *logged_map : **base);
+  RECKON_RETURN_IF_ERROR(monitors);
+
   MapEditor editor(*base);
-  RECKON_RETURN_IF_ERROR(editor.set_monitors(options.monitor.monitors));
+  RECKON_RETURN_IF_ERROR(editor.set_monitors(std::move(*monitors)));
   // No process has this boot id, so one that still runs stops when it receives the map.
   const BootId boot_id{epoch.value};
   for (const auto& [id, store] : survey.get_stores()) {
@@ -69,10 +107,13 @@ Result<MapDelta> rebuild_map(const RebuildOptions& options, const StoreSurvey& s
   return editor.build_epoch_jump(epoch.value - (*base)->get_epoch().value);
 }
 
-Result<void> restore_key(AccessKeySet& key_set, const AccessKey& key) {
-  const auto position = std::ranges::lower_bound(key_set.keys, key.name, {}, &AccessKey::name);
-  if (position == key_set.keys.end() || position->name != key.name) {
-    key_set.keys.insert(position, key);
+Result<void> restore_key(ClusterRecord& record, const AccessKey& key) {
+  std::vector<AccessKey>& keys = find_suspended_key(record, key.name) != nullptr
+                                     ? record.suspended_access.keys
+                                     : record.access_keys.keys;
+  const auto position = std::ranges::lower_bound(keys, key.name, {}, &AccessKey::name);
+  if (position == keys.end() || position->name != key.name) {
+    keys.insert(position, key);
   } else if (position->role == key.role) {
     position->secret = key.secret;
   } else {
@@ -82,13 +123,22 @@ Result<void> restore_key(AccessKeySet& key_set, const AccessKey& key) {
   return {};
 }
 
+std::set<std::string> list_trusted_keys(const RebuildOptions& options, const StoreSurvey& survey) {
+  std::set<std::string> names{options.monitor.monitor_key.name};
+  for (const AccessKey& key : options.restored_keys) names.insert(key.name);
+  for (const auto& [id, store] : survey.get_stores()) names.insert(store.key_name);
+  return names;
+}
+
 Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Survivor& survivor,
-                                        MapDelta map) {
+                                        const StoreSurvey& survey, MapDelta map) {
   const uint64_t first_value = map.stamp.epoch.value;
-  Result<AccessKeySet> keys = merge_access_keys(options, survivor);
-  RECKON_RETURN_IF_ERROR(keys);
-  ClusterRecord cluster = survivor.state.get_cluster_record();
-  cluster.access_keys = {.version = first_value, .keys = std::move(keys->keys)};
+  Result<ClusterRecord> merged = merge_access_keys(options, survivor);
+  RECKON_RETURN_IF_ERROR(merged);
+  ClusterRecord& cluster = *merged;
+  // Nothing proves that the survivor has the last revocation: every directory may be a backup.
+  suspend_access(cluster, list_trusted_keys(options, survey));
+  cluster.access_keys.version = first_value;
   cluster.buckets.version = first_value;
   cluster.boot_id_floor = BootId{first_value};
   cluster.min_witness_count = map.nodes.size();
@@ -144,20 +194,22 @@ void summarize_changes(RebuildSummary& summary, const ClusterMap& old_map, const
 
 }  // namespace
 
-Result<AccessKeySet> merge_access_keys(const RebuildOptions& options, const Survivor& survivor) {
-  AccessKeySet keys = survivor.state.get_cluster_record().access_keys;
-  RECKON_RETURN_IF_ERROR(restore_key(keys, options.monitor.monitor_key));
-  for (const AccessKey& key : options.restored_keys) RECKON_RETURN_IF_ERROR(restore_key(keys, key));
-  return keys;
+Result<ClusterRecord> merge_access_keys(const RebuildOptions& options, const Survivor& survivor) {
+  ClusterRecord record = survivor.state.get_cluster_record();
+  RECKON_RETURN_IF_ERROR(restore_key(record, options.monitor.monitor_key));
+  for (const AccessKey& key : options.restored_keys) {
+    RECKON_RETURN_IF_ERROR(restore_key(record, key));
+  }
+  return record;
 }
 
 Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor& survivor,
                                    const StoreSurvey& survey, uint64_t rebuild_number) {
   const Epoch epoch{rebuild_number * kEpochsPerRebuild};
   ReplicasByPg replicas = group_replicas(survey);
-  Result<MapDelta> map = rebuild_map(options, survey, replicas, epoch);
+  Result<MapDelta> map = rebuild_map(options, survivor, survey, replicas, epoch);
   RECKON_RETURN_IF_ERROR(map);
-  Result<StateChange> change = rebuild_admin_state(options, survivor, std::move(*map));
+  Result<StateChange> change = rebuild_admin_state(options, survivor, survey, std::move(*map));
   RECKON_RETURN_IF_ERROR(change);
   ReplicatedState state;
   RECKON_RETURN_IF_ERROR(state.apply_command(std::move(*change)));
@@ -165,7 +217,9 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
 
   RebuildSummary summary{.survivor_epoch = survivor.committed_map->get_epoch(),
                          .epoch = epoch,
-                         .reached_node_count = survey.get_stores().size()};
+                         .reached_node_count = survey.get_stores().size(),
+                         .monitors = state.get_map()->get_settings().monitors,
+                         .suspension_warning = describe_suspended_access(state)};
   summarize_changes(summary, *survivor.committed_map, *state.get_map());
   for (const PoolInfo& pool : state.get_map()->get_pools()) {
     for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {

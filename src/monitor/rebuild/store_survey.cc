@@ -5,7 +5,7 @@
 
 namespace reckon {
 
-Result<StoreReport::Reply> StoreSurvey::handle_report(StoreReport report) {
+Result<StoreReport::Reply> StoreSurvey::handle_report(StoreReport report, std::string key_name) {
   const NodeId id = report.node.id;
   RECKON_RETURN_IF_ERROR(check_cluster_id(*newest_map_, id, report.cluster_id));
   RECKON_RETURN_IF_ERROR(validate_node(report.node));
@@ -18,6 +18,7 @@ Result<StoreReport::Reply> StoreSurvey::handle_report(StoreReport report) {
   if (store.report.process_nonce != report.process_nonce) store = {};
   std::optional<InventoryPage> page = std::exchange(report.page, std::nullopt);
   store.report = std::move(report);
+  store.key_name = std::move(key_name);
   if (page && !store.is_complete && page->first_index == store.replicas.size()) {
     RECKON_RETURN_IF_ERROR(add_page(store, std::move(*page)));
   }

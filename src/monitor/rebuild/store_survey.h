@@ -11,6 +11,8 @@ namespace reckon {
 struct SurveyedStore {
   // The last report, without its page.
   StoreReport report;
+  // The access key with which it was sent.
+  std::string key_name;
   std::vector<ReplicaSummary> replicas;
   bool is_complete = false;
 };
@@ -21,7 +23,7 @@ class StoreSurvey {
   StoreSurvey(MapPointer survivor_map, std::set<NodeId> lost_node_ids)
       : newest_map_(std::move(survivor_map)), lost_node_ids_(std::move(lost_node_ids)) {}
 
-  Result<StoreReport::Reply> handle_report(StoreReport request);
+  Result<StoreReport::Reply> handle_report(StoreReport report, std::string key_name);
 
   // Fails with Unavailable, naming the nodes, unless every node that any known map lists is lost or
   // has reported its whole store. Fails with another code if waiting would not help.

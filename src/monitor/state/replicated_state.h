@@ -4,8 +4,8 @@
 #include "monitor/pg_records/pg_record_table.h"
 #include "monitor/state/change_log.h"
 #include "monitor/state/map_archive.h"
+#include "protocol/access_messages.h"
 #include "protocol/cluster_status.h"
-#include "protocol/gateway_messages.h"
 
 namespace reckon {
 
@@ -41,6 +41,10 @@ struct ClusterRecord {
   // No map that a cold start could still recover has fewer witnesses. See CommitConfirmer.
   uint64_t min_witness_count = 0;
   std::map<Address, std::string> monitor_mount_points;
+  // The gateways that have polled recently. See PropagationService.
+  std::set<std::string> gateway_names;
+  // May have entries of deleted pools.
+  SuspendedAccess suspended_access;
 };
 
 // The new values of everything that a batch of edits has changed.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/access_messages.h"
 #include "protocol/membership_messages.h"
 #include "simulation/campaign/fault_context.h"
 #include "simulation/cluster/simulated_rebuild.h"
@@ -77,6 +78,30 @@ Task<void> run_rebuild(FaultContext& context, SimulatedMonitor& survivor) {
   }
 }
 
+// Checks that no revoked key is valid, and then confirms the suspended access that was not revoked.
+Task<Result<void>> review_access(FaultContext& context,
+                                 std::map<std::string, bool> acknowledged_keys) {
+  const auto is_revoked = [&](const AccessKey& key) {
+    return acknowledged_keys.contains(key.name) && !acknowledged_keys.at(key.name);
+  };
+  const auto keys = co_await context.cluster.call_admin(ListKeysRequest{});
+  RECKON_CO_RETURN_IF_ERROR(keys);
+  RECKON_ASSERT(std::ranges::none_of(*keys, is_revoked), "the rebuild restored a revoked key");
+  const auto suspended = co_await context.cluster.call_admin(ListSuspendedAccessRequest{});
+  RECKON_CO_RETURN_IF_ERROR(suspended);
+  ResolveSuspendedAccessRequest confirmation{.is_confirmed = true};
+  for (const AccessKey& key : suspended->keys) {
+    if (is_revoked(key)) {
+      RECKON_CO_RETURN_IF_ERROR(co_await context.cluster.call_admin(RevokeKeyRequest{key.name}));
+    } else {
+      confirmation.key_names.insert(key.name);
+    }
+  }
+  for (const auto& [pool, access] : suspended->buckets) confirmation.pools.insert(pool);
+  RECKON_CO_RETURN_IF_ERROR(co_await context.cluster.call_admin(confirmation));
+  co_return {};
+}
+
 // Stops the cluster while the last faults are in progress, and rebuilds the monitors from an old
 // copy of one. The restart would hide a stuck process from the final check, so few runs have this.
 Task<void> rebuild_monitors(FaultContext& context) {
@@ -108,10 +133,11 @@ Task<void> rebuild_monitors(FaultContext& context) {
   }
   co_await context.sleep_for(1s);
   co_await run_rebuild(context, survivor);
-  context.acknowledged_keys.clear();
+  const auto acknowledged_keys = std::exchange(context.acknowledged_keys, {});
   for (SimulatedMonitor& monitor : cluster.get_monitors()) {
     context.supervisor.allow_restart(monitor);
   }
+  while (!co_await review_access(context, acknowledged_keys)) co_await context.sleep_for(100ms);
 }
 
 }  // namespace

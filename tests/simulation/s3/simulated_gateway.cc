@@ -39,7 +39,8 @@ HttpRequest make_signed_request(S3Call call, WallTime time) {
       fmt::format("{}\n{}\n{}\n{}\n{}\nUNSIGNED-PAYLOAD", call.method, call.path,
                   fmt::join(parameters, "&"), header_lines, fmt::join(header_names, ";"));
 
-  const AccessKey key = make_test_key(Role::Client);
+  if (!call.key) return request;
+  const AccessKey& key = *call.key;
   const std::string scope = timestamp.substr(0, 8) + "/region/s3/aws4_request";
   std::string signing_key = "AWS4" + derive_s3_secret(key).value();
   for (std::string_view fields = scope; !fields.empty();) {
@@ -69,9 +70,13 @@ class SimulatedGateway::Server {
                  .bucket_pg_count = 2,
                  .bucket_replica_count = options.pool.replica_count}},
         client_context_(process, process.get_messenger(), options.client),
-        leader_(process, process.get_messenger(), options.client.monitor_addresses) {
-    process.defer([this] { tasks_.spawn(poll_directory()); });
+        leader_(process, process.get_messenger(), options.client.monitor_addresses),
+        poller_(process, process.get_messenger(), client_, shared_.directory,
+                options.client.monitor_addresses, process.get_machine().get_name(), timeout) {
+    process.defer([this] { poller_.start_polling(); });
   }
+
+  gateway::DirectoryPoller& get_poller() { return poller_; }
 
   void start_call(S3Call call, const Future<S3Reply>& reply) {
     process_.defer([this, call = std::move(call), reply] {
@@ -80,13 +85,6 @@ class SimulatedGateway::Server {
   }
 
  private:
-  Task<void> poll_directory() {
-    while (true) {
-      std::ignore = co_await shared_.directory.refresh_directory(leader_, services_.get_timeout());
-      co_await sleep_for(process_, gateway::kDirectoryPollInterval);
-    }
-  }
-
   Task<S3Reply> execute_call(S3Call call) {
     // A real gateway would not accept the connection yet.
     if (shared_.directory.get_directory()->version == 0) co_return S3Reply{"ServiceUnavailable"};
@@ -109,6 +107,7 @@ class SimulatedGateway::Server {
   ClientContext client_context_;
   ClientCore client_{client_context_};
   LeaderConnection leader_;
+  gateway::DirectoryPoller poller_;
   gateway::Services services_{shared_, process_, client_, leader_,
                               [this](Callback<> callback) { process_.defer(std::move(callback)); }};
   TaskScope tasks_;
@@ -124,6 +123,8 @@ Future<S3Reply> SimulatedGateway::send_call(S3Call call) {
   server_->start_call(std::move(call), replies_.emplace_back());
   return replies_.back();
 }
+
+gateway::DirectoryPoller& SimulatedGateway::get_poller() const { return server_->get_poller(); }
 
 void SimulatedGateway::restart_process() {
   machine_.crash();

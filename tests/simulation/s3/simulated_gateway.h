@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/auth/directory_poller.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace reckon::simulation {
@@ -11,6 +12,8 @@ struct S3Call {
   std::map<std::string, std::string> query;
   std::map<std::string, std::string> headers;
   std::string body;
+  // Signs the call, unless it is absent.
+  std::optional<AccessKey> key = make_test_key(Role::Client);
 };
 
 struct S3Reply {
@@ -29,7 +32,9 @@ class SimulatedGateway {
   SimulatedGateway(const SimulatedGateway&) = delete;
   ~SimulatedGateway() { machine_.crash(); }
 
-  // Signs `call` with the test key of Role::Client.
+  SimulatedMachine& get_machine() const { return machine_; }
+  gateway::DirectoryPoller& get_poller() const;
+
   Future<S3Reply> send_call(S3Call call);
   // The calls in progress end with InternalError, like any other whose outcome is unknown.
   void restart_process();

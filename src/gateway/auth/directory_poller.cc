@@ -1,0 +1,130 @@
+#include "gateway/auth/directory_poller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/client_messages.h"
+
+namespace reckon::gateway {
+namespace {
+
+// The period and the timeout of the requests to storage nodes.
+constexpr Duration kNodePollInterval = kDirectoryLeaseDuration / 5;
+// One node may lack a leader because of a fault of its own.
+constexpr size_t kAskedNodeCount = 5;
+
+}  // namespace
+
+DirectoryPoller::DirectoryPoller(Scheduler& scheduler, Messenger& messenger, ClientCore& client,
+                                 DirectoryCache& directory, std::vector<Address> monitor_addresses,
+                                 std::string gateway_name, Duration timeout)
+    : scheduler_(scheduler),
+      messenger_(messenger),
+      client_(client),
+      directory_(directory),
+      leader_(scheduler, messenger, std::move(monitor_addresses)),
+      gateway_name_(std::move(gateway_name)),
+      timeout_(timeout) {}
+
+Task<Result<void>> DirectoryPoller::connect_to_cluster() {
+  RECKON_CO_RETURN_IF_ERROR(co_await refresh_directory());
+  co_return co_await refresh_map(timeout_);
+}
+
+void DirectoryPoller::start_polling() {
+  tasks_.spawn(poll_leader());
+  tasks_.spawn(poll_map());
+  tasks_.spawn(poll_nodes());
+}
+
+Task<Result<void>> DirectoryPoller::stop_polling() {
+  tasks_.cancel_all();
+  const GetDirectoryRequest request{UINT64_MAX, gateway_name_, /*has_stopped=*/true};
+  RECKON_CO_RETURN_IF_ERROR(co_await leader_.call_leader(request, {kNodePollInterval}));
+  co_return {};
+}
+
+Duration DirectoryPoller::get_directory_age() const {
+  return scheduler_.get_time() - directory_.get_lease().get_confirmation_time();
+}
+
+Result<void> DirectoryPoller::check_health() const {
+  if (get_directory_age() < kDirectoryLeaseDuration) return {};
+  return make_error(
+      ErrorCode::Unavailable, "no monitor leader has confirmed the keys and buckets for {} s; {}",
+      get_directory_age() / 1s,
+      directory_.get_lease().is_valid(scheduler_.get_time())
+          ? "requests are served with the last ones, since the storage nodes have no leader either"
+          : "requests are refused");
+}
+
+Task<Result<void>> DirectoryPoller::refresh_directory() {
+  // A confirmation counts from the start of the poll, so a longer one would yield no lease.
+  const Duration timeout = directory_.get_directory()->version == 0
+                               ? timeout_
+                               : std::min(timeout_, kDirectoryLeaseDuration / 2);
+  const Result<void> result =
+      co_await directory_.refresh_directory(scheduler_, leader_, timeout, gateway_name_);
+  if (result) co_return {};
+  co_return make_error(result.error().code,
+                       "cannot fetch the keys and buckets, which needs a monitor quorum and a "
+                       "gateway or admin key: {}",
+                       result.error().message);
+}
+
+Task<Result<void>> DirectoryPoller::refresh_map(Duration timeout) {
+  const Future<Result<void>> result;
+  client_.refresh_map(timeout, result.get_callback());
+  RECKON_CO_RETURN_IF_ERROR(co_await result);
+  directory_.set_monitor_addresses(list_monitor_addresses(*client_.get_map()));
+  directory_.update_monitor_addresses(leader_);
+  co_return {};
+}
+
+Task<void> DirectoryPoller::poll_leader() {
+  for (bool was_current = true;;) {
+    const Result<void> result = co_await refresh_directory();
+    if (std::exchange(was_current, result.has_value()) && !result) {
+      spdlog::warn(result.error().message);
+    }
+    co_await sleep_for(scheduler_, kDirectoryPollInterval);
+  }
+}
+
+Task<void> DirectoryPoller::poll_map() {
+  while (true) {
+    std::ignore = co_await refresh_map(timeout_);
+    co_await sleep_for(scheduler_, kNodePollInterval);
+  }
+}
+
+Task<void> DirectoryPoller::poll_nodes() {
+  while (true) {
+    co_await sleep_for(scheduler_, kNodePollInterval / 2);
+    const MapPointer map = client_.get_map();
+    if (map && get_directory_age() >= kMinLeaderOutage) co_await ask_nodes_for_leader(map);
+  }
+}
+
+Task<void> DirectoryPoller::ask_nodes_for_leader(MapPointer map) {
+  std::vector<const NodeInfo*> nodes;
+  for (const NodeInfo& node : map->get_nodes()) {
+    if (map->get_liveness(node.id).is_up) nodes.push_back(&node);
+  }
+  const MonotonicTime send_time = scheduler_.get_time();
+  std::vector<Future<Result<ReplyHeader>>> calls;
+  while (calls.size() < kAskedNodeCount && !nodes.empty()) {
+    std::swap(nodes[scheduler_.generate_random() % nodes.size()], nodes.back());
+    calls.push_back(messenger_.call({nodes.back()->id, nodes.back()->address},
+                                    GetMapRequest{map->get_stamp()}, {kNodePollInterval}));
+    nodes.pop_back();
+  }
+  std::optional<Duration> min_age;
+  for (const auto& call : calls) {
+    const Result<ReplyHeader> reply = co_await call;
+    if (!reply || !reply->max_map_age) continue;
+    min_age = std::min<Duration>(*reply->max_map_age, min_age.value_or(Duration::max()));
+  }
+  if (min_age) directory_.record_node_answers(send_time, send_time - *min_age);
+}
+
+}  // namespace reckon::gateway

@@ -1,0 +1,32 @@
+"""What `reckon key revoke` reports, with real gateways. The simulator's scenarios cover the rules."""
+
+import json
+import signal
+
+from harness.gateway import Gateway, create_credentials, expect_error
+from harness.processes import ExitCode
+
+OBJECT = {"Bucket": "default", "Key": "object"}
+
+
+def test_revocation_names_a_paused_gateway_which_then_refuses_the_key(cluster, gateway, s3):
+    s3.put_object(**OBJECT, Body=b"private")
+    contractor = gateway.create_client(create_credentials(cluster, "contractor", "--read=*"))
+    contractor.get_object(**OBJECT)["Body"].read()
+    stopped_gateway = Gateway(cluster)
+    stopped_gateway.process.terminate()
+    assert stopped_gateway.process.wait() == 0
+
+    gateway.process.send_signal(signal.SIGSTOP)
+    try:
+        output = cluster.run_cli("key", "revoke", "contractor", "--timeout=2s", "--json",
+                                 expected_exit_code=ExitCode.UNAVAILABLE)
+        [name] = json.loads(output.stdout)["unconfirmed"]["gateways"]
+        assert name.startswith(gateway.address + "@")
+        assert f"not confirmed by gateway {name}".encode() in output.stderr
+        assert cluster.query_json("access", "check")["inactive"]["gateways"] == [name]
+    finally:
+        gateway.process.send_signal(signal.SIGCONT)
+    with expect_error("InvalidAccessKeyId"):
+        contractor.get_object(**OBJECT)
+    assert b"every process" in cluster.run_cli("access", "check").stdout

@@ -1,0 +1,361 @@
+// A change that reduces access holds on every gateway and across a rebuild of the monitors, or
+// names the processes that lack it.
+
+#include <gmock/gmock.h>
+
+#include "protocol/membership_messages.h"
+#include "rpc/access_propagation.h"
+#include "simulation/cluster/simulated_rebuild.h"
+#include "simulation/s3/simulated_gateway.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+AccessKey make_key(const std::string& name, Role role) {
+  AccessKey key = make_test_key(role);
+  key.name = name;
+  return key;
+}
+
+class Revocation : public Scenario {
+ protected:
+  Revocation() {
+    for (const AccessKey& key : {gateway_key, user_key}) call_admin(CreateKeyRequest{key});
+    call_admin(UpdateBucketRequest{.pool = pg.pool, .is_public = true});
+    for (const char* name : {"near", "far"}) gateways.emplace_back(cluster, name, gateway_key);
+    cluster.run_for(1s);
+    EXPECT_EQ(put_object(gateways.back(), user_key), "");
+  }
+
+  template <typename Request>
+  typename Request::Reply call_admin(Request request) {
+    auto reply = cluster.wait_for(cluster.call_admin(std::move(request), 30s));
+    if (!reply) throw std::runtime_error(reply.error().message);
+    return std::move(*reply);
+  }
+
+  // These return the S3 error code, or no text.
+  std::string put_object(SimulatedGateway& gateway, const AccessKey& key) {
+    const S3Call call{.method = "PUT", .path = "/default/object", .body = "data", .key = key};
+    return cluster.wait_for(gateway.send_call(call)).error_code;
+  }
+  std::string get_object(SimulatedGateway& gateway, const std::optional<AccessKey>& key) {
+    const S3Call call{.method = "GET", .path = "/default/object", .key = key};
+    return cluster.wait_for(gateway.send_call(call)).error_code;
+  }
+
+  S3Reply make_bucket_private(SimulatedGateway& gateway) {
+    return cluster.wait_for(gateway.send_call({.method = "PUT",
+                                               .path = "/default",
+                                               .query = {{"acl", ""}},
+                                               .headers = {{"x-amz-acl", "private"}},
+                                               .key = make_test_key(Role::Admin)}));
+  }
+
+  // As `reckon key revoke` after its change.
+  PropagationReport check_propagation(Duration timeout = 10s) {
+    SimulatedProcess& process = cluster.get_admin_process();
+    auto& leader = process.create_object<LeaderConnection>(
+        process, process.get_messenger(), list_monitor_addresses(*cluster.get_latest_map()));
+    return cluster.wait_for(wait_for_propagation(process, leader, {}, timeout)).value();
+  }
+
+  void cut_from_monitors(const SimulatedMachine& machine) {
+    for (const SimulatedMonitor& monitor : monitors) {
+      cluster.get_network().partition_machines({&machine}, {&monitor.get_machine()});
+    }
+  }
+
+  SimulatedMonitor& find_follower() {
+    return cluster.find_leader() == &monitors[2] ? monitors[1] : monitors[2];
+  }
+
+  void change_monitors(const ChangeMonitorsRequest& request) {
+    for (int attempt = 0; !cluster.wait_for(cluster.call_admin(request)); ++attempt) {
+      ASSERT_LT(attempt, 100);
+      cluster.run_for(100ms);
+    }
+  }
+
+  // Replaces the monitors with ids below `count` by the same number from id 3 on.
+  void replace_monitors(uint32_t count) {
+    for (uint32_t id = 0; id < count; ++id) {
+      const MonitorOptions& options = cluster.add_spare_monitor().get_options();
+      change_monitors({options.id, options.listen_address});
+      change_monitors({MonitorId{id}});
+      monitors[id].crash();
+    }
+  }
+
+  // Stops the cluster, and runs `reckon monitor recover` on `survivor`.
+  Result<RebuildSummary> run_rebuild(SimulatedMonitor& survivor, RebuildOptions options = {}) {
+    for (SimulatedServer* server : cluster.get_servers()) server->crash();
+    for (SimulatedNode& node : cluster.get_nodes()) node.start();
+    Result<RebuildSummary> summary = cluster.wait_for(start_rebuild(survivor, std::move(options)));
+    survivor.crash();
+    return summary;
+  }
+
+  // Rebuilds from the state that monitor 0 had before `change`.
+  void rebuild_without_change(const std::function<void()>& change, RebuildOptions options) {
+    cluster.run_for(1s);
+    monitors[0].crash();
+    change();
+    for (const size_t id : {1, 2}) monitors[id].wipe_disk();
+    ASSERT_TRUE(run_rebuild(monitors[0], std::move(options)));
+    for (SimulatedMonitor& monitor : monitors) monitor.start();
+    cluster.run_for(20s);
+  }
+
+  std::deque<SimulatedMonitor>& monitors = cluster.get_monitors();
+  const AccessKey gateway_key = make_key("gateway", Role::Gateway);
+  const AccessKey user_key = make_key("user", Role::Client);
+  const AccessKey other_key = make_test_key(Role::Client);
+  const AccessKey admin_key = make_test_key(Role::Admin);
+  std::deque<SimulatedGateway> gateways;
+};
+
+TEST_F(Revocation, ConnectedProcessesConfirm) {
+  call_admin(RevokeKeyRequest{user_key.name});
+  const PropagationReport report = check_propagation();
+  EXPECT_EQ(format_processes(report.unconfirmed) + format_processes(report.inactive), "");
+  for (SimulatedGateway& gateway : gateways) {
+    EXPECT_EQ(get_object(gateway, user_key), "InvalidAccessKeyId");
+  }
+}
+
+TEST_F(Revocation, GatewayFollowsTheMonitorsToNewAddresses) {
+  // Only the map of the storage nodes names the new addresses.
+  SimulatedGateway& gateway = gateways.back();
+  cut_from_monitors(gateway.get_machine());
+  SimulatedProcess& process = cluster.get_admin_process();
+  std::vector<Address> addresses = list_monitor_addresses(*cluster.get_latest_map());
+  const auto call_moved_leader = [&](auto request) {
+    auto& leader =
+        process.create_object<LeaderConnection>(process, process.get_messenger(), addresses);
+    return cluster.wait_for(leader.call_leader(request, {})).has_value();
+  };
+  const std::vector<Address> old_addresses = addresses;
+  const auto move_monitors = [&](const std::string& suffix) {
+    for (SimulatedMonitor& monitor : monitors) {
+      MonitorOptions& options = monitor.get_options();
+      monitor.crash();
+      cluster.run_for(5s);
+      options.listen_address = addresses[options.id.value] =
+          old_addresses[options.id.value] + suffix;
+      ASSERT_TRUE(call_moved_leader(ReplaceMonitorRequest{{options.id, options.listen_address}}));
+      monitor.start();
+      wait_until([&] { return monitor.is_voting(); });
+    }
+  };
+  move_monitors("1");
+  cluster.get_network().heal_partitions();
+  ASSERT_TRUE(call_moved_leader(RevokeKeyRequest{user_key.name}));
+  cluster.run_for(5s);
+
+  EXPECT_TRUE(gateway.get_poller().check_health());
+  EXPECT_EQ(get_object(gateway, user_key), "InvalidAccessKeyId");
+  EXPECT_EQ(make_bucket_private(gateway).error_code, "");
+  // The final checks use the first addresses.
+  move_monitors("");
+}
+
+TEST_F(Revocation, GatewayWithoutMonitorsIsNamedAndStopsGranting) {
+  SimulatedGateway& gateway = gateways.back();
+  cut_from_monitors(gateway.get_machine());
+  call_admin(RevokeKeyRequest{user_key.name});
+  EXPECT_EQ(format_processes(check_propagation(1s).unconfirmed), "gateway far");
+  EXPECT_EQ(get_object(gateway, user_key), "");
+
+  const PropagationReport report = check_propagation();
+  EXPECT_TRUE(report.unconfirmed.is_empty());
+  EXPECT_EQ(format_processes(report.inactive), "gateway far");
+  EXPECT_EQ(put_object(gateway, user_key), "ServiceUnavailable");
+  EXPECT_EQ(get_object(gateway, std::nullopt), "ServiceUnavailable");
+  EXPECT_FALSE(gateway.get_poller().check_health());
+
+  // The gateway has seen that it missed a leader, so a later outage does not reopen it.
+  cluster.run_for(2s);
+  for (SimulatedMonitor& monitor : monitors) monitor.crash();
+  cluster.run_for(10s);
+  EXPECT_EQ(get_object(gateway, user_key), "ServiceUnavailable");
+
+  for (SimulatedMonitor& monitor : monitors) monitor.start();
+  cluster.get_network().heal_partitions();
+  wait_until([&] { return gateway.get_poller().check_health().has_value(); });
+  EXPECT_EQ(get_object(gateway, user_key), "InvalidAccessKeyId");
+  EXPECT_EQ(get_object(gateway, other_key), "");
+}
+
+TEST_F(Revocation, GatewayServesThroughAMonitorOutageAndReportsIt) {
+  for (SimulatedMonitor& monitor : monitors)
+    cluster.get_network().isolate_machine(monitor.get_machine());
+  for (int second = 0; second < 40; ++second) {
+    if (second == 25) {
+      EXPECT_FALSE(gateways.back().get_poller().check_health());
+      cluster.get_network().heal_partitions();
+    }
+    ASSERT_EQ(get_object(gateways.back(), user_key), "") << second;
+    cluster.run_for(1s);
+  }
+  EXPECT_TRUE(gateways.back().get_poller().check_health());
+}
+
+TEST_F(Revocation, NewLeaderNamesAGatewayThatItHasNeverHeard) {
+  cut_from_monitors(gateways.back().get_machine());
+  cluster.find_leader()->crash();
+  call_admin(UpdateKeyRequest{user_key.name, {{"default", true, false}}});
+  EXPECT_THAT(check_propagation(1s).unconfirmed.gateways, ElementsAre("far"));
+}
+
+TEST_F(Revocation, StoppedGatewayIsNotNamed) {
+  ASSERT_TRUE(cluster.wait_for(gateways.back().get_poller().stop_polling()));
+  call_admin(RevokeKeyRequest{user_key.name});
+  const PropagationReport report = check_propagation(1s);
+  EXPECT_EQ(format_processes(report.unconfirmed) + format_processes(report.inactive), "");
+}
+
+TEST_F(Revocation, NamesUnreachableAndStoppedNodesAndMonitors) {
+  SimulatedMonitor& follower = find_follower();
+  cluster.get_network().isolate_machine(follower.get_machine());
+  cluster.get_network().isolate_machine(e.get_machine());
+  cluster.run_for(3s);
+  f.crash();
+  cluster.run_for(1s);
+  call_admin(RevokeKeyRequest{user_key.name});
+
+  const PropagationReport report = check_propagation(1s);
+  EXPECT_THAT(report.unconfirmed.nodes, ElementsAre(e.get_id()));
+  EXPECT_THAT(report.unconfirmed.monitors, ElementsAre(follower.get_options().id));
+  EXPECT_THAT(report.inactive.nodes, ElementsAre(f.get_id()));
+  cluster.get_network().heal_partitions();
+  EXPECT_EQ(format_processes(check_propagation().unconfirmed), "");
+}
+
+TEST_F(Revocation, PrivateBucketNamesAGatewayThatUnreachableNodesKeepServing) {
+  SimulatedGateway& gateway = gateways.back();
+  cut_from_monitors(gateway.get_machine());
+  for (const SimulatedNode& node : cluster.get_nodes()) cut_from_monitors(node.get_machine());
+  cluster.run_for(20s);
+
+  const S3Reply reply = make_bucket_private(gateways.front());
+  EXPECT_EQ(reply.error_code, "ServiceUnavailable");
+  EXPECT_THAT(reply.body, HasSubstr("not confirmed by gateway far;"));
+  EXPECT_EQ(get_object(gateway, std::nullopt), "");
+  EXPECT_FALSE(gateway.get_poller().check_health());
+
+  cluster.get_network().heal_partitions();
+  cluster.run_for(10s);
+  EXPECT_EQ(make_bucket_private(gateways.front()).error_code, "");
+  EXPECT_EQ(get_object(gateway, std::nullopt), "AccessDenied");
+}
+
+TEST_F(Revocation, RecoveringMonitorDoesNotForwardForARevokedKey) {
+  SimulatedMonitor& follower = find_follower();
+  follower.crash();
+  call_admin(RevokeKeyRequest{gateway_key.name});
+  // It learns of the leader, but cannot recover without the third monitor.
+  for (SimulatedMonitor& monitor : monitors) {
+    if (&monitor == cluster.find_leader()) continue;
+    cluster.get_network().partition_machines({&follower.get_machine()}, {&monitor.get_machine()});
+  }
+  follower.start();
+  Messenger& messenger = cluster.add_machine("revoked").start_process(gateway_key).get_messenger();
+  for (int count = 0; count < 300; ++count) {
+    const auto reply = cluster.wait_for(
+        messenger.call(follower.get_destination(), LeaderRequest<GetDirectoryRequest>{}, {}));
+    ASSERT_TRUE(!reply || std::holds_alternative<LeaderRedirect>(*reply));
+    cluster.run_for(5ms);
+  }
+}
+
+TEST_F(Revocation, RebuildSuspendsAccessUntilItIsConfirmed) {
+  const AccessKey reduced_key = make_key("reduced", Role::Client);
+  const std::vector<PoolRights> read_only{{"default", true, false}};
+  call_admin(CreateKeyRequest{reduced_key});
+  const auto reduce_access = [&] {
+    call_admin(RevokeKeyRequest{user_key.name});
+    call_admin(UpdateKeyRequest{reduced_key.name, read_only});
+    call_admin(UpdateBucketRequest{.pool = pg.pool, .is_public = false});
+  };
+  rebuild_without_change(reduce_access, {.restored_keys = {admin_key, gateway_key}});
+
+  SimulatedGateway& gateway = gateways.back();
+  for (const AccessKey& key : {user_key, reduced_key, other_key}) {
+    EXPECT_EQ(put_object(gateway, key), "InvalidAccessKeyId") << key.name;
+  }
+  EXPECT_EQ(get_object(gateway, std::nullopt), "AccessDenied");
+  EXPECT_EQ(read_value(a, "key"), "access_denied");
+  EXPECT_THAT(call_admin(GetStatusRequest{}).warnings, Contains(HasSubstr("access confirm")));
+
+  reduce_access();
+  const SuspendedAccess suspended = call_admin(ListSuspendedAccessRequest{});
+  EXPECT_THAT(suspended.buckets, IsEmpty());
+  ASSERT_EQ(suspended.keys.size(), 2);
+  EXPECT_EQ(get_object(gateway, reduced_key), "InvalidAccessKeyId");
+  call_admin(ResolveSuspendedAccessRequest{true, {reduced_key.name, other_key.name}});
+  EXPECT_EQ(get_object(gateway, reduced_key), "");
+  EXPECT_EQ(put_object(gateway, reduced_key), "AccessDenied");
+  EXPECT_EQ(put_object(gateway, other_key), "");
+  EXPECT_EQ(get_object(gateway, user_key), "InvalidAccessKeyId");
+  EXPECT_EQ(get_object(gateway, std::nullopt), "AccessDenied");
+}
+
+TEST_F(Revocation, SuspendedAccessSurvivesASecondRebuild) {
+  const RebuildOptions options{.restored_keys = {admin_key, gateway_key, other_key}};
+  for (int count = 0; count < 2; ++count) rebuild_without_change([] {}, options);
+  EXPECT_EQ(get_object(gateways.back(), std::nullopt), "AccessDenied");
+  call_admin(ResolveSuspendedAccessRequest{true, {user_key.name}, {pg.pool}});
+  EXPECT_EQ(get_object(gateways.back(), std::nullopt), "");
+  EXPECT_EQ(get_object(gateways.back(), user_key), "");
+}
+
+TEST_F(Revocation, RevokedAdminKeyCannotConfirmItselfAfterARebuild) {
+  const AccessKey old_key = make_key("old-admin", Role::Admin);
+  call_admin(CreateKeyRequest{old_key});
+  rebuild_without_change([&] { call_admin(RevokeKeyRequest{old_key.name}); },
+                         {.restored_keys = {admin_key, gateway_key, other_key, user_key}});
+
+  SimulatedProcess& process = cluster.add_machine("revoked").start_process(old_key);
+  auto& leader = process.create_object<LeaderConnection>(
+      process, process.get_messenger(), list_monitor_addresses(*cluster.get_latest_map()));
+  EXPECT_TRUE(cluster.wait_for(leader.call_leader(GetStatusRequest{}, {})));
+  const ResolveSuspendedAccessRequest request{true, {old_key.name}};
+  EXPECT_TRUE(
+      has_error_code(cluster.wait_for(leader.call_leader(request, {})), ErrorCode::AccessDenied));
+  call_admin(ResolveSuspendedAccessRequest{false, {old_key.name}, {pg.pool}});
+  EXPECT_EQ(get_object(gateways.back(), std::nullopt), "AccessDenied");
+}
+
+TEST_F(Revocation, RebuildDoesNotRestoreRemovedMonitors) {
+  DiskSnapshot old_disk = monitors[2].get_disk().take_snapshot();
+  replace_monitors(2);
+  cluster.run_for(1s);
+  monitors[2].restore_disk(std::move(old_disk));
+  for (const size_t id : {3, 4}) monitors[id].wipe_disk();
+  // The entries of removed monitors stay in the configuration file.
+  std::vector<MonitorInfo> entries;
+  for (SimulatedMonitor& monitor : monitors) {
+    entries.push_back({monitor.get_options().id, monitor.get_options().listen_address});
+  }
+  for (SimulatedMonitor& monitor : monitors) monitor.get_options().monitors = entries;
+
+  const RebuildOptions options{.restored_keys = {admin_key, gateway_key, other_key, user_key}};
+  const Result<RebuildSummary> refusal = run_rebuild(monitors[0], options);
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("one of monitors 2, 3, 4"));
+  ASSERT_TRUE(run_rebuild(monitors[2], options));
+  for (const size_t id : {2, 3, 4}) monitors[id].start();
+  call_admin(ResolveSuspendedAccessRequest{.pools = {pg.pool}});
+  EXPECT_THAT(cluster.get_latest_map()->get_settings().monitors,
+              ElementsAre(entries[2], entries[3], entries[4]));
+}
+
+}  // namespace
+}  // namespace reckon::simulation
