@@ -2,6 +2,8 @@
 
 #include <benchmark/benchmark.h>
 
+#include <semaphore>
+
 #include "common/assertion.h"
 #include "reckon/client.h"
 
@@ -18,9 +20,10 @@ std::unique_ptr<Client> open_client(const ClientOptions& options) {
   return std::move(*client);
 }
 
+// The argument is the size of the object in bytes.
 void measure_gets(benchmark::State& state, Client& client) {
   const std::string key = fmt::format("client-benchmark/{}", state.thread_index());
-  const Bytes data = Bytes::from_string(fmt::format("{:4096}", key));
+  const Bytes data = Bytes::from_string(fmt::format("{:{}}", key, state.range(0)));
   RECKON_ASSERT(client.put(kPool, key, data));
   for ([[maybe_unused]] auto iteration : state) {
     const Result<Object> object = client.get(kPool, key);
@@ -40,6 +43,37 @@ void measure_gets_on_background_thread(benchmark::State& state) {
   measure_gets(state, *client);
 }
 
+// Keeps as many gets of 4 KiB in flight as the argument says. Each completion submits the next.
+void measure_asynchronous_gets(benchmark::State& state) {
+  constexpr int64_t kBatchSize = 10'000;
+  const std::string key = "client-benchmark/asynchronous";
+  const Bytes data = Bytes::from_string(fmt::format("{:4096}", key));
+  std::atomic<int64_t> unsent_count = 0;
+  std::counting_semaphore finished_chains(0);
+  const std::unique_ptr<Client> client = open_client({});
+  RECKON_ASSERT(client->put(kPool, key, data));
+  const std::function<void()> submit_get = [&] {
+    if (--unsent_count < 0) return finished_chains.release();
+    client->get_async(kPool, key, {}, [&](const Result<Object>& object) {
+      RECKON_ASSERT(object && object->data == data);
+      submit_get();
+    });
+  };
+  while (state.KeepRunningBatch(kBatchSize)) {
+    unsent_count = kBatchSize;
+    for (int64_t count = 0; count < state.range(0); ++count) submit_get();
+    for (int64_t count = 0; count < state.range(0); ++count) finished_chains.acquire();
+  }
+  state.SetItemsProcessed(state.iterations());
+  RECKON_ASSERT(client->remove(kPool, key));
+  client->close();
+}
+
+void configure_gets(benchmark::internal::Benchmark* benchmark) {
+  benchmark->Arg(4096)->Arg(1 << 20)->Threads(1)->Threads(2)->Threads(8)->Threads(32);
+  benchmark->MeasureProcessCPUTime()->UseRealTime();
+}
+
 // Pages through whatever the pool holds.
 void measure_list_page(benchmark::State& state) {
   const std::unique_ptr<Client> client = open_client({});
@@ -51,8 +85,9 @@ void measure_list_page(benchmark::State& state) {
   }
 }
 
-BENCHMARK(measure_gets_on_calling_thread)->Threads(1)->Threads(4)->Threads(8)->UseRealTime();
-BENCHMARK(measure_gets_on_background_thread)->Threads(1)->Threads(4)->Threads(8)->UseRealTime();
+BENCHMARK(measure_gets_on_calling_thread)->Apply(configure_gets);
+BENCHMARK(measure_gets_on_background_thread)->Apply(configure_gets);
+BENCHMARK(measure_asynchronous_gets)->Arg(1)->Arg(256)->MeasureProcessCPUTime()->UseRealTime();
 BENCHMARK(measure_list_page)->UseRealTime();
 
 }  // namespace

@@ -8,10 +8,11 @@
 namespace reckon {
 
 struct ClientOptions {
-  // Threads for asynchronous calls and streams. Each starts on first use.
+  // Threads that run completions, and the network I/O of asynchronous calls and streams. It also
+  // multiplies the limit on the threads that transfer large objects. Each starts on first use.
   size_t thread_count = 1;
-  // Up to this many blocking calls at once run on their callers' threads, each with its own
-  // connections. Further ones wait for the threads above.
+  // With 0, only the threads above do network I/O. With any other value, a blocked caller does it
+  // whenever no other thread does, which saves two thread switches.
   size_t max_direct_call_count = 32;
   // With this many asynchronous calls in flight, the completion of another one runs
   // inside the call, with Unavailable.
@@ -21,7 +22,8 @@ struct ClientOptions {
   std::function<bool()> is_interrupted;
 };
 
-// A connection to a cluster. Thread-safe.
+// A connection to a cluster. Thread-safe: all threads share one map, one retry budget and at most
+// two connections to each node.
 //
 // A call retries by itself until its timeout. A mutation that fails with OutcomeUnknown may have
 // been applied, or may still be, at most once. After any other error it has had no effect.

@@ -5,112 +5,254 @@
 namespace reckon {
 namespace {
 
+constexpr Duration kInterruptCheckInterval = 100ms;
+
 thread_local bool is_checking_interruption = false;
 
-// Returns whether `is_done` became true within `duration`.
-bool run_loop_for(EventLoop& event_loop, Duration duration, absl::FunctionRef<bool()> is_done) {
-  bool has_expired = false;
-  Timer timer(event_loop);
-  timer.start(duration, [&] { has_expired = true; });
-  event_loop.run_until([&] { return has_expired || is_done(); });
-  return is_done();
+void post_call(ClientLoop& loop, Callback<ClientCore&> start) {
+  loop.event_loop.post([&loop, start = std::move(start)]() mutable { start(loop.core); });
 }
 
 }  // namespace
 
 CallDispatcher::CallDispatcher(ClientConfig config, const ClientOptions& options)
-    : config_(std::move(config)), options_(options), background_threads_(options.thread_count) {}
+    : config_(std::move(config)), options_(options) {}
 
 CallDispatcher::~CallDispatcher() {
-  wait_for_pending_calls();
-  for (BackgroundThread& background : background_threads_) {
-    if (!background.thread.joinable()) continue;
-    background.loop->event_loop.stop();
-    background.thread.join();
-  }
+  Lock lock(mutex_);
+  calls_finished_.wait(lock, [&] { return pending_call_count_ == 0; });
+  lock.unlock();
+  // Ends the calls that were interrupted.
+  close();
+
+  lock.lock();
+  is_stopping_ = true;
+  if (is_loop_running_) loop_->event_loop.post([] {});
+  background_wakeup_.notify_all();
+  lock.unlock();
+  for (std::thread& thread : background_threads_) thread.join();
 }
 
 void CallDispatcher::close() {
-  std::unique_lock lock(loops_mutex_);
+  Lock lock(mutex_);
   is_closed_ = true;
-  for (const BackgroundThread& background : background_threads_) {
-    if (ClientLoop* loop = background.loop.get()) {
-      loop->event_loop.post([loop] { loop->context.is_closed = true; });
-    }
+  if (is_loop_running_) {
+    post_call(*loop_, [](ClientCore& core) { core.get_router().get_context().is_closed = true; });
   }
   // A signal handler that `is_interrupted` runs would wait for its own thread's call.
-  if (is_checking_interruption) return;
-  direct_call_finished_.wait(lock, [&] { return direct_call_count_ == 0; });
-  lock.unlock();
-  wait_for_pending_calls();
+  if (is_checking_interruption && caller_count_ > 0) return;
+  calls_finished_.wait(
+      lock, [&] { return caller_count_ + pending_call_count_ + detached_call_count_ == 0; });
 }
 
-void CallDispatcher::wait_for_pending_calls() const {
-  while (const uint32_t count = pending_call_count_) pending_call_count_.wait(count);
+RequestRouter& CallDispatcher::add_stream() {
+  const Lock lock(mutex_);
+  RequestRouter& router = get_loop().core.get_router();
+  ++stream_count_;
+  return router;
 }
 
-std::unique_ptr<ClientLoop> CallDispatcher::create_loop() const {
-  return std::make_unique<ClientLoop>(config_, get_process_connection_limit());
+void CallDispatcher::remove_stream() {
+  const Lock lock(mutex_);
+  --stream_count_;
 }
 
-std::unique_ptr<ClientLoop> CallDispatcher::acquire_idle_loop() {
-  const std::lock_guard lock(loops_mutex_);
-  if (direct_call_count_ == options_.max_direct_call_count) return nullptr;
-  if (idle_loops_.empty()) idle_loops_.push_back(create_loop());
-  ++direct_call_count_;
-  std::unique_ptr<ClientLoop> loop = std::move(idle_loops_.back());
-  idle_loops_.pop_back();
-  loop->context.is_closed = is_closed_;
-  return loop;
-}
-
-Result<void> CallDispatcher::run_and_release_loop(std::unique_ptr<ClientLoop> loop,
-                                                  absl::FunctionRef<bool()> is_done) {
-  Result<void> result;
-  while (result && !run_loop_for(loop->event_loop, kInterruptCheckInterval, is_done)) {
-    loop->context.is_closed = is_closed_;
-    result = check_not_interrupted();
+Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<ClientCore&> start) {
+  const auto get_check_time = [&] {
+    return options_.is_interrupted ? Clock::now() + kInterruptCheckInterval
+                                   : Clock::time_point::max();
+  };
+  Clock::time_point check_time = get_check_time();
+  const bool may_run_loop = options_.max_direct_call_count > 0;
+  Lock lock(mutex_);
+  ClientLoop& loop = get_loop();
+  ++caller_count_;
+  if (!may_run_loop) {
+    call.is_detached = true;
+    ++detached_call_count_;
+    wake_successor();
   }
-  publish_epoch(*loop);
-  if (!result) loop.reset();
-  const std::lock_guard lock(loops_mutex_);
-  if (loop) idle_loops_.push_back(std::move(loop));
-  --direct_call_count_;
-  direct_call_finished_.notify_all();
-  return result;
-}
+  if (is_loop_running_ || !may_run_loop) {
+    lock.unlock();
+    post_call(loop, std::exchange(start, nullptr));
+    lock.lock();
+  }
 
-Result<void> CallDispatcher::check_not_interrupted() const {
-  const bool was_checking = std::exchange(is_checking_interruption, true);
-  const bool is_interrupted = options_.is_interrupted && options_.is_interrupted();
-  is_checking_interruption = was_checking;
+  bool is_interrupted = false;
+  while (!call.is_finished && !is_interrupted) {
+    if (may_run_loop && !is_loop_running_) {
+      run_loop_for_call(lock, call, std::exchange(start, nullptr), check_time);
+    } else {
+      wait_for_wakeup(lock, call, check_time);
+    }
+    if (call.is_finished || Clock::now() < check_time) continue;
+    // This thread may have been woken as the successor.
+    wake_successor();
+    is_interrupted = check_interruption(lock);
+    check_time = get_check_time();
+  }
+
+  if (!call.is_finished) abandon_call(lock, call);
+  if (--caller_count_ == 0) calls_finished_.notify_all();
   if (!is_interrupted) return {};
   return make_error(ErrorCode::OutcomeUnknown, "the call was interrupted");
 }
 
-ClientLoop& CallDispatcher::select_background_loop() {
-  if (current_dispatcher == this) return *current_loop;
-  BackgroundThread& background =
-      background_threads_[next_thread_index_++ % background_threads_.size()];
-  std::call_once(background.start_flag, [&] {
-    const std::lock_guard lock(loops_mutex_);
-    background.loop = create_loop();
-    background.loop->context.is_closed = is_closed_;
-    background.thread = std::thread([this, loop = background.loop.get()] {
-      current_dispatcher = this;
-      current_loop = loop;
-      const Result<void> result = loop->event_loop.run();
-      RECKON_ASSERT(result, "{}", result.error().message);
-    });
-  });
-  return *background.loop;
+void CallDispatcher::finish_blocking_call(std::shared_ptr<BlockingCall> call) {
+  Lock lock(mutex_);
+  publish_epoch();
+  call->is_finished = true;
+  call->unlink();
+  const bool is_detached = call->is_detached;
+  const bool must_notify = call->is_waiting && notifier_call_ == nullptr;
+  if (must_notify) {
+    notifier_call_ = call.get();
+  } else if (call->is_waiting) {
+    unnotified_calls_.push_back(call);
+  }
+  lock.unlock();
+  if (must_notify) call->wakeup.notify_one();
+  if (!is_detached) return;
+  // Destroying the result of an interrupted call may submit a call, so that precedes the decrement.
+  call.reset();
+  lock.lock();
+  if (--detached_call_count_ == 0) calls_finished_.notify_all();
 }
 
-void CallDispatcher::publish_epoch(const ClientLoop& loop) {
-  const uint64_t epoch = loop.core.get_map_stamp().epoch.value;
-  uint64_t published = epoch_;
-  while (published < epoch && !epoch_.compare_exchange_weak(published, epoch)) {
+void CallDispatcher::start_pending_call(Callback<ClientCore&> start) {
+  const Lock lock(mutex_);
+  post_call(get_loop(), std::move(start));
+  ++pending_call_count_;
+  ++detached_call_count_;
+  if (!is_loop_running_) wake_background_thread();
+}
+
+void CallDispatcher::finish_pending_call(Callback<> completion) {
+  const Lock lock(mutex_);
+  publish_epoch();
+  --detached_call_count_;
+  completions_.push_back(std::move(completion));
+  wake_background_thread();
+}
+
+void CallDispatcher::run_background_thread() {
+  const auto should_leave_loop = [&] {
+    const Lock lock(mutex_);
+    return !completions_.empty() || !needs_background_thread() || is_stopping_;
+  };
+  Lock lock(mutex_);
+  while (!is_stopping_) {
+    if (!completions_.empty()) {
+      Callback<> completion = std::move(completions_.front());
+      completions_.pop_front();
+      if (!completions_.empty() || (!is_loop_running_ && needs_background_thread())) {
+        wake_background_thread();
+      }
+      lock.unlock();
+      // Destroying the completion may submit a call, so that precedes the decrement.
+      std::exchange(completion, nullptr)();
+      lock.lock();
+      if (--pending_call_count_ == 0) calls_finished_.notify_all();
+    } else if (!is_loop_running_ && needs_background_thread()) {
+      use_loop(lock, [&](ClientLoop& loop) { loop.event_loop.run_until(should_leave_loop); });
+    } else {
+      ++idle_thread_count_;
+      background_wakeup_.wait(lock);
+      --idle_thread_count_;
+    }
   }
+}
+
+void CallDispatcher::run_loop_for_call(Lock& lock, const BlockingCall& call,
+                                       Callback<ClientCore&> start, Clock::time_point deadline) {
+  use_loop(lock, [&](ClientLoop& loop) {
+    if (start) start(loop.core);
+    bool has_expired = false;
+    Timer timer(loop.event_loop);
+    if (options_.is_interrupted) timer.start(deadline - Clock::now(), [&] { has_expired = true; });
+    loop.event_loop.run_until([&] { return call.is_finished || has_expired; });
+  });
+}
+
+void CallDispatcher::wait_for_wakeup(Lock& lock, BlockingCall& call, Clock::time_point deadline) {
+  if (!call.is_detached) waiting_calls_.push_back(call);
+  call.is_waiting = true;
+  if (options_.is_interrupted) {
+    call.wakeup.wait_until(lock, deadline);
+  } else {
+    call.wakeup.wait(lock);
+  }
+  call.is_waiting = false;
+  call.unlink();
+  if (&call != notifier_call_) return;
+
+  notifier_call_ = nullptr;
+  if (unnotified_calls_.empty()) return;
+  auto calls = std::exchange(unnotified_calls_, {});
+  lock.unlock();
+  for (const auto& other_call : calls) other_call->wakeup.notify_one();
+  calls.clear();
+  lock.lock();
+}
+
+void CallDispatcher::use_loop(Lock& lock, absl::FunctionRef<void(ClientLoop&)> function) {
+  ClientLoop& loop = *loop_;
+  is_loop_running_ = true;
+  loop.context.is_closed = is_closed_;
+  lock.unlock();
+  function(loop);
+  RECKON_ASSERT(!loop.event_loop.has_failed());
+  lock.lock();
+  is_loop_running_ = false;
+  wake_successor();
+}
+
+bool CallDispatcher::check_interruption(Lock& lock) const {
+  lock.unlock();
+  const bool was_checking = std::exchange(is_checking_interruption, true);
+  const bool is_interrupted = options_.is_interrupted();
+  is_checking_interruption = was_checking;
+  lock.lock();
+  return is_interrupted;
+}
+
+// If nothing else uses the loop, destroying it cancels the call. Otherwise the call continues in
+// the background.
+void CallDispatcher::abandon_call(Lock& lock, BlockingCall& call) {
+  if (caller_count_ == 1 && !is_loop_running_ && !needs_background_thread()) {
+    std::unique_ptr<ClientLoop> loop = std::move(loop_);
+    lock.unlock();
+    loop.reset();
+    return lock.lock();
+  }
+  if (!std::exchange(call.is_detached, true)) ++detached_call_count_;
+  wake_successor();
+}
+
+void CallDispatcher::wake_successor() {
+  if (is_loop_running_) return;
+  // The newest call is likely to finish last, which saves changes of the running thread.
+  if (!waiting_calls_.empty()) return waiting_calls_.back().wakeup.notify_one();
+  if (needs_background_thread()) wake_background_thread();
+}
+
+void CallDispatcher::wake_background_thread() {
+  if (idle_thread_count_ > 0) return background_wakeup_.notify_one();
+  if (background_threads_.size() < options_.thread_count && !is_stopping_) {
+    background_threads_.emplace_back([this] { run_background_thread(); });
+  }
+}
+
+ClientLoop& CallDispatcher::get_loop() {
+  if (!loop_) {
+    loop_ = std::make_unique<ClientLoop>(config_, get_process_connection_limit(),
+                                         options_.thread_count);
+  }
+  return *loop_;
+}
+
+void CallDispatcher::publish_epoch() {
+  epoch_ = std::max(epoch_.load(), loop_->core.get_map_stamp().epoch.value);
 }
 
 }  // namespace reckon

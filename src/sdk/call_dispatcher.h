@@ -1,31 +1,23 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <condition_variable>
-#include <future>
+#include <deque>
 #include <thread>
 
-#include "client/client_core.h"
-#include "config/client_config.h"
-#include "net/tls_transport.h"
 #include "reckon/client.h"
+#include "sdk/client_loop.h"
 
 namespace reckon {
 
-// A logical client with its own event loop and connections. One thread at a time runs it.
-struct ClientLoop {
-  ClientLoop(const ClientConfig& config, size_t max_connection_count)
-      : transport(event_loop, config.key, {.max_connection_count = max_connection_count}),
-        context(event_loop, messenger, {config.monitor_addresses}) {}
-
-  EventLoop event_loop;
-  TlsTransport transport;
-  Messenger messenger{event_loop, transport};
-  ClientContext context;
-  ClientCore core{context};
-};
-
-// Decides on which loop and thread each call of a Client runs (journal/client-threads.md). A call
-// is a function `start(ClientCore&, Callback<Result<T>>)`. Thread-safe.
+// Runs the calls of a Client, from any number of threads, on one ClientLoop
+// (journal/client-threads.md). A call is a function `start(ClientCore&, Callback<Result<T>>)`.
+//
+// One thread at a time runs the loop. A blocked caller does so if no other thread does, and
+// otherwise posts its call and waits. A thread that stops running the loop wakes a successor: a
+// blocked caller, or else a background thread if an asynchronous call or a stream needs one.
+// Completions and `is_interrupted` never run on the thread that is running the loop, so they can
+// neither stall it nor reenter it. Thread-safe.
 class CallDispatcher {
  public:
   CallDispatcher(ClientConfig config, const ClientOptions& options);
@@ -35,30 +27,28 @@ class CallDispatcher {
   // See Client::close().
   void close();
 
-  // Runs an idle loop on the caller's thread or, if there is none, waits for a background loop.
   template <typename T, typename Start>
   Result<T> run_call(Start start) {
-    std::unique_ptr<ClientLoop> loop = acquire_idle_loop();
-    if (!loop) {
-      return wait_for_result<T>([&](Completion<T> on_done) {
-        submit_call<T>(select_background_loop(), std::move(start), std::move(on_done));
-      });
-    }
-    std::optional<Result<T>> result;
-    start(loop->core, [&](Result<T> value) { result = std::move(value); });
-    RECKON_RETURN_IF_ERROR(
-        run_and_release_loop(std::move(loop), [&] { return result.has_value(); }));
-    return std::move(*result);
+    struct Call : BlockingCall {
+      std::optional<Result<T>> result;
+    };
+    const auto call = std::make_shared<Call>();
+    RECKON_RETURN_IF_ERROR(run_blocking_call(
+        *call,
+        [this, call = std::shared_ptr(call), start = std::move(start)](ClientCore& core) mutable {
+          start(core, [this, call = std::move(call)](Result<T> result) mutable {
+            call->result = std::move(result);
+            finish_blocking_call(std::move(call));
+          });
+        }));
+    return std::move(*call->result);
   }
-
-  // Returns the loop of the calling thread if it has one, and otherwise each loop in turn.
-  ClientLoop& select_background_loop();
 
   // Refuses the call if too many are in flight.
   template <typename T, typename Start>
-  void submit_bounded_call(ClientLoop& loop, Start start, Completion<T> on_done) {
+  void submit_bounded_call(Start start, Completion<T> on_done) {
     if (pending_call_count_ < options_.max_pending_call_count) {
-      return submit_call<T>(loop, std::move(start), std::move(on_done));
+      return submit_call<T>(std::move(start), std::move(on_done));
     }
     on_done(make_error(ErrorCode::Unavailable,
                        "max_pending_call_count={} asynchronous calls are in flight",
@@ -66,72 +56,89 @@ class CallDispatcher {
   }
 
   template <typename T, typename Start>
-  void submit_call(ClientLoop& loop, Start start, Completion<T> on_done) {
-    ++pending_call_count_;
-    auto run = [this, &loop, start = std::move(start), on_done = std::move(on_done)]() mutable {
-      start(loop.core, [this, &loop, on_done = std::move(on_done)](Result<T> result) mutable {
-        publish_epoch(loop);
-        // Destroying the completion may submit a call, so that precedes the decrement.
-        std::exchange(on_done, nullptr)(std::move(result));
-        if (--pending_call_count_ == 0) pending_call_count_.notify_all();
+  void submit_call(Start start, Completion<T> on_done) {
+    start_pending_call([this, start = std::move(start),
+                        on_done = std::move(on_done)](ClientCore& core) mutable {
+      start(core, [this, on_done = std::move(on_done)](Result<T> result) mutable {
+        finish_pending_call([on_done = std::exchange(on_done, nullptr),
+                             result = std::move(result)]() mutable { on_done(std::move(result)); });
       });
-    };
-    if (&loop == current_loop) return run();
-    loop.event_loop.post(std::move(run));
+    });
   }
 
-  // Calls `submit(Completion<T>)` and blocks until the completion runs.
-  template <typename T, typename Submit>
-  Result<T> wait_for_result(Submit submit) const {
-    const auto promise = std::make_shared<std::promise<Result<T>>>();
-    std::future<Result<T>> future = promise->get_future();
-    submit([promise](Result<T> result) { promise->set_value(std::move(result)); });
-    while (future.wait_for(kInterruptCheckInterval) == std::future_status::timeout) {
-      RECKON_RETURN_IF_ERROR(check_not_interrupted());
-    }
-    return future.get();
-  }
+  // Keeps the loop alive and running until remove_stream(), which only a call on the loop may use.
+  RequestRouter& add_stream();
+  void remove_stream();
 
   uint64_t get_epoch() const { return epoch_; }
 
  private:
-  static constexpr Duration kInterruptCheckInterval = 100ms;
+  using Lock = std::unique_lock<std::mutex>;
+  using Clock = std::chrono::steady_clock;
 
-  struct BackgroundThread {
-    std::once_flag start_flag;
-    std::unique_ptr<ClientLoop> loop;
-    std::thread thread;
+  // In `waiting_calls_` while it is unfinished and its caller waits on `wakeup`.
+  struct BlockingCall : boost::intrusive::list_base_hook<
+                            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    std::condition_variable wakeup;
+    bool is_waiting = false;
+    bool is_finished = false;
+    // Whether it counts in `detached_call_count_`.
+    bool is_detached = false;
   };
 
-  // Returns null if `max_direct_call_count` loops are in use.
-  std::unique_ptr<ClientLoop> acquire_idle_loop();
-  // An interruption destroys `loop`, which cancels its call.
-  Result<void> run_and_release_loop(std::unique_ptr<ClientLoop> loop,
-                                    absl::FunctionRef<bool()> is_done);
-  Result<void> check_not_interrupted() const;
-  void wait_for_pending_calls() const;
-  std::unique_ptr<ClientLoop> create_loop() const;
-  void publish_epoch(const ClientLoop& loop);
+  Result<void> run_blocking_call(BlockingCall& call, Callback<ClientCore&> start);
+  void finish_blocking_call(std::shared_ptr<BlockingCall> call);
+  void start_pending_call(Callback<ClientCore&> start);
+  void finish_pending_call(Callback<> completion);
+  void run_background_thread();
 
-  // Set on background threads.
-  static inline thread_local const CallDispatcher* current_dispatcher = nullptr;
-  static inline thread_local ClientLoop* current_loop = nullptr;
+  // The remaining methods require `mutex_`.
+
+  // Each returns when `call` has finished, or at `deadline`. The second may return earlier.
+  void run_loop_for_call(Lock& lock, const BlockingCall& call, Callback<ClientCore&> start,
+                         Clock::time_point deadline);
+  void wait_for_wakeup(Lock& lock, BlockingCall& call, Clock::time_point deadline);
+  // Runs `function` without the lock, as the only user of the loop.
+  void use_loop(Lock& lock, absl::FunctionRef<void(ClientLoop&)> function);
+  bool check_interruption(Lock& lock) const;
+  void abandon_call(Lock& lock, BlockingCall& call);
+  bool needs_background_thread() const { return detached_call_count_ + stream_count_ > 0; }
+  void wake_successor();
+  void wake_background_thread();
+  ClientLoop& get_loop();
+  void publish_epoch();
 
   const ClientConfig config_;
   const ClientOptions options_;
   std::atomic<uint64_t> epoch_ = 0;
-  std::atomic<bool> is_closed_ = false;
 
-  // Guards the next three members, and the creation of background loops.
-  std::mutex loops_mutex_;
-  std::condition_variable direct_call_finished_;
-  // A stack, so that sequential calls reuse one loop's connections.
-  std::vector<std::unique_ptr<ClientLoop>> idle_loops_;
-  size_t direct_call_count_ = 0;
+  // Guards the members below, but not the contents of `loop_`.
+  std::mutex mutex_;
+  // Created on first use.
+  std::unique_ptr<ClientLoop> loop_;
+  bool is_loop_running_ = false;
+  bool is_closed_ = false;
 
-  std::vector<BackgroundThread> background_threads_;
-  std::atomic<size_t> next_thread_index_ = 0;
-  std::atomic<uint32_t> pending_call_count_ = 0;
+  // Threads inside run_call().
+  size_t caller_count_ = 0;
+  // Asynchronous calls whose completions have not returned.
+  std::atomic<size_t> pending_call_count_ = 0;
+  // Unfinished calls for which no caller will run the loop.
+  size_t detached_call_count_ = 0;
+  size_t stream_count_ = 0;
+  // Notified when one of the first three counts becomes 0.
+  std::condition_variable calls_finished_;
+  boost::intrusive::list<BlockingCall, boost::intrusive::constant_time_size<false>> waiting_calls_;
+  // Waking a thread costs about as much as a send, so the loop wakes only the caller of
+  // `notifier_call_`, which wakes the callers whose calls have finished in the meantime.
+  const BlockingCall* notifier_call_ = nullptr;
+  std::vector<std::shared_ptr<BlockingCall>> unnotified_calls_;
+  std::deque<Callback<>> completions_;
+
+  std::vector<std::thread> background_threads_;
+  size_t idle_thread_count_ = 0;
+  std::condition_variable background_wakeup_;
+  bool is_stopping_ = false;
 };
 
 }  // namespace reckon

@@ -40,12 +40,21 @@ Result<T> run_call(CallDispatcher& dispatcher, Arguments... arguments) {
 
 template <typename T, typename... Arguments>
 void submit_call(CallDispatcher& dispatcher, Completion<T> on_done, Arguments... arguments) {
-  dispatcher.submit_bounded_call<T>(dispatcher.select_background_loop(),
-                                    bind_call(std::move(arguments)...), std::move(on_done));
+  dispatcher.submit_bounded_call<T>(bind_call(std::move(arguments)...), std::move(on_done));
 }
 
 ObjectPath make_path(std::string_view pool, std::string_view key) {
   return {std::string(pool), std::string(key)};
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> open_adapted_reader(RequestRouter& router,
+                                                                CallDispatcher* dispatcher,
+                                                                ObjectPath path,
+                                                                GetOptions options) {
+  Result<StreamReader> reader = co_await StreamReader::open(router, std::move(path), options);
+  if (!reader) co_return forward_error(reader);
+  dispatcher->add_stream();
+  co_return adapt_stream(*dispatcher, std::move(*reader));
 }
 
 }  // namespace
@@ -191,37 +200,27 @@ Result<ObjectLocation> Client::locate(std::string_view pool, std::string_view ke
 
 std::unique_ptr<ObjectWriter> Client::open_writer(std::string_view pool, std::string_view key,
                                                   PutOptions options) {
-  ClientLoop& loop = dispatcher_->select_background_loop();
-  return adapt_stream(
-      *dispatcher_, loop,
-      StreamWriter(loop.core.get_router(), make_path(pool, key), std::move(options)));
+  return adapt_stream(*dispatcher_, StreamWriter(dispatcher_->add_stream(), make_path(pool, key),
+                                                 std::move(options)));
 }
 
 std::unique_ptr<ObjectWriter> Client::open_part_writer(MultipartUpload upload, uint32_t part_number,
                                                        RequestOptions options) {
-  ClientLoop& loop = dispatcher_->select_background_loop();
-  return adapt_stream(
-      *dispatcher_, loop,
-      StreamWriter(loop.core.get_router(), std::move(upload), part_number, options.timeout));
+  return adapt_stream(*dispatcher_, StreamWriter(dispatcher_->add_stream(), std::move(upload),
+                                                 part_number, options.timeout));
 }
 
 Result<std::unique_ptr<ObjectReader>> Client::open_reader(std::string_view pool,
                                                           std::string_view key,
                                                           GetOptions options) {
-  return dispatcher_->wait_for_result<std::unique_ptr<ObjectReader>>(
-      [&](auto on_done) { open_reader_async(pool, key, options, std::move(on_done)); });
+  return run_call<std::unique_ptr<ObjectReader>>(*dispatcher_, open_adapted_reader,
+                                                 dispatcher_.get(), make_path(pool, key), options);
 }
 
 void Client::open_reader_async(std::string_view pool, std::string_view key, GetOptions options,
                                Completion<std::unique_ptr<ObjectReader>> on_done) {
-  CallDispatcher& dispatcher = *dispatcher_;
-  ClientLoop& loop = dispatcher.select_background_loop();
-  dispatcher.submit_bounded_call<StreamReader>(
-      loop, bind_call(&StreamReader::open, make_path(pool, key), options),
-      [&dispatcher, &loop, on_done = std::move(on_done)](Result<StreamReader> reader) {
-        if (!reader) return on_done(forward_error(reader));
-        on_done(adapt_stream(dispatcher, loop, std::move(*reader)));
-      });
+  submit_call(*dispatcher_, std::move(on_done), open_adapted_reader, dispatcher_.get(),
+              make_path(pool, key), options);
 }
 
 }  // namespace reckon

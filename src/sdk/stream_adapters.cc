@@ -3,67 +3,75 @@
 namespace reckon {
 namespace {
 
-// Owns a stream that is used, and finally destroyed, only on the thread of its loop.
+// Owns a stream that is used, and finally destroyed, only by the thread that runs the loop.
 template <typename Stream>
 class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
  public:
-  StreamHandle(CallDispatcher& dispatcher, ClientLoop& loop, Stream stream)
-      : dispatcher_(dispatcher),
-        loop_(loop),
-        stream_(std::make_unique<Stream>(std::move(stream))) {}
+  StreamHandle(CallDispatcher& dispatcher, Stream stream)
+      : dispatcher_(dispatcher), stream_(std::make_unique<Stream>(std::move(stream))) {}
 
   ~StreamHandle() {
     dispatcher_.submit_call<void>(
-        loop_,
-        [stream = std::move(stream_)](ClientCore& core, Callback<Result<void>> on_done) mutable {
-          core.get_router().run_task(discard_stream(std::move(stream)), std::move(on_done));
+        [&dispatcher = dispatcher_, stream = std::move(stream_)](
+            ClientCore& core, Callback<Result<void>> on_done) mutable {
+          core.get_router().run_task(discard_stream(dispatcher, std::move(stream)),
+                                     std::move(on_done));
         },
         [](const Result<void>&) {});
   }
 
-  // Runs the coroutine `method` of the stream, which stays alive until it completes.
+  // These two run the coroutine `method` of the stream, which stays alive until it completes.
+
   template <typename T, typename... Arguments>
   void submit_call(Completion<T> on_done, Task<Result<T>> (Stream::*method)(Arguments...),
                    Arguments... arguments) {
-    if (is_busy_.exchange(true)) {
-      return on_done(make_error(ErrorCode::InvalidArgument, "the stream has a call in flight"));
-    }
-    dispatcher_.submit_call<T>(
-        loop_,
-        [task = (*stream_.*method)(std::move(arguments)...)](
-            ClientCore& core, Callback<Result<T>> on_result) mutable {
-          core.get_router().run_task(std::move(task), std::move(on_result));
-        },
-        [self = this->shared_from_this(), on_done = std::move(on_done)](Result<T> result) {
-          self->is_busy_ = false;
-          on_done(std::move(result));
-        });
+    if (is_busy_.exchange(true)) return on_done(make_busy_error());
+    dispatcher_.submit_call<T>(bind_call((*stream_.*method)(std::move(arguments)...)),
+                               std::move(on_done));
   }
 
   template <typename T, typename... Arguments>
   Result<T> run_call(Task<Result<T>> (Stream::*method)(Arguments...), Arguments... arguments) {
-    return dispatcher_.wait_for_result<T>([&](Completion<T> on_done) {
-      submit_call(std::move(on_done), method, std::move(arguments)...);
-    });
+    if (is_busy_.exchange(true)) return make_busy_error();
+    return dispatcher_.run_call<T>(bind_call((*stream_.*method)(std::move(arguments)...)));
   }
 
  private:
-  static Task<Result<void>> discard_stream(std::unique_ptr<Stream> stream) {
+  static auto make_busy_error() {
+    return make_error(ErrorCode::InvalidArgument, "the stream has a call in flight");
+  }
+
+  template <typename T>
+  auto bind_call(Task<Result<T>> task) {
+    return [self = this->shared_from_this(), task = std::move(task)](
+               ClientCore& core, Callback<Result<T>> on_done) mutable {
+      core.get_router().run_task(
+          std::move(task),
+          [self = std::move(self), on_done = std::move(on_done)](Result<T> result) mutable {
+            // The destructor submits a call, which must precede the end of this one.
+            std::exchange(self, nullptr)->is_busy_ = false;
+            on_done(std::move(result));
+          });
+    };
+  }
+
+  static Task<Result<void>> discard_stream(CallDispatcher& dispatcher,
+                                           std::unique_ptr<Stream> stream) {
     if constexpr (std::is_same_v<Stream, StreamWriter>) co_await stream->abort();
+    stream.reset();
+    dispatcher.remove_stream();
     co_return {};
   }
 
   CallDispatcher& dispatcher_;
-  ClientLoop& loop_;
   std::unique_ptr<Stream> stream_;
   std::atomic<bool> is_busy_ = false;
 };
 
 class WriterAdapter final : public ObjectWriter {
  public:
-  WriterAdapter(CallDispatcher& dispatcher, ClientLoop& loop, StreamWriter writer)
-      : handle_(std::make_shared<StreamHandle<StreamWriter>>(dispatcher, loop, std::move(writer))) {
-  }
+  WriterAdapter(CallDispatcher& dispatcher, StreamWriter writer)
+      : handle_(std::make_shared<StreamHandle<StreamWriter>>(dispatcher, std::move(writer))) {}
 
   Result<void> write(Bytes data) override {
     return handle_->run_call(&StreamWriter::write, std::move(data));
@@ -87,10 +95,9 @@ class WriterAdapter final : public ObjectWriter {
 
 class ReaderAdapter final : public ObjectReader {
  public:
-  ReaderAdapter(CallDispatcher& dispatcher, ClientLoop& loop, StreamReader reader)
+  ReaderAdapter(CallDispatcher& dispatcher, StreamReader reader)
       : stat_(reader.get_stat()),
-        handle_(std::make_shared<StreamHandle<StreamReader>>(dispatcher, loop, std::move(reader))) {
-  }
+        handle_(std::make_shared<StreamHandle<StreamReader>>(dispatcher, std::move(reader))) {}
 
   const ObjectStat& get_stat() const override { return stat_; }
 
@@ -107,14 +114,12 @@ class ReaderAdapter final : public ObjectReader {
 
 }  // namespace
 
-std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, ClientLoop& loop,
-                                           StreamWriter writer) {
-  return std::make_unique<WriterAdapter>(dispatcher, loop, std::move(writer));
+std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, StreamWriter writer) {
+  return std::make_unique<WriterAdapter>(dispatcher, std::move(writer));
 }
 
-std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, ClientLoop& loop,
-                                           StreamReader reader) {
-  return std::make_unique<ReaderAdapter>(dispatcher, loop, std::move(reader));
+std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, StreamReader reader) {
+  return std::make_unique<ReaderAdapter>(dispatcher, std::move(reader));
 }
 
 }  // namespace reckon

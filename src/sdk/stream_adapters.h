@@ -1,7 +1,7 @@
 #pragma once
 
-// The public streams. Each runs its sans-I/O stream on a background `loop`, so that chunks are
-// transferred while the caller produces or consumes data.
+// The public streams. While one exists, a background thread runs the client's loop, so that chunks
+// are transferred while the caller produces or consumes data.
 
 #include "client/stream_reader.h"
 #include "client/stream_writer.h"
@@ -9,9 +9,8 @@
 
 namespace reckon {
 
-std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, ClientLoop& loop,
-                                           StreamWriter writer);
-std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, ClientLoop& loop,
-                                           StreamReader reader);
+// Each takes over one CallDispatcher::add_stream().
+std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, StreamWriter writer);
+std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, StreamReader reader);
 
 }  // namespace reckon

@@ -6,3 +6,7 @@ target_link_libraries(interactive_client PRIVATE reckon_sdk nlohmann_json::nlohm
 add_executable(client_library_test client_library_test.cc)
 target_include_directories(client_library_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(client_library_test PRIVATE reckon_sdk GTest::gtest_main)
+
+add_executable(client_threads_test client_threads_test.cc)
+target_include_directories(client_threads_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(client_threads_test PRIVATE reckon_sdk GTest::gtest_main)

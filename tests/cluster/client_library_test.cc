@@ -49,7 +49,6 @@ void increment_counter(Client& client, const std::string& key) {
 }
 
 TEST(ClientLibrary, ThreadsIncrementACounterExactlyOnceEach) {
-  // With more threads than direct calls, both kinds of blocking call occur.
   const auto client = open_client({.thread_count = 2, .max_direct_call_count = 3});
   ASSERT_TRUE(client->put(kPool, "counter", Bytes::copy_from("0")));
   std::vector<std::jthread> threads(8);

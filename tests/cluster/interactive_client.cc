@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/assertion.h"
-#include "sdk/call_dispatcher.h"
+#include "sdk/client_loop.h"
 
 namespace reckon {
 namespace {

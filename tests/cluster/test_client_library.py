@@ -3,7 +3,7 @@
 import itertools
 import os
 
-from harness.processes import BUILD_DIRECTORY, start_process, wait_until
+from harness.processes import BUILD_DIRECTORY, run_command, start_process, wait_until
 
 
 def test_client_library_while_nodes_restart(cluster, tmp_path):
@@ -27,3 +27,11 @@ def test_client_library_while_nodes_restart(cluster, tmp_path):
             output_size = output_path.stat().st_size
             wait_until(lambda: restart_node_and_poll(output_size), f"progress in {output_path}")
     assert process.returncode == 0, output_path.read_text()
+
+
+def test_one_client_on_many_threads(start_cluster, monkeypatch):
+    cluster = start_cluster(monitor_count=1, node_count=6)
+    monkeypatch.setenv("RECKON_CONFIG", str(cluster.config_path))
+    result = run_command(BUILD_DIRECTORY / "tests/cluster/client_threads_test",
+                         expected_exit_code=None)
+    assert result.returncode == 0, (result.stdout + result.stderr).decode()

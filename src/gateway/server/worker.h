@@ -5,7 +5,7 @@
 #include "gateway/services.h"
 #include "http/certificate_source.h"
 #include "http/http_connection.h"
-#include "sdk/call_dispatcher.h"
+#include "sdk/client_loop.h"
 
 namespace reckon::gateway {
 
