@@ -18,7 +18,8 @@ struct ClientOptions {
   // inside the call, with Unavailable.
   size_t max_pending_call_count = 65'536;
   // If set, a blocking call runs this on the caller's thread every 100 ms. If it returns true, the
-  // call stops waiting and fails with OutcomeUnknown. An interrupted stream must be destroyed.
+  // call stops waiting and fails with OutcomeUnknown. If other calls or streams use the client, its
+  // request continues in the background. An interrupted stream must be destroyed.
   std::function<bool()> is_interrupted;
 };
 

@@ -145,9 +145,8 @@ void CallDispatcher::run_background_thread() {
     if (!completions_.empty()) {
       Callback<> completion = std::move(completions_.front());
       completions_.pop_front();
-      if (!completions_.empty() || (!is_loop_running_ && needs_background_thread())) {
-        wake_background_thread();
-      }
+      if (!completions_.empty()) wake_background_thread();
+      wake_successor();
       lock.unlock();
       // Destroying the completion may submit a call, so that precedes the decrement.
       std::exchange(completion, nullptr)();
@@ -231,16 +230,18 @@ void CallDispatcher::abandon_call(Lock& lock, BlockingCall& call) {
 
 void CallDispatcher::wake_successor() {
   if (is_loop_running_) return;
-  // The newest call is likely to finish last, which saves changes of the running thread.
-  if (!waiting_calls_.empty()) return waiting_calls_.back().wakeup.notify_one();
-  if (needs_background_thread()) wake_background_thread();
+  if (needs_background_thread() && wake_background_thread()) return;
+  if (!waiting_calls_.empty()) waiting_calls_.back().wakeup.notify_one();
 }
 
-void CallDispatcher::wake_background_thread() {
-  if (idle_thread_count_ > 0) return background_wakeup_.notify_one();
-  if (background_threads_.size() < options_.thread_count && !is_stopping_) {
-    background_threads_.emplace_back([this] { run_background_thread(); });
+bool CallDispatcher::wake_background_thread() {
+  if (idle_thread_count_ > 0) {
+    background_wakeup_.notify_one();
+    return true;
   }
+  if (background_threads_.size() == options_.thread_count || is_stopping_) return false;
+  background_threads_.emplace_back([this] { run_background_thread(); });
+  return true;
 }
 
 ClientLoop& CallDispatcher::get_loop() {

@@ -14,10 +14,10 @@ namespace reckon {
 // (journal/client-threads.md). A call is a function `start(ClientCore&, Callback<Result<T>>)`.
 //
 // One thread at a time runs the loop. A blocked caller does so if no other thread does, and
-// otherwise posts its call and waits. A thread that stops running the loop wakes a successor: a
-// blocked caller, or else a background thread if an asynchronous call or a stream needs one.
-// Completions and `is_interrupted` never run on the thread that is running the loop, so they can
-// neither stall it nor reenter it. Thread-safe.
+// otherwise posts its call and waits. A thread that stops running the loop while calls or streams
+// remain wakes a successor: a background thread or, if all of those are running completions, a
+// blocked caller. A thread leaves the loop before it runs a completion or `is_interrupted`, so
+// those can neither stall nor reenter it. Thread-safe.
 class CallDispatcher {
  public:
   CallDispatcher(ClientConfig config, const ClientOptions& options);
@@ -94,7 +94,8 @@ class CallDispatcher {
 
   // The remaining methods require `mutex_`.
 
-  // Each returns when `call` has finished, or at `deadline`. The second may return earlier.
+  // Each returns when `call` has finished, or at `deadline`. The second also returns when the
+  // caller is to run the loop.
   void run_loop_for_call(Lock& lock, const BlockingCall& call, Callback<ClientCore&> start,
                          Clock::time_point deadline);
   void wait_for_wakeup(Lock& lock, BlockingCall& call, Clock::time_point deadline);
@@ -102,9 +103,12 @@ class CallDispatcher {
   void use_loop(Lock& lock, absl::FunctionRef<void(ClientLoop&)> function);
   bool check_interruption(Lock& lock) const;
   void abandon_call(Lock& lock, BlockingCall& call);
-  bool needs_background_thread() const { return detached_call_count_ + stream_count_ > 0; }
+  bool needs_background_thread() const {
+    return detached_call_count_ + stream_count_ > 0 || !waiting_calls_.empty();
+  }
   void wake_successor();
-  void wake_background_thread();
+  // Returns false if all background threads are busy.
+  bool wake_background_thread();
   ClientLoop& get_loop();
   void publish_epoch();
 
