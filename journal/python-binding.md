@@ -6,7 +6,7 @@
 
 - Waiting for an asynchronous call would be easy to interrupt, but it adds two thread switches: in C++,
   142 us against 80 us. Blocking calls therefore stay on the caller's thread and poll
-  `ClientOptions::is_interrupted`. An interruption destroys that call's event loop.
+  `ClientOptions::is_interrupted`. [client-threads.md](client-threads.md) says what an interruption does.
 - The client's threads never take the GIL. Input is copied 1 MiB at a time, and asyncio completions
   pass through an eventfd. So nothing can call into a finalized interpreter.
 - `~Client` waits for calls in flight, which would delay exit by their timeout. `Client::close()`
