@@ -1,5 +1,6 @@
 #include "cli/command_groups.h"
 #include "cli/daemon_options.h"
+#include "cli/quarantine_commands.h"
 
 namespace reckon {
 
@@ -55,6 +56,7 @@ void add_daemon_commands(Command root) {
   node.add_option("--host", arguments.host, "Host label (default: the host name)");
   node.add_option("--weight", arguments.weight, "Share of the data, if the node is new")
       .set_range(0, 65535);
+  add_quarantine_commands(root.get_group("node"));
 }
 
 }  // namespace reckon

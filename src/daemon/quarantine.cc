@@ -31,7 +31,7 @@ Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& 
   if (!exists(directory, error)) co_return;
   spdlog::warn(
       "{} stays until every pg of this node has all its copies; if some remain blocked, see "
-      "`reckon store restore --help`",
+      "`reckon node restore --help`",
       directory.string());
   while (node.get_pg_host() == nullptr) co_await sleep_for(scheduler, 1s);
   co_await wait_until_former_stores_are_redundant(node.get_pg_host()->get_context());

@@ -1,4 +1,4 @@
-"""A node whose file system another program has filled to the last byte."""
+"""A daemon whose file system another program has filled to the last byte."""
 
 import os
 from pathlib import Path
@@ -18,10 +18,56 @@ exec "$@"
 """
 
 
-@pytest.mark.parametrize("has_checkpoint, has_reserve", [(1, 1), (0, 1), (0, 0)])
-def test_node_serves_reads_and_deletes(start_cluster, reckon, has_checkpoint, has_reserve):
+def stop_daemon(cluster, daemon):
+    """Returns its command line."""
     if not can_create_namespaces():
         pytest.skip("mounting a tmpfs needs permission to create a user namespace")
+    command = Path(f"/proc/{cluster.get_pid(daemon)}/cmdline").read_text().split("\0")[:-1]
+    cluster.kill_daemons([daemon])
+    return command
+
+
+def start_on_full_disk(cluster, daemon, command):
+    with cluster.get_log_path(daemon).open("a") as log:
+        return cluster.enter_context(start_process(
+            "unshare", "--map-root-user", "--mount", "sh", "-ec", RUN_ON_FULL_DISK,
+            cluster.get_data_directory(daemon), *command, stderr=log,
+        ))
+
+
+def test_node_rebuilds_its_index_and_saves_it_once_there_is_room(start_cluster, reckon):
+    cluster = start_cluster("--set=store.checkpoint_interval=1MiB", monitor_count=1, node_count=1)
+    client = reckon.Client(cluster.config_path)
+    objects = {f"key-{index}": os.urandom(100_000) for index in range(100)}
+    for key, data in objects.items():
+        client.put("default", key, data)
+    [node] = cluster.nodes
+    directory, log_path = cluster.get_data_directory(node), cluster.get_log_path(node)
+    command = stop_daemon(cluster, node)
+    os.remove(directory / "reserve")
+    (directory / "index-damaged").touch()
+    process = start_on_full_disk(cluster, node, command)
+
+    client.delete("default", objects.popitem()[0], timeout=30)
+    assert "keeping the rebuilt index in memory" in log_path.read_text()
+    mounted_directory = Path(f"/proc/{process.pid}/root{directory}")
+    os.remove(mounted_directory / "filler")
+    wait_until(lambda: not (mounted_directory / "index-damaged").exists(), "the second rebuild")
+    assert len(list(client.list("default"))) == len(objects)
+    for key, data in objects.items():
+        assert client.get("default", key, timeout=30) == data
+
+
+def test_monitor_starts_and_commits(start_cluster):
+    cluster = start_cluster(monitor_count=1, node_count=1)
+    [monitor] = cluster.monitors
+    start_on_full_disk(cluster, monitor, stop_daemon(cluster, monitor))
+    cluster.run_cli("pool", "create", "later", "--replicas=1", "--timeout=60s")
+    cluster.run_cli("put", "later/key", "-", "--timeout=60s", stdin=b"data")
+
+
+@pytest.mark.parametrize("has_checkpoint, has_reserve", [(1, 1), (0, 1), (0, 0)])
+def test_node_serves_reads_and_deletes(start_cluster, reckon, has_checkpoint, has_reserve):
     interval = "--set=store.checkpoint_interval=" + ("8MiB" if has_checkpoint else "1GiB")
     cluster = start_cluster(interval, monitor_count=1, node_count=1)
     client = reckon.Client(cluster.config_path)
@@ -32,15 +78,10 @@ def test_node_serves_reads_and_deletes(start_cluster, reckon, has_checkpoint, ha
     [node] = cluster.nodes
     directory, log_path = cluster.get_data_directory(node), cluster.get_log_path(node)
     wait_until(lambda: (directory / "index").exists() == has_checkpoint, "a checkpoint")
-    command = Path(f"/proc/{cluster.get_pid(node)}/cmdline").read_text().split("\0")[:-1]
-    cluster.kill_daemons([node])
+    command = stop_daemon(cluster, node)
     if not has_reserve:
         os.remove(directory / "reserve")
-    with log_path.open("a") as log:
-        process = cluster.enter_context(start_process(
-            "unshare", "--map-root-user", "--mount", "sh", "-ec", RUN_ON_FULL_DISK, directory,
-            *command, stderr=log,
-        ))
+    process = start_on_full_disk(cluster, node, command)
 
     for key, data in objects.items():
         assert client.get("default", key, timeout=30) == data

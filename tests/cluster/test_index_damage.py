@@ -1,10 +1,11 @@
-"""A node whose RocksDB index is damaged ends up running and repaired, with no operator."""
+"""A node whose RocksDB index is damaged ends up running and repaired, or gives its data back."""
 
 import asyncio
 import os
-import shutil
 
-from harness.processes import wait_until
+import pytest
+
+from harness.processes import RECKON, run_command, wait_until
 
 CHECKPOINT_INTERVAL = "--set=store.checkpoint_interval=1MiB"
 
@@ -79,25 +80,64 @@ def test_node_replaces_a_store_whose_index_is_beyond_repair(start_cluster, recko
     check_objects_of_first_node(reckon, cluster, objects)
 
 
-def test_files_of_the_only_copy_are_kept_and_can_be_restored(start_cluster, reckon, tmp_path):
-    cluster = start_cluster(CHECKPOINT_INTERVAL, monitor_count=1, node_count=1)
+def quarantine_stores(cluster):
+    """Each node gets a new store, while its old one lacks the files of its index."""
+    cluster.kill_daemons(cluster.nodes)
+    for node in cluster.nodes:
+        for path in cluster.get_data_directory(node).glob("index/*.sst"):
+            path.rename(path.with_suffix(".hidden"))
+    cluster.start_daemons(cluster.nodes)
+    cluster.wait_for_status(lambda status: status["pgs"]["blocked"] == status["pgs"]["total"] and
+                            status["nodes"]["up"] == len(cluster.nodes), "blocked pgs")
+    return [next(cluster.get_data_directory(node).glob("quarantine/*")) for node in cluster.nodes]
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_one_restored_store_recovers_the_cluster(start_cluster, reckon, node_count):
+    cluster = start_cluster(CHECKPOINT_INTERVAL, monitor_count=1, node_count=node_count)
     objects = put_objects(reckon, cluster)
-    [node] = cluster.nodes
-    directory = cluster.get_data_directory(node)
-    cluster.kill_daemons([node])
-    shutil.copytree(directory / "index", tmp_path / "index")
-    for path in directory.glob("index/*.sst"):
-        path.unlink()
-    cluster.start_daemons([node])
-    cluster.wait_for_status(lambda status: status["pgs"]["blocked"] and status["nodes"]["up"],
-                            "blocked pgs")
+    for node in cluster.nodes:
+        wait_until(lambda: cluster.read_metric(node, "store_checkpoints"), "a checkpoint")
+    old_store = quarantine_stores(cluster)[0]
+    node = cluster.nodes[0]
+    restore = [RECKON, "node", "restore", "--dir", cluster.get_data_directory(node)]
+    assert b"locked" in run_command(*restore, expected_exit_code=None).stderr
 
     cluster.kill_daemons([node])
-    [old_store] = (directory / "quarantine").iterdir()
-    shutil.copytree(tmp_path / "index", old_store / "index", dirs_exist_ok=True)
-    old_store.rename(tmp_path / "old-store")
-    cluster.wipe_directories([node])
-    (tmp_path / "old-store").rename(directory)
+    assert b"does not open" in run_command(*restore, expected_exit_code=None).stderr
+    for path in old_store.glob("index/*.hidden"):
+        path.rename(path.with_suffix(".sst"))
+    run_command(*restore)
     cluster.start_daemons([node])
     cluster.wait_until_healthy()
     check_objects(reckon, cluster, objects)
+    wait_until(lambda: not any(cluster.get_data_directory(each).joinpath("quarantine").exists()
+                               for each in cluster.nodes), "the removal of the old files")
+
+
+def test_objects_are_extracted_from_stores_without_an_index(start_cluster, reckon):
+    cluster = start_cluster(CHECKPOINT_INTERVAL, monitor_count=1, node_count=3)
+    objects = {"large": os.urandom(2_500_000), "empty": b"", "replaced": os.urandom(100)}
+    with reckon.Client(cluster.config_path) as client:
+        for key in ["replaced", "deleted"]:
+            client.put("default", key, b"old")
+        client.delete("default", "deleted")
+        for key, content in objects.items():
+            client.put("default", key, content, metadata={"name": key})
+    objects |= put_objects(reckon, cluster)
+    for node in cluster.nodes:
+        wait_until(lambda: cluster.read_metric(node, "store_checkpoints"), "a checkpoint")
+    old_stores = quarantine_stores(cluster)
+    for path in old_stores[0].glob("segment-*"):
+        path.write_bytes(path.read_bytes().replace(objects["replaced"], bytes(100)))
+
+    cluster.run_cli("pool", "create", "recovered")
+    extract = ["node", "extract", "--pool=default", "--into=recovered", "--timeout=60s"]
+    assert b'"replaced"' in cluster.run_cli(*extract, old_stores[0],
+                                            expected_exit_code=None).stderr
+    assert b"copied 1 objects" in cluster.run_cli(*extract, *old_stores).stdout
+    with reckon.Client(cluster.config_path) as client:
+        assert len(list(client.list("recovered"))) == len(objects)
+        for key, content in objects.items():
+            assert client.get("recovered", key) == content
+        assert client.stat("recovered", "large").metadata == {"name": "large"}
