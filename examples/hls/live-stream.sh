@@ -33,8 +33,8 @@ wait_until() {
 }
 
 # The argument is --read or --write. The token covers only this stream, for ten minutes.
-format_authorization() {
-    echo "Authorization: Bearer $("$reckon" gateway token default/live/ "$1" --expires 10m)"
+create_token() {
+    "$reckon" gateway token default/live/ "$1" --expires 10m
 }
 
 trap remove_cluster EXIT
@@ -42,18 +42,16 @@ control_cluster start --nodes 8 --racks 4 --base-port "$base_port"
 "$reckon" gateway run --listen "$gateway_address" 2>"$directory/gateway.log" &
 wait_until grep started "$directory/gateway.log"
 
-# ffmpeg does not wait for responses. With -http_persistent it sends each segment and then the
-# playlist on one connection, so the playlist never names a segment that is not yet stored.
 echo "Publishing $duration_s one-second segments at $playlist_url"
-ffmpeg -nostdin -loglevel error -re -f lavfi -i "testsrc2=rate=$frame_rate:duration=$duration_s" \
+RECKON_TOKEN=$(create_token --write) "$(dirname "$0")/publish.sh" "$playlist_url" \
+    -loglevel error -re -f lavfi -i "testsrc2=rate=$frame_rate:duration=$duration_s" \
     -codec:v libx264 -preset veryfast -tune zerolatency -g "$frame_rate" \
-    -f hls -hls_time 1 -hls_list_size 10 -method PUT -http_persistent 1 \
-    -headers "$(format_authorization --write)" "$playlist_url" &
+    -hls_time 1 -hls_list_size 10 &
 publisher_pid=$!
 
 wait_until "$reckon" stat default/live/index.m3u8
 ffmpeg -nostdin -loglevel error -xerror -live_start_index 0 \
-    -headers "$(format_authorization --read)" -i "$playlist_url" \
+    -headers "Authorization: Bearer $(create_token --read)" -i "$playlist_url" \
     -fps_mode passthrough -f framecrc "$directory/frames.txt" &
 player_pid=$!
 

@@ -3,6 +3,7 @@
 #include "client/key_lister.h"
 #include "client/object_requests.h"
 #include "common/stored_value.h"
+#include "protocol/object_settings.h"
 
 namespace reckon {
 namespace {
@@ -61,10 +62,10 @@ Result<void> validate_parts(const std::vector<SelectedPart>& parts) {
                     kMaxPartNumber);
 }
 
-Task<Result<std::vector<Extent>>> read_part_extents(RequestRouter& router, std::string pool,
-                                                    UploadKeys upload_keys,
-                                                    std::vector<SelectedPart> parts,
-                                                    Duration timeout) {
+// Returns the concatenation of the parts, which is private if any of them is.
+Task<Result<Manifest>> read_part_manifests(RequestRouter& router, std::string pool,
+                                           UploadKeys upload_keys, std::vector<SelectedPart> parts,
+                                           Duration timeout) {
   std::vector<std::string> keys;
   keys.reserve(parts.size());
   for (const SelectedPart& part : parts) keys.push_back(upload_keys.make_part_key(part.number));
@@ -72,7 +73,7 @@ Task<Result<std::vector<Extent>>> read_part_extents(RequestRouter& router, std::
       co_await read_keys(router, std::move(pool), std::move(keys), timeout);
   RECKON_CO_RETURN_IF_ERROR(records);
 
-  std::vector<Extent> extents;
+  Manifest content;
   for (size_t index = 0; index < parts.size(); ++index) {
     const SelectedPart& part = parts[index];
     const ReadResult& record = (*records)[index];
@@ -85,9 +86,11 @@ Task<Result<std::vector<Extent>>> read_part_extents(RequestRouter& router, std::
     }
     const Result<Manifest> manifest = decode_manifest(record.data, record.info.size_bytes);
     RECKON_CO_RETURN_IF_ERROR(manifest);
-    extents.insert(extents.end(), manifest->extents.begin(), manifest->extents.end());
+    content.extents.insert(content.extents.end(), manifest->extents.begin(),
+                           manifest->extents.end());
+    content.is_private |= manifest->is_private;
   }
-  co_return extents;
+  co_return content;
 }
 
 Task<Result<Version>> attempt_completion(RequestRouter& router, const MultipartUpload& upload,
@@ -96,12 +99,13 @@ Task<Result<Version>> attempt_completion(RequestRouter& router, const MultipartU
   Result<Metadata> metadata = decode_metadata(opened.get_metadata());
   RECKON_CO_RETURN_IF_ERROR(metadata);
   options.metadata.merge(*metadata);
+  Result<Manifest> content = co_await read_part_manifests(router, upload.pool, opened.get_keys(),
+                                                          std::move(parts), options.timeout);
+  RECKON_CO_RETURN_IF_ERROR(content);
+  if (content->is_private && !opened.is_public()) mark_object_private(options.metadata);
   Result<Mutation> mutation = make_put_mutation(upload.key, options);
   RECKON_CO_RETURN_IF_ERROR(mutation);
-  Result<std::vector<Extent>> extents = co_await read_part_extents(
-      router, upload.pool, opened.get_keys(), std::move(parts), options.timeout);
-  RECKON_CO_RETURN_IF_ERROR(extents);
-  co_return co_await opened.commit_parts(std::move(*mutation), std::move(*extents),
+  co_return co_await opened.commit_parts(std::move(*mutation), std::move(content->extents),
                                          std::move(receipt));
 }
 
@@ -109,11 +113,16 @@ Task<Result<Version>> attempt_completion(RequestRouter& router, const MultipartU
 
 Task<Result<MultipartUpload>> create_upload(RequestRouter& router, ObjectPath path,
                                             CreateUploadOptions options) {
+  return create_upload_with_acl(router, std::move(path), std::move(options), /*is_public=*/false);
+}
+
+Task<Result<MultipartUpload>> create_upload_with_acl(RequestRouter& router, ObjectPath path,
+                                                     CreateUploadOptions options, bool is_public) {
   RECKON_CO_RETURN_IF_ERROR(validate_key(path.key));
   const Result<Bytes> metadata = encode_metadata(options.metadata);
   RECKON_CO_RETURN_IF_ERROR(metadata);
-  const Result<Upload> upload =
-      co_await Upload::create(router, path, Upload::Kind::Multipart, *metadata, options.timeout);
+  const Result<Upload> upload = co_await Upload::create(router, path, Upload::Kind::Multipart,
+                                                        *metadata, options.timeout, is_public);
   RECKON_CO_RETURN_IF_ERROR(upload);
   co_return MultipartUpload{path.pool, path.key, format_upload_id(upload->get_keys().upload_id)};
 }
@@ -174,7 +183,8 @@ uint64_t compute_request_digest(const Bytes& request) {
 
 Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, MultipartUpload upload,
                                                  std::vector<SelectedPart> parts,
-                                                 PutOptions options, uint64_t request_digest) {
+                                                 PutOptions options, uint64_t request_digest,
+                                                 CommitFunction commit) {
   RECKON_CO_RETURN_IF_ERROR(validate_parts(parts));
   const Result<Bytes> metadata = encode_metadata(options.metadata);
   RECKON_CO_RETURN_IF_ERROR(metadata);
@@ -196,6 +206,7 @@ Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, Multipar
                            upload.upload_id);
     }
     marker_version = opened->get_marker_version();
+    opened->set_commit_function(commit);
     version = co_await attempt_completion(router, upload, *opened, parts, options, receipt);
     if (!has_error_code(version, ErrorCode::ConditionFailed) &&
         !has_error_code(version, ErrorCode::InvalidArgument)) {
@@ -217,7 +228,13 @@ Task<Result<Version>> complete_upload(RequestRouter& router, MultipartUpload upl
 }
 
 Task<Result<void>> abort_upload(RequestRouter& router, MultipartUpload upload, Duration timeout) {
+  return commit_upload_abort(router, std::move(upload), timeout, {});
+}
+
+Task<Result<void>> commit_upload_abort(RequestRouter& router, MultipartUpload upload,
+                                       Duration timeout, CommitFunction commit) {
   Result<Upload> opened = co_await Upload::open(router, upload, timeout);
+  if (opened) opened->set_commit_function(std::move(commit));
   const Result<void> result =
       opened ? co_await opened->abort_parts(kAbortDigest) : forward_error(opened);
   if (!has_error_code(result, ErrorCode::NotFound)) co_return result;

@@ -23,12 +23,18 @@ struct UploadState {
   std::vector<ListedPart> parts;
 };
 
+// See UploadMarker::is_public.
+Task<Result<MultipartUpload>> create_upload_with_acl(RequestRouter& router, ObjectPath path,
+                                                     CreateUploadOptions options, bool is_public);
+Task<Result<void>> commit_upload_abort(RequestRouter& router, MultipartUpload upload,
+                                       Duration timeout, CommitFunction commit);
 Task<Result<UploadState>> read_upload_state(RequestRouter& router, MultipartUpload upload,
                                             Duration timeout);
 // `request` is an encoding of all arguments of a completion.
 uint64_t compute_request_digest(const Bytes& request);
 Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, MultipartUpload upload,
                                                  std::vector<SelectedPart> parts,
-                                                 PutOptions options, uint64_t request_digest);
+                                                 PutOptions options, uint64_t request_digest,
+                                                 CommitFunction commit = {});
 
 }  // namespace reckon

@@ -1,6 +1,7 @@
 #include "client/object_requests.h"
 
 #include "common/codec.h"
+#include "protocol/object_settings.h"
 
 namespace reckon {
 namespace {
@@ -18,7 +19,10 @@ Result<void> validate_key(std::string_view key) {
 Result<Bytes> encode_metadata(const Metadata& metadata) {
   if (metadata.empty()) return Bytes();
   size_t size_bytes = 0;
-  for (const auto& [name, value] : metadata) size_bytes += name.size() + value.size();
+  for (const auto& [name, value] : metadata) {
+    // The limit must not keep an object from becoming private.
+    if (name != kAclName || value != kPrivateAcl) size_bytes += name.size() + value.size();
+  }
   if (size_bytes > kMaxMetadataTextSize) {
     return make_error(ErrorCode::InvalidArgument,
                       "the metadata has {} bytes of names and values; the limit is {}", size_bytes,

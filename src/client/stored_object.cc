@@ -22,7 +22,8 @@ Task<Result<ObjectLayout>> read_object_layout(RequestRouter& router, ObjectPath 
 }
 
 Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
-                                   std::function<void(Metadata&)> edit, Duration timeout) {
+                                   std::function<void(Metadata&)> edit, Duration timeout,
+                                   CommitFunction commit) {
   const Result<ReadRequest> request = make_read_request(path.key, {});
   RECKON_CO_RETURN_IF_ERROR(request);
   const Scheduler& scheduler = router.get_context().scheduler;
@@ -33,7 +34,6 @@ Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
     RECKON_CO_RETURN_IF_ERROR(object);
     Metadata metadata = object->stat.metadata;
     edit(metadata);
-    if (metadata == object->stat.metadata) co_return {};
     const Result<Bytes> encoded = encode_metadata(metadata);
     RECKON_CO_RETURN_IF_ERROR(encoded);
 
@@ -42,9 +42,11 @@ Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
         .object = {request->key, stored->info, *encoded, stored->data},
         .conditions = {{.kind = ConditionKind::HasVersion, .version = object->stat.version}}};
     mutation.object.info.original_version = 0;
-    const Result<Version> version =
-        get_mutation_version(co_await router.mutate_key(path.pool, std::move(mutation), timeout));
+    const Result<Version> version = get_mutation_version(
+        co_await commit_mutation(router, path.pool, std::move(mutation), timeout, commit));
     if (version) co_return {};
+    if (version.error().code == ErrorCode::NoSpace && metadata == object->stat.metadata)
+      co_return {};
     if (version.error().code != ErrorCode::ConditionFailed) co_return forward_error(version);
   }
   co_return make_error(ErrorCode::Unavailable, "key {:?} keeps changing; retry later", path.key);

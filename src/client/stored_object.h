@@ -18,8 +18,10 @@ Task<Result<ObjectLayout>> read_object_layout(RequestRouter& router, ObjectPath 
                                               Duration timeout);
 
 // Atomically applies `edit`, which may run several times, to the object's metadata. The version
-// changes; the content, the tag and the modification time do not.
+// changes even if `edit` changes nothing, so that an earlier edit that is still in flight fails.
+// The content, the tag and the modification time do not change.
 Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
-                                   std::function<void(Metadata&)> edit, Duration timeout);
+                                   std::function<void(Metadata&)> edit, Duration timeout,
+                                   CommitFunction commit = {});
 
 }  // namespace reckon

@@ -75,6 +75,7 @@ Task<Result<void>> StreamWriter::open_upload() {
             : Upload::create(router_, path_, Upload::Kind::Stream, {}, options_.timeout));
   RECKON_CO_RETURN_IF_ERROR(upload);
   upload_ = std::move(*upload);
+  upload_->set_commit_function(commit_);
   // Never kPartListExtentId.
   extent_.id = {router_.get_context().scheduler.generate_random() | 1};
   co_return {};
@@ -105,15 +106,17 @@ Task<Result<Version>> StreamWriter::commit_data() {
   RECKON_CO_RETURN_IF_ERROR(mutation);
   if (!upload_ && !part_) {
     set_inline_data(mutation->object, take_buffer());
-    co_return get_mutation_version(
-        co_await router_.mutate_key(path_.pool, std::move(*mutation), options_.timeout));
+    co_return get_mutation_version(co_await commit_mutation(
+        router_, path_.pool, std::move(*mutation), options_.timeout, commit_));
   }
   if (part_ && !options_.metadata.empty()) {
     co_return make_error(ErrorCode::InvalidArgument, "a part cannot have metadata");
   }
   RECKON_CO_RETURN_IF_ERROR(co_await send_buffer());
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_chunks(0));
-  if (part_) co_return co_await upload_->write_part(part_->number, extent_, options_.tag);
+  if (part_) {
+    co_return co_await upload_->write_part(part_->number, extent_, options_.tag, part_->is_private);
+  }
   co_return co_await upload_->commit_stream(std::move(*mutation), extent_);
 }
 

@@ -14,6 +14,11 @@ class StreamWriter {
   StreamWriter(RequestRouter& router, MultipartUpload upload, uint32_t part_number,
                Duration timeout);
 
+  // Both must precede the first write().
+  void set_commit_function(CommitFunction commit) { commit_ = std::move(commit); }
+  // Sets Manifest::is_private of a part.
+  void mark_part_private() { part_->is_private = true; }
+
   // Returns when the window of chunks in flight has room.
   Task<Result<void>> write(Bytes data);
   Task<Result<Version>> finish(FinishOptions options);
@@ -24,6 +29,7 @@ class StreamWriter {
   struct Part {
     std::string upload_id;
     uint32_t number = 0;
+    bool is_private = false;
   };
 
   Task<Result<void>> append_data(Bytes data);
@@ -37,6 +43,7 @@ class StreamWriter {
   ObjectPath path_;
   PutOptions options_;
   std::optional<Part> part_;
+  CommitFunction commit_;
 
   std::optional<Upload> upload_;
   // Covers the chunks that have been sent.

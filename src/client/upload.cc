@@ -7,6 +7,13 @@
 
 namespace reckon {
 
+Task<Result<MutationResult>> commit_mutation(RequestRouter& router, const std::string& pool,
+                                             Mutation mutation, Duration timeout,
+                                             const CommitFunction& commit) {
+  if (commit) co_return co_await commit(std::move(mutation));
+  co_return co_await router.mutate_key(pool, std::move(mutation), timeout);
+}
+
 Upload::Upload(RequestRouter& router, ObjectPath path, UploadId id, Kind kind, Duration timeout)
     : router_(&router),
       pool_(std::move(path.pool)),
@@ -16,7 +23,7 @@ Upload::Upload(RequestRouter& router, ObjectPath path, UploadId id, Kind kind, D
       marker_{.object_name = std::move(path.key)} {}
 
 Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind kind,
-                                    Bytes metadata, Duration timeout) {
+                                    Bytes metadata, Duration timeout, bool is_public) {
   ClientContext& context = router.get_context();
   // The expiry needs the cluster time, which arrives with the first map.
   const RetrySchedule schedule(context, timeout);
@@ -24,6 +31,7 @@ Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind
       co_await router.get_session().map_tracker.wait_for_pool(path.pool, schedule));
   Upload upload(router, std::move(path), {context.scheduler.generate_random()}, kind, timeout);
   upload.marker_.creation_time = context.scheduler.get_wall_time();
+  upload.marker_.is_public = is_public;
   upload.metadata_ = std::move(metadata);
   RECKON_CO_RETURN_IF_ERROR(co_await upload.write_marker(ConditionKind::Absent));
   co_return upload;
@@ -141,22 +149,25 @@ Result<void> Upload::check_write(const Result<MutationResult>& result) const {
   return {};
 }
 
-void Upload::set_manifest(StoredObject& object, std::vector<Extent> extents) const {
-  const Manifest manifest{.upload_id = keys_.upload_id, .extents = std::move(extents)};
+void Upload::set_manifest(StoredObject& object, std::vector<Extent> extents,
+                          bool is_private) const {
+  const Manifest manifest{
+      .upload_id = keys_.upload_id, .extents = std::move(extents), .is_private = is_private};
   object.info.kind = ObjectKind::Manifest;
   object.info.size_bytes = manifest.get_size_bytes();
   object.data = encode_stored(manifest);
 }
 
-Task<Result<Version>> Upload::write_part(uint32_t part_number, Extent extent, std::string tag) {
+Task<Result<Version>> Upload::write_part(uint32_t part_number, Extent extent, std::string tag,
+                                         bool is_private) {
   Mutation mutation{.object = {keys_.make_part_key(part_number),
                                {.tag = std::move(tag)},
                                Bytes::copy_from(marker_.object_name)},
                     .conditions = {{keys_.make_marker_key(), ConditionKind::Present}}};
-  set_manifest(mutation.object, {extent});
+  set_manifest(mutation.object, {extent}, is_private);
   mutation.companions.push_back(make_marker());
-  const Result<Version> version =
-      get_mutation_version(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
+  const Result<Version> version = get_mutation_version(
+      co_await commit_mutation(*router_, pool_, std::move(mutation), timeout_, commit_));
   if (has_error_code(version, ErrorCode::ConditionFailed)) co_return make_closed_error();
   co_return version;
 }
@@ -165,8 +176,8 @@ Task<Result<Version>> Upload::commit_stream(Mutation mutation, Extent extent) {
   set_manifest(mutation.object, {extent});
   mutation.companions.push_back({keys_.make_marker_key()});
   mutation.conditions.push_back({keys_.make_marker_key(), ConditionKind::Present});
-  const Result<Version> version =
-      get_mutation_version(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
+  const Result<Version> version = get_mutation_version(
+      co_await commit_mutation(*router_, pool_, std::move(mutation), timeout_, commit_));
   if (!has_error_code(version, ErrorCode::ConditionFailed)) co_return version;
 
   // If the marker still exists, it existed then too, so the caller's condition is the failed one.
@@ -187,14 +198,14 @@ Task<Result<Version>> Upload::commit_parts(Mutation mutation, std::vector<Extent
   mutation.conditions.push_back({marker_key, ConditionKind::HasVersion, marker_version_});
   mutation.companions = {make_receipt(std::move(receipt)), {marker_key}};
   co_return get_mutation_version(
-      co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
+      co_await commit_mutation(*router_, pool_, std::move(mutation), timeout_, commit_));
 }
 
 Task<Result<void>> Upload::abort_parts(uint64_t request_digest) {
   Mutation mutation{.object = {keys_.make_marker_key()},
                     .companions = {make_receipt({request_digest})}};
   const Result<MutationResult> result =
-      co_await router_->mutate_key(pool_, std::move(mutation), timeout_);
+      co_await commit_mutation(*router_, pool_, std::move(mutation), timeout_, commit_);
   RECKON_CO_RETURN_IF_ERROR(result);
   co_return check_write(result);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "client/request_router.h"
 #include "protocol/large_object.h"
 
@@ -9,6 +11,14 @@ struct ObjectPath {
   std::string pool;
   std::string key;
 };
+
+// Sends the mutation that makes a write visible, in place of RequestRouter::mutate_key().
+using CommitFunction = std::function<Task<Result<MutationResult>>(Mutation)>;
+
+// Uses `commit` unless it is empty.
+Task<Result<MutationResult>> commit_mutation(RequestRouter& router, const std::string& pool,
+                                             Mutation mutation, Duration timeout,
+                                             const CommitFunction& commit);
 
 // What a repeated request learns about the request that closed a multipart upload.
 struct UploadReceipt {
@@ -28,9 +38,9 @@ class Upload {
   // The tag of a multipart upload's marker.
   static constexpr std::string_view kMultipartTag = "multipart";
 
-  // Writes a new marker, which holds the encoded `metadata`.
+  // Writes a new marker, which holds the encoded `metadata` and UploadMarker::is_public.
   static Task<Result<Upload>> create(RequestRouter& router, ObjectPath path, Kind kind,
-                                     Bytes metadata, Duration timeout);
+                                     Bytes metadata, Duration timeout, bool is_public = false);
   // Reads the marker of a multipart upload.
   static Task<Result<Upload>> open(RequestRouter& router, MultipartUpload upload, Duration timeout);
   // Fails with NotFound unless a request with `request_digest` has closed `upload`.
@@ -39,8 +49,12 @@ class Upload {
 
   const UploadKeys& get_keys() const { return keys_; }
   const Bytes& get_metadata() const { return metadata_; }
+  bool is_public() const { return marker_.is_public; }
   // As open() read it. It changes with every part.
   Version get_marker_version() const { return marker_version_; }
+
+  // For the part, the object or the abort.
+  void set_commit_function(CommitFunction commit) { commit_ = std::move(commit); }
 
   // Pass the result to check_write().
   Future<Result<MutationResult>> write_chunk(ExtentId extent_id, uint64_t chunk_index, Bytes data);
@@ -50,7 +64,8 @@ class Upload {
   // Postpones the expiry if less than half of the lifetime remains.
   Task<Result<void>> renew_marker();
 
-  Task<Result<Version>> write_part(uint32_t part_number, Extent extent, std::string tag);
+  Task<Result<Version>> write_part(uint32_t part_number, Extent extent, std::string tag,
+                                   bool is_private);
 
   // Each of these deletes the marker. Nothing commits afterwards, and unreferenced chunks are
   // collected.
@@ -76,7 +91,8 @@ class Upload {
   // Both start a new lifetime.
   StoredObject make_marker();
   StoredObject make_receipt(UploadReceipt receipt) const;
-  void set_manifest(StoredObject& object, std::vector<Extent> extents) const;
+  void set_manifest(StoredObject& object, std::vector<Extent> extents,
+                    bool is_private = false) const;
   Task<Result<void>> write_marker(ConditionKind condition);
   tl::unexpected<Error> make_closed_error() const;
 
@@ -88,6 +104,7 @@ class Upload {
   UploadMarker marker_;
   Version marker_version_ = 0;
   Bytes metadata_;
+  CommitFunction commit_;
 };
 
 // The form of an upload id in the public API.

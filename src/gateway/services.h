@@ -5,6 +5,7 @@
 #include "client/client_core.h"
 #include "gateway/auth/directory_cache.h"
 #include "gateway/gateway_options.h"
+#include "gateway/payload/commit_queue.h"
 #include "gateway/payload/transfer_cache.h"
 
 namespace reckon::gateway {
@@ -18,6 +19,7 @@ struct SharedState {
   // Each request in progress holds a connection.
   FairBudget requests{"gateway.max_connection_count", options.max_connection_count};
   TransferCache transfers{options.cache_size_bytes};
+  CommitQueue commits;
   std::atomic<uint32_t> connection_count = 0;
 };
 

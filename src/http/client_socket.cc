@@ -1,6 +1,7 @@
 #include "http/client_socket.h"
 
 #include <openssl/err.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "common/event_counter.h"
@@ -72,6 +73,12 @@ void ClientSocket::close_output() {
 }
 
 void ClientSocket::abort_connection() { ::shutdown(socket_.get(), SHUT_RDWR); }
+
+bool ClientSocket::is_closed_by_peer() const {
+  pollfd descriptor{.fd = socket_.get(), .events = POLLRDHUP};
+  ::poll(&descriptor, 1, 0);
+  return descriptor.revents != 0;
+}
 
 void ClientSocket::restart_timeout() {
   remaining_time_ = timeout_;

@@ -35,6 +35,9 @@ class ClientSocket {
   // Ends the stream in both directions. Another task may call it.
   void abort_connection();
 
+  // Asks the kernel whether the client has ended its side of the stream, even if input is unread.
+  bool is_closed_by_peer() const;
+
   void restart_timeout();
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -58,6 +59,7 @@ struct HttpRequest {
   FieldList headers;
   // Absent for a chunked body.
   std::optional<uint64_t> body_size = 0;
+  std::function<bool()> is_connection_closed = [] { return false; };
 };
 
 struct HttpResponse {

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "pg/holder_client.h"
+#include "protocol/object_settings.h"
 
 namespace reckon {
 namespace {
@@ -20,10 +21,11 @@ std::vector<std::string> list_input_keys(const Mutation& mutation) {
   return keys;
 }
 
-bool is_condition_met(const Condition& condition, const ObjectInfo& info) {
-  if (condition.kind == ConditionKind::Absent) return !info.exists();
-  return info.exists() &&
-         (condition.kind == ConditionKind::Present || info.get_version() == condition.version);
+// Returns whether `mutation` only replaces one known version of an object.
+bool is_rewrite(const Mutation& mutation) {
+  return get_key_space(mutation.object.key) == KeySpace::Object && mutation.companions.empty() &&
+         mutation.conditions.size() == 1 && mutation.conditions.front().key.empty() &&
+         mutation.conditions.front().kind == ConditionKind::HasVersion;
 }
 
 }  // namespace
@@ -62,6 +64,20 @@ Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submi
   }
 }
 
+Task<void> MutationExecutor::detect_restriction(std::list<Submission>::iterator submission) {
+  const Result<StoredObject> current = co_await read_through_holders(
+      node_, context_.get_view(), submission->mutation.object.key, {});
+  Submission loaded = std::move(*submission);
+  loading_.erase(submission);
+  if (!current) co_return loaded.on_done(forward_error(current));
+  // With a later version the condition fails, which takes no space, and the client starts again.
+  const Condition& condition = loaded.mutation.conditions.front();
+  loaded.is_restriction = condition.is_met(current->info)
+                              ? is_access_restriction(*current, loaded.mutation.object)
+                              : current->info.get_version() > condition.version;
+  execute_or_queue(std::move(loaded));
+}
+
 void MutationExecutor::execute_or_queue(Submission submission) {
   if (queued_.empty() && is_window_open()) return execute_submission(std::move(submission));
   queued_.push_back(std::move(submission));
@@ -85,6 +101,13 @@ void MutationExecutor::execute_submission(Submission submission) {
   }
   if (const Result<void> admission = check_admission(mutation); !admission) {
     return submission.on_done(forward_error(admission));
+  }
+  if (const Result<void> space = check_space(mutation);
+      !space && !submission.is_restriction.value_or(false)) {
+    if (submission.is_restriction.has_value() || !is_rewrite(mutation)) {
+      return submission.on_done(forward_error(space));
+    }
+    return tasks_.spawn(detect_restriction(loading_.insert(loading_.end(), std::move(submission))));
   }
 
   const MutationResult result{decide_outcome(submission),
@@ -123,6 +146,10 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
                       "the request has creation_time={} s, but cluster_time={} s",
                       creation_time.time_since_epoch().count(), now.time_since_epoch().count());
   }
+  return {};
+}
+
+Result<void> MutationExecutor::check_space(const Mutation& mutation) {
   if (!mutation.has_put()) return {};
   if (const PoolInfo& pool = *node_.map->find_pool(context_.get_pg().pool);
       pool.has_reached_quota) {
@@ -144,14 +171,16 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
 MutationOutcome MutationExecutor::decide_outcome(const Submission& submission) {
   const Mutation& mutation = submission.mutation;
   for (const Condition& condition : mutation.conditions) {
-    if (!is_condition_met(condition,
-                          get_latest_version(submission, get_condition_key(mutation, condition)))) {
+    if (!condition.is_met(get_latest_version(submission, get_condition_key(mutation, condition)))) {
       return MutationOutcome::ConditionFailed;
     }
   }
   if (!mutation.object.info.exists() &&
       !get_latest_version(submission, mutation.object.key).exists()) {
-    return MutationOutcome::NotFound;
+    // A full store takes no tombstone for a new key, and no put that the tombstone would fence.
+    const bool is_fence =
+        std::ranges::count(mutation.conditions, ConditionKind::AbsentSince, &Condition::kind) > 0;
+    if (!is_fence || replicator_.find_full_member()) return MutationOutcome::NotFound;
   }
   return MutationOutcome::Applied;
 }

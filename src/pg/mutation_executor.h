@@ -27,6 +27,9 @@ class MutationExecutor {
     Completion on_done;
     // The committed versions of the keys that the result depends on, as read in this activation.
     std::map<std::string, ObjectInfo> loaded_versions;
+    // Whether the mutation only makes an object private, which neither a quota nor a full disk
+    // refuses. Unknown until one of them would.
+    std::optional<bool> is_restriction;
   };
 
   struct CommitWaiter {
@@ -38,12 +41,14 @@ class MutationExecutor {
 
   Task<void> load_versions(std::list<Submission>::iterator submission,
                            std::vector<std::string> keys);
+  Task<void> detect_restriction(std::list<Submission>::iterator submission);
   void execute_or_queue(Submission submission);
   bool is_window_open() const;
   void execute_submission(Submission submission);
   // Gives `entry` the next sequence number. Returns its size.
   size_t append_entry(LogEntry entry);
   Result<void> check_admission(const Mutation& mutation);
+  Result<void> check_space(const Mutation& mutation);
   MutationOutcome decide_outcome(const Submission& submission);
   ObjectInfo get_latest_version(const Submission& submission, const std::string& key);
   void handle_commit(Sequence watermark);

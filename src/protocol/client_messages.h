@@ -77,7 +77,14 @@ struct ReadRequest {
   bool is_valid() const { return is_valid_key(key); }
 };
 
-enum class ConditionKind : uint8_t { Absent = 0, Present = 1, HasVersion = 2 };
+enum class ConditionKind : uint8_t {
+  Absent = 0,
+  Present = 1,
+  HasVersion = 2,
+  // Feature level 3. The key is absent, and has no tombstone after `version`. A delete with this
+  // condition writes a tombstone, so that it fails earlier mutations that have it too.
+  AbsentSince = 3,
+};
 
 struct Condition {
   // A stored key in the same pg as the mutated one. Empty means the mutated key itself.
@@ -85,8 +92,14 @@ struct Condition {
   ConditionKind kind = ConditionKind::Absent;
   Sequence version = 0;
 
+  bool is_met(const ObjectInfo& info) const {
+    if (kind == ConditionKind::Absent) return !info.exists();
+    if (kind == ConditionKind::AbsentSince) return !info.exists() && info.sequence <= version;
+    return info.exists() && (kind == ConditionKind::Present || info.get_version() == version);
+  }
+
   bool is_valid() const {
-    return (key.empty() || is_valid_key(key)) && kind <= ConditionKind::HasVersion;
+    return (key.empty() || is_valid_key(key)) && kind <= ConditionKind::AbsentSince;
   }
 };
 

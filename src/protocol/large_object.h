@@ -47,6 +47,8 @@ struct Manifest {
   UploadId upload_id;
   // The content is their concatenation.
   std::vector<Extent> extents;
+  // Of a part: it was copied from a private object.
+  bool is_private = false;
 
   uint64_t get_size_bytes() const;
   bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
@@ -63,6 +65,8 @@ struct UploadMarker {
   ClusterTime expiry_time;
   // In a receipt: identifies the request that closed the upload.
   uint64_t request_digest = 0;
+  // The upload was created as public-read, so a private part does not make the object private.
+  bool is_public = false;
 
   bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
 };

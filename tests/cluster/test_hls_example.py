@@ -1,9 +1,12 @@
 from pathlib import Path
 
+import pytest
+
 from harness.local_cluster import PORTS_PER_CLUSTER, reserve_ports
 from harness.processes import RECKON, run_command
 
 SCRIPT = Path(__file__).parents[2] / "examples/hls/live-stream.sh"
+PUBLISH_SCRIPT = SCRIPT.with_name("publish.sh")
 
 
 def test_live_stream_loses_no_frame_while_a_rack_flaps():
@@ -11,3 +14,31 @@ def test_live_stream_loses_no_frame_while_a_rack_flaps():
         base_port = lock.getsockname()[1] + 1 - PORTS_PER_CLUSTER
         result = run_command("env", f"BASE_PORT={base_port}", SCRIPT, RECKON)
     assert b"Played 400 of 400 frames" in result.stdout
+
+
+def publish_stream(cluster, gateway, token_prefix, *options):
+    """Runs faster than real time, and returns the exit code and the stored keys."""
+    token = cluster.run_cli("gateway", "token", token_prefix, "--write").stdout.decode().strip()
+    result = run_command(
+        "env", f"RECKON_TOKEN={token}", "no_proxy=127.0.0.1", PUBLISH_SCRIPT,
+        f"{gateway.url}/default/index.m3u8", "-f", "lavfi", "-i",
+        "testsrc2=size=64x64:rate=5:duration=20", "-g", "5", "-hls_time", "1", *options,
+        expected_exit_code=None,
+    )
+    keys = {entry["key"] for entry in cluster.query_json("list", "default")["objects"]}
+    return result.returncode, keys
+
+
+@pytest.mark.parametrize("options", [("-hls_playlist_type", "vod"), ("-hls_list_size", "3")])
+def test_publisher_stores_everything(cluster, gateway, options):
+    expected_keys = {"index.m3u8", *(f"index{number}.ts" for number in range(20))}
+    assert publish_stream(cluster, gateway, "default/", *options) == (0, expected_keys)
+    assert cluster.get_object("index.m3u8").endswith(b"index19.ts\n#EXT-X-ENDLIST\n")
+
+
+@pytest.mark.parametrize("token_prefix, options", [
+    ("default/index.m3u8", ()), ("default/", ("-codec:v", "no-such-encoder")),
+])
+def test_publisher_fails_with_a_refused_segment_or_ffmpeg(cluster, gateway, token_prefix, options):
+    exit_code, keys = publish_stream(cluster, gateway, token_prefix, *options)
+    assert exit_code != 0 and not keys

@@ -1,5 +1,7 @@
 """Invalid input, limits and process behavior of the S3 gateway."""
 
+import os
+import signal
 import socket
 from base64 import b64encode
 from contextlib import ExitStack, suppress
@@ -196,13 +198,38 @@ def test_large_objects_are_streamed(gateway, s3):
     assert read_memory_bytes(gateway.process.pid, "VmHWM") < piece_count * MIB / 2
 
 
-def test_pipelined_uploads_survive_the_exit_of_the_client(cluster, gateway, s3):
+def test_streaming_uploads_survive_the_exit_of_the_client(cluster, gateway, s3):
+    """As ffmpeg sends them: pipelined segments, each followed by a new version of the playlist."""
+    token = cluster.run_cli("gateway", "token", "default/", "--write").stdout.decode().strip()
     with connect_to(gateway) as connection:
-        connection.sendall(b"".join(
-            format_head(gateway, "PUT", f"/default/{index}", {"Content-Length": "1"}) + b"x"
-            for index in range(10)
-        ))
-    wait_until(lambda: s3.list_objects_v2(Bucket="default")["KeyCount"] == 10, "every upload")
+        connection.sendall("".join(
+            f"PUT /default/{key} HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer {token}\r\n"
+            f"Transfer-Encoding: chunked\r\n\r\n1\r\n{index}\r\n0\r\n\r\n"
+            for index in range(10) for key in (index, "playlist")
+        ).encode())
+    wait_until(lambda: s3.list_objects_v2(Bucket="default")["KeyCount"] == 11, "every upload")
+    wait_until(lambda: cluster.get_object("playlist") == b"9", "the last playlist")
+
+
+def test_writes_that_a_paused_gateway_received_before_the_close_are_cancelled(cluster, gateway, s3):
+    s3.put_object(Bucket="default", Key="source", Body=bytes(3 * MIB))
+    requests = [
+        format_head(gateway, "PUT", TARGET, {"Content-Length": "3"}) + b"old",
+        format_head(gateway, "PUT", TARGET, {"x-amz-copy-source": "default/source"}),
+        format_head(gateway, "DELETE", TARGET, {}),
+        format_head(gateway, "DELETE", TARGET + "?tagging=", {}),
+    ]
+    gateway.process.send_signal(signal.SIGSTOP)
+    os.waitpid(gateway.process.pid, os.WUNTRACED)
+    for request in requests:
+        with connect_to(gateway) as connection:
+            connection.sendall(request)
+    cluster.run_cli("put", "default/object", "-", "--metadata=x-amz-tagging=a=b", stdin=b"new")
+    expected_stat = cluster.query_json("stat", "default/object")
+    gateway.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: gateway.read_metric("gateway_request_abandoned") == len(requests),
+               "the cancellations")
+    assert cluster.query_json("stat", "default/object") == expected_stat
 
 
 def test_sigterm_finishes_requests_in_progress(cluster, gateway):

@@ -1,6 +1,7 @@
 #include "gateway/auth/bucket_access.h"
 
 #include "client/pool_name.h"
+#include "protocol/object_settings.h"
 
 namespace reckon::gateway {
 namespace {
@@ -77,10 +78,18 @@ Task<Result<void>> wait_for_current_directory(Services& services) {
 }
 
 S3Result<std::optional<bool>> parse_public_access(const S3Request& request) {
-  const std::string_view acl = request.get_header("x-amz-acl");
-  // Objects have no owner apart from their bucket.
-  if (acl.empty() || acl == "bucket-owner-full-control") return std::nullopt;
-  if (acl == "private" || acl == "public-read") return acl == "public-read";
+  const std::string_view acl = request.get_header(kAclName);
+  for (const auto& [name, value] : request.http.target.query) {
+    if (is_setting_name(name, kAclName) && value != acl) {
+      return make_http_error(kInvalidArgument, "x-amz-acl is both {:?} and {:?}", acl, value);
+    }
+  }
+  if (acl.empty()) return std::nullopt;
+  if (acl == "public-read") return true;
+  // Objects have no owner apart from their bucket, so these grant the same.
+  if (acl == kPrivateAcl || acl == "bucket-owner-full-control" || acl == "bucket-owner-read") {
+    return false;
+  }
   return make_http_error(kNotImplemented,
                          "x-amz-acl {:?} is not supported; use private or public-read", acl);
 }

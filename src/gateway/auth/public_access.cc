@@ -1,12 +1,22 @@
 #include "gateway/auth/public_access.h"
 
+#include "gateway/s3/object_tags.h"
+
 namespace reckon::gateway {
 
 S3Result<void> check_object_access(const Identity& identity, std::string_view bucket_name,
                                    std::string_view key, const ObjectStat& stat) {
-  if (!stat.metadata.contains(kAclName)) return {};
+  if (!is_private_object(stat.metadata)) return {};
   if (identity.has_permission(Permission::Read, bucket_name, key)) return {};
   return make_http_error(kAccessDenied, "object {:?} was stored with x-amz-acl: private", key);
+}
+
+Metadata get_visible_metadata(const Identity& identity, std::string_view bucket_name,
+                              std::string_view key, Metadata metadata) {
+  if (!identity.has_permission(Permission::ReadSettings, bucket_name, key)) {
+    erase_setting(metadata, kTaggingName);
+  }
+  return metadata;
 }
 
 S3Result<void> check_right_to_publish(const S3Request& request) {

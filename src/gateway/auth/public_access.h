@@ -3,15 +3,17 @@
 // Anybody may read an object if its bucket is public and the object was not sent as private.
 
 #include "gateway/s3/s3_request.h"
+#include "protocol/object_settings.h"
 
 namespace reckon::gateway {
-
-// The header, and the metadata entry that marks an object as private.
-inline constexpr const char* kAclName = "x-amz-acl";
 
 // Completes the check of a read that the bucket permits, once the object is known.
 S3Result<void> check_object_access(const Identity& identity, std::string_view bucket_name,
                                    std::string_view key, const ObjectStat& stat);
+
+// Returns the metadata without the tags, unless `identity` may read them.
+Metadata get_visible_metadata(const Identity& identity, std::string_view bucket_name,
+                              std::string_view key, Metadata metadata);
 
 S3Result<void> check_right_to_publish(const S3Request& request);
 // An object can be public only in a public bucket.

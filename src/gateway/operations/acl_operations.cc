@@ -60,15 +60,15 @@ ResponseTask handle_get_object_acl(const S3Request& request) {
   const Result<ObjectStat> stat = co_await stat_object(request.services, request.path);
   RECKON_CO_RETURN_IF_ERROR(stat);
   co_return make_acl_response(
-      request, request.bucket.settings.is_public && !stat->metadata.contains(kAclName));
+      request, request.bucket.settings.is_public && !is_private_object(stat->metadata));
 }
 
 ResponseTask handle_put_object_acl(const S3Request& request) {
   const S3Result<bool> is_public = co_await read_requested_acl(request);
   RECKON_CO_RETURN_IF_ERROR(is_public);
   if (*is_public) RECKON_CO_RETURN_IF_ERROR(check_bucket_is_public(request));
-  RECKON_CO_RETURN_IF_ERROR(
-      co_await set_metadata_entry(request, kAclName, *is_public ? "" : "private"));
+  RECKON_CO_RETURN_IF_ERROR(co_await (*is_public ? set_metadata_entry(request, kAclName, "")
+                                                 : edit_metadata(request, mark_object_private)));
   co_return HttpResponse();
 }
 

@@ -1,4 +1,6 @@
+#include "client/object_requests.h"
 #include "gateway/operations/operations.h"
+#include "gateway/payload/fenced_commit.h"
 #include "gateway/payload/object_writing.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
@@ -11,15 +13,16 @@ constexpr size_t kMaxConcurrentDeleteCount = 128;
 // Without `etags`, deleting an absent key succeeds.
 Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
                                    std::optional<std::string_view> etags) {
-  RemoveOptions options{.timeout = request.services.get_timeout()};
+  RemoveOptions options;
   if (etags) {
     const S3Result<Version> version = co_await find_matching_version(request, path, *etags);
     RECKON_CO_RETURN_IF_ERROR(version);
     options.if_version = *version;
   }
-  const Future<Result<Version>> removal;
-  request.services.client.remove(path.pool, path.key, options, removal.get_callback());
-  Result<Version> result = co_await removal;
+  Result<Mutation> mutation = make_remove_mutation(path.key, options);
+  RECKON_CO_RETURN_IF_ERROR(mutation);
+  Result<Version> result =
+      get_mutation_version(co_await make_fenced_commit(request)(std::move(*mutation)));
   if (!etags && has_error_code(result, ErrorCode::NotFound)) co_return {};
   co_return co_await check_mutation(request, path, etags, std::move(result));
 }

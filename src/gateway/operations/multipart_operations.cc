@@ -1,8 +1,10 @@
 #include "client/multipart.h"
 #include "client/object_requests.h"
+#include "gateway/auth/public_access.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
 #include "gateway/operations/part_selection.h"
+#include "gateway/payload/fenced_commit.h"
 #include "gateway/payload/object_writing.h"
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
@@ -52,13 +54,14 @@ Task<S3Result<void>> require_upload_checksum(const S3Request& request, PayloadRe
   co_return checksum ? payload.require_checksum(checksum->header_name) : S3Result<void>();
 }
 
-Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload) {
+Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload, bool is_private) {
   const S3Result<uint32_t> number = request.parse_part_number();
   RECKON_CO_RETURN_IF_ERROR(number);
   RECKON_CO_RETURN_IF_ERROR(co_await require_upload_checksum(request, payload));
   StreamWriter writer(request.services.client.get_router(), get_upload(request), *number,
                       request.services.get_timeout());
-  RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await write_payload(payload, writer)));
+  if (is_private) writer.mark_part_private();
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await write_payload(request, payload, writer)));
   const auto& [md5_hex, checksum] = payload.get_digests();
   const std::string tag = format_part_tag({md5_hex, checksum ? checksum->second : ""});
   co_return check_upload_result(co_await writer.finish({.tag = tag}));
@@ -134,9 +137,9 @@ Task<S3Result<UploadReceipt>> attempt_completion(const S3Request& request,
                                                  uint64_t digest) {
   S3Result<CompletionPlan> plan = co_await plan_completion(request, completion);
   RECKON_CO_RETURN_IF_ERROR(plan);
-  const Result<UploadReceipt> receipt =
-      co_await complete_upload_once(request.services.client.get_router(), get_upload(request),
-                                    std::move(plan->parts), plan->options, digest);
+  const Result<UploadReceipt> receipt = co_await complete_upload_once(
+      request.services.client.get_router(), get_upload(request), std::move(plan->parts),
+      plan->options, digest, make_fenced_commit(request));
   if (has_error_code(receipt, ErrorCode::InvalidArgument)) {
     co_return make_http_error(kInvalidPart, "{}", receipt.error().message);
   }
@@ -183,8 +186,9 @@ ResponseTask handle_create_upload(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(checksum);
   if (*checksum) (*checksum)->add_to_metadata(*metadata);
   const Result<MultipartUpload> upload =
-      co_await create_upload(request.services.client.get_router(), request.path,
-                             {std::move(*metadata), request.services.get_timeout()});
+      co_await create_upload_with_acl(request.services.client.get_router(), request.path,
+                                      {std::move(*metadata), request.services.get_timeout()},
+                                      request.get_header(kAclName) == "public-read");
   RECKON_CO_RETURN_IF_ERROR(upload);
   XmlWriter xml = start_upload_document("InitiateMultipartUploadResult", request);
   xml.add_text("UploadId", upload->upload_id);
@@ -200,14 +204,15 @@ ResponseTask handle_create_upload(const S3Request& request) {
 ResponseTask handle_upload_part(const S3Request& request) {
   S3Result<PayloadReader> payload = open_upload_payload(request);
   RECKON_CO_RETURN_IF_ERROR(payload);
-  RECKON_CO_RETURN_IF_ERROR(co_await store_part(request, *payload));
+  RECKON_CO_RETURN_IF_ERROR(co_await store_part(request, *payload, /*is_private=*/false));
   co_return make_upload_response(payload->get_digests());
 }
 
 ResponseTask handle_upload_part_copy(const S3Request& request) {
   S3Result<CopySource> source = co_await open_copy_source(request);
   RECKON_CO_RETURN_IF_ERROR(source);
-  RECKON_CO_RETURN_IF_ERROR(co_await store_part(request, source->payload));
+  RECKON_CO_RETURN_IF_ERROR(co_await store_part(request, source->payload,
+                                                is_private_object(source->object.stat.metadata)));
   co_return make_copy_response(request, "CopyPartResult", source->payload.get_digests());
 }
 
@@ -268,8 +273,9 @@ ResponseTask handle_complete_upload(const S3Request& request) {
 }
 
 ResponseTask handle_abort_upload(const S3Request& request) {
-  RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await abort_upload(
-      request.services.client.get_router(), get_upload(request), request.services.get_timeout())));
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(
+      co_await commit_upload_abort(request.services.client.get_router(), get_upload(request),
+                                   request.services.get_timeout(), make_fenced_commit(request))));
   co_return HttpResponse{.status = 204};
 }
 

@@ -49,7 +49,10 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
   response.headers.add_field("ETag", format_etag(stat));
   response.headers.add_field("Last-Modified", format_http_date(to_http_time(stat.modified_time)));
   response.headers.add_field("Accept-Ranges", "bytes");
-  add_metadata_headers(response.headers, stat.metadata, request.http.target.query);
+  add_metadata_headers(
+      response.headers,
+      get_visible_metadata(request.identity, request.bucket_name, request.path.key, stat.metadata),
+      request.http.target.query);
   if (condition == ReadCondition::NotModified) {
     response.status = 304;
   } else if (range.is_present() && is_range_applicable(request, stat)) {

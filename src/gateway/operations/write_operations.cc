@@ -12,7 +12,7 @@ Task<S3Result<void>> store_object(const S3Request& request, PayloadReader& paylo
                                   PutOptions options, std::optional<std::string_view> etags) {
   Metadata metadata = std::exchange(options.metadata, {});
   StreamWriter writer(request.services.client.get_router(), request.path, std::move(options));
-  RECKON_CO_RETURN_IF_ERROR(co_await write_payload(payload, writer));
+  RECKON_CO_RETURN_IF_ERROR(co_await write_payload(request, payload, writer));
   const PayloadDigests& digests = payload.get_digests();
   if (digests.checksum) metadata.insert(*digests.checksum);
   Result<Version> version = co_await writer.finish({std::move(metadata), digests.md5_hex});
@@ -41,10 +41,9 @@ S3Result<Metadata> select_copy_metadata(const S3Request& request, const Metadata
   RECKON_RETURN_IF_ERROR(replaces_metadata);
   const S3Result<bool> replaces_tags = parse_directive(request, "x-amz-tagging-directive");
   RECKON_RETURN_IF_ERROR(replaces_tags);
-  const std::string_view acl = request.get_header(kAclName);
   const auto is_replaced = [&](const std::string& name) {
-    if (name == kAclName) return acl == "private" || acl == "public-read";
-    if (name == kTaggingName) return *replaces_tags;
+    if (is_setting_name(name, kAclName)) return !request.get_header(kAclName).empty();
+    if (is_setting_name(name, kTaggingName)) return *replaces_tags;
     return *replaces_metadata || name.starts_with(kChecksumPrefix);
   };
   Metadata metadata;

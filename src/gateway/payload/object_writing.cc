@@ -4,6 +4,7 @@
 #include "gateway/auth/bucket_access.h"
 #include "gateway/auth/public_access.h"
 #include "gateway/operations/object_headers.h"
+#include "gateway/payload/fenced_commit.h"
 #include "gateway/s3/xml_requests.h"
 
 namespace reckon::gateway {
@@ -47,18 +48,22 @@ S3Result<Metadata> parse_object_settings(const S3Request& request) {
                            storage_class);
   }
   S3Result<Metadata> metadata = parse_metadata(request.http.headers);
-  if (metadata && *is_public == false) metadata->emplace(kAclName, "private");
+  if (metadata && *is_public == false) mark_object_private(*metadata);
   return metadata;
+}
+
+Task<Result<void>> edit_metadata(const S3Request& request, std::function<void(Metadata&)> edit) {
+  return update_metadata(request.services.client.get_router(), request.path, std::move(edit),
+                         request.services.get_timeout(), make_fenced_commit(request));
 }
 
 Task<Result<void>> set_metadata_entry(const S3Request& request, std::string name,
                                       std::string value) {
   const auto edit = [name = std::move(name), value = std::move(value)](Metadata& metadata) {
-    metadata.erase(name);
+    erase_setting(metadata, name);
     if (!value.empty()) metadata.emplace(name, value);
   };
-  return update_metadata(request.services.client.get_router(), request.path, edit,
-                         request.services.get_timeout());
+  return edit_metadata(request, edit);
 }
 
 Task<S3Result<Version>> find_matching_version(const S3Request& request, const ObjectPath& path,
@@ -110,12 +115,17 @@ S3Result<PayloadReader> open_upload_payload(const S3Request& request) {
   return request.open_payload(kObjectLimit, request.http.headers);
 }
 
-Task<S3Result<void>> write_payload(PayloadReader& payload, StreamWriter& writer) {
+Task<S3Result<void>> write_payload(const S3Request& request, PayloadReader& payload,
+                                   StreamWriter& writer) {
+  writer.set_commit_function(make_fenced_commit(request));
+  const bool is_copy = request.http.headers.contains("x-amz-copy-source");
   while (true) {
     HttpResult<Bytes> piece = co_await payload.read_piece();
     if (piece && piece->empty()) co_return {};
     if (piece) {
-      const Result<void> written = co_await writer.write(std::move(*piece));
+      Result<void> written = co_await writer.write(std::move(*piece));
+      // An upload ends with its connection anyway.
+      if (written && is_copy) written = check_client_connected(request.http);
       if (written) continue;
       piece = tl::unexpected<HttpError>(S3Error(written.error()));
     }
@@ -146,6 +156,8 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(object);
   RECKON_CO_RETURN_IF_ERROR(
       check_object_access(request.identity, bucket_name, path->key, object->stat));
+  object->stat.metadata = get_visible_metadata(request.identity, bucket_name, path->key,
+                                               std::move(object->stat.metadata));
   const uint64_t size_bytes = object->stat.size_bytes;
   if (evaluate_read_conditions(request.http.headers, "x-amz-copy-source-", object->stat) !=
       ReadCondition::Holds) {

@@ -11,7 +11,9 @@ namespace reckon::gateway {
 // Returns the metadata of a new object, after checking its ACL and storage class.
 S3Result<Metadata> parse_object_settings(const S3Request& request);
 
-// Changes the object of `request`. An empty `value` removes the entry.
+// Changes the object of `request`.
+Task<Result<void>> edit_metadata(const S3Request& request, std::function<void(Metadata&)> edit);
+// An empty `value` removes the entry.
 Task<Result<void>> set_metadata_entry(const S3Request& request, std::string name,
                                       std::string value);
 
@@ -29,8 +31,10 @@ Task<S3Result<void>> check_mutation(const S3Request& request, const ObjectPath& 
 
 S3Result<PayloadReader> open_upload_payload(const S3Request& request);
 
-// Writes all of `payload`, without finishing `writer`. Aborts `writer` on failure.
-Task<S3Result<void>> write_payload(PayloadReader& payload, StreamWriter& writer);
+// Writes all of `payload`, without finishing `writer`, whose commit it fences. Aborts `writer` on
+// failure.
+Task<S3Result<void>> write_payload(const S3Request& request, PayloadReader& payload,
+                                   StreamWriter& writer);
 
 // Has the ETag and the checksum.
 HttpResponse make_upload_response(const PayloadDigests& digests);
@@ -43,7 +47,8 @@ struct CopySource {
   PayloadReader payload;
 };
 
-// Checks the right to read the source, its conditions and its range.
+// Checks the right to read the source, its conditions and its range. Its metadata has only what the
+// sender may read.
 Task<S3Result<CopySource>> open_copy_source(const S3Request& request);
 
 HttpResponse make_copy_response(const S3Request& request, const char* root_name,

@@ -2,6 +2,7 @@
 
 #include "http/http_message.h"
 #include "http/text_encoding.h"
+#include "protocol/object_settings.h"
 
 namespace reckon::gateway {
 namespace {
@@ -45,7 +46,7 @@ S3Result<TagList> decode_tags(std::string_view text) {
 }
 
 TagList find_tags(const Metadata& metadata) {
-  const auto entry = metadata.find(kTaggingName);
+  const auto entry = find_setting(metadata, kTaggingName);
   return entry == metadata.end() ? TagList() : decode_tags(entry->second).value_or(TagList());
 }
 

@@ -1,0 +1,43 @@
+#include "protocol/object_settings.h"
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
+#include "common/codec.h"
+
+namespace reckon {
+
+bool is_setting_name(std::string_view name, std::string_view setting_name) {
+  return name.size() >= setting_name.size() &&
+         boost::iequals(boost::trim_copy(std::string(name)), setting_name);
+}
+
+Metadata::const_iterator find_setting(const Metadata& metadata, std::string_view setting_name) {
+  return std::ranges::find_if(
+      metadata, [&](const auto& entry) { return is_setting_name(entry.first, setting_name); });
+}
+
+void erase_setting(Metadata& metadata, std::string_view setting_name) {
+  std::erase_if(metadata,
+                [&](const auto& entry) { return is_setting_name(entry.first, setting_name); });
+}
+
+bool is_private_object(const Metadata& metadata) {
+  return find_setting(metadata, kAclName) != metadata.end();
+}
+
+void mark_object_private(Metadata& metadata) {
+  if (!is_private_object(metadata)) metadata.emplace(kAclName, kPrivateAcl);
+}
+
+bool is_access_restriction(const StoredObject& current, const StoredObject& next) {
+  Result<Metadata> metadata =
+      current.metadata.empty() ? Metadata() : decode<Metadata>(current.metadata);
+  if (!current.info.exists() || !metadata || is_private_object(*metadata)) return false;
+  mark_object_private(*metadata);
+  return next.metadata == encode(*metadata) && next.data == current.data &&
+         next.info.kind == current.info.kind && next.info.size_bytes == current.info.size_bytes &&
+         next.info.tag == current.info.tag;
+}
+
+}  // namespace reckon

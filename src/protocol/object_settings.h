@@ -1,0 +1,27 @@
+#pragma once
+
+// The metadata entries that control what S3 clients may read of an object.
+
+#include "protocol/object.h"
+#include "reckon/types.h"
+
+namespace reckon {
+
+// An object that has this entry, with any value, is private in a public bucket.
+inline constexpr const char* kAclName = "x-amz-acl";
+inline constexpr const char* kPrivateAcl = "private";
+
+// The CLI and the libraries store a name as it was typed, so this ignores letter case and
+// surrounding whitespace, as HTTP does.
+bool is_setting_name(std::string_view name, std::string_view setting_name);
+Metadata::const_iterator find_setting(const Metadata& metadata, std::string_view setting_name);
+// Erases every spelling of the name.
+void erase_setting(Metadata& metadata, std::string_view setting_name);
+
+bool is_private_object(const Metadata& metadata);
+void mark_object_private(Metadata& metadata);
+
+// Returns whether `next` is `current` made private, with no other change.
+bool is_access_restriction(const StoredObject& current, const StoredObject& next);
+
+}  // namespace reckon
