@@ -1,0 +1,39 @@
+# Abandoned S3 requests
+
+A client timed out on a CopyObject of 192 MiB, closed its connection and put a new object. The copy ran
+on and replaced it. Every write had this fault: a put whose body had arrived, a delete, a part, a
+completion, and an ACL change.
+
+## Options
+
+These were compared by their interleavings; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Cancel when the connection closes | A mutation that is already sent can wait in a paused node, or be retried after a failover, and then race with the later write. Clients time out in exactly those stalls. |
+| Make the later write wait for the abandoned one | Works only within one gateway. |
+| Stamp each write with its arrival time, and let the later stamp win | Depends on wall clocks, and can move `Last-Modified` backwards. |
+| Read the version, check the connection, commit on that version | Chosen. It costs one read and one `poll` for each write. |
+
+## What the fence needed
+
+- **Absent keys.** "Put times out, client deletes the key to clean up" changed no version, since a delete
+  of an absent key wrote nothing. The condition `AbsentSince` compares tombstones too, and a delete that
+  has it writes one. Nodes of 0.2 do not know it, so until `cluster finalize` the fence is `Absent`.
+- **Edits that change nothing.** PutObjectAcl `private` on a private object returned without a write, so
+  an abandoned `public-read` could still commit. It now always writes.
+- **Concurrent writes to one key** would fail each other's fences. Treating the loser as overwritten is
+  wrong when the winner is conditional, so it retries, and a queue per key keeps that to one contender
+  for each gateway.
+- **ffmpeg** closes without waiting for any response, so cancelling would lose the end of every stream
+  that follows the documentation of 0.2. Its requests are chunked and have no signature header. Those get
+  a first attempt after the close, and the queue keeps successive playlists in order. Such a request can
+  still replace a write that another gateway committed before its version was read.
+
+The gateway learns of the close from TCP. A proxy that keeps its own connection open hides it.
+
+## ffmpeg loses segments by itself
+
+With `-http_persistent 1`, ffmpeg 5.1 closes a socket that has unread responses. The kernel then resets
+the connection and discards what it has not sent, so no gateway can store it. Without that option it
+still ignores the status. `examples/hls/publish.sh` therefore uploads with curl.
