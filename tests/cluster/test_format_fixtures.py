@@ -13,8 +13,8 @@ from harness.local_cluster import LocalCluster, reserve_ports
 from harness.processes import ExitCode, wait_until
 from write_format_fixture import MIB, make_content
 
-ARCHIVE_NAMES = ["0.1.0.tar.xz"]
-DEGRADED_ARCHIVE_NAMES = ["0.1.0-degraded.tar.xz"]
+ARCHIVE_NAMES = ["0.1.0.tar.xz", "0.2.0.tar.xz"]
+DEGRADED_ARCHIVE_NAMES = ["0.1.0-degraded.tar.xz", "0.2.0-degraded.tar.xz"]
 
 
 class RestoredCluster(LocalCluster):
@@ -60,9 +60,22 @@ def check_new_writes(cluster, expected):
         cluster.run_cli("delete", name)
 
 
-def check_bucket(cluster, upload):
+def check_bucket_settings(gateway, s3, expected):
+    assert s3.get_bucket_cors(Bucket="videos")["CORSRules"] == expected["cors_rules"]
+    assert gateway.send_request("GET", "/videos/private").status == 403
+    tags = s3.get_object_tagging(Bucket="videos", Key="private")["TagSet"]
+    assert tags == [{"Key": "take", "Value": "4"}]
+    etag = s3.complete_multipart_upload(**expected["completion"])["ETag"]
+    assert etag.strip('"') == expected["objects"]["videos/private"]["stat"]["tag"]
+
+
+def check_bucket(cluster, expected):
     gateway = Gateway(cluster)
     s3 = gateway.create_client()
+    # Release 0.1 had none of these settings.
+    if "completion" in expected:
+        check_bucket_settings(gateway, s3, expected)
+    upload = expected["upload"]
     [part] = s3.list_parts(**upload)["Parts"]
     s3.complete_multipart_upload(
         **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
@@ -86,7 +99,12 @@ def test_directories_of_a_release_are_read_and_extended(start_cluster, archive_n
     cluster.kill_daemons(cluster.daemons)
     cluster.run_launcher("start")
     check_objects(cluster, expected)
-    check_bucket(cluster, expected["upload"])
+    cluster.run_cli("cluster", "finalize")
+    check_new_writes(cluster, expected)
+    cluster.kill_daemons(cluster.daemons)
+    cluster.run_launcher("start")
+    check_objects(cluster, expected)
+    check_bucket(cluster, expected)
 
 
 def check_open_uploads(s3, uploads):

@@ -1,4 +1,4 @@
-"""Writes a fixture for test_format_fixtures.py with the current build.
+"""Writes a fixture for test_format_fixtures.py with the build in RECKON_BUILD_DIRECTORY.
 
     /usr/bin/python3 tests/cluster/write_format_fixture.py tests/cluster/fixtures/VERSION.tar.xz
 
@@ -44,6 +44,9 @@ class FixtureWriter:
     def put_object(self, name, size, *options):
         content = make_content(name, size)
         self.cluster.run_cli("put", name, "-", *options, stdin=content)
+        self.record_object(name, content)
+
+    def record_object(self, name, content):
         self.expected["objects"][name] = {
             "sha256": hashlib.sha256(content).hexdigest(),
             "stat": self.cluster.query_json("stat", name),
@@ -74,7 +77,8 @@ class FixtureWriter:
         """Each change of the keys logs all of them, so a large key soon causes a snapshot."""
         self.cluster.run_cli("key", "create", "reader", "--read=default",
                              "--output", self.cluster.directory / "reader.toml")
-        self.cluster.run_cli("key", "create", "padding", "--read", "x" * 100_000)
+        pool_names = [f"{number:064}" for number in range(1500)]
+        self.cluster.run_cli("key", "create", "padding", "--read", *pool_names)
         while not self.cluster.read_metric(self.monitor, "paxos_snapshot_saved"):
             self.cluster.run_cli("damping", "off")
         self.cluster.run_cli("key", "revoke", "padding")
@@ -90,7 +94,23 @@ class FixtureWriter:
         upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
         s3.upload_part(**upload, PartNumber=1, Body=b"first part")
         self.expected["upload"] = upload
+        self.write_settings(s3)
         self.revoke_gateway_keys()
+
+    def write_settings(self, s3):
+        """Adds CORS rules, pool settings, and a private, tagged object with its upload's receipt."""
+        self.cluster.run_cli("pool", "set", "videos", "--protected=on", "--quota=1GiB")
+        cors_rules = [{"AllowedOrigins": ["https://player.test"], "AllowedMethods": ["GET"]}]
+        s3.put_bucket_cors(Bucket="videos", CORSConfiguration={"CORSRules": cors_rules})
+        completion = {"Bucket": "videos", "Key": "private"}
+        created = s3.create_multipart_upload(**completion, ACL="private", Tagging="take=4")
+        completion["UploadId"] = created["UploadId"]
+        content = make_content("videos/private", 2000)
+        etag = s3.upload_part(**completion, PartNumber=1, Body=content)["ETag"]
+        completion["MultipartUpload"] = {"Parts": [{"PartNumber": 1, "ETag": etag}]}
+        s3.complete_multipart_upload(**completion)
+        self.record_object("videos/private", content)
+        self.expected |= {"cors_rules": cors_rules, "completion": completion}
 
     def revoke_gateway_keys(self):
         for key in self.cluster.query_json("key", "list"):
