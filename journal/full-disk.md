@@ -39,3 +39,16 @@ resumes the handle, whose next ingestion fails an assertion; the index now close
 test for that, which fails each file creation of a checkpoint in turn, found the worse one in about a
 third of its runs: if only the replacement of `CURRENT` fails, RocksDB removes the manifest that
 `CURRENT` still names. A wrapper around its file system refuses that removal.
+
+## Start-up without free space
+
+Every start-up step that wrote a checkpoint or replaced a large file failed on a full disk, and the 4 MiB
+reserve covers none of them. A larger reserve was rejected: a program that keeps writing takes it as soon
+as it is released, and directories of earlier releases do not have it.
+
+| Step | Options | Choice |
+|---|---|---|
+| A log of 0.1 ends inside a sector | Continue in the next segment without a checkpoint, or fill the sector | Fill it, with a saved copy against a torn write. After a downgrade, 0.2 would take a new segment for damage. |
+| Index rebuild | Keep running on the damaged index, or rebuild in memory | In memory. The damaged index would stop the node at each scan. |
+| Replay of a damaged log | Always use a repair file, or only after ENOSPC | Only then, because a second damage to that file would make the store unrepairable. |
+| A monitor's first write | Replace the log, or append | Replace it if that fits, which also removes bad sectors. |
