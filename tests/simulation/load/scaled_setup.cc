@@ -69,8 +69,10 @@ ScaledRun::ScaledRun(const ScaledSetup& setup, uint64_t seed)
     node.get_machine().set_link(link);
   }
   for (SimulatedMonitor& monitor : cluster_.get_monitors()) {
-    monitor.get_machine().set_link(
-        make_link(setup, packet_rate * kNodesPerRealMachine / setup.real_node_count));
+    const auto link = make_link(setup, packet_rate * kNodesPerRealMachine / setup.real_node_count);
+    // At this rate, the few packets of one request would otherwise take up to 100 ms.
+    link->get_options().burst_duration = 100ms;
+    monitor.get_machine().set_link(link);
   }
   if (setup.mean_client_lifetime > 0s) load_->start_replacing_clients(setup.mean_client_lifetime);
   cluster_.get_network().add_frame_observer([this](const SentFrame& sent) {

@@ -14,6 +14,8 @@ struct SimulatedLinkOptions {
   double bytes_per_second = 400e6;
   // A packet that would wait longer is dropped.
   Duration max_queue_delay = 300ms;
+  // As in a token bucket, an idle link passes this much transmission time without a delay.
+  Duration burst_duration{};
   // A link that is down drops every packet.
   bool is_up = true;
 };
@@ -48,8 +50,9 @@ class SimulatedLink {
     }
     const double seconds = std::max(1 / options_.packets_per_second,
                                     static_cast<double>(size_bytes) / options_.bytes_per_second);
-    idle_time = std::max(idle_time, time) + std::chrono::round<Duration>(weight * seconds * 1s);
-    return idle_time - time;
+    idle_time = std::max(idle_time, time - options_.burst_duration) +
+                std::chrono::round<Duration>(weight * seconds * 1s);
+    return std::max<Duration>(idle_time - time, 0s);
   }
 
  private:
