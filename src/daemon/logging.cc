@@ -1,5 +1,6 @@
 #include "daemon/logging.h"
 
+#include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +9,9 @@
 
 namespace reckon {
 namespace {
+
+// About 400 bytes each, allocated at the start.
+constexpr size_t kMaxQueuedRecordCount = 1024;
 
 constexpr const char* kTextPattern = "%Y-%m-%dT%H:%M:%S.%fZ %l %n %v";
 constexpr const char* kJsonPattern =
@@ -34,8 +38,10 @@ void configure_logging(const LogOptions& options, const std::string& process_nam
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<JsonMessageFormatter>('J').set_pattern(
       options.format == LogFormat::Json ? kJsonPattern : kTextPattern);
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
-      process_name, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  spdlog::init_thread_pool(kMaxQueuedRecordCount, /*thread_count=*/1);
+  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
+      process_name, std::make_shared<spdlog::sinks::stderr_sink_mt>(), spdlog::thread_pool(),
+      spdlog::async_overflow_policy::overrun_oldest));
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(options.level);
 }

@@ -12,7 +12,8 @@ struct LogOptions {
 };
 
 // Sends the process's log to standard error, one record on each line. `process_name`, such as
-// "node-3", needs no escaping.
+// "node-3", needs no escaping. Another thread writes the records, so a slow reader or disk never
+// blocks the caller; it loses the oldest unwritten records instead.
 void configure_logging(const LogOptions& options, const std::string& process_name);
 
 }  // namespace reckon
