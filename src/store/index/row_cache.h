@@ -10,7 +10,11 @@
 
 namespace reckon {
 
-// A hash table of index rows with random eviction. It is sharded so that no rehash delays the loop.
+// A hash table of index rows. It is sharded so that no rehash delays the loop.
+//
+// It evicts a random row that was not used while the last half of the rows were put, or else the
+// least recently used of a sample. A prefetched row therefore stays until its commit, whose lookup
+// would otherwise read the disk on the loop.
 class RowCache {
  public:
   explicit RowCache(size_t capacity_bytes) : shard_capacity_(capacity_bytes / kShardCount) {}
@@ -27,6 +31,8 @@ class RowCache {
 
     size_t hash;
     IndexRow row;
+    // Shard::put_count at the last use.
+    mutable uint64_t use_time = 0;
   };
 
   struct KeyEquality : std::equal_to<HashedKey> {
@@ -36,6 +42,7 @@ class RowCache {
   struct Shard {
     absl::flat_hash_set<Slot, HashedKey::Hash, KeyEquality> slots;
     size_t size_bytes = 0;
+    uint64_t put_count = 0;
   };
 
   // Uses bits of the hash that the tables do not.
