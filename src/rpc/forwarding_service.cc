@@ -12,6 +12,9 @@ constexpr Duration kForwardingTimeout = 5s;
 // Counted for each call in addition to its body, which bounds the number of small calls.
 constexpr size_t kCallOverheadBytes = 4 * kKiB;
 
+// Above TCP's minimum retransmission timeout, before which no link shows as stalled.
+constexpr Duration kStallCheckInterval = 250ms;
+
 Channel choose_next_channel(const ForwardRequest& request, Role sender_role) {
   const bool is_replication = sender_role == Role::Node && (request.channel == Channel::Data ||
                                                             request.channel == Channel::Bulk);
@@ -27,8 +30,9 @@ size_t get_cost_bytes(const EnclosedMessage& message, bool is_client_call) {
 
 }  // namespace
 
-ForwardingService::ForwardingService(Messenger& messenger, std::function<MapPointer()> get_map)
-    : messenger_(messenger), get_map_(std::move(get_map)) {
+ForwardingService::ForwardingService(Messenger& messenger, std::function<MapPointer()> get_map,
+                                     RelayLimiter* limiter)
+    : messenger_(messenger), get_map_(std::move(get_map)), limiter_(limiter) {
   const std::vector roles{Role::Client, Role::Node, Role::Monitor, Role::Admin, Role::Gateway};
   messenger.register_handler<PingRequest>(
       roles, [](PingRequest /*request*/, const auto& responder) { responder.send_reply({}); });
@@ -59,37 +63,70 @@ void ForwardingService::forward_message(ForwardRequest request,
   const Result<Destination> destination = find_destination(request);
   if (!destination) return responder.send_result(forward_error(destination));
 
-  RECKON_COUNT_EVENT("rpc_message_forwarded");
   const AccessKey& key = responder.get_peer_key();
   const Channel channel = choose_next_channel(request, key.role);
-  const ForwardedRequest forwarded{key.name, key.secret, std::move(request.message)};
   if (request.is_notice && channel != Channel::Relayed) {
-    return messenger_.send_notice(*destination, forwarded, channel);
+    RECKON_COUNT_EVENT("rpc_message_forwarded");
+    return messenger_.send_notice(
+        *destination, ForwardedRequest{key.name, key.secret, std::move(request.message)}, channel);
   }
 
   const bool is_client_call = channel == Channel::Relayed && key.role != Role::Monitor;
-  RelayBudget& budget = is_client_call ? client_budget_ : node_budget_;
-  const size_t cost_bytes = get_cost_bytes(forwarded.message, is_client_call);
-  if (!budget.try_reserve_bytes(key.name, cost_bytes)) {
-    return responder.send_result(make_error(
-        ErrorCode::ConnectFailed, "the relay has too many calls in flight for key {:?}", key.name));
+  const Reservation reservation{is_client_call ? &client_budget_ : &node_budget_,
+                                get_cost_bytes(request.message, is_client_call),
+                                limiter_ != nullptr && is_client_call && key.role != Role::Node};
+  if ((reservation.is_limited && !limiter_->can_forward_to(request.node_id)) ||
+      !reservation.budget->try_reserve_bytes(key.name, reservation.size_bytes)) {
+    RECKON_COUNT_EVENT("rpc_forwarding_refused");
+    static const Result<ForwardRequest::Reply> refusal =
+        make_error(ErrorCode::ConnectFailed, "the relay is busy, or has no link to the node");
+    return responder.send_result(refusal);
   }
+  RECKON_COUNT_EVENT("rpc_message_forwarded");
   // A client's call may continue through this process's own relay. That relay is then called by a
   // storage node, so no path has more than two relays.
   const CallOptions options{
       .timeout = kForwardingTimeout, .channel = channel, .is_direct = key.role == Role::Node};
-  messenger_.call_for_encoded_reply(
-      *destination, forwarded, options,
-      [&budget, cost_bytes, responder](const Result<Bytes>& reply) {
-        budget.release_bytes(responder.get_peer_key().name, cost_bytes);
-        if (reply) return responder.send_encoded_reply(*reply);
-        Error error = reply.error();
-        // AccessDenied may concern the key of this relay instead of the sender's.
-        if (is_unanswered(reply) || error.code == ErrorCode::AccessDenied) {
-          error.code = ErrorCode::ConnectionLost;
-        }
-        responder.send_result(tl::unexpected(std::move(error)));
-      });
+  tasks_.spawn(forward_call(*destination, {key.name, key.secret, std::move(request.message)},
+                            options, reservation, responder));
+}
+
+Task<void> ForwardingService::forward_call(Destination destination, ForwardedRequest request,
+                                           CallOptions options, Reservation reservation,
+                                           Responder<ForwardRequest::Reply> responder) {
+  const Future<Result<Bytes>> future;
+  messenger_.call_for_encoded_reply(destination, request, options, future.get_callback());
+  TaskScope scope;
+  if (reservation.is_limited) {
+    limiter_->charge_call(request.message.body.size());
+    // Calls to a few silent nodes would otherwise hold the whole budget until their timeout.
+    scope.spawn(watch_destination(std::move(destination), [future] {
+      future.get_callback()(make_error(ErrorCode::ConnectionLost, "the relay has lost the node"));
+    }));
+  }
+  const Result<Bytes> reply = co_await future;
+  reservation.budget->release_bytes(request.key_name, reservation.size_bytes);
+  if (reply) {
+    if (reservation.is_limited) limiter_->charge_reply(reply->size());
+    co_return responder.send_encoded_reply(*reply);
+  }
+  Error error = reply.error();
+  // AccessDenied may concern the key of this relay instead of the sender's.
+  if (is_unanswered(reply) || error.code == ErrorCode::AccessDenied) {
+    error.code = ErrorCode::ConnectionLost;
+  }
+  responder.send_result(tl::unexpected(std::move(error)));
+}
+
+Task<void> ForwardingService::watch_destination(Destination destination, Callback<> on_failure) {
+  const NodeId id = *destination.server_id.get_node_id();
+  const bool was_up = get_map_()->get_liveness(id).is_up;
+  const ConnectionId connection = messenger_.get_transport().connect(destination, Channel::Relayed);
+  do {
+    co_await sleep_for(limiter_->get_scheduler(), kStallCheckInterval);
+  } while (!limiter_->check_stall(id, connection) &&
+           (!was_up || get_map_()->get_liveness(id).is_up));
+  on_failure();
 }
 
 void accept_forwarded_messages(Messenger& messenger, KeyLookup find_key) {
