@@ -88,7 +88,7 @@ void add_node_metrics(MetricSet& metrics, const StorageNode& node) {
     metrics.add_gauge("reckon_node_pgs", "Placement groups whose replica set has this node.",
                       pg_host->count_assigned_pgs());
     metrics.add_gauge("reckon_node_peering_pgs", "Placement groups that this primary is peering.",
-                      pg_host->list_peering_pgs().size());
+                      pg_host->count_peering_pgs());
   }
   add_client_metrics(metrics, node.get_client_statistics());
 }

@@ -9,6 +9,9 @@ namespace reckon {
 
 paxos::Members make_members(const std::vector<MonitorInfo>& monitors);
 
+// A background scan pauses after each slice, so that it takes at most a tenth of the loop's time.
+enum class ScanPriority : uint8_t { Foreground, Background };
+
 // What the parts of one monitor share. Everything in it outlives them.
 struct MonitorContext {
   const MonitorOptions& options;
@@ -32,19 +35,29 @@ struct MonitorContext {
   // Calls `visit(PgId, const PgRecord&)` for each pg of `map` that still exists. It yields often,
   // so that heartbeats are not delayed, and a record may change before or after its visit.
   template <typename Function>
-  Task<void> scan_pg_records(MapPointer map, Function visit) const {
-    co_await scan_pg_records(map->get_pools(), std::move(visit));
+  Task<void> scan_pg_records(MapPointer map, Function visit,
+                             ScanPriority priority = ScanPriority::Foreground) const {
+    co_await scan_pg_records(map->get_pools(), std::move(visit), priority);
   }
 
   // The same for `pools`, which must outlive the task.
   template <typename Function>
-  Task<void> scan_pg_records(std::span<const PoolInfo> pools, Function visit) const {
+  Task<void> scan_pg_records(std::span<const PoolInfo> pools, Function visit,
+                             ScanPriority priority = ScanPriority::Foreground) const {
     constexpr uint32_t kSliceSize = 512;
+    // A slice also seems long if the process was paused during it.
+    constexpr Duration kMaxPause = 100ms;
+    const int pause_factor = priority == ScanPriority::Background ? 9 : 0;
+    MonotonicTime slice_start_time = scheduler.get_time();
     RECKON_COUNT_EVENT("monitor_pg_records_scanned");
     uint32_t visited_count = 0;
     for (const PoolInfo& pool : pools) {
       for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
-        if (++visited_count % kSliceSize == 0) co_await sleep_for(scheduler, 1us);
+        if (++visited_count % kSliceSize == 0) {
+          const Duration pause = pause_factor * (scheduler.get_time() - slice_start_time);
+          co_await sleep_for(scheduler, std::clamp<Duration>(pause, 1us, kMaxPause));
+          slice_start_time = scheduler.get_time();
+        }
         if (const PgRecord* record = state.get_pg_records().find_record(pg)) visit(pg, *record);
       }
     }

@@ -4,8 +4,9 @@
 
 namespace reckon {
 
-Pg::Pg(PgContext& context, PgId id)
+Pg::Pg(PgContext& context, PgRoles& roles, PgId id)
     : context_(context),
+      roles_(roles),
       id_(id),
       membership_(context, id, [this] { handle_membership_change(); }),
       peering_(context, membership_),
@@ -13,6 +14,8 @@ Pg::Pg(PgContext& context, PgId id)
 
 void Pg::set_members(std::vector<Member> members) {
   const bool was_active = is_active();
+  roles_.member_count -= is_member();
+  roles_.member_count += !members.empty();
   membership_.set_members(std::move(members));
   if (!was_active) handle_membership_change();
 }
@@ -23,17 +26,18 @@ void Pg::handle_membership_change() {
   last_change_time_ = context_.scheduler.get_time();
   notice_delay_ = context_.options.max_idle_peering_delay;
   if (is_active() || !is_member()) peering_.set_urgent(false);
+  roles_.peering_pgs.erase(id_);
   if (is_active()) {
     announce_read_only_activation();
   } else if (is_primary()) {
+    roles_.peering_pgs.insert(id_);
     peering_.start_attempts();
-  } else {
+  } else if (!is_member()) {
     poll_task_.spawn(poll_record());
+  } else if (membership_.get_replica().get_record().get_latest_activation().members ==
+             membership_.get_members()) {
     // The primary learns of a new replica set from the map, but of nothing else.
-    if (is_member() && membership_.get_replica().get_record().get_latest_activation().members ==
-                           membership_.get_members()) {
-      send_sealed_notice(/*is_urgent=*/false);
-    }
+    send_sealed_notice(/*is_urgent=*/false);
   }
   notify_waiters({});
 }
@@ -89,9 +93,9 @@ void Pg::announce_read_only_activation() {
 // Lets a former member learn of its release, and a member of a lost RecordNotice.
 Task<void> Pg::poll_record() {
   const Duration interval = context_.options.maintenance_interval;
-  for (Backoff backoff(2 * interval, 10 * interval);;) {
+  for (Backoff backoff((is_member() ? 1 : 2) * interval, 10 * interval);;) {
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
-    if (is_member() && !membership_.is_staged_read_only()) continue;
+    if (is_member() && !membership_.is_staged_read_only()) co_return;
     const Result<PgRecord> record =
         co_await context_.call_in_background(context_.services.read_pg_record({id_}));
     if (record) membership_.apply_record(*record);
@@ -99,10 +103,12 @@ Task<void> Pg::poll_record() {
 }
 
 void Pg::run_maintenance() {
-  if (is_active()) {
-    membership_.get_active_member()->run_maintenance();
-  } else if (is_member() && !is_primary() &&
-             context_.scheduler.get_time() >= last_change_time_ + notice_delay_) {
+  if (is_active()) return membership_.get_active_member()->run_maintenance();
+  if (!is_member() || is_primary()) return;
+  if (membership_.is_staged_read_only() && poll_task_.get_task_count() == 0) {
+    poll_task_.spawn(poll_record());
+  }
+  if (context_.scheduler.get_time() >= last_change_time_ + notice_delay_) {
     // The first notice may have been lost. The delay doubles, since the primary may just be busy.
     notice_delay_ = 2 * (context_.scheduler.get_time() - last_change_time_);
     send_sealed_notice(/*is_urgent=*/false);

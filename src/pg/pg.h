@@ -1,13 +1,23 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "pg/peering.h"
 
 namespace reckon {
 
+// What the pgs of one node keep up to date, so that no report has to visit them all.
+struct PgRoles {
+  // The pgs whose primary is this node but which are not serving.
+  absl::btree_set<PgId> peering_pgs;
+  // The number of pgs whose replica set contains this node.
+  size_t member_count = 0;
+};
+
 // One pg on one storage node that is in its replica set or still holds some of its data.
 class Pg {
  public:
-  Pg(PgContext& context, PgId id);
+  Pg(PgContext& context, PgRoles& roles, PgId id);
 
   Membership& get_membership() { return membership_; }
   bool is_member() const { return !membership_.get_members().empty(); }
@@ -43,6 +53,7 @@ class Pg {
   Task<void> poll_record();
 
   PgContext& context_;
+  PgRoles& roles_;
   PgId id_;
   Membership membership_;
   Peering peering_;

@@ -3,8 +3,16 @@
 #include "common/event_counter.h"
 #include "pg/holder_client.h"
 #include "pg/member_listing.h"
+#include "protocol/monitor_messages.h"
 
 namespace reckon {
+namespace {
+
+// A node with more pgs visits each less often, so maintenance takes a fixed share of its CPU.
+constexpr size_t kMaintenanceSliceSize = 256;
+constexpr Duration kMaintenanceSliceInterval = 50ms;
+
+}  // namespace
 
 PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Messenger& messenger,
                Store& store, NodeServices& services)
@@ -12,15 +20,14 @@ PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Mess
       assignments_(self.node_id),
       pgs_(context_),
       dispatcher_(context_, pgs_),
-      scrub_service_(context_, pgs_),
-      maintenance_timer_(scheduler) {
+      scrub_service_(context_, pgs_) {
   for (const PgId id : store.list_pgs()) pgs_.get_or_create_pg(id);
   messenger.register_handler<FindObjectRequest>({Role::Monitor},
                                                 std::bind_front(&PgHost::handle_find_object, this));
   messenger.register_handler<SampleUsageRequest>(
       {Role::Monitor},
       [this](SampleUsageRequest, const auto& responder) { responder.send_reply(sample_usage()); });
-  schedule_maintenance();
+  maintenance_task_.spawn(run_maintenance());
 }
 
 void PgHost::advance_map(const MapPointer& map) {
@@ -100,11 +107,13 @@ void PgHost::handle_find_object(FindObjectRequest request, Responder<ListResult>
 
 SampleUsageRequest::Reply PgHost::sample_usage() const {
   SampleUsageRequest::Reply samples;
-  for (const PgId id : pgs_.list_pgs([](const Pg& pg) { return pg.is_active(); })) {
-    const ActiveMember& member = *pgs_.find_pg(id)->get_membership().get_active_member();
-    if (context_.map->find_pool(id.pool)->quota_bytes > 0 &&
-        member.get_context().has_whole_history()) {
-      samples[id.pool] += {1, context_.store.get_contents(id).usage.size_bytes};
+  for (const PoolInfo& pool : context_.map->get_pools()) {
+    if (pool.quota_bytes == 0) continue;
+    for (const PgId id : pgs_.list_pool_pgs(pool.id)) {
+      const ActiveMember* const member = pgs_.find_pg(id)->get_membership().get_active_member();
+      if (member != nullptr && member->get_context().has_whole_history()) {
+        samples[id.pool] += {1, context_.store.get_contents(id).usage.size_bytes};
+      }
     }
   }
   return samples;
@@ -178,7 +187,10 @@ void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationR
 }
 
 std::vector<PgId> PgHost::list_peering_pgs() const {
-  return pgs_.list_pgs([](const Pg& pg) { return !pg.is_active() && pg.is_primary(); });
+  const absl::btree_set<PgId>& ids = pgs_.get_roles().peering_pgs;
+  std::vector<PgId> first_ids(std::min(ids.size(), NodeReport::kMaxPeeringPgCount));
+  std::copy_n(ids.begin(), first_ids.size(), first_ids.begin());
+  return first_ids;
 }
 
 bool PgHost::is_primary(PgId id) const {
@@ -186,29 +198,29 @@ bool PgHost::is_primary(PgId id) const {
   return pg != nullptr && pg->is_primary();
 }
 
-size_t PgHost::count_assigned_pgs() const {
-  return pgs_.list_pgs([](const Pg& pg) { return pg.is_member(); }).size();
-}
-
-void PgHost::schedule_maintenance() {
-  maintenance_timer_.start(context_.options.maintenance_interval, [this] {
-    run_maintenance();
-    schedule_maintenance();
-  });
-}
-
-void PgHost::run_maintenance() {
-  for (const PgId id : pgs_.list_pgs()) {
-    Pg& pg = *pgs_.find_pg(id);
-    if (pg.is_member()) {
-      pg.run_maintenance();
-    } else if (context_.map->find_pool(id.pool) == nullptr ||
-               pg.get_membership().get_replica().is_released()) {
-      RECKON_COUNT_EVENT("pg_released");
-      pgs_.drop_pg(id);
+Task<void> PgHost::run_maintenance() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, context_.options.maintenance_interval);
+    for (PgId first_id;;) {
+      const std::vector<PgId> ids = pgs_.list_pgs_from(first_id, kMaintenanceSliceSize);
+      for (const PgId id : ids) maintain_pg(id);
+      if (ids.size() < kMaintenanceSliceSize) break;
+      first_id = {ids.back().pool, ids.back().index + 1};
+      co_await sleep_for(context_.scheduler, kMaintenanceSliceInterval);
     }
+    scrub_service_.run_maintenance();
   }
-  scrub_service_.run_maintenance();
+}
+
+void PgHost::maintain_pg(PgId id) {
+  Pg& pg = *pgs_.find_pg(id);
+  if (pg.is_member()) {
+    pg.run_maintenance();
+  } else if (context_.map->find_pool(id.pool) == nullptr ||
+             pg.get_membership().get_replica().is_released()) {
+    RECKON_COUNT_EVENT("pg_released");
+    pgs_.drop_pg(id);
+  }
 }
 
 }  // namespace reckon

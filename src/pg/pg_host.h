@@ -29,10 +29,11 @@ class PgHost {
   // Returns a view that covers every write to `key`, or to kAllKeys, acknowledged before this call.
   void pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done);
 
-  // Returns the pgs whose primary is this node but which are not serving, sorted.
+  // Returns NodeReport::peering_pgs.
   std::vector<PgId> list_peering_pgs() const;
+  size_t count_peering_pgs() const { return pgs_.get_roles().peering_pgs.size(); }
   // Returns the number of pgs whose replica set contains this node.
-  size_t count_assigned_pgs() const;
+  size_t count_assigned_pgs() const { return pgs_.get_roles().member_count; }
   bool is_primary(PgId id) const;
   DamageReport get_damage_report() const {
     return scrub_service_.get_damage_report(DamageReport::kMaxExampleCount);
@@ -48,15 +49,15 @@ class PgHost {
   SampleUsageRequest::Reply sample_usage() const;
   Task<Result<ListResult>> list_after_barriers(ListRequest request);
   tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
-  void schedule_maintenance();
-  void run_maintenance();
+  Task<void> run_maintenance();
+  void maintain_pg(PgId id);
 
   PgContext context_;
   AssignmentTracker assignments_;
   PgTable pgs_;
   PeerDispatcher dispatcher_;
   ScrubService scrub_service_;
-  Timer maintenance_timer_;
+  TaskScope maintenance_task_;
   TaskScope read_tasks_;
 };
 

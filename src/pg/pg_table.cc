@@ -4,21 +4,32 @@ namespace reckon {
 
 Pg& PgTable::get_or_create_pg(PgId id) {
   std::unique_ptr<Pg>& pg = pgs_[id];
-  if (!pg) pg = std::make_unique<Pg>(context_, id);
+  if (!pg) {
+    pg = std::make_unique<Pg>(context_, roles_, id);
+    ids_.insert(id);
+  }
   return *pg;
 }
 
 std::vector<PgId> PgTable::list_pgs(bool (*is_selected)(const Pg&)) const {
   std::vector<PgId> ids;
-  for (const auto& [id, pg] : pgs_) {
-    if (is_selected == nullptr || is_selected(*pg)) ids.push_back(id);
+  for (const PgId id : ids_) {
+    if (is_selected == nullptr || is_selected(*find_pg(id))) ids.push_back(id);
   }
-  std::ranges::sort(ids);
+  return ids;
+}
+
+std::vector<PgId> PgTable::list_pgs_from(PgId first_id, size_t max_count) const {
+  std::vector<PgId> ids;
+  for (auto id = ids_.lower_bound(first_id); id != ids_.end() && ids.size() < max_count; ++id) {
+    ids.push_back(*id);
+  }
   return ids;
 }
 
 void PgTable::drop_pg(PgId id) {
   pgs_.erase(id);
+  ids_.erase(id);
   context_.store.drop_pg(id);
 }
 

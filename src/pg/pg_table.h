@@ -18,11 +18,20 @@ class PgTable {
   Pg& get_or_create_pg(PgId id);
   // Returns the pgs for which `is_selected` holds, or all of them, sorted.
   std::vector<PgId> list_pgs(bool (*is_selected)(const Pg&) = nullptr) const;
-  // Destroys the pg and deletes its data.
+  // Returns the lowest `max_count` ids from `first_id` on, sorted.
+  std::vector<PgId> list_pgs_from(PgId first_id, size_t max_count) const;
+  std::vector<PgId> list_pool_pgs(PoolId pool) const {
+    return {ids_.lower_bound({pool, 0}), ids_.upper_bound({pool, UINT32_MAX})};
+  }
+  const PgRoles& get_roles() const { return roles_; }
+  // Destroys the pg, of which this node is no member, and deletes its data.
   void drop_pg(PgId id);
 
  private:
   PgContext& context_;
+  PgRoles roles_;
+  // The keys of `pgs_`.
+  absl::btree_set<PgId> ids_;
   absl::flat_hash_map<PgId, std::unique_ptr<Pg>> pgs_;
 };
 

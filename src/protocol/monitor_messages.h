@@ -104,8 +104,12 @@ struct NodeLatencies {
 
 // What a node observes at the time of a heartbeat. Each replaces the previous one.
 struct NodeReport {
+  // Keeps the cost of a heartbeat independent of the backlog that delays it.
+  static constexpr size_t kMaxPeeringPgCount = 1024;
+
   NodeUsage usage;
-  // The pgs whose primary is this node but which are not serving, sorted.
+  // The pgs whose primary is this node but which are not serving, sorted. If it has exactly
+  // kMaxPeeringPgCount, any higher pg may be peering too.
   std::vector<PgId> peering_pgs;
   // The node's own disk is stalled or too slow to serve.
   bool is_disk_stalled = false;

@@ -192,12 +192,13 @@ Task<void> LivenessService::release_needed_nodes() {
     const MapPointer map = context_.state.get_map();
     std::set<NodeId> needed_nodes;
     if (!has_enough_hosts(*map)) needed_nodes = held_down_nodes_;
-    co_await context_.scan_pg_records(map, [&](PgId /*pg*/, const PgRecord& record) {
+    const auto add_needed_nodes = [&](PgId /*pg*/, const PgRecord& record) {
       // A record that is newer than `map` may have members that `map` shows as down.
       const ClusterMap& current_map = *context_.state.get_map();
       if (!has_holder_among(current_map, record, held_down_nodes_)) return;
       needed_nodes.merge(assess_availability(current_map, record).needed_nodes);
-    });
+    };
+    co_await context_.scan_pg_records(map, add_needed_nodes, ScanPriority::Background);
     for (const NodeId id : needed_nodes) {
       if (held_down_nodes_.erase(id) == 0) continue;
       RECKON_COUNT_EVENT("monitor_needed_node_released");

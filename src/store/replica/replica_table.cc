@@ -41,10 +41,16 @@ void ReplicaTable::apply_record(LogRecord&& record, const RecordLocation& locati
           raise_request_floor(change.floor);
         } else if constexpr (std::is_same_v<Change, log_record::StageEntry>) {
           stage_entries_.emplace_back(std::move(change.entry), location);
-        } else if constexpr (requires { apply_change(replicas_[change.pg], change, location); }) {
-          apply_change(replicas_[change.pg], change, location);
-        } else {
+        } else if constexpr (std::is_same_v<Change, log_record::DropPg>) {
           apply_change(replicas_[change.pg], change);
+        } else {
+          Replica& replica = replicas_[change.pg];
+          if constexpr (requires { apply_change(replica, change, location); }) {
+            apply_change(replica, change, location);
+          } else {
+            apply_change(replica, change);
+          }
+          track_replica(change.pg, replica);
         }
       },
       record);
@@ -154,12 +160,34 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::AddRequests&
 void ReplicaTable::apply_change(Replica& replica, const log_record::DropPg& change) {
   replica.requests.erase_saved_rows(index_, change.pg);
   objects_.drop_pg(change.pg);
+  uncommitted_pgs_.erase(change.pg);
+  if (replica.queued_expiry_time) expiry_queue_.erase({*replica.queued_expiry_time, change.pg});
   replicas_.erase(change.pg);
+}
+
+void ReplicaTable::track_replica(PgId pg, Replica& replica) {
+  const auto has_entries = [](const auto& stage) { return !stage.second.tail.empty(); };
+  if (!replica.pending_locations.empty() ||
+      std::ranges::any_of(replica.saved_stages, has_entries)) {
+    uncommitted_pgs_.insert(pg);
+  } else {
+    uncommitted_pgs_.erase(pg);
+  }
+  const std::optional<ClusterTime> time = replica.requests.get_lowest_row_time();
+  if (time == replica.queued_expiry_time) return;
+  if (replica.queued_expiry_time) expiry_queue_.erase({*replica.queued_expiry_time, pg});
+  if (time) expiry_queue_.emplace(*time, pg);
+  replica.queued_expiry_time = time;
 }
 
 void ReplicaTable::raise_request_floor(ClusterTime floor) {
   request_floor_ = floor;
-  for (auto& [pg, replica] : replicas_) replica.requests.expire_rows(floor);
+  while (!expiry_queue_.empty() && expiry_queue_.begin()->first < floor) {
+    const PgId pg = expiry_queue_.begin()->second;
+    Replica& replica = replicas_.at(pg);
+    replica.requests.expire_rows(floor);
+    track_replica(pg, replica);
+  }
 }
 
 std::vector<PgId> ReplicaTable::list_pgs() const {
@@ -180,7 +208,8 @@ std::set<SegmentNumber> ReplicaTable::list_pinned_segments() const {
   const auto add_segments = [&](const auto& locations) {
     for (const RecordLocation& location : locations) numbers.insert(location.position.segment);
   };
-  for (const auto& [pg, replica] : replicas_) {
+  for (const PgId pg : uncommitted_pgs_) {
+    const Replica& replica = replicas_.at(pg);
     add_segments(replica.pending_locations);
     for (const auto& [activation, stage] : replica.saved_stages) add_segments(stage.tail);
   }
@@ -189,8 +218,8 @@ std::set<SegmentNumber> ReplicaTable::list_pinned_segments() const {
 
 uint64_t ReplicaTable::count_pending_bytes() const {
   uint64_t byte_count = 0;
-  for (const auto& [pg, replica] : replicas_) {
-    for (const RecordLocation& location : replica.pending_locations) {
+  for (const PgId pg : uncommitted_pgs_) {
+    for (const RecordLocation& location : replicas_.at(pg).pending_locations) {
       byte_count += location.get_size();
     }
   }
@@ -232,6 +261,7 @@ void ReplicaTable::restore_state(const State& state) {
           activation, saved_stage.committed, {}, saved_stage.predecessor};
       restore_entries(state, saved_stage.tail, stage.tail);
     }
+    track_replica(pg, replica);
   }
   raise_request_floor(state.request_floor);
 }

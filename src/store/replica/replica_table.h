@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include "store/index/object_index.h"
@@ -45,6 +47,8 @@ class ReplicaTable {
     // These parallel `state.pending` and `state.stages`.
     std::deque<RecordLocation> pending_locations;
     std::map<ActivationId, SavedStage> saved_stages;
+    // The time of this pg's entry in `expiry_queue_`.
+    std::optional<ClusterTime> queued_expiry_time;
   };
 
   ReplicaTable(Index& index, ObjectIndex& objects) : index_(index), objects_(objects) {}
@@ -90,6 +94,8 @@ class ReplicaTable {
   void apply_change(Replica& replica, const log_record::RaisePurgeFloor& change);
   void apply_change(Replica& replica, const log_record::AddRequests& change);
   void apply_change(Replica& replica, const log_record::DropPg& change);
+  // Updates `uncommitted_pgs_` and `expiry_queue_` after a change of `pg`.
+  void track_replica(PgId pg, Replica& replica);
   void raise_request_floor(ClusterTime floor);
   void commit_entry(PgId pg, ReplicaState& state, const LogEntry& entry,
                     const RecordLocation& location);
@@ -97,6 +103,10 @@ class ReplicaTable {
   Index& index_;
   ObjectIndex& objects_;
   absl::node_hash_map<PgId, Replica> replicas_;
+  // These two keep periodic work independent of the number of idle pgs. The first has at least the
+  // pgs with pending or staged entries, and the second each pg with request rows, by its lowest.
+  absl::flat_hash_set<PgId> uncommitted_pgs_;
+  absl::btree_set<std::pair<ClusterTime, PgId>> expiry_queue_;
   const Replica empty_replica_{};
   ClusterTime request_floor_;
   // The StageEntry records that no AddStage has followed yet.

@@ -19,6 +19,10 @@ class RequestTable {
 
   std::optional<RequestRow> find_row(const RequestId& id) const;
   std::vector<RequestRow> list_rows(SequenceRange range, size_t max_count) const;
+  // Returns the creation time of the lowest row, which expires first.
+  std::optional<ClusterTime> get_lowest_row_time() const {
+    return rows_.empty() ? std::nullopt : std::optional(rows_.front().creation_time);
+  }
 
   // Ignores `row` unless it is above the highest row.
   void add_row(const RequestRow& row);

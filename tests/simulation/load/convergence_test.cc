@@ -31,7 +31,7 @@ TEST_P(RestartWithManyPgs, TakesNoLongerThanTheirCreation) {
   EXPECT_EQ(cluster.get_latest_map()->get_epoch().value, epoch.value + 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RestartWithManyPgs, testing::Values(16, 32));
+INSTANTIATE_TEST_SUITE_P(, RestartWithManyPgs, testing::Values(8, 16, 32));
 
 // The leader has more work than that of 1,000 nodes and 32,768 pgs at full speed.
 TEST(ClusterStart, ConvergesOnOneMachineWithSteal) {
