@@ -40,6 +40,8 @@ class IndexRebuild {
     for (const auto& [pg, expected] : checkpoint_.objects.pgs) {
       if (!objects_copied || !is_complete(pg, expected, {})) {
         RECKON_RETURN_IF_ERROR(copy_remaining_rows(pg, expected));
+      } else if (!checkpoint_.has_verified_rows) {
+        RECKON_RETURN_IF_ERROR(check_sequence_rows(pg, expected));
       }
     }
     if (!missing_versions_.empty()) RECKON_RETURN_IF_ERROR(restore_missing_versions());
@@ -95,6 +97,20 @@ class IndexRebuild {
     if (pg != checkpoint_.objects.pgs.end() && pg->second.generation == row.generation) {
       state_.objects.insert_version(pg->first, {std::string(key), row.info}, row.location);
     }
+  }
+
+  // The digests of an index of release 0.1 were computed from its object rows, so only a readable
+  // sequence row can show that one of those is outdated.
+  Result<void> check_sequence_rows(PgId pg, const IndexedPg& expected) {
+    bool has_all_versions = true;
+    const Result<void> visited =
+        visit_rows(IndexKey(IndexTable::Sequences, expected.generation),
+                   [&](std::string_view row_key, std::string_view value) {
+                     has_all_versions &= has_version(pg, SequenceRow::parse_row(row_key, value));
+                   });
+    if (!has_error_code(visited, ErrorCode::Corrupt)) RECKON_RETURN_IF_ERROR(visited);
+    if (has_all_versions) return {};
+    return make_error(ErrorCode::Corrupt, "the index has outdated rows of pg {}", pg);
   }
 
   // Looks up each object row that the sequence table names.

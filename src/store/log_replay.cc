@@ -5,6 +5,7 @@
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "store/index/index_key.h"
+#include "store/index_verification.h"
 #include "store/log/batch_reader.h"
 #include "store/log/last_sector.h"
 #include "store/log/repair_file.h"
@@ -59,6 +60,9 @@ class LogReplay {
     if (value.empty()) return {};
     auto checkpoint = decode_stored<Checkpoint>(value);
     RECKON_RETURN_IF_ERROR(checkpoint);
+    if (!checkpoint->has_verified_rows && state_.options.index_kind == IndexKind::RocksDb) {
+      RECKON_RETURN_IF_ERROR(verify_index_rows(*state_.index, *checkpoint));
+    }
 
     for (const auto& [number, byte_count] : checkpoint->live_bytes) {
       state_.segments.add_live_bytes(number, byte_count);

@@ -35,7 +35,8 @@ Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
                         .live_bytes = list_live_bytes(state.segments),
                         .objects = state.objects.get_state(),
                         .replicas = state.replicas.save_state(),
-                        .scrub = state.scrub};
+                        .scrub = state.scrub,
+                        .has_verified_rows = true};
   state.index->put_value(IndexKey(IndexTable::Checkpoint), encode_stored(checkpoint).view());
   return state.index->begin_checkpoint();
 }

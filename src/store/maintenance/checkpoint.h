@@ -14,6 +14,9 @@ struct Checkpoint {
   ObjectIndex::State objects;
   ReplicaTable::State replicas;
   ScrubProgress scrub;
+  // False if release 0.1 or 0.2 wrote the checkpoint, also after a downgrade. See
+  // verify_index_rows().
+  bool has_verified_rows = false;
 };
 
 std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments);
