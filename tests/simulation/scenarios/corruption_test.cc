@@ -3,11 +3,11 @@
 namespace reckon::simulation {
 namespace {
 
-class Corruption : public Scenario {
+// The parameter is StoreOptions::min_segment_bytes. With the smaller one, compaction moves records.
+class Corruption : public Scenario, public testing::WithParamInterface<uint64_t> {
  protected:
-  // The segments are large enough that compaction moves no record.
   Corruption()
-      : Scenario([](ClusterOptions& options) { options.store.min_segment_bytes = 32 * kKiB; }) {}
+      : Scenario([](ClusterOptions& options) { options.store.min_segment_bytes = GetParam(); }) {}
 
   // Stops a, b and c after three acknowledged puts.
   void SetUp() override {
@@ -17,20 +17,36 @@ class Corruption : public Scenario {
   }
 
   // The first call corrupts the header of the record of `key`, and the second one its summary.
+  // Compaction may have copied that record, without a summary, and the copy is then corrupted too.
   static void corrupt_key(const Nodes& nodes, const std::string& key) {
     for (SimulatedNode& node : nodes) {
-      const DiskSnapshot files = node.get_disk().take_snapshot();
-      const auto file = std::ranges::find_if(files, [&](const auto& candidate) {
-        return candidate.first.starts_with("segment-") &&
-               candidate.second.find(key) != std::string::npos;
-      });
-      ASSERT_TRUE(file != files.end());
-      node.corrupt_disk(file->first, file->second.find(key));
+      std::vector<Occurrence> headers;
+      std::vector<Occurrence> summaries;
+      for (const auto& [name, contents] : node.get_disk().take_snapshot()) {
+        if (!name.starts_with("segment-")) continue;
+        for (size_t offset = 0; (offset = contents.find(key, offset)) != std::string::npos;
+             ++offset) {
+          const bool has_data = contents.find("value", offset) - offset <= kMaxDataDistance;
+          (has_data ? headers : summaries).push_back({name, offset});
+        }
+      }
+      const std::vector<Occurrence>& occurrences = headers.empty() ? summaries : headers;
+      ASSERT_FALSE(occurrences.empty());
+      for (const auto& [name, offset] : occurrences) node.corrupt_disk(name, offset);
     }
   }
+
+ private:
+  // From the key of a record to its data. The data of the next record is further away.
+  static constexpr size_t kMaxDataDistance = 48;
+
+  struct Occurrence {
+    std::string file_name;
+    size_t offset = 0;
+  };
 };
 
-TEST_F(Corruption, S13HeaderThatIsCorruptOnEveryMemberLosesNoOtherWrite) {
+TEST_P(Corruption, S13HeaderThatIsCorruptOnEveryMemberLosesNoOtherWrite) {
   corrupt_key({a, b, c}, "second");
   start_nodes({a, b, c});
   wait_for_activation({a, b, c});
@@ -39,7 +55,7 @@ TEST_F(Corruption, S13HeaderThatIsCorruptOnEveryMemberLosesNoOtherWrite) {
   put_value(a, "second", "replacement");
 }
 
-TEST_F(Corruption, S13MembersWithDifferentCorruptHeadersRepairEachOther) {
+TEST_P(Corruption, S13MembersWithDifferentCorruptHeadersRepairEachOther) {
   corrupt_key({a}, "first");
   corrupt_key({b}, "second");
   corrupt_key({c}, "third");
@@ -48,7 +64,7 @@ TEST_F(Corruption, S13MembersWithDifferentCorruptHeadersRepairEachOther) {
   for (const std::string key : {"first", "second", "third"}) EXPECT_EQ(read_value(a, key), "value");
 }
 
-TEST_F(Corruption, S13TruncatedMembersDoNotDecideTheEndOfTheLog) {
+TEST_P(Corruption, S13TruncatedMembersDoNotDecideTheEndOfTheLog) {
   const DiskSnapshot intact_disk = c.get_disk().take_snapshot();
   corrupt_key({a, b, c}, "second");
   corrupt_key({a, b, c}, "second");
@@ -62,7 +78,7 @@ TEST_F(Corruption, S13TruncatedMembersDoNotDecideTheEndOfTheLog) {
   EXPECT_EQ(read_value(a, "third"), "value");
 }
 
-TEST_F(Corruption, MemberWithAGapServesItsCopyIfTheHoldersOfTheGapHaveACorruptOne) {
+TEST_P(Corruption, MemberWithAGapServesItsCopyIfTheHoldersOfTheGapHaveACorruptOne) {
   corrupt_key({b, c}, "second");
   holds.hold_messages<LookupRequest>({.destination = &a});
   holds.hold_messages<CopyRequest>();
@@ -78,7 +94,7 @@ TEST_F(Corruption, MemberWithAGapServesItsCopyIfTheHoldersOfTheGapHaveACorruptOn
   EXPECT_EQ(read_value(a, "second"), "value");
 }
 
-TEST_F(Corruption, MemberWithAGapDoesNotServeThePredecessorOfACorruptVersion) {
+TEST_P(Corruption, MemberWithAGapDoesNotServeThePredecessorOfACorruptVersion) {
   start_nodes({a, b, c});
   wait_for_activation({a, b, c});
   holds.hold_messages<CopyRequest>();
@@ -94,6 +110,8 @@ TEST_F(Corruption, MemberWithAGapDoesNotServeThePredecessorOfACorruptVersion) {
   EXPECT_EQ(read_value(a, "missed"), "corrupt");
   put_value(a, "missed", "replacement");
 }
+
+INSTANTIATE_TEST_SUITE_P(Segments, Corruption, testing::Values(8 * kKiB, 32 * kKiB));
 
 }  // namespace
 }  // namespace reckon::simulation

@@ -127,12 +127,15 @@ class RealStoreTest : public testing::TestWithParam<uint64_t> {
     // Leaves some blocks cached, so that scans meet uncached ones at every kind of position.
     for (const auto& [pg, objects] : expected_) {
       for (const auto& [key, object] : objects) {
-        if (random_.draw_bool(0.005)) get_store().prefetch_object(pg, key, [] {});
+        if (random_.draw_bool(prefetch_rate_)) get_store().prefetch_object(pg, key, [] {});
       }
     }
     harness_.run_for(1ms);
     try {
       check_listing(make_object_key(std::to_string(random_.draw_integer(0, 200))));
+      for (const char* start_key : {"9", "7", "5", "3", "1"}) {
+        check_listing(make_object_key(start_key));
+      }
       check_listing("");
       for (const auto& [pg, objects] : expected_) check_sequences(pg, objects);
     } catch (const std::bad_optional_access&) {
@@ -147,6 +150,15 @@ class RealStoreTest : public testing::TestWithParam<uint64_t> {
         ASSERT_TRUE(harness_.read_object(pg, key).value() == object) << key;
       }
     }
+  }
+
+  void check_scans_after_restarts() {
+    for (int round = 0; round < 6 && !HasFailure(); ++round) {
+      apply_random_batches(round == 0 ? 30 : 4);
+      ASSERT_TRUE(harness_.restart_store());
+      ASSERT_TRUE(check_scans());
+    }
+    check_objects();
   }
 
   // Returns false if the store stopped.
@@ -195,15 +207,14 @@ class RealStoreTest : public testing::TestWithParam<uint64_t> {
   DiskStoreHarness harness_{DiskBackend::IoUring};
   SeededRandom random_{get_seed()};
   std::map<PgId, Objects> expected_;
+  double prefetch_rate_ = 0.05;
 };
 
-TEST_P(RealStoreTest, ScansReturnEveryRowFromAPartlyCachedIndex) {
-  for (int round = 0; round < 6 && !HasFailure(); ++round) {
-    apply_random_batches(round == 0 ? 30 : 4);
-    ASSERT_TRUE(harness_.restart_store());
-    ASSERT_TRUE(check_scans());
-  }
-  check_objects();
+TEST_P(RealStoreTest, ScansReturnEveryRowFromAPartlyCachedIndex) { check_scans_after_restarts(); }
+
+TEST_P(RealStoreTest, ScansReturnEveryRowFromAMostlyUncachedIndex) {
+  prefetch_rate_ = 0.005;
+  check_scans_after_restarts();
 }
 
 TEST_P(RealStoreTest, DamagedIndexGivesNoWrongAnswerAndIsRebuilt) {
