@@ -59,7 +59,12 @@ Result<std::unique_ptr<Store>> repair_store(Scheduler& scheduler, FileSystem& fi
   if (options.index_kind != IndexKind::RocksDb) return load_store(scheduler, file_system, options);
   const auto identity = load_identity(scheduler, file_system, options);
   RECKON_RETURN_IF_ERROR(identity);
-  const Result<void> rebuilt = rebuild_index(scheduler, file_system, options, *identity);
+  Result<void> rebuilt = rebuild_index(scheduler, file_system, options, *identity);
+  // An index in memory waits for more free space than the disk has now, which it may never get if
+  // the shortage has already ended.
+  if (has_error_code(rebuilt, ErrorCode::NoSpace)) {
+    rebuilt = rebuild_index(scheduler, file_system, options, *identity);
+  }
   if (has_error_code(rebuilt, ErrorCode::NoSpace)) {
     spdlog::warn("{}; keeping the rebuilt index in memory", rebuilt.error().message);
     return load_store_with_unsaved_index(scheduler, file_system, options, *identity);

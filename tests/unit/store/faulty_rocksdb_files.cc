@@ -32,6 +32,25 @@ class FaultyRocksDbFiles::FaultyFile final : public rocksdb::FSRandomAccessFileO
   std::filesystem::file_time_type write_time_;
 };
 
+class FaultyRocksDbFiles::FaultyDirectory final : public rocksdb::FSDirectoryWrapper {
+ public:
+  FaultyDirectory(std::unique_ptr<rocksdb::FSDirectory> directory, FaultyRocksDbFiles& owner)
+      : FSDirectoryWrapper(std::move(directory)), owner_(owner) {}
+
+  rocksdb::IOStatus FsyncWithDirOptions(const rocksdb::IOOptions& options,
+                                        rocksdb::IODebugContext* context,
+                                        const rocksdb::DirFsyncOptions& sync_options) override {
+    if (owner_.successful_directory_sync_count-- <= 0) {
+      return rocksdb::IOStatus::IOError("While fsync: a directory",
+                                        std::generic_category().message(EIO));
+    }
+    return FSDirectoryWrapper::FsyncWithDirOptions(options, context, sync_options);
+  }
+
+ private:
+  FaultyRocksDbFiles& owner_;
+};
+
 void FaultyRocksDbFiles::fail_reads(const std::filesystem::path& path, uint64_t offset,
                                     int error_number) {
   set_read_fault({path, last_write_time(path), offset, error_number});
@@ -50,6 +69,9 @@ FaultyRocksDbFiles::ReadFault FaultyRocksDbFiles::get_read_fault() {
 rocksdb::IOStatus FaultyRocksDbFiles::NewRandomAccessFile(
     const std::string& path, const rocksdb::FileOptions& options,
     std::unique_ptr<rocksdb::FSRandomAccessFile>* file, rocksdb::IODebugContext* context) {
+  if (substitution_ && path.ends_with(substitution_->first)) {
+    return target()->NewRandomAccessFile(substitution_->second, options, file, context);
+  }
   rocksdb::IOStatus status = target()->NewRandomAccessFile(path, options, file, context);
   if (status.ok()) *file = std::make_unique<FaultyFile>(std::move(*file), *this, path);
   return status;
@@ -60,6 +82,15 @@ rocksdb::IOStatus FaultyRocksDbFiles::NewWritableFile(
     std::unique_ptr<rocksdb::FSWritableFile>* file, rocksdb::IODebugContext* context) {
   if (creatable_file_count-- <= 0) return rocksdb::IOStatus::NoSpace(path);
   return target()->NewWritableFile(path, options, file, context);
+}
+
+rocksdb::IOStatus FaultyRocksDbFiles::NewDirectory(const std::string& path,
+                                                   const rocksdb::IOOptions& options,
+                                                   std::unique_ptr<rocksdb::FSDirectory>* directory,
+                                                   rocksdb::IODebugContext* context) {
+  rocksdb::IOStatus status = target()->NewDirectory(path, options, directory, context);
+  if (status.ok()) *directory = std::make_unique<FaultyDirectory>(std::move(*directory), *this);
+  return status;
 }
 
 }  // namespace reckon

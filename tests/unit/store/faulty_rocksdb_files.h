@@ -6,6 +6,7 @@
 #include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <optional>
 
 namespace reckon {
 
@@ -18,6 +19,12 @@ class FaultyRocksDbFiles final : public rocksdb::FileSystemWrapper {
   // name is not affected.
   void fail_reads(const std::filesystem::path& path, uint64_t offset, int error_number);
   void stop_failing_reads() { set_read_fault({}); }
+  // Reads of each file with that extension that is opened from now on return those of `path`.
+  void substitute_file(std::string extension, std::filesystem::path path) {
+    substitution_ = {std::move(extension), std::move(path)};
+  }
+  // After this many further syncs of a directory, each fails with EIO.
+  std::atomic<int64_t> successful_directory_sync_count = INT64_MAX;
   // After this many further files, creating one fails with ENOSPC.
   std::atomic<int64_t> creatable_file_count = INT64_MAX;
   std::atomic<std::chrono::milliseconds> read_delay{};
@@ -30,8 +37,12 @@ class FaultyRocksDbFiles final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                     std::unique_ptr<rocksdb::FSWritableFile>* file,
                                     rocksdb::IODebugContext* context) override;
+  rocksdb::IOStatus NewDirectory(const std::string& path, const rocksdb::IOOptions& options,
+                                 std::unique_ptr<rocksdb::FSDirectory>* directory,
+                                 rocksdb::IODebugContext* context) override;
 
  private:
+  class FaultyDirectory;
   class FaultyFile;
 
   struct ReadFault {
@@ -46,6 +57,7 @@ class FaultyRocksDbFiles final : public rocksdb::FileSystemWrapper {
 
   std::mutex mutex_;
   ReadFault read_fault_;
+  std::optional<std::pair<std::string, std::filesystem::path>> substitution_;
 };
 
 }  // namespace reckon

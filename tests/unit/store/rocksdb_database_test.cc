@@ -1,0 +1,118 @@
+// The checks that keep a defect of RocksDB or of the disk from changing rows silently.
+
+#include "store/index/rocksdb_database.h"
+
+#include <gtest/gtest.h>
+#include <rocksdb/sst_file_reader.h>
+#include <rocksdb/sst_file_writer.h>
+
+#include <fstream>
+
+#include "common/result.h"
+#include "disk/posix_file_system.h"
+#include "net/event_loop.h"
+#include "store/index/change_buffer.h"
+#include "store/index/damage_marker.h"
+#include "unit/store/faulty_rocksdb_files.h"
+#include "unit/temporary_directory.h"
+
+namespace reckon {
+namespace {
+
+class RocksDbDatabaseTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(reopen_database());
+    ASSERT_TRUE(ingest_value("old"));
+  }
+
+  Result<void> reopen_database() {
+    database_.emplace(*file_system_, index_path_,
+                      RocksDbOptions{.environment = environment_.get()});
+    return database_->open_if_present();
+  }
+
+  Result<void> ingest_value(std::string_view value) {
+    ChangeBuffer rows;
+    for (const char* key : {"a", "b", "c"}) rows.add_change(key, value);
+    rows.sort_last_run();
+    return database_->ingest_rows(*rows.open_cursor(""));
+  }
+
+  std::filesystem::path find_table_file() const {
+    for (const auto& entry : std::filesystem::directory_iterator(index_path_)) {
+      if (entry.path().extension() == ".sst") return entry.path();
+    }
+    return {};
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path index_path_ = directory_.get_path() / "index";
+  EventLoop loop_;
+  std::unique_ptr<FileSystem> file_system_ =
+      open_posix_file_system(loop_, directory_.get_path()).value();
+  std::shared_ptr<FaultyRocksDbFiles> files_ = std::make_shared<FaultyRocksDbFiles>();
+  std::unique_ptr<rocksdb::Env> environment_ = rocksdb::NewCompositeEnv(files_);
+  std::optional<RocksDbDatabase> database_;
+};
+
+TEST_F(RocksDbDatabaseTest, CheckpointThatReadsBackWithOtherRowsIsNotIngested) {
+  files_->substitute_file(".tmp", find_table_file());
+  EXPECT_TRUE(has_error_code(ingest_value("new"), ErrorCode::IoError));
+  EXPECT_FALSE(has_damage_marker(*file_system_));
+}
+
+TEST_F(RocksDbDatabaseTest, IngestedRowsThatLookupsDoNotReturnAreDamage) {
+  const std::filesystem::path old_file = directory_.get_path() / "old";
+  copy_file(find_table_file(), old_file);
+  files_->substitute_file(".sst", old_file);
+  EXPECT_TRUE(has_error_code(ingest_value("new"), ErrorCode::Corrupt));
+  EXPECT_TRUE(has_damage_marker(*file_system_));
+}
+
+TEST_F(RocksDbDatabaseTest, FailedSyncOfTheDirectoryIsNoDamage) {
+  // An ingestion syncs it after it has reserved a file number, linked the file, and listed the
+  // file.
+  for (const int64_t sync_count : {0, 1, 2}) {
+    files_->successful_directory_sync_count = sync_count;
+    EXPECT_TRUE(has_error_code(ingest_value("new"), ErrorCode::IoError));
+    files_->successful_directory_sync_count = INT64_MAX;
+    ASSERT_TRUE(reopen_database());
+    EXPECT_FALSE(has_damage_marker(*file_system_));
+    EXPECT_EQ(database_->read_value("b"), sync_count < 2 ? "old" : "new");
+  }
+}
+
+// Returns a data block of `size_bytes` with a valid checksum and only the key "a".
+std::string make_data_block(const rocksdb::Options& options, const std::string& path,
+                            uint64_t size_bytes) {
+  for (std::string value = "?"; value.size() < size_bytes;
+       value += static_cast<char>(value.size())) {
+    rocksdb::SstFileWriter writer({}, options);
+    rocksdb::SstFileReader reader(options);
+    EXPECT_TRUE(writer.Open(path).ok() && writer.Put("a", value).ok() && writer.Finish().ok() &&
+                reader.Open(path).ok());
+    if (reader.GetTableProperties()->data_size == size_bytes) break;
+  }
+  std::string block(size_bytes, '\0');
+  std::ifstream(path).read(block.data(), block.size());
+  return block;
+}
+
+TEST_F(RocksDbDatabaseTest, MergeThatMissesRowsIsNotCommitted) {
+  const std::filesystem::path first_file = find_table_file();
+  const rocksdb::Options options = database_->get_handle()->GetOptions();
+  rocksdb::SstFileReader reader(options);
+  ASSERT_TRUE(reader.Open(first_file).ok());
+  // A misdirected write: a checksum of RocksDB 7.8 does not cover the position of its block.
+  std::fstream(first_file, std::ios::in | std::ios::out) << make_data_block(
+      options, directory_.get_path() / "other", reader.GetTableProperties()->data_size);
+  ASSERT_TRUE(ingest_value("new"));
+  EXPECT_TRUE(database_->verify_files());
+
+  EXPECT_TRUE(has_error_code(database_->merge_files(), ErrorCode::Corrupt));
+  EXPECT_TRUE(exists(first_file));
+}
+
+}  // namespace
+}  // namespace reckon
