@@ -83,7 +83,7 @@ Result<void> run_resolution(AdminConnection& admin, const AccessArguments& argum
     for (const auto& [name, bucket] : listing->buckets) request.pools.insert(bucket.first);
   }
   return print_change(arguments, admin.call_leader(request),
-                      fmt::format("{} {} keys and the settings of {} buckets",
+                      fmt::format("{} the suspended access (keys: {}, buckets: {})",
                                   kIsConfirmed ? "confirmed" : "discarded",
                                   request.key_names.size(), request.pools.size()));
 }

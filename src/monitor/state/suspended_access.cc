@@ -100,8 +100,8 @@ std::optional<std::string> describe_suspended_access(const ReplicatedState& stat
   });
   if (suspended.keys.empty() && bucket_count == 0) return std::nullopt;
   return fmt::format(
-      "{} keys and the public access or CORS rules of {} buckets are suspended since `reckon "
-      "monitor recover`; review `reckon access list`, then run `reckon access confirm`",
+      "access is suspended since `reckon monitor recover` (keys: {}, buckets: {}); review `reckon "
+      "access list`, then run `reckon access confirm`",
       suspended.keys.size(), bucket_count);
 }
 

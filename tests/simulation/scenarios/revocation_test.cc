@@ -275,6 +275,21 @@ TEST_F(Revocation, RecoveringMonitorDoesNotForwardForARevokedKey) {
   }
 }
 
+TEST_F(Revocation, SizeLimitOfTheKeysDoesNotRefuseAReduction) {
+  const PoolRights rights{std::string(50, 'p'), true, false};
+  for (size_t right_count = 16384, number = 0; right_count > 0; ++number) {
+    AccessKey key = make_key(fmt::format("filler{}", number), Role::Client);
+    key.pool_rights.assign(right_count, rights);
+    if (!cluster.wait_for(cluster.call_admin(CreateKeyRequest{key}))) right_count /= 2;
+  }
+  // The list is longer than the "*" that it replaces.
+  UpdateKeyRequest request{user_key.name, std::vector(10, rights)};
+  call_admin(request);
+  EXPECT_EQ(put_object(gateways.back(), user_key), "AccessDenied");
+  request.pool_rights.push_back({"default", true, true});
+  EXPECT_FALSE(cluster.wait_for(cluster.call_admin(request)));
+}
+
 TEST_F(Revocation, RebuildSuspendsAccessUntilItIsConfirmed) {
   const AccessKey reduced_key = make_key("reduced", Role::Client);
   const std::vector<PoolRights> read_only{{"default", true, false}};
