@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "paxos/messages.h"
 #include "protocol/membership_messages.h"
 #include "rpc/access_propagation.h"
 #include "simulation/cluster/simulated_rebuild.h"
@@ -260,11 +261,8 @@ TEST_F(Revocation, RecoveringMonitorDoesNotForwardForARevokedKey) {
   SimulatedMonitor& follower = find_follower();
   follower.crash();
   call_admin(RevokeKeyRequest{gateway_key.name});
-  // It learns of the leader, but cannot recover without the third monitor.
-  for (SimulatedMonitor& monitor : monitors) {
-    if (&monitor == cluster.find_leader()) continue;
-    cluster.get_network().partition_machines({&follower.get_machine()}, {&monitor.get_machine()});
-  }
+  // It learns of the leader, but not of the entries that it has missed.
+  holds.hold_messages<paxos::FetchRequest>({.source = &follower});
   follower.start();
   Messenger& messenger = cluster.add_machine("revoked").start_process(gateway_key).get_messenger();
   for (int count = 0; count < 300; ++count) {
