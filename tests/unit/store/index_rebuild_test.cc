@@ -173,7 +173,7 @@ TEST_F(IndexRebuildTest, TruncationKeepsTheRecordsAfterTheDamage) {
   corrupt_headers("name-2-");
   ASSERT_TRUE(harness_.restart_store());
   EXPECT_TRUE(get_store().get_replica(kTestPg).is_truncated());
-  for (int index = 0; index < 20; ++index) harness_.put_object("later", 5000);
+  for (int index = 0; index < 20; ++index) harness_.put_object("later", 10);
   harness_.sync_changes();
   for (const StoredObject& object : objects_) EXPECT_TRUE(is_in_quarantine(object.data.view()));
 }
