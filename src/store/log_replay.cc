@@ -80,6 +80,10 @@ class LogReplay {
     }
     state_.replicas.restore_state(checkpoint->replicas);
     end_.position = summarized_end_ = checkpoint->position;
+    // The lost versions of an unsaved index are in segments that look unused.
+    if (!state_.rebuild_space_bytes) {
+      state_.first_replayed_segment = find_first_replayed_segment(state_, end_.position);
+    }
     return {};
   }
 

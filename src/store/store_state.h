@@ -43,6 +43,8 @@ struct StoreState {
   ScrubProgress scrub{.completion_time = identity.creation_time};
   PageCacheBudget page_cache_budget{options.page_cache_budget_bytes};
   StoreStatistics statistics;
+  // A replay from the last checkpoint reads no segment before this one.
+  SegmentNumber first_replayed_segment = 0;
   // Set if start-up has made changes that no checkpoint has yet.
   bool has_unsaved_repairs = false;
   // Set while the disk has no room for a rebuilt index, which is then only in memory. The store

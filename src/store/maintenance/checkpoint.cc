@@ -1,5 +1,6 @@
 #include "store/maintenance/checkpoint.h"
 
+#include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "store/index/index_key.h"
 
@@ -24,6 +25,12 @@ std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments) 
     if (segment.live_bytes > 0) live_bytes[number] = segment.live_bytes;
   }
   return live_bytes;
+}
+
+SegmentNumber find_first_replayed_segment(const StoreState& state, LogPosition position) {
+  std::set<SegmentNumber> numbers = state.replicas.list_pinned_segments();
+  numbers.insert(position.segment);
+  return *numbers.begin();
 }
 
 Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
@@ -80,15 +87,31 @@ Future<> Checkpointer::wait_for_checkpoint() {
   return finished;
 }
 
+std::vector<SegmentNumber> Checkpointer::list_unused_segments() const {
+  std::vector<SegmentNumber> numbers;
+  for (const auto& [number, segment] : list_reclaimable_segments()) {
+    if (segment.live_bytes == 0) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+Task<void> Checkpointer::remove_segments_early(std::vector<SegmentNumber>& unused_segments) {
+  const auto end = std::ranges::lower_bound(unused_segments, state_.first_replayed_segment);
+  std::vector<SegmentNumber> numbers(unused_segments.begin(), end);
+  if (numbers.empty()) co_return;
+  RECKON_COUNT_EVENT("store_segments_removed_early");
+  std::erase_if(unused_segments, [&](SegmentNumber number) { return number <= numbers.back(); });
+  co_await state_.segments.remove_segments(std::move(numbers));
+}
+
 Task<void> Checkpointer::write_checkpoint() {
   is_running_ = true;
-  std::vector<SegmentNumber> unused_segments;
-  for (const auto& [number, segment] : list_reclaimable_segments()) {
-    if (segment.live_bytes == 0) unused_segments.push_back(number);
-  }
+  std::vector<SegmentNumber> unused_segments = list_unused_segments();
   checkpoint_length_ = log_.get_length();
+  const LogPosition position = log_.end_batch();
+  const SegmentNumber first_replayed_segment = find_first_replayed_segment(state_, position);
   const auto write_index =
-      std::make_shared<Index::BlockingWork>(begin_checkpoint(state_, log_.end_batch()));
+      std::make_shared<Index::BlockingWork>(begin_checkpoint(state_, position));
   co_await log_.sync_records();
 
   is_writing_index_ = true;
@@ -100,8 +123,15 @@ Task<void> Checkpointer::write_checkpoint() {
     is_writing_index_ = false;
     log_.set_paused(false);
     state_.segments.request_space_measurement();
+    if (written.error().code == ErrorCode::NoSpace) co_await remove_segments_early(unused_segments);
     co_await wait_for_space_or_stop(scheduler_, written.error());
+    std::vector<SegmentNumber> later_segments = list_unused_segments();
+    if (!later_segments.empty() && later_segments.front() < state_.first_replayed_segment) {
+      co_await log_.sync_records();
+      co_await remove_segments_early(later_segments);
+    }
   }
+  state_.first_replayed_segment = first_replayed_segment;
   is_writing_index_ = false;
   log_.set_paused(false);
   state_.index->finish_checkpoint();

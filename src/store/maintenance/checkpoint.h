@@ -21,6 +21,9 @@ struct Checkpoint {
 
 std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments);
 
+// Returns the first segment that a replay reads after a checkpoint of `state` at `position`.
+SegmentNumber find_first_replayed_segment(const StoreState& state, LogPosition position);
+
 // Captures `state`, which reflects the log up to `position`. The log must be durable up to there
 // before the returned function is called. See Index::begin_checkpoint().
 Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position);
@@ -42,7 +45,11 @@ class Checkpointer {
   std::vector<std::pair<SegmentNumber, Segment>> list_reclaimable_segments() const;
 
  private:
+  std::vector<SegmentNumber> list_unused_segments() const;
   Task<void> write_checkpoint();
+  // Frees space while a checkpoint does not fit. Removes those of `unused_segments` that no replay
+  // reads, from the disk and from that list. The changes that emptied them must be durable.
+  Task<void> remove_segments_early(std::vector<SegmentNumber>& unused_segments);
 
   Scheduler& scheduler_;
   StoreState& state_;

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "common/event_counter.h"
 #include "unit/store/disk_store_harness.h"
+#include "unit/store/faulty_rocksdb_files.h"
 
 namespace reckon {
 namespace {
@@ -52,6 +54,37 @@ TEST_P(FullStoreTest, DeletingTinyObjectsLeavesRoomForAMergeAndFreesSpace) {
 }
 
 INSTANTIATE_TEST_SUITE_P(KeySizes, FullStoreTest, testing::Values(64, 1024));
+
+TEST(CheckpointWithoutSpace, DeletesFreeSpaceAndReplayMissesNoRecord) {
+  constexpr PgId kPendingPg{PoolId{2}, 0};
+  const auto files = std::make_shared<FaultyRocksDbFiles>();
+  const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(files);
+  DiskStoreHarness harness(DiskBackend::Threads);
+  harness.options.rocksdb.environment = environment.get();
+  ASSERT_TRUE(harness.restart_store());
+  const StoredObject kept = harness.put_object("kept", 100 * kKiB);
+  for (int index = 0; index < 10; ++index) harness.put_object(std::to_string(index), 100 * kKiB);
+  // Replay reads this entry, although its segment precedes the checkpoint and becomes unused.
+  harness.get_store().append_entry(kPendingPg,
+                                   make_test_entry(make_test_object("pending", 1, 100 * kKiB)));
+  ASSERT_TRUE(harness.run_until(
+      [&] { return harness.get_store().get_statistics().checkpoint_count > 0; }, 1min));
+
+  harness.close_store();
+  files->creatable_file_count = 0;
+  ASSERT_TRUE(harness.restart_store());
+  for (int index = 0; index < 10; ++index) harness.delete_object(std::to_string(index));
+  harness.get_store().discard_pending(kPendingPg);
+  EXPECT_TRUE(harness.run_until(
+      [&] { return harness.get_store().get_usage().used_bytes < 500 * kKiB; }, 10s));
+  EXPECT_EQ(harness.get_store().get_statistics().checkpoint_count, 0);
+
+  const uint64_t initial_count = get_event_counter("store_corrupt_data_replayed");
+  ASSERT_TRUE(harness.restart_store());
+  EXPECT_EQ(get_event_counter("store_corrupt_data_replayed"), initial_count);
+  EXPECT_EQ(harness.get_store().get_usage().object_count, 1);
+  EXPECT_TRUE(harness.read_object(kTestPg, kept.key) == kept);
+}
 
 }  // namespace
 }  // namespace reckon
