@@ -27,6 +27,8 @@ struct BucketSettings {
   // if it is empty, and otherwise clears the flag.
   bool is_deleted = false;
   std::vector<CorsRule> cors_rules;
+  // Feature level 3. Counts the UpdateBucketRequests, even those that changed nothing.
+  uint64_t version = 0;
 };
 
 struct BucketTable {
@@ -82,6 +84,8 @@ struct UpdateBucketRequest {
   std::optional<bool> is_public;
   std::optional<std::vector<CorsRule>> cors_rules;
   ChangeOrigin origin;
+  // If set, the request fails with ConditionFailed unless this is BucketSettings::version.
+  std::optional<uint64_t> expected_version;
 };
 
 // A DeletePoolRequest that never deletes objects, which a gateway's key may not do at once.

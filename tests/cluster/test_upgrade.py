@@ -1,12 +1,31 @@
-"""Rolling upgrades between this build and the one from write_next_release.py."""
+"""Rolling upgrades to this build, and from it to the one from write_next_release.py.
 
+RECKON_PREVIOUS_BUILD_DIRECTORY names a build of the previous release, with `reckon` and `python`.
+"""
+
+import os
 from pathlib import Path
 
+import pytest
+
+from harness.gateway import Gateway
 from harness.load import Load
-from harness.processes import RECKON, ExitCode, run_command
+from harness.local_cluster import LocalCluster
+from harness.processes import RECKON, ExitCode, run_command, wait_until
 
 NEXT_RECKON = Path(__file__).parents[2] / "build-next-release/reckon"
 ADDED_FIELD = b"next-release"
+PREVIOUS_BUILD_DIRECTORY = os.environ.get("RECKON_PREVIOUS_BUILD_DIRECTORY")
+PYTHON_CLIENT_PROGRAM = """
+import os, sys, reckon
+with reckon.Client(sys.argv[1]) as client:
+    for size in (100, 3 << 20):
+        content = os.urandom(size)
+        version = client.put("default", "python", content, timeout=30)
+        assert client.get("default", "python", timeout=30) == content
+        assert [entry.key for entry in client.list("default", prefix="python")] == ["python"]
+        client.delete("default", "python", if_version=version, timeout=30)
+"""
 
 
 def restart_daemon(cluster, daemon, program, **options):
@@ -31,6 +50,20 @@ def get_finalize_error(cluster, exit_code):
     return cluster.run_cli("cluster", "finalize", expected_exit_code=exit_code).stderr.decode()
 
 
+def check_downgrade_is_refused(cluster, load, old_program, new_program):
+    level = cluster.query_json("map", "show")["settings"]["feature_level"]
+    for daemon, pattern in ((cluster.nodes[-1], "segment-*"), (cluster.monitors[0], "paxos-*")):
+        cluster.kill_daemons([daemon])
+        files = read_files(cluster, daemon, pattern)
+        restart_daemon(cluster, daemon, old_program, expected_exit_code=None)
+        load.wait_while_running(
+            lambda: f"has feature level {level}" in cluster.get_log_path(daemon).read_text(),
+            f"{daemon} to refuse its directory",
+        )
+        assert read_files(cluster, daemon, pattern) == files
+        roll_daemons(cluster, load, [daemon], new_program)
+
+
 def test_upgrade_downgrade_and_finalize_under_load(start_cluster):
     cluster = start_cluster("--racks=4", node_count=4)
     monitor, node = cluster.monitors[0], cluster.nodes[-1]
@@ -53,14 +86,71 @@ def test_upgrade_downgrade_and_finalize_under_load(start_cluster):
 
     # Clients of this release continue, but its daemons stop before they change their files.
     assert cluster.query_json("map", "show")["settings"]["feature_level"] == level + 1
-    for daemon, pattern in ((node, "segment-*"), (monitor, "paxos-*")):
-        cluster.kill_daemons([daemon])
-        files = read_files(cluster, daemon, pattern)
-        restart_daemon(cluster, daemon, RECKON, expected_exit_code=None)
-        load.wait_while_running(
-            lambda: f"has feature level {level + 1}" in cluster.get_log_path(daemon).read_text(),
-            f"{daemon} to refuse its directory",
-        )
-        assert read_files(cluster, daemon, pattern) == files
-        roll_daemons(cluster, load, [daemon], NEXT_RECKON)
+    check_downgrade_is_refused(cluster, load, RECKON, NEXT_RECKON)
+    assert load.stop_and_check()["error_count"] == 0
+
+
+def check_clients(cluster, previous_directory, gateways, stored_objects):
+    """Each client reads what the others have written, in this phase and in the earlier ones."""
+    run_command("env", f"PYTHONPATH={previous_directory / 'python'}", "/usr/bin/python3", "-B", "-c",
+                PYTHON_CLIENT_PROGRAM, cluster.config_path)
+    programs = [previous_directory / "reckon", RECKON]
+    s3_clients = [gateway.create_client() for gateway in gateways]
+    for s3 in s3_clients:
+        s3.delete_object(Bucket="default", Key="absent")
+        for size in (100, 9 << 20):
+            key, content = f"s3/{len(stored_objects)}", os.urandom(size)
+            s3.put_object(Bucket="default", Key="source", Body=content, ACL="private")
+            s3.copy({"Bucket": "default", "Key": "source"}, "default", key)
+            stored_objects[key] = content
+    for key, content in stored_objects.items():
+        for s3 in s3_clients:
+            assert s3.get_object(Bucket="default", Key=key)["Body"].read() == content
+        for program in programs:
+            arguments = ["get", f"default/{key}", "-", "--config", cluster.config_path]
+            assert run_command(program, *arguments).stdout == content
+    for program in programs:
+        for command in ("status", "pool list", "node list", "node show 0", "key list", "map show",
+                        "log", "scrub status"):
+            run_command(program, *command.split(), "--config", cluster.config_path)
+
+
+@pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="set RECKON_PREVIOUS_BUILD_DIRECTORY")
+@pytest.mark.parametrize("load_release", ["previous", "current"])
+def test_upgrade_from_the_previous_release(start_cluster, load_release):
+    previous_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
+    previous = previous_directory / "reckon"
+
+    class PreviousCluster(LocalCluster):
+        def run_launcher(self, subcommand, *arguments):
+            run_command(previous, "cluster", subcommand, "--dir", self.directory, *arguments)
+
+    cluster = start_cluster("--racks=4", cluster_type=PreviousCluster, node_count=4)
+    level = cluster.query_json("map", "show")["settings"]["feature_level"]
+    load = Load(cluster, "--timeout=30s", program=previous if load_release == "previous" else RECKON)
+    gateways = [Gateway(cluster, program=program) for program in (previous, RECKON)]
+    stored_objects = {}
+
+    def get_scrub_status():
+        return cluster.query_json("scrub", "status")
+
+    def roll_and_check(daemons, program):
+        roll_daemons(cluster, load, daemons, program)
+        check_clients(cluster, previous_directory, gateways, stored_objects)
+        cluster.run_cli("scrub", "start")
+        wait_until(lambda: all(node["state"] == "idle" for node in get_scrub_status()["nodes"]),
+                   "the scrub")
+        assert get_scrub_status()["damaged_objects"] == []
+        cluster.wait_until_healthy()
+
+    check_clients(cluster, previous_directory, gateways, stored_objects)
+    roll_and_check(cluster.monitors + cluster.nodes[:2], RECKON)
+    assert "node 2 supports only" in get_finalize_error(cluster, ExitCode.ERROR)
+    roll_and_check(cluster.nodes[2:], RECKON)
+    roll_and_check(cluster.monitors + cluster.nodes[:2], previous)
+    roll_and_check(cluster.nodes[2:], previous)
+    roll_and_check(cluster.daemons, RECKON)
+    assert cluster.query_json("cluster", "finalize")["feature_level"] == level + 1
+    check_downgrade_is_refused(cluster, load, previous, RECKON)
+    roll_and_check([], RECKON)
     assert load.stop_and_check()["error_count"] == 0

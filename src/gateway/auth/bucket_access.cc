@@ -77,6 +77,24 @@ Task<Result<void>> wait_for_current_directory(Services& services) {
   return services.shared.directory.wait_until_current(services.loop, services.get_timeout());
 }
 
+Task<Result<void>> update_bucket(const S3Request& request, UpdateBucketRequest update) {
+  Services& services = request.services;
+  update.pool = request.bucket.pool;
+  update.expected_version = request.bucket.settings.version;
+  const MonotonicTime deadline = services.loop.get_time() + services.get_timeout();
+  while (services.loop.get_time() < deadline) {
+    const Result<void> result = co_await change_bucket(request, update);
+    if (!has_error_code(result, ErrorCode::ConditionFailed)) co_return result;
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_current_directory(services));
+    // If the bucket was deleted, the next attempt reports that.
+    if (const std::optional<BucketInfo> bucket = find_cached_bucket(services, request.bucket_name)) {
+      update.expected_version = bucket->settings.version;
+    }
+  }
+  co_return make_error(ErrorCode::Unavailable, "bucket {:?} keeps changing; retry later",
+                       request.bucket_name);
+}
+
 S3Result<std::optional<bool>> parse_public_access(const S3Request& request) {
   const std::string_view acl = request.get_header(kAclName);
   for (const auto& [name, value] : request.http.target.query) {

@@ -3,6 +3,7 @@
 // A bucket is a pool. See journal/s3-buckets.md.
 
 #include "gateway/auth/gateway_confirmation.h"
+#include "gateway/payload/fenced_commit.h"
 #include "gateway/s3/s3_request.h"
 
 namespace reckon::gateway {
@@ -30,6 +31,11 @@ Task<Result<void>> change_bucket(const S3Request& request, Change change) {
   Services& services = request.services;
   change.origin.user_key_name = request.identity.access_key->name;
   services.shared.directory.update_monitor_addresses(services.leader);
+  // This waits for a monitor quorum, during which the client may time out.
+  const auto id = co_await services.leader.call_leader(BeginChangeRequest{}, {services.get_timeout()});
+  RECKON_CO_RETURN_IF_ERROR(id);
+  RECKON_CO_RETURN_IF_ERROR(check_client_connected(request.http));
+  change.origin.id = id->body;
   RECKON_CO_RETURN_IF_ERROR(co_await services.leader.call_leader(change, {services.get_timeout()}));
   // A request that needs the change waits for it, so a failure here is not the change's.
   std::ignore = co_await services.shared.directory.refresh_directory(services.loop, services.leader,
@@ -39,6 +45,9 @@ Task<Result<void>> change_bucket(const S3Request& request, Change change) {
   }
   co_return {};
 }
+
+// Applies `update` to the bucket of `request`, fenced as gateway/payload/fenced_commit.h describes.
+Task<Result<void>> update_bucket(const S3Request& request, UpdateBucketRequest update);
 
 // Returns whether x-amz-acl is "public-read" rather than "private", or nothing if it is absent.
 S3Result<std::optional<bool>> parse_public_access(const S3Request& request);

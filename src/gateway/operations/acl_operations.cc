@@ -51,8 +51,7 @@ ResponseTask handle_put_bucket_acl(const S3Request& request) {
   const S3Result<bool> is_public = co_await read_requested_acl(request);
   RECKON_CO_RETURN_IF_ERROR(is_public);
   if (*is_public) RECKON_CO_RETURN_IF_ERROR(check_right_to_publish(request));
-  RECKON_CO_RETURN_IF_ERROR(co_await change_bucket(
-      request, UpdateBucketRequest{.pool = request.bucket.pool, .is_public = *is_public}));
+  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(request, {.is_public = *is_public}));
   co_return HttpResponse();
 }
 

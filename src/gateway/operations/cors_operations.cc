@@ -30,15 +30,12 @@ ResponseTask handle_put_bucket_cors(const S3Request& request) {
   const auto rules = (co_await request.read_document()).and_then(parse_cors_document);
   RECKON_CO_RETURN_IF_ERROR(rules);
   for (const CorsRule& rule : *rules) RECKON_CO_RETURN_IF_ERROR(validate_cors_rule(rule));
-  RECKON_CO_RETURN_IF_ERROR(co_await change_bucket(
-      request, UpdateBucketRequest{.pool = request.bucket.pool, .cors_rules = *rules}));
+  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(request, {.cors_rules = *rules}));
   co_return HttpResponse();
 }
 
 ResponseTask handle_delete_bucket_cors(const S3Request& request) {
-  const UpdateBucketRequest update{.pool = request.bucket.pool,
-                                   .cors_rules = std::vector<CorsRule>()};
-  RECKON_CO_RETURN_IF_ERROR(co_await change_bucket(request, update));
+  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(request, {.cors_rules = std::vector<CorsRule>()}));
   co_return HttpResponse{.status = 204};
 }
 

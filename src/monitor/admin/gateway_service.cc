@@ -1,5 +1,6 @@
 #include "monitor/admin/gateway_service.h"
 
+#include "map/feature_level.h"
 #include "monitor/admin/names.h"
 #include "monitor/state/suspended_access.h"
 
@@ -32,9 +33,12 @@ Result<void> check_cors_size(const BucketTable& buckets, PoolId pool,
   constexpr size_t kMaxTotalSize = kMiB;
   const size_t bucket_size = get_encoded_size(rules);
   size_t total_size = bucket_size;
+  size_t current_size = 0;
   for (const auto& [other_pool, settings] : buckets.settings) {
-    if (other_pool != pool) total_size += get_encoded_size(settings.cors_rules);
+    (other_pool == pool ? current_size : total_size) += get_encoded_size(settings.cors_rules);
   }
+  // New buckets can take the total past its limit, which must not prevent removing rules.
+  if (rules.empty() || bucket_size <= current_size) return {};
   if (bucket_size <= kMaxBucketSize && total_size <= kMaxTotalSize) return {};
   return make_error(ErrorCode::InvalidArgument,
                     "the CORS rules have {} bytes, and {} with those of the other buckets; the "
@@ -44,6 +48,11 @@ Result<void> check_cors_size(const BucketTable& buckets, PoolId pool,
 
 Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request) {
   RECKON_RETURN_IF_ERROR(draft.get_map().get_pool(request.pool));
+  const auto& buckets = draft.get_cluster_record().buckets.settings;
+  const uint64_t version = buckets.contains(request.pool) ? buckets.at(request.pool).version : 0;
+  if (request.expected_version.value_or(version) != version) {
+    return make_error(ErrorCode::ConditionFailed, "another request has changed the bucket");
+  }
   if (request.cors_rules) {
     RECKON_RETURN_IF_ERROR(
         check_cors_size(draft.get_cluster_record().buckets, request.pool, *request.cors_rules));
@@ -52,6 +61,7 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
   BucketSettings& settings = draft.edit_bucket(request.pool);
   settings.cors_rules = request.cors_rules.value_or(settings.cors_rules);
   settings.is_public = request.is_public.value_or(settings.is_public);
+  if (draft.get_map().get_settings().feature_level >= kRelease03FeatureLevel) ++settings.version;
   return {};
 }
 

@@ -56,7 +56,7 @@ class Gateway:
     `credentials` may read and write every bucket.
     """
 
-    def __init__(self, cluster, *settings, certificate_path=None):
+    def __init__(self, cluster, *settings, certificate_path=None, program=RECKON):
         self.port = cluster.enter_context(reserve_ports()).getsockname()[1] - 1
         self.address = f"127.0.0.1:{self.port}"
         self.url = f"{'https' if certificate_path else 'http'}://{self.address}"
@@ -70,7 +70,7 @@ class Gateway:
         with self.log_path.open("w") as log:
             self.process = cluster.enter_context(start_process(
                 *cluster.get_command_prefix("load"),
-                RECKON, "gateway", "run", "--config", config_path, "--listen", self.address,
+                program, "gateway", "run", "--config", config_path, "--listen", self.address,
                 *(f"--set={setting}" for setting in settings), stderr=log,
             ))
         self.metrics_address = wait_until(self.find_metrics_address, "the gateway to start")

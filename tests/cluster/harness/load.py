@@ -14,13 +14,13 @@ SUCCESSFUL_RESULTS = {"ok", "not_found", "condition_failed"}
 class Load:
     """Runs `reckon bench` in an open loop, so that stalled pgs do not stop traffic to others."""
 
-    def __init__(self, cluster, *bench_arguments, rate=1000, object_count=200):
+    def __init__(self, cluster, *bench_arguments, rate=1000, object_count=200, program=RECKON):
         self.cluster = cluster
         self.service_periods = []
         self.history_path = cluster.directory / "history.jsonl"
         ready_path = cluster.directory / "load-ready"
         self.process = cluster.enter_context(start_process(
-            *cluster.get_command_prefix("load"), RECKON, "bench", "--config", cluster.config_path,
+            *cluster.get_command_prefix("load"), program, "bench", "--config", cluster.config_path,
             "--workload=contended", "--objects", object_count, "--clients=32", "--rate", rate,
             "--duration=1d", "--final-read", "--history", self.history_path,
             "--ready-file", ready_path, "--json", *bench_arguments, stdout=subprocess.PIPE,

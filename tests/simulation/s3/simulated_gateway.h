@@ -14,6 +14,7 @@ struct S3Call {
   std::string body;
   // Signs the call, unless it is absent.
   std::optional<AccessKey> key = make_test_key(Role::Client);
+  std::function<bool()> is_connection_closed = [] { return false; };
 };
 
 struct S3Reply {

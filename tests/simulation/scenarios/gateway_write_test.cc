@@ -1,0 +1,242 @@
+// Abandoned S3 requests, and the writes that must keep an object private.
+
+#include "client/multipart.h"
+#include "protocol/object_settings.h"
+#include "simulation/s3/simulated_gateway.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+using Fields = std::map<std::string, std::string>;
+
+const std::string kPath = "/default/object";
+const Fields kAclQuery{{"acl", ""}};
+const Fields kPrivate{{kAclName, "private"}};
+const Fields kPublic{{kAclName, "public-read"}};
+const S3Call kPut{.method = "PUT", .path = kPath, .body = "later"};
+const S3Call kDelete{.method = "DELETE", .path = kPath};
+// Has several chunks.
+const std::string kLargeContent(250, 'x');
+
+std::string get_element(const std::string& xml, const std::string& name) {
+  const size_t start = xml.find("<" + name + ">") + name.size() + 2;
+  return xml.substr(start, xml.find('<', start) - start);
+}
+
+class GatewayWrites : public Scenario {
+ protected:
+  GatewayWrites() : Scenario([](ClusterOptions& options) { options.client.chunk_size = 100; }) {
+    AccessKey key = make_test_key(Role::Gateway);
+    key.pool_rights.clear();
+    EXPECT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{key})));
+    EXPECT_TRUE(cluster.wait_for(
+        cluster.call_admin(UpdateBucketRequest{.pool = pg.pool, .is_public = true})));
+    for (const char* name : {"first", "second"}) gateways.emplace_back(cluster, name, key);
+    cluster.run_for(1s);
+  }
+
+  S3Reply send_call(const S3Call& call) { return cluster.wait_for(gateways.back().send_call(call)); }
+
+  S3Reply expect_success(const S3Call& call) {
+    S3Reply reply = send_call(call);
+    EXPECT_EQ(reply.error_code, "") << call.method << " " << call.path << ": " << reply.body;
+    return reply;
+  }
+
+  // Returns the S3 error code, or no text.
+  std::string read_anonymously(const std::string& path) {
+    return send_call({.method = "GET", .path = path, .key = std::nullopt}).error_code;
+  }
+
+  std::string create_upload(const Fields& headers = {}) {
+    return get_element(expect_success({"POST", kPath, {{"uploads", ""}}, headers}).body, "UploadId");
+  }
+
+  static S3Call make_part(const std::string& upload_id, const std::string& content) {
+    return {"PUT", kPath, {{"partNumber", "1"}, {"uploadId", upload_id}}, {}, content};
+  }
+
+  static S3Call make_completion(const std::string& upload_id, const std::string& etag) {
+    return {"POST", kPath, {{"uploadId", upload_id}}, {},
+            "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag +
+                "</ETag></Part></CompleteMultipartUpload>"};
+  }
+
+  struct CallPair {
+    S3Call abandoned;
+    S3Call later;
+    // Has the same reply after `abandoned` has ended as it had directly after `later`.
+    S3Call read{.method = "GET", .path = kPath};
+  };
+
+  // Stalls the abandoned call at each of its requests to the cluster in turn. Its client then closes
+  // the connection, and sends the later call through the other gateway.
+  void check_later_call_wins(const std::function<CallPair()>& prepare_calls) {
+    for (size_t passed_count = 0;; ++passed_count) {
+      SCOPED_TRACE(fmt::format("after {} requests", passed_count));
+      CallPair calls = prepare_calls();
+      bool is_closed = false;
+      calls.abandoned.is_connection_closed = [&] { return is_closed; };
+      hold_requests_after(passed_count);
+      const Future<S3Reply> reply = gateways.front().send_call(calls.abandoned);
+      wait_until([&] { return reply.is_ready() || network.get_held_frame_count() > 0; });
+      is_closed = !reply.is_ready();
+      expect_success(calls.later);
+      const S3Reply expected = send_call(calls.read);
+
+      network.set_frame_filter(nullptr);
+      network.release_held_frames();
+      const S3Reply abandoned_reply = cluster.wait_for(reply);
+      cluster.run_for(1s);
+      const S3Reply actual = send_call(calls.read);
+      ASSERT_EQ(actual.error_code, expected.error_code);
+      ASSERT_EQ(actual.body, expected.body);
+      if (is_closed) continue;
+      EXPECT_GT(passed_count, 1);
+      EXPECT_EQ(abandoned_reply.error_code, "");
+      return;
+    }
+  }
+
+  void hold_requests_after(size_t passed_count) {
+    network.set_frame_filter([this, passed_count](const SentFrame& sent) mutable {
+      const MessageType types[] = {ReadRequest::kType, MutateRequest::kType,
+                                   BeginChangeRequest::kType, UpdateBucketRequest::kType};
+      if (sent.source != &gateways.front().get_machine() ||
+          std::ranges::count(types, sent.frame.type) == 0) {
+        return FrameAction::Deliver;
+      }
+      if (passed_count == 0) return FrameAction::Hold;
+      --passed_count;
+      return FrameAction::Deliver;
+    });
+  }
+
+  SimulatedNetwork& network = cluster.get_network();
+  std::deque<SimulatedGateway> gateways;
+};
+
+TEST_F(GatewayWrites, AbandonedWriteNeverReplacesALaterPutOrDelete) {
+  expect_success({.method = "PUT", .path = "/default/source", .body = kLargeContent});
+  const std::function<S3Call()> make_calls[] = {
+      [] { return S3Call{.method = "PUT", .path = kPath, .body = "abandoned"}; },
+      [] { return S3Call{.method = "PUT", .path = kPath, .body = kLargeContent}; },
+      [] { return S3Call{"PUT", kPath, {}, {{"x-amz-copy-source", "default/source"}}}; },
+      [] { return kDelete; },
+      [this] {
+        const std::string upload_id = create_upload();
+        return make_completion(upload_id, expect_success(make_part(upload_id, "part")).etag);
+      }};
+  for (const auto& make_call : make_calls) {
+    for (const S3Call& earlier : {kPut, kDelete}) {
+      for (const S3Call& later : {kPut, kDelete}) {
+        SCOPED_TRACE(fmt::format("call {} between {} and {}", &make_call - make_calls,
+                                 earlier.method, later.method));
+        check_later_call_wins([&] {
+          expect_success(earlier);
+          return CallPair{make_call(), later};
+        });
+      }
+    }
+  }
+  EXPECT_GT(count_events("gateway_fence_conflict"), 0);
+}
+
+TEST_F(GatewayWrites, AbandonedPartNeverReplacesALaterOne) {
+  check_later_call_wins([&] {
+    const std::string upload_id = create_upload();
+    return CallPair{make_part(upload_id, "abandoned"), make_part(upload_id, "later"),
+                    {"GET", kPath, {{"uploadId", upload_id}}}};
+  });
+}
+
+TEST_F(GatewayWrites, AbandonedAclNeverReplacesALaterOneThatChangedNothing) {
+  expect_success(kPut);
+  for (const std::string path : {"/default/object", "/default"}) {
+    const S3Call make_private{"PUT", path, kAclQuery, kPrivate, "", make_test_key(Role::Admin)};
+    const S3Call publish{"PUT", path, kAclQuery, kPublic, "", make_test_key(Role::Admin)};
+    check_later_call_wins([&] {
+      expect_success(make_private);
+      return CallPair{publish, make_private, {"GET", path, kAclQuery}};
+    });
+  }
+}
+
+TEST_F(GatewayWrites, ConcurrentWritesOfConnectedClientsAllSucceed) {
+  std::vector<Future<S3Reply>> replies;
+  for (size_t index = 0; index < 20; ++index) {
+    replies.push_back(gateways[index % 2].send_call(index % 3 == 0 ? kDelete : kPut));
+  }
+  for (SimulatedGateway& gateway : gateways) {
+    replies.push_back(gateway.send_call({"PUT", "/default", kAclQuery, kPrivate}));
+  }
+  for (const Future<S3Reply>& reply : replies) EXPECT_EQ(cluster.wait_for(reply).error_code, "");
+  EXPECT_GT(count_events("gateway_fence_conflict"), 0);
+}
+
+TEST_F(GatewayWrites, PartOfAPrivateObjectMakesEveryClientsCompletionPrivate) {
+  expect_success({"PUT", "/default/source", {}, kPrivate, kLargeContent});
+  const auto copy_part = [&](const std::string& upload_id) {
+    S3Call call = make_part(upload_id, "");
+    call.headers["x-amz-copy-source"] = "default/source";
+    return get_element(expect_success(call).body, "ETag");
+  };
+  for (const Fields& headers : {Fields(), kPublic}) {
+    const std::string upload_id = create_upload(headers);
+    expect_success(make_completion(upload_id, copy_part(upload_id)));
+    EXPECT_EQ(read_anonymously(kPath), headers.empty() ? "AccessDenied" : "");
+  }
+
+  const std::string upload_id = create_upload();
+  copy_part(upload_id);
+  RequestRouter& router = cluster.add_client().get_core().get_router();
+  ASSERT_TRUE(cluster.wait_for(complete_upload(router, {"default", "object", upload_id}, {{1}}, {})));
+  EXPECT_EQ(read_anonymously(kPath), "AccessDenied");
+}
+
+TEST_F(GatewayWrites, CopyHasOnlyTagsThatItsSenderMayRead) {
+  expect_success({"PUT", kPath, {}, {{"x-amz-tagging", "contract=secret"}}, "data"});
+  AccessKey writer = make_test_key(Role::Client);
+  writer.name = "writer";
+  writer.pool_rights = {{.pool_name = "default", .can_write = true}};
+  ASSERT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{writer})));
+  cluster.run_for(1s);
+  for (const AccessKey& key : {make_test_key(Role::Client), writer}) {
+    expect_success({"PUT", "/default/copy", {}, {{"x-amz-copy-source", kPath}}, "", key});
+    const std::string tags = expect_success({"GET", "/default/copy", {{"tagging", ""}}}).body;
+    EXPECT_EQ(tags.find("secret") == std::string::npos, key == writer);
+  }
+}
+
+TEST_F(GatewayWrites, FullStoreAdmitsOnlyTheRewriteThatMakesAnObjectPrivate) {
+  b.crash();
+  b.get_store_options().capacity_bytes = kMiB;
+  b.start();
+  wait_for_activation({a, b, c});
+  put_value(a, "object", "data");
+  const std::string value(16 * kKiB, 'x');
+  for (int index = 0; run_mutation(a, make_put(std::to_string(index), value)) == "applied";) {
+    ++index;
+  }
+  const auto rewrite_object = [&](const std::string& content, const Metadata& metadata) {
+    Mutation mutation = make_put("object", content);
+    mutation.object.metadata = encode(metadata);
+    mutation.conditions = {
+        {.kind = ConditionKind::HasVersion, .version = get_stored_version(a, "object")}};
+    return run_mutation(a, mutation);
+  };
+  EXPECT_EQ(rewrite_object("DATA", kPrivate), "no_space");
+  EXPECT_EQ(rewrite_object("data", {{kAclName, "private"}, {"padding", value}}), "no_space");
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    expect_success({"PUT", kPath, kAclQuery, kPrivate});
+    EXPECT_EQ(read_anonymously(kPath), "AccessDenied");
+  }
+  EXPECT_EQ(rewrite_object("data", kPrivate), "no_space");
+  b.crash();
+  b.get_store_options().capacity_bytes = 0;
+  b.start();
+}
+
+}  // namespace
+}  // namespace reckon::simulation
