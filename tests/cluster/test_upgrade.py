@@ -23,7 +23,7 @@ with reckon.Client(sys.argv[1]) as client:
         content = os.urandom(size)
         version = client.put("default", "python", content, timeout=30)
         assert client.get("default", "python", timeout=30) == content
-        assert [entry.key for entry in client.list("default", prefix="python")] == ["python"]
+        assert list(client.list("default", prefix="python")) == ["python"]
         client.delete("default", "python", if_version=version, timeout=30)
 """
 

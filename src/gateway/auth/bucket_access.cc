@@ -87,7 +87,8 @@ Task<Result<void>> update_bucket(const S3Request& request, UpdateBucketRequest u
     if (!has_error_code(result, ErrorCode::ConditionFailed)) co_return result;
     RECKON_CO_RETURN_IF_ERROR(co_await wait_for_current_directory(services));
     // If the bucket was deleted, the next attempt reports that.
-    if (const std::optional<BucketInfo> bucket = find_cached_bucket(services, request.bucket_name)) {
+    if (const std::optional<BucketInfo> bucket =
+            find_cached_bucket(services, request.bucket_name)) {
       update.expected_version = bucket->settings.version;
     }
   }

@@ -32,7 +32,8 @@ Task<Result<void>> change_bucket(const S3Request& request, Change change) {
   change.origin.user_key_name = request.identity.access_key->name;
   services.shared.directory.update_monitor_addresses(services.leader);
   // This waits for a monitor quorum, during which the client may time out.
-  const auto id = co_await services.leader.call_leader(BeginChangeRequest{}, {services.get_timeout()});
+  const auto id =
+      co_await services.leader.call_leader(BeginChangeRequest{}, {services.get_timeout()});
   RECKON_CO_RETURN_IF_ERROR(id);
   RECKON_CO_RETURN_IF_ERROR(check_client_connected(request.http));
   change.origin.id = id->body;

@@ -35,7 +35,8 @@ ResponseTask handle_put_bucket_cors(const S3Request& request) {
 }
 
 ResponseTask handle_delete_bucket_cors(const S3Request& request) {
-  RECKON_CO_RETURN_IF_ERROR(co_await update_bucket(request, {.cors_rules = std::vector<CorsRule>()}));
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await update_bucket(request, {.cors_rules = std::vector<CorsRule>()}));
   co_return HttpResponse{.status = 204};
 }
 

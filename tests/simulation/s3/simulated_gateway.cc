@@ -22,7 +22,10 @@ HttpRequest make_signed_request(S3Call call, WallTime time) {
                        {"content-length", std::to_string(call.body.size())},
                        {"x-amz-date", timestamp},
                        {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"}});
-  HttpRequest request{.method = call.method, .target = {call.path}, .body_size = call.body.size(), .is_connection_closed = call.is_connection_closed};
+  HttpRequest request{.method = call.method,
+                      .target = {call.path},
+                      .body_size = call.body.size(),
+                      .is_connection_closed = call.is_connection_closed};
   std::vector<std::string> parameters;
   for (const auto& [name, value] : call.query) {
     request.target.query.add_field(name, value);

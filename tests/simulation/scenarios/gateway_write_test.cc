@@ -36,7 +36,9 @@ class GatewayWrites : public Scenario {
     cluster.run_for(1s);
   }
 
-  S3Reply send_call(const S3Call& call) { return cluster.wait_for(gateways.back().send_call(call)); }
+  S3Reply send_call(const S3Call& call) {
+    return cluster.wait_for(gateways.back().send_call(call));
+  }
 
   S3Reply expect_success(const S3Call& call) {
     S3Reply reply = send_call(call);
@@ -50,7 +52,8 @@ class GatewayWrites : public Scenario {
   }
 
   std::string create_upload(const Fields& headers = {}) {
-    return get_element(expect_success({"POST", kPath, {{"uploads", ""}}, headers}).body, "UploadId");
+    return get_element(expect_success({"POST", kPath, {{"uploads", ""}}, headers}).body,
+                       "UploadId");
   }
 
   static S3Call make_part(const std::string& upload_id, const std::string& content) {
@@ -58,7 +61,10 @@ class GatewayWrites : public Scenario {
   }
 
   static S3Call make_completion(const std::string& upload_id, const std::string& etag) {
-    return {"POST", kPath, {{"uploadId", upload_id}}, {},
+    return {"POST",
+            kPath,
+            {{"uploadId", upload_id}},
+            {},
             "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag +
                 "</ETag></Part></CompleteMultipartUpload>"};
   }
@@ -70,8 +76,8 @@ class GatewayWrites : public Scenario {
     S3Call read{.method = "GET", .path = kPath};
   };
 
-  // Stalls the abandoned call at each of its requests to the cluster in turn. Its client then closes
-  // the connection, and sends the later call through the other gateway.
+  // Stalls the abandoned call at each of its requests to the cluster in turn. Its client then
+  // closes the connection, and sends the later call through the other gateway.
   void check_later_call_wins(const std::function<CallPair()>& prepare_calls) {
     for (size_t passed_count = 0;; ++passed_count) {
       SCOPED_TRACE(fmt::format("after {} requests", passed_count));
@@ -146,7 +152,8 @@ TEST_F(GatewayWrites, AbandonedWriteNeverReplacesALaterPutOrDelete) {
 TEST_F(GatewayWrites, AbandonedPartNeverReplacesALaterOne) {
   check_later_call_wins([&] {
     const std::string upload_id = create_upload();
-    return CallPair{make_part(upload_id, "abandoned"), make_part(upload_id, "later"),
+    return CallPair{make_part(upload_id, "abandoned"),
+                    make_part(upload_id, "later"),
                     {"GET", kPath, {{"uploadId", upload_id}}}};
   });
 }
@@ -191,7 +198,8 @@ TEST_F(GatewayWrites, PartOfAPrivateObjectMakesEveryClientsCompletionPrivate) {
   const std::string upload_id = create_upload();
   copy_part(upload_id);
   RequestRouter& router = cluster.add_client().get_core().get_router();
-  ASSERT_TRUE(cluster.wait_for(complete_upload(router, {"default", "object", upload_id}, {{1}}, {})));
+  ASSERT_TRUE(
+      cluster.wait_for(complete_upload(router, {"default", "object", upload_id}, {{1}}, {})));
   EXPECT_EQ(read_anonymously(kPath), "AccessDenied");
 }
 
