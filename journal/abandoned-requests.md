@@ -22,6 +22,9 @@ These were compared by their interleavings; only the last was built.
   has it writes one. Nodes of 0.2 do not know it, so until `cluster finalize` the fence is `Absent`.
 - **Edits that change nothing.** PutObjectAcl `private` on a private object returned without a write, so
   an abandoned `public-read` could still commit. It now always writes.
+- **Bucket settings** have their own version from feature level 3. The version of the whole directory
+  would have let the creation of other buckets starve a change that makes one private. CreateBucket and
+  DeleteBucket only check the connection, once the monitors have shown a quorum.
 - **Concurrent writes to one key** would fail each other's fences. Treating the loser as overwritten is
   wrong when the winner is conditional, so it retries, and a queue per key keeps that to one contender
   for each gateway.
