@@ -52,3 +52,9 @@ as it is released, and directories of earlier releases do not have it.
 | Index rebuild | Keep running on the damaged index, or rebuild in memory | In memory. The damaged index would stop the node at each scan. |
 | Replay of a damaged log | Always use a repair file, or only after ENOSPC | Only then, because a second damage to that file would make the store unrepairable. |
 | A monitor's first write | Replace the log, or append | Replace it if that fits, which also removes bad sectors. |
+
+The first version of this passed its tests, and then met a run in which release 0.1 had used the last
+block. The nodes started, but could not log a stage, so every pg stayed blocked. The checkpoint that would
+have removed their emptied segments did not fit. Such a segment is now removed without one, if replay
+does not read it. The cost is that a corrupt copy made by compaction then has no original to fall back on,
+and is repaired from another node. In two runs with no free block and no reserve, all pgs then served.
