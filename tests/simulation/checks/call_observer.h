@@ -32,6 +32,7 @@ std::optional<Message> decode_message(const SentFrame& sent) {
 
 template <typename Request>
 struct ObservedCall {
+  SimulatedMachine* caller;
   SimulatedMachine* server;
   Duration send_time;
   Duration delivery_time;
@@ -56,7 +57,8 @@ void observe_calls(Simulation& simulation, Observer observer) {
         if (sent.frame.type != Request::kType && sent.frame.type != ForwardedRequest::kType) return;
         const std::pair id(sent.connection_number, sent.frame.call_id);
         if (std::optional<Request> request = decode_message<Request>(sent)) {
-          (*calls)[id] = {nullptr, simulation.get_time(), Duration::max(), std::move(*request)};
+          (*calls)[id] = {sent.source, nullptr, simulation.get_time(), Duration::max(),
+                          std::move(*request)};
         } else if (auto call = calls->extract(id); call && sent.frame.kind == FrameKind::Reply) {
           auto reply = decode<typename Request::Reply>(sent.frame.body);
           RECKON_ASSERT(reply, "{} sent an invalid reply of type {}", sent.source->get_name(),

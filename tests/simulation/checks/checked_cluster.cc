@@ -1,6 +1,5 @@
 #include "simulation/checks/checked_cluster.h"
 
-#include "map/placement_warnings.h"
 #include "simulation/checks/state_dump.h"
 
 namespace reckon::simulation {
@@ -12,14 +11,35 @@ constexpr Duration kStaleNoSpaceTimeout = 5s;
 constexpr Duration kCheckInterval = 200ms;
 constexpr uint64_t kRoundsPerClaimCheck = 5;
 
+// Returns a part of each warning that a converged cluster must report. A fault can remove the last
+// node of a rack for good, which leaves one warning for each replica count above the number of
+// racks.
+std::set<std::string> list_expected_warnings(SimulatedCluster& cluster) {
+  const MapPointer map = cluster.get_latest_map();
+  std::set<std::string> racks;
+  for (const NodeInfo& node : map->get_nodes()) {
+    if (node.weight > 0 && map->get_liveness(node.id).is_in)
+      racks.insert(cluster.get_node(node.id).get_options().rack);
+  }
+  std::set<std::string> warnings;
+  for (const PoolInfo& pool : map->get_pools()) {
+    if (pool.failure_domain != FailureDomain::Rack || pool.replica_count <= racks.size()) continue;
+    warnings.insert(fmt::format(" {} replicas in only {} rack", pool.replica_count, racks.size()));
+  }
+  return warnings;
+}
+
 Result<void> check_reported_health(SimulatedCluster& cluster) {
   const Result<ClusterStatus> status = cluster.wait_for(cluster.call_admin(GetStatusRequest{}));
   RECKON_RETURN_IF_ERROR(status);
-  // A fault can remove the last node of a rack for good.
-  const auto expected_warnings =
-      list_placement_warnings(*cluster.get_latest_map(), Eligibility::In);
+  const std::set<std::string> expected_warnings = list_expected_warnings(cluster);
   const Health expected_health = expected_warnings.empty() ? Health::Ok : Health::Degraded;
-  if (status->health == expected_health && status->warnings == expected_warnings) return {};
+  if (status->health == expected_health &&
+      std::ranges::equal(status->warnings, expected_warnings,
+                         [](std::string_view warning, std::string_view part) {
+                           return warning.find(part) != std::string_view::npos;
+                         }))
+    return {};
   return make_error(ErrorCode::Unavailable, "the monitors report health {}: {}",
                     get_health_name(status->health), fmt::join(status->warnings, "; "));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/checks/boot_recorder.h"
 #include "simulation/checks/convergence.h"
 #include "simulation/checks/history.h"
 #include "simulation/checks/log_checker.h"
@@ -27,6 +28,7 @@ class CheckedCluster : public SimulatedCluster {
   CheckedCluster(uint64_t seed, ClusterOptions options, double durability_check_fraction = 1);
 
   History& get_history() { return history_; }
+  const BootRecorder& get_boots() const { return boots_; }
 
   // For a test that plants false claims. check_final_state() still checks them.
   void skip_periodic_claim_checks() { checks_claims_periodically_ = false; }
@@ -52,6 +54,7 @@ class CheckedCluster : public SimulatedCluster {
   QuorumChecker quorum_checker_;
   LogChecker log_checker_;
   History history_;
+  BootRecorder boots_{*this};
   bool checks_claims_periodically_ = true;
 };
 

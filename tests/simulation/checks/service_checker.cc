@@ -1,8 +1,6 @@
 #include "simulation/checks/service_checker.h"
 
 #include "common/event_counter.h"
-#include "map/map_editor.h"
-#include "monitor/pg_records/pg_health.h"
 #include "monitor/state/witness_set.h"
 #include "simulation/checks/state_dump.h"
 
@@ -40,7 +38,7 @@ Task<void> ServiceChecker::check_pg(PgId pg, std::vector<ObjectName> names, Dura
   while (cluster_.get_time() < end_time) {
     const Duration start_time = cluster_.get_time();
     const Duration deadline = start_time + max_stall_;
-    const bool was_promised = is_promised(pg);
+    const bool was_covered = is_covered_by_p9(pg);
     const ObjectName read_name = cluster_.get_random().draw_element(names);
     Result<void> result = co_await write_and_read(names.front(), read_name, deadline);
     while (!result && cluster_.get_time() + 50ms < deadline) {
@@ -49,7 +47,7 @@ Task<void> ServiceChecker::check_pg(PgId pg, std::vector<ObjectName> names, Dura
     }
     if (!result && !co_await can_witness_returns()) {
       RECKON_COUNT_EVENT("simulator_service_exempted");
-    } else if (was_promised) {
+    } else if (was_covered) {
       RECKON_COUNT_EVENT("simulator_service_checked");
       if (!result) log_cluster_state(cluster_);
       RECKON_ASSERT(result, "P9: pg {} did not serve within {} ms from {:.3f} s: {}", pg,
@@ -83,18 +81,34 @@ Task<bool> ServiceChecker::can_witness_returns() {
       core_nodes_.size() >= count_required_witnesses(*map, select_witnesses(*map).nodes.size());
 }
 
-bool ServiceChecker::is_promised(PgId pg) const {
-  const MapPointer map = cluster_.get_latest_map();
-  MapEditor editor(map);
-  for (const NodeInfo& node : map->get_nodes()) {
-    NodeLiveness liveness = map->get_liveness(node.id);
-    liveness.is_up = core_nodes_.contains(node.id);
-    if (!cluster_.get_node(node.id).is_running_as({node.id, node.store_id, liveness.boot_id})) {
-      ++liveness.boot_id.value;
-    }
-    RECKON_ASSERT(editor.set_liveness(node.id, liveness));
+bool ServiceChecker::is_in_core(NodeId node_id, StoreId store_id) const {
+  return core_nodes_.contains(node_id) &&
+         cluster_.get_node(node_id).get_store()->get_store_id() == store_id;
+}
+
+bool ServiceChecker::is_covered_by_p9(PgId pg) const {
+  const PgRecord& record = *cluster_.find_pg_record(pg);
+  const std::vector<Member>& members = record.writable.members;
+  const auto is_reachable = [this](const Member& member) {
+    return is_in_core(member.node_id, member.store_id);
+  };
+  const bool has_continuous_member = std::ranges::any_of(members, [&](const Member& member) {
+    return is_reachable(member) && cluster_.get_boots().has_run_continuously(member);
+  });
+  if (!has_continuous_member && !std::ranges::all_of(members, is_reachable)) return false;
+
+  // The members hold every later sequence number.
+  std::multimap<Sequence, Sequence> held_ranges;
+  for (const Holder& holder : record.holders) {
+    if (!is_in_core(holder.node_id, holder.store_id)) continue;
+    for (const SequenceRange range : holder.ranges.ranges)
+      held_ranges.emplace(range.after, range.through);
   }
-  return !assess_availability(*editor.build_map(), *cluster_.find_pg_record(pg)).is_blocked;
+  Sequence prefix_end = 0;
+  for (const auto& [after, through] : held_ranges) {
+    if (after <= prefix_end) prefix_end = std::max(prefix_end, through);
+  }
+  return prefix_end >= record.writable.start_after;
 }
 
 }  // namespace reckon::simulation

@@ -8,7 +8,9 @@ namespace reckon::simulation {
 // `core_nodes` alone could serve takes longer than `max_stall` to do so.
 //
 // The caller ensures that the client, `core_nodes` and a majority of voting monitors run and can
-// all reach each other, and that `core_nodes` include R eligible hosts.
+// all reach each other, and that `core_nodes` include R eligible hosts. The other conditions are
+// evaluated here, from the committed pg record and the simulated processes, with no function of the
+// product.
 class ServiceChecker {
  public:
   static constexpr Duration kPromisedMaxStall = 5s;
@@ -28,8 +30,9 @@ class ServiceChecker {
   Task<void> check_pg(PgId pg, std::vector<ObjectName> names, Duration end_time);
   Task<Result<void>> write_and_read(ObjectName written_name, ObjectName read_name,
                                     Duration deadline);
-  bool is_promised(PgId pg) const;
   Task<bool> can_witness_returns();
+  bool is_covered_by_p9(PgId pg) const;
+  bool is_in_core(NodeId node_id, StoreId store_id) const;
 
   CheckedCluster& cluster_;
   SimulatedClient& client_;
