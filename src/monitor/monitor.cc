@@ -28,7 +28,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         state_(options_.map_history),
         replica_(scheduler, messenger_, file_system, *this, options_.paxos),
         context_{options_, scheduler, messenger_, replica_, state_},
-        publisher_(context_),
+        publisher_(context_, [this] { return heartbeats_.get_cluster_time(); }),
         forwarding_(messenger_, [this] { return state_.get_map(); }),
         heartbeats_(context_, std::bind_front(&LeaderRouter::route_relay, &router_)),
         router_(context_) {

@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "map/cluster_map.h"
+#include "protocol/client_messages.h"
 #include "protocol/damage_report.h"
 #include "protocol/link_messages.h"
 #include "protocol/mount_point.h"
@@ -201,7 +202,8 @@ struct ProbeRequest {
   };
 };
 
-// From a starting client. Any monitor that has a map answers, with or without a quorum.
+// From a client that starts, or reaches no storage node. Any monitor that has a map answers, with
+// or without a quorum.
 struct BootstrapRequest {
   static constexpr MessageType kType{400};
   struct Seed {
@@ -212,7 +214,12 @@ struct BootstrapRequest {
     ClusterId cluster_id;
     // A random sample of the storage nodes, those that are up first.
     std::vector<Seed> seeds;
+    // The monitor's map, if the request has a `map_stamp`. Absent from a monitor that is recovering
+    // or runs release 0.2.
+    std::optional<ReplyHeader> header;
   };
+
+  std::optional<MapStamp> map_stamp;
 };
 
 }  // namespace reckon

@@ -15,6 +15,9 @@ class HeartbeatService {
 
   HeartbeatService(const MonitorContext& context, LocalLeader local_leader);
 
+  // The latest that a heartbeat or the leader has shown to this monitor.
+  ClusterTime get_cluster_time() const { return clock_.get_time(); }
+
  private:
   struct PendingHeartbeat {
     // Without its report.

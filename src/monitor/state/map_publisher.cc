@@ -16,14 +16,15 @@ constexpr Duration kMaxPauseCredit = 500ms;
 
 }  // namespace
 
-MapPublisher::MapPublisher(const MonitorContext& context)
-    : context_(context), timer_(context.scheduler) {
+MapPublisher::MapPublisher(const MonitorContext& context,
+                           std::function<ClusterTime()> get_cluster_time)
+    : context_(context), get_cluster_time_(std::move(get_cluster_time)), timer_(context.scheduler) {
   context.messenger.register_handler<WatchMapRequest>(
       {Role::Node}, std::bind_front(&MapPublisher::handle_watch, this));
   context.messenger.register_handler<BootstrapRequest>(
       {Role::Client, Role::Admin, Role::Gateway},
-      [this](BootstrapRequest /*request*/, const Responder<BootstrapRequest::Reply>& responder) {
-        responder.send_result(make_bootstrap_reply());
+      [this](const BootstrapRequest& request, const Responder<BootstrapRequest::Reply>& responder) {
+        responder.send_result(make_bootstrap_reply(request));
       });
   schedule_publication();
 }
@@ -62,7 +63,8 @@ void MapPublisher::answer_watches() {
   timer_.start(kWatchInterval, [this] { answer_watches(); });
 }
 
-Result<BootstrapRequest::Reply> MapPublisher::make_bootstrap_reply() const {
+Result<BootstrapRequest::Reply> MapPublisher::make_bootstrap_reply(
+    const BootstrapRequest& request) const {
   const MapPointer& map = context_.state.get_map();
   if (!map) {
     return make_error(ErrorCode::Unavailable, "monitor {} has no map yet", context_.options.id);
@@ -79,6 +81,12 @@ Result<BootstrapRequest::Reply> MapPublisher::make_bootstrap_reply() const {
       reply.seeds.push_back({nodes->back()->id, nodes->back()->address});
       nodes->pop_back();
     }
+  }
+  // The disk of a monitor that has not recovered may be arbitrarily old.
+  if (request.map_stamp && context_.check_recovered()) {
+    const MapHistory& history = context_.state.get_history();
+    reply.header = {history.get_stamp(), history.make_client_update(request.map_stamp->epoch),
+                    get_cluster_time_()};
   }
   return reply;
 }
