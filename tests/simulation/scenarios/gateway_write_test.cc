@@ -224,9 +224,12 @@ TEST_F(GatewayWrites, FullStoreAdmitsOnlyTheRewriteThatMakesAnObjectPrivate) {
   wait_for_activation({a, b, c});
   put_value(a, "object", "data");
   const std::string value(16 * kKiB, 'x');
-  for (int index = 0; run_mutation(a, make_put(std::to_string(index), value)) == "applied";) {
-    ++index;
+  // Compaction frees the padding of the puts, so the store is refilled until it stays full.
+  for (int index = 0; !b.get_store()->get_usage().is_full; cluster.run_for(3s)) {
+    while (run_mutation(a, make_put(std::to_string(index), value)) == "applied") ++index;
   }
+  // Renews the report of the full store at the primary.
+  run_mutation(a, make_put("report", value));
   const auto rewrite_object = [&](const std::string& content, const Metadata& metadata) {
     Mutation mutation = make_put("object", content);
     mutation.object.metadata = encode(metadata);
