@@ -21,7 +21,7 @@ def is_public(gateway, key):
 
 
 def copy_in_parts(s3, key, sources, **settings):
-    """Copies part N from the Nth source, in reverse order. Returns the open upload and its parts."""
+    """Copies part N from the Nth source, in reverse order. Returns the upload and its parts."""
     upload = {"Bucket": "default", "Key": key}
     upload["UploadId"] = s3.create_multipart_upload(**upload, **settings)["UploadId"]
     parts = []

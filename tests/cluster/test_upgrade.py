@@ -92,8 +92,8 @@ def test_upgrade_downgrade_and_finalize_under_load(start_cluster):
 
 def check_clients(cluster, previous_directory, gateways, stored_objects):
     """Each client reads what the others have written, in this phase and in the earlier ones."""
-    run_command("env", f"PYTHONPATH={previous_directory / 'python'}", "/usr/bin/python3", "-B", "-c",
-                PYTHON_CLIENT_PROGRAM, cluster.config_path)
+    run_command("env", f"PYTHONPATH={previous_directory / 'python'}", "/usr/bin/python3", "-B",
+                "-c", PYTHON_CLIENT_PROGRAM, cluster.config_path)
     programs = [previous_directory / "reckon", RECKON]
     s3_clients = [gateway.create_client() for gateway in gateways]
     for s3 in s3_clients:
@@ -127,7 +127,8 @@ def test_upgrade_from_the_previous_release(start_cluster, load_release):
 
     cluster = start_cluster("--racks=4", cluster_type=PreviousCluster, node_count=4)
     level = cluster.query_json("map", "show")["settings"]["feature_level"]
-    load = Load(cluster, "--timeout=30s", program=previous if load_release == "previous" else RECKON)
+    load_program = previous if load_release == "previous" else RECKON
+    load = Load(cluster, "--timeout=30s", program=load_program)
     gateways = [Gateway(cluster, program=program) for program in (previous, RECKON)]
     stored_objects = {}
 

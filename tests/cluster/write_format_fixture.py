@@ -98,7 +98,7 @@ class FixtureWriter:
         self.revoke_gateway_keys()
 
     def write_settings(self, s3):
-        """Adds CORS rules, pool settings, and a private, tagged object with its upload's receipt."""
+        """Adds CORS rules, pool settings, and a private, tagged object with its receipt."""
         self.cluster.run_cli("pool", "set", "videos", "--protected=on", "--quota=1GiB")
         cors_rules = [{"AllowedOrigins": ["https://player.test"], "AllowedMethods": ["GET"]}]
         s3.put_bucket_cors(Bucket="videos", CORSConfiguration={"CORSRules": cors_rules})

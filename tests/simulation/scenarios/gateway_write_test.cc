@@ -171,8 +171,10 @@ TEST_F(GatewayWrites, AbandonedAclNeverReplacesALaterOneThatChangedNothing) {
 }
 
 TEST_F(GatewayWrites, ConcurrentWritesOfConnectedClientsAllSucceed) {
+  constexpr size_t kWriteCount = 20;
   std::vector<Future<S3Reply>> replies;
-  for (size_t index = 0; index < 20; ++index) {
+  replies.reserve(kWriteCount + gateways.size());
+  for (size_t index = 0; index < kWriteCount; ++index) {
     replies.push_back(gateways[index % 2].send_call(index % 3 == 0 ? kDelete : kPut));
   }
   for (SimulatedGateway& gateway : gateways) {
