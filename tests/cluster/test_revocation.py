@@ -1,10 +1,10 @@
-"""What `reckon key revoke` reports, with real gateways. The simulator's scenarios cover the rules."""
+"""What `reckon key revoke` does and reports with real gateways."""
 
 import json
 import signal
 
-from harness.gateway import Gateway, create_credentials, expect_error
-from harness.processes import ExitCode
+from harness.gateway import Gateway, create_credentials, expect_error, get_error_code
+from harness.processes import ExitCode, wait_until
 
 OBJECT = {"Bucket": "default", "Key": "object"}
 
@@ -30,3 +30,18 @@ def test_revocation_names_a_paused_gateway_which_then_refuses_the_key(cluster, g
     with expect_error("InvalidAccessKeyId"):
         contractor.get_object(**OBJECT)
     assert b"every process" in cluster.run_cli("access", "check").stdout
+
+
+def test_revocation_ends_an_upload_to_a_gateway_that_is_stopping(cluster, gateway):
+    def generate_body():
+        yield b"started "
+        wait_until(lambda: gateway.read_metric("gateway_reserved_bytes"), "the put to start")
+        gateway.process.terminate()
+        wait_until(lambda: "stopping after" in gateway.log_path.read_text(), "the signal")
+        cluster.run_cli("key", "revoke", gateway.credentials.access_key)
+        yield b"earlier"
+
+    response = gateway.send_signed_request("PUT", "/default/object", generate_body())
+    assert get_error_code(response) == "AccessDenied"
+    assert gateway.process.wait() == 0
+    cluster.run_cli("stat", "default/object", expected_exit_code=ExitCode.NOT_FOUND)

@@ -354,6 +354,7 @@ TEST_F(Revocation, RebuildDoesNotRestoreRemovedMonitors) {
   for (const size_t id : {3, 4}) monitors[id].wipe_disk();
   // The entries of removed monitors stay in the configuration file.
   std::vector<MonitorInfo> entries;
+  entries.reserve(monitors.size());
   for (SimulatedMonitor& monitor : monitors) {
     entries.push_back({monitor.get_options().id, monitor.get_options().listen_address});
   }
