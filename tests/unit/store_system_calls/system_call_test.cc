@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <set>
 
 #include "common/checksummed_record.h"
 #include "common/stored_value.h"
@@ -130,7 +131,7 @@ class SystemCallTest : public testing::TestWithParam<std::tuple<Activity, FaultK
   static StoreOptions make_options() {
     return {.cluster_id = {7},
             .node_id = {3},
-            .rocksdb = {.table_file_bytes = 2 * kKiB, .block_bytes = kKiB},
+            .rocksdb = {.table_file_bytes = 2 * kKiB, .block_bytes = 512},
             .min_segment_bytes = 32 * kKiB,
             .checkpoint_interval_bytes = 8 * kKiB};
   }
@@ -140,11 +141,20 @@ class SystemCallTest : public testing::TestWithParam<std::tuple<Activity, FaultK
     if (activity_ == Activity::Creation) return;
     if (activity_ == Activity::Migration) return copy_version_1_store();
     original_.run_process({}, /*may_stop=*/false, [](ReferenceWorkload& workload, const auto&) {
-      for (int count = 0; count < 4; ++count) workload.write_checkpoint();
+      for (int count = 0; count < 3; ++count) workload.write_checkpoint();
     });
-    if (activity_ == Activity::Rebuild) {
-      std::ofstream(original_.get_options().directory / "index-damaged").flush();
+    if (activity_ == Activity::Rebuild) damage_index();
+  }
+
+  // The first block of the oldest table file has object rows, which a rebuild finds in the log.
+  void damage_index() {
+    const std::filesystem::path directory = original_.get_options().directory;
+    std::set<std::filesystem::path> table_paths;
+    for (const auto& entry : std::filesystem::directory_iterator(directory / "index")) {
+      if (entry.path().extension() == ".sst") table_paths.insert(entry.path());
     }
+    std::fstream(*table_paths.begin(), std::ios::in | std::ios::out) << "damage";
+    std::ofstream(directory / "index-damaged").flush();
   }
 
   void copy_version_1_store() {
