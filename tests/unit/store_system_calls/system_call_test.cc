@@ -262,14 +262,13 @@ TEST_P(SystemCallTest, StoreMatchesTheReferenceMapAfterEachFailedCall) {
 
   const std::vector<Fault> faults = list_faults(counts);
   std::printf("failing %zu calls\n", faults.size());
-  size_t failed_trial_count = 0;
-  for (size_t index = 0; index < faults.size() + kConcurrentTrialCount; ++index) {
-    int status = 0;
-    if (index >= kConcurrentTrialCount) ::wait(&status);
-    if (status != 0) ++failed_trial_count;
-    if (index < faults.size()) start_child([&] { run_quiet_trial(faults[index]); });
+  int status = 0;
+  for (size_t index = 0; index < faults.size() && status == 0; ++index) {
+    start_child([&] { run_quiet_trial(faults[index]); });
+    if (index + 1 >= kConcurrentTrialCount) ::wait(&status);
   }
-  EXPECT_EQ(failed_trial_count, 0);
+  EXPECT_EQ(status, 0);
+  while (::wait(&status) > 0) EXPECT_EQ(status, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(
