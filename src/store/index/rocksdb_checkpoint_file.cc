@@ -2,11 +2,12 @@
 
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
+#include <xxhash.h>
 
 namespace reckon {
 namespace {
 
-constexpr uint64_t kVerifiedRowInterval = 64;
+constexpr uint64_t kSampleInterval = 64;
 
 class MemoryFile final : public rocksdb::FSRandomAccessFile {
  public:
@@ -30,30 +31,34 @@ rocksdb::ReadOptions make_uncached_read_options() {
   return options;
 }
 
-// An iterator hides erased keys, so those are compared by their count.
+// Summarizes the rows of a table file. An iterator hides erased keys, so those are only counted.
+struct RowDigest {
+  uint64_t hash = 0;
+  uint64_t erased_count = 0;
+
+  void add_row(std::string_view key, std::string_view value) {
+    if (value.empty()) {
+      ++erased_count;
+      return;
+    }
+    hash = XXH3_64bits_withSeed(key.data(), key.size(), hash);
+    hash = XXH3_64bits_withSeed(value.data(), value.size(), hash);
+  }
+
+  friend bool operator==(const RowDigest&, const RowDigest&) = default;
+};
+
 rocksdb::Status compare_file(const rocksdb::Options& options, const std::string& path,
-                             IndexCursor& rows) {
+                             const RowDigest& expected) {
   rocksdb::SstFileReader reader(options);
   if (rocksdb::Status opened = reader.Open(path); !opened.ok()) return opened;
-  const std::unique_ptr<rocksdb::Iterator> stored(reader.NewIterator(make_uncached_read_options()));
-  stored->SeekToFirst();
-  uint64_t erased_count = 0;
-  for (rows.seek_key(""); rows.has_row(); rows.advance_key()) {
-    if (rows.get_value().empty()) {
-      ++erased_count;
-    } else if (stored->Valid() && stored->key() == rows.get_key() &&
-               stored->value() == rows.get_value()) {
-      stored->Next();
-    } else {
-      break;
-    }
+  RowDigest actual{.erased_count = reader.GetTableProperties()->num_deletions};
+  const std::unique_ptr<rocksdb::Iterator> row(reader.NewIterator(make_uncached_read_options()));
+  for (row->SeekToFirst(); row->Valid(); row->Next()) {
+    actual.add_row(row->key().ToStringView(), row->value().ToStringView());
   }
-  if (!stored->status().ok()) return stored->status();
-  if (rows.has_row() || stored->Valid() ||
-      reader.GetTableProperties()->num_deletions != erased_count) {
-    return rocksdb::Status::Corruption(path, "the rows differ from those that were written");
-  }
-  return rocksdb::Status::OK();
+  if (!row->status().ok() || actual == expected) return row->status();
+  return rocksdb::Status::Corruption(path, "the rows differ from those that were written");
 }
 
 }  // namespace
@@ -64,14 +69,20 @@ rocksdb::Status CheckpointFile::write_rows(const rocksdb::Options& options, Inde
   rocksdb::SstFileWriter writer({}, options, /*column_family=*/nullptr,
                                 /*invalidate_page_cache=*/false);
   if (status.ok()) status = writer.Open(path_);
-  for (rows.seek_key(""); status.ok() && rows.has_row(); rows.advance_key()) {
-    status = rows.get_value().empty() ? writer.Delete(rows.get_key())
-                                      : writer.Put(rows.get_key(), rows.get_value());
+  RowDigest digest;
+  sampled_rows_.clear();
+  rows.seek_key("");
+  for (uint64_t index = 0; status.ok() && rows.has_row(); rows.advance_key(), ++index) {
+    const std::string_view key = rows.get_key();
+    const std::string_view value = rows.get_value();
+    status = value.empty() ? writer.Delete(key) : writer.Put(key, value);
+    digest.add_row(key, value);
+    if (index % kSampleInterval == 0) sampled_rows_.emplace_back(key, value);
   }
   rocksdb::ExternalSstFileInfo written;
   if (status.ok()) status = writer.Finish(&written);
   if (status.ok()) status = load_contents(written.file_size);
-  return status.ok() ? compare_file(options, path_, rows) : status;
+  return status.ok() ? compare_file(options, path_, digest) : status;
 }
 
 rocksdb::Status CheckpointFile::load_contents(uint64_t size_bytes) {
@@ -99,16 +110,14 @@ rocksdb::IOStatus CheckpointFile::NewRandomAccessFile(
   return rocksdb::IOStatus::OK();
 }
 
-rocksdb::Status verify_ingested_rows(rocksdb::DB& database, IndexCursor& rows) {
-  uint64_t row_index = 0;
-  for (rows.seek_key(""); rows.has_row(); rows.advance_key()) {
-    if (row_index++ % kVerifiedRowInterval != 0) continue;
+rocksdb::Status CheckpointFile::verify_ingested_rows(rocksdb::DB& database) {
+  for (const IndexRow& row : std::exchange(sampled_rows_, {})) {
     std::string value;
-    rocksdb::Status status = database.Get(make_uncached_read_options(), rows.get_key(), &value);
+    rocksdb::Status status = database.Get(make_uncached_read_options(), row.get_key(), &value);
     if (!status.ok() && !status.IsNotFound()) return status;
-    if (value != rows.get_value()) {
+    if (value != row.get_value()) {
       return rocksdb::Status::Corruption("an older row hides the ingested one of key",
-                                         rocksdb::Slice(rows.get_key()).ToString(/*hex=*/true));
+                                         rocksdb::Slice(row.get_key()).ToString(/*hex=*/true));
     }
   }
   return rocksdb::Status::OK();

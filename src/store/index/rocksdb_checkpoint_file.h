@@ -4,6 +4,7 @@
 #include <rocksdb/file_system.h>
 
 #include "store/index/index.h"
+#include "store/index/index_row.h"
 
 namespace reckon {
 
@@ -20,6 +21,9 @@ class CheckpointFile final : public rocksdb::FileSystemWrapper {
   const std::string& get_path() const { return path_; }
   // Writes `rows`, reads them back and compares them. `options.env` must use this file system.
   rocksdb::Status write_rows(const rocksdb::Options& options, IndexCursor& rows);
+  // Returns Corruption unless lookups in `database`, which has just ingested the file, return its
+  // rows. A misplaced file affects all of them, so this reads about one per block.
+  rocksdb::Status verify_ingested_rows(rocksdb::DB& database);
   // Removes the file, if it exists, and the copy.
   rocksdb::Status remove_file();
 
@@ -35,10 +39,7 @@ class CheckpointFile final : public rocksdb::FileSystemWrapper {
   const std::string path_;
   // Only the thread that ingests opens `path_`.
   std::shared_ptr<const std::string> contents_;
+  std::vector<IndexRow> sampled_rows_;
 };
-
-// Returns Corruption unless lookups in `database` return `rows`, which it has just ingested. A
-// misplaced file affects all its rows, so this reads about one per block.
-rocksdb::Status verify_ingested_rows(rocksdb::DB& database, IndexCursor& rows);
 
 }  // namespace reckon

@@ -278,7 +278,8 @@ Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
   // A partial file would keep the disk full until the next attempt.
   checkpoint_file_->remove_file().PermitUncheckedError();
   measure_size(*handle_);
-  return ingested.and_then([&] { return check_status(verify_ingested_rows(*handle_, rows)); });
+  RECKON_RETURN_IF_ERROR(ingested);
+  return check_status(checkpoint_file_->verify_ingested_rows(*handle_));
 }
 
 Result<std::string> RocksDbDatabase::read_value(std::string_view key) {
