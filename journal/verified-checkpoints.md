@@ -36,7 +36,7 @@ From `HISTORY.md`, 7.9.0 to 11.13.0. It does not list every fix: 11969 is absent
 | 9.5 | `OnErrorRecoveryBegin` is skipped before an automatic recovery | It is called for ENOSPC, and the POSIX file system marks no other error as retryable. |
 | 9.9 | Descriptors of files that never became live leak until the close | A failed handle is closed. |
 | 9.10 | A compaction drops a key under a snapshot at sequence number 0 | No snapshots |
-| 11.6 | Closing a read-only handle removes files of a concurrent writable one | We replace a read-only handle by a writable one, but close it before that one writes a table file. |
+| 11.6 | Closing a read-only handle removes files of a concurrent writable one | We have both for a moment, but 7.8.3 removes nothing then; a test checks that. |
 | 11.12 | A hang after a failed consistency check of the manifest | Needs another defect first |
 
 The other fixes concern features that we do not use: the log, flushes, transactions, blobs, wide

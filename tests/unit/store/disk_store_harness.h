@@ -43,7 +43,7 @@ class DiskStoreHarness final : public StoreHarness {
     const std::function<void()> poll_predicate = [&] {
       is_satisfied = predicate();
       if (is_satisfied || loop.get_time() > deadline) return loop.stop();
-      timer.start(20us, poll_predicate);
+      timer.start(poll_interval, poll_predicate);
     };
     timer.start(0us, poll_predicate);
     loop_status = loop.run();
@@ -51,6 +51,7 @@ class DiskStoreHarness final : public StoreHarness {
   }
 
   Result<void> loop_status;
+  Duration poll_interval = 20us;
   // Limits the free space that the store sees. Its writes still succeed.
   std::atomic<uint64_t> available_bytes = UINT64_MAX;
 

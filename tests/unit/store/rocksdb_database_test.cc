@@ -83,6 +83,16 @@ TEST_F(RocksDbDatabaseTest, FailedSyncOfTheDirectoryIsNoDamage) {
   }
 }
 
+// A writable handle may start a merge before the read-only one that it replaces is closed.
+TEST_F(RocksDbDatabaseTest, ClosingAReadOnlyHandleRemovesNoFile) {
+  database_.emplace(*file_system_, index_path_, RocksDbOptions());
+  ASSERT_TRUE(database_->open_read_only());
+  const std::filesystem::path merge_output = index_path_ / "000099.sst";
+  copy_file(find_table_file(), merge_output);
+  database_.reset();
+  EXPECT_TRUE(exists(merge_output));
+}
+
 // Returns a data block of `size_bytes` with a valid checksum and only the key "a".
 std::string make_data_block(const rocksdb::Options& options, const std::string& path,
                             uint64_t size_bytes) {

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <ranges>
-#include <thread>
 
 #include "common/codec.h"
 #include "common/event_counter.h"
@@ -42,6 +41,7 @@ std::map<std::string, Sequence> collect_versions(const Objects& objects) {
 ReferenceWorkload::ReferenceWorkload(const StoreOptions& options, WorkloadProgress& progress)
     : progress_(progress) {
   harness_.options = options;
+  harness_.poll_interval = 1ms;
 }
 
 void ReferenceWorkload::open_store() {
@@ -59,10 +59,7 @@ void ReferenceWorkload::open_store() {
 
 void ReferenceWorkload::wait_until(const std::function<bool()>& predicate) {
   const auto is_full = [&] {
-    if (get_event_counter("store_waited_for_space") == 0) return false;
-    // The store retries after a second, for which the polling would occupy a core.
-    std::this_thread::sleep_for(1ms);
-    return !waits_for_space;
+    return !waits_for_space && get_event_counter("store_waited_for_space") > 0;
   };
   harness_.run_until([&] { return predicate() || is_full(); }, 1min);
   if (!harness_.loop_status) throw StoreStopped{harness_.loop_status.error()};
