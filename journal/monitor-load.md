@@ -48,3 +48,22 @@ The benchmark used glibc's allocator, while the product uses jemalloc. With jema
 run reached 83,000 pg requests/s with the leader at 96% of a core. Another, on an earlier commit and an
 overloaded machine, reached 33,000 with the leader at 54%. Sending replies was the largest cost in that
 profile. The request path was not optimized.
+
+## Periodic work with 65,536 pgs on one core
+
+After 20 s of pauses, 6 nodes and 3 monitors on one core of a busy machine kept marking each other down. These are
+single runs, with the profile of their last 30%.
+
+| Version | Largest costs | 57 s after the last pause |
+|---|---|---|
+| Release 0.2 | Listing the peering pgs for each heartbeat 15%, sorting 7%, the store's pinned segments and pending bytes 18%, maintenance 7% | 61,061 pgs unavailable; 55,297 failed operations |
+| Nodes track their peering pgs, and maintenance runs in slices | The two scans of the store 28% | At least 4,206 unavailable; 285 failed |
+| The store also tracks uncommitted entries and expiring request rows | | None from 21 s on; 26 failed |
+
+Any work at a fixed rate that grows with the backlog can take a slow enough core entirely. So a heartbeat lists at
+most 1,024 peering pgs, and status counts the primary's higher pgs as peering too. Maintenance visits 5,120 pgs a
+second, so a node with 32,768 retries a failed copy every 7 s instead of every second. Event-driven maintenance would
+avoid that, but each new cause of work would have to remember to wake its pg. The leader's own scans take at most a
+tenth of its time.
+
+A usage sample still visits every pg of the pools that have a quota, and a checkpoint saves every pg.

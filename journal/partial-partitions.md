@@ -46,6 +46,42 @@ link, up to 16. The links of a small cluster are then found in parallel.
 | A node asks a follower to forward after the leader has timed out | Each unreachable monitor costs a timeout, up to 4 s with five. |
 | A node always sends to the monitor that carries its heartbeats, which forwards (chosen) | One more hop for two thirds of the requests. Heartbeats try a monitor every 100 ms. |
 
+## The leader's calls to nodes
+
+A node is up as long as it can call any monitor. Only commit stamps had a second path, so one blocked link
+from the leader made `pool delete` fail, and with all of them blocked quotas had no effect.
+
+| Option | Problem |
+|---|---|
+| Carry each request in heartbeat replies | A new field for every kind of request, and 100 ms for each round |
+| Give monitors a `LinkProber` | Its searches begin after 500 ms, the whole timeout of a confirmation |
+| On a failed or stalled connection, repeat the call through all other monitors and three nodes (chosen) | Up to seven more calls, and the node may execute each. All these requests are idempotent. |
+
+It keeps no state, so every call over a blocked link takes 50 ms longer. The probe that follows a closed heartbeat
+connection stays direct: a refused connection is its answer, and a relay in the same dead rack would delay it.
+
+**Witnesses.** `CommitConfirmer` chose one of its two rules from the number of required reporters that were
+up, although they might be unreachable. `is_commit_witnessed()` now evaluates both. The leader still asks R
+reporters first, and every node after a third of the timeout.
+
+**Status.** With too few hosts, an unreachable node stays up and its pgs looked healthy. They now count as
+blocked, from the link faults and stalled disks that their members report. A new pg state would have been
+clearer, but the command of release 0.2 could not decode it.
+
+**Readmission.** Append timeouts mark a node with a closed port down before the probes classify it, and
+that reason held it down for 2 s after the repair. Once the probes show isolation, the hold-down is that of an
+isolated node.
+
+## Monitors as relays for clients
+
+The budget bounded memory only. Heartbeats already precede clients in each loop iteration, which
+`MonitorRelayLoad` confirms on cores that refusals alone saturate. Two things were missing:
+
+- **A rate.** A monitor forwards 8,000 calls or 128 MiB a second. Five monitors therefore carry the 40,000 attempts
+  of 20,000 clients, and a lower rate would save little, since a refusal costs half as much as a forwarded call.
+- **Silent nodes.** 64 calls to them held a key's whole budget for 5 s. A call now fails once its link stalls or
+  its node goes down, and calls over that link are refused until it works.
+
 ## Measured
 
 The longest operation during each fault, on 6 nodes. Real processes had 64 pgs and 300 operations a

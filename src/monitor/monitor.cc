@@ -9,6 +9,7 @@
 #include "monitor/state/suspended_access.h"
 #include "monitor/state/witness_set.h"
 #include "rpc/forwarding_service.h"
+#include "runtime/undecided_key.h"
 
 namespace reckon {
 namespace {
@@ -29,7 +30,9 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         replica_(scheduler, messenger_, file_system, *this, options_.paxos),
         context_{options_, scheduler, messenger_, replica_, state_},
         publisher_(context_, [this] { return heartbeats_.get_cluster_time(); }),
-        forwarding_(messenger_, [this] { return state_.get_map(); }),
+        relay_limiter_(scheduler, transport),
+        forwarding_(
+            messenger_, [this] { return state_.get_map(); }, &relay_limiter_),
         heartbeats_(context_, std::bind_front(&LeaderRouter::route_relay, &router_)),
         router_(context_) {
     serve_key_name(context_);
@@ -125,6 +128,8 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     if (key != keys.end() && key->name == name) return std::make_shared<AccessKey>(*key);
     // Such a key may read the status. The handlers of all other admin requests refuse it.
     const AccessKey* const suspended = find_suspended_key(state_.get_cluster_record(), name);
+    // An empty or old disk lacks keys that are valid.
+    if (suspended == nullptr && !context_.check_recovered()) return get_undecided_key();
     return suspended && suspended->role == Role::Admin ? std::make_shared<AccessKey>(*suspended)
                                                        : nullptr;
   }
@@ -145,6 +150,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   paxos::Replica replica_;
   const MonitorContext context_;
   MapPublisher publisher_;
+  RelayLimiter relay_limiter_;
   ForwardingService forwarding_;
   HeartbeatService heartbeats_;
   LeaderRouter router_;

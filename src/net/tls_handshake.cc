@@ -2,6 +2,7 @@
 
 #include "common/assertion.h"
 #include "net/frame_codec.h"
+#include "runtime/undecided_key.h"
 
 namespace reckon::net {
 namespace {
@@ -172,6 +173,10 @@ std::optional<PskSecret> TlsHandshake::find_client_secret(std::string_view ident
   const std::optional<std::string_view> ticket_key_name = parse_ticket_key_name(identity);
   session_.uses_ticket_ = ticket_key_name.has_value();
   session_.peer_key_ = (*session_.key_lookup_)(ticket_key_name.value_or(identity));
+  if (session_.peer_key_ == get_undecided_key()) {
+    session_.peer_key_.reset();
+    refuse_client(GNUTLS_A_INTERNAL_ERROR, {ErrorCode::Unavailable, "the keys are not yet loaded"});
+  }
   if (!session_.peer_key_) return std::nullopt;
   if (!session_.uses_ticket_) return parse_psk_secret(session_.peer_key_->secret);
   if (session_.tickets_ == nullptr) return std::nullopt;
@@ -263,6 +268,8 @@ Error TlsHandshake::describe_failure(int status) const {
       case GNUTLS_A_ACCESS_DENIED:
         return {ErrorCode::AccessDenied,
                 fmt::format("key {:?} may not open this channel", session_.own_key_->name)};
+      case GNUTLS_A_INTERNAL_ERROR:
+        return {ErrorCode::Unavailable, "the server cannot verify the key until it has recovered"};
       // RFC 8446 allows either for a wrong PSK binder.
       case GNUTLS_A_ILLEGAL_PARAMETER:
       case GNUTLS_A_DECRYPT_ERROR:

@@ -1,5 +1,6 @@
 #include "simulation/runtime/frame_socket.h"
 
+#include "runtime/undecided_key.h"
 #include "simulation/runtime/simulated_machine.h"
 
 namespace reckon {
@@ -53,6 +54,9 @@ void FrameSocket::attempt_handshake() {
   if ((listener_loop != nullptr || transport_.process_.get_event_loop() != nullptr) &&
       !std::exchange(has_started_key_exchange_, true)) {
     return exchange_keys(*listener);
+  }
+  if (listener->key_lookup_(transport_.key_.name) == get_undecided_key()) {
+    return fail_handshake(ErrorCode::ConnectFailed, "the server cannot verify the key yet");
   }
   std::shared_ptr<const AccessKey> key = listener->authenticate_key(transport_.key_, channel_);
   if (!key) return fail_handshake(ErrorCode::AccessDenied, "the key was rejected");

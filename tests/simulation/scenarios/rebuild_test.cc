@@ -273,6 +273,19 @@ TEST_F(Rebuild, RestartedNodeOutlastsTheKeyDenialsOfEmptyMonitors) {
   EXPECT_TRUE(a.is_running());
 }
 
+TEST_F(Rebuild, EmptyMonitorsDenyNoStartingClient) {
+  destroy_majority();
+  second.start();
+  third.start();
+  const auto stat =
+      cluster.get_history().stat_object(cluster.add_client(), {"key"}, {.timeout = 3s});
+  EXPECT_TRUE(has_error_code(cluster.wait_for(stat), ErrorCode::Unavailable));
+  EXPECT_TRUE(has_error_code(cluster.wait_for(cluster.call_admin(GetStatusRequest{}, 1s)),
+                             ErrorCode::Unavailable));
+  stop_monitors();
+  destroy_and_rebuild();
+}
+
 TEST_F(Rebuild, AdminRequestIsUnavailableMeanwhile) {
   destroy_majority();
   restart_running_nodes();

@@ -109,6 +109,14 @@ TEST_F(TlsTransportTest, RefusesUnknownKeysAndWrongSecrets) {
   exchange_frames(add_client());
 }
 
+TEST_F(TlsTransportTest, UndecidedKeyFailsTheConnectionWithoutADenial) {
+  const RecordingPeer& server = add_server();
+  const Error error = get_send_error(add_client(make_key("undecided", 'a')));
+  EXPECT_EQ(error.code, ErrorCode::ConnectFailed);
+  EXPECT_THAT(error.message, HasSubstr("until it has recovered"));
+  EXPECT_TRUE(server.frames.empty());
+}
+
 TEST_F(TlsTransportTest, ClosesOnlyConnectionsWhoseKeyWasRevokedOrChanged) {
   RecordingPeer& server = add_server();
   RecordingPeer& alice = add_client(keys_[0]);

@@ -7,6 +7,7 @@
 
 #include "common/assertion.h"
 #include "net/tls_transport.h"
+#include "runtime/undecided_key.h"
 
 namespace reckon {
 
@@ -60,6 +61,7 @@ class TransportFixture : public testing::Test {
                             AccessKey key = make_key("alice", 'a')) {
     RecordingPeer& server = add_client(std::move(key));
     const KeyLookup find_key = [this](std::string_view name) {
+      if (name == "undecided") return get_undecided_key();
       const auto key = std::ranges::find(keys_, name, &AccessKey::name);
       return key == keys_.end() ? nullptr : std::make_shared<const AccessKey>(*key);
     };
