@@ -133,9 +133,7 @@ class RealStoreTest : public testing::TestWithParam<uint64_t> {
     harness_.run_for(1ms);
     try {
       check_listing(make_object_key(std::to_string(random_.draw_integer(0, 200))));
-      for (const char* start_key : {"9", "7", "5", "3", "1"}) {
-        check_listing(make_object_key(start_key));
-      }
+      for (const char* start_key : start_keys_) check_listing(make_object_key(start_key));
       check_listing("");
       for (const auto& [pg, objects] : expected_) check_sequences(pg, objects);
     } catch (const std::bad_optional_access&) {
@@ -208,12 +206,15 @@ class RealStoreTest : public testing::TestWithParam<uint64_t> {
   SeededRandom random_{get_seed()};
   std::map<PgId, Objects> expected_;
   double prefetch_rate_ = 0.05;
+  std::vector<const char*> start_keys_{"9", "7", "5", "3", "1"};
 };
 
 TEST_P(RealStoreTest, ScansReturnEveryRowFromAPartlyCachedIndex) { check_scans_after_restarts(); }
 
 TEST_P(RealStoreTest, ScansReturnEveryRowFromAMostlyUncachedIndex) {
   prefetch_rate_ = 0.005;
+  // Each further listing would fill the block cache.
+  start_keys_.clear();
   check_scans_after_restarts();
 }
 
