@@ -3,6 +3,7 @@
 #include "cli/admin_command.h"
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
+#include "cli/object_argument.h"
 #include "protocol/scrub_messages.h"
 
 namespace reckon {
@@ -11,8 +12,17 @@ namespace {
 struct ObjectDamage {
   std::set<NodeId> node_ids;
   bool is_irreparable = false;
+  bool is_disputed = false;
 
-  std::string get_state_name() const { return is_irreparable ? "irreparable" : "awaiting_repair"; }
+  std::string get_state_name() const {
+    if (is_irreparable) return "irreparable";
+    return is_disputed ? "disputed" : "awaiting_repair";
+  }
+};
+
+struct RestoreArguments : AdminArguments {
+  std::string object;
+  bool is_prefix = false;
 };
 
 struct ScrubSurvey {
@@ -43,6 +53,7 @@ ScrubSurvey survey_nodes(AdminConnection& admin, const MapPointer& map) {
   }
   for (auto& [object, object_damage] : survey.objects) {
     object_damage.is_irreparable = damage.irreparable_objects.contains(object);
+    object_damage.is_disputed = damage.disputed_objects.contains(object);
   }
   for (const PgId pg : damage.differing_pgs) survey.differing_pgs.push_back(fmt::format("{}", pg));
   return survey;
@@ -141,6 +152,42 @@ Result<void> run_scrub_start(AdminConnection& admin, const AdminArguments& argum
   return result;
 }
 
+Result<void> run_scrub_restore(AdminConnection& admin, const RestoreArguments& arguments) {
+  const Result<ObjectArgument> object = arguments.is_prefix
+                                            ? parse_prefix_argument(arguments.object)
+                                            : parse_object_argument(arguments.object);
+  RECKON_RETURN_IF_ERROR(object);
+  const Result<MapPointer> map = admin.read_map();
+  RECKON_RETURN_IF_ERROR(map);
+  const PoolInfo* const pool = (*map)->find_pool(object->pool);
+  if (pool == nullptr) {
+    return make_error(ErrorCode::PoolNotFound, "pool {:?} does not exist", object->pool);
+  }
+  const RestoreDisputedRequest request{pool->id, object->key, arguments.is_prefix};
+  uint64_t restored_count = 0;
+  for (uint64_t previous_count = UINT64_MAX; restored_count != previous_count;) {
+    previous_count = restored_count;
+    for (const auto& [id, reply] : admin.call_up_nodes(**map, request)) {
+      if (!reply) {
+        return make_error(reply.error().code, "node {} did not restore its objects: {}", id,
+                          reply.error().message);
+      }
+      restored_count += reply->restored_count;
+    }
+  }
+  if (restored_count == 0) {
+    return make_error(ErrorCode::NotFound,
+                      "no disputed object matches {:?}; see `reckon scrub status`",
+                      arguments.object);
+  }
+  if (arguments.prints_json) {
+    print_json({{"restored_count", restored_count}});
+  } else {
+    fmt::print("restored {} disputed objects\n", restored_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_scrub_commands(Command root) {
@@ -152,6 +199,12 @@ void add_scrub_commands(Command root) {
   set_admin_action(scrub.add_subcommand("status", "Show each node's scrub and the damaged objects",
                                         "reckon scrub status --json"),
                    run_scrub_status);
+  const Command restore = scrub.add_subcommand("restore", "Make a disputed object readable again",
+                                               "reckon scrub restore default/live/0001.ts");
+  RestoreArguments& arguments = set_admin_action(restore, run_scrub_restore);
+  restore.add_option("POOL/KEY", arguments.object, "The object").set_required();
+  restore.add_flag("--prefix", arguments.is_prefix,
+                   "Restore every disputed object whose key starts with KEY");
 }
 
 }  // namespace reckon

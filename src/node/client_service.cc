@@ -20,6 +20,12 @@ size_t get_request_size(const MutateRequest& request) {
 
 size_t get_request_size(const ListRequest& request) { return get_encoded_size(request); }
 
+tl::unexpected<Error> make_dispute_error() {
+  return make_error(ErrorCode::Corrupt,
+                    "the replicas disagreed on whether the object had been deleted; delete it, "
+                    "overwrite it, or run `reckon scrub restore`");
+}
+
 }  // namespace
 
 void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done) {
@@ -27,6 +33,7 @@ void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, 
   pg_host_->read_object(pg, std::move(request.key), request.range,
                         [this, on_done = std::move(on_done)](Result<StoredObject> object) {
                           if (!object) return on_done(forward_error(object));
+                          if (object->info.is_disputed) return on_done(make_dispute_error());
                           statistics_.reads.data_bytes += object->data.size();
                           on_done(ReadResult{std::move(object->info), std::move(object->metadata),
                                              std::move(object->data)});

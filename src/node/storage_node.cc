@@ -175,6 +175,14 @@ void StorageNode::handle_map(const MapPointer& map) {
                                         services);
     clients_.attach_pg_host(*pg_host_);
     chunk_collector_.emplace(*pg_host_);
+    dispute_service_.emplace(*pg_host_);
+    messenger_.register_handler<ConfirmEmptyRequest>(
+        {Role::Monitor}, [this](ConfirmEmptyRequest request, Responder<ListResult> responder) {
+          pg_host_->list_keys(std::move(request.listing),
+                              [responder = std::move(responder)](const Result<ListResult>& result) {
+                                responder.send_result(result);
+                              });
+        });
   }
   pg_host_->advance_map(map);
   // Only now have the pgs sealed the activations that this epoch ends.

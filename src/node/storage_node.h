@@ -8,6 +8,7 @@
 #include "node/self_test.h"
 #include "node/store_reporter.h"
 #include "pg/chunk_collector.h"
+#include "pg/dispute_service.h"
 #include "rpc/forwarding_service.h"
 #include "rpc/link_prober.h"
 
@@ -91,6 +92,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   ClientService clients_;
   std::unique_ptr<PgHost> pg_host_;
   std::optional<ChunkCollector> chunk_collector_;
+  std::optional<DisputeService> dispute_service_;
   TaskScope tasks_;
 };
 

@@ -15,6 +15,8 @@ struct ActivationContext {
   // Seals the activation, which destroys this context and its components. The caller returns
   // without touching them again.
   std::function<void()> seal_activation;
+  // On the primary: the last watermark at which ReplicaComparer found all members equal.
+  Sequence compared_through = 0;
 
   PgId get_pg() const { return replica.get_pg(); }
   NodeId get_primary() const { return activation.members.front().node_id; }

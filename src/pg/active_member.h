@@ -14,6 +14,7 @@ class ActiveMember {
   ActiveMember(ActivationContext context, std::optional<KeySet> undecided_keys);
 
   const ActivationContext& get_context() const { return context_; }
+  ActivationContext& get_context() { return context_; }
   ReadBarrier& get_read_barrier() { return read_barrier_; }
   bool is_writable() const { return is_writable_; }
   bool has_mutations_in_progress() const { return executor_ && !executor_->is_idle(); }

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "pg/version_confirmation.h"
 #include "protocol/key_range.h"
 #include "runtime/backoff.h"
 
@@ -11,20 +12,9 @@ namespace {
 constexpr size_t kMaxQueueLength = 32'768;
 constexpr size_t kDeletionWindow = 32;
 
-// Completions run in the middle of the pg's own work, which a resumed task must not re-enter.
-template <typename T>
-Callback<T> make_deferred_callback(Scheduler& scheduler, const Future<T>& future) {
-  return [&scheduler, future](T value) {
-    scheduler.defer(std::bind_front(future.get_callback(), std::move(value)));
-  };
-}
-
 }  // namespace
 
-ChunkCollector::ChunkCollector(PgHost& host)
-    : host_(host),
-      context_(host.get_context()),
-      last_request_id_{.client_id = context_.scheduler.generate_random()} {
+ChunkCollector::ChunkCollector(PgHost& host) : host_(host), context_(host.get_context()) {
   context_.store.set_manifest_listener(
       std::bind_front(&ChunkCollector::handle_replaced_manifest, this));
   scan_task_.spawn(scan_periodically());
@@ -85,9 +75,12 @@ Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key) {
   if (!stored) co_return;
   const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
   if (!marker || marker->expiry_time >= context_.services.get_cluster_time()) co_return;
+  const Sequence version = stored->info.get_version();
+  const std::vector<PendingCheck> checks{{pg, {{marker_key, version}}}};
+  if ((co_await confirm_checks(checks)).empty()) co_return;
   RECKON_COUNT_EVENT("pg_upload_expired");
   // The condition lets a concurrent renewal win. A deletion calls handle_replaced_manifest().
-  const Condition is_unchanged{.kind = ConditionKind::HasVersion, .version = stored->info.sequence};
+  const Condition is_unchanged{.kind = ConditionKind::HasVersion, .version = version};
   std::ignore = co_await delete_key(pg, std::move(marker_key), {is_unchanged});
 }
 
@@ -104,12 +97,13 @@ Task<void> ChunkCollector::examine_chunks(PgId pg, UploadKeys keys, std::string 
   const Result<StoredObject> object = co_await read_key(pg, object_key);
   if (!object) co_return;
 
-  ClosedUpload upload{pg, keys};
+  ClosedUpload upload{pg, keys, {object_key, 0, keys.upload_id}};
   if (object->info.kind == ObjectKind::Manifest) {
     const Result<Manifest> manifest = decode_stored<Manifest>(object->data);
     // A manifest in a newer format may reference anything.
     if (!manifest) co_return;
     if (manifest->upload_id == keys.upload_id) {
+      upload.manifest.version = object->info.get_version();
       for (const Extent& extent : manifest->extents) upload.referenced_extents.insert(extent.id);
     }
   }
@@ -123,14 +117,47 @@ Task<void> ChunkCollector::examine_chunks(PgId pg, UploadKeys keys, std::string 
 }
 
 Task<void> ChunkCollector::delete_queued_uploads() {
-  for (; !deletion_queue_.empty(); deletion_queue_.pop_front()) {
-    const ClosedUpload& upload = deletion_queue_.front();
-    co_await sleep_for(
-        context_.scheduler,
-        std::max<Duration>(upload.deletion_time - context_.scheduler.get_time(), 0s));
-    co_await delete_unreferenced_keys(upload);
-    queued_prefixes_.erase(upload.keys.make_chunk_prefix());
+  while (!deletion_queue_.empty()) {
+    const Duration delay = deletion_queue_.front().deletion_time - context_.scheduler.get_time();
+    co_await sleep_for(context_.scheduler, std::max<Duration>(delay, 0s));
+    std::vector<PendingCheck> checks;
+    for (const ClosedUpload& upload : deletion_queue_) {
+      if (checks.size() == kMaxVersionCheckCount ||
+          upload.deletion_time > context_.scheduler.get_time()) {
+        break;
+      }
+      checks.push_back({upload.pg, {{upload.keys.make_marker_key(), 0}, upload.manifest}});
+    }
+    const std::set<size_t> confirmed_indexes = co_await confirm_checks(checks);
+    for (size_t index = 0; index < checks.size(); ++index, deletion_queue_.pop_front()) {
+      const ClosedUpload& upload = deletion_queue_.front();
+      if (confirmed_indexes.contains(index)) co_await delete_unreferenced_keys(upload);
+      queued_prefixes_.erase(upload.keys.make_chunk_prefix());
+    }
   }
+}
+
+Task<std::set<size_t>> ChunkCollector::confirm_checks(const std::vector<PendingCheck>& pending) {
+  std::vector<Future<Result<PgView>>> barriers(pending.size());
+  for (size_t index = 0; index < pending.size(); ++index) {
+    host_.pass_read_barrier(pending[index].pg, pending[index].versions.front().key,
+                            make_deferred_callback(context_.scheduler, barriers[index]));
+  }
+  std::vector<VersionCheck> checks;
+  for (size_t index = 0; index < pending.size(); ++index) {
+    // The default view has no member to confirm it.
+    checks.push_back({(co_await barriers[index]).value_or(PgView()), pending[index].versions});
+  }
+  const std::vector<size_t> counts = co_await count_confirmations(context_, checks);
+  std::set<size_t> confirmed_indexes;
+  for (size_t index = 0; index < checks.size(); ++index) {
+    if (counts[index] > 0 && counts[index] == checks[index].view.record.writable.members.size()) {
+      confirmed_indexes.insert(index);
+    } else {
+      RECKON_COUNT_EVENT("pg_collection_postponed");
+    }
+  }
+  co_return confirmed_indexes;
 }
 
 Task<void> ChunkCollector::delete_unreferenced_keys(ClosedUpload upload) {
@@ -183,10 +210,8 @@ Future<Result<StoredObject>> ChunkCollector::read_key(PgId pg, std::string key) 
 
 Future<Result<MutationResult>> ChunkCollector::delete_key(PgId pg, std::string key,
                                                           std::vector<Condition> conditions) {
-  ++last_request_id_.number;
-  last_request_id_.creation_time = context_.services.get_cluster_time();
   Future<Result<MutationResult>> result;
-  host_.mutate_object(pg, {last_request_id_, {std::move(key)}, std::move(conditions)},
+  host_.mutate_object(pg, {context_.make_request_id(), {std::move(key)}, std::move(conditions)},
                       make_deferred_callback(context_.scheduler, result));
   return result;
 }

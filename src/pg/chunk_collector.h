@@ -4,16 +4,17 @@
 #include <set>
 
 #include "pg/pg_host.h"
-#include "protocol/large_object.h"
+#include "protocol/confirmation_messages.h"
 
 namespace reckon {
 
 // Deletes expired upload markers and receipts, and the chunks that no object references or ever can
 // (protocol/large_object.h), in the pgs whose primary is this node.
 //
-// The local index only suggests candidates. Every decision rests on linearizable reads through the
-// PgHost, so neither an incomplete store nor a second collector can cause a wrong deletion. After
-// any failure the work is dropped, and the periodic scan finds it again.
+// This node's reads only suggest candidates. Before a deletion gets a sequence number, all R
+// members confirm its reason from their own indexes, so neither a wrong index nor a second
+// collector can cause a wrong one. After any failure or disagreement the work is dropped, and the
+// periodic scan finds it again.
 class ChunkCollector {
  public:
   explicit ChunkCollector(PgHost& host);
@@ -23,8 +24,16 @@ class ChunkCollector {
   struct ClosedUpload {
     PgId pg;
     UploadKeys keys;
+    // The version of the object that `referenced_extents` are from, or 0 if it references none.
+    ExpectedVersion manifest;
     std::set<ExtentId> referenced_extents;
     MonotonicTime deletion_time;
+  };
+
+  struct PendingCheck {
+    PgId pg;
+    // The first is of the marker or the receipt.
+    std::vector<ExpectedVersion> versions;
   };
 
   void handle_replaced_manifest(PgId pg, std::string_view key);
@@ -37,6 +46,8 @@ class ChunkCollector {
   Task<void> examine_chunks(PgId pg, UploadKeys keys, std::string chunk_key);
 
   Task<void> delete_queued_uploads();
+  // Returns the indexes of the checks that all R members confirm.
+  Task<std::set<size_t>> confirm_checks(const std::vector<PendingCheck>& pending);
   Task<void> delete_unreferenced_keys(ClosedUpload upload);
 
   // Each returns the first key of its kind that is not less than `start_key`.
@@ -52,7 +63,6 @@ class ChunkCollector {
 
   PgHost& host_;
   PgContext& context_;
-  RequestId last_request_id_;
   // The key hashes of objects with a replaced manifest or a deleted marker.
   std::set<std::pair<PoolId, uint64_t>> changed_objects_;
   std::deque<ClosedUpload> deletion_queue_;

@@ -121,4 +121,12 @@ Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest req
   co_return reply;
 }
 
+Task<Result<ListVersionsRequest::Reply>> serve_holder_request(PgContext& context,
+                                                              ListVersionsRequest request) {
+  const PgId pg = request.view.pg;
+  RangeSet claims = context.store.get_replica(pg).claims.get_intersection({{request.range}});
+  RangeSet sequences = co_await context.store.list_verified_sequences(pg, request.range);
+  co_return ListVersionsRequest::Reply{std::move(claims), std::move(sequences)};
+}
+
 }  // namespace reckon

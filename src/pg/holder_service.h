@@ -4,6 +4,7 @@
 // caller has applied `request.view`. Each reply describes one state of the store.
 
 #include "pg/pg_context.h"
+#include "protocol/confirmation_messages.h"
 
 namespace reckon {
 
@@ -11,5 +12,7 @@ Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
                                                          FetchRequestRowsRequest request);
 Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest request);
 Task<Result<CopyReply>> serve_holder_request(PgContext& context, CopyRequest request);
+Task<Result<ListVersionsRequest::Reply>> serve_holder_request(PgContext& context,
+                                                              ListVersionsRequest request);
 
 }  // namespace reckon

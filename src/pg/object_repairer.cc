@@ -37,19 +37,24 @@ Task<DamagedObject> identify_object(PgContext& context, PgId pg, std::string key
 }
 
 void ObjectRepairer::start_repairs() {
-  std::erase_if(irreparable_objects_, [&](const auto& entry) {
-    return !context_.store.get_corrupt_keys().contains(entry.first);
-  });
+  for (DamagedObjects* const objects : {&irreparable_objects_, &disputed_objects_}) {
+    std::erase_if(*objects, [&](const auto& entry) {
+      return !context_.store.get_corrupt_keys().contains(entry.first);
+    });
+  }
+  const uint64_t scrub_count = context_.store.get_statistics().completed_scrub_count;
+  if (std::exchange(scrub_count_, scrub_count) != scrub_count) intact_disputed_keys_.clear();
   if (task_.get_task_count() == 0) task_.spawn(repair_objects());
 }
 
-std::set<DamagedObject> ObjectRepairer::list_irreparable_objects(size_t max_count) const {
-  std::set<DamagedObject> objects;
-  for (const auto& [key, object] : irreparable_objects_) {
-    if (objects.size() == max_count) break;
-    objects.insert(object);
+std::set<DamagedObject> ObjectRepairer::list_objects(const DamagedObjects& objects,
+                                                     size_t max_count) {
+  std::set<DamagedObject> listed;
+  for (const auto& [key, object] : objects) {
+    if (listed.size() == max_count) break;
+    listed.insert(object);
   }
-  return objects;
+  return listed;
 }
 
 Task<void> ObjectRepairer::repair_objects() {
@@ -58,7 +63,23 @@ Task<void> ObjectRepairer::repair_objects() {
   }
 }
 
+Task<bool> ObjectRepairer::examine_disputed_object(PgId pg, std::string key) {
+  if (intact_disputed_keys_.contains({pg, key}) && disputed_objects_.contains({pg, key})) {
+    co_return true;
+  }
+  DamagedObject disputed = co_await identify_object(context_, pg, key);
+  disputed_objects_.emplace(std::pair(pg, key), std::move(disputed));
+  const Future<Result<StoredObject>> read;
+  context_.store.read_object(pg, key, {}, read.get_callback());
+  if (!co_await read) co_return false;
+  intact_disputed_keys_.emplace(pg, std::move(key));
+  co_return true;
+}
+
 Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {
+  if (corrupt.info.is_disputed) {
+    if (co_await examine_disputed_object(corrupt.pg, corrupt.key)) co_return;
+  }
   Pg* const pg = pgs_.find_pg(corrupt.pg);
   if (pg == nullptr || !pg->is_active()) co_return;
   const Sequence version = corrupt.info.sequence;

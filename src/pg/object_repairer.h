@@ -17,16 +17,32 @@ class ObjectRepairer {
   void start_repairs();
 
   // Returns up to `max_count` objects of which no holder had an intact copy at the last attempt.
-  std::set<DamagedObject> list_irreparable_objects(size_t max_count) const;
+  std::set<DamagedObject> list_irreparable_objects(size_t max_count) const {
+    return list_objects(irreparable_objects_, max_count);
+  }
+  std::set<DamagedObject> list_disputed_objects(size_t max_count) const {
+    return list_objects(disputed_objects_, max_count);
+  }
 
  private:
+  // By pg and stored key.
+  using DamagedObjects = std::map<std::pair<PgId, std::string>, DamagedObject>;
+
+  static std::set<DamagedObject> list_objects(const DamagedObjects& objects, size_t max_count);
   Task<void> repair_objects();
+  // The store lists a disputed version among the corrupt ones. Returns whether its record is
+  // intact.
+  Task<bool> examine_disputed_object(PgId pg, std::string key);
   Task<void> repair_object(IndexedObject corrupt);
 
   PgContext& context_;
   PgTable& pgs_;
-  // By pg and stored key.
-  std::map<std::pair<PgId, std::string>, DamagedObject> irreparable_objects_;
+  DamagedObjects irreparable_objects_;
+  DamagedObjects disputed_objects_;
+  // The disputed keys whose records were intact since StoreStatistics::completed_scrub_count
+  // reached `scrub_count_`.
+  std::set<std::pair<PgId, std::string>> intact_disputed_keys_;
+  uint64_t scrub_count_ = 0;
   TaskScope task_;
 };
 

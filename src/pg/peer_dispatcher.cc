@@ -2,6 +2,7 @@
 
 #include "pg/holder_service.h"
 #include "pg/store_scan.h"
+#include "pg/version_confirmation.h"
 
 namespace reckon {
 namespace {
@@ -29,6 +30,15 @@ PeerDispatcher::PeerDispatcher(PgContext& context, PgTable& pgs) : context_(cont
   register_holder_handler<FetchRequestRowsRequest>();
   register_holder_handler<LookupRequest>();
   register_holder_handler<CopyRequest>();
+  register_holder_handler<ListVersionsRequest>();
+  context_.messenger.register_handler<ConfirmVersionsRequest>(
+      {Role::Node}, [this](ConfirmVersionsRequest request, auto responder) {
+        for (const VersionCheck& check : request.checks) apply_view(check.view);
+        tasks_.spawn(forward_result(confirm_versions(context_, std::move(request)),
+                                    [responder = std::move(responder)](const auto& reply) {
+                                      responder.send_reply(reply);
+                                    }));
+      });
   context_.messenger.register_handler<ScanStoreRequest>(
       {Role::Node}, [this](ScanStoreRequest request, Responder<StoreScan> responder) {
         for (const PgView& view : request.views) apply_view(view);

@@ -29,6 +29,14 @@ struct PgContext {
   // Bound the peering attempts for which a request waits, and all other work at the monitors.
   SendWindow urgent_window{scheduler, options.urgent_window};
   SendWindow background_window{scheduler, options.background_window};
+  RequestId last_request_id{.client_id = scheduler.generate_random()};
+
+  // For a mutation that this node makes on its own behalf.
+  RequestId make_request_id() {
+    ++last_request_id.number;
+    last_request_id.creation_time = services.get_cluster_time();
+    return last_request_id;
+  }
 
   // `peer` must be in the map, as every member of a current replica set is.
   Destination get_destination(NodeId peer) const { return {peer, map->find_node(peer)->address}; }
@@ -66,5 +74,13 @@ struct PgContext {
     return durability;
   }
 };
+
+// Completions run in the middle of the pg's own work, which a resumed task must not re-enter.
+template <typename T>
+Callback<T> make_deferred_callback(Scheduler& scheduler, const Future<T>& future) {
+  return [&scheduler, future](T value) {
+    scheduler.defer(std::bind_front(future.get_callback(), std::move(value)));
+  };
+}
 
 }  // namespace reckon

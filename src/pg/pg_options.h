@@ -23,7 +23,8 @@ struct PgOptions {
   Duration commit_notice_delay = 5ms;
   // How often each pg checks for recovery, repair and release.
   Duration maintenance_interval = 1s;
-  // How often a member tells the monitors what it holds, so that tombstones can be purged.
+  // How often members are compared and tell the monitors what they hold, so that tombstones can be
+  // purged.
   Duration purge_interval = 10min;
 
   // Limits on one pg's pending entries. They keep a seal reply within one frame.

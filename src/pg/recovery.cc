@@ -2,8 +2,8 @@
 
 #include "common/event_counter.h"
 #include "map/placement.h"
-#include "pg/copy_page.h"
 #include "pg/holder_client.h"
+#include "pg/one_sided_versions.h"
 #include "runtime/backoff.h"
 
 namespace reckon {
@@ -76,8 +76,10 @@ bool Recovery::has_unreported_copies() const {
 
 bool Recovery::is_report_due() const {
   const ReplicaState& state = context_.replica.get_state();
-  return has_unreported_copies() || (state.claims.get_prefix_end() > state.purge_floor &&
-                                     node_.scheduler.get_time() >= next_purge_report_time_);
+  return has_unreported_copies() ||
+         context_.compared_through > context_.replica.get_record().compared_floor ||
+         (state.claims.get_prefix_end() > state.purge_floor &&
+          node_.scheduler.get_time() >= next_purge_report_time_);
 }
 
 Task<void> Recovery::run_recovery() {
@@ -125,25 +127,50 @@ Task<Result<void>> Recovery::copy_idle_page(SequenceRange gap) {
 }
 
 Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
+  Result<FetchedPage> fetched = co_await fetch_page(context_, gap, max_bytes);
+  RECKON_CO_RETURN_IF_ERROR(fetched);
+  co_await fetch_intact_copies(fetched->page);
+  if (!fetched->one_sided_sequences.is_empty()) {
+    RECKON_CO_RETURN_IF_ERROR(co_await dispute_one_sided_versions(*fetched));
+  }
+  co_await store_page(fetched->page, gap.through);
+  co_return {};
+}
+
+Task<Result<void>> Recovery::dispute_one_sided_versions(const FetchedPage& fetched) {
   const PgId pg = context_.get_pg();
-  const CopyRequest request{context_.get_view(), gap, max_bytes};
-  const RangeSet newest{{{gap.through - 1, gap.through}}};
-  for (const NodeId holder : rank_holders(node_, request.view, newest)) {
-    Result<CopyReply> reply =
-        co_await node_.call_peer(holder, request, {node_.options.transfer_timeout, Channel::Bulk});
-    if (!reply || !is_complete_page(*reply, gap)) continue;
-    if (reply->activation > context_.activation.id) {
-      co_return make_error(ErrorCode::Sealed, "pg {} has a later activation", pg);
+  std::map<std::string_view, size_t> version_counts;
+  for (const auto* const objects : {&fetched.page.objects, &fetched.page.corrupt_objects}) {
+    for (const StoredObject& object : *objects) ++version_counts[object.key];
+  }
+  std::vector<StoredObject> objects;
+  for (const StoredObject& object : fetched.page.objects) {
+    const Sequence sequence = object.info.sequence;
+    if (!fetched.one_sided_sequences.contains(SequenceRange{sequence - 1, sequence}) ||
+        version_counts[object.key] > 1) {
+      continue;
     }
-    // A monitor cold start can leave a holder's purge floor above the record's.
-    const ReplicaState& state = context_.replica.get_state();
-    if (reply->purge_floor > get_known_tombstones_end(state.claims, state.purge_floor)) continue;
-    co_await fetch_intact_copies(*reply);
-    co_await store_page(*reply, gap.through);
+    co_await node_.prefetch_object(pg, object.key);
+    if (may_be_deleted(object, node_.store.find_object(pg, object.key),
+                       context_.replica.get_state().purge_floor)) {
+      objects.push_back(object);
+    }
+  }
+  const size_t object_count = objects.size();
+  // This store has every write above the page, so none up to its watermark has deleted `objects`.
+  const auto result = co_await resolve_one_sided_versions(
+      node_, context_.get_view(), std::move(objects), context_.get_committed());
+  if (result && result->size() < object_count) {
+    // The next attempt finds the disputed versions committed here, and ignores those of the page.
+    co_return make_error(ErrorCode::Unavailable, "pg {} has newly disputed versions", pg);
+  }
+  // These two errors last, and recovery must not wait for them. The next comparison of the members
+  // finds the difference again.
+  if (result || has_error_code(result, ErrorCode::NoSpace) ||
+      has_error_code(result, ErrorCode::InvalidArgument)) {
     co_return {};
   }
-  co_return make_error(ErrorCode::Unavailable,
-                       "no reachable node holds sequence number {} of pg {}", gap.through, pg);
+  co_return make_error(ErrorCode::Unavailable, "{}", result.error().message);
 }
 
 Task<void> Recovery::fetch_intact_copies(CopyReply& page) {
@@ -166,8 +193,6 @@ Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
   node_.store.prefetch_copies(pg, page.objects, prefetch.get_callback());
   co_await prefetch;
 
-  // The versions that replaced omitted ones may still be pending here.
-  context_.replica.apply_watermark(page.activation, page.committed);
   for (StoredObject& object : page.objects) node_.store.insert_copy(pg, std::move(object));
   for (StoredObject& corrupt : page.corrupt_objects) {
     RECKON_COUNT_EVENT("pg_placeholder_copied");
@@ -179,7 +204,7 @@ Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
 
 Task<void> Recovery::report_claims() {
   UpdateHolderRequest request{context_.get_pg(), context_.activation.id, node_.self.store_id,
-                              context_.replica.get_intact_claims()};
+                              context_.replica.get_intact_claims(), context_.compared_through};
   next_purge_report_time_ = node_.scheduler.get_time() + node_.options.purge_interval;
   co_await node_.sync_store();
   apply_record(co_await node_.call_in_background(node_.services.update_holder(std::move(request))));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pg/activation_context.h"
+#include "pg/page_fetcher.h"
 
 namespace reckon {
 
@@ -39,6 +39,7 @@ class Recovery {
   Task<Result<void>> copy_throttled_page(CopyPlan plan);
   Task<Result<void>> copy_idle_page(SequenceRange gap);
   Task<Result<void>> copy_page(SequenceRange gap, uint32_t max_bytes);
+  Task<Result<void>> dispute_one_sided_versions(const FetchedPage& fetched);
   Task<void> fetch_intact_copies(CopyReply& page);
   Task<void> store_page(CopyReply& page, Sequence through);
   Task<void> report_claims();

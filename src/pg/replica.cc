@@ -39,6 +39,11 @@ void Replica::resolve_pending_entries() {
 void Replica::apply_purge_floor() {
   const ReplicaState& state = get_state();
   if (record_.purge_floor <= state.purge_floor) return;
+  // A store that has the tombstones keeps them until the members are compared. The record's floor
+  // is higher than that after release 0.2, a cold start before finalization, or a rebuild.
+  if (state.claims.get_prefix_end() >= record_.purge_floor) {
+    return store_.raise_purge_floor(pg_, std::min(record_.purge_floor, record_.compared_floor));
+  }
   // A store that missed a purged tombstone could otherwise bring the deleted object back, from a
   // committed entry or a pending one.
   RangeSet applied = state.claims;

@@ -1,11 +1,24 @@
 #include "pg/replica_comparer.h"
 
 #include "common/event_counter.h"
+#include "map/feature_level.h"
+#include "runtime/backoff.h"
 
 namespace reckon {
+namespace {
+
+bool is_compared_floor_enabled(const ClusterMap& map) {
+  return map.get_feature_level() >= kRelease03FeatureLevel;
+}
+
+}  // namespace
 
 ReplicaComparer::ReplicaComparer(PgContext& context, PgTable& pgs)
-    : context_(context), pgs_(pgs), reconciler_(context) {
+    : context_(context),
+      pgs_(pgs),
+      next_periodic_time_(context.scheduler.get_time() +
+                          apply_jitter(context.scheduler, context.options.purge_interval)),
+      reconciler_(context) {
   context.messenger.register_handler<CompareReplicaRequest>(
       {Role::Node}, [this](const CompareReplicaRequest& request, const auto& responder) {
         responder.send_result(handle_request(request));
@@ -23,16 +36,25 @@ size_t ReplicaComparer::count_due_pgs() {
 
 void ReplicaComparer::update_due_pgs() {
   const uint64_t scrub_count = context_.store.get_statistics().completed_scrub_count;
-  if (std::exchange(scrub_count_, scrub_count) == scrub_count) return;
+  const bool has_scrubbed = std::exchange(scrub_count_, scrub_count) != scrub_count;
+  const MonotonicTime now = context_.scheduler.get_time();
+  const bool is_periodic = is_compared_floor_enabled(*context_.map) && now >= next_periodic_time_;
+  if (!has_scrubbed && !is_periodic) return;
+  if (is_periodic) next_periodic_time_ = now + context_.options.purge_interval;
   for (const PgId id : pgs_.list_pgs([](const Pg& pg) { return pg.is_primary(); })) {
-    due_pgs_.insert(id);
+    if (has_scrubbed || has_uncompared_history(id)) due_pgs_.insert(id);
   }
 }
 
-const ActivationContext* ReplicaComparer::find_activation(PgId id) const {
+bool ReplicaComparer::has_uncompared_history(PgId id) const {
+  const Replica& replica = pgs_.find_pg(id)->get_membership().get_replica();
+  return replica.get_state().committed > replica.get_record().compared_floor;
+}
+
+ActivationContext* ReplicaComparer::find_activation(PgId id) const {
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_active()) return nullptr;
-  const ActiveMember& member = *pg->get_membership().get_active_member();
+  ActiveMember& member = *pg->get_membership().get_active_member();
   return member.is_writable() ? &member.get_context() : nullptr;
 }
 
@@ -49,24 +71,44 @@ Task<void> ReplicaComparer::compare_due_pgs() {
 }
 
 Task<bool> ReplicaComparer::compare_members(PgId id) {
-  for (size_t index = 1;; ++index) {
-    const ActivationContext* const active = find_activation(id);
-    if (active == nullptr || !active->is_primary() || reconciler_.is_running(id)) co_return false;
-    if (index >= active->activation.members.size() || !active->has_whole_history()) co_return true;
+  ActivationContext* active = find_activation(id);
+  if (active == nullptr || !active->is_primary() || reconciler_.is_running(id)) co_return false;
+  if (!active->has_whole_history()) co_return true;
 
-    const NodeId member = active->activation.members[index].node_id;
-    const CompareReplicaRequest request{active->get_view(), context_.store.get_contents(id).digest};
+  const CompareReplicaRequest request{active->get_view(), context_.store.get_contents(id).digest};
+  std::vector<std::pair<NodeId, Future<Result<CompareReplicaRequest::Reply>>>> replies;
+  for (const Member& member : std::span(active->activation.members).subspan(1)) {
     // On the channel of the appends, the request arrives before any later watermark.
-    const auto reply =
-        co_await context_.call_peer(member, request, {context_.options.peer_timeout});
-    if (!reply) co_return false;
+    replies.emplace_back(member.node_id, context_.call_peer(member.node_id, request,
+                                                            {context_.options.peer_timeout}));
+  }
+  std::vector<NodeId> differing_members;
+  bool is_finished = true;
+  bool are_all_equal = true;
+  for (const auto& [member, future] : replies) {
+    const Result<CompareReplicaRequest::Reply> reply = co_await future;
+    is_finished &= reply && !reply->is_different;
+    are_all_equal &= reply && reply->is_equal;
+    if (!reply) continue;
     RECKON_COUNT_EVENT("pg_replicas_compared");
     if (!reply->is_different) continue;
     RECKON_COUNT_EVENT("pg_replicas_differed");
-    differing_pgs_.insert(id);
-    reconciler_.start_reconciliation(request.view, member);
-    co_return false;
+    differing_members.push_back(member);
   }
+  if (!differing_members.empty()) {
+    differing_pgs_.insert(id);
+    // A random choice keeps a lasting difference with one member from hiding that with another.
+    const size_t index = context_.scheduler.generate_random() % differing_members.size();
+    if (!reconciler_.is_running(id)) {
+      reconciler_.start_reconciliation(request.view, differing_members[index]);
+    }
+  }
+  active = find_activation(id);
+  if (are_all_equal && is_compared_floor_enabled(*context_.map) && active != nullptr &&
+      active->activation.id == request.view.record.writable.id) {
+    active->compared_through = request.view.committed;
+  }
+  co_return is_finished;
 }
 
 Result<CompareReplicaRequest::Reply> ReplicaComparer::handle_request(
@@ -79,10 +121,10 @@ Result<CompareReplicaRequest::Reply> ReplicaComparer::handle_request(
     return make_error(ErrorCode::Unavailable, "node {} cannot compare pg {} at sequence number {}",
                       context_.self.node_id, id, committed);
   }
-  const bool is_different =
-      active->has_whole_history() && context_.store.get_contents(id).digest != request.digest;
+  if (!active->has_whole_history()) return CompareReplicaRequest::Reply{};
+  const bool is_different = context_.store.get_contents(id).digest != request.digest;
   if (is_different) reconciler_.start_reconciliation(request.view, active->get_primary());
-  return CompareReplicaRequest::Reply{is_different};
+  return CompareReplicaRequest::Reply{is_different, !is_different};
 }
 
 }  // namespace reckon

@@ -6,8 +6,10 @@
 
 namespace reckon {
 
-// After each scrub of its store, a primary compares its digest of each pg with those of the other
-// members at the same watermark. It has differences repaired, and compares until none is left.
+// After each scrub of its store, and once in each `purge_interval` for a pg that has changed, a
+// primary compares its digest of each pg with those of the other members at the same watermark. It
+// has differences repaired, and compares until none is left. Only a comparison that finds all
+// members equal lets tombstones be purged.
 class ReplicaComparer {
  public:
   ReplicaComparer(PgContext& context, PgTable& pgs);
@@ -20,8 +22,10 @@ class ReplicaComparer {
 
  private:
   void update_due_pgs();
+  // Returns whether a comparison could raise the compared floor of `id`.
+  bool has_uncompared_history(PgId id) const;
   // Returns null unless this node is active in a writable activation of `id`.
-  const ActivationContext* find_activation(PgId id) const;
+  ActivationContext* find_activation(PgId id) const;
   Task<void> compare_due_pgs();
   // Returns whether the comparison is finished and found no difference.
   Task<bool> compare_members(PgId id);
@@ -31,6 +35,7 @@ class ReplicaComparer {
   PgTable& pgs_;
   // StoreStatistics::completed_scrub_count when `due_pgs_` was last filled.
   uint64_t scrub_count_ = 0;
+  MonotonicTime next_periodic_time_;
   std::set<PgId> due_pgs_;
   // A subset of `due_pgs_`.
   std::set<PgId> differing_pgs_;

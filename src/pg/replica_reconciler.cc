@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "pg/copy_page.h"
+#include "pg/one_sided_versions.h"
 
 namespace reckon {
 
@@ -15,14 +16,22 @@ void ReplicaReconciler::start_reconciliation(PgView view, NodeId peer) {
 }
 
 Task<void> ReplicaReconciler::reconcile_history(PgView view, NodeId peer) {
+  Result<void> resolution;
   for (SequenceRange range{0, view.committed}; !range.is_empty();) {
-    range = co_await reconcile_page(view, peer, range);
+    range = co_await reconcile_page(view, peer, range, resolution);
+  }
+  if (!resolution) spdlog::error("{}", resolution.error().message);
+  // After these errors the replicas still differ, and the next attempt reads the whole pg again.
+  if (has_error_code(resolution, ErrorCode::InvalidArgument) ||
+      has_error_code(resolution, ErrorCode::NoSpace)) {
+    co_await sleep_for(context_.scheduler, context_.options.purge_interval);
   }
   running_pgs_.erase(view.pg);
 }
 
 Task<SequenceRange> ReplicaReconciler::reconcile_page(const PgView& view, NodeId peer,
-                                                      SequenceRange range) {
+                                                      SequenceRange range,
+                                                      Result<void>& resolution) {
   Store& store = context_.store;
   const RecoveryThrottle::Permit permit(context_.recovery_throttle, /*copy_count=*/1);
   co_await permit.wait_for_grant();
@@ -37,19 +46,37 @@ Task<SequenceRange> ReplicaReconciler::reconcile_page(const PgView& view, NodeId
   const Future<> prefetch;
   store.prefetch_copies(view.pg, page->objects, prefetch.get_callback());
   co_await prefetch;
-  if (store.get_usage().is_full || !can_merge_page(store.get_replica(view.pg), *page, range)) {
-    co_return SequenceRange();
-  }
+  if (!can_store_page(view.pg, *page, range)) co_return SequenceRange();
+  std::vector<StoredObject> one_sided_objects;
   for (StoredObject& object : page->objects) {
-    if (accept_version(view.pg, object)) store.insert_copy(view.pg, std::move(object));
+    if (may_be_deleted(object, store.find_object(view.pg, object.key),
+                       store.get_replica(view.pg).purge_floor)) {
+      one_sided_objects.push_back(std::move(object));
+    } else if (accept_version(view.pg, object)) {
+      store.insert_copy(view.pg, std::move(object));
+    }
   }
   for (const StoredObject& corrupt : page->corrupt_objects) {
     if (accept_version(view.pg, corrupt)) {
       store.insert_placeholder(view.pg, corrupt.key, corrupt.info);
     }
   }
+  Result<std::vector<StoredObject>> lost_objects = co_await resolve_one_sided_versions(
+      context_, view, std::move(one_sided_objects), page->claimed_prefix_end);
+  if (!lost_objects) {
+    resolution = forward_error(lost_objects);
+  } else if (can_store_page(view.pg, *page, range)) {
+    for (StoredObject& object : *lost_objects) {
+      if (accept_version(view.pg, object)) store.insert_copy(view.pg, std::move(object));
+    }
+  }
   co_await context_.sync_store();
   co_return SequenceRange{range.after, page->after};
+}
+
+bool ReplicaReconciler::can_store_page(PgId pg, const CopyReply& page, SequenceRange range) const {
+  return !context_.store.get_usage().is_full &&
+         can_merge_page(context_.store.get_replica(pg), page, range);
 }
 
 // Returns whether `object` changes what a read of its key returns, and then counts it.

@@ -6,7 +6,8 @@ namespace reckon {
 
 // Repairs a replica that differs from another although both claim the whole history: it reads that
 // history from the other, and stores each version that this one lacks. It never removes a version
-// for being absent elsewhere, because that could be the last copy of an acknowledged write.
+// for being absent elsewhere, because that could be the last copy of an acknowledged write. Nor
+// does it store one that may have been deleted; see pg/one_sided_versions.h.
 class ReplicaReconciler {
  public:
   explicit ReplicaReconciler(PgContext& context) : context_(context) {}
@@ -19,8 +20,12 @@ class ReplicaReconciler {
 
  private:
   Task<void> reconcile_history(PgView view, NodeId peer);
-  // Returns the part of `range` that remains, which is empty after a failure.
-  Task<SequenceRange> reconcile_page(const PgView& view, NodeId peer, SequenceRange range);
+  // Returns the part of `range` that remains, which is empty after a failure. Sets `resolution` to
+  // the error if a one-sided version could not be resolved.
+  Task<SequenceRange> reconcile_page(const PgView& view, NodeId peer, SequenceRange range,
+                                     Result<void>& resolution);
+  // Returns whether this store can take the versions of `page` now.
+  bool can_store_page(PgId pg, const CopyReply& page, SequenceRange range) const;
   bool accept_version(PgId pg, const StoredObject& object);
 
   PgContext& context_;

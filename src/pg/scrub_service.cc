@@ -37,7 +37,8 @@ void ScrubService::run_maintenance() {
 
 DamageReport ScrubService::get_damage_report(size_t max_count) const {
   return {repairer_.list_irreparable_objects(max_count),
-          copy_first_elements(comparer_.get_differing_pgs(), max_count)};
+          copy_first_elements(comparer_.get_differing_pgs(), max_count),
+          repairer_.list_disputed_objects(max_count)};
 }
 
 Task<ScrubStatus> ScrubService::build_status() {

@@ -9,25 +9,39 @@ std::string describe_object(const ClusterMap& map, const DamagedObject& object) 
   return fmt::format("{:?}", pool->name + '/' + object.name);
 }
 
+std::string describe_examples(const ClusterMap& map, const std::set<DamagedObject>& objects) {
+  std::vector<std::string> names;
+  for (const DamagedObject& object : objects) {
+    names.push_back(describe_object(map, object));
+    if (names.size() == DamageReport::kMaxExampleCount) break;
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 }  // namespace
 
 void DamageReport::merge_report(const DamageReport& other) {
   irreparable_objects.insert(other.irreparable_objects.begin(), other.irreparable_objects.end());
   differing_pgs.insert(other.differing_pgs.begin(), other.differing_pgs.end());
+  disputed_objects.insert(other.disputed_objects.begin(), other.disputed_objects.end());
 }
 
 std::optional<std::string> describe_irreparable_objects(const ClusterMap& map,
                                                         const DamageReport& report) {
   if (report.irreparable_objects.empty()) return std::nullopt;
-  std::vector<std::string> names;
-  for (const DamagedObject& object : report.irreparable_objects) {
-    names.push_back(describe_object(map, object));
-    if (names.size() == DamageReport::kMaxExampleCount) break;
-  }
   return fmt::format(
       "every copy is corrupt of {}; overwrite or delete each object that `reckon scrub status` "
       "lists as irreparable",
-      fmt::join(names, ", "));
+      describe_examples(map, report.irreparable_objects));
+}
+
+std::optional<std::string> describe_disputed_objects(const ClusterMap& map,
+                                                     const DamageReport& report) {
+  if (report.disputed_objects.empty()) return std::nullopt;
+  return fmt::format(
+      "the replicas disagreed on the deletion of {}; delete, overwrite or `reckon scrub restore` "
+      "each object that `reckon scrub status` lists as disputed",
+      describe_examples(map, report.disputed_objects));
 }
 
 std::optional<std::string> describe_differing_pgs(const DamageReport& report) {

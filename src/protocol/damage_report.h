@@ -26,6 +26,8 @@ struct DamageReport {
   std::set<DamagedObject> irreparable_objects;
   // Their members had different contents at the last comparison.
   std::set<PgId> differing_pgs;
+  // See ObjectInfo::is_disputed.
+  std::set<DamagedObject> disputed_objects;
 
   void merge_report(const DamageReport& other);
 };
@@ -33,6 +35,8 @@ struct DamageReport {
 // Each returns nothing if `report` has no such damage.
 std::optional<std::string> describe_irreparable_objects(const ClusterMap& map,
                                                         const DamageReport& report);
+std::optional<std::string> describe_disputed_objects(const ClusterMap& map,
+                                                     const DamageReport& report);
 std::optional<std::string> describe_differing_pgs(const DamageReport& report);
 
 }  // namespace reckon

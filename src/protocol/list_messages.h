@@ -64,6 +64,15 @@ struct FindObjectRequest {
   ListRequest listing;
 };
 
+// From the monitor leader to another member of the pgs, once their primaries have found no object
+// in a frozen pool, so that no single index decides that it is empty.
+struct ConfirmEmptyRequest {
+  static constexpr MessageType kType{234};
+  using Reply = ListResult;
+
+  ListRequest listing;
+};
+
 // What one store holds of one pg.
 struct PgClaims {
   RangeSet ranges;

@@ -64,6 +64,9 @@ struct ObjectInfo {
   // Not 0 if the write at `sequence` stored the content of that earlier version again.
   Sequence original_version = 0;
   std::optional<WallTime> expiry_time;
+  // The replicas disagreed on whether the key had been deleted, and nothing shows which were right.
+  // Clients read it as corrupt. Set only at feature level 3, by DisputeService.
+  bool is_disputed = false;
 
   // Returns the version that clients see and that conditions compare.
   Sequence get_version() const { return original_version != 0 ? original_version : sequence; }

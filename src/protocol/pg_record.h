@@ -79,6 +79,10 @@ struct PgRecord {
   std::vector<Holder> holders;
   // Tombstones up to this sequence number may have been purged.
   Sequence purge_floor = 0;
+  // The members had equal digests at this watermark, so none of them has missed a deletion up to
+  // it. At feature level 3, `purge_floor` rises no further. If that is already higher, it is from
+  // an earlier release or a rebuild, and was never compared.
+  Sequence compared_floor = 0;
 
   const Activation& get_latest_activation() const { return read_only ? *read_only : writable; }
   const Holder* find_holder(StoreId store_id) const;

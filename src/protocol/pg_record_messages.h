@@ -27,7 +27,8 @@ struct ReadPgRecordRequest {
 // Otherwise, in this order:
 //   - each old member's holder gains the old activation's range and its end, `start_after`;
 //   - each new member's holder is created or replaced, with its ranges from `member_ranges`;
-//   - `read_only` is cleared, and holders are released as for UpdateHolderRequest.
+//   - `read_only` is cleared, and holders are released as for UpdateHolderRequest;
+//   - the compared floor falls to the purge floor, because the new members were not compared.
 struct ActivatePgRequest {
   static constexpr size_t kVersion1FieldCount = 6;
   static constexpr MessageType kType{351};
@@ -50,8 +51,9 @@ struct ActivatePgRequest {
 // the writable activation and the store is one of its members. Then:
 //   - each holder that is not a member is released if every member holds the whole history up to
 //     its `last_activation_end`;
+//   - the compared floor rises to `compared_through`;
 //   - if only the members remain, the purge floor rises to the end of the longest prefix that is
-//     listed in the `ranges` of each.
+//     listed in the `ranges` of each, but not above the compared floor.
 struct UpdateHolderRequest {
   static constexpr size_t kVersion1FieldCount = 4;
   static constexpr MessageType kType{352};
@@ -61,6 +63,8 @@ struct UpdateHolderRequest {
   ActivationId activation;
   StoreId store_id;
   RangeSet ranges;
+  // From the primary, at feature level 3: a watermark at which all members had equal digests.
+  Sequence compared_through = 0;
 };
 
 }  // namespace reckon

@@ -21,7 +21,7 @@ struct ScrubStatus {
   bool is_running = false;
   // The time since the last complete scrub ended or the store was created.
   Duration scrub_age{};
-  // The pgs whose replicas this node, their primary, has yet to compare after its last scrub.
+  // The pgs whose replicas this node, their primary, has yet to compare.
   uint64_t uncompared_pg_count = 0;
   // The versions that this process has taken from other replicas because they differed.
   uint64_t reconciled_version_count = 0;
@@ -34,6 +34,20 @@ struct ScrubStatus {
 struct GetScrubStatusRequest {
   static constexpr MessageType kType{171};
   using Reply = ScrubStatus;
+};
+
+// Makes disputed objects readable again, in the pgs whose primary is the receiver. One request
+// restores a bounded number, so the sender repeats it until `restored_count` is 0.
+struct RestoreDisputedRequest {
+  static constexpr MessageType kType{177};
+  struct Reply {
+    uint64_t restored_count = 0;
+  };
+
+  PoolId pool;
+  // The user's key.
+  std::string name;
+  bool is_prefix = false;
 };
 
 struct ReplicaUsage {
@@ -56,6 +70,8 @@ struct CompareReplicaRequest {
   struct Reply {
     // False also if the member lacks a part of the history, which recovery copies and verifies.
     bool is_different = false;
+    // The member has the whole history and the same digest. Release 0.2 never sets this.
+    bool is_equal = false;
   };
 
   PgView view;

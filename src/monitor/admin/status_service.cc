@@ -88,6 +88,9 @@ void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetec
     status.pgs.min_copy_count = 0;
     status.warnings.insert(status.warnings.begin(), std::move(*warning));
   }
+  if (auto warning = describe_disputed_objects(map, damage)) {
+    status.warnings.push_back(std::move(*warning));
+  }
   if (auto warning = describe_differing_pgs(damage)) status.warnings.push_back(std::move(*warning));
 }
 

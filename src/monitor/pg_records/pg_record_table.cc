@@ -29,6 +29,7 @@ void end_writable_activation(PgRecord& record, Sequence end) {
 void start_writable_activation(PgRecord& record, const ActivatePgRequest& request) {
   record.writable = request.activation;
   record.read_only.reset();
+  record.compared_floor = std::min(record.compared_floor, record.purge_floor);
   std::erase_if(record.holders, [&](const Holder& holder) { return is_member(record, holder); });
   for (size_t index = 0; index < request.member_ranges.size(); ++index) {
     const Member& member = request.activation.members[index];
@@ -48,6 +49,14 @@ Sequence get_replicated_prefix_end(const PgRecord& record) {
     }
   }
   return prefix_end;
+}
+
+// Returns the highest purge floor up to which every holder claims the whole history.
+Sequence compute_replicated_floor(const PgRecord& record) {
+  if (record.holders.empty() || record.holders.size() != record.writable.members.size()) {
+    return record.purge_floor;
+  }
+  return std::max(record.purge_floor, get_replicated_prefix_end(record));
 }
 
 // A former member may hold any part of the history up to its end, whatever its `ranges` list.
@@ -120,6 +129,7 @@ void PgRecordTable::update_holder(const UpdateHolderRequest& request) {
   ++record.version;
   add_ranges(*std::ranges::find(record.holders, request.store_id, &Holder::store_id),
              request.ranges);
+  record.compared_floor = std::max(record.compared_floor, request.compared_through);
   release_holders(record);
   encode_record(request.pg);
 }
@@ -138,9 +148,12 @@ void PgRecordTable::set_record(PgId pg, PgRecord record) {
   encode_record(pg);
 }
 
-void PgRecordTable::restore_purge_floors() {
-  change_all_records(
-      [](PgRecord& record) { record.purge_floor = compute_max_purge_floor(record); });
+void PgRecordTable::restore_purge_floors(FeatureLevel level) {
+  // A monitor of release 0.2 may have raised a floor without a comparison, and must derive the same
+  // state from the same log.
+  const auto compute_floor =
+      level < kRelease03FeatureLevel ? compute_replicated_floor : compute_max_purge_floor;
+  change_all_records([&](PgRecord& record) { record.purge_floor = compute_floor(record); });
 }
 
 void PgRecordTable::skip_versions(uint64_t count) {
@@ -164,10 +177,8 @@ void PgRecordTable::encode_record(PgId pg) {
 }
 
 Sequence compute_max_purge_floor(const PgRecord& record) {
-  if (record.holders.empty() || record.holders.size() != record.writable.members.size()) {
-    return record.purge_floor;
-  }
-  return std::max(record.purge_floor, get_replicated_prefix_end(record));
+  return std::max(record.purge_floor,
+                  std::min(compute_replicated_floor(record), record.compared_floor));
 }
 
 std::vector<Member> list_unsealed_members(const PgRecord& record,

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "map/feature_level.h"
 #include "protocol/pg_record_messages.h"
 
 namespace reckon {
@@ -46,7 +47,7 @@ class PgRecordTable {
   void set_record(PgId pg, PgRecord record);
 
   // Raises every floor to at least that of any PurgeFloorChange that a cold start has lost.
-  void restore_purge_floors();
+  void restore_purge_floors(FeatureLevel level);
 
   // Adds `count` to the version of every record.
   void skip_versions(uint64_t count);
@@ -61,7 +62,8 @@ class PgRecordTable {
   EncodedRecords encoded_records_;
 };
 
-// Returns the highest purge floor that the holders allow. It never falls within an activation.
+// Returns the highest purge floor that the holders and the compared floor allow. It never falls
+// within an activation.
 Sequence compute_max_purge_floor(const PgRecord& record);
 
 // Returns the members of the activations of `record` that may still serve reads under a lease,

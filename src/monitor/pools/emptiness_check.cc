@@ -11,15 +11,26 @@ namespace {
 using Cursors = std::map<uint32_t, std::string>;
 using ListFuture = Future<Result<ListResult>>;
 
+// A node of release 0.2 does not know the request, which leaves the decision to the other members.
+Task<Result<ListResult>> confirm_empty(const MonitorContext& context, Destination node,
+                                       ListRequest listing) {
+  Result<ListResult> reply = co_await call_node(context, node, ConfirmEmptyRequest{listing},
+                                                {context.options.pool_check_timeout / 2});
+  if (has_error_code(reply, ErrorCode::ProtocolError)) co_return ListResult{listing.pg_indexes};
+  co_return reply;
+}
+
 std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& scope, PoolId pool,
-                                      const Cursors& cursors) {
+                                      size_t member_index, const Cursors& cursors) {
   const ClusterMap& map = *context.state.get_map();
   std::map<std::pair<NodeId, std::string>, std::vector<uint32_t>> groups;
   for (const auto& [pg_index, start_key] : cursors) {
     const PgRecord& record = *context.state.get_pg_records().find_record({pool, pg_index});
     const std::vector<Member>& members = record.get_latest_activation().members;
-    if (members.empty() || !map.get_liveness(members.front().node_id).is_up) continue;
-    groups[{members.front().node_id, start_key}].push_back(pg_index);
+    if (members.empty()) continue;
+    // A read-only activation has fewer members than the pool has replicas.
+    const NodeId node_id = members[std::min(member_index, members.size() - 1)].node_id;
+    if (map.get_liveness(node_id).is_up) groups[{node_id, start_key}].push_back(pg_index);
   }
   std::vector<ListFuture> replies;
   for (auto& [group, pg_indexes] : groups) {
@@ -29,15 +40,18 @@ std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& 
                                      .pg_indexes = std::move(pg_indexes),
                                      .range = {make_object_key(""), group.second},
                                      .max_entry_count = 1}};
-    replies.push_back(start_task(scope, call_node(context, {node.id, node.address}, request,
-                                                  {context.options.pool_check_timeout / 2})));
+    const Destination destination{node.id, node.address};
+    replies.push_back(start_task(scope, member_index > 0
+                                            ? confirm_empty(context, destination, request.listing)
+                                            : call_node(context, destination, request,
+                                                        {context.options.pool_check_timeout / 2})));
   }
   return replies;
 }
 
-}  // namespace
-
-Task<Result<void>> check_pool_empty(const MonitorContext& context, PoolInfo pool) {
+// Asks the member with `member_index` of each pg.
+Task<Result<void>> check_members(const MonitorContext& context, PoolInfo pool,
+                                 size_t member_index) {
   Cursors cursors;
   for (uint32_t index = 0; index < pool.pg_count; ++index) cursors[index] = make_object_key("");
   MonotonicTime progress_time = context.scheduler.get_time();
@@ -52,7 +66,7 @@ Task<Result<void>> check_pool_empty(const MonitorContext& context, PoolInfo pool
           pool.name, cursors.size(), PgId{pool.id, cursors.begin()->first});
     }
     TaskScope scope;
-    for (const ListFuture& future : send_requests(context, scope, pool.id, cursors)) {
+    for (const ListFuture& future : send_requests(context, scope, pool.id, member_index, cursors)) {
       const Result<ListResult> reply = co_await future;
       if (!reply) continue;
       if (!reply->batch.entries.empty()) {
@@ -71,6 +85,17 @@ Task<Result<void>> check_pool_empty(const MonitorContext& context, PoolInfo pool
     if (cursors.empty()) co_return {};
     co_await sleep_for(context.scheduler, backoff.get_next_delay(context.scheduler));
   }
+}
+
+}  // namespace
+
+Task<Result<void>> check_pool_empty(const MonitorContext& context, PoolInfo pool) {
+  // The primaries answer first, because only they know that no write can still commit.
+  const size_t member_count = pool.phase == PoolPhase::Frozen ? pool.replica_count : 1;
+  for (size_t member_index = 0; member_index < member_count; ++member_index) {
+    RECKON_CO_RETURN_IF_ERROR(co_await check_members(context, pool, member_index));
+  }
+  co_return {};
 }
 
 }  // namespace reckon

@@ -82,7 +82,7 @@ void ReplicatedState::skip_identifiers(uint64_t count) {
   RECKON_ASSERT(result, "{}", result.error().message);
   change_log_.next_number += count;
   pg_records_.skip_versions(count);
-  pg_records_.restore_purge_floors();
+  pg_records_.restore_purge_floors(get_map()->get_feature_level());
 }
 
 Bytes ReplicatedState::save_snapshot() const {

@@ -204,6 +204,7 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
     link_row(pg, key, row);
   }
   index_.put_value(make_object_row_key(pg.pool, key), encode_stored(row).view());
+  if (object.info.is_disputed) mark_corrupt(pg, key);
 }
 
 void ObjectIndex::link_row(PgId pg, std::string_view key, const ObjectRow& row) {

@@ -52,6 +52,7 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
                                  Callback<Result<StoredObject>> on_done) {
   ObjectRow row = state_.objects.find_row(pg, key).value_or(ObjectRow());
   if (!row.info.exists()) return on_done(StoredObject{std::string(key), std::move(row.info)});
+  if (row.info.is_disputed) state_.objects.mark_corrupt(pg, key);
   if (row.is_placeholder()) {
     state_.objects.mark_corrupt(pg, key);
     return on_done(make_error(ErrorCode::Corrupt,

@@ -75,6 +75,7 @@ struct Fault {
 std::vector<Fault> list_process_faults();
 std::vector<Fault> list_network_faults();
 std::vector<Fault> list_disk_faults();
+std::vector<Fault> list_index_faults();
 std::vector<Fault> list_admin_operations();
 std::vector<Fault> list_key_changes();
 std::vector<Fault> list_pool_changes();

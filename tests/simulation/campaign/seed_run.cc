@@ -19,8 +19,8 @@ std::vector<Fault> draw_enabled_faults(SeededRandom& random) {
   std::vector<Fault> enabled;
   while (enabled.empty()) {
     for (const auto& list_faults :
-         {list_process_faults, list_network_faults, list_disk_faults, list_admin_operations,
-          list_key_changes, list_pool_changes, list_monitor_changes}) {
+         {list_process_faults, list_network_faults, list_disk_faults, list_index_faults,
+          list_admin_operations, list_key_changes, list_pool_changes, list_monitor_changes}) {
       for (const Fault& fault : list_faults()) {
         if (random.draw_bool(fraction)) {
           enabled.insert(enabled.end(), random.draw_element({1, 1, 4}), fault);

@@ -41,8 +41,9 @@ void SimulatedNode::start() {
   auto store = open_store(process, process.get_file_system(), store_options_);
   if (!store) return process.stop_with_error(store.error());
   store_ = &process.adopt_object(std::move(*store));
+  faulty_store_ = &process.create_object<FaultyIndexStore>(*store_);
   node_ = &process.create_object<StorageNode>(options_, process, process.get_transport(),
-                                              process.get_file_system(), *store_);
+                                              process.get_file_system(), *faulty_store_);
   if (const Result<void> result = node_->start(); !result) process.stop_with_error(result.error());
 }
 

@@ -2,6 +2,7 @@
 
 #include "monitor/monitor.h"
 #include "node/storage_node.h"
+#include "simulation/cluster/faulty_index_store.h"
 #include "simulation/runtime/simulation.h"
 #include "store/open_store.h"
 
@@ -81,6 +82,8 @@ class SimulatedNode final : public SimulatedServer {
   // These return null unless a process is running.
   StorageNode* get_storage_node() const { return is_running() ? node_ : nullptr; }
   Store* get_store() const { return is_running() ? store_ : nullptr; }
+  // What the node uses. Its faults end with the process, and do not show in get_store().
+  FaultyIndexStore* get_faulty_store() const { return is_running() ? faulty_store_ : nullptr; }
   // Returns whether the running process is the one that `member` names.
   bool is_running_as(const Member& member) const;
 
@@ -88,6 +91,7 @@ class SimulatedNode final : public SimulatedServer {
   NodeOptions options_;
   StoreOptions store_options_;
   Store* store_ = nullptr;
+  FaultyIndexStore* faulty_store_ = nullptr;
   StorageNode* node_ = nullptr;
 };
 

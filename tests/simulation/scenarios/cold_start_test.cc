@@ -57,8 +57,7 @@ class ColdStart : public Scenario {
     snapshot_followers();
     holds.hold_messages<UpdateHolderRequest>({.source = &b});
     holds.hold_messages<UpdateHolderRequest>({.source = &c});
-    const size_t update_count = last_update.frame_count;
-    wait_until([&] { return last_update.frame_count > update_count; });
+    wait_for_comparison_report();
     FrameHold& heartbeat_replies = holds.hold_replies<HeartbeatRequest>();
     holds.hold_replies<WatchMapRequest>();
     // The held updates stay lost, because a second update would get the new floor witnessed.

@@ -86,6 +86,13 @@ TEST_F(PoolDeletion, PutAfterTheFirstCheckFailsTheDeletionAndWritesResume) {
   EXPECT_EQ(wait_for_result(history.put_object(client, {"other"})), "ok");
 }
 
+TEST_F(PoolDeletion, CheckFindsAnObjectThatThePrimaryIndexLacks) {
+  put_value(a, "key", "value");
+  a.get_faulty_store()->set_wrong_row(pg, {make_object_key("key")}, IndexFaultScope::WholeIndex);
+  EXPECT_EQ(wait_for_result(start_deletion(/*deletes_objects=*/false)), "unsafe");
+  EXPECT_EQ(read_value(b, "key"), "value");
+}
+
 TEST_F(PoolDeletion, CheckWaitsForAPendingPut) {
   FrameHold& appends = holds.hold_messages<AppendRequest>();
   MutateFuture put;

@@ -256,6 +256,7 @@ class Purging : public Scenario {
     }
     put_value(a, "key", "acknowledged");
     for (const auto& [node_id, hold] : updates) wait_for_frame(*hold);
+    wait_for_comparison_report();
     FrameHold& swaps = holds.hold_messages<ActivatePgRequest>();
     change_nodes(NodeAction::Drain, {a, b, c});
     wait_for_frame(swaps);

@@ -150,6 +150,15 @@ void Scenario::wait_for_activation(const Nodes& members, Location location) {
              location);
 }
 
+void Scenario::wait_for_comparison_report(Location location) {
+  const auto is_sent = std::make_shared<bool>();
+  cluster.get_network().add_frame_observer([is_sent](const SentFrame& sent) {
+    const auto update = decode_message<LeaderRequest<UpdateHolderRequest>>(sent);
+    *is_sent |= update && update->body.compared_through > 0;
+  });
+  wait_until([&] { return *is_sent; }, location);
+}
+
 void Scenario::wait_for_convergence(Location location) {
   wait_until([&] { return check_convergence(cluster).has_value(); }, location);
 }

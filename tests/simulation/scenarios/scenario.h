@@ -52,6 +52,8 @@ class Scenario : public testing::Test {
   void wait_for_frame(const FrameHold& hold, Location location = Location::current());
   // Waits until the running processes of `members` have started an activation.
   void wait_for_activation(const Nodes& members, Location location = Location::current());
+  // Waits for the next holder update with a comparison, without which no purge floor rises.
+  void wait_for_comparison_report(Location location = Location::current());
   void wait_for_convergence(Location location = Location::current());
 
   const PgRecord& get_record() const { return *cluster.find_pg_record(pg); }

@@ -65,6 +65,18 @@ class ReplicatedStateTest : public testing::Test {
         UpdateHolderRequest{kPg, get_record().writable.id, member.store_id, make_prefix(end)});
   }
 
+  void report_comparison(Sequence watermark) {
+    const Activation& activation = get_record().writable;
+    apply_command(
+        UpdateHolderRequest{kPg, activation.id, activation.members[0].store_id, {}, watermark});
+  }
+
+  void set_feature_level(FeatureLevel level) {
+    StateDraft draft(state_);
+    ASSERT_TRUE(draft.edit_map().set_feature_level(level));
+    apply_command(draft.build_change().value());
+  }
+
   ReplicatedState state_;
   std::vector<Member> first_members_;
   uint64_t attempt_count_ = 0;
@@ -90,6 +102,7 @@ TEST_F(ReplicatedStateTest, FormerMemberIsReleasedOnlyWhenEveryMemberHasItsRange
   apply_command(make_activation(10));
   const Member substitute = get_record().writable.members.back();
   claim_prefix(substitute, 9);
+  report_comparison(10);
   EXPECT_THAT(get_record().find_holder(former.store_id),
               testing::Pointee(
                   Holder{former.node_id, former.store_id, make_prefix(10), first_activation, 10}));
@@ -98,6 +111,32 @@ TEST_F(ReplicatedStateTest, FormerMemberIsReleasedOnlyWhenEveryMemberHasItsRange
   claim_prefix(substitute, 10);
   EXPECT_EQ(get_record().find_holder(former.store_id), nullptr);
   EXPECT_EQ(compute_max_purge_floor(get_record()), 10);
+}
+
+TEST_F(ReplicatedStateTest, PurgeFloorIsLimitedByAComparisonOfThePresentMembers) {
+  for (const Member& member : first_members_) claim_prefix(member, 10);
+  EXPECT_EQ(compute_max_purge_floor(get_record()), 0);
+  report_comparison(7);
+  EXPECT_EQ(compute_max_purge_floor(get_record()), 7);
+  report_comparison(12);
+  EXPECT_EQ(compute_max_purge_floor(get_record()), 10);
+  apply_command(make_activation(12));
+  EXPECT_EQ(compute_max_purge_floor(get_record()), 0);
+}
+
+TEST_F(ReplicatedStateTest, ColdStartRestoresNoPurgeFloorAboveTheComparedOne) {
+  set_feature_level(kRelease03FeatureLevel);
+  for (const Member& member : first_members_) claim_prefix(member, 10);
+  report_comparison(7);
+  state_.skip_identifiers(1000);
+  EXPECT_EQ(get_record().purge_floor, 7);
+}
+
+TEST_F(ReplicatedStateTest, ColdStartBeforeFinalizationDerivesTheFloorOfRelease02) {
+  set_feature_level(2);
+  for (const Member& member : first_members_) claim_prefix(member, 10);
+  state_.skip_identifiers(1000);
+  EXPECT_EQ(get_record().purge_floor, 10);
 }
 
 TEST_F(ReplicatedStateTest, PurgeFloorRisesOnlyWithinTheActivationThatAllowedIt) {

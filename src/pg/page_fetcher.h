@@ -1,0 +1,22 @@
+#pragma once
+
+// Fetches the pages that recovery copies. If a second holder is up, it lists the versions of each
+// page from its own index, so that a row that is wrong in one store is not wrong in its copies.
+
+#include "pg/activation_context.h"
+
+namespace reckon {
+
+struct FetchedPage {
+  // Has the versions of both holders if they differ.
+  CopyReply page;
+  // The sequence numbers of `page` that are current in only one of two holders that claim them.
+  RangeSet one_sided_sequences;
+};
+
+// Returns the newest part of `gap`, and commits the pending entries that replaced the versions that
+// it omits. Fails with Sealed if a holder knows a later activation.
+Task<Result<FetchedPage>> fetch_page(ActivationContext& context, SequenceRange gap,
+                                     uint32_t max_bytes);
+
+}  // namespace reckon

@@ -1,0 +1,66 @@
+#pragma once
+
+// Messages between storage nodes that keep one store's index from deciding for the other replicas.
+// See docs/guarantees.md, "Irreversible actions". A node of release 0.2 answers each with an error.
+
+#include "protocol/large_object.h"
+#include "protocol/peer_messages.h"
+
+namespace reckon {
+
+struct ExpectedVersion {
+  std::string key;
+  // ObjectInfo::get_version() of the key, or 0 if it is absent.
+  Sequence version = 0;
+  // If set, the key counts as absent unless it is a manifest of this upload.
+  std::optional<UploadId> upload_id;
+
+  bool is_valid() const { return is_valid_key(key); }
+};
+
+// A store confirms this if it claims the whole history, up to at least `view.committed`, and has
+// all of `versions` at one instant.
+struct VersionCheck {
+  PgView view;
+  std::vector<ExpectedVersion> versions;
+};
+
+// The checks may be of different pgs.
+struct ConfirmVersionsRequest {
+  static constexpr MessageType kType{231};
+  struct Reply {
+    // Indexes into `checks`.
+    std::set<uint32_t> confirmed_indexes;
+  };
+
+  std::vector<VersionCheck> checks;
+};
+
+// Asks a holder which versions a CopyRequest for `range` would return. It reads no object.
+struct ListVersionsRequest {
+  static constexpr MessageType kType{232};
+  struct Reply {
+    RangeSet claims;
+    // See Store::list_verified_sequences().
+    RangeSet sequences;
+  };
+
+  PgView view;
+  SequenceRange range;
+};
+
+// From a member to its primary, at feature level 3. Has `object` written again with
+// ObjectInfo::is_disputed. Succeeds without effect if its key has a later version.
+struct DisputeVersionRequest {
+  static constexpr MessageType kType{233};
+  struct Reply {};
+
+  PgId pg;
+  StoredObject object;
+  // See CopyReply::claimed_prefix_end.
+  Sequence claimed_prefix_end = 0;
+
+  bool is_valid() const { return object.info.exists(); }
+};
+
+}  // namespace reckon
