@@ -36,7 +36,8 @@ channel of the appends, it finds the member at or below the primary's watermark.
 A vote would repair the wrong way: after the rebuild above, the two incomplete replicas agreed.
 Replicas therefore take the highest version of each key from each other. If one missed a deletion
 whose tombstone the others have since purged, that brings the object back. Nothing distinguishes this
-from an object that the others lost, and losing it is worse.
+from an object that the others lost, and losing it is worse. Release 0.3 compares before it
+purges, and disputes such a key ([irreversible-actions.md](irreversible-actions.md)).
 
 ## Rebuilding a damaged index
 
