@@ -1,12 +1,12 @@
 #pragma once
 
-#include "client/bootstrap_call.h"
+#include "client/attempts/attempt_budget.h"
+#include "client/attempts/attempt_window.h"
+#include "client/attempts/relay_table.h"
 #include "client/client_options.h"
 #include "client/hot_key_detector.h"
-#include "client/node_health.h"
 #include "client/routing_map.h"
-#include "rpc/link_prober.h"
-#include "rpc/sender_policy.h"
+#include "rpc/messenger.h"
 
 namespace reckon {
 
@@ -23,30 +23,63 @@ struct ClientCounters {
   uint64_t rejection_count = 0;
 };
 
-// What the logical clients of one thread share: connections and their health, immutable maps and
-// computed placements. No client learns of an epoch through it. Not thread-safe.
+// What the logical clients of one thread share: connections and their health, windows, the budget,
+// immutable maps and computed placements. No client learns of an epoch through it. Not thread-safe.
 struct ClientContext {
   ClientContext(Scheduler& scheduler, Messenger& messenger, ClientCoreOptions options)
       : scheduler(scheduler), messenger(messenger), options(std::move(options)) {}
   ClientContext(const ClientContext&) = delete;
 
   const ClientCounters& get_counters() const { return counters; }
-  SenderPolicy& get_policy(Channel channel) {
-    return channel == Channel::Bulk ? bulk_policy : data_policy;
+  AttemptWindow& get_window(Channel channel) {
+    return channel == Channel::Bulk ? bulk_window : data_window;
+  }
+  // Without it, a late reply shows congestion rather than a fault.
+  bool has_spare_capacity(MonotonicTime time) const {
+    return data_window.has_low_queue_delay(RequestKind::Read, time);
+  }
+  // Records any answer, direct or not, to a transmission at `send_time`. Returns whether it shows
+  // spare capacity.
+  bool record_answer(MonotonicTime send_time, MonotonicTime time) {
+    const Duration timeout = data_window.get_timeout(RequestKind::Read, /*opens_connection=*/true);
+    if (!has_spare_capacity(time) || time - send_time > timeout) return false;
+    node_health.record_timely_answer(send_time);
+    return true;
+  }
+  // `latency` is that of a request to a monitor, on a new connection.
+  void record_round_trip(Duration latency) {
+    data_window.record_round_trip(latency);
+    bulk_window.record_round_trip(latency);
+  }
+  void record_read(MonotonicTime time) {
+    read_interval += (time - std::exchange(last_read_time, time) - read_interval) / 8;
   }
 
   Scheduler& scheduler;
   Messenger& messenger;
   const ClientCoreOptions options;
 
-  BootstrapCall::CallCounts bootstrap_call_counts;
+  MonitorConnection::UseCounts monitor_use_counts;
   RoutingMapCache maps;
-  NodeHealth node_health{scheduler, messenger.get_transport()};
-  LinkProber links{LinkProber::Mode::Client, scheduler, messenger};
+  NodeHealth node_health{messenger.get_transport()};
+  RelayTable relays{scheduler, messenger.get_transport(), node_health, monitor_use_counts,
+                    options.monitor_addresses};
   HotKeyDetector hot_keys;
-  SenderPolicy data_policy{scheduler, options.hedge_delay};
+  AttemptWindow data_window{scheduler,
+                            {.min_read_timeout = options.hedge_delay,
+                             .min_mutation_timeout = options.mutation_poll_delay,
+                             .read_target_delay = options.read_target_delay,
+                             .mutation_target_delay = options.mutation_target_delay}};
   // Separate, because a large transfer takes much longer than a small request.
-  SenderPolicy bulk_policy{scheduler, options.bulk_hedge_delay};
+  AttemptWindow bulk_window{scheduler,
+                            {.min_read_timeout = options.bulk_hedge_delay,
+                             .min_mutation_timeout = options.bulk_hedge_delay,
+                             .read_target_delay = options.bulk_target_delay,
+                             .mutation_target_delay = options.bulk_target_delay}};
+  AttemptBudget budget{scheduler};
+  // A moving mean of the time between two reads.
+  Duration read_interval{};
+  MonotonicTime last_read_time = scheduler.get_time();
   ClientCounters counters;
   // Setting this makes every deadline expire.
   bool is_closed = false;

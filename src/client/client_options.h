@@ -5,7 +5,7 @@
 
 namespace reckon {
 
-// journal/client-retries.md explains the values.
+// journal/client-attempts.md explains the values.
 struct ClientCoreOptions {
   std::vector<Address> monitor_addresses;
   // Sends every read to the primary, which saves a replica's query when the key has a pending
@@ -13,15 +13,20 @@ struct ClientCoreOptions {
   // only to repeat the comparison in journal/read-paths.md.
   bool reads_only_from_primary = false;
 
-  // A read with no reply after this long is hedged. The SenderPolicy raises this delay and the next
-  // two while replies are slow.
+  // A read with no reply after this long is overdue. The AttemptWindow raises this delay and the
+  // next two while replies are slow.
   Duration hedge_delay = 25ms;
   // The same for a mutation, which cannot be hedged: the client polls for a newer map instead.
   Duration mutation_poll_delay = 100ms;
   // Replaces both for a request on Channel::Bulk.
   Duration bulk_hedge_delay = 250ms;
-  // After this long, a request leaves its windows and may be sent again. The value then doubles.
+  // After this long, an attempt leaves its window and may be repeated. The value then doubles.
   Duration send_timeout = 2s;
+
+  // The queue delays that the windows steer toward.
+  Duration read_target_delay = 150ms;
+  Duration mutation_target_delay = 250ms;
+  Duration bulk_target_delay = 1s;
 
   // Retry delays double from the minimum up to a quarter of the operation's age, clamped to the
   // range from `failover_retry_delay` to `max_retry_delay`.
@@ -29,10 +34,10 @@ struct ClientCoreOptions {
   Duration failover_retry_delay = 80ms;
   Duration max_retry_delay = 1s;
 
+  // The operations of a client share one poll in this interval.
   Duration min_poll_interval = 20ms;
-  Duration poll_timeout = 1s;
-  // Without a map, the client asks another monitor or node after this long. The value doubles.
-  Duration bootstrap_interval = 200ms;
+  // Without a map, the client asks another server after this long. The value doubles.
+  Duration bootstrap_interval = 400ms;
   // How long a new pool or access key may take to reach the storage nodes. PoolNotFound and
   // AccessDenied are retried for this long.
   Duration propagation_delay = 250ms;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "client/list_operation.h"
 #include "client/object_requests.h"
 #include "client/version_floor.h"
 #include "common/event_counter.h"
@@ -18,9 +19,10 @@ constexpr size_t kRequestLimitGrowth = 16;
 // exactly one cursor until it can no longer contribute to the page.
 class PageBuilder {
  public:
-  PageBuilder(ClientSession& session, KeyQuery query, const RetrySchedule& schedule, PoolId pool)
-      : session_(session),
-        context_(session.context),
+  PageBuilder(RequestRouter& router, KeyQuery query, const RetrySchedule& schedule, PoolId pool)
+      : router_(router),
+        session_(router.get_session()),
+        context_(router.get_context()),
         query_(std::move(query)),
         schedule_(schedule),
         pool_(pool),
@@ -32,7 +34,14 @@ class PageBuilder {
     while (!cursors_.empty()) {
       if (schedule_.has_expired()) co_return tl::unexpected(schedule_.make_timeout_error(error_));
       error_.reset();
-      for (Request& request : send_requests()) handle_reply(request, co_await request.reply);
+      for (Request& request : send_requests()) {
+        Result<ListResult> result = co_await request.result;
+        if (result) {
+          merge_result(std::move(request.cursor), std::move(*result));
+        } else {
+          retry_cursor(std::move(request.cursor), result.error());
+        }
+      }
       if (const std::optional<Error> error = find_final_error()) co_return tl::unexpected(*error);
       prune_cursors();
       update_request_limit();
@@ -43,7 +52,7 @@ class PageBuilder {
       }
       RECKON_COUNT_EVENT("client_list_retry");
       if (error_->code == ErrorCode::Timeout) request_timeout_ *= 2;
-      session_.map_tracker.poll_map();
+      session_.map_tracker.poll_once(schedule_.get_start_time());
       co_await sleep_for(context_.scheduler, schedule_.get_next_delay());
     }
     std::vector<KeyEntry> page;
@@ -62,9 +71,8 @@ class PageBuilder {
   };
 
   struct Request {
-    NodeId node;
     Cursor cursor;
-    Future<Result<ListRequest::Reply>> reply;
+    Future<Result<ListResult>> result;
   };
 
   std::vector<Request> send_requests() {
@@ -118,8 +126,7 @@ class PageBuilder {
 
   // Returns what the requests of one round have in common.
   ListRequest make_round_message() const {
-    ListRequest message{
-        .header = session_.make_request_header(), .pool = pool_, .range = query_.range};
+    ListRequest message{.pool = pool_, .range = query_.range};
     if (entries_.size() == query_.max_entry_count) message.end_key = entries_.rbegin()->first;
     std::vector<std::string_view> prefixes;
     for (const auto& [name, entry] : entries_) {
@@ -134,22 +141,11 @@ class PageBuilder {
     message.pg_indexes = cursor.pg_indexes;
     message.range.start_key = cursor.next_key;
     message.max_entry_count = get_batch_size(cursor);
-    const ClusterMap& map = *session_.map_tracker.get_routing_map()->get_map();
-    const Duration timeout = std::clamp(schedule_.get_remaining_time(), {}, request_timeout_);
-    return {node, std::move(cursor),
-            context_.messenger.call({node, map.find_node(node)->address}, message, {timeout})};
-  }
-
-  void handle_reply(Request& request, Result<ListRequest::Reply> reply) {
-    const MonotonicTime time = context_.scheduler.get_time();
-    if (!reply) {
-      context_.node_health.mark_suspect(request.node, time);
-      return retry_cursor(std::move(request.cursor), reply.error());
-    }
-    context_.node_health.record_reply(request.node, time);
-    session_.map_tracker.handle_header(reply->header, time);
-    if (reply->header.error) return retry_cursor(std::move(request.cursor), *reply->header.error);
-    merge_result(std::move(request.cursor), std::move(reply->body));
+    const Duration reassignment_delay = cursor.failure_count == 0 ? 0s : request_timeout_;
+    return {std::move(cursor), list_on_node(router_, node, message,
+                                            {.timeout = schedule_.get_remaining_time(),
+                                             .silence_timeout = request_timeout_,
+                                             .error_timeout = reassignment_delay})};
   }
 
   void merge_result(Cursor cursor, ListResult result) {
@@ -213,6 +209,7 @@ class PageBuilder {
     }
   }
 
+  RequestRouter& router_;
   ClientSession& session_;
   ClientContext& context_;
   const KeyQuery query_;
@@ -257,7 +254,7 @@ Task<Result<std::vector<KeyEntry>>> list_keys(RequestRouter& router, KeyQuery qu
     std::vector<uint32_t> pg_indexes(query.key_hash ? 1 : pool->pg_count);
     std::iota(pg_indexes.begin(), pg_indexes.end(),
               query.key_hash ? get_pg(*pool, *query.key_hash).index : 0);
-    PageBuilder builder(router.get_session(), query, schedule, pool->id);
+    PageBuilder builder(router, query, schedule, pool->id);
     Result<std::vector<KeyEntry>> page = co_await builder.build_page(std::move(pg_indexes));
     if (page) {
       for (KeyEntry& entry : *page) add_version_floor(entry.info, pool->version_floor);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
+
 #include "client/retry_schedule.h"
 #include "protocol/client_messages.h"
 #include "protocol/monitor_messages.h"
@@ -8,7 +10,7 @@
 namespace reckon {
 
 // The map and cluster time of one logical client. Both come from storage nodes; a monitor is asked
-// only for node addresses, at start-up and when no known node answers.
+// only at start-up and when no node answers.
 class MapTracker {
  public:
   // `on_map_change` runs after each increase of the epoch.
@@ -23,15 +25,20 @@ class MapTracker {
   // Extrapolates from the last reply, so that an idle client's request has its whole lifetime.
   ClusterTime get_cluster_time(MonotonicTime time) const;
 
-  // Takes the map update and the cluster time from any reply of a storage node.
+  // Takes the map update and the cluster time from any reply of a server.
   void handle_header(const ReplyHeader& header, MonotonicTime time);
 
-  // Asks the next node for a newer map, unless that was done very recently.
-  void poll_map();
+  // Returns false if a poll was sent very recently.
+  bool is_poll_due(MonotonicTime time) const;
+  // Returns how long the reply to a poll may take before it is overdue.
+  Duration get_poll_timeout() const;
+  // Asks `server` for a newer map, at the cost of the budget. `on_reply` runs if it answers.
+  void poll_server(const Destination& server, Callback<> on_reply = nullptr);
+  // Polls the next server if that is due and the budget allows it. The caller has been waiting for
+  // the cluster since `start_time`.
+  void poll_once(MonotonicTime start_time);
 
-  // Returns whether a node has answered a poll that was sent at or after `time`.
-  bool is_refreshed_since(MonotonicTime time) const { return refresh_time_ >= time; }
-  // Polls until is_refreshed_since(time).
+  // Polls until a server has answered a poll that was sent at or after `time`.
   Task<Result<void>> refresh_map(MonotonicTime time, RetrySchedule schedule);
   // Polls until the map includes every change that was committed before `schedule` started.
   Task<Result<void>> confirm_map(RetrySchedule schedule);
@@ -43,23 +50,54 @@ class MapTracker {
   const std::optional<Error>& get_fatal_error() const { return fatal_error_; }
 
  private:
+  struct Poll {
+    Destination server;
+    MonotonicTime send_time;
+    Epoch epoch;
+    // What the budget has paid.
+    double cost = 0;
+    Callback<> on_reply;
+  };
+
+  // A call to a monitor, which its destruction cancels.
+  struct MonitorCall {
+    MonitorCall(Transport& transport, MonitorConnection::UseCounts& use_counts,
+                const Destination& monitor)
+        : connection(transport, use_counts, monitor) {}
+
+    MonitorConnection connection;
+    LifetimeGuard guard;
+  };
+
+  struct Waiter : boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Future<> wakeup;
+  };
+
   Error make_pool_not_found_error(std::string_view name) const;
   Result<void> apply_update(const ReplyHeader& header);
-  bool are_all_nodes_silent(MonotonicTime time) const;
-  const NodeInfo& select_node(MonotonicTime time);
+
+  // Single polls, in map_polls.cc.
+  void send_poll(const Destination& server, bool is_paid, Callback<> on_reply = nullptr);
+  void poll_node(Poll poll);
+  void poll_monitor(Poll poll);
+  std::unique_ptr<MonitorCall> start_monitor_call(const Destination& monitor);
+  void poll_through_monitor(const Destination& monitor, NodeId node);
+  void handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply> reply);
+  void handle_poll_reply(Poll& poll, const ReplyHeader& header);
+  void handle_poll_error(const Poll& poll, const Error& error);
   // Returns those of the map or, without one, the configured ones.
   std::vector<Address> get_monitor_addresses() const;
-  void request_addresses();
-  void handle_addresses(const Address& monitor, MonotonicTime send_time,
-                        Result<BootstrapRequest::Reply> reply);
-  void request_map_from_seed();
-  // Calls `destination` directly unless `relayed_id` is set, and then through `seed_monitor_`.
-  void request_map(const Destination& destination, std::optional<NodeId> node,
-                   std::optional<NodeId> relayed_id = {});
-  void record_poll_error(const Address& address, const Error& error);
-  Task<void> wait_for_poll(Duration timeout);
-  // Polls once, after a delay if `schedule` has had a poll. `cause` explains a timeout.
-  Task<Result<void>> poll_again(RetrySchedule& schedule, std::string cause);
+
+  // Polls until `is_done()`. `describe_cause()` explains a timeout although servers have answered.
+  Task<Result<void>> poll_until(RetrySchedule schedule, std::function<bool()> is_done,
+                                std::function<std::string()> describe_cause);
+  void poll_for_waiters(bool is_paid);
+  // The next poll for the waiters follows after `delay`.
+  void schedule_poll(Duration delay, bool is_paid);
+  void stop_polling();
+  Destination select_server(MonotonicTime time);
+  void resume_waiters();
 
   ClientContext& context_;
   Callback<> on_map_change_;
@@ -69,27 +107,27 @@ class MapTracker {
   MonotonicTime last_reply_time_;
   std::optional<Error> fatal_error_;
 
-  MonotonicTime next_poll_time_ = MonotonicTime::min();
+  MonotonicTime last_poll_time_ = MonotonicTime::min();
+  // The send time of the last poll that was answered.
   MonotonicTime refresh_time_ = MonotonicTime::min();
   // The map includes every change that was committed before this time.
   MonotonicTime confirmation_time_ = MonotonicTime::min();
-  // Polls since the last reply from a node.
-  uint32_t unanswered_poll_count_ = 0;
-  MonotonicTime first_unanswered_poll_time_;
-  uint32_t node_cursor_;
-  uint32_t monitor_cursor_;
-  KeyDenialTracker key_denials_;
-  Backoff bootstrap_backoff_;
-  std::map<Address, BootstrapCall> monitor_calls_;
-  MonotonicTime next_monitor_call_time_ = MonotonicTime::min();
-  // Node addresses from a monitor that have not been tried.
-  std::vector<BootstrapRequest::Seed> seeds_;
-  // The monitor that supplied `seeds_`, and the connections to the seeds that were already asked.
-  Address seed_monitor_;
-  std::vector<ConnectionId> seed_connections_;
-  // The failure of the last poll, if no node has answered since.
+  // The failure of the last poll, if no server has answered since.
   std::optional<Error> poll_error_;
-  std::vector<Future<>> poll_waiters_;
+  KeyDenialTracker key_denials_;
+  std::map<Address, std::unique_ptr<MonitorCall>> monitor_calls_;
+  uint32_t monitor_cursor_;
+  // Nodes that a monitor has named without a map, and that have not been asked.
+  std::vector<BootstrapRequest::Seed> seeds_;
+
+  boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
+  // Set while polls are sent for `waiters_`.
+  std::optional<MonotonicTime> wait_start_time_;
+  uint32_t monitor_reply_count_ = 0;
+  Backoff bootstrap_backoff_;
+  Backoff poll_backoff_;
+  Timer poll_timer_;
+  AttemptBudget::Waiter budget_waiter_;
   LifetimeGuard guard_;
 };
 

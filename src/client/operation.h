@@ -4,6 +4,8 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
+#include "client/attempts/attempt_list.h"
+#include "client/attempts/relayed_call.h"
 #include "client/execution_tracker.h"
 #include "client/map_tracker.h"
 
@@ -19,15 +21,14 @@ struct ClientSession {
   RequestHeader make_request_header() const { return {map_tracker.get_stamp(), client_id}; }
 };
 
-// One request about one stored key, from its first send to its result. It keeps a send in flight
-// to one of its targets under the current map:
+// One request, from its first attempt to its result.
 //
-//   a send fails          try the next target, or all again after a delay, polling for a newer map
-//   a reply is overdue    hedge, poll for a newer map or send again, all within one budget
-//   a window is closed    wait in its queue, polling if the target is silent
-//   the map changes       send at once, unless a send to one of the new targets is in flight
+// While no attempt is pending, the first one to each target waits for the window. When an attempt
+// is refused or overdue, the operation backs off, waits for the budget, and takes its next path:
+// another target, or else another server, which it asks for a newer map and for a path to an
+// unreachable target. Earlier attempts stay valid.
 //
-// It owns itself until it has finished, and its sends keep it alive, because a late reply may carry
+// It owns itself until it has finished, and its calls keep it alive, because a late reply may carry
 // a map update that the node will not repeat.
 class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_unsafe_counter>,
                   public boost::intrusive::list_base_hook<
@@ -43,95 +44,108 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void cancel();
 
  protected:
-  Operation(ClientSession& session, RequestKind kind, PgId pg, CallOptions options);
+  // `request_size_bytes` is the size of the data that each attempt sends.
+  Operation(ClientSession& session, RequestKind kind, PgId pg, CallOptions options,
+            size_t request_size_bytes = 0);
 
   // Returns the nodes that can serve the request, best first.
   virtual ReplicaSet get_targets(const RoutingMap& map) const = 0;
   // Calls send_message().
-  virtual void send_request(const Destination& destination, MonotonicTime time) = 0;
+  virtual void send_request(Attempt& attempt) = 0;
   virtual void report_error(Error error) = 0;
+  // Returns an error if the caller has a better use for the time than further attempts.
+  virtual std::optional<Error> find_early_error(MonotonicTime /*time*/) const {
+    return std::nullopt;
+  }
 
   // Passes the body of the first successful reply to `operation->report_success()`.
   template <typename Derived, typename Request>
-  static void send_message(Derived* operation, const Destination& destination, Request& request) {
+  static void send_message(Derived* operation, Attempt& attempt, Request& request) {
     request.header = operation->session_->make_request_header();
     request.header.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(
-        operation->schedule_.get_deadline() - operation->sends_in_flight_.back().time);
-    operation->session_->context.messenger.call(
-        destination, request, operation->send_options_,
-        [operation = boost::intrusive_ptr(operation), send_number = operation->send_count_,
-         node = operation->sends_in_flight_.back().node](Result<typename Request::Reply> reply) {
-          if (!reply) return operation->handle_call_error(send_number, reply.error());
-          if (operation->handle_reply(send_number, node, reply->header)) {
-            operation->report_success(std::move(reply->body));
-          }
-        });
+        operation->schedule_.get_deadline() - attempt.send_time);
+    auto on_reply = [operation = boost::intrusive_ptr(operation),
+                     number = attempt.number](Result<typename Request::Reply> reply) {
+      if (!reply) return operation->handle_call_error(number, reply.error());
+      if (operation->handle_reply(number, reply->header, Derived::get_data_size(reply->body))) {
+        operation->report_success(std::move(reply->body));
+      }
+    };
+    Messenger& messenger = operation->session_->context.messenger;
+    const CallOptions options = operation->make_call_options();
+    attempt.connection = attempt.relay ? call_through_relay(messenger, *attempt.relay, attempt.node,
+                                                            request.header.map_stamp.epoch, request,
+                                                            options, std::move(on_reply))
+                                       : messenger.call(operation->get_destination(attempt.node),
+                                                        request, options, std::move(on_reply));
   }
 
   ClientSession& get_session() const { return *session_; }
   PgId get_pg() const { return pg_; }
   MonotonicTime get_start_time() const { return schedule_.get_start_time(); }
   Duration get_remaining_time() const { return schedule_.get_remaining_time(); }
-  // Whether the latest send is on Channel::Data, behind requests that have no reply yet.
-  bool is_pipelined() const;
-  // False if every send so far is known to have had no effect.
+  const std::optional<Error>& get_last_error() const { return last_error_; }
+  // Whether `attempt` is on Channel::Data, behind requests that have no reply yet.
+  bool is_pipelined(const Attempt& attempt) const;
+  // False if every attempt so far is known to have had no effect.
   bool may_have_executed() const { return executions_.may_have_executed(); }
 
  private:
-  // From the best target of a read to the worst.
-  enum class TargetState : uint8_t { Ready, RecentlyLate, NeedsHandshake, WindowClosed, Suspect };
+  // From the best target to the worst.
+  enum class TargetState : uint8_t { Ready, NeedsConnection, Substitute, Relayed, Suspect };
 
-  struct Send {
-    uint32_t number = 0;
-    NodeId node;
-    BootId boot_id;
-    MonotonicTime time;
-    bool needs_handshake = false;
-    // After `send_timeout_`, the reply is still awaited but no longer expected.
-    bool has_timed_out = false;
-  };
+  // The results of attempts. Returns whether the reply is the result of the operation.
+  bool handle_reply(uint32_t number, const ReplyHeader& header, size_t data_size_bytes);
+  void handle_call_error(uint32_t number, const Error& error);
+  Attempt finish_attempt(uint32_t number);
+  void record_reply(const Attempt& attempt, const ReplyHeader& header, MonotonicTime time);
+  void record_success(const Attempt& attempt, size_t data_size_bytes, MonotonicTime time);
+  void handle_failure(const Attempt& attempt, const Error& error, Duration min_retry_delay,
+                      MonotonicTime time);
 
-  // Returns whether the reply is the result of the operation. The send may have timed out.
-  bool handle_reply(uint32_t send_number, NodeId node, const ReplyHeader& header);
-  void handle_call_error(uint32_t send_number, const Error& error);
-  void handle_timer();
-  void handle_overdue_send(const Send& send, const ReplicaSet& targets, MonotonicTime time);
-
-  SenderPolicy& get_policy() const { return session_->context.get_policy(send_options_.channel); }
-  // Null on Channel::Bulk, whose requests have only the window of its policy.
-  SendWindow* find_node_window(NodeId node) const;
-  // Returns how long a reply may take before it is overdue.
-  Duration get_reply_timeout() const;
-  Send remove_send(uint32_t send_number);
-  void record_reply_delay(const Send& send, const ReplyHeader& header, MonotonicTime time);
-  void mark_timed_out_sends(MonotonicTime time);
-  void record_failure(NodeId node, const Error& error);
+  // The end of the operation.
   bool is_last_error_final(MonotonicTime time) const;
+  std::optional<Error> find_final_error(MonotonicTime time) const;
+  static Error make_backlog_error();
   // Returns whether the operation has failed for good.
   bool fail_if_final(MonotonicTime time);
+  void fail_operation(Error error);
   void mark_finished();
 
+  // First attempts. Returns false, with no effect, unless one is due.
+  bool try_start_first_attempt(MonotonicTime time);
+  // Returns whether `node` is silent on every known path, although the client is served quickly.
+  bool has_failed_alone(NodeId node, MonotonicTime time) const;
+  void handle_permit();
+  void send_first_attempt(const ReplicaSet& targets, MonotonicTime time);
+
+  // Further attempts.
+  void handle_timer();
+  // Returns false if the latest attempt is still being transferred.
+  bool mark_overdue_attempts(MonotonicTime time);
+  void release_overdue_permit(MonotonicTime time);
+  void take_next_path();
+  std::optional<NodeId> find_timed_out_target(const ReplicaSet& targets, MonotonicTime time);
+  // Returns whether it has sent anything.
+  bool ask_another_server(const ReplicaSet& targets, MonotonicTime time);
+  void ping_target(const Destination& relay, NodeId target);
+  void handle_ping_reply(const Destination& relay, NodeId target, MonotonicTime send_time,
+                         const Result<PingRequest::Reply>& reply);
+
+  ClientContext& get_context() const { return session_->context; }
+  AttemptWindow& get_window() const { return get_context().get_window(channel_); }
+  const ClusterMap& get_map() const;
   ReplicaSet get_current_targets() const;
-  // Returns the latest send in flight to the current process of one of `targets`, or null.
-  const Send* find_in_flight_send(const ReplicaSet& targets) const;
-  void ensure_send(MonotonicTime time);
+  Destination get_destination(NodeId node) const;
+  // Returns the best of `targets` that has no pending attempt on its current path.
   std::optional<NodeId> select_target(const ReplicaSet& targets, MonotonicTime time) const;
   TargetState classify_target(NodeId node, MonotonicTime time) const;
-  Destination get_destination(NodeId node) const;
-  bool is_connected(NodeId node) const;
-
-  bool is_waiting_for_permit() const {
-    return std::ranges::any_of(permits_, &SendPermit::is_waiting);
-  }
-  // Acquires the missing permits for `permit_node_`, waiting if necessary, and sends.
-  void send_with_permits(MonotonicTime time);
-  // Returns false if the operation must wait; the grant then continues send_with_permits().
-  bool acquire_permit(SendPermit& permit, SendWindow& window, MonotonicTime time);
-  void continue_permit_wait(MonotonicTime time);
-  // An operation that has not been sent by then fails, so that a backlog ends soon after its cause.
-  MonotonicTime get_admission_deadline() const;
-  void release_permits();
-  void send_to_node(NodeId node, MonotonicTime time);
+  bool is_connected(NodeId node, MonotonicTime time) const;
+  // Returns how long a reply may take before it is overdue.
+  Duration get_reply_timeout(bool opens_connection, MonotonicTime time) const;
+  CallOptions make_call_options() const;
+  // Also starts the timer. The budget pays unless `is_first`.
+  void send_attempt(NodeId node, bool is_first, MonotonicTime time);
   // The timer fires by the deadline at the latest.
   void start_timer(Duration delay, MonotonicTime time);
 
@@ -141,23 +155,23 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   boost::intrusive_ptr<Operation> self_;
   const RequestKind kind_;
   const PgId pg_;
-  CallOptions send_options_;
+  const Channel channel_;
+  const size_t request_size_bytes_;
   Duration send_timeout_;
   RetrySchedule schedule_;
   Timer timer_;
-  // For one send to `permit_node_`. A send that the budget pays for has
-  // none.
-  std::array<SendPermit, 3> permits_;
-  std::optional<NodeId> permit_node_;
+  AttemptWindow::Permit permit_;
+  // Of the attempt that holds `permit_`.
+  MonotonicTime first_attempt_time_;
+  bool has_reported_silence_ = false;
+  AttemptBudget::Waiter budget_waiter_;
 
-  MonotonicTime last_send_time_;
-  // From the last reply. It is the retry delay if that was a refusal with Overloaded.
-  Duration reported_queue_delay_{};
-  uint32_t send_count_ = 0;
+  AttemptList attempts_;
+  // The relays that have an unanswered ping of this operation.
+  std::vector<Destination> pinged_relays_;
+  uint32_t ping_count_ = 0;
+  bool has_asked_last_ = false;
   ExecutionTracker executions_;
-  absl::InlinedVector<Send, 2> sends_in_flight_;
-  // Since the last retry delay or map change.
-  ReplicaSet failed_nodes_;
   ReplicaSet corrupt_nodes_;
   std::optional<Error> last_error_;
 };

@@ -20,7 +20,7 @@ uint64_t avoid_long_queue(ClientSession& session, PgId pg, uint64_t selector) {
   const auto count_queued_requests = [&](uint64_t candidate) -> uint64_t {
     const ReplicaSet members = session.map_tracker.get_routing_map()->get_read_order(pg, candidate);
     if (members.empty()) return 0;
-    return session.context.node_health.get_windows(members.front()).get_in_flight_count();
+    return session.context.node_health.get_in_flight_count(members.front());
   };
   const uint64_t queued_count = count_queued_requests(selector);
   const bool is_long = queued_count > kMaxShortQueueCount &&
@@ -48,7 +48,10 @@ class ReadOperation final : public Operation {
         member_selector_(member_selector),
         on_done_(std::move(on_done)) {
     request_.pool = pg.pool;
+    router.get_context().record_read(get_start_time());
   }
+
+  static size_t get_data_size(const ReadResult& result) { return result.data.size(); }
 
   void report_success(ReadResult result) {
     const bool is_data_omitted = was_pipelined_ && result.data.empty() &&
@@ -67,11 +70,12 @@ class ReadOperation final : public Operation {
     return map.get_read_order(get_pg(), member_selector_);
   }
 
-  void send_request(const Destination& destination, MonotonicTime /*time*/) override {
-    was_pipelined_ |= is_pipelined();
-    request_.range.length_limit =
-        is_pipelined() ? get_session().context.options.max_pipelined_read_size : kMaxInlineSize;
-    send_message(this, destination, request_);
+  void send_request(Attempt& attempt) override {
+    was_pipelined_ |= is_pipelined(attempt);
+    request_.range.length_limit = is_pipelined(attempt)
+                                      ? get_session().context.options.max_pipelined_read_size
+                                      : kMaxInlineSize;
+    send_message(this, attempt, request_);
   }
 
   void report_error(Error error) override {
@@ -95,7 +99,8 @@ class MutateOperation final : public Operation {
  public:
   MutateOperation(RequestRouter& router, PoolBinding pool, PgId pg, Mutation mutation,
                   CallOptions options, Callback<Result<MutationResult>> on_done)
-      : Operation(router.get_session(), RequestKind::Mutation, pg, options),
+      : Operation(router.get_session(), RequestKind::Mutation, pg, options,
+                  mutation.object.data.size()),
         router_(router),
         pool_(std::move(pool)),
         request_{.pool = pg.pool, .mutation = std::move(mutation)},
@@ -105,6 +110,8 @@ class MutateOperation final : public Operation {
       condition.version -= pool_.version_floor;
     }
   }
+
+  static size_t get_data_size(const MutationResult& /*result*/) { return 0; }
 
   void report_success(MutationResult result) {
     result.sequence += pool_.version_floor;
@@ -116,16 +123,16 @@ class MutateOperation final : public Operation {
     return select_primary(map, get_pg());
   }
 
-  void send_request(const Destination& destination, MonotonicTime time) override {
+  void send_request(Attempt& attempt) override {
     // Safety rule S4 in docs/guarantees.md: the id may change only while no send can have been
     // executed.
     if (!may_have_executed()) {
       ClientSession& session = get_session();
       RequestId& id = request_.mutation.request_id;
       if (id.number == 0) id = {session.client_id, ++session.last_request_number};
-      id.creation_time = session.map_tracker.get_cluster_time(time);
+      id.creation_time = session.map_tracker.get_cluster_time(attempt.send_time);
     }
-    send_message(this, destination, request_);
+    send_message(this, attempt, request_);
   }
 
   void report_error(Error error) override {

@@ -38,6 +38,10 @@ ReplicaSet RoutingMap::get_read_order(PgId pg, uint64_t selector) const {
   return members;
 }
 
+bool RoutingMap::is_substitute(PgId pg, NodeId member) const {
+  return std::ranges::count(get_target_set(pg), member) == 0;
+}
+
 ReplicaSet RoutingMap::get_target_set(PgId pg) const {
   const PoolInfo* const pool = map_->find_pool(pg.pool);
   if (pool == nullptr) return {};

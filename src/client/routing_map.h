@@ -22,6 +22,7 @@ class RoutingMap {
   // Returns the replica set in the order in which to try reads. `selector` picks the first member.
   // Substitutes come last, because they hold only recent writes.
   ReplicaSet get_read_order(PgId pg, uint64_t selector) const;
+  bool is_substitute(PgId pg, NodeId member) const;
 
  private:
   // Compact, so that the cache of a whole pool stays in the processor's L2 cache.

@@ -67,6 +67,8 @@ class FrameStream {
   const TlsSession& get_session() const { return session_; }
   size_t get_queued_size() const { return encoder_.get_queued_size() + transfer_queued_size_; }
   bool is_transferring() const { return transfer_ != nullptr; }
+  // Returns whether only a part of a frame has arrived. Requires !is_transferring().
+  bool has_partial_frame() const { return !decoder_.get_missing_body().empty(); }
 
  private:
   struct Transfer;

@@ -164,4 +164,15 @@ bool is_retransmitting(const FileDescriptor& socket) {
   return get_tcp_info(socket).tcpi_retransmits > 0;
 }
 
+bool is_receiving(const FileDescriptor& socket) {
+  const tcp_info info = get_tcp_info(socket);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv) <
+         2 * std::chrono::microseconds(info.tcpi_rto);
+}
+
+bool is_sending(const FileDescriptor& socket) {
+  const tcp_info info = get_tcp_info(socket);
+  return info.tcpi_unacked > 0 && info.tcpi_retransmits == 0;
+}
+
 }  // namespace reckon::net

@@ -39,6 +39,10 @@ Result<void> get_connect_result(const FileDescriptor& socket);
 bool is_connecting(const FileDescriptor& socket);
 // Returns whether the retransmission timer has expired since the peer last acknowledged data.
 bool is_retransmitting(const FileDescriptor& socket);
+// Returns whether data has arrived within about two retransmission timeouts.
+bool is_receiving(const FileDescriptor& socket);
+// Returns whether data is in flight, and none of it has timed out.
+bool is_sending(const FileDescriptor& socket);
 
 enum class InputState : uint8_t { Empty, Readable, Closed };
 

@@ -51,16 +51,8 @@ ConnectionId TlsTransport::connect(const Destination& destination, Channel chann
   Connection& connection = connections_.add(std::make_unique<Connection>(
       loop_, destination, counters_, key_, channel, destination.server_id));
   if (channel != Channel::Control) connection.stream.get_session().enable_tickets(tickets_);
-  if (key_.role == Role::Node || key_.role == Role::Monitor) {
-    schedule_handshake_step(connection);
-  } else {
-    get_pacer(connection).add_connection(connection.id);
-  }
+  schedule_handshake_step(connection);
   return connection.id;
-}
-
-net::ConnectPacer TlsTransport::create_pacer() {
-  return {loop_, [this](ConnectionId id) { schedule_handshake_step(*connections_.find(id)); }};
 }
 
 bool TlsTransport::is_connected(const Destination& destination, Channel channel) const {
@@ -91,17 +83,14 @@ void TlsTransport::start_connector(Connection& connection) {
     return connection.handshake_timer.start(
         kSocketRetryDelay, [this, &connection] { schedule_handshake_step(connection); });
   }
-  connection.connector = std::make_unique<net::Connector>(
-      loop_, resolver_, options_, connection.peer.address,
-      [this, &connection,
-       deadline = loop_.get_time() + options_.connect_timeout](Result<FileDescriptor> socket) {
-        if (socket || loop_.get_time() < deadline) get_pacer(connection).record_answer();
-        if (!socket) {
-          return close_connection(connection, socket.error());
-        }
-        connection.connector.reset();
-        start_handshake(connection, std::move(*socket));
-      });
+  connection.connector =
+      std::make_unique<net::Connector>(loop_, resolver_, options_, connection.peer.address,
+                                       [this, &connection](Result<FileDescriptor> socket) {
+                                         if (!socket)
+                                           return close_connection(connection, socket.error());
+                                         connection.connector.reset();
+                                         start_handshake(connection, std::move(*socket));
+                                       });
 }
 
 void TlsTransport::set_reverse_connection(const Destination& destination, ConnectionId id) {
@@ -172,9 +161,17 @@ void TlsTransport::close_revoked_connections() {
 bool TlsTransport::is_stalled(ConnectionId id) const {
   const Connection* connection = connections_.find(id);
   if (connection == nullptr) return false;
-  if (node_pacer_.is_waiting(id) || monitor_pacer_.is_waiting(id)) return true;
   if (connection->connector) return connection->connector->is_waiting_for_peer();
   return net::is_retransmitting(connection->stream.get_socket());
+}
+
+bool TlsTransport::is_transferring(ConnectionId id) const {
+  const Connection* connection = connections_.find(id);
+  if (connection == nullptr || connection->state != State::Established) return false;
+  const net::FrameStream& stream = connection->stream;
+  const bool may_be_receiving = stream.is_transferring() || stream.has_partial_frame();
+  return (may_be_receiving && net::is_receiving(stream.get_socket())) ||
+         (connection->is_bulk() && net::is_sending(stream.get_socket()));
 }
 
 void TlsTransport::close_stalled_connections(const Destination& destination) {
@@ -325,7 +322,6 @@ void TlsTransport::deliver_frame(Connection& connection, Frame&& frame) {
   } else if (frame.kind != FrameKind::Request && --connection.unanswered_count > 0) {
     connection.progress_time = loop_.get_time();
   }
-  if (!connection.is_inbound()) get_pacer(connection).record_reply();
   if (handler_ == nullptr || loop_.has_failed()) return;
   handler_->handle_frame(connection.id, connection.stream.get_session().get_peer_key(),
                          std::move(frame));
@@ -443,7 +439,6 @@ void TlsTransport::close_connection(Connection& connection, const Error& cause) 
 
   const FileDescriptor& socket = connection.stream.get_socket();
   if (socket.is_open()) loop_.unwatch_descriptor(socket.get());
-  get_pacer(connection).remove_connection(connection.id);
   connection.stream.close();
   connection.connector.reset();
   connection.handshake_timer.cancel();

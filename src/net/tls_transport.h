@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "net/connect_pacer.h"
 #include "net/connection_table.h"
 #include "net/event_loop.h"
 #include "net/handshake_queue.h"
@@ -43,6 +42,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void close(ConnectionId id) override;
   void close_revoked_connections() override;
   bool is_stalled(ConnectionId id) const override;
+  bool is_transferring(ConnectionId id) const override;
   Duration get_handshake_delay() const override { return handshake_queue_.get_delay(); }
   void close_stalled_connections(const Destination& destination) override;
 
@@ -55,10 +55,6 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void handle_accept(FileDescriptor socket, Address peer_address) override;
   bool evict_connection() override;
 
-  net::ConnectPacer create_pacer();
-  net::ConnectPacer& get_pacer(const Connection& connection) {
-    return connection.peer.server_id.get_node_id() ? node_pacer_ : monitor_pacer_;
-  }
   // Returns false if `connection` must wait until another one is idle.
   bool try_reserve_socket(Connection& connection);
   void start_connector(Connection& connection);
@@ -107,10 +103,6 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   net::ConnectionTable connections_;
   // Declared after `connections_`, which its threads use.
   net::ThreadPool transfer_threads_{options_.max_transfer_thread_count};
-
-  // Separate, so that a client that reaches no node can still reach the monitors.
-  net::ConnectPacer node_pacer_ = create_pacer();
-  net::ConnectPacer monitor_pacer_ = create_pacer();
 
   // The work of run_output(). A connection is in each queue at most once.
   net::HandshakeQueue handshake_queue_{loop_};

@@ -14,7 +14,7 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
       store_(store),
       messenger_(scheduler, transport),
       clock_(scheduler),
-      links_(LinkProber::Mode::StorageNode, scheduler, messenger_),
+      links_(scheduler, messenger_),
       forwarding_(messenger_, [this] { return get_map(); }),
       peer_health_(options_.peer_health, scheduler.get_time()),
       witness_(scheduler, options_.witness_write_delay),

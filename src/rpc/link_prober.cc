@@ -1,6 +1,5 @@
 #include "rpc/link_prober.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
@@ -18,8 +17,6 @@ constexpr uint64_t kRoundsPerSearchWhileDown = 4;
 // A failed probe reveals a further broken link before a request needs it. This bound keeps an
 // isolated node from probing the whole cluster.
 constexpr size_t kMaxSpeculativeLinkCount = 16;
-constexpr Duration kClientIdleTimeout = 10 * kPingTimeout;
-constexpr Duration kMaxProbeDelay = 5 * kPingTimeout;
 // A prime above any node count, so that its multiples visit every node, in distant racks.
 constexpr uint64_t kCandidateStride = 1'000'003;
 
@@ -33,8 +30,8 @@ Bytes join_body(const Frame& frame) {
 
 }  // namespace
 
-LinkProber::LinkProber(Mode mode, Scheduler& scheduler, Messenger& messenger)
-    : mode_(mode), scheduler_(scheduler), messenger_(messenger) {
+LinkProber::LinkProber(Scheduler& scheduler, Messenger& messenger)
+    : scheduler_(scheduler), messenger_(messenger) {
   messenger_.set_router(this);
 }
 
@@ -47,11 +44,6 @@ void LinkProber::advance_map(const MapPointer& map) {
     const auto& [id, link] = *entry++;
     if (!needs_probes(id, link)) remove_link(id);
   }
-}
-
-bool LinkProber::is_blocked(NodeId id) const {
-  const auto link = links_.find(id);
-  return link != links_.end() && link->second.is_blocked;
 }
 
 std::map<NodeId, LinkFault> LinkProber::list_faults() const {
@@ -68,7 +60,6 @@ const Destination& LinkProber::route_frame(const Destination& destination, Frame
   const auto entry = links_.find(*destination.server_id.get_node_id());
   if (entry == links_.end()) return destination;
   auto& [id, link] = *entry;
-  link.last_call_time = scheduler_.get_time();
   const bool is_notice = frame.kind == FrameKind::Notice;
   if (!link.relay || frame.get_body_size() > ForwardRequest::kMaxBodySize ||
       (is_notice && frame.type == ForwardedRequest::kType)) {
@@ -87,31 +78,23 @@ void LinkProber::handle_failed_call(const FailedCall& call) {
     if (call.is_blocked || call.connection == link->second.connection) {
       link->second.is_blocked = call.is_blocked;
     }
-    if (mode_ == Mode::Client && call.is_blocked && !link->second.has_searched)
-      watch_connection(id, link->second, call.connection);
     return;
   }
-  const bool is_relevant = mode_ == Mode::Client
-                               ? call.is_blocked && !call.is_direct
-                               : !call.is_direct || links_.size() < kMaxSpeculativeLinkCount;
+  const bool is_relevant = !call.is_direct || links_.size() < kMaxSpeculativeLinkCount;
   if (!is_relevant || !map_ || !map_->get_liveness(id).is_up) return;
   if (!first_candidate_index_) first_candidate_index_ = scheduler_.generate_random();
   Link& link = links_[id];
   link.boot_id = map_->get_liveness(id).boot_id;
-  link.first_failure_time = link.last_call_time = scheduler_.get_time();
   link.is_blocked = call.is_blocked;
   link.candidate_index = *first_candidate_index_;
-  if (mode_ == Mode::Client) watch_connection(id, link, call.connection);
   // A connection usually closes because its process has exited, which the map soon shows.
   link.task.spawn(probe_link(id, call.is_overdue ? 0s : kStallCheckDelay));
 }
 
 void LinkProber::handle_reply(ConnectionId connection) {
-  if (mode_ == Mode::Client) last_reply_time_ = scheduler_.get_time();
   if (pinged_nodes_.empty()) return;
   const auto entry = pinged_nodes_.find(connection);
   if (entry == pinged_nodes_.end()) return;
-  postpone_probes(scheduler_.get_time() - links_.at(entry->second).first_failure_time);
   remove_link(entry->second);
 }
 
@@ -120,28 +103,18 @@ void LinkProber::watch_connection(NodeId id, Link& link, ConnectionId connection
   pinged_nodes_[connection] = id;
 }
 
-void LinkProber::postpone_probes(Duration outage_duration) {
-  const Duration delay = std::clamp(outage_duration / 2, kStallCheckDelay / 2, kMaxProbeDelay);
-  earliest_probe_time_ = std::max(earliest_probe_time_, scheduler_.get_time() + delay);
-}
-
 bool LinkProber::needs_probes(NodeId id, const Link& link) const {
   const NodeLiveness liveness = map_->get_liveness(id);
   if (liveness.boot_id != link.boot_id) return false;
   // The monitors keep a node down until its links work.
-  if (mode_ == Mode::StorageNode) return liveness.is_up || link.has_searched || link.fault;
-  return liveness.is_up && link.is_blocked &&
-         scheduler_.get_time() - link.last_call_time < kClientIdleTimeout;
+  return liveness.is_up || link.has_searched || link.fault;
 }
 
 Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
   co_await sleep_for(scheduler_, delay);
   Link& link = links_.at(id);
-  MonotonicTime round_start_time = scheduler_.get_time() - kStallCheckDelay + kSearchStepInterval;
-  for (uint64_t round = 0;; ++round) {
-    if (mode_ == Mode::Client) co_await wait_for_demand(id, round_start_time);
-    if (!needs_probes(id, link)) break;
-    round_start_time = scheduler_.get_time();
+  for (uint64_t round = 0; needs_probes(id, link); ++round) {
+    const MonotonicTime round_start_time = scheduler_.get_time();
     const auto reply = ping_directly(id, link);
     co_await sleep_for(scheduler_, kSearchStepInterval);
     if (!reply.is_ready()) link.is_blocked = messenger_.get_transport().is_stalled(link.connection);
@@ -160,23 +133,6 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
     }
   }
   remove_link(id);
-}
-
-Task<void> LinkProber::wait_for_demand(NodeId id, MonotonicTime start_time) {
-  const Link& link = links_.at(id);
-  while (last_reply_time_ < start_time && needs_probes(id, link)) {
-    const Duration silence = scheduler_.get_time() - start_time;
-    co_await sleep_for(scheduler_, std::clamp(silence / 4, kSearchStepInterval, kPingTimeout));
-    if (last_reply_time_ >= start_time)
-      postpone_probes(link.relay ? 0s : last_reply_time_ - start_time);
-  }
-  while (link.last_call_time < start_time && needs_probes(id, link)) {
-    co_await sleep_for(scheduler_, kSearchStepInterval);
-  }
-  // If the outage has ended, the other connections resume at their next retransmission.
-  while (scheduler_.get_time() < earliest_probe_time_) {
-    co_await sleep_for(scheduler_, earliest_probe_time_ - scheduler_.get_time());
-  }
 }
 
 Future<Result<PingRequest::Reply>> LinkProber::ping_directly(NodeId id, Link& link) {
@@ -200,10 +156,6 @@ Task<void> LinkProber::search_relay(NodeId id) {
     co_await sleep_for(scheduler_, kPingTimeout);
     if (link.has_relay_answered) co_return;
   }
-  // Thousands of clients may be searching at once, so each runs one search at a time.
-  while (mode_ == Mode::Client && search_count_ > 0) {
-    co_await sleep_for(scheduler_, kSearchStepInterval / 4);
-  }
   co_await ask_relay_candidates(id);
   if (link.has_relay_answered) co_return;
   RECKON_COUNT_EVENT("rpc_no_relay_found");
@@ -212,15 +164,11 @@ Task<void> LinkProber::search_relay(NodeId id) {
 }
 
 Task<void> LinkProber::ask_relay_candidates(NodeId id) {
-  ++search_count_;
-  const absl::Cleanup end_search = [this] { --search_count_; };
   Link& link = links_.at(id);
   ping_through_connected_servers(id, link);
-  // The later steps need handshakes, which a client must not add to a connection storm.
-  const Duration step_timeout = (mode_ == Mode::Client ? 3 : 1) * kSearchStepInterval;
-  if (co_await wait_for_relay(id, step_timeout)) co_return;
+  if (co_await wait_for_relay(id, kSearchStepInterval)) co_return;
   ping_through_nodes(id, link, kCandidateCount);
-  if (co_await wait_for_relay(id, step_timeout)) co_return;
+  if (co_await wait_for_relay(id, kSearchStepInterval)) co_return;
   for (const MonitorInfo& monitor : map_->get_monitors()) {
     link.probes.spawn(ping_monitor(id, {monitor.id, monitor.address}));
     link.probes.spawn(ping_through_relay(id, {monitor.id, monitor.address}));
@@ -252,8 +200,6 @@ void LinkProber::ping_through_connected_servers(NodeId id, Link& link) {
     ++count;
     link.probes.spawn(ping_through_relay(id, relay));
   };
-  if (mode_ == Mode::Client && last_relay_ && last_relay_->server_id != id)
-    ping_if_connected(*last_relay_);
   for (size_t offset = 0; offset < map_->get_nodes().size(); ++offset) {
     const NodeInfo& node = get_candidate(link.candidate_index + offset);
     if (!links_.contains(node.id)) ping_if_connected({node.id, node.address});
@@ -290,11 +236,9 @@ Task<void> LinkProber::ping_through_relay(NodeId id, Destination relay) {
       fault == LinkFault::RelayedByNode && link.fault == LinkFault::RelayedByMonitor;
   if (link.relay == relay || !(is_first || replaces_monitor)) co_return;
   RECKON_COUNT_EVENT("rpc_relay_selected");
-  if (mode_ == Mode::StorageNode) {
-    spdlog::warn("no direct link to peer={}; using relay={}", id, relay.server_id.format_name());
-  }
+  spdlog::warn("no direct link to peer={}; using relay={}", id, relay.server_id.format_name());
   link.fault = fault;
-  last_relay_ = link.relay = std::move(relay);
+  link.relay = std::move(relay);
   // Fails the calls that wait on the link, so that their callers repeat them.
   messenger_.get_transport().close_stalled_connections(get_destination(id));
 }

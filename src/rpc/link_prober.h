@@ -7,22 +7,15 @@
 
 namespace reckon {
 
-// Finds out why a storage node does not answer this process, and routes calls around a broken link.
+// Finds out why a storage node does not answer this server, and routes calls around a broken link.
+// The monitors act on list_faults().
 //
 // After a failed call it pings the node until any reply arrives directly. If TCP shows that packets
 // are lost, which a busy or paused process does not cause, it also pings through other nodes and
 // the monitors, and the first that succeeds becomes the relay. See journal/partial-partitions.md.
 class LinkProber final : private CallRouter {
  public:
-  enum class Mode : uint8_t {
-    // Probes only after packet loss, and only while the node is up and being called, and another
-    // server answers.
-    Client,
-    // Probes after any failed call, until the link works. The monitors act on list_faults().
-    StorageNode,
-  };
-
-  LinkProber(Mode mode, Scheduler& scheduler, Messenger& messenger);
+  LinkProber(Scheduler& scheduler, Messenger& messenger);
   ~LinkProber() override;
 
   // Ignores a `map` that is older than an earlier one.
@@ -30,15 +23,11 @@ class LinkProber final : private CallRouter {
   // Forgets the state of the link, until another call fails.
   void remove_link(NodeId id);
 
-  // Returns whether the direct link to the node loses packets or refuses connections.
-  bool is_blocked(NodeId id) const;
   std::map<NodeId, LinkFault> list_faults() const;
 
  private:
   struct Link {
     BootId boot_id;
-    MonotonicTime first_failure_time;
-    MonotonicTime last_call_time;
     bool is_blocked = false;
     bool has_searched = false;
     // Empty until the first round of probes has a result.
@@ -63,12 +52,6 @@ class LinkProber final : private CallRouter {
   // A reply on `connection` will show that the link works.
   void watch_connection(NodeId id, Link& link, ConnectionId connection);
   Task<void> probe_link(NodeId id, Duration delay);
-  // Waits until, since `start_time`, the node was called and any server has replied. No relay can
-  // help a client that is cut off from every server.
-  Task<void> wait_for_demand(NodeId id, MonotonicTime start_time);
-  // An outage of `outage_duration` has ended. While its backlog drains, working links retransmit
-  // too, and the searches of all clients would sustain that congestion.
-  void postpone_probes(Duration outage_duration);
   bool needs_probes(NodeId id, const Link& link) const;
   Future<Result<PingRequest::Reply>> ping_directly(NodeId id, Link& link);
   Task<void> search_relay(NodeId id);
@@ -82,17 +65,11 @@ class LinkProber final : private CallRouter {
   std::optional<LinkFault> classify_isolation(const Link& link) const;
   Destination get_destination(NodeId id) const { return {id, map_->find_node(id)->address}; }
 
-  Mode mode_;
   Scheduler& scheduler_;
   Messenger& messenger_;
   MapPointer map_;
-  // On any connection. Maintained only in Mode::Client.
-  MonotonicTime last_reply_time_ = MonotonicTime::min();
-  MonotonicTime earliest_probe_time_ = MonotonicTime::min();
   // Every search starts here, so that the searches of one process share their connections.
   std::optional<uint32_t> first_candidate_index_;
-  std::optional<Destination> last_relay_;
-  size_t search_count_ = 0;
   absl::flat_hash_map<ConnectionId, NodeId> pinged_nodes_;
   std::map<NodeId, Link> links_;
 };

@@ -42,8 +42,8 @@ const Destination& Messenger::route_frame(const Destination& destination, Frame&
   return is_routed ? router_->route_frame(destination, frame, options) : destination;
 }
 
-void Messenger::start_call(const Destination& destination, Frame request, CallOptions options,
-                           Callback<const Result<Bytes>&> on_reply) {
+ConnectionId Messenger::start_call(const Destination& destination, Frame request,
+                                   CallOptions options, Callback<const Result<Bytes>&> on_reply) {
   const Destination& next_hop = route_frame(destination, request, options);
   if (next_hop.server_id != destination.server_id) {
     options.prefers_reverse_connection = false;
@@ -74,10 +74,11 @@ void Messenger::start_call(const Destination& destination, Frame request, CallOp
                                          : std::nullopt;
   const ConnectionId connection =
       reverse_connection ? *reverse_connection : transport_.connect(next_hop, options.channel);
-  const std::optional<NodeId> node_id = next_hop.server_id.get_node_id();
+  const std::optional<NodeId> node_id = router_ ? next_hop.server_id.get_node_id() : std::nullopt;
   add_call(request.call_id, {connection, {}, options, node_id, std::move(on_reply)},
            node_id ? std::min(options.timeout, CallRouter::kStallCheckDelay) : options.timeout);
   transport_.send(connection, std::move(request));
+  return connection;
 }
 
 void Messenger::add_call(uint64_t call_id, PendingCall call, Duration timer_delay) {

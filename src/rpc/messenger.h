@@ -89,11 +89,11 @@ class Messenger final : private TransportHandler {
 
   // Calls `on_reply` once with a Result<Request::Reply>: the reply, the peer's error, or
   // Timeout, ConnectFailed, ConnectionLost, AccessDenied or ProtocolError. Never retries.
-  // Only `options.late_reply_timeout` can cause a second call.
+  // Only `options.late_reply_timeout` can cause a second call. Returns the call's connection.
   template <typename Request, typename Function>
-  void call(const Destination& destination, const Request& request, CallOptions options,
-            Function on_reply) {
-    call_for_encoded_reply(
+  ConnectionId call(const Destination& destination, const Request& request, CallOptions options,
+                    Function on_reply) {
+    return call_for_encoded_reply(
         destination, request, options,
         [on_reply = std::move(on_reply)](const Result<Bytes>& body) mutable {
           using Reply = typename Request::Reply;
@@ -111,11 +111,12 @@ class Messenger final : private TransportHandler {
 
   // As call(), but does not decode the reply.
   template <typename Request>
-  void call_for_encoded_reply(const Destination& destination, const Request& request,
-                              CallOptions options, Callback<const Result<Bytes>&> on_reply) {
-    start_call(destination,
-               build_frame(FrameKind::Request, Request::kType, ++last_call_id_, request), options,
-               std::move(on_reply));
+  ConnectionId call_for_encoded_reply(const Destination& destination, const Request& request,
+                                      CallOptions options,
+                                      Callback<const Result<Bytes>&> on_reply) {
+    return start_call(destination,
+                      build_frame(FrameKind::Request, Request::kType, ++last_call_id_, request),
+                      options, std::move(on_reply));
   }
 
   template <typename Notice>
@@ -199,8 +200,8 @@ class Messenger final : private TransportHandler {
   void report_failure(const PendingCall& call, bool is_blocked, bool is_overdue);
   void add_route(MessageType type, Route route);
   void reject_frame(ConnectionId connection, const Frame& frame, const Error& error);
-  void start_call(const Destination& destination, Frame request, CallOptions options,
-                  Callback<const Result<Bytes>&> on_reply);
+  ConnectionId start_call(const Destination& destination, Frame request, CallOptions options,
+                          Callback<const Result<Bytes>&> on_reply);
   void add_call(uint64_t call_id, PendingCall call, Duration timer_delay);
   PendingCall remove_call(uint64_t call_id);
   void finish_call(uint64_t call_id, const Result<Bytes>& body);

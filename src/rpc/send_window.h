@@ -15,7 +15,7 @@ struct SendWindowOptions {
   std::optional<uint64_t> initial_limit;
 };
 
-// Bounds the work that a sender has in flight, to one peer or to all. The excess waits in the
+// Bounds the work that a storage node has in flight, to one peer or to all. The excess waits in the
 // sender, where it costs the receivers nothing. See journal/sender-policy.md.
 //
 // A reply whose queue delay exceeds the target starts or lowers the limit, and any other raises it,
@@ -32,8 +32,6 @@ class SendWindow {
   struct Sample {
     MonotonicTime send_time;
     MonotonicTime end_time;
-    // The queue delay according to the receiver.
-    Duration reported_delay{};
     uint64_t request_count = 1;
   };
 
@@ -53,7 +51,7 @@ class SendWindow {
 
   // Calls `on_open` of the waiters in order while the window is open, never inside a call to it.
   // Requires that the window is closed or has waiters.
-  void add_waiter(Waiter& waiter, Callback<> on_open, bool is_first = false);
+  void add_waiter(Waiter& waiter, Callback<> on_open);
 
   void add_requests(uint64_t request_count) { in_flight_count_ += request_count; }
   void remove_requests(uint64_t request_count);
@@ -61,17 +59,8 @@ class SendWindow {
   void set_target_delay(Duration target_delay) { options_.target_delay = target_delay; }
   // Adjusts the limit. Call it before remove_requests().
   void record_sample(const Sample& sample);
-  // Records a refusal that was late because its pg could not serve. It raises the limit as a prompt
-  // reply does, or else the retries to such pgs would occupy a small window for ever.
-  void record_held_refusal();
-  // Returns whether the queue delay of `sample` was a small part of the target.
-  bool is_prompt(const Sample& sample) const;
-  // Returns whether a request that was sent after `send_time` had a prompt reply. The earlier one
-  // is then late because of a fault or slow execution, unless its receiver reports a queue.
-  bool is_overtaken(MonotonicTime send_time) const { return send_time < last_prompt_send_time_; }
 
  private:
-  Duration get_queue_delay(const Sample& sample) const;
   void schedule_wakeup();
 
   SendWindowOptions options_;
@@ -81,7 +70,9 @@ class SendWindow {
   MonotonicTime limit_expiry_time_;
   // Starts above any network's round trip, but finite, because even the first reply may be late.
   Duration min_latency_ = 400ms;
-  MonotonicTime last_prompt_send_time_ = MonotonicTime::min();
+  // Of the last request whose reply had a low queue delay. An earlier request is late because of a
+  // fault or slow execution, and not because of a queue.
+  MonotonicTime low_delay_send_time_ = MonotonicTime::min();
   Timer wakeup_timer_;
 };
 
@@ -94,14 +85,8 @@ class SendPermit {
   ~SendPermit() { release(); }
 
   bool is_granted() const { return window_ != nullptr; }
-  bool is_waiting() const { return waiter_.is_linked(); }
-
-  // These require that the permit is neither granted nor waiting.
+  // Requires that the permit is neither granted nor waiting.
   Future<> acquire(SendWindow& window, MonotonicTime time);
-  bool try_acquire(SendWindow& window, MonotonicTime time);
-  // Requires that try_acquire() has just failed.
-  void wait_for_grant(SendWindow& window, bool is_first, Callback<> on_granted);
-
   void release();
 
  private:

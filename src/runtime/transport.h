@@ -109,6 +109,8 @@ class Transport {
 
   // Returns whether `connection` is open, and TCP is connecting or retransmitting on it.
   virtual bool is_stalled(ConnectionId connection) const = 0;
+  // Returns whether a large frame is making progress on `connection`, in either direction.
+  virtual bool is_transferring(ConnectionId /*connection*/) const { return false; }
   // Returns for how long handshakes have continuously been waiting for this process's CPU.
   virtual Duration get_handshake_delay() const { return 0s; }
 

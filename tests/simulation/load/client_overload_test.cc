@@ -112,7 +112,7 @@ struct OverloadCase {
 class SustainedOverloadTest : public ClientOverloadTest,
                               public testing::WithParamInterface<OverloadCase> {};
 
-TEST_P(SustainedOverloadTest, KeepsItsGoodputAndRecoversInFiveSeconds) {
+TEST_P(SustainedOverloadTest, KeepsItsGoodputAndRecoversWithinOneTimeoutPlusTwoSeconds) {
   const OverloadCase& overload = GetParam();
   ASSERT_NO_FATAL_FAILURE(start_cluster(make_options(overload.node_count), overload.client_count,
                                         overload.write_fraction));
@@ -122,10 +122,10 @@ TEST_P(SustainedOverloadTest, KeepsItsGoodputAndRecoversInFiveSeconds) {
   load->measure_closed_loop_rate(operation_count, 5s);
   const double rate = load->measure_closed_loop_rate(operation_count, 5s);
   load->run_at_rate(overload.load_factor * rate, 20s);
-  load->run_at_rate(rate / 3, 10s);
+  load->run_at_rate(rate / 3, 17s);
   load->finish_operations();
   EXPECT_GE(load->summarize_interval(10s, 30s).successes_per_second, 0.8 * rate);
-  EXPECT_TRUE(load->summarize_interval(35s, 40s).meets_steady_slo());
+  EXPECT_TRUE(load->summarize_interval(42s, 47s).meets_steady_slo());
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -122,18 +122,6 @@ std::shared_ptr<const AccessKey> SimulatedTransport::authenticate_key(
   return is_accepted ? key : nullptr;
 }
 
-net::ConnectPacer* SimulatedTransport::find_pacer(const ServerId& peer_id) {
-  if (key_.role == Role::Node || key_.role == Role::Monitor || !process_.is_running())
-    return nullptr;
-  net::ConnectPacer*& pacer = pacers_.at(peer_id.get_node_id() ? 1 : 0);
-  if (pacer == nullptr) {
-    pacer = &process_.create_object<net::ConnectPacer>(process_, [this](ConnectionId id) {
-      dynamic_cast<TcpSocket&>(*sockets_.at(id)).send_syn();
-    });
-  }
-  return pacer;
-}
-
 SimulatedSocket* SimulatedTransport::find_open_socket(ConnectionId connection) const {
   const auto socket = sockets_.find(connection);
   return socket != sockets_.end() && socket->second->is_open() ? socket->second.get() : nullptr;

@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "net/connect_pacer.h"
 #include "simulation/runtime/simulated_socket.h"
 
 namespace reckon {
@@ -45,8 +44,6 @@ class SimulatedTransport final : public Transport {
   // Returns the listener's copy of `presented_key`, or null if that may not open `channel`.
   std::shared_ptr<const AccessKey> authenticate_key(const AccessKey& presented_key,
                                                     Channel channel) const;
-  // Null for a server's transport, and after the process has stopped.
-  net::ConnectPacer* find_pacer(const ServerId& peer_id);
 
   template <typename Socket>
   std::shared_ptr<Socket> create_socket() {
@@ -72,8 +69,6 @@ class SimulatedTransport final : public Transport {
   // The latest connection to each destination, by channel.
   absl::flat_hash_map<Destination, std::array<ConnectionId, kChannelCount>> outbound_connections_;
   std::map<Destination, ConnectionId> reverse_connections_;
-  // For monitors and for nodes. The process owns them.
-  std::array<net::ConnectPacer*, 2> pacers_{};
 };
 
 // Returns a key with `role` and rights to every pool, which find_test_key() accepts.

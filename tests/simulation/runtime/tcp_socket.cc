@@ -27,19 +27,13 @@ void TcpSocket::close_with_reset() {
 }
 
 void TcpSocket::close_silently() {
-  if (endpoint_) {
-    endpoint_->close_silently();
-  } else if (net::ConnectPacer* const pacer = transport_.find_pacer(peer_id_)) {
-    pacer->remove_connection(id_);
-  }
+  if (endpoint_) endpoint_->close_silently();
   close_with_error(is_established() ? ErrorCode::ConnectionLost : ErrorCode::ConnectFailed,
                    "connection closed");
 }
 
 void TcpSocket::start_connection() {
-  if (!is_open_) return;
-  net::ConnectPacer* const pacer = transport_.find_pacer(peer_id_);
-  return pacer != nullptr ? pacer->add_connection(id_) : send_syn();
+  if (is_open_) send_syn();
 }
 
 void TcpSocket::send_syn() {
@@ -81,9 +75,6 @@ void TcpSocket::attach_endpoint(std::shared_ptr<TcpEndpoint> endpoint) {
 
 void TcpSocket::handle_event(TcpEndpoint::Event event) {
   if (is_established()) return add_unread_frame(std::nullopt);
-  if (!is_inbound_ && !std::exchange(has_syn_reply_, true)) {
-    if (net::ConnectPacer* const pacer = transport_.find_pacer(peer_id_)) pacer->record_answer();
-  }
   if (event == TcpEndpoint::Event::Connected) return send_client_hello();
   fail_handshake(ErrorCode::ConnectFailed,
                  event == TcpEndpoint::Event::Reset ? "refused" : "timed out");
@@ -218,7 +209,6 @@ void TcpSocket::read_frames(int64_t read_size) {
     unread_frames_.pop_front();
     if (frame) {
       read_size -= static_cast<int64_t>(frame->body.size());
-      if (net::ConnectPacer* const pacer = transport_.find_pacer(peer_id_)) pacer->record_reply();
     } else {
       endpoint_->close_with_reset();
     }

@@ -55,7 +55,6 @@ class TcpSocket final : public SimulatedSocket {
   std::shared_ptr<TcpEndpoint> endpoint_;
   std::weak_ptr<TcpSocket> peer_;
   bool is_inbound_ = false;
-  bool has_syn_reply_ = false;
   // These wait for the handshake.
   std::vector<Frame> unsent_frames_;
   // An empty element ends the stream.

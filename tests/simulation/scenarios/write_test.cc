@@ -85,14 +85,12 @@ class AppendWindow : public Scenario {
 
 TEST_F(AppendWindow, EntriesForASaturatedFollowerWaitAtThePrimary) {
   put_value(a, "key", "timely");
-  for (int index = 0; index < 4; ++index) {
-    FrameHold& late_append = holds.hold_messages<AppendRequest>({.destination = &c});
-    const MutateFuture late_put = start_mutation(a, make_put("key", "late"));
-    wait_for_frame(late_append);
-    cluster.run_for(200ms);
-    holds.release_frames(late_append);
-    ASSERT_EQ(wait_for_outcome(late_put), "applied");
-  }
+  FrameHold& late_append = holds.hold_messages<AppendRequest>({.destination = &c});
+  const MutateFuture late_put = start_mutation(a, make_put("key", "late"));
+  wait_for_frame(late_append);
+  cluster.run_for(200ms);
+  holds.release_frames(late_append);
+  ASSERT_EQ(wait_for_outcome(late_put), "applied");
 
   FrameHold& appends = holds.hold_messages<AppendRequest>({.destination = &c});
   std::vector<MutateFuture> puts;

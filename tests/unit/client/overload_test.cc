@@ -7,8 +7,8 @@ class SlowPrimaryTest : public ScriptedClusterTest {
  protected:
   void SetUp() override {
     ASSERT_TRUE(put_key());
-    get_primary().reply_delay = 1200ms;
-    for (int index = 0; index < 6; ++index) ASSERT_TRUE(put_key());
+    get_primary().reply_delay = 600ms;
+    ASSERT_TRUE(put_key());
   }
 };
 
@@ -17,7 +17,7 @@ TEST_F(SlowPrimaryTest, PutsForAnOverloadedNodeWaitInTheClient) {
 
   const std::array puts = {start_put(), start_put(), start_put()};
   EXPECT_EQ(get_outcome(put_key(/*timeout=*/300ms)), "unavailable");
-  EXPECT_EQ(get_primary().request_ids.size(), SendWindowOptions{}.min_limit);
+  EXPECT_EQ(get_primary().request_ids.size(), 1);
   for (const auto& put : puts) EXPECT_EQ(get_outcome(simulation.wait_for(put)), "ok");
 }
 
@@ -35,7 +35,7 @@ TEST_F(SlowPrimaryTest, RetriesToABlockedPgDoNotStarveOtherPuts) {
 TEST_F(SlowPrimaryTest, SlowPutsDoNotDelayReads) {
   const std::array puts = {start_put(), start_put(), start_put()};
   simulation.run_for(1ms);
-  ASSERT_TRUE(context.data_policy.get_window(RequestKind::Mutation).has_waiters());
+  ASSERT_TRUE(context.data_window.has_waiters(RequestKind::Mutation));
   get_primary().reply_delay = 0s;
   for (int index = 0; index < 100; ++index) {
     EXPECT_TRUE(simulation.wait_for(start_get(fmt::to_string(index)), 5ms));
@@ -53,12 +53,14 @@ TEST_F(ScriptedClusterTest, ManyPutsThatTimeOutAtASilentNodeAreNotAllSentAgain) 
   EXPECT_LT(get_primary().request_ids.size(), 10);
 }
 
-TEST_F(SlowPrimaryTest, UnsentPutFailsAfterAThirdOfItsTimeout) {
-  const std::array puts = {start_put(), start_put()};
+TEST_F(SlowPrimaryTest, WaitingPutFailsOnlyWhenItCanNoLongerFinish) {
+  const std::array puts = {start_put(), start_put(900ms), start_put(2200ms)};
+  get_primary().request_ids.clear();
   const MonotonicTime start_time = process.get_time();
-  EXPECT_EQ(get_outcome(put_key(/*timeout=*/900ms)), "unavailable");
-  EXPECT_GE(process.get_time() - start_time, 300ms);
-  EXPECT_LT(process.get_time() - start_time, 400ms);
+  EXPECT_EQ(get_outcome(simulation.wait_for(puts[1])), "unavailable");
+  EXPECT_GE(process.get_time() - start_time, 600ms);
+  EXPECT_EQ(get_outcome(simulation.wait_for(puts[2])), "ok");
+  EXPECT_EQ(get_primary().request_ids.size(), 2);
 }
 
 TEST_F(ScriptedClusterTest, ReplyAfterTheSendTimeoutCompletesThePut) {
@@ -76,7 +78,13 @@ TEST_F(ScriptedClusterTest, RefusalAfterTheSendTimeoutLeavesTheOutcomeUnknown) {
 
 class SilentNodesTest : public ScriptedClusterTest {
  protected:
-  void SetUp() override { ASSERT_TRUE(put_key()); }
+  void SetUp() override {
+    ASSERT_TRUE(put_key());
+    simulation.get_network().add_frame_observer([this](const SentFrame& sent) {
+      sent_put_count +=
+          sent.frame.type == MutateRequest::kType && sent.frame.kind == FrameKind::Request;
+    });
+  }
 
   // Starts 100 puts a second.
   void start_puts(Duration duration) {
@@ -86,13 +94,11 @@ class SilentNodesTest : public ScriptedClusterTest {
     }
   }
 
-  uint64_t count_sent_puts() {
-    return context.data_policy.get_window(RequestKind::Read).get_in_flight_count();
-  }
-
   void expect_puts_succeed() {
     for (const auto& put : puts_) EXPECT_EQ(get_outcome(simulation.wait_for(put)), "ok");
   }
+
+  uint64_t sent_put_count = 0;
 
  private:
   std::vector<Future<Result<Version>>> puts_;
@@ -101,10 +107,10 @@ class SilentNodesTest : public ScriptedClusterTest {
 TEST_F(SilentNodesTest, PutsAndPollsAreLimitedBeforeTheFirstReply) {
   for (ScriptedNode& node : nodes) node.machine->get_process().pause();
   start_puts(900ms);
-  const uint64_t put_count = count_sent_puts();
+  const uint64_t put_count = sent_put_count;
   const uint64_t poll_count = context.counters.map_poll_count;
   start_puts(1s);
-  EXPECT_EQ(count_sent_puts(), put_count);
+  EXPECT_EQ(sent_put_count, put_count);
   EXPECT_LE(context.counters.map_poll_count - poll_count, 10);
   for (ScriptedNode& node : nodes) node.machine->get_process().resume();
   expect_puts_succeed();
@@ -113,7 +119,7 @@ TEST_F(SilentNodesTest, PutsAndPollsAreLimitedBeforeTheFirstReply) {
 TEST_F(SilentNodesTest, OneSilentPrimaryIsNotTakenForOverload) {
   get_primary().machine->get_process().pause();
   start_puts(1900ms);
-  EXPECT_EQ(count_sent_puts(), 190);
+  EXPECT_EQ(sent_put_count, 190);
   set_node_up(get_members().front(), false);
   const MonotonicTime failover_time = process.get_time();
   expect_puts_succeed();
@@ -124,12 +130,11 @@ TEST_F(SilentNodesTest, PutBehindTheWindowOfAFailedPrimaryPollsForAMap) {
   ClientCore idle_client(context);
   ASSERT_TRUE(simulation.wait_for(start_put(idle_client)));
   const NodeId failed_node = get_members().front();
-  get_primary().reply_delay = 1200ms;
-  for (int index = 0; index < 6; ++index) ASSERT_TRUE(put_key());
+  get_primary().reply_delay = 600ms;
+  ASSERT_TRUE(put_key());
   get_primary().machine->get_process().pause();
   start_puts(context.options.send_timeout + 500ms);
   set_node_up(failed_node, false);
-  ASSERT_TRUE(context.data_policy.get_window(RequestKind::Mutation).has_waiters());
 
   const MonotonicTime start_time = process.get_time();
   EXPECT_EQ(get_outcome(simulation.wait_for(start_put(idle_client))), "ok");

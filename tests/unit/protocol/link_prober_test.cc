@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/attempts/relayed_call.h"
 #include "map/map_editor.h"
 #include "rpc/forwarding_service.h"
 #include "simulation/runtime/simulation.h"
@@ -69,28 +70,30 @@ class LinkProberTest : public testing::Test {
 
   void start_sender(Role role) {
     SimulatedProcess& process = sender_.start_process(make_test_key(role));
-    prober_ = &process.create_object<LinkProber>(
-        role == Role::Node ? LinkProber::Mode::StorageNode : LinkProber::Mode::Client, process,
-        process.get_messenger());
+    if (role != Role::Node) return;
+    prober_ = &process.create_object<LinkProber>(process, process.get_messenger());
     prober_->advance_map(map_);
   }
 
   // Returns once the search for a relay has ended.
-  void break_link(Role sender_role) {
-    start_sender(sender_role);
+  void break_link() {
+    start_sender(Role::Node);
     network_.block_port(sender_, *nodes_[0]);
-    const auto reply = call_peer(IdentifyRequest{});
-    // As a client's map poll would, this shows that another server is reachable.
-    simulation_.run_for(300ms);
-    std::ignore =
-        sender_.get_process().get_messenger().call(monitors_[0]->get_address(), PingRequest{}, {});
-    EXPECT_FALSE(simulation_.wait_for(reply));
+    EXPECT_FALSE(simulation_.wait_for(call_peer(IdentifyRequest{})));
   }
 
   template <typename Request>
   Future<Result<typename Request::Reply>> call_peer(const Request& request, Duration timeout = 3s) {
     return sender_.get_process().get_messenger().call({kPeer, nodes_[0]->get_address()}, request,
                                                       {timeout});
+  }
+
+  template <typename Request>
+  Result<typename Request::Reply> call_peer_through_relay(const Request& request) {
+    const Future<Result<typename Request::Reply>> reply;
+    call_through_relay(sender_.get_process().get_messenger(), {NodeId{1}, nodes_[1]->get_address()},
+                       kPeer, map_->get_epoch(), request, {3s}, reply.get_callback());
+    return simulation_.wait_for(reply);
   }
 
   Simulation simulation_{1};
@@ -106,7 +109,7 @@ class LinkProberTest : public testing::Test {
 };
 
 TEST_F(LinkProberTest, RelaysThroughANodeUntilTheLinkIsRepaired) {
-  break_link(Role::Node);
+  break_link();
   EXPECT_LT(simulation_.get_time(), 1s);
   simulation_.run_for(30s);
   EXPECT_THAT(prober_->list_faults(), ElementsAre(Pair(kPeer, LinkFault::RelayedByNode)));
@@ -116,7 +119,7 @@ TEST_F(LinkProberTest, RelaysThroughANodeUntilTheLinkIsRepaired) {
 }
 
 TEST_F(LinkProberTest, ClassifiesALinkAsItsRelaysFail) {
-  break_link(Role::Node);
+  break_link();
   const auto get_fault = [&] {
     simulation_.run_for(3s);
     return prober_->list_faults().at(kPeer);
@@ -130,7 +133,7 @@ TEST_F(LinkProberTest, ClassifiesALinkAsItsRelaysFail) {
 }
 
 TEST_F(LinkProberTest, CallFailsOnceItsRelayIsReplaced) {
-  break_link(Role::Node);
+  break_link();
   network_.partition_machines({nodes_[0]}, {nodes_[1], nodes_[2]});
   const auto reply = call_peer(IdentifyRequest{}, 60s);
   ASSERT_TRUE(simulation_.run_until([&] { return reply.is_ready(); }, 2s));
@@ -139,7 +142,7 @@ TEST_F(LinkProberTest, CallFailsOnceItsRelayIsReplaced) {
 }
 
 TEST_F(LinkProberTest, CallThroughAWorkingRelayWaitsForItsTimeout) {
-  break_link(Role::Node);
+  break_link();
   EXPECT_TRUE(
       has_error_code(simulation_.wait_for(call_peer(IdentifyRequest{"x"})), ErrorCode::Timeout));
 }
@@ -156,75 +159,43 @@ TEST_F(LinkProberTest, NodeThatOnlyAnswersLateCausesNoSearch) {
   EXPECT_EQ(forward_frame_count_, 0);
 }
 
-TEST_F(LinkProberTest, ClientThatHearsNoServerSendsNoProbes) {
-  start_sender(Role::Client);
-  network_.isolate_machine(sender_);
-  EXPECT_FALSE(simulation_.wait_for(call_peer(IdentifyRequest{})));
-  simulation_.run_for(10s);
-  EXPECT_EQ(forward_frame_count_, 0);
-}
-
-TEST_F(LinkProberTest, ClientPostponesItsSearchAfterAnOutage) {
-  start_sender(Role::Client);
-  network_.block_port(sender_, *nodes_[0]);
-  network_.isolate_machine(sender_);
-  for (int second = 0; second < 5; ++second) {
-    std::ignore = call_peer(IdentifyRequest{});
-    simulation_.run_for(1s);
-  }
-  network_.rejoin_machine(sender_);
-  std::ignore = call_peer(IdentifyRequest{});
-  ASSERT_TRUE(simulation_.wait_for(
-      sender_.get_process().get_messenger().call(monitors_[0]->get_address(), PingRequest{}, {})));
-  simulation_.run_for(2s);
-  EXPECT_EQ(forward_frame_count_, 0);
-  simulation_.run_for(2s);
-  EXPECT_TRUE(simulation_.wait_for(call_peer(IdentifyRequest{})));
-}
-
-TEST_F(LinkProberTest, IdleClientStopsProbing) {
-  break_link(Role::Client);
-  simulation_.run_for(7s);
-  forward_frame_count_ = 0;
-  simulation_.run_for(10s);
-  EXPECT_EQ(forward_frame_count_, 0);
-}
-
 TEST_F(LinkProberTest, RelayedCallHasOnlyTheRightsOfItsSender) {
-  break_link(Role::Client);
-  EXPECT_FALSE(simulation_.wait_for(call_peer(NodeOnlyRequest{})));
+  start_sender(Role::Client);
+  ASSERT_TRUE(call_peer_through_relay(PingRequest{}));
+  EXPECT_FALSE(call_peer_through_relay(NodeOnlyRequest{}));
   const AccessKey node_key = make_test_key(Role::Node);
   const EnclosedMessage message{NodeOnlyRequest::kType, encode(NodeOnlyRequest{})};
-  EXPECT_FALSE(
-      simulation_.wait_for(call_peer(ForwardedRequest{node_key.name, node_key.secret, message})));
+  EXPECT_FALSE(call_peer_through_relay(ForwardedRequest{node_key.name, node_key.secret, message}));
   EXPECT_EQ(handled_count_, 0);
-  EXPECT_EQ(simulation_.wait_for(call_peer(IdentifyRequest{})).value_or(""),
+  EXPECT_EQ(call_peer_through_relay(IdentifyRequest{}).value_or(""),
             make_test_key(Role::Client).name);
 }
 
 TEST_F(LinkProberTest, NodeRefusesAReplacedKeyThatTheRelayStillAccepts) {
-  break_link(Role::Client);
+  start_sender(Role::Client);
+  ASSERT_TRUE(call_peer_through_relay(PingRequest{}));
   find_key_ = [](std::string_view name) {
     return std::make_shared<AccessKey>(AccessKey{std::string(name), "another secret"});
   };
-  EXPECT_FALSE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+  EXPECT_FALSE(call_peer_through_relay(IdentifyRequest{}));
   EXPECT_EQ(handled_count_, 0);
 }
 
 TEST_F(LinkProberTest, RelayReportsOnlyALostConnectionAfterForwarding) {
-  break_link(Role::Client);
+  start_sender(Role::Client);
+  ASSERT_TRUE(call_peer_through_relay(PingRequest{}));
   nodes_[0]->crash();
   simulation_.run_for(10ms);
-  EXPECT_TRUE(has_error_code(simulation_.wait_for(call_peer(IdentifyRequest{})),
-                             ErrorCode::ConnectionLost));
+  EXPECT_TRUE(
+      has_error_code(call_peer_through_relay(IdentifyRequest{}), ErrorCode::ConnectionLost));
 }
 
 TEST_F(LinkProberTest, RelayThatLacksTheKeyCausesNoAccessDenied) {
-  break_link(Role::Client);
+  start_sender(Role::Client);
+  ASSERT_TRUE(call_peer_through_relay(PingRequest{}));
   find_key_ = [](std::string_view /*name*/) { return nullptr; };
   sender_.get_process().get_transport().reset_connections();
-  EXPECT_TRUE(
-      has_error_code(simulation_.wait_for(call_peer(IdentifyRequest{})), ErrorCode::ConnectFailed));
+  EXPECT_TRUE(has_error_code(call_peer_through_relay(IdentifyRequest{}), ErrorCode::ConnectFailed));
 }
 
 TEST_F(LinkProberTest, ClientsShareNeitherBudgetNorConnectionWithNodes) {

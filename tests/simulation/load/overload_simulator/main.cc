@@ -3,10 +3,30 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "common/event_counter.h"
 #include "simulation/load/scaled_setup.h"
 
 namespace reckon::simulation {
 namespace {
+
+// Prints the events and requests of each `interval` from now on.
+void print_events(SimulatedCluster& cluster, Duration interval,
+                  std::map<std::string, uint64_t> previous_counts, Duration time = 0s) {
+  std::cout << time / 1s << " s:";
+  for (const auto& [name, count] : get_event_counts()) {
+    const uint64_t increase = count - std::exchange(previous_counts[name], count);
+    if (increase > 0 && time > 0s) std::cout << ' ' << name << '=' << increase;
+  }
+  std::cout << '\n';
+  cluster.schedule_event(interval, [=, &cluster] {
+    print_events(cluster, interval, previous_counts, time + interval);
+  });
+}
+
+void count_request(const SentFrame& sent) {
+  if (sent.frame.kind != FrameKind::Request) return;
+  ++get_event_counter(fmt::format("{}_sent_{}", sent.source->get_name().front(), sent.frame.type));
+}
 
 int run_program(int argument_count, char** arguments) {
   CLI::App app(
@@ -21,6 +41,7 @@ int run_program(int argument_count, char** arguments) {
   unsigned recovery_seconds = 15;
   unsigned interval_seconds = 1;
   bool is_steady = false;
+  bool prints_events = false;
   app.add_option_function<std::string>(
          "--setup", [&](const std::string& name) { setup = name == "A" ? kSetupA : kSetupF; },
          "A (default): 450 quiet clients, 60 nodes. F: 75 clients with 20 requests a second, 300 "
@@ -35,6 +56,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--interval", interval_seconds, "Seconds for each row")
       ->check(CLI::PositiveNumber);
   app.add_flag("--steady", is_steady, "Does not kill a rack every 10 s");
+  app.add_flag("--events", prints_events,
+               "Also prints event counts, and requests by role and type");
   app.option_defaults()->always_capture_default(false)->group("Changes to the setup");
   app.add_option("--nodes", setup.node_count)->check(CLI::Range(setup.rack_count, 1000U));
   app.add_option("--clients", setup.client_count)->check(CLI::PositiveNumber);
@@ -60,6 +83,10 @@ int run_program(int argument_count, char** arguments) {
 
   ScaledRun run(setup, seed);
   OpenLoopLoad& load = run.get_load();
+  if (prints_events) {
+    run.get_cluster().get_network().add_frame_observer(count_request);
+    print_events(run.get_cluster(), interval_seconds * 1s, {});
+  }
   if (!is_steady) run.get_cluster().schedule_event(3s, [&run] { run.start_flapping_rack(); });
   load.run_at_rate(setup.normal_rate, warmup_seconds * 1s);
   load.run_at_rate(load_factor * setup.capacity, overload_seconds * 1s);

@@ -1,0 +1,65 @@
+#include "client/attempts/attempt_budget.h"
+
+#include <algorithm>
+
+namespace reckon {
+namespace {
+
+constexpr double kBytesPerCredit = 64 * kKiB;
+constexpr double kCreditPerDelayedSuccess = 0.03;
+// About one request of the largest size.
+constexpr double kMaxDebt = 20;
+
+}  // namespace
+
+double AttemptBudget::get_cost(size_t size_bytes, bool opens_connection) {
+  return (opens_connection ? 2 : 1) + static_cast<double>(size_bytes) / kBytesPerCredit;
+}
+
+void AttemptBudget::add_waiter(Waiter& waiter, Callback<> on_available) {
+  waiter.on_available = std::move(on_available);
+  waiters_.push_back(waiter);
+  if (!timer_.is_running()) schedule_waiters();
+}
+
+void AttemptBudget::record_send(double cost, MonotonicTime time) {
+  // What the floor allows is free.
+  credit_ = credit_ >= 1 ? std::max(credit_ - cost, -kMaxDebt) : std::min(credit_, 0.0);
+  floor_time_ = time + kFloorInterval;
+}
+
+void AttemptBudget::record_duplicate_reply(size_t size_bytes) {
+  // Also takes back what record_useful_send() may have added.
+  credit_ = std::max(credit_ - 2 - get_cost(size_bytes), -kMaxDebt);
+}
+
+void AttemptBudget::record_success(size_t size_bytes, bool has_low_queue_delay) {
+  add_credit(has_low_queue_delay ? 1 : kCreditPerDelayedSuccess * get_cost(size_bytes));
+}
+
+void AttemptBudget::add_credit(double credit) {
+  credit_ += credit;
+  if (waiters_.empty()) {
+    credit_ = std::min(credit_, kMaxCredit);
+  } else if (credit_ >= 1) {
+    schedule_waiters();
+  }
+}
+
+void AttemptBudget::schedule_waiters() {
+  const MonotonicTime time = scheduler_.get_time();
+  timer_.start(has_credit(time) ? 0s : floor_time_ - time, [this] { resume_waiters(); });
+}
+
+void AttemptBudget::resume_waiters() {
+  const MonotonicTime time = scheduler_.get_time();
+  while (!waiters_.empty() && has_credit(time)) {
+    Callback<> on_available = std::move(waiters_.front().on_available);
+    waiters_.pop_front();
+    on_available();
+  }
+  credit_ = std::min(credit_, kMaxCredit);
+  if (!waiters_.empty()) schedule_waiters();
+}
+
+}  // namespace reckon

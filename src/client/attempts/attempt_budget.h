@@ -1,0 +1,58 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+// Pays for all that a client sends beside its first attempts: hedges, retries, polls and pings.
+// Without credit it allows one in each kFloorInterval, which P9 needs. The unit of credit is one
+// small request. See journal/client-attempts.md.
+class AttemptBudget {
+ public:
+  static constexpr Duration kFloorInterval = 500ms;
+  static constexpr double kMaxCredit = 6;
+
+  // Leaves the queue when it is unlinked or destroyed.
+  struct Waiter : boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Callback<> on_available;
+  };
+
+  static double get_cost(size_t size_bytes, bool opens_connection = false);
+
+  explicit AttemptBudget(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Returns whether the caller may send now, without passing a waiter.
+  bool is_available(MonotonicTime time) const { return waiters_.empty() && has_credit(time); }
+  // The same for a caller that has had its turn.
+  bool has_credit(MonotonicTime time) const { return credit_ >= 1 || time >= floor_time_; }
+  // Calls `on_available` of the waiters in order, never inside a call to the budget.
+  void add_waiter(Waiter& waiter, Callback<> on_available);
+
+  void record_send(double cost, MonotonicTime time);
+  // Returns the `cost` of a transmission that has loaded nobody for long.
+  void refund_credit(double cost) { add_credit(cost); }
+  // A transmission of `cost` that was needed pays for two, so that a backlog behind a fault drains
+  // at an exponential rate.
+  void record_useful_send(double cost) { add_credit(2 * cost); }
+  // Records a second successful reply for one operation, which shows that a send was not needed.
+  void record_duplicate_reply(size_t size_bytes);
+  // A success with a low queue delay pays for one transmission, and any other for 3% of its own.
+  void record_success(size_t size_bytes, bool has_low_queue_delay);
+
+ private:
+  void add_credit(double credit);
+  void schedule_waiters();
+  void resume_waiters();
+
+  Scheduler& scheduler_;
+  // Exceeds kMaxCredit only until the waiters have been resumed.
+  double credit_ = kMaxCredit;
+  MonotonicTime floor_time_ = MonotonicTime::min();
+  boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
+  Timer timer_{scheduler_};
+};
+
+}  // namespace reckon

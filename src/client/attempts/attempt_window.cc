@@ -1,0 +1,118 @@
+#include "client/attempts/attempt_window.h"
+
+namespace reckon {
+namespace {
+
+// An attempt that opens its connection takes this many round trips.
+constexpr int kColdRoundTripCount = 3;
+// A mutation passes about this many of the queues of which a read passes one.
+constexpr int kMutationQueueCount = 4;
+// A queue delay above the target divided by this is high, and counts for kMaxTimeout.
+constexpr int kLowQueueDelayDivisor = 2;
+
+}  // namespace
+
+bool AttemptWindow::Permit::try_acquire() {
+  Queue& queue = window_.get_queue(kind_);
+  if (!queue.has_room() || !queue.waiters.empty() || !window_.reads_.waiters.empty()) return false;
+  ++queue.in_flight_count;
+  return is_granted_ = true;
+}
+
+void AttemptWindow::Permit::wait_for_grant(Callback<> on_granted) {
+  on_granted_ = std::move(on_granted);
+  // An operation that returns for a new target is older than those that have not been sent.
+  auto& waiters = window_.get_queue(kind_).waiters;
+  const bool is_oldest = !waiters.empty() && start_time_ < waiters.front().start_time_;
+  waiters.insert(is_oldest ? waiters.begin() : waiters.end(), *this);
+}
+
+void AttemptWindow::Permit::release() {
+  if (!is_granted_ && !is_waiting()) return;
+  unlink();
+  if (std::exchange(is_granted_, false)) --window_.get_queue(kind_).in_flight_count;
+  window_.schedule_grants();
+}
+
+AttemptWindow::AttemptWindow(Scheduler& scheduler, const AttemptWindowOptions& options)
+    : scheduler_(scheduler),
+      options_(options),
+      reads_{LatencyEstimator(options.min_read_timeout)},
+      // A read that is overdue by mistake costs less than one that is hedged late; a mutation
+      // cannot be hedged.
+      mutations_{LatencyEstimator(options.min_mutation_timeout, /*max_sample_factor=*/8)} {}
+
+Duration AttemptWindow::get_timeout(RequestKind kind, bool opens_connection) const {
+  const Duration set_up_time =
+      opens_connection ? (kColdRoundTripCount - 1) * reads_.latencies.get_timeout() : 0s;
+  return std::min(get_queue(kind).latencies.get_timeout() + set_up_time, kMaxTimeout);
+}
+
+bool AttemptWindow::has_low_queue_delay(RequestKind kind, MonotonicTime time) const {
+  return get_queue(kind).high_delay_time < time - kMaxTimeout;
+}
+
+// A queue that reads see too is left to their limit, which holds back both kinds in order.
+Duration AttemptWindow::get_target_delay(RequestKind kind) const {
+  if (kind == RequestKind::Read) return options_.read_target_delay;
+  return options_.mutation_target_delay + kMutationQueueCount * reads_.limit.get_queue_delay();
+}
+
+void AttemptWindow::record_round_trip(Duration latency) {
+  for (Queue* const queue : {&reads_, &mutations_}) {
+    queue->limit.record_round_trip(latency / kColdRoundTripCount);
+  }
+}
+
+void AttemptWindow::record_reply(RequestKind kind, Duration latency, bool has_opened_connection,
+                                 MonotonicTime time) {
+  order_.record_reply(time);
+  const bool is_cold_read = has_opened_connection && kind == RequestKind::Read;
+  get_queue(kind).latencies.record_latency(is_cold_read ? latency / kColdRoundTripCount : latency);
+  adjust_limit(kind, latency, time);
+}
+
+void AttemptWindow::record_overload(RequestKind kind, MonotonicTime time) {
+  adjust_limit(kind, Duration::max() / 2, time);
+}
+
+void AttemptWindow::adjust_limit(RequestKind kind, Duration latency, MonotonicTime time) {
+  Queue& queue = get_queue(kind);
+  queue.limit.record_latency(latency, queue.in_flight_count, get_target_delay(kind), time);
+  if (queue.limit.get_queue_delay() > get_target_delay(kind) / kLowQueueDelayDivisor) {
+    queue.high_delay_time = time;
+  }
+  schedule_grants();
+}
+
+void AttemptWindow::schedule_grants() {
+  if ((reads_.waiters.empty() && mutations_.waiters.empty()) || grant_timer_.is_running()) return;
+  grant_timer_.start(0s, [this] { grant_permits(); });
+}
+
+void AttemptWindow::grant_permits() {
+  const MonotonicTime time = scheduler_.get_time();
+  while (Permit* const permit = select_waiter(order_.is_newest_first(time))) {
+    order_.record_grant(permit->initial_counts_, permit->start_time_, permit->timeout_, time);
+    permit->unlink();
+    permit->is_granted_ = true;
+    ++get_queue(permit->kind_).in_flight_count;
+    std::exchange(permit->on_granted_, nullptr)();
+  }
+  if (reads_.waiters.empty() && mutations_.waiters.empty()) order_.record_empty_queue();
+}
+
+AttemptWindow::Permit* AttemptWindow::select_waiter(bool prefers_newest) {
+  if (!reads_.waiters.empty() && !reads_.has_room()) return nullptr;
+  Permit* best_permit = nullptr;
+  for (Queue* const queue : {&reads_, &mutations_}) {
+    if (queue->waiters.empty() || !queue->has_room()) continue;
+    Permit& permit = prefers_newest ? queue->waiters.back() : queue->waiters.front();
+    if (!best_permit || (permit.start_time_ > best_permit->start_time_) == prefers_newest) {
+      best_permit = &permit;
+    }
+  }
+  return best_permit;
+}
+
+}  // namespace reckon

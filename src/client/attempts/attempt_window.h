@@ -1,0 +1,113 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "client/attempts/delay_limit.h"
+#include "client/attempts/service_order.h"
+#include "rpc/latency_estimator.h"
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+enum class RequestKind : uint8_t { Read, Mutation };
+
+struct AttemptWindowOptions {
+  // No reply is overdue earlier.
+  Duration min_read_timeout;
+  Duration min_mutation_timeout;
+  // The queue delays that the window steers toward.
+  Duration read_target_delay;
+  Duration mutation_target_delay;
+};
+
+// Bounds the first attempts that a client has in flight on one channel, to all nodes together, and
+// estimates when a reply is overdue. The excess waits here, where it loads nobody else.
+//
+// Reads and mutations wait in one ServiceOrder, except that reads pass mutations that a slow disk
+// holds back. See journal/client-attempts.md.
+class AttemptWindow {
+ public:
+  // No estimate delays the next attempt for longer (P9).
+  static constexpr Duration kMaxTimeout = 1s;
+
+  // The right to have one attempt in flight, until it is released or destroyed.
+  class Permit : public boost::intrusive::list_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    // `start_time` and `timeout` are those of the operation.
+    Permit(AttemptWindow& window, RequestKind kind, MonotonicTime start_time, Duration timeout)
+        : window_(window),
+          kind_(kind),
+          start_time_(start_time),
+          timeout_(timeout),
+          initial_counts_(window.order_.record_operation()) {}
+    Permit(const Permit&) = delete;
+    ~Permit() { release(); }
+
+    bool is_granted() const { return is_granted_; }
+    bool is_waiting() const { return is_linked(); }
+
+    // Both require that the permit is neither granted nor waiting.
+    bool try_acquire();
+    // Follows a failed try_acquire(). `on_granted` never runs inside a call to the window.
+    void wait_for_grant(Callback<> on_granted);
+    void release();
+
+   private:
+    friend class AttemptWindow;
+
+    AttemptWindow& window_;
+    const RequestKind kind_;
+    const MonotonicTime start_time_;
+    const Duration timeout_;
+    const ServiceOrder::Counts initial_counts_;
+    bool is_granted_ = false;
+    Callback<> on_granted_;
+  };
+
+  AttemptWindow(Scheduler& scheduler, const AttemptWindowOptions& options);
+
+  // Returns the longest latency that recent replies suggest.
+  Duration get_timeout(RequestKind kind, bool opens_connection) const;
+  // Returns whether no recent reply has shown a queue.
+  bool has_low_queue_delay(RequestKind kind, MonotonicTime time) const;
+  bool has_waiters(RequestKind kind) const { return !get_queue(kind).waiters.empty(); }
+
+  void record_round_trip(Duration latency);
+  // Call these before the permit of the attempt is released.
+  void record_reply(RequestKind kind, Duration latency, bool has_opened_connection,
+                    MonotonicTime time);
+  // For a refusal with Overloaded, or an overdue attempt that nothing has overtaken.
+  void record_overload(RequestKind kind, MonotonicTime time);
+
+ private:
+  struct Queue {
+    LatencyEstimator latencies;
+    DelayLimit limit;
+    size_t in_flight_count = 0;
+    MonotonicTime high_delay_time = MonotonicTime::min();
+    boost::intrusive::list<Permit, boost::intrusive::constant_time_size<false>> waiters;
+
+    bool has_room() const { return limit.has_room(in_flight_count); }
+  };
+
+  Queue& get_queue(RequestKind kind) { return kind == RequestKind::Read ? reads_ : mutations_; }
+  const Queue& get_queue(RequestKind kind) const {
+    return kind == RequestKind::Read ? reads_ : mutations_;
+  }
+  Duration get_target_delay(RequestKind kind) const;
+  void adjust_limit(RequestKind kind, Duration latency, MonotonicTime time);
+  void schedule_grants();
+  void grant_permits();
+  // Returns null if no waiter may start.
+  Permit* select_waiter(bool prefers_newest);
+
+  Scheduler& scheduler_;
+  const AttemptWindowOptions options_;
+  Queue reads_;
+  Queue mutations_;
+  ServiceOrder order_;
+  Timer grant_timer_{scheduler_};
+};
+
+}  // namespace reckon

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "common/units.h"
+
+namespace reckon {
+
+// A limit on the attempts in flight that steers their queue delay toward a target. The queue delay
+// is the latency above the base latency, wherever it arises. Pure.
+class DelayLimit {
+ public:
+  static constexpr double kInitialLimit = 8;
+
+  bool has_room(size_t in_flight_count) const { return in_flight_count + 1 <= limit_; }
+  // A moving mean.
+  Duration get_queue_delay() const { return queue_delay_; }
+
+  // Lowers the base latency. Clients that start during an overload see no queue-free reply from a
+  // node, and would otherwise take most of the capacity.
+  void record_round_trip(Duration latency) { base_latency_ = std::min(base_latency_, latency); }
+  // `in_flight_count` includes the attempt that had `latency`. In each round trip the limit doubles
+  // below half of `target_delay`, grows by one half below it, and shrinks by up to half above it.
+  void record_latency(Duration latency, size_t in_flight_count, Duration target_delay,
+                      MonotonicTime time);
+
+ private:
+  // A latency that is always higher than this counts as a queue.
+  static constexpr Duration kMaxBaseLatency = 250ms;
+
+  void update_base_latency(Duration latency, MonotonicTime time);
+
+  double limit_ = kInitialLimit;
+  Duration queue_delay_{};
+  Duration base_latency_ = kMaxBaseLatency;
+  // The minimum latencies of the current period and of the previous one.
+  std::array<Duration, 2> min_latencies_{kMaxBaseLatency, kMaxBaseLatency};
+  MonotonicTime period_end_time_ = MonotonicTime::min();
+};
+
+}  // namespace reckon

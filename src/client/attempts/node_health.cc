@@ -1,0 +1,56 @@
+#include "client/attempts/node_health.h"
+
+namespace reckon {
+
+void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
+  State& state = get_state(node);
+  state.last_reply_time = time;
+  state.silent_time.reset();
+  state.is_unreachable = false;
+  silence_start_time_.reset();
+}
+
+void NodeHealth::record_timely_answer(MonotonicTime send_time) {
+  last_answered_send_time_ = std::max(last_answered_send_time_, send_time);
+}
+
+void NodeHealth::mark_silent(NodeId node, bool is_unreachable, MonotonicTime time) {
+  State& state = get_state(node);
+  state.is_unreachable |= is_unreachable;
+  if (state.silent_time) return;
+  state.silent_time = time;
+  state.next_probe_time = time + kProbeInterval;
+}
+
+void NodeHealth::record_map(const MapPointer& map, MonotonicTime time) {
+  if (newest_map_ && map->get_epoch() <= newest_map_->get_epoch()) return;
+  const MapPointer previous_map = std::exchange(newest_map_, map);
+  if (!previous_map) return;
+  for (const NodeInfo& node : map->get_nodes()) {
+    if (!has_come_up(*previous_map, *map, node.id)) continue;
+    State& state = get_state(node.id);
+    state = {.rejoin_end_time = time + kRejoinDuration, .in_flight_count = state.in_flight_count};
+    transport_.close_stalled_connections({node.id, node.address});
+  }
+}
+
+bool NodeHealth::is_faulty(NodeId node) {
+  const State& state = get_state(node);
+  return state.silent_time && *state.silent_time <= last_answered_send_time_;
+}
+
+bool NodeHealth::try_select_node(NodeId node, MonotonicTime time) {
+  State& state = get_state(node);
+  if (time < state.rejoin_end_time) return false;
+  if (!state.silent_time) return true;
+  if (time < state.next_probe_time) return false;
+  state.next_probe_time = time + kProbeInterval;
+  return true;
+}
+
+NodeHealth::State& NodeHealth::get_state(NodeId node) {
+  if (node.value >= states_.size()) states_.resize(node.value + 1);
+  return states_[node.value];
+}
+
+}  // namespace reckon

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <vector>
+
+#include "map/cluster_map.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// What the attempts of one client have shown about its direct links to the storage nodes. It sends
+// nothing itself.
+class NodeHealth {
+ public:
+  // A silent node gets one request in each such interval, to find out whether it has recovered.
+  static constexpr Duration kProbeInterval = 500ms;
+  // A node that has just come up is avoided for this long, because its pgs are still peering or
+  // reading through other members.
+  static constexpr Duration kRejoinDuration = 2s;
+
+  explicit NodeHealth(Transport& transport) : transport_(transport) {}
+
+  void record_send(MonotonicTime time) { silence_start_time_ = silence_start_time_.value_or(time); }
+  // Records a direct reply of `node`.
+  void record_reply(NodeId node, MonotonicTime time);
+  // Records that a transmission at `send_time`, to any server, was answered without a queue delay.
+  void record_timely_answer(MonotonicTime send_time);
+  // `is_unreachable` means that a connection has failed or loses packets, so that a relay may help.
+  // The next direct reply clears both marks.
+  void mark_silent(NodeId node, bool is_unreachable, MonotonicTime time);
+
+  // Records which nodes have come up since the newest map that was passed before, and closes the
+  // connections that their outage has stalled.
+  void record_map(const MapPointer& map, MonotonicTime time);
+
+  MonotonicTime get_last_reply_time(NodeId node) { return get_state(node).last_reply_time; }
+  // Returns the time of the first send since the last direct reply of any node.
+  std::optional<MonotonicTime> get_silence_start_time() const { return silence_start_time_; }
+  // Returns whether a request that was sent after `time` had a timely answer. An earlier one is
+  // then late because of its own path or target, and not because of congestion or a cut-off.
+  bool is_overtaken(MonotonicTime time) const { return time < last_answered_send_time_; }
+  bool is_silent(NodeId node) { return get_state(node).silent_time.has_value(); }
+  // Returns whether `node` is silent although other servers answer.
+  bool is_faulty(NodeId node);
+  bool is_unreachable(NodeId node) { return get_state(node).is_unreachable; }
+
+  // Returns false if the caller should prefer another node. For a silent node, a true result uses
+  // up the probe of this interval.
+  bool try_select_node(NodeId node, MonotonicTime time);
+
+  // The direct requests on Channel::Data that have no result yet.
+  uint32_t& get_in_flight_count(NodeId node) { return get_state(node).in_flight_count; }
+
+ private:
+  struct State {
+    MonotonicTime last_reply_time = MonotonicTime::min();
+    std::optional<MonotonicTime> silent_time;
+    MonotonicTime next_probe_time;
+    MonotonicTime rejoin_end_time = MonotonicTime::min();
+    uint32_t in_flight_count = 0;
+    bool is_unreachable = false;
+  };
+
+  State& get_state(NodeId node);
+
+  Transport& transport_;
+  std::optional<MonotonicTime> silence_start_time_;
+  MonotonicTime last_answered_send_time_ = MonotonicTime::min();
+  MapPointer newest_map_;
+  // Indexed by node id.
+  std::vector<State> states_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,193 @@
+// The single polls of a MapTracker.
+
+#include "client/attempts/relayed_call.h"
+#include "client/map_tracker.h"
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// Exceeds the transport's timeouts, so that no call abandons a handshake that may yet complete.
+constexpr Duration kPollCallTimeout = 15s;
+// A node whose map may be older has lost contact with the monitors.
+constexpr Duration kMaxCurrentMapAge = 1s;
+// After this many seeds, the next monitor is asked to relay the poll.
+constexpr ptrdiff_t kMaxSeedCount = 3;
+
+bool has_current_map(const ReplyHeader& reply, Epoch request_epoch) {
+  return reply.max_map_age.value_or(Duration::max()) <= kMaxCurrentMapAge &&
+         (reply.map_stamp.epoch <= request_epoch || !reply.map_update.encoded.empty());
+}
+
+}  // namespace
+
+bool MapTracker::is_poll_due(MonotonicTime time) const {
+  return last_poll_time_ <= time - context_.options.min_poll_interval;
+}
+
+Duration MapTracker::get_poll_timeout() const {
+  return std::min(context_.data_window.get_timeout(RequestKind::Read, /*opens_connection=*/true),
+                  AttemptBudget::kFloorInterval);
+}
+
+void MapTracker::poll_server(const Destination& server, Callback<> on_reply) {
+  send_poll(server, /*is_paid=*/true, std::move(on_reply));
+}
+
+void MapTracker::poll_once(MonotonicTime start_time) {
+  const MonotonicTime time = context_.scheduler.get_time();
+  const ClusterMap& map = *routing_map_->get_map();
+  if (!is_poll_due(time) || !context_.budget.is_available(time) || map.get_nodes().empty()) return;
+  poll_server(context_.relays.select_server(map, {start_time, get_poll_timeout()}, time));
+}
+
+void MapTracker::send_poll(const Destination& server, bool is_paid, Callback<> on_reply) {
+  Poll poll{server, context_.scheduler.get_time(), stamp_.epoch, 0, std::move(on_reply)};
+  last_poll_time_ = poll.send_time;
+  if (is_paid) {
+    poll.cost = AttemptBudget::get_cost(
+        0, !context_.messenger.get_transport().is_connected(server, Channel::Data));
+    context_.budget.record_send(poll.cost, poll.send_time);
+  }
+  context_.relays.record_poll(server, poll.send_time);
+  if (server.server_id.get_node_id()) return poll_node(std::move(poll));
+  poll_monitor(std::move(poll));
+}
+
+void MapTracker::poll_node(Poll poll) {
+  ++context_.counters.map_poll_count;
+  context_.node_health.record_send(poll.send_time);
+  const Destination server = poll.server;
+  context_.messenger.call(
+      server, GetMapRequest{stamp_}, {kPollCallTimeout},
+      guard_.bind([this, poll = std::move(poll)](const Result<ReplyHeader>& reply) mutable {
+        const NodeId node = *poll.server.server_id.get_node_id();
+        const MonotonicTime time = context_.scheduler.get_time();
+        if (!reply) {
+          context_.node_health.mark_silent(node, /*is_unreachable=*/false, time);
+          return handle_poll_error(poll, reply.error());
+        }
+        context_.node_health.record_reply(node, time);
+        context_.relays.record_poll_reply(poll.server, has_current_map(*reply, poll.epoch), time);
+        handle_poll_reply(poll, *reply);
+      }));
+}
+
+void MapTracker::poll_monitor(Poll poll) {
+  if (routing_map_) RECKON_COUNT_EVENT("client_monitor_fallback");
+  const Destination monitor = poll.server;
+  std::unique_ptr<MonitorCall>& call = monitor_calls_[monitor.address];
+  if (call) return;
+  ++context_.counters.monitor_request_count;
+  call = start_monitor_call(monitor);
+  context_.messenger.call(monitor, BootstrapRequest{stamp_}, {kPollCallTimeout},
+                          call->guard.bind([this, poll = std::move(poll)](
+                                               Result<BootstrapRequest::Reply> reply) mutable {
+                            // The connection stays open for any call that follows from the reply.
+                            const std::unique_ptr<MonitorCall> finished_call =
+                                std::move(monitor_calls_.extract(poll.server.address).mapped());
+                            handle_monitor_reply(poll, std::move(reply));
+                          }));
+}
+
+std::unique_ptr<MapTracker::MonitorCall> MapTracker::start_monitor_call(
+    const Destination& monitor) {
+  return std::make_unique<MonitorCall>(context_.messenger.get_transport(),
+                                       context_.monitor_use_counts, monitor);
+}
+
+void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply> reply) {
+  key_denials_.record_result(poll.server.address, poll.send_time, reply);
+  if (has_error_code(reply, ErrorCode::AccessDenied) &&
+      !key_denials_.is_denied_by_majority(get_monitor_addresses())) {
+    reply.error().code = ErrorCode::Unavailable;
+  }
+  if (!reply) return handle_poll_error(poll, reply.error());
+  if (reply->seeds.empty()) {
+    return handle_poll_error(poll, {ErrorCode::Unavailable, "the cluster has no storage nodes"});
+  }
+  const MonotonicTime time = context_.scheduler.get_time();
+  if (!routing_map_) context_.record_round_trip(time - poll.send_time);
+  context_.relays.record_poll_reply(poll.server, /*is_current=*/true, time);
+  monitor_calls_.clear();
+  const bool had_map = routing_map_ != nullptr;
+  const BootstrapRequest::Seed seed = reply->seeds.front();
+  if (reply->header) {
+    handle_poll_reply(poll, *reply->header);
+  } else {
+    context_.budget.record_useful_send(poll.cost);
+    seeds_.assign(reply->seeds.begin() + 1,
+                  reply->seeds.begin() + std::min(std::ssize(reply->seeds), kMaxSeedCount));
+    send_poll({seed.id, seed.address}, /*is_paid=*/false);
+    if (!had_map) bootstrap_backoff_.reset();
+    schedule_poll(bootstrap_backoff_.get_next_delay(context_.scheduler), /*is_paid=*/true);
+    if (poll.on_reply) poll.on_reply();
+  }
+  // Only a storage node can confirm a map, and none has answered directly.
+  const bool needs_node = !reply->header || !waiters_.empty();
+  if (needs_node && (had_map || monitor_reply_count_++ > 0)) {
+    poll_through_monitor(poll.server, seed.id);
+  }
+}
+
+void MapTracker::poll_through_monitor(const Destination& monitor, NodeId node) {
+  RECKON_COUNT_EVENT("client_poll_relayed");
+  ++context_.counters.map_poll_count;
+  std::unique_ptr<MonitorCall>& call = monitor_calls_[monitor.address];
+  call = start_monitor_call(monitor);
+  call_through_relay(
+      context_.messenger, monitor, node, stamp_.epoch, GetMapRequest{stamp_}, {kPollCallTimeout},
+      call->guard.bind([this, poll = Poll{monitor, context_.scheduler.get_time(), stamp_.epoch}](
+                           const Result<ReplyHeader>& reply) mutable {
+        monitor_calls_.erase(poll.server.address);
+        if (reply) return handle_poll_reply(poll, *reply);
+        handle_poll_error(poll, reply.error());
+      }));
+}
+
+void MapTracker::handle_poll_reply(Poll& poll, const ReplyHeader& header) {
+  const MonotonicTime time = context_.scheduler.get_time();
+  // The full map of a hedged start-up request is redundant once another has arrived.
+  if (poll.epoch == Epoch{} && routing_map_) {
+    RECKON_COUNT_EVENT("client_duplicate_first_map");
+    return;
+  }
+  handle_header(header, time);
+  if (header.error && !fatal_error_) return handle_poll_error(poll, *header.error);
+  if (context_.record_answer(poll.send_time, time)) {
+    context_.budget.refund_credit(poll.cost);
+    if (stamp_.epoch > poll.epoch) context_.budget.refund_credit(poll.cost);
+  }
+  if (routing_map_ && header.map_stamp.epoch <= stamp_.epoch) {
+    refresh_time_ = std::max(refresh_time_, poll.send_time);
+    if (header.max_map_age) {
+      confirmation_time_ = std::max(confirmation_time_, poll.send_time - *header.max_map_age);
+    }
+  }
+  if (poll.on_reply) poll.on_reply();
+  resume_waiters();
+  schedule_poll(poll_backoff_.get_next_delay(context_.scheduler), /*is_paid=*/false);
+}
+
+void MapTracker::handle_poll_error(const Poll& poll, const Error& error) {
+  poll_error_ = {error.code, fmt::format("cannot get the cluster map through {}: {}",
+                                         poll.server.address, error.message)};
+  if (context_.record_answer(poll.send_time, context_.scheduler.get_time())) {
+    context_.budget.refund_credit(poll.cost);
+  }
+  if (error.code == ErrorCode::AccessDenied || error.code == ErrorCode::InvalidArgument) {
+    resume_waiters();
+  }
+  schedule_poll(poll_backoff_.get_next_delay(context_.scheduler), /*is_paid=*/true);
+}
+
+std::vector<Address> MapTracker::get_monitor_addresses() const {
+  if (!routing_map_) return context_.options.monitor_addresses;
+  std::vector<Address> addresses;
+  for (const MonitorInfo& monitor : routing_map_->get_map()->get_monitors()) {
+    addresses.push_back(monitor.address);
+  }
+  return addresses;
+}
+
+}  // namespace reckon

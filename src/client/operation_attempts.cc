@@ -1,0 +1,328 @@
+// What an Operation sends, when, and on which path. operation.cc handles the results.
+
+#include "client/operation.h"
+#include "common/event_counter.h"
+
+namespace reckon {
+namespace {
+
+// A reply is awaited for this multiple of the send timeout.
+constexpr int kCallTimeoutFactor = 5;
+// A client that reads from each node less often than this mostly finds its connections closed.
+constexpr Duration kMinSparseReadInterval = 1s;
+
+}  // namespace
+
+bool Operation::try_start_first_attempt(MonotonicTime time) {
+  const ReplicaSet targets = get_current_targets();
+  if (attempts_.has_pending_attempt(targets, get_map())) return false;
+  permit_.release();
+  const auto is_new = [&](NodeId node) { return !attempts_.has_attempted(node, get_map()); };
+  if (time >= schedule_.get_deadline() || std::ranges::none_of(targets, is_new)) return false;
+  // Another member is no more reachable than the last one.
+  if (kind_ == RequestKind::Read && last_error_ && get_context().relays.is_cut_off(time))
+    return false;
+
+  budget_waiter_.unlink();
+  // Attempts to a failed node would leave the window at once.
+  const auto is_faulty = [&](NodeId node) { return has_failed_alone(node, time); };
+  if (permit_.try_acquire() || std::ranges::all_of(targets, is_faulty)) {
+    send_first_attempt(targets, time);
+  } else {
+    permit_.wait_for_grant([this] { handle_permit(); });
+    start_timer(get_context().options.max_retry_delay, time);
+  }
+  return true;
+}
+
+bool Operation::has_failed_alone(NodeId node, MonotonicTime time) const {
+  ClientContext& context = get_context();
+  return context.node_health.is_faulty(node) && context.has_spare_capacity(time) &&
+         !context.relays.find_relay(node);
+}
+
+void Operation::handle_permit() {
+  const boost::intrusive_ptr<Operation> self = self_;
+  const MonotonicTime time = get_context().scheduler.get_time();
+  if (fail_if_final(time)) return;
+  const Duration remaining_time = schedule_.get_deadline() - time;
+  if (remaining_time < get_window().get_timeout(kind_, /*opens_connection=*/false) &&
+      remaining_time < time - get_start_time()) {
+    return fail_operation(schedule_.make_timeout_error(make_backlog_error()));
+  }
+  send_first_attempt(get_current_targets(), time);
+}
+
+void Operation::send_first_attempt(const ReplicaSet& targets, MonotonicTime time) {
+  const std::optional<NodeId> target = select_target(targets, time);
+  if (!target) {
+    permit_.release();
+    return start_timer(0s, time);
+  }
+  first_attempt_time_ = time;
+  send_attempt(*target, /*is_first=*/true, time);
+
+  ClientContext& context = get_context();
+  if (!context.node_health.is_silent(*target)) return;
+  if (!context.relays.find_relay(*target)) {
+    if (!has_failed_alone(*target, time)) return;
+    permit_.release();
+    if (targets.size() == 1) start_timer(0s, time);
+  } else if (context.budget.is_available(time) &&
+             context.node_health.try_select_node(*target, time)) {
+    // A direct reply ends the use of the relay.
+    session_->map_tracker.poll_server(get_destination(*target));
+  }
+}
+
+void Operation::start_timer(Duration delay, MonotonicTime time) {
+  timer_.start(std::min(delay, schedule_.get_deadline() - time), [this] { handle_timer(); });
+}
+
+void Operation::handle_timer() {
+  const boost::intrusive_ptr<Operation> self = self_;
+  ClientContext& context = get_context();
+  const MonotonicTime time = context.scheduler.get_time();
+  if (fail_if_final(time)) return;
+  if (permit_.is_waiting()) return start_timer(context.options.max_retry_delay, time);
+  // Congestion may have begun since the timer started.
+  const Duration early_time = first_attempt_time_ + get_reply_timeout(false, time) - time;
+  if (permit_.is_granted() && early_time > 0s) return start_timer(early_time, time);
+  if (!mark_overdue_attempts(time)) {
+    return start_timer(get_window().get_timeout(kind_, /*opens_connection=*/false), time);
+  }
+  release_overdue_permit(time);
+  if (!budget_waiter_.is_linked()) {
+    if (context.budget.is_available(time)) return take_next_path();
+    context.budget.add_waiter(budget_waiter_, [this] { take_next_path(); });
+  }
+  start_timer(permit_.is_granted() ? schedule_.get_next_delay() : context.options.max_retry_delay,
+              time);
+}
+
+bool Operation::mark_overdue_attempts(MonotonicTime time) {
+  NodeHealth& health = get_context().node_health;
+  const Transport& transport = get_context().messenger.get_transport();
+  const Duration timeout = get_window().get_timeout(kind_, /*opens_connection=*/false);
+  for (const NodeId node : get_current_targets()) {
+    const Attempt* const attempt = attempts_.find_pending_attempt(node, get_map());
+    if (attempt == nullptr) continue;
+    if (transport.is_transferring(attempt->connection)) return false;
+    // A node that answers other requests is busy, or the request waits for its pg.
+    if (attempt->relay || health.get_last_reply_time(node) >= time - timeout / 2) continue;
+    health.mark_silent(node, transport.is_stalled(attempt->connection), time);
+  }
+  return true;
+}
+
+// While nothing is answered, the attempts stay in the window and hold back the other operations.
+void Operation::release_overdue_permit(MonotonicTime time) {
+  if (!permit_.is_granted()) return;
+  if (!get_context().node_health.is_overtaken(first_attempt_time_)) {
+    const Duration age = time - first_attempt_time_;
+    if (age >= AttemptBudget::kFloorInterval && !std::exchange(has_reported_silence_, true)) {
+      get_window().record_overload(kind_, time);
+    }
+    if (age < send_timeout_) return;
+  }
+  permit_.release();
+}
+
+void Operation::take_next_path() {
+  ClientContext& context = get_context();
+  const MonotonicTime time = context.scheduler.get_time();
+  if (time >= schedule_.get_deadline()) return start_timer(0s, time);
+  const ReplicaSet targets = get_current_targets();
+  if (targets.empty()) {
+    last_error_ = {ErrorCode::Unavailable, fmt::format("no storage node is up for pg {}", pg_)};
+  }
+  std::optional<NodeId> target = select_target(targets, time);
+  const bool is_new_path = target && !attempts_.has_attempted(*target, get_map());
+  const bool is_relayed = target && context.relays.find_relay(*target);
+  const bool was_overloaded = last_error_ && last_error_->code == ErrorCode::Overloaded;
+  const bool is_cut_off = context.relays.is_cut_off(time);
+  const bool needs_server =
+      is_cut_off || context.relays.has_relays() || !(is_new_path || was_overloaded);
+  // With credit for only one transmission, targets and other servers take turns. While no node
+  // answers, the monitors need every turn.
+  const bool asks_first =
+      needs_server && !is_relayed && (!target || is_cut_off || !has_asked_last_);
+  has_asked_last_ = asks_first && ask_another_server(targets, time);
+  if (!has_asked_last_ || context.budget.has_credit(time)) {
+    if (!target) target = find_timed_out_target(targets, time);
+    if (target) return send_attempt(*target, /*is_first=*/false, time);
+  }
+  start_timer(std::max(schedule_.get_next_delay(), context.options.min_poll_interval), time);
+}
+
+// An open connection loses no request. A repetition helps only if the node has dropped it, or shows
+// that the link has broken since the request was delivered.
+std::optional<NodeId> Operation::find_timed_out_target(const ReplicaSet& targets,
+                                                       MonotonicTime time) {
+  for (const NodeId node : targets) {
+    const Attempt* const attempt = attempts_.find_pending_attempt(node, get_map());
+    if (time - attempt->send_time < send_timeout_ ||
+        get_context().messenger.get_transport().is_stalled(attempt->connection) ||
+        !get_context().node_health.try_select_node(node, time)) {
+      continue;
+    }
+    send_timeout_ *= 2;
+    return node;
+  }
+  return std::nullopt;
+}
+
+bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time) {
+  ClientContext& context = get_context();
+  ReplicaSet unreachable_targets;
+  std::ranges::copy_if(targets, std::back_inserter(unreachable_targets),
+                       [&](NodeId node) { return context.node_health.is_unreachable(node); });
+  std::optional<NodeId> target;
+  if (!unreachable_targets.empty()) {
+    target = unreachable_targets[ping_count_++ % unreachable_targets.size()];
+  }
+  MapTracker& map_tracker = session_->map_tracker;
+  const bool is_poll_due = map_tracker.is_poll_due(time);
+  if (!target && !is_poll_due) return false;
+
+  const Destination server = context.relays.select_server(
+      get_map(), {get_start_time(), map_tracker.get_poll_timeout(), target, pinged_relays_}, time);
+  if (!target) {
+    map_tracker.poll_server(server);
+  } else if (context.relays.has_recently_replied(server, time)) {
+    ping_target(server, *target);
+    if (is_poll_due && context.budget.has_credit(time)) map_tracker.poll_server(server);
+  } else {
+    map_tracker.poll_server(server, [operation = boost::intrusive_ptr(this), server, target] {
+      if (operation->self_) operation->ping_target(server, *target);
+    });
+  }
+  return true;
+}
+
+// The request follows only on a path that works, because a relay that fails after it has forwarded
+// a mutation leaves the outcome unknown.
+void Operation::ping_target(const Destination& relay, NodeId target) {
+  ClientContext& context = get_context();
+  const MonotonicTime time = context.scheduler.get_time();
+  if (!context.budget.has_credit(time) || !absl::c_linear_search(get_current_targets(), target))
+    return;
+  RECKON_COUNT_EVENT("client_target_pinged");
+  context.budget.record_send(1, time);
+  context.relays.record_ping(relay, time);
+  pinged_relays_.push_back(relay);
+  call_through_relay(context.messenger, relay, target, get_map().get_epoch(), PingRequest{},
+                     {context.options.send_timeout},
+                     [operation = boost::intrusive_ptr(this), relay, target,
+                      time](const Result<PingRequest::Reply>& reply) {
+                       operation->handle_ping_reply(relay, target, time, reply);
+                     });
+}
+
+void Operation::handle_ping_reply(const Destination& relay, NodeId target, MonotonicTime send_time,
+                                  const Result<PingRequest::Reply>& reply) {
+  if (session_ == nullptr) return;
+  ClientContext& context = get_context();
+  const MonotonicTime time = context.scheduler.get_time();
+  std::erase(pinged_relays_, relay);
+  if (context.record_answer(send_time, time)) context.budget.refund_credit(reply ? 2 : 1);
+  if (!reply && reply.error().code != ErrorCode::Unavailable) return;
+  context.relays.record_ping_reply(relay, target, reply.has_value(), time);
+  if (!self_ || permit_.is_waiting() || time >= schedule_.get_deadline()) return;
+  release_overdue_permit(time);
+  const ReplicaSet targets = get_current_targets();
+  if (!reply) {
+    // The relay has a newer map.
+    if (absl::c_linear_search(targets, target)) session_->map_tracker.poll_server(relay);
+  } else if (context.budget.has_credit(time) && absl::c_linear_search(targets, target) &&
+             context.relays.find_relay(target) && select_target({target}, time)) {
+    RECKON_COUNT_EVENT("client_relay_found");
+    budget_waiter_.unlink();
+    send_attempt(target, /*is_first=*/false, time);
+  }
+}
+
+std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
+                                               MonotonicTime time) const {
+  // A target that has not been attempted has the rank 0, and so precedes the others.
+  using Rank = std::pair<uint32_t, TargetState>;
+  std::optional<NodeId> best_target;
+  Rank best_rank;
+  for (const NodeId node : targets) {
+    const Destination* const relay = get_context().relays.find_relay(node);
+    const auto is_on_path = [&](const Attempt& attempt) {
+      return relay ? attempt.relay == *relay : !attempt.relay;
+    };
+    const Attempt* const attempt = attempts_.find_attempt(node, get_map(), is_on_path);
+    if (attempt != nullptr && attempt->is_pending) continue;
+    const Rank rank{attempt ? attempt->number : 0, classify_target(node, time)};
+    if (best_target && rank >= best_rank) continue;
+    best_target = node;
+    best_rank = rank;
+    if (rank == Rank{0, TargetState::Ready}) break;
+  }
+  return best_target;
+}
+
+Operation::TargetState Operation::classify_target(NodeId node, MonotonicTime time) const {
+  ClientContext& context = get_context();
+  if (kind_ == RequestKind::Mutation) return TargetState::Ready;
+  if (context.relays.find_relay(node)) return TargetState::Relayed;
+  if (!context.node_health.try_select_node(node, time)) return TargetState::Suspect;
+  // A connection costs as much as several reads, which outweighs caching a key on each member.
+  const bool avoids_connections =
+      context.read_interval * std::ssize(get_map().get_nodes()) >= kMinSparseReadInterval ||
+      !context.has_spare_capacity(time);
+  if (!avoids_connections) return TargetState::Ready;
+  if (session_->map_tracker.get_routing_map()->is_substitute(pg_, node)) {
+    return TargetState::Substitute;
+  }
+  return is_connected(node, time) ? TargetState::Ready : TargetState::NeedsConnection;
+}
+
+bool Operation::is_connected(NodeId node, MonotonicTime time) const {
+  // The first condition saves a busy client the lookup.
+  return (channel_ == Channel::Data && get_context().node_health.get_last_reply_time(node) >=
+                                           time - get_context().options.hedge_delay) ||
+         get_context().messenger.get_transport().is_connected(get_destination(node), channel_);
+}
+
+// In congestion, a further attempt would only delay the others.
+Duration Operation::get_reply_timeout(bool opens_connection, MonotonicTime time) const {
+  const bool is_congested = !get_context().has_spare_capacity(time);
+  return is_congested ? AttemptWindow::kMaxTimeout
+                      : get_window().get_timeout(kind_, opens_connection);
+}
+
+CallOptions Operation::make_call_options() const {
+  return {.timeout = kCallTimeoutFactor * send_timeout_, .channel = channel_};
+}
+
+void Operation::send_attempt(NodeId node, bool is_first, MonotonicTime time) {
+  ClientContext& context = get_context();
+  if (attempts_.get_total_count() > 0) {
+    const bool is_hedge = !is_first && !attempts_.has_attempted(node, get_map());
+    ++(is_hedge ? context.counters.hedge_count : context.counters.retry_count);
+  }
+  Attempt& attempt = attempts_.add_attempt(node, get_map());
+  attempt.send_time = time;
+  if (const Destination* const relay = context.relays.find_relay(node)) {
+    attempt.relay = *relay;
+    context.relays.record_relayed_send();
+  } else {
+    attempt.opens_connection = !is_connected(node, time);
+    context.node_health.record_send(time);
+    if (channel_ == Channel::Data) ++context.node_health.get_in_flight_count(node);
+  }
+  if (!is_first) {
+    attempt.cost = AttemptBudget::get_cost(request_size_bytes_, attempt.opens_connection);
+    context.budget.record_send(attempt.cost, time);
+  }
+  send_request(attempt);
+  executions_.record_send();
+
+  const Duration timeout = get_reply_timeout(attempt.opens_connection, time);
+  start_timer(std::min(timeout, is_first ? send_timeout_ : AttemptBudget::kFloorInterval), time);
+}
+
+}  // namespace reckon

@@ -1,0 +1,176 @@
+// P9 for each state of a client and each kind of request, with TCP's real timeouts.
+
+#include <gtest/gtest.h>
+
+#include "simulation/checks/service_checker.h"
+
+namespace reckon::simulation {
+namespace {
+
+constexpr Duration kMaxStall = ServiceChecker::kPromisedMaxStall;
+
+enum class ClientState : uint8_t { New, Idle, Busy };
+enum class Request : uint8_t { Get, Put, LargeGet, LargePut, Listing };
+enum class Fault : uint8_t {
+  // The client cannot reach the key's primary.
+  OneBlockedLink,
+  // The primary's rack loses power, and the client's map does not show it.
+  RackLoss,
+  // The client reaches three nodes, none of them a member, and three of five monitors.
+  FewReachableServers,
+};
+
+class ClientPathTest : public testing::Test {
+ protected:
+  void start_cluster(uint32_t node_count, uint32_t rack_count, uint32_t pg_count) {
+    cluster.emplace(/*seed=*/1,
+                    ClusterOptions{.monitor_count = 5,
+                                   .node_count = node_count,
+                                   .rack_count = rack_count,
+                                   .pool = {.name = "default", .pg_count = pg_count},
+                                   .network = {.tcp = SimulatedTcpOptions()},
+                                   .store = {.index_kind = IndexKind::Memory,
+                                             .min_segment_bytes = 4 * kMiB,
+                                             .max_segment_bytes = 4 * kMiB}},
+                    /*durability_check_fraction=*/0);
+    client = &cluster->add_client();
+  }
+
+  void block_client_from(const SimulatedServer& server) {
+    cluster->get_network().partition_machines({&client->get_machine()}, {&server.get_machine()});
+  }
+
+  // Two monitors, and every node but `reachable_ids`.
+  void block_client_except_from(const std::set<NodeId>& reachable_ids) {
+    for (const size_t index : {0, 1}) block_client_from(cluster->get_monitors()[index]);
+    for (const SimulatedNode& node : cluster->get_nodes()) {
+      if (!reachable_ids.contains(node.get_id())) block_client_from(node);
+    }
+  }
+
+  void stop_rack_of(NodeId id) {
+    for (SimulatedNode& node : cluster->get_nodes()) {
+      if (node.get_options().rack == cluster->get_node(id).get_options().rack)
+        node.crash(CrashMode::PowerLoss);
+    }
+  }
+
+  // Expects that the request succeeds within kMaxStall. finish_requests() waits for it.
+  void start_request(Request request, const std::string& key) {
+    History& history = cluster->get_history();
+    if (request == Request::Listing) {
+      tasks_.spawn(expect_success(history.list_objects(*client, "default")));
+    } else if (request == Request::Get || request == Request::LargeGet) {
+      tasks_.spawn(expect_success(history.get_object(*client, {key})));
+    } else {
+      tasks_.spawn(expect_success(
+          history.put_object(*client, {key}, request == Request::LargePut ? kMiB : 100)));
+    }
+  }
+
+  // Starts 20 requests a second, half of them puts.
+  void run_busy_client(Duration duration) {
+    for (Duration time = 0s; time < duration; time += 50ms) {
+      start_request(time % 100ms == 0s ? Request::Get : Request::Put,
+                    fmt::format("key{}", cluster->get_random().draw_integer(0, 199)));
+      cluster->run_for(50ms);
+    }
+  }
+
+  void finish_requests() {
+    ASSERT_TRUE(cluster->run_until([this] { return tasks_.get_task_count() == 0; }));
+    EXPECT_EQ(failure_count_, 0) << last_error_;
+    EXPECT_LE(max_latency_ / 1ms, kMaxStall / 1ms);
+    cluster->get_history().check_operations();
+  }
+
+  std::optional<CheckedCluster> cluster;
+  SimulatedClient* client = nullptr;
+
+ private:
+  template <typename T>
+  Task<void> expect_success(Future<Result<T>> future) {
+    const Duration start_time = cluster->get_time();
+    const Result<T> result = co_await future;
+    max_latency_ = std::max(max_latency_, cluster->get_time() - start_time);
+    if (result || result.error().code == ErrorCode::NotFound) co_return;
+    ++failure_count_;
+    last_error_ = result.error().message;
+  }
+
+  size_t failure_count_ = 0;
+  std::string last_error_;
+  Duration max_latency_{};
+  TaskScope tasks_;
+};
+
+using PathCase = std::tuple<ClientState, Request, Fault>;
+
+class ClientPath : public ClientPathTest, public testing::WithParamInterface<PathCase> {};
+
+TEST_P(ClientPath, ServesWithinFiveSeconds) {
+  const auto [state, request, fault] = GetParam();
+  start_cluster(/*node_count=*/24, /*rack_count=*/4, /*pg_count=*/32);
+  SimulatedClient& writer = state == ClientState::New ? cluster->add_client() : *client;
+  ASSERT_TRUE(cluster->wait_for(cluster->get_history().put_object(
+      writer, {"key"}, request == Request::LargeGet ? kMiB : 100)));
+  if (state == ClientState::Busy) {
+    run_busy_client(3s);
+  } else if (state == ClientState::Idle) {
+    cluster->run_for(15s);
+  }
+
+  const ReplicaSet members = cluster->get_replica_set(cluster->locate_key("key"));
+  if (fault == Fault::OneBlockedLink) {
+    block_client_from(cluster->get_node(members.front()));
+  } else if (fault == Fault::RackLoss) {
+    stop_rack_of(members.front());
+  } else {
+    std::set<NodeId> reachable_ids;
+    for (NodeId id; reachable_ids.size() < 3; ++id.value) {
+      if (std::ranges::count(members, id) == 0) reachable_ids.insert(id);
+    }
+    block_client_except_from(reachable_ids);
+  }
+  // The first request meets the new fault, and the second a client that has been through it.
+  for (int round = 0; round < 2; ++round) {
+    start_request(request, "key");
+    state == ClientState::Busy ? run_busy_client(6s) : cluster->run_for(15s);
+  }
+  finish_requests();
+}
+
+std::string get_case_name(const testing::TestParamInfo<PathCase>& info) {
+  constexpr std::array kStates = {"New", "Idle", "Busy"};
+  constexpr std::array kRequests = {"Get", "Put", "LargeGet", "LargePut", "Listing"};
+  constexpr std::array kFaults = {"OneBlockedLink", "RackLoss", "FewReachableServers"};
+  return fmt::format("{}Client_{}_{}", kStates.at(static_cast<size_t>(std::get<0>(info.param))),
+                     kRequests.at(static_cast<size_t>(std::get<1>(info.param))),
+                     kFaults.at(static_cast<size_t>(std::get<2>(info.param))));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , ClientPath,
+    testing::Combine(testing::Values(ClientState::New, ClientState::Idle, ClientState::Busy),
+                     testing::Values(Request::Get, Request::Put, Request::LargeGet,
+                                     Request::LargePut, Request::Listing),
+                     testing::Values(Fault::OneBlockedLink, Fault::RackLoss,
+                                     Fault::FewReachableServers)),
+    get_case_name);
+
+// The client finds none of the three nodes by chance, and its map shows a dead rack as up.
+TEST_F(ClientPathTest, HundredWaitingOperationsReachThreeOfSixHundredNodesWithAStaleMap) {
+  start_cluster(/*node_count=*/600, /*rack_count=*/15, /*pg_count=*/256);
+  run_busy_client(1s);
+  finish_requests();
+  stop_rack_of(NodeId{0});
+  cluster->run_for(2s);
+  block_client_except_from({NodeId{101}, NodeId{302}, NodeId{503}});
+  for (int index = 0; index < 100; ++index) {
+    start_request(index % 2 == 0 ? Request::Get : Request::Put, fmt::format("key{}", index));
+  }
+  finish_requests();
+}
+
+}  // namespace
+}  // namespace reckon::simulation
