@@ -144,6 +144,7 @@ Task<std::set<size_t>> ChunkCollector::confirm_checks(const std::vector<PendingC
                             make_deferred_callback(context_.scheduler, barriers[index]));
   }
   std::vector<VersionCheck> checks;
+  checks.reserve(pending.size());
   for (size_t index = 0; index < pending.size(); ++index) {
     // The default view has no member to confirm it.
     checks.push_back({(co_await barriers[index]).value_or(PgView()), pending[index].versions});

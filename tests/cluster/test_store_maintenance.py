@@ -137,3 +137,10 @@ def test_disk_use_follows_the_live_data_after_ten_overwrites(start_cluster):
     assert segment_bytes <= 1.5 * sum(sizes)
     cluster.start_daemons(cluster.nodes)
     check_objects(cluster, contents)
+
+
+def test_scrub_restore_fails_without_a_disputed_object(cluster):
+    cluster.put_object("key", b"value")
+    for arguments in (["default/key"], ["default/", "--prefix"], ["absent/key"]):
+        cluster.run_cli("scrub", "restore", *arguments, expected_exit_code=ExitCode.NOT_FOUND)
+    assert cluster.get_object("key") == b"value"
