@@ -32,7 +32,7 @@ std::string format_protocol_name(Channel channel) {
 
 gnutls_priority_t create_priority(std::string_view key_exchanges) {
   const std::string text = fmt::format(
-      "NONE:+VERS-TLS1.3:+AES-128-GCM:+AEAD:+SIGN-EDDSA-ED25519:+GROUP-X25519:{}:"
+      "NONE:+VERS-TLS1.3:+AES-128-GCM:+AEAD:+SIGN-EDDSA-ED25519:{}:"
       "%DISABLE_TLS13_COMPAT_MODE",
       key_exchanges);
   gnutls_priority_t priority = nullptr;
@@ -49,9 +49,10 @@ Error make_version_error() {
 }  // namespace
 
 struct TlsHandshake::Context {
-  gnutls_priority_t key_priority = create_priority("+ECDHE-PSK");
+  gnutls_priority_t key_priority = create_priority("+ECDHE-PSK:+GROUP-X25519");
+  // GnuTLS generates a key share for any listed group, even if no key exchange is offered.
   gnutls_priority_t ticket_priority = create_priority("+PSK");
-  gnutls_priority_t server_priority = create_priority("+ECDHE-PSK:+PSK");
+  gnutls_priority_t server_priority = create_priority("+ECDHE-PSK:+PSK:+GROUP-X25519");
   // There are no certificate credentials, so neither end accepts a certificate instead of the key.
   gnutls_psk_client_credentials_t client_credentials = nullptr;
   gnutls_psk_server_credentials_t server_credentials = nullptr;

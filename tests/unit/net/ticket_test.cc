@@ -80,6 +80,12 @@ TEST_F(ResumedSessionTest, RequestIsEncryptedAndCannotBeReplayed) {
   EXPECT_FALSE(second_server.is_established());
 }
 
+TEST_F(ResumedSessionTest, ClientHelloHasNoKeyShare) {
+  ASSERT_TRUE(send_request(Channel::Data));
+  // Extension 51, whose 2 bytes are the size of an empty list.
+  EXPECT_NE(recording_.find(std::string_view("\0\x33\0\2\0\0", 6)), std::string::npos);
+}
+
 TEST_F(ResumedSessionTest, TicketDoesNotOpenTheControlChannel) {
   EXPECT_TRUE(has_error_code(send_request(Channel::Control), ErrorCode::AccessDenied));
 }
