@@ -82,18 +82,21 @@ void EventLoop::run_iteration() {
 
 void EventLoop::wait_for_events() {
   arm_timer_descriptor();
-  if (!spin_policy_.should_spin() || !spin_for_events()) poller_.poll(/*may_block=*/true);
+  const MonotonicTime start_time = get_time();
+  const MonotonicTime spin_deadline = start_time + net::SpinPolicy::kMaxSpinDuration;
+  if (!spin_policy_.should_spin() || !spin_for_events(spin_deadline)) {
+    poller_.poll(/*may_block=*/true);
+  }
+  spin_policy_.record_wait(get_time() - start_time);
 }
 
-bool EventLoop::spin_for_events() {
-  const MonotonicTime deadline = get_time() + net::SpinPolicy::kMaxSpinDuration;
+bool EventLoop::spin_for_events(MonotonicTime deadline) {
   bool has_events = false;
   while (!has_events && get_time() < deadline) {
     has_events = poller_.poll(/*may_block=*/false);
     // The thread that would cause the event may be waiting for this core.
     if (!has_events) std::this_thread::yield();
   }
-  spin_policy_.record_spin(has_events);
   return has_events;
 }
 

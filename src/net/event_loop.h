@@ -59,6 +59,8 @@ class EventLoop final : public PollingScheduler {
   // Makes the next dispatch of normal descriptors serve only one, because high-priority work
   // remains.
   void limit_normal_dispatch() { is_normal_dispatch_limited_ = true; }
+  // See SpinPolicy.
+  void record_partial_frame() { spin_policy_.record_partial_frame(); }
   void unwatch_descriptor(int descriptor) override;
   // Watches for EPOLLIN with high priority, so that disk completions precede new requests.
   void watch_descriptor(int descriptor, Callback<> on_readable) override;
@@ -86,7 +88,7 @@ class EventLoop final : public PollingScheduler {
   void run_callbacks(std::vector<Callback<>>& callbacks);
   void run_posted_callbacks();
   void wait_for_events();
-  bool spin_for_events();
+  bool spin_for_events(MonotonicTime deadline);
   void arm_timer_descriptor();
 
   net::Poller poller_;

@@ -7,34 +7,30 @@
 namespace reckon::net {
 
 // Decides whether an idle event loop polls before it sleeps. Waking a thread on another core costs
-// about as much as polling for kMaxSpinDuration, so polling pays only while nearly every poll finds
-// an event. Otherwise at most one wait in 64 polls. See journal/data-path.md.
+// about as much as polling for kMaxSpinDuration, so polling pays only while nearly every wait is
+// shorter than that. See journal/data-path.md and journal/packets-and-wakeups.md.
 class SpinPolicy {
  public:
   static constexpr Duration kMaxSpinDuration = 250us;
 
-  // Call once for each wait. If it returns true, poll and then call record_spin().
-  bool should_spin() {
-    if (remaining_skip_count_ == 0) return true;
-    --remaining_skip_count_;
-    return false;
+  bool should_spin() const { return score_ > kMinSpinScore; }
+
+  // Call after each wait, whether it polled or slept.
+  void record_wait(Duration duration) {
+    score_ = std::clamp(score_ + (duration <= kMaxSpinDuration ? 1 : -kPenalty), 0, kMaxScore);
   }
 
-  void record_spin(bool has_found_event) {
-    if (has_found_event) {
-      skip_count_ = std::max(skip_count_ - 1, 0);
-    } else {
-      remaining_skip_count_ = skip_count_;
-      skip_count_ = std::min(2 * skip_count_ + 2, kMaxSkipCount);
-    }
-  }
+  // Call when a part of a frame has arrived. The rest arrives at the rate of the link, and the
+  // socket buffers it, so polling for each packet would gain nothing.
+  void record_partial_frame() { score_ = std::max(score_ - kPenalty, 0); }
 
  private:
-  static constexpr int kMaxSkipCount = 63;
+  // The score rises while fewer than one wait in 17 is long.
+  static constexpr int kPenalty = 16;
+  static constexpr int kMinSpinScore = 2 * kPenalty;
+  static constexpr int kMaxScore = 4 * kPenalty;
 
-  // The number of waits that do not poll after the next poll that finds nothing.
-  int skip_count_ = kMaxSkipCount;
-  int remaining_skip_count_ = kMaxSkipCount;
+  int score_ = 0;
 };
 
 }  // namespace reckon::net
