@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "pg/chunk_balance.h"
 #include "pg/version_confirmation.h"
 #include "protocol/key_range.h"
 #include "runtime/backoff.h"
@@ -9,73 +10,105 @@
 namespace reckon {
 namespace {
 
-constexpr size_t kMaxQueueLength = 32'768;
-constexpr size_t kDeletionWindow = 32;
+// More uploads than one node can write and delete in a grace period.
+constexpr size_t kMaxQueueLength = 131'072;
+// A put needs at least three consecutive commits, and a pg commits 8 chunks at a time. A deletion
+// needs one commit for each page of keys, so with these limits it outpaces the writers.
+constexpr size_t kPageKeyCount = 32;
+constexpr size_t kMaxDeletionCount = 256;
+constexpr size_t kMaxExaminedObjectCount = 64;
+constexpr size_t kMaxExaminedUploadsPerObject = 16;
+// The batches that start during one `transfer_timeout`, so a silent member delays no later batch.
+constexpr size_t kMaxBatchCount = 64;
+constexpr int kBatchesPerGracePeriod = 128;
+
+bool has_expired(const StoredObject& stored, ClusterTime time) {
+  const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored.data);
+  return marker && marker->expiry_time < time;
+}
 
 }  // namespace
 
-ChunkCollector::ChunkCollector(PgHost& host) : host_(host), context_(host.get_context()) {
+ChunkCollector::ChunkCollector(PgHost& host)
+    : host_(host),
+      context_(host.get_context()),
+      batch_interval_(context_.options.chunk_grace_period / kBatchesPerGracePeriod),
+      deletions_(kMaxDeletionCount),
+      batches_(kMaxBatchCount) {
   context_.store.set_manifest_listener(
       std::bind_front(&ChunkCollector::handle_replaced_manifest, this));
-  scan_task_.spawn(scan_periodically());
+  scan_tasks_.spawn(scan_chunks_periodically());
+  scan_tasks_.spawn(scan_markers_periodically(KeySpace::Upload));
+  scan_tasks_.spawn(scan_markers_periodically(KeySpace::Receipt));
 }
 
 ChunkCollector::~ChunkCollector() { context_.store.set_manifest_listener(nullptr); }
 
 void ChunkCollector::handle_replaced_manifest(PgId pg, std::string_view key) {
-  if (get_key_space(key) == KeySpace::Chunk || !host_.is_primary(pg) ||
-      changed_objects_.size() == kMaxQueueLength) {
-    return;
-  }
-  changed_objects_.emplace(pg.pool, get_key_hash(key));
-  if (change_task_.get_task_count() == 0) change_task_.spawn(examine_changed_objects());
+  if (get_key_space(key) == KeySpace::Chunk || !host_.is_primary(pg)) return;
+  add_candidate(pg.pool, get_key_hash(key));
 }
 
-Task<void> ChunkCollector::examine_changed_objects() {
-  while (!changed_objects_.empty()) {
-    for (const auto& [pool, key_hash] : std::exchange(changed_objects_, {})) {
-      // The first pass starts inside a change to the store, which must finish first.
-      co_await sleep_for(context_.scheduler, 0s);
-      co_await examine_uploads(pool, make_internal_prefix(KeySpace::Chunk, key_hash), 0s);
-    }
-  }
+void ChunkCollector::add_candidate(PoolId pool, uint64_t key_hash) {
+  if (candidates_.size() == kMaxQueueLength) return;
+  candidates_.emplace(pool, key_hash);
+  if (examination_task_.get_task_count() == 0) examination_task_.spawn(examine_candidates());
 }
 
-Task<void> ChunkCollector::scan_periodically() {
+Task<void> ChunkCollector::scan_chunks_periodically() {
+  Scheduler& scheduler = context_.scheduler;
+  uint64_t activation_count = 0;
   while (true) {
-    co_await sleep_for(context_.scheduler,
-                       apply_jitter(context_.scheduler, context_.options.upload_scan_interval));
+    const MonotonicTime scan_time =
+        scheduler.get_time() + apply_jitter(scheduler, context_.options.upload_scan_interval);
+    // The work that was queued before an activation may have failed, or been lost with its process.
+    do {
+      co_await sleep_for(scheduler, context_.options.maintenance_interval);
+    } while (scheduler.get_time() < scan_time &&
+             activation_count == host_.count_primary_activations());
+    activation_count = host_.count_primary_activations();
+
     const MapPointer map = context_.map;
     for (const PoolInfo& pool : map->get_pools()) {
-      for (const KeySpace space : {KeySpace::Upload, KeySpace::Chunk, KeySpace::Receipt}) {
-        co_await examine_uploads(pool.id, std::string(1, static_cast<char>(space)),
-                                 context_.options.upload_scan_step_delay);
+      const std::vector<uint64_t> key_hashes = co_await find_unbalanced_objects(host_, pool.id);
+      for (const uint64_t key_hash : key_hashes) {
+        while (candidates_.size() >= kMaxQueueLength / 2) {
+          co_await sleep_for(scheduler, context_.options.upload_scan_step_delay);
+        }
+        add_candidate(pool.id, key_hash);
       }
     }
   }
 }
 
-Task<void> ChunkCollector::examine_uploads(PoolId pool, std::string prefix, Duration step_delay) {
-  std::string start_key = prefix;
-  while (const auto row = co_await find_existing_key(pool, prefix, start_key)) {
-    start_key = get_key_successor(row->key);
-    const std::optional<UploadKeys> keys = UploadKeys::parse_key(row->key);
-    const bool is_chunk = get_key_space(row->key) == KeySpace::Chunk;
-    if (keys && is_chunk) start_key = get_prefix_end(keys->make_chunk_prefix());
-    if ((keys || !is_chunk) && host_.is_primary(row->pg)) {
-      co_await (is_chunk ? examine_chunks(row->pg, *keys, row->key)
-                         : expire_marker(row->pg, row->key));
-    }
-    co_await sleep_for(context_.scheduler, step_delay);
+Task<void> ChunkCollector::scan_markers_periodically(KeySpace space) {
+  while (true) {
+    co_await sleep_for(context_.scheduler,
+                       apply_jitter(context_.scheduler, context_.options.upload_scan_interval));
+    const MapPointer map = context_.map;
+    for (const PoolInfo& pool : map->get_pools()) co_await scan_markers(pool.id, space);
   }
 }
 
-Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key) {
-  const Result<StoredObject> stored = co_await read_key(pg, marker_key);
-  if (!stored) co_return;
-  const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
-  if (!marker || marker->expiry_time >= context_.services.get_cluster_time()) co_return;
-  const Sequence version = stored->info.get_version();
+Task<void> ChunkCollector::scan_markers(PoolId pool, KeySpace space) {
+  KeyRange range{.prefix = std::string(1, static_cast<char>(space))};
+  while (true) {
+    const std::vector<IndexedObject> rows = co_await list_next_rows(pool, range);
+    if (rows.empty()) co_return;
+    for (const IndexedObject& row : rows) {
+      if (!host_.is_primary(row.pg)) continue;
+      const Result<StoredObject> stored = co_await read_key(row.pg, row.key);
+      // Only unexpired markers pace the scan, so the pause does not limit the rate of deletions.
+      if (stored && has_expired(*stored, context_.services.get_cluster_time())) {
+        co_await deletions_.start_task(expire_marker(row.pg, row.key, stored->info.get_version()));
+      } else {
+        co_await sleep_for(context_.scheduler, context_.options.upload_scan_step_delay);
+      }
+    }
+  }
+}
+
+Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key, Sequence version) {
   const std::vector<PendingCheck> checks{{pg, {{marker_key, version}}}};
   if ((co_await confirm_checks(checks)).empty()) co_return;
   RECKON_COUNT_EVENT("pg_upload_expired");
@@ -84,8 +117,38 @@ Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key) {
   std::ignore = co_await delete_key(pg, std::move(marker_key), {is_unchanged});
 }
 
-Task<void> ChunkCollector::examine_chunks(PgId pg, UploadKeys keys, std::string chunk_key) {
-  if (queued_prefixes_.contains(keys.make_chunk_prefix())) co_return;
+Task<void> ChunkCollector::examine_candidates() {
+  TaskWindow examinations(kMaxExaminedObjectCount);
+  while (!candidates_.empty()) {
+    // An object that is replaced repeatedly during this pause is examined once.
+    co_await sleep_for(context_.scheduler, batch_interval_);
+    for (const auto& [pool, key_hash] : std::exchange(candidates_, {})) {
+      co_await examinations.start_task(examine_object(pool, key_hash));
+    }
+    co_await examinations.wait_until_idle();
+  }
+}
+
+Task<void> ChunkCollector::examine_object(PoolId pool, uint64_t key_hash) {
+  TaskWindow examinations(kMaxExaminedUploadsPerObject);
+  KeyRange range{.prefix = make_internal_prefix(KeySpace::Chunk, key_hash)};
+  std::string next_upload_key;
+  while (true) {
+    const std::vector<IndexedObject> rows = co_await list_next_rows(pool, range);
+    if (rows.empty()) break;
+    for (const IndexedObject& row : rows) {
+      const std::optional<UploadKeys> keys = UploadKeys::parse_key(row.key);
+      if (!keys || row.key < next_upload_key) continue;
+      next_upload_key = get_prefix_end(keys->make_chunk_prefix());
+      if (queued_prefixes_.contains(keys->make_chunk_prefix())) continue;
+      co_await examinations.start_task(examine_upload(row.pg, *keys, row.key));
+    }
+    range.start_key = std::max(range.start_key, next_upload_key);
+  }
+  co_await examinations.wait_until_idle();
+}
+
+Task<void> ChunkCollector::examine_upload(PgId pg, UploadKeys keys, std::string chunk_key) {
   // The order of these reads is the proof. The chunk shows that the marker was created. Its absence
   // afterwards shows that the upload can no longer commit. Only then is the manifest conclusive.
   const Result<StoredObject> chunk = co_await read_key(pg, std::move(chunk_key));
@@ -107,8 +170,10 @@ Task<void> ChunkCollector::examine_chunks(PgId pg, UploadKeys keys, std::string 
       for (const Extent& extent : manifest->extents) upload.referenced_extents.insert(extent.id);
     }
   }
-  if (!co_await find_unreferenced_key(upload, {}) || deletion_queue_.size() == kMaxQueueLength) {
-    co_return;
+  KeyRange range{.prefix = keys.make_chunk_prefix()};
+  if ((co_await list_unreferenced_keys(upload, range)).empty()) co_return;
+  while (deletion_queue_.size() == kMaxQueueLength) {
+    co_await sleep_for(context_.scheduler, context_.options.upload_scan_step_delay);
   }
   if (upload.referenced_extents.empty()) queued_prefixes_.insert(keys.make_chunk_prefix());
   upload.deletion_time = context_.scheduler.get_time() + context_.options.chunk_grace_period;
@@ -119,20 +184,29 @@ Task<void> ChunkCollector::examine_chunks(PgId pg, UploadKeys keys, std::string 
 Task<void> ChunkCollector::delete_queued_uploads() {
   while (!deletion_queue_.empty()) {
     const Duration delay = deletion_queue_.front().deletion_time - context_.scheduler.get_time();
-    co_await sleep_for(context_.scheduler, std::max<Duration>(delay, 0s));
-    std::vector<PendingCheck> checks;
-    for (const ClosedUpload& upload : deletion_queue_) {
-      if (checks.size() == kMaxVersionCheckCount ||
-          upload.deletion_time > context_.scheduler.get_time()) {
-        break;
-      }
-      checks.push_back({upload.pg, {{upload.keys.make_marker_key(), 0}, upload.manifest}});
+    if (delay > 0s) co_await sleep_for(context_.scheduler, delay + batch_interval_);
+    std::vector<ClosedUpload> uploads;
+    while (!deletion_queue_.empty() && uploads.size() < kMaxVersionCheckCount &&
+           deletion_queue_.front().deletion_time <= context_.scheduler.get_time()) {
+      uploads.push_back(std::move(deletion_queue_.front()));
+      deletion_queue_.pop_front();
     }
-    const std::set<size_t> confirmed_indexes = co_await confirm_checks(checks);
-    for (size_t index = 0; index < checks.size(); ++index, deletion_queue_.pop_front()) {
-      const ClosedUpload& upload = deletion_queue_.front();
-      if (confirmed_indexes.contains(index)) co_await delete_unreferenced_keys(upload);
-      queued_prefixes_.erase(upload.keys.make_chunk_prefix());
+    co_await batches_.start_task(delete_batch(std::move(uploads)));
+  }
+}
+
+Task<void> ChunkCollector::delete_batch(std::vector<ClosedUpload> uploads) {
+  std::vector<PendingCheck> checks;
+  checks.reserve(uploads.size());
+  for (const ClosedUpload& upload : uploads) {
+    checks.push_back({upload.pg, {{upload.keys.make_marker_key(), 0}, upload.manifest}});
+  }
+  const std::set<size_t> confirmed_indexes = co_await confirm_checks(checks);
+  for (size_t index = 0; index < uploads.size(); ++index) {
+    if (confirmed_indexes.contains(index)) {
+      co_await deletions_.start_task(delete_unreferenced_keys(std::move(uploads[index])));
+    } else {
+      queued_prefixes_.erase(uploads[index].keys.make_chunk_prefix());
     }
   }
 }
@@ -162,44 +236,52 @@ Task<std::set<size_t>> ChunkCollector::confirm_checks(const std::vector<PendingC
 }
 
 Task<void> ChunkCollector::delete_unreferenced_keys(ClosedUpload upload) {
-  std::deque<Future<Result<MutationResult>>> deletions;
-  std::string start_key;
-  while (auto key = co_await find_unreferenced_key(upload, start_key)) {
-    RECKON_COUNT_EVENT("pg_chunk_collected");
-    start_key = get_key_successor(*key);
-    deletions.push_back(delete_key(upload.pg, std::move(*key), {}));
-    if (deletions.size() < kDeletionWindow) continue;
-    if (!co_await deletions.front()) co_return;
-    deletions.pop_front();
-  }
-  if (!deletions.empty()) std::ignore = co_await deletions.back();
-}
-
-Task<std::optional<std::string>> ChunkCollector::find_unreferenced_key(const ClosedUpload& upload,
-                                                                       std::string start_key) {
-  const std::string prefix = upload.keys.make_chunk_prefix();
-  while (auto row =
-             co_await find_existing_key(upload.pg.pool, prefix, std::max(start_key, prefix))) {
-    const ExtentId extent_id = get_extent_id(row->key);
-    if (extent_id == kPartListExtentId || !upload.referenced_extents.contains(extent_id)) {
-      co_return std::move(row->key);
+  KeyRange range{.prefix = upload.keys.make_chunk_prefix()};
+  for (bool has_failed = false; !has_failed;) {
+    std::vector<std::string> keys = co_await list_unreferenced_keys(upload, range);
+    if (keys.empty()) break;
+    std::vector<Future<Result<MutationResult>>> results;
+    for (std::string& key : keys) {
+      RECKON_COUNT_EVENT("pg_chunk_collected");
+      results.push_back(delete_key(upload.pg, std::move(key), {}));
     }
-    start_key = get_prefix_end(upload.keys.make_extent_prefix(extent_id));
-    co_await sleep_for(context_.scheduler, 0s);
+    for (const auto& result : results) {
+      if (!co_await result) has_failed = true;
+    }
   }
-  co_return std::nullopt;
+  queued_prefixes_.erase(range.prefix);
 }
 
-Task<std::optional<IndexedObject>> ChunkCollector::find_existing_key(PoolId pool,
-                                                                     std::string prefix,
-                                                                     std::string start_key) {
-  while (true) {
-    KeyScan scan = co_await context_.store.scan_keys({pool, {prefix, start_key}, 1});
-    if (!scan.objects.empty()) co_return std::move(scan.objects.front());
-    if (!scan.next_key) co_return std::nullopt;
-    start_key = std::move(*scan.next_key);
-    co_await sleep_for(context_.scheduler, 0s);
+Task<std::vector<std::string>> ChunkCollector::list_unreferenced_keys(const ClosedUpload& upload,
+                                                                      KeyRange& range) {
+  std::vector<std::string> keys;
+  while (keys.empty()) {
+    std::vector<IndexedObject> rows = co_await list_next_rows(upload.pg.pool, range);
+    if (rows.empty()) break;
+    for (IndexedObject& row : rows) {
+      const ExtentId extent_id = get_extent_id(row.key);
+      if (extent_id == kPartListExtentId || !upload.referenced_extents.contains(extent_id)) {
+        keys.push_back(std::move(row.key));
+      } else {
+        range.start_key =
+            std::max(range.start_key, get_prefix_end(upload.keys.make_extent_prefix(extent_id)));
+      }
+    }
   }
+  co_return keys;
+}
+
+Task<std::vector<IndexedObject>> ChunkCollector::list_next_rows(PoolId pool, KeyRange& range) {
+  const std::string end_key = get_prefix_end(range.prefix);
+  range.start_key = std::max(range.start_key, range.prefix);
+  KeyScan scan;
+  while (scan.objects.empty() && range.start_key < end_key) {
+    co_await sleep_for(context_.scheduler, 0s);
+    const KeyScanRequest request{pool, range, kPageKeyCount};
+    scan = co_await context_.store.scan_keys(request);
+    range.start_key = scan.next_key.value_or(end_key);
+  }
+  co_return std::move(scan.objects);
 }
 
 Future<Result<StoredObject>> ChunkCollector::read_key(PgId pg, std::string key) {

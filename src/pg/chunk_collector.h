@@ -5,6 +5,7 @@
 
 #include "pg/pg_host.h"
 #include "protocol/confirmation_messages.h"
+#include "runtime/task_window.h"
 
 namespace reckon {
 
@@ -15,6 +16,9 @@ namespace reckon {
 // members confirm its reason from their own indexes, so neither a wrong index nor a second
 // collector can cause a wrong one. After any failure or disagreement the work is dropped, and the
 // periodic scan finds it again.
+//
+// A candidate comes from a replaced manifest or from a scan of the index. It is examined, waits for
+// the grace period, is confirmed in a batch, and is deleted. Each stage handles many concurrently.
 class ChunkCollector {
  public:
   explicit ChunkCollector(PgHost& host);
@@ -37,24 +41,29 @@ class ChunkCollector {
   };
 
   void handle_replaced_manifest(PgId pg, std::string_view key);
-  Task<void> examine_changed_objects();
-  Task<void> scan_periodically();
+  void add_candidate(PoolId pool, uint64_t key_hash);
+  Task<void> scan_chunks_periodically();
 
-  // Examines each upload that has a key with `prefix`, and waits `step_delay` after each.
-  Task<void> examine_uploads(PoolId pool, std::string prefix, Duration step_delay);
-  Task<void> expire_marker(PgId pg, std::string marker_key);
-  Task<void> examine_chunks(PgId pg, UploadKeys keys, std::string chunk_key);
+  // `space` is that of the markers or of the receipts.
+  Task<void> scan_markers_periodically(KeySpace space);
+  Task<void> scan_markers(PoolId pool, KeySpace space);
+  Task<void> expire_marker(PgId pg, std::string marker_key, Sequence version);
+
+  Task<void> examine_candidates();
+  Task<void> examine_object(PoolId pool, uint64_t key_hash);
+  Task<void> examine_upload(PgId pg, UploadKeys keys, std::string chunk_key);
 
   Task<void> delete_queued_uploads();
+  Task<void> delete_batch(std::vector<ClosedUpload> uploads);
   // Returns the indexes of the checks that all R members confirm.
   Task<std::set<size_t>> confirm_checks(const std::vector<PendingCheck>& pending);
   Task<void> delete_unreferenced_keys(ClosedUpload upload);
 
-  // Each returns the first key of its kind that is not less than `start_key`.
-  Task<std::optional<IndexedObject>> find_existing_key(PoolId pool, std::string prefix,
-                                                       std::string start_key);
-  Task<std::optional<std::string>> find_unreferenced_key(const ClosedUpload& upload,
-                                                         std::string start_key);
+  // Each returns the next page of `range` and advances `range.start_key` past it. A page is empty
+  // only at the end of the range.
+  Task<std::vector<std::string>> list_unreferenced_keys(const ClosedUpload& upload,
+                                                        KeyRange& range);
+  Task<std::vector<IndexedObject>> list_next_rows(PoolId pool, KeyRange& range);
 
   // Reads the data only of a Manifest.
   Future<Result<StoredObject>> read_key(PgId pg, std::string key);
@@ -63,14 +72,17 @@ class ChunkCollector {
 
   PgHost& host_;
   PgContext& context_;
-  // The key hashes of objects with a replaced manifest or a deleted marker.
-  std::set<std::pair<PoolId, uint64_t>> changed_objects_;
+  const Duration batch_interval_;
+  // The key hashes of objects that may have unreferenced chunks.
+  std::set<std::pair<PoolId, uint64_t>> candidates_;
   std::deque<ClosedUpload> deletion_queue_;
   // The chunk prefixes of the queued uploads that have no referenced extent.
   std::set<std::string> queued_prefixes_;
-  TaskScope change_task_;
+  TaskWindow deletions_;
+  TaskWindow batches_;
+  TaskScope examination_task_;
   TaskScope deletion_task_;
-  TaskScope scan_task_;
+  TaskScope scan_tasks_;
 };
 
 }  // namespace reckon

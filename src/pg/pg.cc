@@ -28,6 +28,7 @@ void Pg::handle_membership_change() {
   if (is_active() || !is_member()) peering_.set_urgent(false);
   roles_.peering_pgs.erase(id_);
   if (is_active()) {
+    roles_.primary_activation_count += is_primary();
     announce_read_only_activation();
   } else if (is_primary()) {
     roles_.peering_pgs.insert(id_);

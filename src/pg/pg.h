@@ -12,6 +12,8 @@ struct PgRoles {
   absl::btree_set<PgId> peering_pgs;
   // The number of pgs whose replica set contains this node.
   size_t member_count = 0;
+  // How often a pg has become active with this node as its primary.
+  uint64_t primary_activation_count = 0;
 };
 
 // One pg on one storage node that is in its replica set or still holds some of its data.

@@ -34,6 +34,7 @@ class PgHost {
   size_t count_peering_pgs() const { return pgs_.get_roles().peering_pgs.size(); }
   // Returns the number of pgs whose replica set contains this node.
   size_t count_assigned_pgs() const { return pgs_.get_roles().member_count; }
+  uint64_t count_primary_activations() const { return pgs_.get_roles().primary_activation_count; }
   bool is_primary(PgId id) const;
   DamageReport get_damage_report() const {
     return scrub_service_.get_damage_report(DamageReport::kMaxExampleCount);

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "pg/pg_host.h"
+
+namespace reckon {
+
+// Returns the key hashes, in the pgs of `pool` whose primary is this node, whose chunks do not add
+// up to the size of their object. Those have unreferenced chunks, an open upload, or a write during
+// the scan. Reads only the index, and pauses for `upload_scan_step_delay` after each step.
+Task<std::vector<uint64_t>> find_unbalanced_objects(PgHost& host, PoolId pool);
+
+}  // namespace reckon
