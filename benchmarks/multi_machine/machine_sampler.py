@@ -14,14 +14,20 @@ def sleep_until(unix_time: float) -> None:
     time.sleep(max(unix_time - time.time(), 0))
 
 
+def read_protocol_counters(protocol: str) -> dict[str, int]:
+    names, values = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines()
+                     if line.startswith(f"{protocol}:"))
+    return dict(zip(names, map(int, values)))
+
+
 def read_machine_counters() -> Sample:
     user, nice, system, _, _, interrupt, soft_interrupt, steal = (
         int(field) / TICKS_PER_S for field in Path("/proc/stat").read_text().split()[1:9])
-    names, values = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines()
-                     if line.startswith("Tcp:"))
-    tcp = dict(zip(names, map(int, values)))
+    tcp, udp = read_protocol_counters("Tcp"), read_protocol_counters("Udp")
     return {"machine_cpu_s": user + nice + system + interrupt + soft_interrupt, "steal_s": steal,
-            "sent_packets": tcp["OutSegs"], "received_packets": tcp["InSegs"],
+            "sent_packets": tcp["OutSegs"] + udp["OutDatagrams"],
+            "received_packets": tcp["InSegs"] + udp["InDatagrams"],
+            "dropped_datagrams": udp["InErrors"] + udp["SndbufErrors"],
             "retransmitted_packets": tcp["RetransSegs"],
             "opened_connections": tcp["ActiveOpens"] + tcp["PassiveOpens"]}
 

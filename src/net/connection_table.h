@@ -5,6 +5,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "net/connector.h"
+#include "net/descriptor_limit.h"
 #include "net/frame_stream.h"
 
 namespace reckon::net {

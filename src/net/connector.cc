@@ -4,9 +4,14 @@
 
 namespace reckon::net {
 
-Connector::Connector(EventLoop& loop, Resolver& resolver, const TlsTransportOptions& options,
-                     const Address& address, Callback<Result<FileDescriptor>> on_done)
-    : loop_(loop), options_(options), on_done_(std::move(on_done)), timer_(loop) {
+Connector::Connector(EventLoop& loop, Resolver& resolver, const Address& address,
+                     Duration connect_timeout, Duration dead_peer_timeout,
+                     Callback<Result<FileDescriptor>> on_done)
+    : loop_(loop),
+      connect_timeout_(connect_timeout),
+      dead_peer_timeout_(dead_peer_timeout),
+      on_done_(std::move(on_done)),
+      timer_(loop) {
   if (auto endpoints = resolve_address(address, ResolveMode::NumericOnly)) {
     handle_resolution(std::move(endpoints));
     return;
@@ -22,7 +27,7 @@ void Connector::handle_resolution(Result<std::vector<Endpoint>> endpoints) {
 
 void Connector::start_attempt() {
   Result<FileDescriptor> socket =
-      open_connecting_socket(endpoints_[attempt_count_++], options_.dead_peer_timeout);
+      open_connecting_socket(endpoints_[attempt_count_++], dead_peer_timeout_);
   if (!socket) {
     return timer_.start(0s, [this, error = forward_error(socket)] { finish_attempt(error); });
   }
@@ -30,7 +35,7 @@ void Connector::start_attempt() {
   loop_.watch_descriptor(socket_.get(), EPOLLOUT,
                          [this](uint32_t) { finish_attempt(get_connect_result(socket_)); });
   // On an overloaded loop the timer can fire before the event of an attempt that has succeeded.
-  timer_.start(options_.connect_timeout, [this] { finish_attempt(get_connect_result(socket_)); });
+  timer_.start(connect_timeout_, [this] { finish_attempt(get_connect_result(socket_)); });
 }
 
 void Connector::finish_attempt(const Result<void>& outcome) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "net/resolver.h"
-#include "net/transport_options.h"
 
 namespace reckon::net {
 
@@ -10,8 +9,8 @@ namespace reckon::net {
 class Connector {
  public:
   // `on_done` runs once, never inside the constructor, and may destroy the connector.
-  Connector(EventLoop& loop, Resolver& resolver, const TlsTransportOptions& options,
-            const Address& address, Callback<Result<FileDescriptor>> on_done);
+  Connector(EventLoop& loop, Resolver& resolver, const Address& address, Duration connect_timeout,
+            Duration dead_peer_timeout, Callback<Result<FileDescriptor>> on_done);
   ~Connector() { release_socket(); }
 
   // Asks the kernel, because a busy loop may not have seen the end of the attempt yet.
@@ -24,7 +23,8 @@ class Connector {
   FileDescriptor release_socket();
 
   EventLoop& loop_;
-  const TlsTransportOptions& options_;
+  const Duration connect_timeout_;
+  const Duration dead_peer_timeout_;
   Callback<Result<FileDescriptor>> on_done_;
   std::vector<Endpoint> endpoints_;
   size_t attempt_count_ = 0;

@@ -43,13 +43,15 @@ bool enable_reset_on_close(const FileDescriptor& socket) {
   return ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &setting, sizeof setting) == 0;
 }
 
+// The peer repeats its SYN anyway, so further SYN-ACKs would only add to a queue.
+bool limit_syn_ack_retransmissions(const FileDescriptor& listener) {
+  return set_option(listener, IPPROTO_TCP, TCP_SYNCNT, 1);
+}
+
 Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_timeout) {
   FileDescriptor socket(
       ::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket.is_open() && set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1) &&
-      // The first six retransmissions do not back off, which shortens the stall after a brief
-      // outage.
-      set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1) &&
       set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, dead_peer_timeout / 1ms) &&
       set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds) &&
       set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds) &&
@@ -62,9 +64,9 @@ Result<FileDescriptor> open_socket(const Endpoint& endpoint, Duration dead_peer_
 
 Result<FileDescriptor> listen_on_endpoint(Endpoint endpoint, Duration dead_peer_timeout) {
   Result<FileDescriptor> socket = open_socket(endpoint, dead_peer_timeout);
-  if (socket &&
-      (::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
-       ::listen(socket->get(), kListenBacklog) != 0 || !delay_acknowledgements(*socket))) {
+  if (socket && (::bind(socket->get(), endpoint.get_sockaddr(), endpoint.size) != 0 ||
+                 ::listen(socket->get(), kListenBacklog) != 0 || !delay_acknowledgements(*socket) ||
+                 !limit_syn_ack_retransmissions(*socket))) {
     return make_socket_error(errno);
   }
   return socket;
@@ -138,6 +140,11 @@ Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_p
     return make_socket_error(errno);
   }
   return socket;
+}
+
+void enable_fast_retransmission(const FileDescriptor& socket, Duration dead_peer_timeout) {
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, dead_peer_timeout / 1ms);
 }
 
 InputState poll_input(const FileDescriptor& socket) {

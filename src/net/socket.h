@@ -39,6 +39,8 @@ Result<void> get_connect_result(const FileDescriptor& socket);
 bool is_connecting(const FileDescriptor& socket);
 // Returns whether the retransmission timer has expired since the peer last acknowledged data.
 bool is_retransmitting(const FileDescriptor& socket);
+// The first six retransmissions do not back off, which shortens the stall after a brief outage.
+void enable_fast_retransmission(const FileDescriptor& socket, Duration dead_peer_timeout);
 // Returns whether data has arrived within about two retransmission timeouts.
 bool is_receiving(const FileDescriptor& socket);
 // Returns whether data is in flight, and none of it has timed out.

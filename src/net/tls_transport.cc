@@ -21,6 +21,8 @@ constexpr Duration kRefusalLogInterval = 1s;
 
 using State = net::Connection::State;
 
+bool is_server_role(Role role) { return role == Role::Node || role == Role::Monitor; }
+
 }  // namespace
 
 TlsTransport::TlsTransport(EventLoop& loop, AccessKey key, TlsTransportOptions options)
@@ -35,7 +37,7 @@ TlsTransport::~TlsTransport() {
 
 Result<void> TlsTransport::listen(const Destination& self, KeyLookup key_lookup) {
   Result<FileDescriptor> socket =
-      net::open_listening_socket(self.address, options_.dead_peer_timeout);
+      net::open_listening_socket(self.address, options_.client_dead_peer_timeout);
   RECKON_RETURN_IF_ERROR(socket);
   server_id_ = self.server_id;
   key_lookup_ = std::move(key_lookup);
@@ -83,14 +85,16 @@ void TlsTransport::start_connector(Connection& connection) {
     return connection.handshake_timer.start(
         kSocketRetryDelay, [this, &connection] { schedule_handshake_step(connection); });
   }
-  connection.connector =
-      std::make_unique<net::Connector>(loop_, resolver_, options_, connection.peer.address,
-                                       [this, &connection](Result<FileDescriptor> socket) {
-                                         if (!socket)
-                                           return close_connection(connection, socket.error());
-                                         connection.connector.reset();
-                                         start_handshake(connection, std::move(*socket));
-                                       });
+  const bool is_server = is_server_role(key_.role);
+  connection.connector = std::make_unique<net::Connector>(
+      loop_, resolver_, connection.peer.address,
+      is_server ? options_.connect_timeout : options_.client_dead_peer_timeout,
+      is_server ? options_.dead_peer_timeout : options_.client_dead_peer_timeout,
+      [this, &connection](Result<FileDescriptor> socket) {
+        if (!socket) return close_connection(connection, socket.error());
+        connection.connector.reset();
+        start_handshake(connection, std::move(*socket));
+      });
 }
 
 void TlsTransport::set_reverse_connection(const Destination& destination, ConnectionId id) {
@@ -274,6 +278,9 @@ void TlsTransport::finish_handshake(Connection& connection) {
   connection.is_high_priority = connection.is_control() || is_replication;
   if (connection.is_high_priority) {
     loop_.set_watch_priority(connection.stream.get_socket().get(), EventLoop::Priority::High);
+  }
+  if (is_server_role(connection.is_inbound() ? session.get_peer_key()->role : key_.role)) {
+    net::enable_fast_retransmission(connection.stream.get_socket(), options_.dead_peer_timeout);
   }
   resumption_count_ += session.uses_ticket();
   const AccessKey* client_key = session.uses_ticket() ? nullptr : session.get_peer_key().get();

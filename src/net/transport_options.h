@@ -19,10 +19,13 @@ struct TlsTransportOptions {
   // These threads encrypt, send, receive and decrypt large frames. They start on demand.
   size_t max_transfer_thread_count = 3;
 
-  // These two are short because TCP doubles its retransmission interval, so that a new connection
-  // notices a healed partition sooner than an old one.
+  // Between servers, these two are short because TCP doubles its retransmission interval, so that a
+  // new connection notices a healed partition sooner than an old one.
   Duration connect_timeout = 2s;
   Duration dead_peer_timeout = 4s;
+  // This replaces both on a client's connections. Thousands of clients that gave up on a congested
+  // machine and connected again would keep it congested (journal/client-attempts.md).
+  Duration client_dead_peer_timeout = 30s;
   // Longer than a busy server needs to work through a full listen backlog.
   Duration handshake_timeout = 10s;
   // Resumed connections have forward secrecy after this time.
