@@ -25,7 +25,7 @@ endif()
 
 include(cmake/modules.cmake)
 if(RECKON_BUILD_WHEEL)
-  foreach(module IN ITEMS client common config map net protocol rpc runtime sdk)
+  foreach(module IN ITEMS client common config datagram map net protocol rpc runtime sdk)
     add_subdirectory(src/${module})
   endforeach()
   add_subdirectory(python)

@@ -53,6 +53,7 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     add("--clients", type=int, default=20_000, help="in total")
     add("--client-lifetime", default="0s", help="mean; 0s is unlimited")
     add("--shared-connections", action="store_true", help="one connection pool per process")
+    add("--datagrams", choices=["on", "off"], help="default: that of the program")
     add("--processes-per-host", type=int,
         help="load generators (default: 3, or as many as the descriptor limit requires)")
     add("--program", type=resolve_path, help="of the clients (default: that of the servers)")

@@ -59,6 +59,7 @@ class Load(ExitStack):
                 self.start_process(
                     options.program or deployment.program, client_count,
                     options.stages[0].rate * share, start_time, options.duration,
+                    *([f"--datagrams={options.datagrams}"] if options.datagrams else []),
                     *(f"--rate-change={stage.start_s}s:{stage.rate * share}"
                       for stage in options.stages[1:]))
 

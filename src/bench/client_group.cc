@@ -22,7 +22,8 @@ ClientGroup::ConnectionPool::ConnectionPool(EventLoop& loop, const BenchOptions&
       messenger(loop, transport),
       context(loop, messenger,
               {.monitor_addresses = options.cluster.monitor_addresses,
-               .reads_only_from_primary = options.reads_only_from_primary}) {}
+               .reads_only_from_primary = options.reads_only_from_primary,
+               .uses_datagrams = options.uses_datagrams}) {}
 
 BenchCounters ClientGroup::ConnectionPool::get_counters() const {
   const ClientCounters& counters = context.get_counters();
@@ -35,7 +36,7 @@ BenchCounters ClientGroup::ConnectionPool::get_counters() const {
           .hedge_count = counters.hedge_count,
           .rejection_count = counters.rejection_count,
           .resumption_count = statistics.resumption_count,
-          .send_count = statistics.sent_request_count};
+          .send_count = statistics.sent_request_count + context.datagrams.get_call_count()};
 }
 
 ClientGroup::ClientGroup(EventLoop& loop, const BenchOptions& options, uint32_t thread_index)

@@ -263,6 +263,8 @@ void add_workload_options(Command command, BenchArguments& arguments) {
                      "Index of this process among them; requires --duration 0s");
   command.add_flag("--primary-reads", arguments.options.reads_only_from_primary,
                    "Read only from primaries, for comparison with the default");
+  command.add_option("--datagrams", arguments.options.uses_datagrams,
+                     "Whether small requests may be datagrams: on or off");
   command.add_flag("--final-read", arguments.has_final_read,
                    "Afterwards, read back every written key");
 }

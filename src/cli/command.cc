@@ -154,6 +154,7 @@ Option Command::add_option(const std::string& name, T& value,
   template Option Command::add_option<T>(const std::string&, std::add_lvalue_reference_t<T>, \
                                          const std::string&) const
 
+RECKON_INSTANTIATE_OPTION(bool);
 RECKON_INSTANTIATE_OPTION(std::string);
 RECKON_INSTANTIATE_OPTION(uint32_t);
 RECKON_INSTANTIATE_OPTION(uint64_t);

@@ -1,1 +1,1 @@
-reckon_add_module(client reckon_rpc)
+reckon_add_module(client reckon_datagram reckon_rpc)

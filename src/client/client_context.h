@@ -2,6 +2,7 @@
 
 #include "client/attempts/attempt_budget.h"
 #include "client/attempts/attempt_window.h"
+#include "client/attempts/datagram_path.h"
 #include "client/attempts/relay_table.h"
 #include "client/client_options.h"
 #include "client/hot_key_detector.h"
@@ -64,6 +65,8 @@ struct ClientContext {
   NodeHealth node_health{messenger.get_transport()};
   RelayTable relays{scheduler, messenger.get_transport(), node_health, monitor_use_counts,
                     options.monitor_addresses};
+  DatagramPath datagrams{scheduler, messenger,
+                         options.uses_datagrams ? options.max_datagram_rate : uint16_t{0}};
   HotKeyDetector hot_keys;
   AttemptWindow data_window{scheduler,
                             {.min_read_timeout = options.hedge_delay,

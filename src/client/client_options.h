@@ -12,6 +12,11 @@ struct ClientCoreOptions {
   // write. Off, because reads then stall with the primary and a hot key loads one node. Turn it on
   // only to repeat the comparison in journal/read-paths.md.
   bool reads_only_from_primary = false;
+  // Sends small requests as datagrams, which saves a client of a large cluster most connections.
+  // Off until the comparison in journal/datagrams.md is complete.
+  bool uses_datagrams = false;
+  // A node that gets more requests than this in a second gets a connection, which batches them.
+  uint16_t max_datagram_rate = 32;
 
   // A read with no reply after this long is overdue. The AttemptWindow raises this delay and the
   // next two while replies are slow.

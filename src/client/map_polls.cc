@@ -56,21 +56,44 @@ void MapTracker::send_poll(const Destination& server, bool is_paid, Callback<> o
 
 void MapTracker::poll_node(Poll poll) {
   ++context_.counters.map_poll_count;
-  context_.node_health.record_send(poll.send_time);
+  const MonotonicTime time = poll.send_time;
+  context_.node_health.record_send(time);
+  const NodeId node = *poll.server.server_id.get_node_id();
+  const ClusterMap* const map = routing_map_ ? routing_map_->get_map().get() : nullptr;
+  if (map == nullptr || map->find_node(node) == nullptr ||
+      !context_.datagrams.was_used_last(node) ||
+      !context_.relays.has_recently_replied(poll.server, time) ||
+      !context_.datagrams.is_usable(*map, node, RequestKind::Read, time)) {
+    return poll_on_connection(std::move(poll));
+  }
+  context_.datagrams.call(
+      *map, node, get_cluster_time(time), GetMapRequest{stamp_}, kPollCallTimeout,
+      guard_.bind([this, poll = std::move(poll)](const Result<ReplyHeader>& reply) mutable {
+        if (reply) return handle_node_reply(poll, reply);
+        // The map update may be too large. After a timeout, other polls have long followed.
+        if (reply.error().code != ErrorCode::Timeout) poll_on_connection(std::move(poll));
+      }));
+}
+
+void MapTracker::poll_on_connection(Poll poll) {
   const Destination server = poll.server;
   context_.messenger.call(
       server, GetMapRequest{stamp_}, {kPollCallTimeout},
       guard_.bind([this, poll = std::move(poll)](const Result<ReplyHeader>& reply) mutable {
-        const NodeId node = *poll.server.server_id.get_node_id();
-        const MonotonicTime time = context_.scheduler.get_time();
-        if (!reply) {
-          context_.node_health.mark_silent(node, /*is_unreachable=*/false, time);
-          return handle_poll_error(poll, reply.error());
-        }
-        context_.node_health.record_reply(node, time);
-        context_.relays.record_poll_reply(poll.server, has_current_map(*reply, poll.epoch), time);
-        handle_poll_reply(poll, *reply);
+        handle_node_reply(poll, reply);
       }));
+}
+
+void MapTracker::handle_node_reply(Poll& poll, const Result<ReplyHeader>& reply) {
+  const NodeId node = *poll.server.server_id.get_node_id();
+  const MonotonicTime time = context_.scheduler.get_time();
+  if (!reply) {
+    context_.node_health.mark_silent(node, /*is_unreachable=*/false, time);
+    return handle_poll_error(poll, reply.error());
+  }
+  context_.node_health.record_reply(node, time);
+  context_.relays.record_poll_reply(poll.server, has_current_map(*reply, poll.epoch), time);
+  handle_poll_reply(poll, *reply);
 }
 
 void MapTracker::poll_monitor(Poll poll) {
@@ -80,6 +103,7 @@ void MapTracker::poll_monitor(Poll poll) {
   if (call) return;
   ++context_.counters.monitor_request_count;
   call = start_monitor_call(monitor);
+  context_.datagrams.renew_ticket(monitor, poll.send_time);
   context_.messenger.call(monitor, BootstrapRequest{stamp_}, {kPollCallTimeout},
                           call->guard.bind([this, poll = std::move(poll)](
                                                Result<BootstrapRequest::Reply> reply) mutable {

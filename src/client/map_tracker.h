@@ -80,6 +80,8 @@ class MapTracker {
   // Single polls, in map_polls.cc.
   void send_poll(const Destination& server, bool is_paid, Callback<> on_reply = nullptr);
   void poll_node(Poll poll);
+  void poll_on_connection(Poll poll);
+  void handle_node_reply(Poll& poll, const Result<ReplyHeader>& reply);
   void poll_monitor(Poll poll);
   std::unique_ptr<MonitorCall> start_monitor_call(const Destination& monitor);
   void poll_through_monitor(const Destination& monitor, NodeId node);

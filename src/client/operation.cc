@@ -50,7 +50,7 @@ void Operation::mark_finished() {
 }
 
 bool Operation::is_pipelined(const Attempt& attempt) const {
-  return channel_ == Channel::Data && !attempt.relay &&
+  return channel_ == Channel::Data && !attempt.relay && !attempt.is_datagram &&
          get_context().node_health.get_in_flight_count(attempt.node) > 1;
 }
 
@@ -96,6 +96,11 @@ bool Operation::handle_reply(uint32_t number, const ReplyHeader& header, size_t 
 void Operation::record_reply(const Attempt& attempt, const ReplyHeader& header,
                              MonotonicTime time) {
   if (!attempt.relay) get_context().node_health.record_reply(attempt.node, time);
+  if (attempt.is_datagram) {
+    --unanswered_datagram_count_;
+  } else if (!attempt.relay && channel_ == Channel::Data) {
+    get_context().datagrams.record_connection_reply(attempt.node, attempt.send_time);
+  }
   // Any other refusal may have waited for a failover, which is no queue.
   if (!header.error) {
     get_window().record_reply(kind_, time - attempt.send_time, attempt.opens_connection, time);
@@ -123,6 +128,8 @@ void Operation::handle_call_error(uint32_t number, const Error& error) {
   if (!self_) return;
   if (attempt.relay) {
     get_context().relays.remove_relay(attempt.node);
+  } else if (attempt.is_datagram && error.code != ErrorCode::Timeout) {
+    require_connection();
   } else if (attempt.boot_id == get_map().get_liveness(attempt.node).boot_id) {
     const bool is_unreachable =
         error.code == ErrorCode::ConnectFailed || error.code == ErrorCode::ConnectionLost;

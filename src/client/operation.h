@@ -73,6 +73,12 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
     };
     Messenger& messenger = operation->session_->context.messenger;
     const CallOptions options = operation->make_call_options();
+    if (attempt.is_datagram) {
+      return operation->get_context().datagrams.call(
+          operation->get_map(), attempt.node,
+          operation->session_->map_tracker.get_cluster_time(attempt.send_time), request,
+          options.timeout, std::move(on_reply));
+    }
     attempt.connection = attempt.relay ? call_through_relay(messenger, *attempt.relay, attempt.node,
                                                             request.header.map_stamp.epoch, request,
                                                             options, std::move(on_reply))
@@ -87,6 +93,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   const std::optional<Error>& get_last_error() const { return last_error_; }
   // Whether `attempt` is on Channel::Data, behind requests that have no reply yet.
   bool is_pipelined(const Attempt& attempt) const;
+  // No further attempt is a datagram.
+  void require_connection() { needs_connection_ = true; }
   // False if every attempt so far is known to have had no effect.
   bool may_have_executed() const { return executions_.may_have_executed(); }
 
@@ -140,6 +148,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Returns the best of `targets` that has no pending attempt on its current path.
   std::optional<NodeId> select_target(const ReplicaSet& targets, MonotonicTime time) const;
   TargetState classify_target(NodeId node, MonotonicTime time) const;
+  bool can_send_datagram(NodeId node, MonotonicTime time) const;
   bool is_connected(NodeId node, MonotonicTime time) const;
   // Returns how long a reply may take before it is overdue.
   Duration get_reply_timeout(bool opens_connection, MonotonicTime time) const;
@@ -167,6 +176,9 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   AttemptBudget::Waiter budget_waiter_;
 
   AttemptList attempts_;
+  bool needs_connection_ =
+      channel_ != Channel::Data || request_size_bytes_ > datagram::kMaxDataSize;
+  uint32_t unanswered_datagram_count_ = 0;
   // The relays that have an unanswered ping of this operation.
   std::vector<Destination> pinged_relays_;
   uint32_t ping_count_ = 0;

@@ -108,6 +108,7 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
     const Attempt* const attempt = attempts_.find_pending_attempt(node, get_map());
     if (attempt == nullptr) continue;
     if (transport.is_transferring(attempt->connection)) return false;
+    attempts_.get_attempt(attempt->number).is_presumed_lost = attempt->is_datagram;
     // A node that answers other requests is busy, or the request waits for its pg.
     if (attempt->relay || health.get_last_reply_time(node) >= time - timeout / 2) continue;
     health.mark_silent(node, transport.is_stalled(attempt->connection), time);
@@ -254,7 +255,7 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
       return relay ? attempt.relay == *relay : !attempt.relay;
     };
     const Attempt* const attempt = attempts_.find_attempt(node, get_map(), is_on_path);
-    if (attempt != nullptr && attempt->is_pending) continue;
+    if (attempt != nullptr && attempt->is_pending && !attempt->is_presumed_lost) continue;
     const Rank rank{attempt ? attempt->number : 0, classify_target(node, time)};
     if (best_target && rank >= best_rank) continue;
     best_target = node;
@@ -277,13 +278,25 @@ Operation::TargetState Operation::classify_target(NodeId node, MonotonicTime tim
   if (session_->map_tracker.get_routing_map()->is_substitute(pg_, node)) {
     return TargetState::Substitute;
   }
-  return is_connected(node, time) ? TargetState::Ready : TargetState::NeedsConnection;
+  return can_send_datagram(node, time) || is_connected(node, time) ? TargetState::Ready
+                                                                   : TargetState::NeedsConnection;
+}
+
+// An operation repeats a lost datagram once. A connection then retransmits by itself, and shows
+// whether the link is broken.
+bool Operation::can_send_datagram(NodeId node, MonotonicTime time) const {
+  ClientContext& context = get_context();
+  if (needs_connection_ || !context.datagrams.is_usable(get_map(), node, kind_, time)) return false;
+  if (unanswered_datagram_count_ > 0 && !context.datagrams.has_received_reply()) return false;
+  if (unanswered_datagram_count_ > 1 && attempts_.has_attempted(node, get_map())) return false;
+  return !context.messenger.get_transport().is_connected(get_destination(node), channel_);
 }
 
 bool Operation::is_connected(NodeId node, MonotonicTime time) const {
   // The first condition saves a busy client the lookup.
-  return (channel_ == Channel::Data && get_context().node_health.get_last_reply_time(node) >=
-                                           time - get_context().options.hedge_delay) ||
+  return (channel_ == Channel::Data && !get_context().datagrams.was_used_last(node) &&
+          get_context().node_health.get_last_reply_time(node) >=
+              time - get_context().options.hedge_delay) ||
          get_context().messenger.get_transport().is_connected(get_destination(node), channel_);
 }
 
@@ -304,13 +317,22 @@ void Operation::send_attempt(NodeId node, bool is_first, MonotonicTime time) {
     const bool is_hedge = !is_first && !attempts_.has_attempted(node, get_map());
     ++(is_hedge ? context.counters.hedge_count : context.counters.retry_count);
   }
+  const bool is_datagram = can_send_datagram(node, time);
   Attempt& attempt = attempts_.add_attempt(node, get_map());
   attempt.send_time = time;
   if (const Destination* const relay = context.relays.find_relay(node)) {
     attempt.relay = *relay;
     context.relays.record_relayed_send();
   } else {
-    attempt.opens_connection = !is_connected(node, time);
+    attempt.is_datagram = is_datagram;
+    attempt.opens_connection = !is_datagram && !is_connected(node, time);
+    if (is_datagram) ++unanswered_datagram_count_;
+    if (attempt.opens_connection && !needs_connection_) {
+      context.datagrams.prepare_datagrams(get_map(), node,
+                                          session_->map_tracker.get_cluster_time(time), time);
+    } else if (!is_datagram && unanswered_datagram_count_ > 0) {
+      context.datagrams.renew_ticket(get_destination(node), time);
+    }
     context.node_health.record_send(time);
     if (channel_ == Channel::Data) ++context.node_health.get_in_flight_count(node);
   }

@@ -36,7 +36,7 @@ struct PoolBinding {
 
 // The size of an object is unknown until the reply. So that large replies do not accumulate on
 // Channel::Data, a pipelined read asks the node to omit large data, and is repeated on
-// Channel::Bulk.
+// Channel::Bulk. A datagram does the same, and is repeated on a connection.
 class ReadOperation final : public Operation {
  public:
   ReadOperation(RequestRouter& router, PoolBinding pool, PgId pg, uint64_t member_selector,
@@ -49,19 +49,31 @@ class ReadOperation final : public Operation {
         on_done_(std::move(on_done)) {
     request_.pool = pg.pool;
     router.get_context().record_read(get_start_time());
+    if (request_.range.length > datagram::kMaxDataSize &&
+        !router.get_context().datagrams.expects_small_read()) {
+      require_connection();
+    }
   }
 
   static size_t get_data_size(const ReadResult& result) { return result.data.size(); }
 
   void report_success(ReadResult result) {
-    const bool is_data_omitted = was_pipelined_ && result.data.empty() &&
-                                 request_.range.length > 0 &&
-                                 result.info.size_bytes > request_.range.offset;
+    const ByteRange& range = request_.range;
+    const uint64_t size_bytes = result.info.size_bytes;
+    const uint64_t length = std::min(range.length, size_bytes - std::min(range.offset, size_bytes));
+    const bool is_data_omitted =
+        (was_pipelined_ || was_datagram_) && result.data.empty() && length > 0;
     add_version_floor(result.info, pool_.version_floor);
-    if (!is_data_omitted) return std::exchange(on_done_, nullptr)(std::move(result));
-    router_.start_operation(*new ReadOperation(
+    if (!is_data_omitted) {
+      router_.get_context().datagrams.record_read_size(length);
+      return std::exchange(on_done_, nullptr)(std::move(result));
+    }
+    auto* const repetition = new ReadOperation(
         router_, std::move(pool_), get_pg(), member_selector_, std::move(request_),
-        {get_remaining_time(), Channel::Bulk}, std::move(on_done_)));
+        {get_remaining_time(), was_pipelined_ ? Channel::Bulk : Channel::Data},
+        std::move(on_done_));
+    repetition->require_connection();
+    router_.start_operation(*repetition);
   }
 
  private:
@@ -75,6 +87,8 @@ class ReadOperation final : public Operation {
     request_.range.length_limit = is_pipelined(attempt)
                                       ? get_session().context.options.max_pipelined_read_size
                                       : kMaxInlineSize;
+    was_datagram_ |= attempt.is_datagram;
+    if (attempt.is_datagram) request_.range.length_limit = datagram::kMaxDataSize;
     send_message(this, attempt, request_);
   }
 
@@ -92,6 +106,7 @@ class ReadOperation final : public Operation {
   ReadRequest request_;
   uint64_t member_selector_;
   bool was_pipelined_ = false;
+  bool was_datagram_ = false;
   Callback<Result<ReadResult>> on_done_;
 };
 

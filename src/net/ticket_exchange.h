@@ -28,6 +28,7 @@ class TicketExchange {
   // Has no effect if another ticket has replaced the one with `identity`.
   void discard_ticket(std::string_view identity);
 
+  const TicketKeys& get_keys() const { return keys_; }
   std::optional<PskSecret> derive_secret(std::string_view identity, const AccessKey& key) const {
     return keys_.derive_secret(identity, key, scheduler_.get_time());
   }

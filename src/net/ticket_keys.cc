@@ -44,6 +44,11 @@ void TicketKeys::erase_expired_keys(MonotonicTime time) {
   std::erase_if(keys_, [&](const auto& entry) { return entry.second.expiry_time <= time; });
 }
 
+const TicketKey* TicketKeys::find_key(uint64_t id, MonotonicTime time) const {
+  const auto key = keys_.find(id);
+  return key == keys_.end() || key->second.expiry_time <= time ? nullptr : &key->second;
+}
+
 std::map<uint64_t, TicketKey> TicketKeys::list_issuing_keys(MonotonicTime time) const {
   TicketKeys copy = *this;
   copy.erase_expired_keys(time + expiry_margin_);
@@ -69,11 +74,11 @@ std::optional<PskSecret> TicketKeys::derive_secret(std::string_view identity,
   const std::string_view digits = identity.substr(kIdentityPrefix.size(), kNumberSize);
   uint64_t id = 0;
   std::from_chars(digits.begin(), digits.end(), id, 16);
-  const auto key = keys_.find(id);
-  if (key == keys_.end() || key->second.expiry_time <= time) return std::nullopt;
+  const TicketKey* const key = find_key(id, time);
+  if (key == nullptr) return std::nullopt;
 
   const std::string message = access_key.secret + std::string(identity);
-  const auto& key_bytes = key->second.secret.bytes;
+  const auto& key_bytes = key->secret.bytes;
   PskSecret secret;
   RECKON_ASSERT(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key_bytes.data(), key_bytes.size(),
                                  message.data(), message.size(), secret.bytes.data()) == 0);

@@ -43,6 +43,8 @@ class TicketKeys {
   // Returns whether the key is new. A known key keeps its expiry time.
   bool add_key(uint64_t id, const TicketKey& key) { return keys_.emplace(id, key).second; }
   void erase_expired_keys(MonotonicTime time);
+  // Returns null if the key is unknown or has expired.
+  const TicketKey* find_key(uint64_t id, MonotonicTime time) const;
   // Returns the keys whose tickets have not expired at `time`, by id.
   std::map<uint64_t, TicketKey> list_issuing_keys(MonotonicTime time) const;
 

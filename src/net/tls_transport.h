@@ -7,6 +7,7 @@
 #include "net/handshake_queue.h"
 #include "net/listener.h"
 #include "net/transport_options.h"
+#include "net/udp/udp_host.h"
 #include "runtime/transport.h"
 
 namespace reckon {
@@ -30,6 +31,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   TlsTransport(EventLoop& loop, AccessKey key, TlsTransportOptions options = {});
   ~TlsTransport() override;
 
+  DatagramHost& get_datagram_host() override { return udp_host_; }
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   // Call it once, at start-up: unlike connect(), it blocks while it resolves a host name.
   Result<void> listen(const Destination& self, KeyLookup key_lookup) override;
@@ -101,6 +103,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
                                [this](const Frame& frame) { broadcast_control_frame(frame); }};
   MonotonicTime next_refusal_log_time_;
   net::ConnectionTable connections_;
+  net::UdpHost udp_host_{loop_, resolver_, tickets_.get_keys(), connections_};
   // Declared after `connections_`, which its threads use.
   net::ThreadPool transfer_threads_{options_.max_transfer_thread_count};
 

@@ -1,1 +1,1 @@
-reckon_add_module(node reckon_pg reckon_rpc)
+reckon_add_module(node reckon_datagram reckon_pg reckon_rpc)

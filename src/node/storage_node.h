@@ -2,6 +2,7 @@
 
 #include "node/access_key_table.h"
 #include "node/client_service.h"
+#include "node/datagram_service.h"
 #include "node/feature_level_file.h"
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
@@ -45,6 +46,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   Result<void> check_health() const;
   bool has_read_lease() const override { return lease_.has_lease(scheduler_.get_time()); }
   const ClientStatistics& get_client_statistics() const { return clients_.get_statistics(); }
+  const auto& get_datagram_statistics() const { return datagrams_.get_statistics(); }
 
  private:
   ClusterTime get_cluster_time() override { return clock_.get_time(); }
@@ -90,6 +92,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   MapFollower maps_;
   HeartbeatSender heartbeats_;
   ClientService clients_;
+  DatagramService datagrams_{options_, messenger_, maps_, clock_, keys_};
   std::unique_ptr<PgHost> pg_host_;
   std::optional<ChunkCollector> chunk_collector_;
   std::optional<DisputeService> dispute_service_;

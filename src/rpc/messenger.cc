@@ -130,9 +130,14 @@ void Messenger::handle_frame(ConnectionId connection, const PeerKey& peer_key, F
     if (router_ != nullptr) router_->handle_reply(connection);
     return handle_reply(connection, std::move(frame));
   }
+  dispatch_frame(transport_, connection, peer_key, frame);
+}
+
+void Messenger::dispatch_frame(FrameSender& sender, ConnectionId connection,
+                               const PeerKey& peer_key, const Frame& frame) {
   const Result<Route*> route = find_route(frame.type, peer_key);
-  if (!route) return reject_frame(connection, frame, route.error());
-  (*route)->handler(connection, peer_key, frame);
+  if (!route) return reject_frame(sender, connection, frame, route.error());
+  (*route)->handler(sender, connection, peer_key, frame);
 }
 
 void Messenger::dispatch_enclosed_message(EnclosedMessage message, const PeerKey& sender_key,
@@ -142,7 +147,7 @@ void Messenger::dispatch_enclosed_message(EnclosedMessage message, const PeerKey
                     std::move(message.body)};
   const Result<Route*> route = find_route(message.type, sender_key);
   if (!route) return responder.send_result(forward_error(route));
-  (*route)->handler(responder.connection_, sender_key, frame);
+  (*route)->handler(*responder.sender_, responder.connection_, sender_key, frame);
 }
 
 Result<Messenger::Route*> Messenger::find_route(MessageType type, const PeerKey& peer_key) {
@@ -167,9 +172,10 @@ void Messenger::handle_reply(ConnectionId connection, Frame frame) {
   finish_call(frame.call_id, tl::unexpected(error ? *error : error.error()));
 }
 
-void Messenger::reject_frame(ConnectionId connection, const Frame& frame, const Error& error) {
+void Messenger::reject_frame(FrameSender& sender, ConnectionId connection, const Frame& frame,
+                             const Error& error) {
   if (frame.kind != FrameKind::Request) return transport_.close(connection);
-  transport_.send(connection, {FrameKind::ErrorReply, frame.type, frame.call_id, encode(error)});
+  sender.send(connection, {FrameKind::ErrorReply, frame.type, frame.call_id, encode(error)});
 }
 
 void Messenger::handle_disconnect(ConnectionId connection, const Error& reason) {

@@ -37,25 +37,25 @@ struct CallOptions {
 template <typename Reply>
 class Responder {
  public:
-  Responder(Transport& transport, ConnectionId connection,
-            std::shared_ptr<const AccessKey> peer_key, const Frame& request)
-      : transport_(&transport),
+  Responder(FrameSender& sender, ConnectionId connection, std::shared_ptr<const AccessKey> peer_key,
+            const Frame& request)
+      : sender_(&sender),
         connection_(connection),
         peer_key_(std::move(peer_key)),
         type_(request.type),
         call_id_(request.call_id) {}
 
   void send_reply(const Reply& reply) const {
-    transport_->send(connection_, build_frame(FrameKind::Reply, type_, call_id_, reply));
+    sender_->send(connection_, build_frame(FrameKind::Reply, type_, call_id_, reply));
   }
 
   void send_encoded_reply(Bytes body) const {
-    transport_->send(connection_, {FrameKind::Reply, type_, call_id_, std::move(body)});
+    sender_->send(connection_, {FrameKind::Reply, type_, call_id_, std::move(body)});
   }
 
   void send_result(const Result<Reply>& result) const {
     if (result) return send_reply(*result);
-    transport_->send(connection_, {FrameKind::ErrorReply, type_, call_id_, encode(result.error())});
+    sender_->send(connection_, {FrameKind::ErrorReply, type_, call_id_, encode(result.error())});
   }
 
   ConnectionId get_connection() const { return connection_; }
@@ -66,7 +66,7 @@ class Responder {
  private:
   friend class Messenger;
 
-  Transport* transport_;
+  FrameSender* sender_;
   ConnectionId connection_;
   std::shared_ptr<const AccessKey> peer_key_;
   MessageType type_;
@@ -133,14 +133,14 @@ class Messenger final : private TransportHandler {
   template <typename Message, typename Function>
   void register_handler(std::vector<Role> allowed_roles, Function handler) {
     add_route(Message::kType,
-              {std::move(allowed_roles),
-               [this, handler = std::move(handler)](
-                   ConnectionId connection, const PeerKey& peer_key, const Frame& frame) mutable {
+              {std::move(allowed_roles), [this, handler = std::move(handler)](
+                                             FrameSender& sender, ConnectionId connection,
+                                             const PeerKey& peer_key, const Frame& frame) mutable {
                  Result<Message> message = decode<Message>(frame.body);
-                 if (!message) return reject_frame(connection, frame, message.error());
+                 if (!message) return reject_frame(sender, connection, frame, message.error());
                  if constexpr (requires { typename Message::Reply; }) {
-                   handler(std::move(*message), Responder<typename Message::Reply>(
-                                                    transport_, connection, peer_key, frame));
+                   handler(std::move(*message),
+                           Responder<typename Message::Reply>(sender, connection, peer_key, frame));
                  } else {
                    handler(std::move(*message));
                  }
@@ -159,6 +159,11 @@ class Messenger final : private TransportHandler {
                                  const std::shared_ptr<const AccessKey>& sender_key,
                                  const Responder<ForwardedRequest::Reply>& responder);
 
+  // Passes `frame` to its handler, which answers through `sender`. It must be a request unless
+  // `sender` is the transport.
+  void dispatch_frame(FrameSender& sender, ConnectionId connection,
+                      const std::shared_ptr<const AccessKey>& peer_key, const Frame& frame);
+
   // `router` may be null.
   void set_router(CallRouter* router) { router_ = router; }
 
@@ -175,7 +180,7 @@ class Messenger final : private TransportHandler {
 
   struct Route {
     std::vector<Role> allowed_roles;
-    Callback<ConnectionId, const PeerKey&, const Frame&> handler;
+    Callback<FrameSender&, ConnectionId, const PeerKey&, const Frame&> handler;
     bool allows_reverse_calls = false;
   };
 
@@ -199,7 +204,8 @@ class Messenger final : private TransportHandler {
                                  const CallOptions& options);
   void report_failure(const PendingCall& call, bool is_blocked, bool is_overdue);
   void add_route(MessageType type, Route route);
-  void reject_frame(ConnectionId connection, const Frame& frame, const Error& error);
+  void reject_frame(FrameSender& sender, ConnectionId connection, const Frame& frame,
+                    const Error& error);
   ConnectionId start_call(const Destination& destination, Frame request, CallOptions options,
                           Callback<const Result<Bytes>&> on_reply);
   void add_call(uint64_t call_id, PendingCall call, Duration timer_delay);

@@ -73,11 +73,22 @@ class TransportHandler {
   virtual void handle_disconnect(ConnectionId connection, const Error& reason) = 0;
 };
 
+// What the handler of a request needs to answer it.
+class FrameSender {
+ public:
+  virtual ~FrameSender() = default;
+
+  // May queue `frame` until the end of the loop iteration. Has no effect on a closed connection.
+  virtual void send(ConnectionId connection, Frame frame) = 0;
+};
+
+class DatagramHost;
+
 // Authenticated connections that deliver frames in order. A transport is created with the key that
 // its outbound connections present. Not thread-safe.
-class Transport {
+class Transport : public FrameSender {
  public:
-  virtual ~Transport() = default;
+  virtual DatagramHost& get_datagram_host() = 0;
 
   // Events are discarded while `handler` is null.
   virtual void set_handler(TransportHandler* handler) = 0;
@@ -98,9 +109,6 @@ class Transport {
   // Returns the connection that was last recorded for `destination`, if it is still open.
   virtual std::optional<ConnectionId> find_reverse_connection(
       const Destination& destination) const = 0;
-
-  // May queue `frame` until the end of the loop iteration. Has no effect on a closed connection.
-  virtual void send(ConnectionId connection, Frame frame) = 0;
 
   virtual void close(ConnectionId connection) = 0;
 

@@ -15,10 +15,14 @@ struct Attempt {
   // Empty for a direct attempt.
   std::optional<Destination> relay;
   MonotonicTime send_time;
+  // 0 for a datagram.
   ConnectionId connection;
   // What the budget has paid; 0 for a first attempt.
   double cost = 0;
   bool opens_connection = false;
+  bool is_datagram = false;
+  // Set once a datagram is overdue. It may still be answered.
+  bool is_presumed_lost = false;
   bool is_pending = true;
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "datagram/ticket_service.h"
+
 namespace reckon {
 namespace {
 
@@ -26,6 +28,8 @@ MapPublisher::MapPublisher(const MonitorContext& context,
       [this](const BootstrapRequest& request, const Responder<BootstrapRequest::Reply>& responder) {
         responder.send_result(make_bootstrap_reply(request));
       });
+  // A client asks for its first ticket together with its first map.
+  datagram::serve_ticket_requests(context.messenger);
   schedule_publication();
 }
 

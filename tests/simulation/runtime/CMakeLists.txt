@@ -1,2 +1,2 @@
-reckon_add_module(simulation_runtime reckon_net reckon_rpc)
+reckon_add_module(simulation_runtime reckon_datagram)
 target_include_directories(reckon_simulation_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -25,6 +25,10 @@ struct SimulatedCpuOptions {
   // The hypervisor takes each core away for this fraction of the time, which is below 1.
   double steal_fraction = 0;
   Duration max_steal_duration = 50ms;
+
+  Duration get_frame_cost(size_t size_bytes) const {
+    return frame_cost + kibibyte_cost * size_bytes / kKiB;
+  }
 };
 
 // Cores that the processes of one or more machines share in FIFO order.

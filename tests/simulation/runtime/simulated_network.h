@@ -9,6 +9,7 @@
 
 namespace reckon {
 
+class SimulatedDatagramHost;
 class SimulatedMachine;
 class SimulatedTransport;
 
@@ -29,6 +30,18 @@ struct SimulatedTcpOptions {
   bool (*is_load_frame)(const Frame&) = [](const Frame&) { return false; };
 };
 
+// Probabilities are per datagram. A stall delays only one datagram, and so reorders them.
+struct SimulatedDatagramOptions {
+  size_t size_limit = SimulatedTcpOptions().max_segment_size;
+  // 1 is a firewall that blocks UDP.
+  double loss_probability = 0;
+  // The copy arrives even if the original is lost, and may reach a later process.
+  double replay_probability = 0;
+  Duration min_replay_delay = 100us;
+  Duration max_replay_delay = 20s;
+  Duration key_rotation_period = TlsTransportOptions().ticket_key_lifetime / 2;
+};
+
 // May be changed at any time. Probabilities are per frame.
 struct SimulatedNetworkOptions {
   Duration min_latency = 50us;
@@ -43,6 +56,7 @@ struct SimulatedNetworkOptions {
   // Applies between two listening processes, except on Channel::Relayed, which carries clients'
   // calls. The copy arrives up to `max_stall` later.
   double duplicate_probability = 0;
+  SimulatedDatagramOptions datagrams;
 
   // If set, new connections exchange packets, which use the machines' SimulatedLinks. Otherwise
   // each frame is delivered whole, and a link has no limit.
@@ -126,6 +140,7 @@ class SimulatedNetwork {
 
  private:
   friend class SimulatedTransport;
+  friend class SimulatedDatagramHost;
   friend class SimulatedSocket;
   friend class FrameSocket;
   friend class TcpSocket;
@@ -146,6 +161,8 @@ class SimulatedNetwork {
   uint64_t last_connection_number_ = 0;
   absl::flat_hash_map<Address, SimulatedTransport*> listeners_;
   absl::flat_hash_map<Address, Address> forwarded_addresses_;
+  std::vector<SimulatedDatagramHost*> datagram_hosts_;
+  std::vector<Address> resolved_addresses_;
   absl::flat_hash_set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> blocked_links_;
   absl::flat_hash_set<std::pair<const SimulatedMachine*, const SimulatedMachine*>> blocked_ports_;
   absl::flat_hash_set<const SimulatedMachine*> isolated_machines_;

@@ -72,8 +72,7 @@ Phase SimulatedSocket::get_read_phase() const {
 
 void SimulatedSocket::charge_frame_cost(const Frame& frame) {
   if (SimulatedEventLoop* const loop = transport_.process_.get_event_loop()) {
-    const SimulatedCpuOptions& costs = loop->get_costs();
-    loop->charge_cost(costs.frame_cost + costs.kibibyte_cost * frame.body.size() / kKiB);
+    loop->charge_cost(loop->get_costs().get_frame_cost(frame.body.size()));
   }
 }
 

@@ -15,6 +15,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   virtual ~SimulatedSocket() = default;
 
   ConnectionId get_id() const { return id_; }
+  // Null before the handshake.
+  const SimulatedTransport* get_peer_transport() const { return peer_transport_; }
   Channel get_channel() const { return channel_; }
   bool is_open() const { return is_open_; }
   bool is_established() const { return peer_transport_ != nullptr; }

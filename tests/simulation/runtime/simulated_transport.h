@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "simulation/runtime/simulated_datagram_host.h"
 #include "simulation/runtime/simulated_socket.h"
 
 namespace reckon {
@@ -14,6 +15,7 @@ class SimulatedTransport final : public Transport {
   SimulatedTransport(SimulatedProcess& process, SimulatedNetwork& network, AccessKey key)
       : process_(process), network_(network), key_(std::move(key)) {}
 
+  DatagramHost& get_datagram_host() override { return datagram_host_; }
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   Result<void> listen(const Destination& self, KeyLookup key_lookup) override;
   ConnectionId connect(const Destination& destination, Channel channel) override;
@@ -35,6 +37,7 @@ class SimulatedTransport final : public Transport {
 
  private:
   friend class FrameSocket;
+  friend class SimulatedDatagramHost;
   friend class SimulatedSocket;
   friend class TcpSocket;
 
@@ -60,6 +63,7 @@ class SimulatedTransport final : public Transport {
   SimulatedProcess& process_;
   SimulatedNetwork& network_;
   AccessKey key_;
+  SimulatedDatagramHost datagram_host_{process_, network_, key_};
   ServerId server_id_;
   KeyLookup key_lookup_;
   TransportHandler* handler_ = nullptr;

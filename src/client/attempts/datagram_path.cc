@@ -1,0 +1,85 @@
+#include "client/attempts/datagram_path.h"
+
+#include "common/event_counter.h"
+#include "map/feature_level.h"
+
+namespace reckon {
+namespace {
+
+constexpr Duration kPingTimeout = 1s;
+
+uint16_t get_second(MonotonicTime time) { return time.time_since_epoch() / 1s; }
+
+}  // namespace
+
+DatagramPath::DatagramPath(Scheduler& scheduler, Messenger& messenger, uint16_t max_rate)
+    : scheduler_(scheduler), max_rate_(max_rate) {
+  if (max_rate > 0) client_.emplace(scheduler, messenger);
+}
+
+bool DatagramPath::is_usable(const ClusterMap& map, NodeId node, RequestKind kind,
+                             MonotonicTime time) const {
+  if (!client_ || !client_->has_ticket(time) || map.get_feature_level() < kRelease03FeatureLevel) {
+    return false;
+  }
+  if (!client_->has_received_reply() && is_blocked_) return false;
+  // A datagram without a reply would turn any later error of the mutation into OutcomeUnknown.
+  if (kind == RequestKind::Mutation && !client_->is_ticket_accepted()) return false;
+  if (node.value >= nodes_.size()) return true;
+  const NodeState& state = nodes_[node.value];
+  return state.unanswered_count < kMaxUnansweredCount &&
+         (state.second != get_second(time) || state.send_count < max_rate_);
+}
+
+DatagramPath::NodeState& DatagramPath::get_state(NodeId node) {
+  if (node.value >= nodes_.size()) nodes_.resize(node.value + 1);
+  return nodes_[node.value];
+}
+
+void DatagramPath::record_send(NodeId node) {
+  const MonotonicTime time = scheduler_.get_time();
+  first_send_time_ = first_send_time_.value_or(time);
+  NodeState& state = get_state(node);
+  state.was_used_last = true;
+  if (std::exchange(state.second, get_second(time)) != get_second(time)) state.send_count = 0;
+  ++state.send_count;
+  ++state.unanswered_count;
+}
+
+void DatagramPath::renew_ticket(const Destination& server, MonotonicTime time) {
+  if (client_ && client_->is_ticket_due(time)) client_->request_ticket(server);
+}
+
+void DatagramPath::prepare_datagrams(const ClusterMap& map, NodeId node, ClusterTime cluster_time,
+                                     MonotonicTime time) {
+  if (!client_ || map.get_feature_level() < kRelease03FeatureLevel) return;
+  if (client_->is_ticket_due(time))
+    return client_->request_ticket({node, map.find_node(node)->address});
+  if (client_->is_ticket_accepted() || time < next_ping_time_ ||
+      !is_usable(map, node, RequestKind::Read, time)) {
+    return;
+  }
+  next_ping_time_ = time + ping_backoff_.get_next_delay(scheduler_);
+  call(map, node, cluster_time, PingRequest{}, kPingTimeout,
+       [this](const Result<PingRequest::Reply>& reply) {
+         if (reply) ping_backoff_.reset();
+       });
+}
+
+// Once any datagram has been answered, a loss shows congestion, and clients that all moved to
+// connections would add to it.
+void DatagramPath::record_connection_reply(NodeId node, MonotonicTime send_time) {
+  if (!client_) return;
+  // The count saves a busy client the lookup of its connection for each request.
+  get_state(node) = {get_second(send_time), max_rate_};
+  if (!first_send_time_ || send_time < *first_send_time_ || client_->has_received_reply()) return;
+  RECKON_COUNT_EVENT("client_datagrams_blocked");
+  first_send_time_.reset();
+  is_blocked_ = true;
+}
+
+void DatagramPath::record_read_size(uint64_t size_bytes) {
+  large_read_share_ += ((size_bytes > datagram::kMaxDataSize ? 1 : 0) - large_read_share_) / 8;
+}
+
+}  // namespace reckon

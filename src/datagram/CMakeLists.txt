@@ -1,0 +1,1 @@
+reckon_add_module(datagram reckon_net reckon_rpc)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "datagram/datagram_server.h"
+#include "node/access_key_table.h"
+#include "node/map_follower.h"
+
+namespace reckon {
+
+// Receives clients' datagrams on the node's port, from the first map with the node's boot id on.
+class DatagramService {
+ public:
+  DatagramService(const NodeOptions& options, Messenger& messenger, MapFollower& maps,
+                  const ClusterClock& clock, const AccessKeyTable& keys);
+
+  const datagram::DatagramServer::Statistics& get_statistics() const {
+    return server_.get_statistics();
+  }
+
+ private:
+  datagram::DatagramServer server_;
+  bool has_started_ = false;
+};
+
+}  // namespace reckon
