@@ -34,14 +34,15 @@ void DisputeService::register_handler(Role role) {
 
 Task<Result<DisputeVersionRequest::Reply>> DisputeService::handle_request(
     DisputeVersionRequest request) {
-  auto& [pg, object, claimed_prefix_end] = request;
+  const PgId pg = request.pg;
+  StoredObject& object = request.object;
   object.info.is_disputed = true;
   // This store may have the version or lack it, and a condition accepts only one of the two.
   for (const ConditionKind kind : {ConditionKind::HasVersion, ConditionKind::Absent}) {
     co_await context_.prefetch_object(pg, object.key);
     if (has_later_version(pg, object.key, object.info.sequence)) co_return {};
     // Above `claimed_prefix_end`, this store may have purged a deletion that is not in doubt.
-    if (context_.store.get_replica(pg).purge_floor > claimed_prefix_end) break;
+    if (context_.store.get_replica(pg).purge_floor > request.claimed_prefix_end) break;
     const ObjectInfo local = context_.store.find_object(pg, object.key);
     const Condition condition{.kind = kind,
                               .version = (local.exists() ? local : object.info).get_version()};
