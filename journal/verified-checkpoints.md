@@ -49,7 +49,7 @@ sizes, backups, secondary instances, `SetOptions`, and FIFO, round-robin, tiered
 |---|---|
 | Check after the ingestion only | The misplaced file is committed by then, so one EIO would cost the whole store. |
 | Hold a snapshot, which forces level 0 and a new sequence number | The key range stays empty, and it invites the defect of 9.10. |
-| Read the file once, compare it, and serve RocksDB's reads from that copy | Chosen. No read can fail inside the ingestion. A lookup of every 64th row then confirms the placement. |
+| Read the file once, compare it, and serve RocksDB's reads from that copy | Chosen. No read can fail inside the ingestion. A lookup of every 64th row then confirms the placement. A file that fails is written once more before the node stops. |
 
 ## Merges
 

@@ -271,10 +271,15 @@ Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
-  Result<void> ingested =
-      convert_status(checkpoint_file_->write_rows(handle_->GetOptions(), rows)).and_then([&] {
-        return check_status(handle_->IngestExternalFile({checkpoint_file_->get_path()}, options));
-      });
+  rocksdb::Status written = checkpoint_file_->write_rows(handle_->GetOptions(), rows);
+  // The database is unchanged and the second attempt writes a new file, so the node need not stop.
+  if (!written.ok() && !written.IsNoSpace()) {
+    spdlog::warn("RocksDB index: {}; writing the checkpoint again", written.ToString());
+    written = checkpoint_file_->write_rows(handle_->GetOptions(), rows);
+  }
+  Result<void> ingested = convert_status(written).and_then([&] {
+    return check_status(handle_->IngestExternalFile({checkpoint_file_->get_path()}, options));
+  });
   // A partial file would keep the disk full until the next attempt.
   checkpoint_file_->remove_file().PermitUncheckedError();
   measure_size(*handle_);

@@ -206,7 +206,9 @@ class SystemCallTest : public testing::TestWithParam<std::tuple<Activity, FaultK
 
   void run_trial(Trial& trial, const Fault& fault) const {
     trial.may_have_corrupt_object = fault.call_kind == "read ./segment-N";
-    trial.run_process(fault, /*may_stop=*/true, make_activity_steps());
+    // The store writes such a checkpoint again.
+    const bool may_stop = fault.call_kind != "read ./index/checkpoint.tmp";
+    trial.run_process(fault, may_stop, make_activity_steps());
     // A new store needs free space to start. A migration needs what a daemon's reserve file frees.
     if (fault.fills_disk && exists(trial.get_options().directory / "store-identity")) {
       trial.run_process({.error_number = ENOSPC,
