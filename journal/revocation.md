@@ -46,7 +46,13 @@ A leader's memory of the gateways would miss one that was cut off before the ele
 are replicated. A name that stays for good would make every later revocation fail after one crash.
 So the command waits for the lease to expire and then reports the gateway as inactive, and the name is
 dropped after 10 minutes. While a node is silent, it may be extending that lease, and the gateway stays
-unconfirmed.
+unconfirmed. The first version dropped its name even then, and making a bucket private succeeded while that
+gateway still served it. Names now stay while R nodes are silent; fewer cannot serve a pg.
+
+Refusing admin requests only on a learner was not enough either. A voter that returns from a partition
+knows the leader before it has the missed entries. A follower now asks the leader for its key version before
+it forwards for an admin or gateway key. That costs a round trip, where a version in the request would
+have changed the format of every admin message.
 
 ## What a rebuild can know
 

@@ -23,7 +23,24 @@ Task<void> run_request(Task<Result<Reply>> task, Function on_done) {
   on_done(std::move(result));
 }
 
-Task<Result<Bytes>> wait_for_reply(Future<Result<Bytes>> reply) { co_return co_await reply; }
+// Keys of these roles can read secrets or change rights.
+bool is_privileged(const AccessKey& key) {
+  return key.role == Role::Admin || key.role == Role::Gateway;
+}
+
+// The leader trusts this monitor's check of the caller's key, but a follower that is catching up
+// may have kept that key past its revocation.
+template <typename Message>
+Task<Result<Bytes>> call_leader(const MonitorContext& context, Address leader, Message message,
+                                bool has_privileged_caller) {
+  if (has_privileged_caller) {
+    RECKON_CO_RETURN_IF_ERROR(co_await check_keys_current(context, leader, kForwardingTimeout));
+  }
+  const Future<Result<Bytes>> reply;
+  context.messenger.call_for_encoded_reply(leader, message, {kForwardingTimeout},
+                                           reply.get_callback());
+  co_return co_await reply;
+}
 
 }  // namespace
 
@@ -32,11 +49,9 @@ void LeaderRouter::forward_request(const Address& leader, const Message& message
                                    Responder<typename Message::Reply> responder) {
   RECKON_COUNT_EVENT("monitor_request_forwarded");
   if (leader != forwarding_leader_ || !leader_check_timer_.is_running()) check_forwarding_leader();
-  const Future<Result<Bytes>> reply;
-  context_.messenger.call_for_encoded_reply(leader, message, {kForwardingTimeout},
-                                            reply.get_callback());
+  const bool has_privileged_caller = is_privileged(responder.get_peer_key());
   forwarded_requests_.spawn(
-      run_request(wait_for_reply(reply),
+      run_request(call_leader(context_, leader, message, has_privileged_caller),
                   guard_.bind([responder = std::move(responder)](const Result<Bytes>& result) {
                     if (result) return responder.send_encoded_reply(*result);
                     if (is_unanswered(result) || result.error().code == ErrorCode::NotLeader) {
@@ -86,9 +101,8 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
   context_.messenger.register_handler<Message>(
       std::move(roles), [=, this](Message message, Responder<typename Message::Reply> responder) {
         const AccessKey& key = responder.get_peer_key();
-        // The leader trusts this monitor's check of the key, which a learner may have kept past
-        // its revocation.
-        if ((key.role == Role::Admin || key.role == Role::Gateway) && !context_.check_recovered()) {
+        // A learner's keys may be from before a rebuild, so their version proves nothing.
+        if (is_privileged(key) && !context_.check_recovered()) {
           return responder.send_reply(LeaderRedirect{context_.get_remote_leader_address()});
         }
         if constexpr (!std::is_same_v<Request, GetStatusRequest>) {

@@ -11,6 +11,8 @@ constexpr Duration kGatewayRemovalTimeout = 10min;
 struct GetKeyVersionRequest {
   static constexpr MessageType kType{541};
   using Reply = uint64_t;
+
+  bool requires_leader = false;
 };
 
 bool has_stopped(const ReplicatedState& state, NodeId id) {
@@ -36,9 +38,26 @@ uint64_t get_directory_version(const ReplicatedState& state) {
 
 void serve_key_version(const MonitorContext& context) {
   context.messenger.register_handler<GetKeyVersionRequest>(
-      {Role::Monitor}, [&context](GetKeyVersionRequest /*request*/, const auto& responder) {
+      {Role::Monitor}, [&context](GetKeyVersionRequest request, const auto& responder) {
+        if (request.requires_leader && !context.replica.is_leader()) {
+          return responder.send_result(
+              make_error(ErrorCode::NotLeader, "monitor {} is not the leader", context.options.id));
+        }
         responder.send_reply(context.state.get_cluster_record().access_keys.version);
       });
+}
+
+Task<Result<void>> check_keys_current(const MonitorContext& context, Address leader,
+                                      Duration timeout) {
+  const uint64_t own_version = context.state.get_cluster_record().access_keys.version;
+  const Result<uint64_t> version = co_await context.messenger.call(
+      leader, GetKeyVersionRequest{.requires_leader = true}, {timeout});
+  // A leader of release 0.2 does not know the request.
+  if (has_error_code(version, ErrorCode::ProtocolError)) co_return {};
+  RECKON_CO_RETURN_IF_ERROR(version);
+  if (*version <= own_version) co_return {};
+  co_return make_error(ErrorCode::NotLeader, "the leader has key version {}, and this monitor {}",
+                       *version, own_version);
 }
 
 PropagationService::PropagationService(const MonitorContext& context, EditQueue& edits)
@@ -80,9 +99,21 @@ Task<Result<void>> PropagationService::save_gateway_names() {
   co_return {};
 }
 
+// A pg whose members are all cut off from the monitors keeps serving (P5), and those nodes extend
+// the lease of a gateway on their side indefinitely.
+bool PropagationService::can_silent_nodes_serve() const {
+  PropagationReport report;
+  add_nodes(report, /*is_for_gateways_only=*/true);
+  const size_t silent_count = tracker_.count_silent_nodes(report, context_.scheduler.get_time());
+  return std::ranges::any_of(context_.state.get_map()->get_pools(), [&](const PoolInfo& pool) {
+    return silent_count >= pool.replica_count;
+  });
+}
+
 Task<void> PropagationService::remove_silent_gateways() {
   while (true) {
     co_await sleep_for(context_.scheduler, kGatewayRemovalTimeout / 10);
+    if (can_silent_nodes_serve()) continue;
     tracker_.remove_silent_gateways(context_.scheduler.get_time() - kGatewayRemovalTimeout);
     std::ignore = co_await save_gateway_names();
   }

@@ -9,8 +9,13 @@ namespace reckon {
 // Returns a sum of change counters. The epoch would also change with every node failure.
 uint64_t get_directory_version(const ReplicatedState& state);
 
-// Makes this monitor tell the leader which version of the keys it has.
+// Makes this monitor tell the others which version of the keys it has.
 void serve_key_version(const MonitorContext& context);
+
+// Fails with NotLeader unless `leader` leads, and has no newer keys than this monitor had at the
+// start of the call.
+Task<Result<void>> check_keys_current(const MonitorContext& context, Address leader,
+                                      Duration timeout);
 
 // Reports the processes that lack a change of the keys or buckets, on the leader. The names of the
 // gateways are replicated, so that a new leader also knows those that cannot reach it.
@@ -28,6 +33,7 @@ class PropagationService {
   void add_nodes(PropagationReport& report, bool is_for_gateways_only) const;
   Task<void> add_monitors(PropagationReport& report) const;
   Task<Result<void>> save_gateway_names();
+  bool can_silent_nodes_serve() const;
   Task<void> remove_silent_gateways();
 
   const MonitorContext& context_;

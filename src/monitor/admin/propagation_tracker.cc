@@ -42,12 +42,17 @@ bool PropagationTracker::has_node_confirmed(NodeId id, BootId boot_id, uint64_t 
          node->second.key_version >= key_version;
 }
 
-void PropagationTracker::add_gateways(PropagationReport& report, MonotonicTime time) const {
-  // A node without a leader extends the lease of a gateway that reaches it.
-  const bool has_silent_node = std::ranges::any_of(report.unconfirmed.nodes, [&](NodeId id) {
+size_t PropagationTracker::count_silent_nodes(const PropagationReport& report,
+                                              MonotonicTime time) const {
+  return std::ranges::count_if(report.unconfirmed.nodes, [&](NodeId id) {
     const auto node = nodes_.find(id);
     return node == nodes_.end() || time - node->second.heartbeat_time >= kMinLeaderOutage / 2;
   });
+}
+
+void PropagationTracker::add_gateways(PropagationReport& report, MonotonicTime time) const {
+  // A node without a leader extends the lease of a gateway that reaches it.
+  const bool has_silent_node = count_silent_nodes(report, time) > 0;
   for (const auto& [name, gateway] : gateways_) {
     if (gateway.directory_version >= report.version.directory) continue;
     const MonotonicTime expiry_time =

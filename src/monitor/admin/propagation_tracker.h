@@ -19,6 +19,8 @@ class PropagationTracker {
 
   std::set<std::string> list_gateway_names() const;
   bool has_node_confirmed(NodeId id, BootId boot_id, uint64_t key_version) const;
+  // Counts the nodes in `report.unconfirmed` that have sent no recent heartbeat.
+  size_t count_silent_nodes(const PropagationReport& report, MonotonicTime time) const;
   // Adds the gateways that lack `report.version`. `report` already has the nodes.
   void add_gateways(PropagationReport& report, MonotonicTime time) const;
 

@@ -77,6 +77,17 @@ class Revocation : public Scenario {
     return cluster.find_leader() == &monitors[2] ? monitors[1] : monitors[2];
   }
 
+  void check_gateway_key_is_refused(const SimulatedMonitor& monitor) {
+    Messenger& messenger =
+        cluster.add_machine("revoked").start_process(gateway_key).get_messenger();
+    for (int count = 0; count < 600; ++count) {
+      const auto reply = cluster.wait_for(
+          messenger.call(monitor.get_destination(), LeaderRequest<GetDirectoryRequest>{}, {}));
+      ASSERT_TRUE(!reply || std::holds_alternative<LeaderRedirect>(*reply));
+      cluster.run_for(5ms);
+    }
+  }
+
   void change_monitors(const ChangeMonitorsRequest& request) {
     for (int attempt = 0; !cluster.wait_for(cluster.call_admin(request)); ++attempt) {
       ASSERT_LT(attempt, 100);
@@ -251,6 +262,11 @@ TEST_F(Revocation, PrivateBucketNamesAGatewayThatUnreachableNodesKeepServing) {
   EXPECT_EQ(get_object(gateway, std::nullopt), "");
   EXPECT_FALSE(gateway.get_poller().check_health());
 
+  // The leader does not presume that this gateway is gone.
+  cluster.run_for(12min);
+  EXPECT_EQ(get_object(gateway, std::nullopt), "");
+  EXPECT_THAT(make_bucket_private(gateways.front()).body, HasSubstr("by gateway far;"));
+
   cluster.get_network().heal_partitions();
   cluster.run_for(10s);
   EXPECT_EQ(make_bucket_private(gateways.front()).error_code, "");
@@ -264,13 +280,18 @@ TEST_F(Revocation, RecoveringMonitorDoesNotForwardForARevokedKey) {
   // It learns of the leader, but not of the entries that it has missed.
   holds.hold_messages<paxos::FetchRequest>({.source = &follower});
   follower.start();
-  Messenger& messenger = cluster.add_machine("revoked").start_process(gateway_key).get_messenger();
-  for (int count = 0; count < 300; ++count) {
-    const auto reply = cluster.wait_for(
-        messenger.call(follower.get_destination(), LeaderRequest<GetDirectoryRequest>{}, {}));
-    ASSERT_TRUE(!reply || std::holds_alternative<LeaderRedirect>(*reply));
-    cluster.run_for(5ms);
-  }
+  check_gateway_key_is_refused(follower);
+}
+
+TEST_F(Revocation, LaggingVoterDoesNotForwardForARevokedKey) {
+  SimulatedMonitor& follower = find_follower();
+  cluster.get_network().isolate_machine(follower.get_machine());
+  call_admin(RevokeKeyRequest{gateway_key.name});
+  cluster.run_for(30s);
+  ASSERT_TRUE(follower.is_voting());
+  holds.hold_messages<paxos::FetchRequest>({.source = &follower});
+  cluster.get_network().heal_partitions();
+  check_gateway_key_is_refused(follower);
 }
 
 TEST_F(Revocation, SizeLimitOfTheKeysDoesNotRefuseAReduction) {
