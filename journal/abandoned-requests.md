@@ -24,14 +24,17 @@ These were compared by their interleavings; only the last was built.
   an abandoned `public-read` could still commit. It now always writes.
 - **Bucket settings** have their own version from feature level 3. The version of the whole directory
   would have let the creation of other buckets starve a change that makes one private. CreateBucket and
-  DeleteBucket only check the connection, once the monitors have shown a quorum.
+  DeleteBucket only check the connection, once the monitors have shown a quorum. A late one replaces no
+  object: a creation fails if the name exists, and a deletion if its pool id is gone or has objects.
 - **Concurrent writes to one key** would fail each other's fences. Treating the loser as overwritten is
   wrong when the winner is conditional, so it retries, and a queue per key keeps that to one contender
   for each gateway.
 - **ffmpeg** closes without waiting for any response, so cancelling would lose the end of every stream
   that follows the documentation of 0.2. Its requests are chunked and have no signature header. Those get
-  a first attempt after the close, and the queue keeps successive playlists in order. Such a request can
-  still replace a write that another gateway committed before its version was read.
+  a first attempt after the close, and the queue keeps successive playlists in order. At first that also
+  exempted a chunked upload whose client had timed out, which then replaced the later write. Such a client
+  waits before it closes, and ffmpeg does not. `TCP_INFO` has the arrival times of the last data and of the
+  FIN, even if the gateway was paused, so the exemption now ends when they are 500 ms apart.
 
 The gateway learns of the close from TCP. A proxy that keeps its own connection open hides it.
 

@@ -1,5 +1,7 @@
 #include "http/client_socket.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -78,6 +80,14 @@ bool ClientSocket::is_closed_by_peer() const {
   pollfd descriptor{.fd = socket_.get(), .events = POLLRDHUP};
   ::poll(&descriptor, 1, 0);
   return descriptor.revents != 0;
+}
+
+Duration ClientSocket::get_peer_wait_time() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  // Both are ages. A FIN carries an acknowledgement, but no data.
+  return std::chrono::milliseconds(int64_t{info.tcpi_last_data_recv} - info.tcpi_last_ack_recv);
 }
 
 void ClientSocket::restart_timeout() {

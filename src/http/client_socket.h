@@ -37,6 +37,9 @@ class ClientSocket {
 
   // Asks the kernel whether the client has ended its side of the stream, even if input is unread.
   bool is_closed_by_peer() const;
+  // Returns the time from the client's last data to its last segment, as the kernel received them.
+  // After is_closed_by_peer(), that is how long the client waited for a response.
+  Duration get_peer_wait_time() const;
 
   void restart_timeout();
 

@@ -131,6 +131,7 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   RECKON_CO_RETURN_IF_ERROR(request);
 
   request->is_connection_closed = [this] { return socket_.is_closed_by_peer(); };
+  request->get_client_wait_time = [this] { return socket_.get_peer_wait_time(); };
   request->body_size = parser.content_length().value_or(0);
   if (const auto encoding = request->headers.find_value("transfer-encoding")) {
     if (to_lower_case(*encoding) != "chunked") {

@@ -60,6 +60,8 @@ struct HttpRequest {
   // Absent for a chunked body.
   std::optional<uint64_t> body_size = 0;
   std::function<bool()> is_connection_closed = [] { return false; };
+  // Once the connection is closed, returns how long the client kept it open after its last byte.
+  std::function<Duration()> get_client_wait_time = [] { return Duration(); };
 };
 
 struct HttpResponse {

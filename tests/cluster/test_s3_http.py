@@ -211,6 +211,24 @@ def test_streaming_uploads_survive_the_exit_of_the_client(cluster, gateway, s3):
     wait_until(lambda: cluster.get_object("playlist") == b"9", "the last playlist")
 
 
+def test_chunked_upload_is_cancelled_after_its_client_has_timed_out(cluster, gateway):
+    token = cluster.run_cli("gateway", "token", "default/", "--write").stdout.decode().strip()
+    gateway.process.send_signal(signal.SIGSTOP)
+    os.waitpid(gateway.process.pid, os.WUNTRACED)
+    for key, timeout_s in (("abandoned", 1), ("streamed", 0)):
+        with connect_to(gateway) as connection:
+            connection.sendall(
+                f"PUT /default/{key} HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer {token}\r\n"
+                "Transfer-Encoding: chunked\r\n\r\n3\r\nold\r\n0\r\n\r\n".encode())
+            select([connection], [], [], timeout_s)
+    cluster.run_cli("put", "default/abandoned", "-", stdin=b"new")
+    gateway.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: gateway.read_metric("gateway_request_abandoned") == 1, "the cancellation")
+    wait_until(lambda: gateway.send_signed_request("GET", "/default/streamed").content == b"old",
+               "the streaming upload")
+    assert cluster.get_object("abandoned") == b"new"
+
+
 def test_writes_that_a_paused_gateway_received_before_the_close_are_cancelled(cluster, gateway, s3):
     s3.put_object(Bucket="default", Key="source", Body=bytes(3 * MIB))
     requests = [

@@ -6,12 +6,16 @@
 namespace reckon::gateway {
 namespace {
 
+// Allows for one retransmission of the FIN.
+constexpr Duration kMaxStreamingCloseDelay = 500ms;
+
 // ffmpeg sends chunked requests without a signature header, and closes the connection without
-// reading the responses. For such a client, closing does not abandon the request.
+// waiting for the responses. For such a client, closing does not abandon the request.
 bool is_streaming_upload(const S3Request& request) {
   const FieldList& headers = request.http.headers;
   return !request.http.body_size && !headers.contains("expect") &&
-         !(request.identity.verifier && headers.contains("authorization"));
+         !(request.identity.verifier && headers.contains("authorization")) &&
+         request.http.get_client_wait_time() < kMaxStreamingCloseDelay;
 }
 
 bool has_version_condition(const Mutation& mutation) {
