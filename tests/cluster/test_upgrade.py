@@ -4,6 +4,8 @@ RECKON_PREVIOUS_BUILD_DIRECTORY names a build of the previous release, with `rec
 """
 
 import os
+import re
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -115,16 +117,76 @@ def check_clients(cluster, previous_directory, gateways, stored_objects):
             run_command(program, *command.split(), "--config", cluster.config_path)
 
 
-@pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="set RECKON_PREVIOUS_BUILD_DIRECTORY")
+@pytest.fixture
+def previous_directory():
+    if not PREVIOUS_BUILD_DIRECTORY:
+        pytest.skip("set RECKON_PREVIOUS_BUILD_DIRECTORY")
+    return Path(PREVIOUS_BUILD_DIRECTORY).resolve()
+
+
+class PreviousCluster(LocalCluster):
+    def run_launcher(self, subcommand, *arguments):
+        run_command(Path(PREVIOUS_BUILD_DIRECTORY).resolve() / "reckon", "cluster", subcommand,
+                    "--dir", self.directory, *arguments)
+
+
+def test_background_work_beside_daemons_of_the_previous_release(start_cluster, previous_directory):
+    cluster = start_cluster(cluster_type=PreviousCluster, node_count=3)
+
+    def upgrade_daemons(daemons):
+        for daemon in daemons:
+            restart_daemon(cluster, daemon, RECKON)
+            cluster.wait_until_healthy()
+
+    def count_events(name):
+        return sum(cluster.read_metric(node, name) for node in cluster.nodes[:2])
+
+    def list_warnings():
+        return cluster.query_json("status")["warnings"]
+
+    # A follower of this release forwards to a leader of the previous one.
+    leader_id = cluster.query_json("status")["monitors"]["leader"]
+    follower = next(monitor for monitor in cluster.monitors if monitor.id != leader_id)
+    upgrade_daemons([follower, *cluster.nodes[:2]])
+    forwarded_count = cluster.read_metric(follower, "monitor_request_forwarded")
+    config = (cluster.directory / "admin.toml").read_text()
+    address = tomllib.loads(config)["monitors"][follower.id]
+    config_path = cluster.directory / "follower.toml"
+    config_path.touch(mode=0o600)
+    config_path.write_text(re.sub("(?m)^monitors = .*", f'monitors = ["{address}"]', config))
+    cluster.run_cli("key", "list", config_path=config_path)
+    assert cluster.read_metric(follower, "monitor_request_forwarded") > forwarded_count
+    assert "cluster finalize" in list_warnings()[0]
+
+    objects = {f"key{index}": os.urandom(1 << 20) + b"x" for index in range(20)}
+    for key, content in objects.items():
+        cluster.put_object(key, content[::-1])
+        cluster.put_object(key, content)
+    wait_until(lambda: count_events("pg_collection_postponed"), "a postponed collection")
+    assert count_events("pg_chunk_collected") == 0
+
+    cluster.kill_daemons(cluster.nodes[:1])
+    cluster.wipe_directories(cluster.nodes[:1])
+    upgrade_daemons(cluster.nodes[:1])
+    assert count_events("pg_page_copied_twice") > 0
+
+    cluster.run_cli("pool", "create", "other")
+    cluster.run_cli("put", "other/key", "-", stdin=b"data")
+    assert cluster.run_cli("pool", "delete", "other", expected_exit_code=None).returncode != 0
+    cluster.run_cli("delete", "other/key")
+    cluster.run_cli("pool", "delete", "other")
+
+    upgrade_daemons(cluster.monitors + cluster.nodes[2:])
+    wait_until(lambda: count_events("pg_chunk_collected"), "the collection to resume")
+    cluster.run_cli("cluster", "finalize")
+    assert list_warnings() == []
+    for key, content in objects.items():
+        assert cluster.get_object(key) == content
+
+
 @pytest.mark.parametrize("load_release", ["previous", "current"])
-def test_upgrade_from_the_previous_release(start_cluster, load_release):
-    previous_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
+def test_upgrade_from_the_previous_release(start_cluster, previous_directory, load_release):
     previous = previous_directory / "reckon"
-
-    class PreviousCluster(LocalCluster):
-        def run_launcher(self, subcommand, *arguments):
-            run_command(previous, "cluster", subcommand, "--dir", self.directory, *arguments)
-
     cluster = start_cluster("--racks=4", cluster_type=PreviousCluster, node_count=4)
     level = cluster.query_json("map", "show")["settings"]["feature_level"]
     load_program = previous if load_release == "previous" else RECKON
