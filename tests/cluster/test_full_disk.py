@@ -58,6 +58,33 @@ def test_node_rebuilds_its_index_and_saves_it_once_there_is_room(start_cluster, 
         assert client.get("default", key, timeout=30) == data
 
 
+@pytest.mark.parametrize("damaged_files", ["index/*.sst", "segment-*"])
+def test_node_with_a_damaged_store_starts_and_recovers(start_cluster, reckon, damaged_files):
+    has_checkpoint = damaged_files.startswith("index")
+    interval = "--set=store.checkpoint_interval=" + ("1MiB" if has_checkpoint else "1GiB")
+    cluster = start_cluster(interval, monitor_count=1, node_count=3)
+    client = reckon.Client(cluster.config_path)
+    objects = {f"key-{index}": os.urandom(100_000) for index in range(50)}
+    for key, data in objects.items():
+        client.put("default", key, data)
+    node = cluster.nodes[0]
+    directory = cluster.get_data_directory(node)
+    wait_until(lambda: cluster.read_metric(node, "store_checkpoints") >= has_checkpoint,
+               "a checkpoint")
+    command = stop_daemon(cluster, node)
+    for path in directory.glob(damaged_files):
+        path.write_bytes(b"" if has_checkpoint else path.read_bytes().replace(b"key-25", bytes(6)))
+    process = start_on_full_disk(cluster, node, command)
+
+    client.delete("default", objects.popitem()[0], timeout=30)
+    expected_text = "moved the damaged store" if has_checkpoint else "keeping the log"
+    assert expected_text in cluster.get_log_path(node).read_text()
+    os.remove(f"/proc/{process.pid}/root{directory}/filler")
+    cluster.wait_until_healthy()
+    for key, data in objects.items():
+        assert client.get("default", key, timeout=30) == data
+
+
 def test_monitor_starts_and_commits(start_cluster):
     cluster = start_cluster(monitor_count=1, node_count=1)
     [monitor] = cluster.monitors

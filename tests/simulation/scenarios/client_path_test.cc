@@ -34,6 +34,9 @@ class ClientPathTest : public testing::Test {
                                              .max_segment_bytes = 4 * kMiB}},
                     /*durability_check_fraction=*/0);
     client = &cluster->add_client();
+    cluster->get_network().add_frame_observer([this](const SentFrame& sent) {
+      sent_frame_count += sent.source == &client->get_machine();
+    });
   }
 
   void block_client_from(const SimulatedServer& server) {
@@ -86,6 +89,7 @@ class ClientPathTest : public testing::Test {
 
   std::optional<CheckedCluster> cluster;
   SimulatedClient* client = nullptr;
+  size_t sent_frame_count = 0;
 
  private:
   template <typename T>
@@ -157,6 +161,18 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(Fault::OneBlockedLink, Fault::RackLoss,
                                      Fault::FewReachableServers)),
     get_case_name);
+
+TEST_F(ClientPathTest, IdleClientSendsNothingAfterItHasUsedARelay) {
+  start_cluster(/*node_count=*/24, /*rack_count=*/4, /*pg_count=*/32);
+  block_client_from(
+      cluster->get_node(cluster->get_replica_set(cluster->locate_key("key")).front()));
+  start_request(Request::Put, "key");
+  finish_requests();
+  cluster->run_for(7s);
+  const size_t initial_count = sent_frame_count;
+  cluster->run_for(10s);
+  EXPECT_EQ(sent_frame_count, initial_count);
+}
 
 // The client finds none of the three nodes by chance, and its map shows a dead rack as up.
 TEST_F(ClientPathTest, HundredWaitingOperationsReachThreeOfSixHundredNodesWithAStaleMap) {

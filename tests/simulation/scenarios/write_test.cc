@@ -44,6 +44,8 @@ TEST_F(Admission, FullStoreRefusesPutsAndAcceptsOnlyDeletesWithoutData) {
   const std::string value(16 * kKiB, 'x');
   for (int index = 0; !a.get_store()->get_usage().is_full; ++index) {
     ASSERT_EQ(run_mutation(a, make_put(std::to_string(index), value)), "applied");
+    // A running compaction could otherwise free a segment between the check and the next put.
+    cluster.run_for(3s);
   }
 
   Mutation mutation = make_put("0", value);

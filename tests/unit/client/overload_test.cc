@@ -141,5 +141,18 @@ TEST_F(SilentNodesTest, PutBehindTheWindowOfAFailedPrimaryPollsForAMap) {
   EXPECT_LT(process.get_time() - start_time, 100ms);
 }
 
+TEST_F(SilentNodesTest, PutsThatWaitForTheWindowProceedOnceTheAttemptAheadIsOverdue) {
+  const NodeId failed_node = get_members().front();
+  get_primary().reply_delay = 600ms;
+  ASSERT_TRUE(put_key());
+  get_primary().machine->get_process().pause();
+  const MonotonicTime start_time = process.get_time();
+  start_puts(100ms);
+  set_node_up(failed_node, false);
+  ASSERT_TRUE(context.data_window.has_waiters(RequestKind::Mutation));
+  expect_puts_succeed();
+  EXPECT_LT((process.get_time() - start_time) / 1ms, (AttemptWindow::kMaxTimeout + 100ms) / 1ms);
+}
+
 }  // namespace
 }  // namespace reckon
