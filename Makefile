@@ -70,7 +70,7 @@ fuzz:
 	$(BUILD) --target fuzzers
 	cd $(BUILD_DIRECTORY)/tests/fuzz && { \
 	    printf './%s_fuzzer -runs=$(FUZZ_RUN_COUNT)\n' frame message map store_log paxos_log \
-	        tls_record s3_parser; \
+	        tls_record s3_parser datagram; \
 	    echo ./client_request_fuzzer -len_control=0 -runs=$$(($(FUZZ_RUN_COUNT) / 200)); \
 	} | xargs --max-procs $(JOB_COUNT) -I {} sh -c '{} -seed=1 -verbosity=0 -print_funcs=0'
 

@@ -6,7 +6,7 @@
 #include "common/assertion.h"
 #include "map/map_update.h"
 #include "map/synthetic_map.h"
-#include "net/event_loop.h"
+#include "net/tls_transport.h"
 
 namespace reckon {
 namespace {
@@ -14,6 +14,9 @@ namespace {
 // Lets the benchmark answer the last request.
 class ReplayTransport final : public Transport {
  public:
+  explicit ReplayTransport(EventLoop& loop) : unused_transport_(loop, {}) {}
+
+  DatagramHost& get_datagram_host() override { return unused_transport_.get_datagram_host(); }
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   Result<void> listen(const Destination&, KeyLookup) override { return {}; }
   ConnectionId connect(const Destination&, Channel) override { return {}; }
@@ -33,6 +36,7 @@ class ReplayTransport final : public Transport {
   }
 
  private:
+  TlsTransport unused_transport_;
   TransportHandler* handler_ = nullptr;
   uint64_t call_id_ = 0;
 };
@@ -41,7 +45,7 @@ class ReplayTransport final : public Transport {
 template <typename Body, typename Function>
 void measure_operation(benchmark::State& state, const Body& reply_body, Function start_operation) {
   EventLoop loop;
-  ReplayTransport transport;
+  ReplayTransport transport(loop);
   Messenger messenger(loop, transport);
   ClientContext context(loop, messenger, {});
   ClientCore client(context);

@@ -43,7 +43,7 @@ void DatagramPath::record_send(NodeId node) {
   state.was_used_last = true;
   if (std::exchange(state.second, get_second(time)) != get_second(time)) state.send_count = 0;
   ++state.send_count;
-  ++state.unanswered_count;
+  if (state.unanswered_count < kMaxUnansweredCount) ++state.unanswered_count;
 }
 
 void DatagramPath::renew_ticket(const Destination& server, MonotonicTime time) {
@@ -55,8 +55,7 @@ void DatagramPath::prepare_datagrams(const ClusterMap& map, NodeId node, Cluster
   if (!client_ || map.get_feature_level() < kRelease03FeatureLevel) return;
   if (client_->is_ticket_due(time))
     return client_->request_ticket({node, map.find_node(node)->address});
-  if (client_->is_ticket_accepted() || time < next_ping_time_ ||
-      !is_usable(map, node, RequestKind::Read, time)) {
+  if (client_->is_ticket_accepted() || time < next_ping_time_ || !client_->has_ticket(time)) {
     return;
   }
   next_ping_time_ = time + ping_backoff_.get_next_delay(scheduler_);

@@ -85,8 +85,8 @@ class Network(ExitStack):
         Connections that the destination opens to the source keep working.
         """
         selectors = {
-            f"from {self.ips[source]} to {self.ips[destination]} ipproto tcp dport {port}"
-            for source, destination in links
+            f"from {self.ips[source]} to {self.ips[destination]} ipproto {protocol} dport {port}"
+            for source, destination in links for protocol in ("tcp", "udp")
         } - self.port_selectors
         self.run_ip_commands("router", [f"rule add {text} blackhole" for text in selectors])
         self.port_selectors |= selectors

@@ -72,6 +72,13 @@ Task<void> degrade_network(FaultContext& context) {
   context.network.get_options().*kProbability = 0;
 }
 
+Task<void> lose_datagrams(FaultContext& context) {
+  double& probability = context.network.get_options().datagrams.loss_probability;
+  probability = context.random.draw_element({0.02, 0.2, 1.0});
+  co_await context.sleep_for_fault_duration();
+  probability = 0;
+}
+
 // Applies `kAction` to some frames of one type, or to some frames of one machine.
 template <FrameAction kAction>
 Task<void> filter_frames(FaultContext& context) {
@@ -122,6 +129,7 @@ std::vector<Fault> list_network_faults() {
           {"random_stalls", degrade_network<&SimulatedNetworkOptions::stall_probability>},
           {"random_resets", degrade_network<&SimulatedNetworkOptions::reset_probability>},
           {"frame_duplication", degrade_network<&SimulatedNetworkOptions::duplicate_probability>},
+          {"datagram_loss", lose_datagrams},
           {"long_frame_delay", delay_beyond_request_lifetime},
           {"frame_loss", filter_frames<FrameAction::Drop>},
           {"frame_reordering", filter_frames<FrameAction::Hold>}};

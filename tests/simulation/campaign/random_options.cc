@@ -74,6 +74,15 @@ void draw_store_options(SeededRandom& random, StoreOptions& options) {
   options.scrub_interval = random.draw_element<Duration>({2s, 10s});
 }
 
+void draw_datagram_options(SeededRandom& random, ClusterOptions& options) {
+  options.client.uses_datagrams = random.draw_bool(0.8);
+  vary_option(random, options.client.max_datagram_rate, {4, 1000, 1000});
+  SimulatedDatagramOptions& datagrams = options.network.datagrams;
+  vary_option(random, datagrams.size_limit, {kMinDatagramSizeLimit});
+  vary_option(random, datagrams.replay_probability, {0.1, 1});
+  vary_option(random, datagrams.key_rotation_period, {1s, 5s});
+}
+
 }  // namespace
 
 ClusterOptions draw_cluster_options(SeededRandom& random) {
@@ -95,6 +104,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   vary_option(random, options.client.hedge_delay, {1ms, 25ms});
   vary_option(random, options.client.send_timeout, {200ms, 2s});
   if (random.draw_bool(0.3)) draw_cpu_options(random, options);
+  draw_datagram_options(random, options);
   return options;
 }
 

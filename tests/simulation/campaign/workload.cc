@@ -8,6 +8,7 @@ Workload::Workload(CheckedCluster& cluster, Duration duration)
       end_time_(cluster.get_time() + duration),
       key_count_(random_.draw_element({1, 3, 10, 10, 40, 150})),
       large_object_probability_(random_.draw_element({0.0, 0.0, 0.05, 0.3})),
+      disconnect_probability_(random_.draw_element({0.0, 0.05, 0.3})),
       actions_{Action::Put, Action::Put, Action::Get},
       probe_process_(cluster.add_machine("probe").start_process(make_test_key(Role::Client))),
       probe_map_(cluster.get_latest_map()) {
@@ -35,6 +36,10 @@ Task<void> Workload::run_session(SimulatedClient* client, Duration mean_interval
     // Operations in a burst follow each other at once, often on one key.
     const uint64_t burst_size = random_.draw_element({1, 1, 2, 6});
     ObjectName name = draw_name();
+    // A client sends datagrams only to the nodes to which it has no connection.
+    if (random_.draw_bool(disconnect_probability_)) {
+      client->get_process().get_transport().reset_connections();
+    }
     for (uint64_t index = 0; index < burst_size; ++index) {
       co_await run_action(*client, random_.draw_element(actions_), name);
       if (cluster_.get_time() >= end_time_) co_return;

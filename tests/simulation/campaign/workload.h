@@ -41,6 +41,7 @@ class Workload {
   Duration end_time_;
   uint64_t key_count_;
   double large_object_probability_;
+  const double disconnect_probability_;
   // Each action appears in proportion to its probability.
   std::vector<Action> actions_;
   // Reaches every node despite partitions, and never updates its map.

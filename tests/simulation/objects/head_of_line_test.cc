@@ -80,6 +80,8 @@ TEST_F(HeadOfLineTest, SmallReplyFollowsAtMostOneLargeReplyOnItsConnection) {
 
 TEST_F(HeadOfLineTest, LargeGetOnAnIdleConnectionTakesOneRequest) {
   ASSERT_TRUE(cluster_.wait_for(start_put("key", large_)));
+  // Opens the connection to the member that serves the key.
+  ASSERT_TRUE(cluster_.wait_for(start_get("key")));
   const auto request_count = std::make_shared<int>();
   observe_calls<ReadRequest>(cluster_, [request_count](const auto&) { ++*request_count; });
   EXPECT_TRUE(cluster_.wait_for(start_get("key")).value().data == large_);
