@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from . import costs, flap, overload, stalls
+from . import costs, flap, operation_cost, overload, stalls
 from .options import Options, Report
 
 
@@ -54,6 +54,11 @@ def create_parser() -> argparse.ArgumentParser:
     add_scenario("steady", costs.measure_steady)
     add_scenario("hot-key", costs.measure_hot_key, node_count=12, pg_count=512, rate=0,
                  duration_s=3, node_core_count=12)
+
+    # A pg gets as many puts a second as with `video` at 800,000 ops/s on 32,768 pgs.
+    parser = add_scenario("operation-cost", operation_cost.measure_operation_cost, node_count=24,
+                          pg_count=64, client_count=4, object_count=1000, rate=150, duration_s=11)
+    parser.add_argument("workload", choices=["get", "put"])
 
     parser = add_scenario("flap", flap.measure_flap, duration_s=600)
     parser.add_argument("fault", choices=flap.FAULTS)
