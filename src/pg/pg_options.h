@@ -19,7 +19,7 @@ struct PgOptions {
   // mean time between two such pgs in the whole cluster, and the longest delay of one.
   Duration idle_peering_interval = 1ms;
   Duration max_idle_peering_delay = 5s;
-  // How long the primary waits for an append to carry an urgent watermark before it sends it alone.
+  // How long the primary waits for an append to carry its watermark before it sends it alone.
   Duration commit_notice_delay = 5ms;
   // How often each pg checks for recovery, repair and release.
   Duration maintenance_interval = 1s;

@@ -1,7 +1,5 @@
 #include "pg/replicator.h"
 
-#include <ranges>
-
 #include "common/event_counter.h"
 #include "pg/entry_group.h"
 
@@ -16,17 +14,6 @@ Channel choose_append_channel(const std::vector<LogEntry>& entries) {
   size_t max_size = 0;
   for (const LogEntry& entry : entries) max_size = std::max(max_size, entry.object.data.size());
   return choose_channel(max_size);
-}
-
-// Returns whether `replica_count` hosts would be up after the loss of `replica_count - 1`.
-bool has_spare_hosts(const ClusterMap& map, size_t replica_count) {
-  absl::InlinedVector<uint64_t, 2 * kMaxReplicaCount> host_keys;
-  for (const StrawNode& node : map.get_straw_table().get_nodes()) {
-    if (!map.is_eligible(node.id, Eligibility::UpAndIn)) continue;
-    if (std::ranges::count(host_keys, node.host_key) == 0) host_keys.push_back(node.host_key);
-    if (host_keys.size() == 2 * replica_count - 1) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -184,31 +171,15 @@ void Replicator::advance_watermark() {
   if (entry_count == 0) return;
   watermark = state.committed + entry_count;
 
-  schedule_commit_notices(entry_count);
   node_.store.commit_entries(context_.get_pg(), watermark);
+  if (!commit_notice_timer_.is_running()) {
+    commit_notice_timer_.start(node_.options.commit_notice_delay,
+                               [this] { send_commit_notices(); });
+  }
   on_commit_(watermark);
 }
 
-// The next append carries the watermark at no cost, and a follower asks for it if a read needs it.
-// A notice therefore waits until the pg is idle, but precedes the query of a follower's periodic
-// maintenance. It is urgent if the entries hold much memory on the followers, or if a failure could
-// leave a read-only activation, which does not serve the keys of pending entries.
-void Replicator::schedule_commit_notices(size_t entry_count) {
-  if (is_commit_notice_urgent_) return;
-  size_t data_size = 0;
-  for (const LogEntry& entry :
-       context_.replica.get_state().pending | std::views::take(entry_count)) {
-    data_size += entry.object.data.size();
-  }
-  is_commit_notice_urgent_ =
-      data_size >= kMinBulkSize || !has_spare_hosts(*node_.map, context_.activation.members.size());
-  commit_notice_timer_.start(is_commit_notice_urgent_ ? node_.options.commit_notice_delay
-                                                      : node_.options.maintenance_interval * 4 / 5,
-                             [this] { send_commit_notices(); });
-}
-
 void Replicator::send_commit_notices() {
-  is_commit_notice_urgent_ = false;
   const CommitNotice notice{context_.get_pg(), context_.activation.id, context_.get_committed()};
   for (Follower& follower : followers_) {
     if (std::exchange(follower.sent_watermark, notice.committed) < notice.committed) {

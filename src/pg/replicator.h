@@ -59,8 +59,6 @@ class Replicator {
   void handle_late_reply(const Follower& follower, const SentAppend& sent);
   void schedule_probe(Follower& follower);
   void advance_watermark();
-  // The first `entry_count` pending entries are about to commit.
-  void schedule_commit_notices(size_t entry_count);
   void send_commit_notices();
 
   ActivationContext& context_;
@@ -69,7 +67,6 @@ class Replicator {
   std::list<Follower> followers_;
   Sequence local_durable_end_;
   bool is_flush_scheduled_ = false;
-  bool is_commit_notice_urgent_ = false;
   Timer commit_notice_timer_;
   LifetimeGuard guard_;
 };

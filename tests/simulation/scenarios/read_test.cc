@@ -31,34 +31,6 @@ TEST_F(Reads, FollowerAsksThePrimaryAboutAPendingEntry) {
   EXPECT_EQ(read_value(b, "key"), "new");
 }
 
-TEST_F(Reads, CommitNoticeOfSmallEntriesWaitsUntilThePgIsIdle) {
-  const auto counts = std::make_shared<std::map<MessageType, int>>();
-  cluster.get_network().add_frame_observer(
-      [counts](const SentFrame& sent) { ++(*counts)[sent.frame.type]; });
-  for (int index = 0; index < 20; ++index) {
-    put_value(a, "key", "value");
-    cluster.run_for(200ms);
-  }
-  EXPECT_EQ((*counts)[CommitNotice::kType], 0);
-
-  cluster.run_for(3s);
-  EXPECT_EQ((*counts)[CommitNotice::kType], 2);
-  EXPECT_EQ((*counts)[ConfirmRequest::kType], 0);
-  EXPECT_EQ(get_stored_version(b, "key"), 20);
-}
-
-TEST_F(Reads, CommitNoticeIsUrgentForLargeEntriesAndWithoutSpareHosts) {
-  put_value(a, "large", std::string(kMinBulkSize, 'x'));
-  cluster.run_for(50ms);
-  EXPECT_EQ(get_stored_version(b, "large"), 1);
-
-  crash_nodes({e, f});
-  cluster.run_for(2s);
-  put_value(a, "small", "value");
-  cluster.run_for(50ms);
-  EXPECT_EQ(get_stored_version(b, "small"), 2);
-}
-
 TEST_F(Reads, PrimaryWithAGapReadsAndEvaluatesConditionsThroughAHolder) {
   put_value(a, "overwritten", "old");
   put_value(a, "other", "syncs the commit of the first put");
