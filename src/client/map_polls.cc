@@ -100,9 +100,14 @@ void MapTracker::poll_monitor(Poll poll) {
   if (routing_map_) RECKON_COUNT_EVENT("client_monitor_fallback");
   const Destination monitor = poll.server;
   std::unique_ptr<MonitorCall>& call = monitor_calls_[monitor.address];
-  if (call) return;
+  // A new connection notices the end of an outage sooner than one whose retransmissions back off.
+  if (call && (poll.send_time - call->start_time < context_.options.send_timeout ||
+               !call->connection.is_stalled())) {
+    return;
+  }
+  call.reset();
   ++context_.counters.monitor_request_count;
-  call = start_monitor_call(monitor);
+  call = std::make_unique<MonitorCall>(context_, monitor);
   context_.datagrams.renew_ticket(monitor, poll.send_time);
   context_.messenger.call(monitor, BootstrapRequest{stamp_}, {kPollCallTimeout},
                           call->guard.bind([this, poll = std::move(poll)](
@@ -112,12 +117,6 @@ void MapTracker::poll_monitor(Poll poll) {
                                 std::move(monitor_calls_.extract(poll.server.address).mapped());
                             handle_monitor_reply(poll, std::move(reply));
                           }));
-}
-
-std::unique_ptr<MapTracker::MonitorCall> MapTracker::start_monitor_call(
-    const Destination& monitor) {
-  return std::make_unique<MonitorCall>(context_.messenger.get_transport(),
-                                       context_.monitor_use_counts, monitor);
 }
 
 void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply> reply) {
@@ -158,7 +157,7 @@ void MapTracker::poll_through_monitor(const Destination& monitor, NodeId node) {
   RECKON_COUNT_EVENT("client_poll_relayed");
   ++context_.counters.map_poll_count;
   std::unique_ptr<MonitorCall>& call = monitor_calls_[monitor.address];
-  call = start_monitor_call(monitor);
+  call = std::make_unique<MonitorCall>(context_, monitor);
   call_through_relay(
       context_.messenger, monitor, node, stamp_.epoch, GetMapRequest{stamp_}, {kPollCallTimeout},
       call->guard.bind([this, poll = Poll{monitor, context_.scheduler.get_time(), stamp_.epoch}](

@@ -61,11 +61,12 @@ class MapTracker {
 
   // A call to a monitor, which its destruction cancels.
   struct MonitorCall {
-    MonitorCall(Transport& transport, MonitorConnection::UseCounts& use_counts,
-                const Destination& monitor)
-        : connection(transport, use_counts, monitor) {}
+    MonitorCall(ClientContext& context, const Destination& monitor)
+        : connection(context.messenger.get_transport(), context.monitor_use_counts, monitor),
+          start_time(context.scheduler.get_time()) {}
 
     MonitorConnection connection;
+    const MonotonicTime start_time;
     LifetimeGuard guard;
   };
 
@@ -83,7 +84,6 @@ class MapTracker {
   void poll_on_connection(Poll poll);
   void handle_node_reply(Poll& poll, const Result<ReplyHeader>& reply);
   void poll_monitor(Poll poll);
-  std::unique_ptr<MonitorCall> start_monitor_call(const Destination& monitor);
   void poll_through_monitor(const Destination& monitor, NodeId node);
   void handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply> reply);
   void handle_poll_reply(Poll& poll, const ReplyHeader& header);

@@ -103,11 +103,23 @@ void Operation::record_reply(const Attempt& attempt, const ReplyHeader& header,
   }
   // Any other refusal may have waited for a failover, which is no queue.
   if (!header.error) {
+    record_host_speed(attempt, /*is_answered=*/true, time);
     get_window().record_reply(kind_, time - attempt.send_time, attempt.opens_connection, time);
   } else if (header.error->code == ErrorCode::Overloaded) {
     get_window().record_overload(kind_, time);
   }
   get_context().record_answer(attempt.send_time, time);
+}
+
+void Operation::record_host_speed(const Attempt& attempt, bool is_answered, MonotonicTime time) {
+  // The latency of a mutation depends on every member.
+  if (kind_ != RequestKind::Read || attempt.relay) return;
+  const bool is_slow =
+      get_window().is_slow_read(time - attempt.send_time, attempt.opens_connection);
+  const NodeInfo* const node = get_map().find_node(attempt.node);
+  if (node != nullptr && (is_slow || is_answered)) {
+    get_context().node_health.record_host_speed(*node, is_slow, time);
+  }
 }
 
 void Operation::record_success(const Attempt& attempt, size_t data_size_bytes, MonotonicTime time) {

@@ -100,13 +100,15 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
 
  private:
   // From the best target to the worst.
-  enum class TargetState : uint8_t { Ready, NeedsConnection, Substitute, Relayed, Suspect };
+  enum class TargetState : uint8_t { Ready, NeedsConnection, Substitute, Slow, Relayed, Suspect };
 
   // The results of attempts. Returns whether the reply is the result of the operation.
   bool handle_reply(uint32_t number, const ReplyHeader& header, size_t data_size_bytes);
   void handle_call_error(uint32_t number, const Error& error);
   Attempt finish_attempt(uint32_t number);
   void record_reply(const Attempt& attempt, const ReplyHeader& header, MonotonicTime time);
+  // `attempt` has taken until `time`, or longer unless `is_answered`.
+  void record_host_speed(const Attempt& attempt, bool is_answered, MonotonicTime time);
   void record_success(const Attempt& attempt, size_t data_size_bytes, MonotonicTime time);
   void handle_failure(const Attempt& attempt, const Error& error, Duration min_retry_delay,
                       MonotonicTime time);

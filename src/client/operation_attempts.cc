@@ -111,7 +111,11 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
     attempts_.get_attempt(attempt->number).is_presumed_lost = attempt->is_datagram;
     // A node that answers other requests is busy, or the request waits for its pg.
     if (attempt->relay || health.get_last_reply_time(node) >= time - timeout / 2) continue;
-    health.mark_silent(node, transport.is_stalled(attempt->connection), time);
+    record_host_speed(*attempt, /*is_answered=*/false, time);
+    // Congestion stalls connections too, and a relay would add to it.
+    const bool may_be_fault = get_context().has_spare_capacity(time) ||
+                              time - attempt->send_time >= get_context().options.send_timeout;
+    health.mark_silent(node, may_be_fault && transport.is_stalled(attempt->connection), time);
   }
   return true;
 }
@@ -122,7 +126,7 @@ void Operation::release_overdue_permit(MonotonicTime time) {
   if (!get_context().node_health.is_overtaken(first_attempt_time_)) {
     const Duration age = time - first_attempt_time_;
     if (age >= AttemptBudget::kFloorInterval && !std::exchange(has_reported_silence_, true)) {
-      get_window().record_overload(kind_, time);
+      get_window().record_silence(kind_, time);
     }
     if (age < send_timeout_) return;
   }
@@ -275,6 +279,7 @@ Operation::TargetState Operation::classify_target(NodeId node, MonotonicTime tim
       context.read_interval * std::ssize(get_map().get_nodes()) >= kMinSparseReadInterval ||
       !context.has_spare_capacity(time);
   if (!avoids_connections) return TargetState::Ready;
+  if (context.node_health.is_host_slow(*get_map().find_node(node), time)) return TargetState::Slow;
   if (session_->map_tracker.get_routing_map()->is_substitute(pg_, node)) {
     return TargetState::Substitute;
   }

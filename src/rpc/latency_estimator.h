@@ -15,6 +15,7 @@ class LatencyEstimator {
   explicit LatencyEstimator(Duration min_timeout, int max_sample_factor = 2)
       : min_timeout_(min_timeout), max_sample_factor_(max_sample_factor) {}
 
+  Duration get_mean() const { return mean_; }
   Duration get_timeout() const { return std::max(min_timeout_, mean_ + 4 * deviation_); }
 
   void record_latency(Duration latency) {

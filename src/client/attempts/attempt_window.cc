@@ -9,6 +9,7 @@ constexpr int kColdRoundTripCount = 3;
 constexpr int kMutationQueueCount = 4;
 // A queue delay above the target divided by this is high, and counts for kMaxTimeout.
 constexpr int kLowQueueDelayDivisor = 2;
+constexpr Duration kUnboundedLatency = Duration::max() / 2;
 
 }  // namespace
 
@@ -48,6 +49,11 @@ Duration AttemptWindow::get_timeout(RequestKind kind, bool opens_connection) con
   return std::min(get_queue(kind).latencies.get_timeout() + set_up_time, kMaxTimeout);
 }
 
+bool AttemptWindow::is_slow_read(Duration latency, bool has_opened_connection) const {
+  return latency / (has_opened_connection ? kColdRoundTripCount : 1) >
+         options_.min_read_timeout + reads_.latencies.get_mean();
+}
+
 bool AttemptWindow::has_low_queue_delay(RequestKind kind, MonotonicTime time) const {
   return get_queue(kind).high_delay_time < time - kMaxTimeout;
 }
@@ -73,13 +79,20 @@ void AttemptWindow::record_reply(RequestKind kind, Duration latency, bool has_op
 }
 
 void AttemptWindow::record_overload(RequestKind kind, MonotonicTime time) {
-  adjust_limit(kind, Duration::max() / 2, time);
+  adjust_limit(kind, kUnboundedLatency, time);
+}
+
+void AttemptWindow::record_silence(RequestKind kind, MonotonicTime time) {
+  Queue& queue = get_queue(kind);
+  queue.limit.record_latency(kUnboundedLatency, queue.in_flight_count, get_target_delay(kind),
+                             time);
 }
 
 void AttemptWindow::adjust_limit(RequestKind kind, Duration latency, MonotonicTime time) {
   Queue& queue = get_queue(kind);
   queue.limit.record_latency(latency, queue.in_flight_count, get_target_delay(kind), time);
-  if (queue.limit.get_queue_delay() > get_target_delay(kind) / kLowQueueDelayDivisor) {
+  if (std::min(latency, queue.limit.get_queue_delay()) >
+      get_target_delay(kind) / kLowQueueDelayDivisor) {
     queue.high_delay_time = time;
   }
   schedule_grants();

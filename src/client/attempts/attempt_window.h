@@ -69,6 +69,8 @@ class AttemptWindow {
 
   // Returns the longest latency that recent replies suggest.
   Duration get_timeout(RequestKind kind, bool opens_connection) const;
+  // Returns whether `latency` is far above that of the other recent reads.
+  bool is_slow_read(Duration latency, bool has_opened_connection) const;
   // Returns whether no recent reply has shown a queue.
   bool has_low_queue_delay(RequestKind kind, MonotonicTime time) const;
   bool has_waiters(RequestKind kind) const { return !get_queue(kind).waiters.empty(); }
@@ -77,8 +79,11 @@ class AttemptWindow {
   // Call these before the permit of the attempt is released.
   void record_reply(RequestKind kind, Duration latency, bool has_opened_connection,
                     MonotonicTime time);
-  // For a refusal with Overloaded, or an overdue attempt that nothing has overtaken.
+  // For a refusal with Overloaded.
   void record_overload(RequestKind kind, MonotonicTime time);
+  // For an overdue attempt that nothing has overtaken. That shrinks the window, but shows no queue,
+  // because broken links look the same.
+  void record_silence(RequestKind kind, MonotonicTime time);
 
  private:
   struct Queue {

@@ -28,6 +28,8 @@ class MonitorConnection {
     transport_.close(connection_);
   }
 
+  bool is_stalled() const { return transport_.is_stalled(connection_); }
+
  private:
   Transport& transport_;
   UseCounts& use_counts_;

@@ -22,6 +22,19 @@ void NodeHealth::mark_silent(NodeId node, bool is_unreachable, MonotonicTime tim
   state.next_probe_time = time + kProbeInterval;
 }
 
+void NodeHealth::record_host_speed(const NodeInfo& node, bool is_slow, MonotonicTime time) {
+  if (is_slow) {
+    slow_host_times_[node.host] = time;
+  } else if (!slow_host_times_.empty()) {
+    slow_host_times_.erase(node.host);
+  }
+}
+
+bool NodeHealth::is_host_slow(const NodeInfo& node, MonotonicTime time) const {
+  const auto entry = slow_host_times_.find(node.host);
+  return entry != slow_host_times_.end() && time < entry->second + kSlowHostDuration;
+}
+
 void NodeHealth::record_map(const MapPointer& map, MonotonicTime time) {
   if (newest_map_ && map->get_epoch() <= newest_map_->get_epoch()) return;
   const MapPointer previous_map = std::exchange(newest_map_, map);

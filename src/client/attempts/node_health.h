@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
 
 #include "map/cluster_map.h"
@@ -16,6 +18,8 @@ class NodeHealth {
   // A node that has just come up is avoided for this long, because its pgs are still peering or
   // reading through other members.
   static constexpr Duration kRejoinDuration = 2s;
+  // Long enough for a client with few requests to meet the same host again.
+  static constexpr Duration kSlowHostDuration = 20s;
 
   explicit NodeHealth(Transport& transport) : transport_(transport) {}
 
@@ -27,6 +31,10 @@ class NodeHealth {
   // `is_unreachable` means that a connection has failed or loses packets, so that a relay may help.
   // The next direct reply clears both marks.
   void mark_silent(NodeId node, bool is_unreachable, MonotonicTime time);
+
+  // The nodes of one host share its processors and its link.
+  void record_host_speed(const NodeInfo& node, bool is_slow, MonotonicTime time);
+  bool is_host_slow(const NodeInfo& node, MonotonicTime time) const;
 
   // Records which nodes have come up since the newest map that was passed before, and closes the
   // connections that their outage has stalled.
@@ -66,6 +74,8 @@ class NodeHealth {
   std::optional<MonotonicTime> silence_start_time_;
   MonotonicTime last_answered_send_time_ = MonotonicTime::min();
   MapPointer newest_map_;
+  // By host label, when it last was slow.
+  absl::flat_hash_map<std::string, MonotonicTime> slow_host_times_;
   // Indexed by node id.
   std::vector<State> states_;
 };
