@@ -46,8 +46,12 @@ void Operation::handle_permit() {
   const MonotonicTime time = get_context().scheduler.get_time();
   if (fail_if_final(time)) return;
   const Duration remaining_time = schedule_.get_deadline() - time;
-  if (remaining_time < get_window().get_timeout(kind_, /*opens_connection=*/false) &&
-      remaining_time < time - get_start_time()) {
+  // Otherwise a client that is cut off would send every operation just before its deadline.
+  const Duration expected_latency =
+      get_context().relays.is_cut_off(time)
+          ? get_context().options.send_timeout
+          : get_window().get_timeout(kind_, /*opens_connection=*/false);
+  if (remaining_time < expected_latency && remaining_time < time - get_start_time()) {
     return fail_operation(schedule_.make_timeout_error(make_backlog_error()));
   }
   send_first_attempt(get_current_targets(), time);
