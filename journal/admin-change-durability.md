@@ -33,6 +33,19 @@ minority of twelve, but a majority of the six in the old map. The monitors there
 falls with the map, and rises only after a larger map has been confirmed. At most half that many
 nodes may lack the stamp, and at least R must have it.
 
+That count still includes the nodes that are out, which no cold start consults. With 5 nodes, of which two had
+been out, a return needed 4 witnesses, and a pg stayed unwritable for as long as a monitor was missing (seed 744
+of release 0.2, with six checks of lasting faults and no warm-up request).
+
+| Option | Problem |
+|---|---|
+| Never mark out a node that is merely held down | Fixes that seed, but not a cluster whose dead nodes are out |
+| Check each map since the last confirmed one | Hours of epochs while a monitor is down |
+| Replicate the nodes that have joined or left the witnesses since then (chosen) | One more commit for each such change, and only from feature level 3 |
+
+Each changed node counts against the commit if it lacks the stamp, and never for it. The unchanged witnesses
+with the stamp must be at least as many as those against, so no recoverable map has a majority without it.
+
 ## When neither is possible
 
 With a monitor down and too few nodes up, no rule at cold start can help: the survivors see exactly

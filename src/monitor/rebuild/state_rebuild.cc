@@ -142,6 +142,7 @@ Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Sur
   cluster.buckets.version = first_value;
   cluster.boot_id_floor = BootId{first_value};
   cluster.min_witness_count = map.nodes.size();
+  cluster.changed_witnesses.reset();
 
   StateChange change{.cluster_record = std::move(cluster)};
   for (const NodeInfo& node : map.nodes) {

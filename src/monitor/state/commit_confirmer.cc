@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "map/feature_level.h"
 #include "monitor/node_caller.h"
 #include "monitor/state/witness_set.h"
 #include "runtime/backoff.h"
@@ -12,7 +13,7 @@ namespace reckon {
 
 CommitConfirmer::CommitConfirmer(const MonitorContext& context, EditQueue& edits)
     : context_(context), edits_(edits) {
-  tasks_.spawn(confirm_added_witnesses());
+  tasks_.spawn(confirm_changed_witnesses());
 }
 
 Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
@@ -28,9 +29,11 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
     const Duration elapsed = context_.scheduler.get_time() - start_time;
     if (rule.needs_witnesses || elapsed >= options.lagging_monitor_timeout) {
       const ClusterMap& map = *context_.state.get_map();
-      const size_t min_witness_count = context_.state.get_cluster_record().min_witness_count;
+      const ClusterRecord& record = context_.state.get_cluster_record();
       const std::set<NodeId> witnesses = list_witnesses(index);
-      if (is_commit_witnessed(map, min_witness_count, rule.required_reporters, witnesses)) {
+      if (is_commit_witnessed(
+              map, {record.min_witness_count, record.changed_witnesses, rule.required_reporters},
+              witnesses)) {
         RECKON_COUNT_EVENT("monitor_commit_confirmed_by_witnesses");
         co_return {};
       }
@@ -42,7 +45,7 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
             "monitors [{}] lack it, and only {} of the required {} storage nodes have witnessed "
             "it; repeat the command once those monitors or more nodes are up",
             fmt::join(lagging_ids, ", "), witnesses.size(),
-            count_required_witnesses(map, min_witness_count));
+            count_required_witnesses(map, record.min_witness_count));
       }
       // R reporters cost far fewer writes than half of the nodes, so they are tried first.
       const size_t reporter_count = select_witnesses(map).max_absent_count + 1;
@@ -89,17 +92,24 @@ Task<void> CommitConfirmer::send_commit_stamp(NodeId id, Address address) {
   witness.has_pending_call = false;
 }
 
-Task<void> CommitConfirmer::confirm_added_witnesses() {
+Task<void> CommitConfirmer::confirm_changed_witnesses() {
   const ReplicatedState& state = context_.state;
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.witness_count_interval);
     const MapPointer map = state.get_map();
     const size_t witness_count = select_witnesses(*map).nodes.size();
-    if (witness_count == state.get_cluster_record().min_witness_count) continue;
+    std::optional<std::set<NodeId>> changed_witnesses;
+    if (map->get_feature_level() >= kRelease03FeatureLevel) changed_witnesses.emplace();
+    if (witness_count == state.get_cluster_record().min_witness_count &&
+        changed_witnesses == state.get_cluster_record().changed_witnesses) {
+      continue;
+    }
     if (!co_await confirm_commits()) continue;
     // No cold start can now recover a map older than `map`. A newer one may have fewer witnesses.
     std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
-      if (state.get_map() == map) draft.edit_cluster_record().min_witness_count = witness_count;
+      if (state.get_map() != map) return {};
+      draft.edit_cluster_record().min_witness_count = witness_count;
+      draft.edit_cluster_record().changed_witnesses = changed_witnesses;
       return {};
     });
   }

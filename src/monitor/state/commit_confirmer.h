@@ -7,7 +7,7 @@ namespace reckon {
 struct ConfirmationRule {
   // Its disk counts as damaged, so the confirmation does not need it.
   std::optional<MonitorId> replaced_monitor;
-  // As in is_commit_witnessed().
+  // As in RecoverableMaps.
   std::set<NodeId> required_reporters;
   // It does not suffice that every monitor has the commit.
   bool needs_witnesses = false;
@@ -34,8 +34,9 @@ class CommitConfirmer {
   template <typename NodeIds>
   void poll_witnesses(const NodeIds& node_ids, uint64_t index, size_t max_call_count);
   Task<void> send_commit_stamp(NodeId id, Address address);
-  // Raises ClusterRecord::min_witness_count after nodes have joined.
-  Task<void> confirm_added_witnesses();
+  // Raises ClusterRecord::min_witness_count, and clears `changed_witnesses`, once a map is
+  // confirmed.
+  Task<void> confirm_changed_witnesses();
 
   const MonitorContext& context_;
   EditQueue& edits_;

@@ -45,6 +45,9 @@ struct ClusterRecord {
   std::set<std::string> gateway_names;
   // May have entries of deleted pools.
   SuspendedAccess suspended_access;
+  // The nodes that have become or ceased to be witnesses since the oldest map that a cold start
+  // could recover. Absent until a map of feature level 3 has been confirmed.
+  std::optional<std::set<NodeId>> changed_witnesses;
 };
 
 // The new values of everything that a batch of edits has changed.

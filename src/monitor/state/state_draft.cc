@@ -1,6 +1,7 @@
 #include "monitor/state/state_draft.h"
 
 #include "common/assertion.h"
+#include "monitor/state/witness_set.h"
 
 namespace reckon {
 
@@ -68,6 +69,13 @@ void StateDraft::mark_node_out(NodeId id) {
 std::optional<StateChange> StateDraft::build_change() const {
   StateChange change = change_;
   if (map_.has_changes()) change.map_delta = map_.build_delta();
+  if (change.map_delta && get_cluster_record().changed_witnesses) {
+    std::set<NodeId> node_ids = list_changed_witnesses(*base_.get_map(), *change.map_delta);
+    if (!node_ids.empty()) {
+      change.cluster_record = get_cluster_record();
+      change.cluster_record->changed_witnesses->merge(node_ids);
+    }
+  }
   if (change.map_delta || change.cluster_record || !change.node_records.empty() ||
       !change.admin_changes.empty()) {
     return change;

@@ -11,6 +11,23 @@ std::optional<uint32_t> find_min_replica_count(const ClusterMap& map) {
   return std::ranges::min_element(map.get_pools(), {}, &PoolInfo::replica_count)->replica_count;
 }
 
+bool is_witness(NodeLiveness liveness) {
+  return !liveness.is_lost && (liveness.is_up || liveness.is_in);
+}
+
+// Assumes that each of `changed_witnesses` is in a recoverable map exactly if it lacks the stamp.
+bool covers_half_of_each_map(const ClusterMap& map, const std::set<NodeId>& changed_witnesses,
+                             const std::set<NodeId>& witnesses) {
+  size_t covered_count = 0;
+  size_t uncovered_count = 0;
+  for (const NodeId id : changed_witnesses) uncovered_count += !witnesses.contains(id);
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (changed_witnesses.contains(node.id) || !is_witness(map.get_liveness(node.id))) continue;
+    ++(witnesses.contains(node.id) ? covered_count : uncovered_count);
+  }
+  return covered_count >= uncovered_count;
+}
+
 }  // namespace
 
 paxos::WitnessSet select_witnesses(const ClusterMap& map) {
@@ -18,10 +35,24 @@ paxos::WitnessSet select_witnesses(const ClusterMap& map) {
   paxos::WitnessSet witnesses{.max_absent_count = replica_count - 1};
   for (const NodeInfo& node : map.get_nodes()) {
     const NodeLiveness liveness = map.get_liveness(node.id);
-    if (liveness.is_lost || !(liveness.is_up || liveness.is_in)) continue;
+    if (!is_witness(liveness)) continue;
     witnesses.nodes.push_back({node.id, node.store_id, liveness.is_up});
   }
   return witnesses;
+}
+
+std::set<NodeId> list_changed_witnesses(const ClusterMap& map, const MapDelta& delta) {
+  std::set<NodeId> node_ids;
+  for (const auto& [id, liveness] : delta.liveness) {
+    if (is_witness(liveness) != is_witness(map.get_liveness(id))) node_ids.insert(id);
+  }
+  if (!delta.retained_nodes) return node_ids;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (!delta.retained_nodes->contains(node.id) && is_witness(map.get_liveness(node.id))) {
+      node_ids.insert(node.id);
+    }
+  }
+  return node_ids;
 }
 
 size_t count_required_witnesses(const ClusterMap& map, size_t min_witness_count) {
@@ -34,9 +65,9 @@ size_t count_required_witnesses(const ClusterMap& map, size_t min_witness_count)
   return std::clamp(replica_count, intersecting_count, node_count);
 }
 
-bool is_commit_witnessed(const ClusterMap& map, size_t min_witness_count,
-                         const std::set<NodeId>& required_reporters,
+bool is_commit_witnessed(const ClusterMap& map, const RecoverableMaps& recoverable,
                          const std::set<NodeId>& witnesses) {
+  const auto& [min_witness_count, changed_witnesses, required_reporters] = recoverable;
   size_t witness_count = 0;
   size_t reporter_count = 0;
   for (const NodeId id : witnesses) {
@@ -44,8 +75,11 @@ bool is_commit_witnessed(const ClusterMap& map, size_t min_witness_count,
     ++witness_count;
     reporter_count += required_reporters.count(id);
   }
-  return reporter_count > select_witnesses(map).max_absent_count ||
-         witness_count >= count_required_witnesses(map, min_witness_count);
+  if (reporter_count > select_witnesses(map).max_absent_count) return true;
+  // The counts alone treat every node that is out as if it could report.
+  if (witness_count >= count_required_witnesses(map, min_witness_count)) return true;
+  return changed_witnesses && witness_count >= find_min_replica_count(map).value_or(1) &&
+         covers_half_of_each_map(map, *changed_witnesses, witnesses);
 }
 
 }  // namespace reckon

@@ -103,6 +103,26 @@ TEST_F(LeaderLink, ReturnIsWitnessedByHalfOfTheNodesIfARequiredReporterIsUnreach
   FAIL() << "no pg is on nodes 1, 2 and 4";
 }
 
+// Nodes 0, 1 and 3 witness the return of node 0. A cold start may consult only nodes 1 to 3.
+TEST_F(LeaderLink, ReturnIsWitnessedAfterNodesWereMarkedOut) {
+  const auto mark_out = [&](uint32_t id) {
+    get_machine(id).crash();
+    cluster.run_for(1s);
+    const ChangeNodesRequest request{NodeAction::Drain, {NodeId{id}}};
+    EXPECT_TRUE(cluster.wait_for(cluster.call_admin(request)));
+    cluster.run_for(1s);
+  };
+  mark_out(4);
+  mark_out(0);
+  get_machine(2).crash();
+  cluster.run_for(1s);
+  cluster.get_monitors()[(leader.get_options().id.value + 1) % 3].crash();
+  cluster.get_node(NodeId{0}).start();
+  const ChangeNodesRequest request{NodeAction::CancelDrain, {NodeId{0}}};
+  EXPECT_TRUE(cluster.wait_for(cluster.call_admin(request)));
+  EXPECT_TRUE(put_object("key"));
+}
+
 // No node can be marked down, because too few hosts would remain.
 class MinimalCluster : public LeaderLink {
  protected:

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "map/map_editor.h"
+#include <bit>
+
+#include "monitor/state/state_draft.h"
 
 namespace reckon {
 namespace {
@@ -29,11 +31,17 @@ class WitnessRule : public testing::Test {
       for (const uint32_t id : ids) node_ids.insert(NodeId{id});
       return node_ids;
     };
-    return is_commit_witnessed(*editor_.build_map(), min_witness_count, make_set(reporter_ids),
+    return is_commit_witnessed(*editor_.build_map(),
+                               {min_witness_count, changed_witnesses_, make_set(reporter_ids)},
                                make_set(witness_ids));
   }
 
+  void mark_out(std::initializer_list<uint32_t> ids) {
+    for (const uint32_t id : ids) EXPECT_TRUE(editor_.set_liveness({id}, {.boot_id = {1}}));
+  }
+
   MapEditor editor_{ClusterId{1}};
+  std::optional<std::set<NodeId>> changed_witnesses_;
 };
 
 TEST_F(WitnessRule, ReplicaCountOfRequiredReportersSuffices) {
@@ -51,6 +59,58 @@ TEST_F(WitnessRule, HalfOfAllNodesSufficeWhateverTheRequiredReporters) {
 TEST_F(WitnessRule, ColdStartOfAnOlderMapWithFewerNodesNeedsMoreWitnesses) {
   EXPECT_FALSE(is_witnessed({}, {2, 3, 4, 5, 6, 7, 8}, /*min_witness_count=*/3));
   EXPECT_TRUE(is_witnessed({}, {1, 2, 3, 4, 5, 6, 7, 8}, /*min_witness_count=*/3));
+}
+
+TEST_F(WitnessRule, NodesThatAreOutInEveryRecoverableMapDoNotCount) {
+  mark_out({0, 1, 2, 3});
+  EXPECT_FALSE(is_witnessed({}, {4, 5, 6}, /*min_witness_count=*/5));
+  changed_witnesses_.emplace();
+  EXPECT_TRUE(is_witnessed({}, {4, 5, 6}, /*min_witness_count=*/5));
+  mark_out({4, 5});
+  EXPECT_FALSE(is_witnessed({}, {6, 7}, /*min_witness_count=*/3));
+}
+
+// The earlier map has nodes 0 to 5, and the current one each other subset of all nodes.
+TEST_F(WitnessRule, NoMajorityOfAnEarlierOrTheCurrentMapLacksTheStamp) {
+  constexpr uint32_t kEarlierMask = 0b111111;
+  size_t accepted_count = 0;
+  for (uint32_t current_mask = 1; current_mask < 1 << kNodeCount; current_mask += 3) {
+    RecoverableMaps recoverable{0, std::set<NodeId>()};
+    for (uint32_t id = 0; id < kNodeCount; ++id) {
+      ASSERT_TRUE(editor_.set_liveness({id}, {.is_in = (current_mask >> id & 1) != 0}));
+      if ((current_mask ^ kEarlierMask) >> id & 1) recoverable.changed_witnesses->insert({id});
+    }
+    const MapPointer map = editor_.build_map();
+    for (uint32_t stamp_mask = 0; stamp_mask < 1 << kNodeCount; ++stamp_mask) {
+      std::set<NodeId> witnesses;
+      for (uint32_t id = 0; id < kNodeCount; ++id) {
+        if (stamp_mask >> id & 1) witnesses.insert({id});
+      }
+      if (!is_commit_witnessed(*map, recoverable, witnesses)) continue;
+      ++accepted_count;
+      for (const uint32_t mask : {kEarlierMask, current_mask}) {
+        ASSERT_LE(2 * std::popcount(mask & ~stamp_mask), std::popcount(mask));
+      }
+    }
+  }
+  EXPECT_GT(accepted_count, 10'000);
+}
+
+TEST_F(WitnessRule, DraftRecordsEachNodeThatJoinsOrLeavesTheWitnesses) {
+  ReplicatedState state;
+  const ClusterRecord record{.changed_witnesses = std::set<NodeId>()};
+  ASSERT_TRUE(state.apply_command(
+      StateChange{.map_delta = editor_.build_delta(), .cluster_record = record}));
+  StateDraft draft(state);
+  draft.mark_node_down(NodeId{0}, DownReason::Stopped);
+  draft.mark_node_down(NodeId{1}, DownReason::Stopped);
+  draft.mark_node_out(NodeId{1});
+  ASSERT_TRUE(draft.edit_map().remove_node(NodeId{2}));
+  ASSERT_TRUE(draft.edit_map().set_node({{20}, "node:1", "rack", "host", kUnitWeight, {21}}));
+  draft.mark_node_up(NodeId{20});
+  ASSERT_TRUE(state.apply_command(draft.build_change().value()));
+  EXPECT_EQ(state.get_cluster_record().changed_witnesses,
+            (std::set{NodeId{1}, NodeId{2}, NodeId{20}}));
 }
 
 TEST_F(WitnessRule, LostAndRemovedNodesAreNoWitnesses) {
