@@ -72,6 +72,17 @@ clearer, but the command of release 0.2 could not decode it.
 that reason held it down for 2 s after the repair. Once the probes show isolation, the hold-down is that of an
 isolated node.
 
+## Needless mark-downs cost witnesses
+
+A node that is marked down stops being a required reporter. With a monitor missing and R nodes left, its return
+may never be witnessed. A stricter P9 checker found two causes.
+
+- **Followers refused an unreachable leader after up to 750 ms,** and it marked nodes down after 600. They now ping
+  at each tick, with a timeout of 400 ms.
+- **Links that a monitor relays counted as peer reports,** and could select a node that P9 needs. They no longer
+  do while a monitor is missing. If the monitor cannot carry the traffic, slow appends still cause reports. A node
+  that was marked down before the monitor failed remains subject to the witness rule.
+
 ## Monitors as relays for clients
 
 The budget bounded memory only. Heartbeats already precede clients in each loop iteration, which

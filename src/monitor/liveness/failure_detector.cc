@@ -279,6 +279,7 @@ std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const Cluster
     };
     std::ranges::for_each(report.failing_peers, add_report);
     for (const auto& [peer, fault] : report.link_faults) {
+      if (is_monitor_missing_ && fault == LinkFault::RelayedByMonitor) continue;
       if (is_failing_link(fault)) add_report(peer);
     }
   }

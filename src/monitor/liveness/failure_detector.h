@@ -24,6 +24,10 @@ class FailureDetector {
   // Ignores reports by and about the node for `duration`.
   void ignore_reports(NodeId id, Duration duration);
 
+  // While a monitor is missing, a node's return needs witnesses that may not be left. So a link
+  // that a monitor relays is then no reason to mark a node down, unless exchanges over it are slow.
+  void set_monitor_missing(bool is_missing) { is_monitor_missing_ = is_missing; }
+
   // Evaluates every node of `map`. The timeout of a node starts when it first appears.
   void advance_time(Duration elapsed, const ClusterMap& map);
 
@@ -99,6 +103,7 @@ class FailureDetector {
 
   FailureDetectorOptions options_;
   Duration now_{};
+  bool is_monitor_missing_ = false;
   Duration reports_suppressed_until_{};
   // Over the nodes that are up.
   Duration median_queue_delay_{};

@@ -105,6 +105,8 @@ Task<void> LivenessService::run_ticks() {
         std::min(context_.scheduler.get_time() - start_time, 2 * options_.tick_interval);
 
     const ClusterMap& map = *context_.state.get_map();
+    detector_.set_monitor_missing(context_.replica.get_status().quorum.size() <
+                                  context_.replica.get_members().size());
     detector_.advance_time(elapsed, map);
     held_down_nodes_.clear();
     for (const NodeInfo& node : map.get_nodes()) evaluate_return(map, node, elapsed);

@@ -123,6 +123,36 @@ TEST_F(LeaderLink, ReturnIsWitnessedAfterNodesWereMarkedOut) {
   EXPECT_TRUE(put_object("key"));
 }
 
+TEST_F(LeaderLink, NodeThatOnlyMonitorsReachStaysUpWhileAMonitorIsMissing) {
+  cluster.get_monitors()[(leader.get_options().id.value + 1) % 3].crash();
+  cluster.run_for(1s);
+  const Epoch epoch = cluster.get_latest_map()->get_epoch();
+  for (uint32_t id = 1; id < 5; ++id) network.block_link(get_machine(id), get_machine(0));
+  for (int number = 0; number < 50; ++number) {
+    ASSERT_TRUE(put_object(std::to_string(number)));
+    cluster.run_for(100ms);
+  }
+  EXPECT_EQ(cluster.get_latest_map()->get_epoch(), epoch);
+}
+
+// The parameter shifts the fault against the heartbeats and the followers' pings.
+class LeaderPort : public LeaderLink, public testing::WithParamInterface<int> {};
+
+// The other nodes can still call the leader, so the silence of node 1 seems to be its own fault.
+TEST_P(LeaderPort, LeaderIsReplacedBeforeItMarksANodeDown) {
+  cluster.run_for(1s + GetParam() * 50ms);
+  const Epoch epoch = cluster.get_latest_map()->get_epoch();
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+    network.block_port(monitor.get_machine(), leader.get_machine());
+  }
+  network.block_port(get_machine(1), leader.get_machine());
+  cluster.run_for(3s);
+  EXPECT_NE(cluster.find_leader(), &leader);
+  EXPECT_EQ(cluster.get_latest_map()->get_epoch(), epoch);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LeaderPort, testing::Range(0, 6));
+
 // No node can be marked down, because too few hosts would remain.
 class MinimalCluster : public LeaderLink {
  protected:
