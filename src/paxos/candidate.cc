@@ -74,6 +74,7 @@ void Candidate::handle_tick() {
              acceptor_.get_silent_tick_count() < context_.options.election_timeout_ticks) {
     remaining_delay_ticks_ = draw_delay_ticks();
     cold_start_possible_time_.reset();
+    coordinator_wait_time_.reset();
     waiting_reason_.clear();
   } else if (remaining_delay_ticks_ > 0) {
     --remaining_delay_ticks_;
@@ -131,22 +132,25 @@ Task<Result<void>> Candidate::run_election(Ballot ballot) {
     co_return make_error(ErrorCode::Unavailable, "waiting for a majority to elect a leader");
   }
   // The most recent log of a majority contains every entry that can have been chosen.
-  const StateReply& source = find_most_recent(promises);
-  if (source.last_position > context_.get_log().get_last_position()) {
-    RECKON_COUNT_EVENT("paxos_candidate_adopted_log");
-    const Result<void> fetched =
-        co_await fetch_log(context_, {source.vote.id, members_.at(source.vote.id)}, ballot);
-    if (!fetched) {
-      co_return make_error(ErrorCode::Unavailable, "waiting for the log of monitor {}: {}",
-                           source.vote.id, fetched.error().message);
-    }
-    // The source may have restarted from an old disk since its promise.
-    if (context_.get_log().get_last_position() < source.last_position) {
-      co_return make_error(ErrorCode::Unavailable, "monitor {} sent an older log than it promised",
-                           source.vote.id);
-    }
-  }
+  RECKON_CO_RETURN_IF_ERROR(co_await adopt_log(find_most_recent(promises), ballot));
   co_return start_leading(ballot, {});
+}
+
+Task<Result<void>> Candidate::adopt_log(const StateReply& source, Ballot ballot) {
+  if (source.last_position <= context_.get_log().get_last_position()) co_return {};
+  RECKON_COUNT_EVENT("paxos_candidate_adopted_log");
+  const Result<void> fetched =
+      co_await fetch_log(context_, {source.vote.id, members_.at(source.vote.id)}, ballot);
+  if (!fetched) {
+    co_return make_error(ErrorCode::Unavailable, "waiting for the log of monitor {}: {}",
+                         source.vote.id, fetched.error().message);
+  }
+  // The source may have restarted from an old disk since its promise.
+  if (context_.get_log().get_last_position() < source.last_position) {
+    co_return make_error(ErrorCode::Unavailable, "monitor {} sent an older log than it promised",
+                         source.vote.id);
+  }
+  co_return {};
 }
 
 Task<Result<void>> Candidate::run_recovery() {
@@ -192,6 +196,8 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
   const MonotonicTime now = context_.scheduler.get_time();
   const MonotonicTime possible_time =
       std::exchange(cold_start_possible_time_, std::nullopt).value_or(now);
+  const MonotonicTime wait_start_time =
+      std::exchange(coordinator_wait_time_, std::nullopt).value_or(now);
   const Result<ColdStartPlan> plan = plan_cold_start(members_, pre_votes);
   RECKON_RETURN_IF_ERROR(plan);
   if (!std::ranges::all_of(pre_votes, &StateReply::is_granted)) {
@@ -208,7 +214,14 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
   if (plan->needs_witnesses && context_.get_log().get_last_index() > 0) {
     RECKON_RETURN_IF_ERROR(witnesses_.check_enough_reports());
   }
-  if (coordinator.vote.id != context_.options.id) {
+  // A coordinator whose log ends with its own removal never leads, so another monitor takes that
+  // log. One without state must not, or a later cold start would count its disk as intact.
+  const PaxosPosition last_position = context_.get_log().get_last_position();
+  const bool replaces_coordinator =
+      now - wait_start_time >= 2 * context_.options.call_timeout && last_position.index > 0 &&
+      !follows_rebuild(find_highest_promise(pre_votes), last_position.ballot);
+  if (coordinator.vote.id != context_.options.id && !replaces_coordinator) {
+    coordinator_wait_time_ = wait_start_time;
     return make_error(ErrorCode::Unavailable, "waiting for monitor {} to lead the cold start",
                       coordinator.vote.id);
   }
@@ -229,8 +242,13 @@ Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
   };
   const Replies promises = co_await broadcast(request, context_.options.call_timeout, is_complete);
   const PaxosPosition last_position = context_.get_log().get_last_position();
-  if (!is_complete(promises) || find_most_recent(promises).last_position > last_position) {
+  if (!is_complete(promises)) {
     co_return make_error(ErrorCode::Unavailable, "waiting for the monitors to join the cold start");
+  }
+  if (const StateReply& source = find_most_recent(promises); source.last_position > last_position) {
+    // The plan was for this monitor's own log and members, so the next attempt makes another.
+    RECKON_CO_RETURN_IF_ERROR(co_await adopt_log(source, request.ballot));
+    co_return make_error(ErrorCode::Unavailable, "waiting for a cold start with the latest log");
   }
 
   if (plan->needs_witnesses) {
@@ -262,6 +280,7 @@ Result<void> Candidate::start_leading(const Ballot& ballot, LeaderStart start) {
   }
   RECKON_RETURN_IF_ERROR(check_members_unchanged());
   cold_start_possible_time_.reset();
+  coordinator_wait_time_.reset();
   on_elected_(start);
   return {};
 }

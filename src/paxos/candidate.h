@@ -31,6 +31,8 @@ class Candidate {
   Task<void> run_attempt();
   Task<Result<void>> campaign();
   Task<Result<void>> run_election(Ballot ballot);
+  // Fetches the log of `source`, which has promised `ballot`, if it is more recent.
+  Task<Result<void>> adopt_log(const StateReply& source, Ballot ballot);
   Task<Result<void>> run_recovery();
   Task<Result<void>> run_cold_start(Replies pre_votes);
   Result<ColdStartPlan> check_cold_start(const Replies& pre_votes);
@@ -59,6 +61,8 @@ class Candidate {
   uint32_t remaining_delay_ticks_ = 0;
   // Since when enough monitors for a cold start have been present.
   std::optional<MonotonicTime> cold_start_possible_time_;
+  // Since when only the monitor with the most recent log has been missing for a cold start.
+  std::optional<MonotonicTime> coordinator_wait_time_;
   std::string waiting_reason_;
   LifetimeGuard guard_;
   TaskScope scope_;

@@ -40,5 +40,18 @@ TEST_F(PaxosMembership, UncommittedChangeIsInEffectUntilItIsOverwritten) {
   EXPECT_EQ(cluster_.get_replica(ids_[0]).get_members().size(), 5);
 }
 
+TEST_F(PaxosMembership, ColdStartDoesNotWaitForAMonitorThatAloneHasItsRemoval) {
+  simulation_.run_for(1s);
+  const DiskSnapshot old_disk = cluster_.get_machine(ids_[0]).get_disk().take_snapshot();
+  std::ignore = start_removal({ids_[1], ids_[2], ids_[3]});
+  simulation_.run_for(100ms);
+  ASSERT_EQ(cluster_.get_replica(ids_[4]).get_members().size(), 4);
+  for (const uint32_t id : ids_) cluster_.get_machine(id).crash();
+  cluster_.get_network().heal_partitions();
+  cluster_.restart_monitor(ids_[0], old_disk);
+  for (const uint32_t id : std::span(ids_).subspan(1)) cluster_.start_monitor(id);
+  EXPECT_EQ(cluster_.wait_for_convergence().size(), 4);
+}
+
 }  // namespace
 }  // namespace reckon::paxos
