@@ -52,7 +52,7 @@ only if most of those nodes have been stopped ever since, and no later node reac
 
 ## A coordinator that has removed itself
 
-A cold start waits for the monitor with the most recent log. If that log alone ends with the monitor's own removal,
+A cold start waits for the monitor with the most recent log. If that log alone shows that the monitor is no member,
 it never leads, and the others waited for good (seed 46 of `PaxosRandomFaults`, once the followers' pings had changed).
 Letting it lead from outside the members would need a second kind of leader. Instead, after 6 s any monitor with state
 takes that log under a cold-start promise, and then plans again with the new members.

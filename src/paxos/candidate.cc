@@ -214,7 +214,7 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
   if (plan->needs_witnesses && context_.get_log().get_last_index() > 0) {
     RECKON_RETURN_IF_ERROR(witnesses_.check_enough_reports());
   }
-  // A coordinator whose log ends with its own removal never leads, so another monitor takes that
+  // A coordinator that is no member by its own log never leads, so another monitor takes that
   // log. One without state must not, or a later cold start would count its disk as intact.
   const PaxosPosition last_position = context_.get_log().get_last_position();
   const bool replaces_coordinator =

@@ -126,18 +126,18 @@ Task<Result<ClusterStatus>> StatusService::build_status(MonotonicTime arrival_ti
   co_await wait_for_reports(arrival_time);
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   const MapPointer map = context_.state.get_map();
-  ClusterStatus status = co_await assess_cluster(map);
+  ClusterStatus status = co_await assess_cluster(map, ScanPriority::Foreground);
   status.map = encode_full_map(*map);
   co_return status;
 }
 
-Task<ClusterStatus> StatusService::assess_cluster(MapPointer map) {
+Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority priority) {
   ClusterStatus status{.leader = context_.options.id,
                        .quorum = context_.replica.get_status().quorum,
                        .usage = sum_usage(*map, liveness_.get_detector()),
                        .settings = context_.state.get_settings()};
   const std::vector<std::string> node_warnings = list_node_warnings(*map);
-  status.pgs = co_await summarize_pgs(map);
+  status.pgs = co_await summarize_pgs(map, priority);
 
   status.warnings = list_pg_warnings(status.pgs);
   add_damage(status, *map, liveness_.get_detector());
@@ -223,17 +223,18 @@ Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& re
 Task<void> StatusService::refresh_summary() {
   while (true) {
     co_await wait_for_reports(context_.scheduler.get_time());
-    recent_status_ = co_await assess_cluster(context_.state.get_map());
+    recent_status_ = co_await assess_cluster(context_.state.get_map(), ScanPriority::Background);
     co_await sleep_for(context_.scheduler, context_.options.statistics_interval);
   }
 }
 
-Task<PgSummary> StatusService::summarize_pgs(MapPointer map) {
+Task<PgSummary> StatusService::summarize_pgs(MapPointer map, ScanPriority priority) {
   PgSummary summary;
-  co_await context_.scan_pg_records(map, [&](PgId pg, const PgRecord& record) {
+  const auto add_pg = [&](PgId pg, const PgRecord& record) {
     const ClusterMap& current_map = *context_.state.get_map();
     add_pg_to_summary(summary, current_map, pg, record, observe_pg(current_map, pg, record));
-  });
+  };
+  co_await context_.scan_pg_records(map, add_pg, priority);
   co_return summary;
 }
 
@@ -252,7 +253,11 @@ bool StatusService::is_pg_peering(PgId pg, const PgRecord& record,
   if (members.empty() || members != record.get_latest_activation().members) return true;
   // Only the primary knows whether an activation with the right members has been sealed.
   const auto* const heartbeat = liveness_.get_detector().find_heartbeat(members.front().node_id);
-  return heartbeat != nullptr && std::ranges::binary_search(heartbeat->report.peering_pgs, pg);
+  if (heartbeat == nullptr) return false;
+  const std::vector<PgId>& peering_pgs = heartbeat->report.peering_pgs;
+  const bool is_omitted =
+      peering_pgs.size() == NodeReport::kMaxPeeringPgCount && pg > peering_pgs.back();
+  return is_omitted || std::ranges::binary_search(peering_pgs, pg);
 }
 
 std::set<NodeId> StatusService::find_lagging_nodes(const ClusterMap& map) const {

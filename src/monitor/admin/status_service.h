@@ -29,12 +29,12 @@ class StatusService {
  private:
   Task<Result<ClusterStatus>> build_status(MonotonicTime arrival_time);
   // Sets every field but `map`.
-  Task<ClusterStatus> assess_cluster(MapPointer map);
+  Task<ClusterStatus> assess_cluster(MapPointer map, ScanPriority priority);
   Task<Result<ListNodesRequest::Reply>> list_nodes(MonotonicTime arrival_time);
   Task<Result<PgSummary>> preview_stop(const PreviewStopRequest& request);
 
   Task<void> refresh_summary();
-  Task<PgSummary> summarize_pgs(MapPointer map);
+  Task<PgSummary> summarize_pgs(MapPointer map, ScanPriority priority);
   // Returns what the latest heartbeats of the pg's current replica set say about it.
   PgObservation observe_pg(const ClusterMap& map, PgId pg, const PgRecord& record) const;
   bool is_pg_peering(PgId pg, const PgRecord& record, const std::vector<Member>& members) const;

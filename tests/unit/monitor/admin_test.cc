@@ -36,6 +36,15 @@ TEST_F(AdminTest, HealthIsOkOnlyWhileThePgServes) {
   get_node(primary).report.peering_pgs = {kPg};
   simulation_.run_for(200ms);
   EXPECT_THAT(get_status().pgs.counts, ElementsAre(Pair(PgState::Peering, 1)));
+
+  // A list of the maximum size says nothing about higher pgs.
+  std::vector<PgId>& peering_pgs = get_node(primary).report.peering_pgs;
+  peering_pgs.clear();
+  for (uint32_t index = 0; index < NodeReport::kMaxPeeringPgCount; ++index) {
+    peering_pgs.push_back({PoolId{kPg.pool.value - 1}, index});
+  }
+  simulation_.run_for(200ms);
+  EXPECT_THAT(get_status().pgs.counts, ElementsAre(Pair(PgState::Peering, 1)));
 }
 
 TEST_F(AdminTest, PgIsDegradedUntilTheSubstituteHasTheHistory) {

@@ -42,14 +42,15 @@ TEST_F(PaxosMembership, UncommittedChangeIsInEffectUntilItIsOverwritten) {
 
 TEST_F(PaxosMembership, ColdStartDoesNotWaitForAMonitorThatAloneHasItsRemoval) {
   simulation_.run_for(1s);
-  const DiskSnapshot old_disk = cluster_.get_machine(ids_[0]).get_disk().take_snapshot();
-  std::ignore = start_removal({ids_[1], ids_[2], ids_[3]});
-  simulation_.run_for(100ms);
+  std::map<uint32_t, DiskSnapshot> old_disks;
+  for (const uint32_t id : std::span(ids_).first(4)) {
+    old_disks[id] = cluster_.get_machine(id).get_disk().take_snapshot();
+  }
+  ASSERT_TRUE(simulation_.wait_for(start_removal({})));
+  simulation_.run_for(1s);
   ASSERT_EQ(cluster_.get_replica(ids_[4]).get_members().size(), 4);
-  for (const uint32_t id : ids_) cluster_.get_machine(id).crash();
-  cluster_.get_network().heal_partitions();
-  cluster_.restart_monitor(ids_[0], old_disk);
-  for (const uint32_t id : std::span(ids_).subspan(1)) cluster_.start_monitor(id);
+  for (const auto& [id, disk] : old_disks) cluster_.restart_monitor(id, disk);
+  cluster_.restart_monitor(ids_[4]);
   EXPECT_EQ(cluster_.wait_for_convergence().size(), 4);
 }
 
