@@ -70,3 +70,10 @@ background thread runs the loop, because chunks must move while the caller reads
 Each of its threads remains one client, on the loop that serves its HTTP connections
 ([s3-gateway-threads.md](s3-gateway-threads.md)). The count is a setting, at most 8 by default, and does not
 grow with the load.
+
+## Several loops under one map
+
+A variant spread blocking calls over four loops above 10,000 calls a second, sharing the map, the ticket and the
+budget's credit. Each loop had its own window and floor, and the bound rose from 2 to 8 connections per node. On a
+loaded machine, 32 threads got 14,200 to 23,800 gets a second against 13,300 to 17,000, which decides nothing. It
+was not merged.

@@ -1,5 +1,7 @@
 # One policy for senders
 
+[client-attempts.md](client-attempts.md) has since replaced the client's part.
+
 ## Problem
 
 The windows of [overload.md](overload.md) were per node, and closed after a late reply from that node.
