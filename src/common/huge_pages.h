@@ -9,9 +9,10 @@
 
 namespace reckon {
 
+inline constexpr size_t kHugePageSize = 2 * kMiB;
+
 // A hint that makes filling a large, newly allocated `buffer` take 512 times fewer page faults.
 inline void request_huge_pages(std::span<char> buffer) {
-  constexpr size_t kHugePageSize = 2 * kMiB;
   void* start = buffer.data();
   size_t size = buffer.size();
   if (std::align(kHugePageSize, kHugePageSize, start, size) == nullptr) return;

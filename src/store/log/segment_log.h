@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/align/aligned_allocator.hpp>
 #include <deque>
 
+#include "common/direct_io_allocator.h"
 #include "store/store_state.h"
 
 namespace reckon {
@@ -68,8 +68,7 @@ class SegmentLog {
                                    ReadSource source = ReadSource::PageCache);
 
  private:
-  using Buffer = std::basic_string<char, std::char_traits<char>,
-                                   boost::alignment::aligned_allocator<char, File::kSectorSize>>;
+  using Buffer = std::basic_string<char, std::char_traits<char>, DirectIoAllocator<char>>;
 
   struct Batch {
     LogPosition position;
