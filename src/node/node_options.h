@@ -53,7 +53,7 @@ struct NodeOptions {
 
   // A mutation with at least this much data is large.
   uint64_t min_bulk_write_bytes = kMinBulkSize;
-  RequestSchedulerOptions bulk_write;
+  RequestSchedulerOptions bulk_write{.min_window_bytes = kMiB, .min_target_latency = 8ms};
   // The size of a read is unknown beforehand, so each counts as one small object.
   RequestSchedulerOptions read{.min_request_bytes = 4 * kKiB, .min_window_bytes = 256 * kKiB};
   RequestSchedulerOptions small_write{

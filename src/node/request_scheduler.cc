@@ -5,11 +5,13 @@
 namespace reckon {
 namespace {
 
-// A request that has taken this many times the target latency is probably waiting for a failed
-// member.
+// A request that has taken this many times the highest target latency is probably waiting for a
+// failed member.
 constexpr int kStallFactor = 8;
 // The weight of the latest request in the window size is the inverse of this.
 constexpr uint64_t kAverageRequestCount = 4;
+// The target latency exceeds `min_target_latency` by the queue delay divided by this.
+constexpr int kQueueDelayDivisor = 16;
 // A slice lasts this long, or the rest of its loop iteration divided by that. Requests are then
 // read faster than they start, which moves a backlog from the sockets into the fair queue.
 constexpr Duration kMinSliceDuration = 125us;
@@ -86,11 +88,17 @@ void RequestScheduler::release_stalled_requests(MonotonicTime time) {
 }
 
 Duration RequestScheduler::get_target_latency() const {
+  const Duration target = options_.min_target_latency.value_or(options_.target_latency) +
+                          get_queue_delay() / kQueueDelayDivisor;
+  return std::clamp(target, 2 * min_latency_.value_or(0s), get_max_target_latency());
+}
+
+Duration RequestScheduler::get_max_target_latency() const {
   return std::max(options_.target_latency, 2 * min_latency_.value_or(0s));
 }
 
 MonotonicTime RequestScheduler::get_stall_time() const {
-  return active_requests_.begin()->second.start_time + kStallFactor * get_target_latency();
+  return active_requests_.begin()->second.start_time + kStallFactor * get_max_target_latency();
 }
 
 }  // namespace reckon

@@ -11,6 +11,10 @@ struct RequestSchedulerOptions {
   uint64_t min_window_bytes = 2 * kMiB;
   // Raised to twice the lowest latency observed, so that a slow disk or network stays busy.
   Duration target_latency = 20ms;
+  // If set, the target grows with the queue delay, from this to `target_latency`. Of the primaries
+  // that share a disk, the one with the longest queue then gets the largest window, which equalizes
+  // their latencies. See journal/head-of-line-blocking.md.
+  std::optional<Duration> min_target_latency;
 };
 
 // Decides when the client requests of one class start to execute. Sockets, logs and disks serve
@@ -65,6 +69,7 @@ class RequestScheduler {
   void start_next_request(MonotonicTime time);
   void release_stalled_requests(MonotonicTime time);
   Duration get_target_latency() const;
+  Duration get_max_target_latency() const;
   // Returns when the oldest active request counts as stalled.
   MonotonicTime get_stall_time() const;
 

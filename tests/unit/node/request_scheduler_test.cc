@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
+#include "node/node_options.h"
 #include "simulation/runtime/simulation.h"
 
 namespace reckon {
@@ -66,6 +69,34 @@ TEST_F(RequestSchedulerTest, KeepsTheDiskBusyIfTheRoundTripExceedsTheTargetLaten
   round_trip_time_ = 2 * options_.target_latency;
   run_writes(1000);
   EXPECT_GT(run_writes(1000), 0.95);
+}
+
+TEST_F(RequestSchedulerTest, PrimariesThatShareADiskHaveSimilarLatenciesInAClosedLoop) {
+  constexpr size_t kWriteCount = 5000;
+  options_ = NodeOptions().bulk_write;
+  std::deque<RequestScheduler> primaries;
+  while (primaries.size() < 6) primaries.emplace_back(options_, process_);
+  std::vector<Duration> latencies;
+  const std::function<void()> submit_write = [&] {
+    RequestScheduler* const primary = &primaries[process_.generate_random() % primaries.size()];
+    auto start = [&, primary, submit_time = process_.get_time()](RequestScheduler::Grant grant) {
+      disk_idle_time_ = std::max(disk_idle_time_, process_.get_time()) + transfer_time_;
+      process_.start_timer(disk_idle_time_ - process_.get_time() + round_trip_time_,
+                           [&, primary, submit_time, id = *grant.id] {
+                             primary->finish_request(id, /*has_succeeded=*/true);
+                             latencies.push_back(process_.get_time() - submit_time);
+                             submit_write();
+                           });
+    };
+    primary->submit_request("key", kMiB, MonotonicTime::max(), start);
+  };
+  const MonotonicTime start_time = process_.get_time();
+  for (int count = 0; count < 96; ++count) submit_write();
+  ASSERT_TRUE(simulation_.run_until([&] { return latencies.size() >= kWriteCount; }, 1h));
+
+  EXPECT_GT(1.0 * kWriteCount * transfer_time_ / (process_.get_time() - start_time), 0.98);
+  std::ranges::sort(latencies);
+  EXPECT_LT(1.0 * latencies[kWriteCount * 99 / 100] / latencies[kWriteCount / 2], 2);
 }
 
 TEST_F(RequestSchedulerTest, StalledWritesDelayOthersOnlyBriefly) {
