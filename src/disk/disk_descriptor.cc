@@ -11,20 +11,6 @@
 #include "runtime/file_system.h"
 
 namespace reckon {
-namespace {
-
-// Uses cachestat(2), which the C library does not wrap. Returns false before Linux 6.5.
-bool has_uncached_pages(int descriptor, uint64_t offset, uint64_t size) {
-  constexpr int kCachestatNumber = 451;
-  static const uint64_t page_size = ::getpagesize();
-  const std::array range{offset, size};
-  // The first is the number of cached pages.
-  std::array<uint64_t, 5> page_counts{};
-  return ::syscall(kCachestatNumber, descriptor, range.data(), page_counts.data(), 0) == 0 &&
-         page_counts[0] * page_size < offset % page_size + size;
-}
-
-}  // namespace
 
 tl::unexpected<Error> make_file_error(int error_number, std::string_view operation,
                                       std::string_view path) {
@@ -67,9 +53,20 @@ Result<Bytes> DiskDescriptor::read_range(uint64_t offset, size_t size) const {
   return buffer.slice(0, read_size);
 }
 
+// Uses cachestat(2), which the C library does not wrap.
+bool DiskDescriptor::has_uncached_pages(uint64_t offset, uint64_t size) const {
+  constexpr int kCachestatNumber = 451;
+  static const uint64_t page_size = ::getpagesize();
+  const std::array range{offset, size};
+  // The first is the number of cached pages.
+  std::array<uint64_t, 5> page_counts{};
+  return ::syscall(kCachestatNumber, get_number(), range.data(), page_counts.data(), 0) == 0 &&
+         page_counts[0] * page_size < offset % page_size + size;
+}
+
 std::optional<Bytes> DiskDescriptor::read_cached_range(uint64_t offset, size_t size) const {
   // Even with RWF_NOWAIT, a miss starts a disk read and waits for room in the device's queue.
-  if (is_direct_ || has_uncached_pages(get_number(), offset, size)) return std::nullopt;
+  if (is_direct_ || has_uncached_pages(offset, size)) return std::nullopt;
   ssize_t read_size = 0;
   Bytes buffer = Bytes::create(size, [&](char* data) {
     const iovec vector{data, size};

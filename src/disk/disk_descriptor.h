@@ -34,6 +34,8 @@ class DiskDescriptor {
   Bytes allocate_read_buffer(size_t size) const;
   // Returns fewer than `size` bytes only at the end of the file.
   Result<Bytes> read_range(uint64_t offset, size_t size) const;
+  // Does not block. Returns false before Linux 6.5.
+  bool has_uncached_pages(uint64_t offset, uint64_t size) const;
   // Does not block. Returns nothing unless the whole range is in the page cache.
   std::optional<Bytes> read_cached_range(uint64_t offset, size_t size) const;
   // `flags` are those of pwritev2(2).

@@ -1,9 +1,13 @@
 #pragma once
 
+#include "common/units.h"
 #include "disk/disk_descriptor.h"
 #include "runtime/descriptor_poller.h"
 
 namespace reckon {
+
+// From this size, copying and allocating the pages of a read costs more than a thread handoff.
+inline constexpr size_t kMinLargeReadSize = 256 * kKiB;
 
 // Performs disk I/O without blocking the loop. See File::read_async() and
 // File::write_durably_async().

@@ -1,5 +1,6 @@
 #include "disk/posix_file_system.h"
 
+#include <absl/hash/hash.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -8,14 +9,16 @@
 
 #include "disk/disk_descriptor.h"
 #include "disk/disk_queue.h"
+#include "disk/page_cache_admission.h"
 
 namespace reckon {
 namespace {
 
 class PosixFile final : public File {
  public:
-  PosixFile(DiskQueue& queue, std::shared_ptr<DiskDescriptor> descriptor)
-      : queue_(queue), descriptor_(std::move(descriptor)) {}
+  PosixFile(DiskQueue& queue, PageCacheAdmission& admission,
+            std::shared_ptr<DiskDescriptor> descriptor)
+      : queue_(queue), admission_(admission), descriptor_(std::move(descriptor)) {}
 
   Result<uint64_t> get_size() override {
     struct stat attributes{};
@@ -53,6 +56,10 @@ class PosixFile final : public File {
   }
 
   void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
+    if (size >= kMinLargeReadSize && descriptor_->has_uncached_pages(offset, size) &&
+        !admission_.record_miss(absl::HashOf(descriptor_->get_path(), offset))) {
+      return read_uncached_async(offset, size, std::move(on_done));
+    }
     queue_.start_read(descriptor_, offset, size, std::move(on_done));
   }
 
@@ -78,13 +85,19 @@ class PosixFile final : public File {
 
  private:
   // Reads nothing from the disk, because `descriptor_` keeps the path and the inode in memory.
-  std::shared_ptr<DiskDescriptor> open_direct_descriptor() const {
-    return DiskDescriptor::open_path(descriptor_->get_path(), O_RDWR | O_DIRECT)
-        .value_or(descriptor_);
+  std::shared_ptr<DiskDescriptor> open_direct_descriptor() {
+    if (auto descriptor = direct_descriptor_.lock()) return descriptor;
+    auto descriptor = DiskDescriptor::open_path(descriptor_->get_path(), O_RDWR | O_DIRECT);
+    if (!descriptor) return descriptor_;
+    direct_descriptor_ = *descriptor;
+    return std::move(*descriptor);
   }
 
   DiskQueue& queue_;
+  PageCacheAdmission& admission_;
   std::shared_ptr<DiskDescriptor> descriptor_;
+  // Shared by the direct operations in progress, so that a backlog cannot exhaust the descriptors.
+  std::weak_ptr<DiskDescriptor> direct_descriptor_;
 };
 
 class PosixFileSystem final : public FileSystem {
@@ -100,7 +113,7 @@ class PosixFileSystem final : public FileSystem {
     ::posix_fadvise((*descriptor)->get_number(), 0, 0, POSIX_FADV_RANDOM);
     // A cached read on the loop would otherwise wait for the journal to record its access time.
     ::fcntl((*descriptor)->get_number(), F_SETFL, O_NOATIME);
-    return std::make_shared<PosixFile>(*queue_, std::move(*descriptor));
+    return std::make_shared<PosixFile>(*queue_, admission_, std::move(*descriptor));
   }
 
   Result<std::vector<std::string>> list_files() override {
@@ -146,6 +159,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::shared_ptr<DiskDescriptor> directory_;
+  PageCacheAdmission admission_;
   // Destroyed first, so that no write is in flight when the lock is released.
   std::unique_ptr<DiskQueue> queue_;
 };

@@ -2,14 +2,13 @@
 
 #include "disk/disk_queue.h"
 #include "disk/io_ring.h"
+#include "disk/read_buffer_pool.h"
 
 namespace reckon {
 namespace {
 
 constexpr unsigned kSmallReadRingCapacity = 256;
 constexpr unsigned kWorkerRingCapacity = 64;
-// A kernel worker copies the pages of a read of this size, so that it delays no small read.
-constexpr size_t kMinLargeSize = 256 * kKiB;
 // Enough to keep a disk busy. More would only lengthen the queue that small reads wait in.
 constexpr size_t kMaxLargeReadCount = 4;
 // A large read still probes the page cache after this long without one, which saves two handoffs.
@@ -26,7 +25,8 @@ class UringQueue final : public DiskQueue {
   void start_read(std::shared_ptr<DiskDescriptor> file, uint64_t offset, size_t size,
                   Callback<Result<Bytes>> on_done) override {
     Read read{std::move(file), offset, size, std::move(on_done)};
-    if (size >= kMinLargeSize) return start_large_read(std::move(read));
+    // A kernel worker copies the pages of a large read, so that it delays no small read.
+    if (size >= kMinLargeReadSize) return start_large_read(std::move(read));
     if (!try_cached_read(read)) start_ring_read(*small_read_ring_, std::move(read));
   }
 
@@ -78,8 +78,15 @@ class UringQueue final : public DiskQueue {
     large_read_backlog_.pop_front();
   }
 
-  static void start_ring_read(IoRing& ring, Read read) {
-    Bytes buffer = read.file->allocate_read_buffer(read.size);
+  Bytes allocate_buffer(const Read& read) {
+    if (read.file->is_direct() && read.size >= kMinLargeReadSize) {
+      if (auto buffer = buffer_pool_.try_allocate_buffer(read.size)) return std::move(*buffer);
+    }
+    return read.file->allocate_read_buffer(read.size);
+  }
+
+  void start_ring_read(IoRing& ring, Read read) {
+    Bytes buffer = allocate_buffer(read);
     ring.start_operation({.file = std::move(read.file),
                           .offset = read.offset,
                           .buffer = std::move(buffer),
@@ -87,6 +94,7 @@ class UringQueue final : public DiskQueue {
   }
 
   Scheduler& scheduler_;
+  ReadBufferPool buffer_pool_{scheduler_};
   std::unique_ptr<IoRing> small_read_ring_;
   // For writes and large reads.
   std::unique_ptr<IoRing> worker_ring_;

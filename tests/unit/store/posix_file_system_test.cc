@@ -87,6 +87,30 @@ TEST_P(PosixFileSystemTest, ReadsUnalignedRangesWithoutThePageCache) {
   }
 }
 
+TEST_P(PosixFileSystemTest, LargeReadsThatMissThePageCacheShareOneDescriptor) {
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const auto file = file_system_->open_file("file", OpenMode::CreateIfAbsent).value();
+  std::string contents;
+  while (contents.size() <= kMiB) contents += std::to_string(contents.size());
+  ASSERT_TRUE(file->write(0, contents) && file->sync() && file->evict_cached_pages());
+  const auto initial_descriptor_count = count_descriptors();
+  // Retaining the results exhausts the ReadBufferPool. Most ranges cross the end of the file.
+  constexpr size_t kReadCount = 70;
+  std::map<size_t, Bytes> results;
+  for (size_t offset = 0; offset < kReadCount; ++offset) {
+    file->read_async(offset, kMiB,
+                     [&, offset](Result<Bytes> data) { results[offset] = data.value(); });
+  }
+  // A background thread may still be closing a previous one.
+  EXPECT_LE(count_descriptors(), initial_descriptor_count + 2);
+  loop_.run_until([&] { return results.size() == kReadCount; });
+  for (const auto& [offset, data] : results) {
+    EXPECT_TRUE(data.view() == std::string_view(contents).substr(offset, kMiB)) << offset;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Backends, PosixFileSystemTest,
                          testing::Values(DiskBackend::IoUring, DiskBackend::Threads));
 
