@@ -22,14 +22,17 @@ TCMALLOC_PREFIX = (
 class CephCluster(ExitStack):
     """Three monitors, a manager and six BlueStore OSDs. Leaving the context kills them."""
 
-    def __init__(self, directory: Path, osd_size_mib: int = 4096) -> None:
+    def __init__(self, directory: Path, osd_size_mib: int = 4096, is_secure: bool = False) -> None:
         super().__init__()
         self.directory = directory
         self.config_path = directory / "ceph.conf"
         self.osd_size_mib = osd_size_mib
+        # Selects authentication and encryption.
+        self.is_secure = is_secure
         self.osd_pids: list[int] = []
 
     def create(self) -> None:
+        self._create_keyring()
         self._start_monitors()
         (self.directory / "mgr.x").mkdir()
         self.start_daemon("ceph-mgr", "x")
@@ -60,6 +63,14 @@ class CephCluster(ExitStack):
             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
         )).pid
 
+    def _create_keyring(self) -> None:
+        command = ("ceph-authtool", self.directory / "keyring")
+        run_command(*command, "--create-keyring")
+        rights = [word for kind in ("mon", "mgr", "osd") for word in ("--cap", kind, "allow *")]
+        osd_names = [f"osd.{osd_id}" for osd_id in range(OSD_COUNT)]
+        for name in ("mon.", "mgr.x", "client.admin", *osd_names):
+            run_command(*command, "--gen-key", "--name", name, *rights)
+
     def _start_monitors(self) -> None:
         fsid = uuid4()
         lock_port = self.enter_context(reserve_ports()).getsockname()[1]
@@ -68,7 +79,9 @@ class CephCluster(ExitStack):
             for index, name in enumerate(MONITOR_NAMES, start=1)
         }
         self.config_path.write_text(Path(__file__).with_name("ceph.conf").read_text().format(
-            fsid=fsid, monitor_addresses=" ".join(addresses.values()), directory=self.directory
+            fsid=fsid, monitor_addresses=" ".join(addresses.values()), directory=self.directory,
+            authentication="cephx" if self.is_secure else "none",
+            connection_mode="secure" if self.is_secure else "crc",
         ))
         map_path = self.directory / "monmap"
         self.run_tool(

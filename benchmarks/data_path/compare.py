@@ -9,6 +9,7 @@ import argparse
 import os
 import shlex
 from collections import defaultdict
+from dataclasses import replace
 from pathlib import Path
 from statistics import median
 from tempfile import TemporaryDirectory
@@ -33,7 +34,7 @@ DISK_LIMITS = {
     "get-uncached": ("read-4k", 1),
     "put": ("durable-append-8m", 2048 / 3),
     "get-1m-uncached": ("read-1m", 1),
-    "put-1m": ("durable-append-8m", 8 / 3),
+    "put-1m": ("durable-overwrite-8m", 8 / 3),
 }
 
 
@@ -52,6 +53,8 @@ def make_video_load(ops_per_s: int) -> Load:
 RECKON_LOADS = {
     # Three times the object caches of six nodes. The warm-up reads the objects into the page cache.
     "get-page-cached": Load("get", object_count=600_000, warm_up_s=14),
+    # Twice the caches of six nodes for large objects.
+    "get-1m-page-cached": Load("get", 96, MIB, 3000, warm_up_s=8),
     "put-1m-depth-1": Load("put", 1, MIB, duration_s=2),
     **{f"unbatched-{count}": make_unbatched_load(count) for count in (500, 2000)},
     **{f"video-{rate}k": make_video_load(1000 * rate) for rate in range(200, 1201, 100)},
@@ -60,8 +63,8 @@ LOADS = COMMON_LOADS | RECKON_LOADS
 
 
 def create_system(description: str, node_count: int, osd_size_mib: int) -> System:
-    if description == "ceph":
-        return Ceph(osd_size_mib)
+    if description in ("ceph", "ceph-secure"):
+        return Ceph(osd_size_mib, is_secure=description == "ceph-secure")
     if description == "reckon":
         return Reckon("--nodes", node_count)
     program, *start_arguments = shlex.split(description.partition("=")[2])
@@ -72,13 +75,14 @@ def measure_disk_limit(load_name: str, fio_directory: Path) -> float:
     """Returns the operations per second that the disk allows now."""
     fio_name, operations_per_request = DISK_LIMITS[load_name]
     with TemporaryDirectory() as new_directory:
-        # An append needs new files. Reads reuse theirs.
+        # An append needs new files. The other loads reuse theirs.
         directory = Path(new_directory) if "append" in fio_name else fio_directory
         return operations_per_request * measure_disk(directory, FIO_OPTIONS[fio_name])["ops_per_s"]
 
 
-def measure_with_limit(system: System, load_name: str, fio_directory: Path) -> Row:
-    row = measure_load(system, LOADS[load_name])
+def measure_with_limit(system: System, load_name: str, duration_s: int, fio_directory: Path) -> Row:
+    load = LOADS[load_name]
+    row = measure_load(system, replace(load, duration_s=duration_s or load.duration_s))
     limit = measure_disk_limit(load_name, fio_directory) if load_name in DISK_LIMITS else 0
     fraction = row["ops_per_s"] / limit if limit else 0
     return row | {"disk_limit_ops_per_s": limit, "disk_fraction": fraction}
@@ -93,9 +97,11 @@ def summarize_runs(rows: list[Row]) -> Row:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--systems", nargs="+", default=["ceph", "reckon"],
-                        help="ceph, reckon or 'NAME=PROGRAM [options of `cluster start`]'")
+                        help="ceph, ceph-secure, reckon or "
+                             "'NAME=PROGRAM [options of `cluster start`]'")
     parser.add_argument("--loads", nargs="+", choices=LOADS, default=list(COMMON_LOADS))
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--duration", type=int, default=0, help="in seconds; 0 keeps each load's")
     parser.add_argument("--nodes", type=int, default=6, help="of Reckon; Ceph always has 6")
     parser.add_argument("--osd-size-mib", type=int, default=4608)
     arguments = parser.parse_args()
@@ -110,7 +116,8 @@ def main() -> None:
             with create_system(description, arguments.nodes, arguments.osd_size_mib) as system:
                 system.start_cluster()
                 for load_name in arguments.loads:
-                    row = measure_with_limit(system, load_name, Path(fio_directory))
+                    row = measure_with_limit(system, load_name, arguments.duration,
+                                             Path(fio_directory))
                     printer.print_row(row, system=system_name, load=load_name)
                     runs[load_name, system_name].append(row)
     if arguments.runs > 1:

@@ -11,7 +11,7 @@ from harness.processes import BUILD_DIRECTORY, run_command
 # log does.
 FIO_OPTIONS = {
     "durable-append-8m": "--rw=write --bs=8M --sync=dsync --time_based=0 --runtime=0",
-    "durable-overwrite-8m": "--rw=write --bs=8M --sync=dsync",
+    "durable-overwrite-8m": "--rw=write --bs=8M --sync=dsync --overwrite=1",
     "read-1m": "--rw=randread --bs=1M --iodepth=16",
     "read-4k": "--rw=randread --bs=4k --iodepth=32 --iodepth_batch=16",
     "read-8k": "--rw=randread --bs=8k --iodepth=32 --iodepth_batch=16",
@@ -29,10 +29,12 @@ TCP_ARGUMENTS = {
 
 
 def measure_disk(directory: Path, options: str) -> Row:
+    # As in a node, large buffers consist of huge pages, which can double the rate.
     job = json.loads(run_command(
+        "env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1",
         "fio", "--output-format=json", "--name=limit", f"--directory={directory}", "--size=384M",
         "--numjobs=6", "--group_reporting", "--ioengine=io_uring", "--direct=1", "--time_based",
-        "--runtime=2", *options.split(),
+        "--runtime=2", "--iomem_align=2M", *options.split(),
     ).stdout)["jobs"][0]
     result = max(job["read"], job["write"], key=lambda direction: float(direction["iops"]))
     return {"ops_per_s": result["iops"], "mean_ms": result["lat_ns"]["mean"] / 1e6}

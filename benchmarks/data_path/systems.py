@@ -85,8 +85,9 @@ class Reckon(System):
 
     @contextmanager
     def disable_data_cache(self) -> Iterator[System]:
-        # A second cluster, because the size of the object cache is fixed when a node starts.
-        arguments = (*self.start_arguments, "--set", "store.object_cache_size=0B")
+        # A second cluster, because the sizes of the object caches are fixed when a node starts.
+        arguments = (*self.start_arguments, "--set", "store.object_cache_size=0B",
+                     "--set", "store.large_object_cache_size=0B")
         cluster = self.enter_context(Reckon(*arguments, program=self.program))
         cluster.start_cluster()
         with cluster.disable_page_cache():
@@ -102,9 +103,9 @@ class Reckon(System):
 
 
 class Ceph(System):
-    def __init__(self, osd_size_mib: int) -> None:
+    def __init__(self, osd_size_mib: int, is_secure: bool = False) -> None:
         super().__init__()
-        self.cluster = self.enter_context(CephCluster(self.directory, osd_size_mib))
+        self.cluster = self.enter_context(CephCluster(self.directory, osd_size_mib, is_secure))
 
     def start_cluster(self) -> None:
         self.cluster.create()
