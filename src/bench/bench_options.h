@@ -31,7 +31,7 @@ struct BenchOptions {
   Duration duration = 10s;
   Duration timeout = 10s;
   bool reads_only_from_primary = false;
-  bool uses_datagrams = false;
+  bool uses_datagrams = true;
 
   bool skips_preload = false;
   // This process preloads and reads back the objects whose index modulo `preload_shard_count` is

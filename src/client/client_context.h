@@ -65,7 +65,7 @@ struct ClientContext {
   NodeHealth node_health{messenger.get_transport()};
   RelayTable relays{scheduler, messenger.get_transport(), node_health, monitor_use_counts,
                     options.monitor_addresses};
-  DatagramPath datagrams{scheduler, messenger,
+  DatagramPath datagrams{scheduler, messenger, node_health,
                          options.uses_datagrams ? options.max_datagram_rate : uint16_t{0}};
   HotKeyDetector hot_keys;
   AttemptWindow data_window{scheduler,

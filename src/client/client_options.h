@@ -13,8 +13,8 @@ struct ClientCoreOptions {
   // only to repeat the comparison in journal/read-paths.md.
   bool reads_only_from_primary = false;
   // Sends small requests as datagrams, which saves a client of a large cluster most connections.
-  // Off until the comparison in journal/datagrams.md is complete.
-  bool uses_datagrams = false;
+  // Turn it off only to repeat the comparison in journal/datagrams.md.
+  bool uses_datagrams = true;
   // A node that gets more requests than this in a second gets a connection, which batches them.
   uint16_t max_datagram_rate = 32;
 

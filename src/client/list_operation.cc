@@ -12,7 +12,9 @@ class ListOperation final : public Operation {
         node_(node),
         request_(std::move(request)),
         timeouts_(timeouts),
-        on_done_(std::move(on_done)) {}
+        on_done_(std::move(on_done)) {
+    require_connection();
+  }
 
   static size_t get_data_size(const ListResult& /*result*/) { return 0; }
   void report_success(ListResult result) { std::exchange(on_done_, nullptr)(std::move(result)); }

@@ -61,9 +61,8 @@ void MapTracker::poll_node(Poll poll) {
   const NodeId node = *poll.server.server_id.get_node_id();
   const ClusterMap* const map = routing_map_ ? routing_map_->get_map().get() : nullptr;
   if (map == nullptr || map->find_node(node) == nullptr ||
-      !context_.datagrams.was_used_last(node) ||
-      !context_.relays.has_recently_replied(poll.server, time) ||
-      !context_.datagrams.is_usable(*map, node, RequestKind::Read, time)) {
+      !context_.datagrams.is_usable_for_poll(*map, node, time) ||
+      context_.messenger.get_transport().is_connected(poll.server, Channel::Data)) {
     return poll_on_connection(std::move(poll));
   }
   context_.datagrams.call(
@@ -136,6 +135,9 @@ void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply
   const bool had_map = routing_map_ != nullptr;
   const BootstrapRequest::Seed seed = reply->seeds.front();
   if (reply->header) {
+    // A monitor that has had no heartbeat has not learned the cluster time.
+    if (had_map)
+      reply->header->cluster_time = std::max(reply->header->cluster_time, get_cluster_time(time));
     handle_poll_reply(poll, *reply->header);
   } else {
     context_.budget.record_useful_send(poll.cost);

@@ -11,6 +11,17 @@ constexpr int kCallTimeoutFactor = 5;
 // A client that reads from each node less often than this mostly finds its connections closed.
 constexpr Duration kMinSparseReadInterval = 1s;
 
+// Returns whether datagrams were lost twice while later requests had timely answers. Congestion or
+// the end of a cut-off causes no such loss, and must not make all clients open connections.
+bool is_repeated_isolated_loss(const Attempt* attempt, const NodeHealth& health) {
+  return attempt != nullptr && attempt->follows_isolated_loss &&
+         health.is_overtaken(attempt->send_time);
+}
+
+bool is_pending_datagram(const Attempt& attempt) {
+  return attempt.is_datagram && attempt.is_pending;
+}
+
 }  // namespace
 
 bool Operation::try_start_first_attempt(MonotonicTime time) {
@@ -80,6 +91,10 @@ void Operation::send_first_attempt(const ReplicaSet& targets, MonotonicTime time
 }
 
 void Operation::start_timer(Duration delay, MonotonicTime time) {
+  // AccessDenied becomes final at that time, even if the operation waits for the budget.
+  if (last_error_ && last_error_->code == ErrorCode::AccessDenied) {
+    delay = std::min(delay, schedule_.get_propagation_end() - time);
+  }
   timer_.start(std::min(delay, schedule_.get_deadline() - time), [this] { handle_timer(); });
 }
 
@@ -119,7 +134,13 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
     // Congestion stalls connections too, and a relay would add to it.
     const bool may_be_fault = get_context().has_spare_capacity(time) ||
                               time - attempt->send_time >= get_context().options.send_timeout;
-    health.mark_silent(node, may_be_fault && transport.is_stalled(attempt->connection), time);
+    // Nothing acknowledges a datagram, and a mutation often waits for another member.
+    const bool is_stalled = attempt->is_datagram
+                                ? kind_ == RequestKind::Read ||
+                                      get_context().relays.is_cut_off(time) ||
+                                      time - attempt->send_time >= AttemptBudget::kFloorInterval
+                                : transport.is_stalled(attempt->connection);
+    health.mark_silent(node, may_be_fault && is_stalled, time);
   }
   return true;
 }
@@ -157,7 +178,10 @@ void Operation::take_next_path() {
   const bool asks_first =
       needs_server && !is_relayed && (!target || is_cut_off || !has_asked_last_);
   has_asked_last_ = asks_first && ask_another_server(targets, time);
-  if (!has_asked_last_ || context.budget.has_credit(time)) {
+  // Where relays are needed, repeated datagrams would use up the credit that their pings need.
+  const bool awaits_relay = !pinged_relays_.empty() && context.relays.has_relays() && target &&
+                            attempts_.find_attempt(*target, get_map(), is_pending_datagram);
+  if (!has_asked_last_ || (context.budget.has_credit(time) && !awaits_relay)) {
     if (!target) target = find_timed_out_target(targets, time);
     if (target) return send_attempt(*target, /*is_first=*/false, time);
   }
@@ -196,6 +220,12 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
 
   const Destination server = context.relays.select_server(
       get_map(), {get_start_time(), map_tracker.get_poll_timeout(), target, pinged_relays_}, time);
+  // A ping needs a connection to the relay, so the first lost datagrams do not cause one.
+  if (target && server.server_id.get_node_id() && can_send_datagram(*target, time) &&
+      !context.messenger.get_transport().is_connected(server, Channel::Data)) {
+    if (!is_poll_due) return false;
+    target.reset();
+  }
   if (!target) {
     map_tracker.poll_server(server);
   } else if (context.relays.has_recently_replied(server, time)) {
@@ -291,13 +321,12 @@ Operation::TargetState Operation::classify_target(NodeId node, MonotonicTime tim
                                                                    : TargetState::NeedsConnection;
 }
 
-// An operation repeats a lost datagram once. A connection then retransmits by itself, and shows
-// whether the link is broken.
 bool Operation::can_send_datagram(NodeId node, MonotonicTime time) const {
   ClientContext& context = get_context();
   if (needs_connection_ || !context.datagrams.is_usable(get_map(), node, kind_, time)) return false;
   if (unanswered_datagram_count_ > 0 && !context.datagrams.has_received_reply()) return false;
-  if (unanswered_datagram_count_ > 1 && attempts_.has_attempted(node, get_map())) return false;
+  const Attempt* const datagram = attempts_.find_attempt(node, get_map(), is_pending_datagram);
+  if (is_repeated_isolated_loss(datagram, context.node_health)) return false;
   return !context.messenger.get_transport().is_connected(get_destination(node), channel_);
 }
 
@@ -335,7 +364,15 @@ void Operation::send_attempt(NodeId node, bool is_first, MonotonicTime time) {
   } else {
     attempt.is_datagram = is_datagram;
     attempt.opens_connection = !is_datagram && !is_connected(node, time);
-    if (is_datagram) ++unanswered_datagram_count_;
+    if (is_datagram) {
+      ++unanswered_datagram_count_;
+      attempt.follows_isolated_loss =
+          context.node_health.is_faulty(node) ||
+          std::ranges::any_of(attempts_.get_attempts(), [&](const Attempt& earlier) {
+            return is_pending_datagram(earlier) &&
+                   context.node_health.is_overtaken(earlier.send_time);
+          });
+    }
     if (attempt.opens_connection && !needs_connection_) {
       context.datagrams.prepare_datagrams(get_map(), node,
                                           session_->map_tracker.get_cluster_time(time), time);

@@ -33,7 +33,7 @@ std::string_view view_bytes(const T& value) {
 template <typename T>
 bool consume_value(std::string_view& input, T& value) {
   if (input.size() < sizeof value) return false;
-  std::memcpy(&value, input.data(), sizeof value);
+  input.copy(reinterpret_cast<char*>(&value), sizeof value);
   input.remove_prefix(sizeof value);
   return true;
 }

@@ -76,6 +76,13 @@ TEST_P(ClientThreads, MakeOneKeyExchangeAndFetchOneMap) {
       core.stat(kPool, fmt::format("absent/{}", index), {kTimeout}, std::move(on_done));
     };
     EXPECT_EQ(get_outcome(dispatcher.run_call<ObjectStat>(stat_object)), "not_found");
+    // Unlike the stat, this needs a connection.
+    const auto put_object = [&](ClientCore& core, Callback<Result<Version>> on_done) {
+      core.put(kPool, fmt::format("resumed/{}", index),
+               Bytes::from_string(std::string(2 * datagram::kMaxDataSize, 'x')),
+               {.timeout = kTimeout}, std::move(on_done));
+    };
+    EXPECT_TRUE(dispatcher.run_call<Version>(put_object));
   });
   EXPECT_TRUE(dispatcher.run_call<void>([](ClientCore& core, Callback<Result<void>> on_done) {
     const ClientContext& context = core.get_router().get_context();

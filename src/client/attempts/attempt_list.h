@@ -23,6 +23,8 @@ struct Attempt {
   bool is_datagram = false;
   // Set once a datagram is overdue. It may still be answered.
   bool is_presumed_lost = false;
+  // Whether an earlier request had stayed unanswered although later ones were answered.
+  bool follows_isolated_loss = false;
   bool is_pending = true;
 };
 

@@ -12,8 +12,9 @@ uint16_t get_second(MonotonicTime time) { return time.time_since_epoch() / 1s; }
 
 }  // namespace
 
-DatagramPath::DatagramPath(Scheduler& scheduler, Messenger& messenger, uint16_t max_rate)
-    : scheduler_(scheduler), max_rate_(max_rate) {
+DatagramPath::DatagramPath(Scheduler& scheduler, Messenger& messenger, NodeHealth& health,
+                           uint16_t max_rate)
+    : scheduler_(scheduler), health_(health), max_rate_(max_rate) {
   if (max_rate > 0) client_.emplace(scheduler, messenger);
 }
 
@@ -31,6 +32,12 @@ bool DatagramPath::is_usable(const ClusterMap& map, NodeId node, RequestKind kin
          (state.second != get_second(time) || state.send_count < max_rate_);
 }
 
+bool DatagramPath::is_usable_for_poll(const ClusterMap& map, NodeId node,
+                                      MonotonicTime time) const {
+  return is_usable(map, node, RequestKind::Read, time) && client_->is_ticket_accepted() &&
+         !(first_send_time_ && health_.is_overtaken(*first_send_time_));
+}
+
 DatagramPath::NodeState& DatagramPath::get_state(NodeId node) {
   if (node.value >= nodes_.size()) nodes_.resize(node.value + 1);
   return nodes_[node.value];
@@ -43,7 +50,14 @@ void DatagramPath::record_send(NodeId node) {
   state.was_used_last = true;
   if (std::exchange(state.second, get_second(time)) != get_second(time)) state.send_count = 0;
   ++state.send_count;
-  if (state.unanswered_count < kMaxUnansweredCount) ++state.unanswered_count;
+  if (state.unanswered_count < kMaxUnansweredCount && health_.is_faulty(node)) {
+    ++state.unanswered_count;
+  }
+}
+
+void DatagramPath::record_reply(NodeId node) {
+  first_send_time_.reset();
+  get_state(node).unanswered_count = 0;
 }
 
 void DatagramPath::renew_ticket(const Destination& server, MonotonicTime time) {

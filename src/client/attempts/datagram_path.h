@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/attempts/attempt_window.h"
+#include "client/attempts/node_health.h"
 #include "datagram/datagram_client.h"
 #include "map/cluster_map.h"
 #include "runtime/backoff.h"
@@ -11,15 +12,17 @@ namespace reckon {
 // sends them. It repeats nothing. See journal/datagrams.md.
 class DatagramPath {
  public:
-  // A node that has left this many in a row unanswered gets a connection, which shows whether the
-  // link is broken, and has congestion control.
-  static constexpr uint32_t kMaxUnansweredCount = 4;
+  // A node that has left this many in a row unanswered, while other servers answered, gets a
+  // connection, which shows whether the link is broken.
+  static constexpr uint32_t kMaxUnansweredCount = 3;
 
   // A node gets at most `max_rate` datagrams in a second. 0 disables them.
-  DatagramPath(Scheduler& scheduler, Messenger& messenger, uint16_t max_rate);
+  DatagramPath(Scheduler& scheduler, Messenger& messenger, NodeHealth& health, uint16_t max_rate);
 
   // Returns whether the next small request of `kind` to `node` can be a datagram.
   bool is_usable(const ClusterMap& map, NodeId node, RequestKind kind, MonotonicTime time) const;
+  // The same for a map poll, which has no further attempt of its own on a connection.
+  bool is_usable_for_poll(const ClusterMap& map, NodeId node, MonotonicTime time) const;
   bool has_received_reply() const { return client_ && client_->has_received_reply(); }
   // Returns whether `node` was sent a datagram since its last reply on a connection.
   bool was_used_last(NodeId node) const {
@@ -38,7 +41,7 @@ class DatagramPath {
         timeout,
         [this, node,
          on_reply = std::move(on_reply)](Result<typename Request::Reply> reply) mutable {
-          if (reply) nodes_[node.value].unanswered_count = 0;
+          if (reply) record_reply(node);
           on_reply(std::move(reply));
         });
   }
@@ -67,15 +70,18 @@ class DatagramPath {
 
   NodeState& get_state(NodeId node);
   void record_send(NodeId node);
+  void record_reply(NodeId node);
 
   Scheduler& scheduler_;
+  NodeHealth& health_;
   const uint16_t max_rate_;
   // Empty if datagrams are disabled.
   std::optional<datagram::DatagramClient> client_;
   // Indexed by node id.
   std::vector<NodeState> nodes_;
-  // These two matter only until the first reply.
+  // Of the first datagram since the last reply.
   std::optional<MonotonicTime> first_send_time_;
+  // Matters only until the first reply.
   bool is_blocked_ = false;
   MonotonicTime next_ping_time_ = MonotonicTime::min();
   Backoff ping_backoff_{500ms, 60s};
