@@ -56,6 +56,6 @@ timeout, not by a reset.
   datagram now counts as a stalled connection does.
 - **"A client can always correct the creation time of a request."** It cannot after an unanswered datagram.
   A monitor that had had no heartbeat reported a cluster time that was 68 s behind, and five writes
-  expired. A monitor's reply no longer lowers the client's estimate.
+  expired. A monitor's reply no longer lowers the client's estimate, and followers poll the leader's time.
 - **"A refusal makes any mistake harmless."** Listings were sent as datagrams and refused. Each page is a new
   operation, so they got a connection only through an unrelated limit, and stopped when that changed.
