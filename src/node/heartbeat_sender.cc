@@ -72,7 +72,8 @@ void HeartbeatSender::select_next_monitor() {
 void HeartbeatSender::record_leader_contact(const Address& address) {
   has_reached_leader_ = true;
   monitors_.set_monitor(address);
-  if (std::exchange(is_monitor_confirmed_, true)) return;
+  // In congestion every connection stalls at times, and a new one would take longer.
+  if (messenger_.get_timeout_extension() > 0s || std::exchange(is_monitor_confirmed_, true)) return;
   // The requests that wait for an unreachable monitor fail, and are repeated at `address`.
   for (const Address& other_address : monitors_.get_addresses()) {
     if (other_address != address) {

@@ -31,7 +31,7 @@ NodeLatencies SelfTest::measure_latencies() {
                       .write_latency = witness_.get_write_latency()});
   return {compute_median(&NodeLatencies::queue_delay),
           compute_median(&NodeLatencies::round_trip_time),
-          compute_median(&NodeLatencies::write_latency)};
+          compute_median(&NodeLatencies::write_latency), link_delay_.get_queue_delay(now)};
 }
 
 Duration SelfTest::compute_median(Duration NodeLatencies::* field) const {
@@ -40,10 +40,13 @@ Duration SelfTest::compute_median(Duration NodeLatencies::* field) const {
   return compute_lower_median(std::move(values));
 }
 
-void SelfTest::record_heartbeat_reply(MonotonicTime send_time) {
+void SelfTest::record_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time) {
+  const MonotonicTime now = scheduler_.get_time();
+  // Any other reply may have waited for an unreachable leader.
+  if (reply.has_reached_leader) link_delay_.record_round_trip(now - send_time, now);
   if (send_time < answered_send_time_) return;
   answered_send_time_ = send_time;
-  round_trip_time_ = scheduler_.get_time() - send_time;
+  round_trip_time_ = now - send_time;
 }
 
 void SelfTest::set_node_state(bool is_up) {

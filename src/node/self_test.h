@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "node/link_delay_estimator.h"
 #include "node/node_options.h"
 #include "node/witness_file.h"
 #include "protocol/monitor_messages.h"
@@ -19,7 +20,7 @@ class SelfTest {
   // Call this at each heartbeat, which is at most NodeOptions::heartbeat_interval after the last.
   // Returns the medians of the last few samples, which one pause does not affect.
   NodeLatencies measure_latencies();
-  void record_heartbeat_reply(MonotonicTime send_time);
+  void record_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time);
 
   // A node makes test writes only while it is down.
   void set_node_state(bool is_up);
@@ -36,6 +37,7 @@ class SelfTest {
   // These describe the latest heartbeat that was answered.
   MonotonicTime answered_send_time_;
   Duration round_trip_time_{};
+  LinkDelayEstimator link_delay_;
   // Oldest first.
   std::deque<NodeLatencies> samples_;
   TaskScope tasks_;

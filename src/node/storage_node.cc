@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "protocol/latency_limit.h"
 
 namespace reckon {
 
@@ -108,7 +109,8 @@ HeartbeatRequest StorageNode::build_heartbeat() {
 }
 
 void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time) {
-  self_test_.record_heartbeat_reply(send_time);
+  self_test_.record_heartbeat_reply(reply, send_time);
+  messenger_.set_timeout_extension(compute_timeout_extension(reply.max_link_delay));
   const Result<void> is_included = store_reporter_.check_rebuild_number(reply.commit_stamp);
   if (!is_included) return scheduler_.stop_with_error(is_included.error());
   if (!witness_.admit_stamp(reply.commit_stamp)) return;

@@ -49,6 +49,9 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   const auto& get_datagram_statistics() const { return datagrams_.get_statistics(); }
 
  private:
+  Future<bool> wait_for_read_lease(MonotonicTime time) override {
+    return lease_.wait_for_lease(time);
+  }
   ClusterTime get_cluster_time() override { return clock_.get_time(); }
   Task<bool> wait_for_map(MapStamp stamp, NodeId peer) override;
   Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) override;
@@ -79,7 +82,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   Messenger messenger_;
   ClusterClock clock_;
   AccessKeyTable keys_;
-  LeaseTracker lease_;
+  LeaseTracker lease_{scheduler_};
   LinkProber links_;
   ForwardingService forwarding_;
   PeerHealth peer_health_;

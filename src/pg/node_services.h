@@ -13,6 +13,9 @@ class NodeServices {
 
   // Returns whether the node holds an unexpired read lease and has applied the epoch named in it.
   virtual bool has_read_lease() const = 0;
+  // Returns whether such a lease expires, or has expired, after `time`. Waits for one only while
+  // leases keep arriving late.
+  virtual Future<bool> wait_for_read_lease(MonotonicTime time) = 0;
 
   // Never decreases, and is at least the store's request floor plus kRequestLifetime.
   virtual ClusterTime get_cluster_time() = 0;

@@ -25,6 +25,7 @@ void ReadBarrier::confirm_activation(Callback<Result<void>> on_done) {
         "pg {} has too few nodes up, and this read needs a lease or the outcome of a pending write",
         context_.get_pg()));
   }
+  last_arrival_time_ = context_.node.scheduler.get_time();
   next_round_.push_back(std::move(on_done));
   if (tasks_.get_task_count() == 0) tasks_.spawn(run_rounds());
 }
@@ -32,7 +33,8 @@ void ReadBarrier::confirm_activation(Callback<Result<void>> on_done) {
 Task<void> ReadBarrier::run_rounds() {
   while (!next_round_.empty()) {
     current_round_ = std::exchange(next_round_, {});
-    Result<void> result = co_await ask_members();
+    const bool has_lease = co_await context_.node.services.wait_for_read_lease(last_arrival_time_);
+    Result<void> result = co_await ask_members(has_lease);
     if (has_error_code(result, ErrorCode::Sealed)) co_return context_.seal_activation();
     if (!result) {
       result = make_error(ErrorCode::Unavailable, "a member of pg {} did not confirm the read: {}",
@@ -42,10 +44,12 @@ Task<void> ReadBarrier::run_rounds() {
   }
 }
 
-Task<Result<void>> ReadBarrier::ask_members() {
+Task<Result<void>> ReadBarrier::ask_members(bool has_lease) {
+  if (has_lease && (context_.is_primary() || context_.replica.get_state().pending.empty())) {
+    co_return {};
+  }
   PgContext& node = context_.node;
   std::span<const Member> members = context_.activation.members;
-  const bool has_lease = node.services.has_read_lease();
   if (has_lease || !context_.is_primary()) {
     RECKON_COUNT_EVENT("pg_primary_query");
     members = members.first(1);

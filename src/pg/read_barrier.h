@@ -22,9 +22,9 @@ class ReadBarrier {
   // Returns whether a read of `key` can pass without a message.
   bool is_open(std::string_view key) const;
 
-  // For a read that cannot. The primary has every member confirm the activation. Another member
-  // asks only the primary, on the connection of its appends (journal/read-paths.md).
-  // Concurrent reads share a round.
+  // For a read that cannot. Unless a late lease covers it, the primary has every member confirm the
+  // activation. Another member asks only the primary, on the connection of its appends
+  // (journal/read-paths.md). Concurrent reads share a round.
   void confirm_activation(Callback<Result<void>> on_done);
 
   // Completes every confirmation with an error, because the activation has ended.
@@ -32,12 +32,14 @@ class ReadBarrier {
 
  private:
   Task<void> run_rounds();
-  Task<Result<void>> ask_members();
+  Task<Result<void>> ask_members(bool has_lease);
 
   ActivationContext& context_;
   std::optional<KeySet> undecided_keys_;
   std::vector<Callback<Result<void>>> current_round_;
   std::vector<Callback<Result<void>>> next_round_;
+  // When the last read joined `next_round_`.
+  MonotonicTime last_arrival_time_;
   TaskScope tasks_;
 };
 

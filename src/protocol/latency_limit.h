@@ -18,6 +18,12 @@ inline Duration get_latency_limit(Duration median) {
   return std::max(kMinSlowLatency, kSlowLatencyFactor * median);
 }
 
+// Returns the time that servers add to their timeouts while packets wait for `link_delay` in the
+// network's queues. A call that opens its connection and loses a packet waits there several times.
+inline Duration compute_timeout_extension(Duration link_delay) {
+  return std::max<Duration>(kSlowLatencyFactor * (link_delay - kMinSlowLatency / 4), 0s);
+}
+
 // Returns 0 if `values` is empty. An outlier is in the upper half, so the lower median is a median
 // of the other values.
 inline Duration compute_lower_median(std::vector<Duration> values) {

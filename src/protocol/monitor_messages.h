@@ -98,6 +98,8 @@ struct NodeLatencies {
   Duration round_trip_time{};
   // Of a small durable write.
   Duration write_latency{};
+  // The part of `round_trip_time` that every recent heartbeat has spent in queues.
+  Duration link_delay{};
 
   // An append waits for the write in progress, and then for its own.
   Duration estimate_append_latency() const { return round_trip_time + 2 * write_latency; }
@@ -158,6 +160,8 @@ struct HeartbeatReply {
   bool has_reached_leader = false;
   // Peers in `link_faults` that are down and send no heartbeats, so that probing them is useless.
   std::set<NodeId> absent_peers;
+  // The highest NodeLatencies::link_delay that this monitor has recently received.
+  Duration max_link_delay{};
 };
 
 // Any monitor answers, within a lease duration, with or without a quorum. A node should change

@@ -116,7 +116,9 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
   for (uint64_t round = 0; needs_probes(id, link); ++round) {
     const MonotonicTime round_start_time = scheduler_.get_time();
     const auto reply = ping_directly(id, link);
-    co_await sleep_for(scheduler_, kSearchStepInterval);
+    do {
+      co_await sleep_for(scheduler_, kSearchStepInterval);
+    } while (scheduler_.get_time() - round_start_time < messenger_.get_timeout_extension());
     if (!reply.is_ready()) link.is_blocked = messenger_.get_transport().is_stalled(link.connection);
     if (link.is_blocked &&
         (map_->get_liveness(id).is_up || round % kRoundsPerSearchWhileDown == 0)) {

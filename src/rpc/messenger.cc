@@ -107,6 +107,14 @@ void Messenger::finish_call(uint64_t call_id, const Result<Bytes>& body) {
 
 void Messenger::handle_timeout(uint64_t call_id) {
   PendingCall call = remove_call(call_id);
+  if (call.node_id && call.extension < timeout_extension_) {
+    // In steps, because the congestion may end meanwhile.
+    const Duration step =
+        std::min(timeout_extension_ - call.extension, CallRouter::kStallCheckDelay);
+    call.extension += step;
+    call.options.timeout += step;
+    return add_call(call_id, std::move(call), step);
+  }
   const Duration remaining_time = call.options.timeout;
   const bool is_stalled = call.node_id && transport_.is_stalled(call.connection);
   if (is_stalled || remaining_time <= 0s) report_failure(call, is_stalled, /*is_overdue=*/true);

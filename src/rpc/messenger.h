@@ -166,6 +166,10 @@ class Messenger final : private TransportHandler {
 
   // `router` may be null.
   void set_router(CallRouter* router) { router_ = router; }
+  // With a router, each call to a storage node, including those in flight, waits this much longer
+  // before it is reported to the router or times out.
+  void set_timeout_extension(Duration extension) { timeout_extension_ = extension; }
+  Duration get_timeout_extension() const { return timeout_extension_; }
 
   // Replaces the ProtocolError that answers a request without a handler.
   void set_unhandled_error(Error error) { unhandled_error_ = std::move(error); }
@@ -192,6 +196,8 @@ class Messenger final : private TransportHandler {
     // The storage node at the other end of `connection`, if the router must learn of a failure.
     std::optional<NodeId> node_id;
     Callback<const Result<Bytes>&> on_reply;
+    // The part of `timeout_extension_` that the call has used.
+    Duration extension{};
   };
 
   void handle_frame(ConnectionId connection, const PeerKey& peer_key, Frame frame) override;
@@ -216,6 +222,7 @@ class Messenger final : private TransportHandler {
   Scheduler& scheduler_;
   Transport& transport_;
   CallRouter* router_ = nullptr;
+  Duration timeout_extension_{};
   uint64_t last_call_id_ = 0;
   std::optional<Error> unhandled_error_;
   absl::flat_hash_map<MessageType, Route> routes_;

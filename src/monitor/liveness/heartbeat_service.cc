@@ -5,6 +5,12 @@
 #include "monitor/liveness/registration_service.h"
 
 namespace reckon {
+namespace {
+
+constexpr Duration kMaxLinkDelay = 3s;
+constexpr Duration kLinkDelayLifetime = 500ms;
+
+}  // namespace
 
 HeartbeatService::HeartbeatService(const MonitorContext& context, LocalLeader local_leader)
     : context_(context),
@@ -27,6 +33,7 @@ void HeartbeatService::handle_heartbeat(HeartbeatRequest request,
   if (!accepted) return responder.send_result(forward_error(accepted));
 
   clock_.advance_time(request.cluster_time);
+  record_link_delay(request.report.latencies.link_delay);
   senders_[responder.get_connection()] = {request.node_id, request.boot_id};
   batch_.heartbeats.emplace(
       request.node_id,
@@ -34,6 +41,15 @@ void HeartbeatService::handle_heartbeat(HeartbeatRequest request,
                        request.access_key_version});
   batch_heartbeats_.push_back({std::move(request), std::move(responder)});
   schedule_batch();
+}
+
+// A node whose heartbeats are late tries the monitors in turn, so each of them learns its delay.
+void HeartbeatService::record_link_delay(Duration delay) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (delay < max_link_delay_ && now < max_link_delay_expiry_time_) return;
+  // An expired maximum is halved, because its node may be about to renew it.
+  max_link_delay_ = std::clamp(delay, max_link_delay_ / 2, kMaxLinkDelay);
+  max_link_delay_expiry_time_ = now + kLinkDelayLifetime + max_link_delay_;
 }
 
 void HeartbeatService::handle_relay(RelayRequest request,
@@ -109,7 +125,8 @@ HeartbeatReply HeartbeatService::make_reply(const HeartbeatRequest& request) con
   HeartbeatReply reply{.commit_stamp = context_.replica.get_commit_stamp(),
                        .map_stamp = history.get_stamp(),
                        .map_update = history.make_node_update(request.map_stamp.epoch),
-                       .cluster_time = clock_.get_time()};
+                       .cluster_time = clock_.get_time(),
+                       .max_link_delay = max_link_delay_};
   const AccessKeySet& access_keys = context_.state.get_cluster_record().access_keys;
   if (access_keys.version > request.access_key_version) reply.access_keys = access_keys;
   return reply;

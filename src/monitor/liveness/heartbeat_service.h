@@ -29,6 +29,7 @@ class HeartbeatService {
   void handle_relay(RelayRequest request, Responder<RelayRequest::Reply> responder);
   Task<void> handle_disconnect(ConnectionId connection);
 
+  void record_link_delay(Duration delay);
   void schedule_batch();
   Task<void> relay_batch(RelayRequest request, std::vector<PendingHeartbeat> heartbeats);
   Future<Result<RelayRequest::Reply>> send_to_leader(RelayRequest request);
@@ -41,6 +42,8 @@ class HeartbeatService {
   std::vector<PendingHeartbeat> batch_heartbeats_;
   // The process that last sent a heartbeat on each connection.
   absl::flat_hash_map<ConnectionId, std::pair<NodeId, BootId>> senders_;
+  Duration max_link_delay_{};
+  MonotonicTime max_link_delay_expiry_time_ = MonotonicTime::min();
   Timer batch_timer_;
   TaskScope tasks_;
 };
