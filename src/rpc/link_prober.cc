@@ -19,6 +19,13 @@ constexpr uint64_t kRoundsPerSearchWhileDown = 4;
 constexpr size_t kMaxSpeculativeLinkCount = 16;
 // A prime above any node count, so that its multiples visit every node, in distant racks.
 constexpr uint64_t kCandidateStride = 1'000'003;
+// The interval between the rounds of one link doubles, up to this much for each node of the
+// cluster, since all of them may be probing the same peer. P9 sets the upper limit.
+constexpr Duration kRoundIntervalPerNode = 20ms;
+constexpr Duration kMaxRoundInterval = 3s;
+// All links together repeat one round in this interval, on average over kBudgetPeriod.
+constexpr Duration kRoundCost = 25ms;
+constexpr Duration kBudgetPeriod = 1s;
 
 Bytes join_body(const Frame& frame) {
   if (frame.continuation.empty()) return frame.body;
@@ -31,7 +38,7 @@ Bytes join_body(const Frame& frame) {
 }  // namespace
 
 LinkProber::LinkProber(Scheduler& scheduler, Messenger& messenger)
-    : scheduler_(scheduler), messenger_(messenger) {
+    : scheduler_(scheduler), messenger_(messenger), budget_time_(scheduler.get_time()) {
   messenger_.set_router(this);
 }
 
@@ -95,6 +102,8 @@ void LinkProber::handle_reply(ConnectionId connection) {
   if (pinged_nodes_.empty()) return;
   const auto entry = pinged_nodes_.find(connection);
   if (entry == pinged_nodes_.end()) return;
+  // Each repaired link pays for two rounds, so a node regains its links at an exponential rate.
+  budget_time_ -= 2 * kRoundCost;
   remove_link(entry->second);
 }
 
@@ -113,6 +122,7 @@ bool LinkProber::needs_probes(NodeId id, const Link& link) const {
 Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
   co_await sleep_for(scheduler_, delay);
   Link& link = links_.at(id);
+  Duration interval = kSearchStepInterval + kPingTimeout;
   for (uint64_t round = 0; needs_probes(id, link); ++round) {
     const MonotonicTime round_start_time = scheduler_.get_time();
     const auto reply = ping_directly(id, link);
@@ -127,6 +137,9 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
     const MonotonicTime end_time = round_start_time + kSearchStepInterval + kPingTimeout;
     co_await sleep_for(scheduler_, std::max<Duration>(end_time - scheduler_.get_time(), 0s));
     if (link.is_blocked) {
+      interval = std::min(
+          {2 * interval, kRoundIntervalPerNode * std::ssize(map_->get_nodes()), kMaxRoundInterval});
+      co_await wait_for_next_round(id, round_start_time + interval);
       // A new connection notices a repaired link sooner than TCP's retransmissions do.
       messenger_.get_transport().close_stalled_connections(get_destination(id));
     } else {
@@ -135,6 +148,20 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
     }
   }
   remove_link(id);
+}
+
+// Meanwhile the connection of the last ping can finish its handshake, and the relay stays checked.
+Task<void> LinkProber::wait_for_next_round(NodeId id, MonotonicTime earliest_time) {
+  while (scheduler_.get_time() < earliest_time ||
+         scheduler_.get_time() + kBudgetPeriod < budget_time_) {
+    if (links_.at(id).relay) {
+      co_await search_relay(id);
+    } else {
+      // The jitter keeps one link from always following another.
+      co_await sleep_for(scheduler_, kRoundCost * (1 + scheduler_.generate_random() % 8));
+    }
+  }
+  budget_time_ = std::max(budget_time_, scheduler_.get_time()) + kRoundCost;
 }
 
 Future<Result<PingRequest::Reply>> LinkProber::ping_directly(NodeId id, Link& link) {

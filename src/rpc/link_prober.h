@@ -13,6 +13,9 @@ namespace reckon {
 // After a failed call it pings the node until any reply arrives directly. If TCP shows that packets
 // are lost, which a busy or paused process does not cause, it also pings through other nodes and
 // the monitors, and the first that succeeds becomes the relay. See journal/partial-partitions.md.
+//
+// Congestion also loses packets, so the rounds of a link back off, and all links share one budget
+// for them. See journal/server-congestion.md.
 class LinkProber final : private CallRouter {
  public:
   LinkProber(Scheduler& scheduler, Messenger& messenger);
@@ -52,6 +55,7 @@ class LinkProber final : private CallRouter {
   // A reply on `connection` will show that the link works.
   void watch_connection(NodeId id, Link& link, ConnectionId connection);
   Task<void> probe_link(NodeId id, Duration delay);
+  Task<void> wait_for_next_round(NodeId id, MonotonicTime earliest_time);
   bool needs_probes(NodeId id, const Link& link) const;
   Future<Result<PingRequest::Reply>> ping_directly(NodeId id, Link& link);
   Task<void> search_relay(NodeId id);
@@ -68,6 +72,8 @@ class LinkProber final : private CallRouter {
   Scheduler& scheduler_;
   Messenger& messenger_;
   MapPointer map_;
+  // When the repeated rounds so far would have begun at the maximum sustained rate.
+  MonotonicTime budget_time_;
   // Every search starts here, so that the searches of one process share their connections.
   std::optional<uint32_t> first_candidate_index_;
   absl::flat_hash_map<ConnectionId, NodeId> pinged_nodes_;
