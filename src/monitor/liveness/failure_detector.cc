@@ -3,7 +3,6 @@
 #include "common/event_counter.h"
 #include "monitor/liveness/isolated_nodes.h"
 #include "monitor/pg_records/pg_health.h"
-#include "protocol/latency_limit.h"
 
 namespace reckon {
 namespace {
@@ -51,6 +50,11 @@ void FailureDetector::record_heartbeat(NodeId id, Heartbeat heartbeat) {
   if (observation.get_queue_delay() > kMinSlowLatency / 4) {
     observation.backlogged_until = now_ + options_.single_report_delay;
   }
+  if (observation.get_timeout_extension() > 0s) {
+    observation.congested_until = now_ + options_.overload_duration;
+  }
+  observation.backlogged_until =
+      std::max(observation.backlogged_until, observation.congested_until);
 }
 
 void FailureDetector::record_exit(NodeId id) {
@@ -140,6 +144,7 @@ void FailureDetector::compute_median_latencies(const ClusterMap& map) {
 
 // An exchange waits in the queue several times. A delay far above the other nodes' is a fault.
 bool FailureDetector::is_busy(const Observation& observation) const {
+  if (now_ < observation.congested_until) return true;
   const Duration delay = observation.get_queue_delay();
   return delay * kSlowLatencyFactor > kMinSlowLatency &&
          delay <= get_latency_limit(median_queue_delay_);
@@ -196,7 +201,8 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
     // Single iterations of a busy event loop take several times its median delay.
     const Duration timeout = std::min(options_.heartbeat_timeout * timeout_factor +
                                           kSlowLatencyFactor * observation.get_queue_delay(),
-                                      options_.heartbeat_timeout * kOverloadTimeoutFactor);
+                                      options_.heartbeat_timeout * kOverloadTimeoutFactor) +
+                             observation.get_timeout_extension();
     if (!observation.process_fault && now_ - observation.heartbeat_time > timeout) {
       observation.record_timeout();
     }
@@ -219,7 +225,9 @@ void FailureDetector::detect_silent_rack(const ClusterMap& map, Duration timeout
   for (const auto& [rack, observations] : observations_by_rack) {
     if (!is_rack_silent(map, rack, timeout)) continue;
     RECKON_COUNT_EVENT("monitor_silent_rack_detected");
-    for (Observation* const observation : observations) observation->record_timeout();
+    for (Observation* const observation : observations) {
+      if (now_ >= observation->congested_until) observation->record_timeout();
+    }
   }
 }
 

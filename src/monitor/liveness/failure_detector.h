@@ -3,6 +3,7 @@
 #include "monitor/liveness/peer_reports.h"
 #include "monitor/monitor_options.h"
 #include "protocol/cluster_status.h"
+#include "protocol/latency_limit.h"
 
 namespace reckon {
 
@@ -63,6 +64,8 @@ class FailureDetector {
     Duration reports_ignored_until{};
     // The node has recently reported a long queue delay.
     Duration backlogged_until{};
+    // The node has recently reported a queue on its link.
+    Duration congested_until{};
     // The node was one end of a tie-break, and loses the next one against any other node.
     Duration distrusted_until{};
 
@@ -73,6 +76,11 @@ class FailureDetector {
 
     Duration get_queue_delay() const {
       return heartbeat ? heartbeat->report.latencies.queue_delay : 0s;
+    }
+
+    // The time by which the queue on the node's link extends its heartbeat timeouts.
+    Duration get_timeout_extension() const {
+      return heartbeat ? compute_timeout_extension(heartbeat->report.latencies.link_delay) : 0s;
     }
 
     void record_timeout() {

@@ -191,6 +191,23 @@ TEST_F(LivenessTest, ReportedNodeStaysUpWhileItIsBusyButNotWhileItIsStarved) {
   EXPECT_THAT(collect_down_nodes(2s), ElementsAre(0));
 }
 
+TEST_F(LivenessTest, ReportedNodeStaysUpWhileItsLinkHasAQueue) {
+  get_node(kNode).report.latencies.link_delay = 1s;
+  nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
+  EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
+  get_node(kNode).report.latencies = {};
+  EXPECT_THAT(collect_down_nodes(7s), ElementsAre(0));
+}
+
+TEST_F(LivenessTest, LinkDelayWidensTheHeartbeatTimeoutOfItsNode) {
+  get_node(kNode).report.latencies.link_delay = 525ms;
+  simulation_.run_for(200ms);
+  get_machine(kNode).get_process().pause();
+  EXPECT_NEAR(wait_until([&] { return !is_up(kNode); }) / 1ms, 4700, 150);
+}
+
 TEST_F(LivenessTest, QueueDelayWidensTheHeartbeatTimeoutOfItsNode) {
   get_node(kNode).report.latencies.queue_delay = 100ms;
   simulation_.run_for(200ms);
