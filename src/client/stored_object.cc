@@ -52,4 +52,22 @@ Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
   co_return make_error(ErrorCode::Unavailable, "key {:?} keeps changing; retry later", path.key);
 }
 
+Task<Result<Version>> rewrite_object(RequestRouter& router, ObjectPath path, PutOptions options,
+                                     CommitFunction commit) {
+  Result<Mutation> mutation = make_put_mutation(path.key, options);
+  RECKON_CO_RETURN_IF_ERROR(mutation);
+  const ReadRequest request{.key = mutation->object.key};
+  const Result<ReadResult> stored = co_await router.read_key(path.pool, request, {options.timeout});
+  RECKON_CO_RETURN_IF_ERROR(stored);
+  if (!stored->info.exists() || stored->info.get_version() != options.if_version) {
+    co_return make_error(ErrorCode::ConditionFailed, "key {:?} no longer has version {}", path.key,
+                         options.if_version.value_or(0));
+  }
+  mutation->object.info.kind = stored->info.kind;
+  mutation->object.info.size_bytes = stored->info.size_bytes;
+  mutation->object.data = stored->data;
+  co_return get_mutation_version(
+      co_await commit_mutation(router, path.pool, std::move(*mutation), options.timeout, commit));
+}
+
 }  // namespace reckon

@@ -24,4 +24,8 @@ Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
                                    std::function<void(Metadata&)> edit, Duration timeout,
                                    CommitFunction commit = {});
 
+// Has the effect of a put of the object's own content with `options`. Requires `if_version`.
+Task<Result<Version>> rewrite_object(RequestRouter& router, ObjectPath path, PutOptions options,
+                                     CommitFunction commit);
+
 }  // namespace reckon

@@ -1,6 +1,8 @@
+#include "client/stored_object.h"
 #include "gateway/auth/public_access.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
+#include "gateway/payload/fenced_commit.h"
 #include "gateway/payload/object_writing.h"
 #include "gateway/s3/object_tags.h"
 
@@ -64,6 +66,43 @@ S3Result<void> select_copy_checksum(const S3Request& request, CopySource& source
   return checksum ? source.payload.require_checksum(checksum->first) : S3Result<void>();
 }
 
+// Reads the content of `source` unless it has the digests that a copy needs.
+Task<S3Result<PayloadDigests>> resolve_digests(const S3Request& request, CopySource& source) {
+  const ObjectStat& stat = source.object.stat;
+  if (has_content_md5(stat) && !request.http.headers.contains("x-amz-checksum-algorithm")) {
+    co_return PayloadDigests{stat.tag, find_checksum(stat.metadata)};
+  }
+  while (true) {
+    const HttpResult<Bytes> piece = co_await source.payload.read_piece();
+    RECKON_CO_RETURN_IF_ERROR(piece);
+    if (piece->empty()) co_return source.payload.get_digests();
+    RECKON_CO_RETURN_IF_ERROR(check_client_connected(request.http));
+  }
+}
+
+// Keeps the chunks of the object.
+ResponseTask copy_onto_itself(const S3Request& request, CopySource& source, PutOptions options) {
+  if (request.get_header("x-amz-metadata-directive") != "REPLACE" &&
+      !request.http.headers.contains("x-amz-checksum-algorithm")) {
+    co_return make_http_error(kInvalidRequest,
+                              "a copy onto itself needs x-amz-metadata-directive: REPLACE");
+  }
+  if (options.if_absent) co_return make_http_error(kPreconditionFailed, "the object exists");
+  const S3Result<PayloadDigests> digests = co_await resolve_digests(request, source);
+  RECKON_CO_RETURN_IF_ERROR(digests);
+  if (digests->checksum) options.metadata.insert(*digests->checksum);
+  options.tag = digests->md5_hex;
+  // The digests and the copied settings describe only this version.
+  options.if_version = options.if_version.value_or(source.object.stat.version);
+  Result<Version> version =
+      co_await rewrite_object(request.services.client.get_router(), request.path,
+                              std::move(options), make_fenced_commit(request));
+  const std::string_view etags = request.http.headers.find_value("if-match").value_or("*");
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await check_mutation(request, request.path, etags, std::move(version)));
+  co_return make_copy_response(request, "CopyObjectResult", *digests);
+}
+
 }  // namespace
 
 ResponseTask handle_put_object(const S3Request& request) {
@@ -89,18 +128,10 @@ ResponseTask handle_copy_object(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(metadata);
   options->metadata = std::move(*metadata);
 
-  std::optional<std::string_view> etags = request.http.headers.find_value("if-match");
   if (source->path.pool == request.path.pool && source->path.key == request.path.key) {
-    if (request.get_header("x-amz-metadata-directive") != "REPLACE" &&
-        !request.http.headers.contains("x-amz-checksum-algorithm")) {
-      co_return make_http_error(kInvalidRequest,
-                                "a copy onto itself needs x-amz-metadata-directive: REPLACE");
-    }
-    if (options->if_absent) co_return make_http_error(kPreconditionFailed, "the object exists");
-    // A change of metadata must not restore the old content over a concurrent write.
-    options->if_version = options->if_version.value_or(source->object.stat.version);
-    etags = etags.value_or("*");
+    co_return co_await copy_onto_itself(request, *source, std::move(*options));
   }
+  const std::optional<std::string_view> etags = request.http.headers.find_value("if-match");
   RECKON_CO_RETURN_IF_ERROR(
       co_await store_object(request, source->payload, std::move(*options), etags));
   co_return make_copy_response(request, "CopyObjectResult", source->payload.get_digests());

@@ -205,6 +205,31 @@ TEST_F(GatewayWrites, PartOfAPrivateObjectMakesEveryClientsCompletionPrivate) {
   EXPECT_EQ(read_anonymously(kPath), "AccessDenied");
 }
 
+TEST_F(GatewayWrites, CopyOntoItselfWritesOneEntryAndKeepsTheChunks) {
+  const std::string etag = expect_success({"PUT", kPath, {}, {}, kLargeContent}).etag;
+  for (const std::string color : {"red", "blue"}) {
+    cluster.run_for(15s);
+    const Sequence initial_end = get_replica(a).get_end();
+    const Fields headers{{"x-amz-copy-source", kPath},
+                         {"x-amz-metadata-directive", "REPLACE"},
+                         {"x-amz-tagging-directive", "REPLACE"},
+                         {"x-amz-tagging", "color=" + color}};
+    expect_success({"PUT", kPath, {}, headers});
+    // Longer than `chunk_grace_period`.
+    cluster.run_for(15s);
+    EXPECT_EQ(get_replica(a).get_end(), initial_end + 1);
+    const S3Reply object = expect_success({"GET", kPath});
+    EXPECT_EQ(object.body, kLargeContent);
+    EXPECT_EQ(object.etag, etag);
+    EXPECT_EQ(get_element(expect_success({"GET", kPath, {{"tagging", ""}}}).body, "Value"), color);
+
+    // The next copy is of a multipart object, whose ETag is not the MD5 of its content.
+    const std::string upload_id = create_upload();
+    expect_success(
+        make_completion(upload_id, expect_success(make_part(upload_id, kLargeContent)).etag));
+  }
+}
+
 TEST_F(GatewayWrites, CopyHasOnlyTagsThatItsSenderMayRead) {
   expect_success({"PUT", kPath, {}, {{"x-amz-tagging", "contract=secret"}}, "data"});
   AccessKey writer = make_test_key(Role::Client);
