@@ -18,7 +18,8 @@
 namespace reckon {
 namespace {
 
-enum class Workload : uint8_t { Load, Overwrite, Read };
+// Churn is a Load that deletes 9 of 10 objects after `lifetime_put_count` further puts.
+enum class Workload : uint8_t { Load, Churn, Overwrite, Read };
 
 struct BenchmarkOptions {
   Workload workload{};
@@ -28,6 +29,8 @@ struct BenchmarkOptions {
   uint64_t operation_count = 0;
   size_t object_size = 4 * kKiB;
   size_t depth = 256;
+  uint64_t pause_us = 0;
+  uint64_t lifetime_put_count = 500;
   uint32_t pg_count = 160;
   ByteRange range;
   bool evicts_page_cache = false;
@@ -81,30 +84,40 @@ class Benchmark {
 
   void start_operation() {
     if (started_count_ == options_.operation_count) return;
-    const uint64_t number = options_.workload == Workload::Load
+    const Workload workload = options_.workload;
+    const uint64_t number = workload == Workload::Load || workload == Workload::Churn
                                 ? started_count_
                                 : loop_.generate_random() % options_.object_count;
     ++started_count_;
+    auto [pg, object] = make_object(number);
+    if (workload == Workload::Read) return start_read(pg, object.key, object.data);
+    start_append(pg, std::move(object),
+                 [this, start = loop_.get_time()] { finish_operation(start); });
+    if (workload == Workload::Churn && number >= options_.lifetime_put_count && number % 10 != 0) {
+      const auto [expired_pg, expired] = make_object(number - options_.lifetime_put_count);
+      start_append(expired_pg, {expired.key}, [] {});
+    }
+  }
+
+  std::pair<PgId, StoredObject> make_object(uint64_t number) const {
     const uint64_t hash = hash_object_name(fmt::format_int(number).c_str());
     std::string key = make_object_key(fmt::format("videos/{:016x}/part.ts", hash));
     const PgId pg{PoolId{1}, static_cast<uint32_t>(hash % options_.pg_count)};
     Bytes data = contents_.slice((hash >> 32) % kDistinctValueCount, options_.object_size);
-    if (options_.workload == Workload::Read) return start_read(pg, key, data);
-    start_append(pg, std::move(key), std::move(data));
+    const ObjectInfo info{.kind = ObjectKind::Inline, .size_bytes = data.size()};
+    return {pg, StoredObject{std::move(key), info, {}, std::move(data)}};
   }
 
   // Makes the calls of a primary.
-  void start_append(PgId pg, std::string key, Bytes data) {
-    const MonotonicTime start = loop_.get_time();
+  void start_append(PgId pg, StoredObject object, auto on_committed) {
     const RequestId id{loop_.generate_random(), started_count_, time_};
     RECKON_ASSERT(!store_.find_request(pg, id) && !store_.get_usage().is_full);
-    const Sequence sequence = store_.get_replica(pg).get_end() + 1;
-    const ObjectInfo info{sequence, ObjectKind::Inline, data.size(), loop_.get_wall_time()};
-    store_.append_entry(pg,
-                        {.request_id = id, .object = {std::move(key), info, {}, std::move(data)}});
-    store_.sync_changes([this, pg, sequence, start] {
+    const Sequence sequence = object.info.sequence = store_.get_replica(pg).get_end() + 1;
+    object.info.modified_time = loop_.get_wall_time();
+    store_.append_entry(pg, {.request_id = id, .object = std::move(object)});
+    store_.sync_changes([this, pg, sequence, on_committed] {
       store_.commit_entries(pg, sequence);
-      finish_operation(start);
+      on_committed();
     });
   }
 
@@ -125,7 +138,8 @@ class Benchmark {
     if (latencies_us_.size() == options_.operation_count) {
       store_.sync_changes([this] { loop_.stop(); });
     }
-    loop_.defer([this] { start_operation(); });
+    if (options_.pause_us == 0) return loop_.defer([this] { start_operation(); });
+    loop_.start_timer(options_.pause_us * 1us, [this] { start_operation(); });
   }
 
   EventLoop& loop_;
@@ -185,9 +199,10 @@ CLI::Validator make_enum_parser(std::map<std::string, Enum> values) {
 }
 
 void add_options(CLI::App& app, BenchmarkOptions& options) {
-  app.add_option("workload", options.workload, "Run load first")
+  app.add_option("workload", options.workload, "Run load before overwrite or read")
       ->required()
       ->transform(make_enum_parser<Workload>({{"load", Workload::Load},
+                                              {"churn", Workload::Churn},
                                               {"overwrite", Workload::Overwrite},
                                               {"read", Workload::Read}}));
   app.add_option("directory", options.store.directory, "Data directory")->required();
@@ -202,6 +217,8 @@ void add_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--operations", options.operation_count, "Default: one for each object");
   app.add_option("--size", options.object_size)->check(CLI::Range(kMaxInlineSize));
   app.add_option("--depth", options.depth, "Operations in flight")->check(CLI::PositiveNumber);
+  app.add_option("--pause-us", options.pause_us, "Pause after each operation");
+  app.add_option("--lifetime", options.lifetime_put_count, "For churn, as a number of puts");
   app.add_option("--offset", options.range.offset, "Start of each read");
   app.add_option("--length", options.range.length, "Length of each read");
   app.add_flag("--uncached", options.evicts_page_cache,
