@@ -30,9 +30,8 @@ wall clocks, and idle time measured by the primary would restart at each failove
 The store reports each replaced `Manifest`. Markers have that kind too, so one hook covers
 overwrites, deletions, aborts and unused parts. The grace period of 10 s starts when the collector
 has found a chunk unreferenced. Starting it at the notification would give none to a version that is
-replaced just before the examination. The queues are in memory; a scan every few minutes, at 50
-uploads a second, finds what a failover dropped. That is 17 hours for a node with 3 million large
-objects.
+replaced just before the examination. The queues are in memory, and a scan finds what a failover
+dropped; see [chunk-collection.md](chunk-collection.md).
 
 ## Evidence
 

@@ -74,3 +74,42 @@ run, which misses the SLO: up to 1.2 s in the first six seconds, and 12 to 128 m
 With small segments, a 10 TB store keeps an estimated 750 to 1,650 files open, and connections left
 only 896 descriptors. A larger fixed reserve would keep a small node with a limit of 20,000 below
 19,000 connections, so the reserve grows by one for each 4 GiB of the disk. No store of that size was run.
+
+## Short-lived data
+
+In `store_benchmark churn`, 9 of 10 objects are deleted after 1% of the run, and the others stay. The target
+is 1.3 device bytes for each byte put. These are counts from `getrusage`, one run each:
+
+| Objects | Load | Device bytes per byte |
+|---|---|---|
+| 40,000 of 64 KiB | Depth 16 | 1.67 |
+| The same | Depth 1 | 1.47 |
+| The same | Depth 1, with a pause of 1 ms | 1.36 |
+| 6,000 of 667 kB | Depth 8 | 1.27 |
+
+The likely cause of the rise is that a busier writer puts more short-lived objects between the copies, which
+are then copied again. With a separate log for copies, each lasting object would be copied once, which gives
+1.1 plus headers and padding. That is a calculation. The log is not built: replay, truncation and the index
+rebuild, also those of 0.2 after a downgrade, assume one sequence of segments.
+
+## The relocation limit of `SpaceBoundTest`
+
+Its Zipf load should copy at most 1.5 bytes for each byte written, within a disk use of 1.5. None of 16
+further settings came close. Rows from the fourth on each add one change to the third.
+
+| Change | Highest disk use | Copied per byte |
+|---|---|---|
+| None | 1.485 | 2.02 |
+| Throttled writers are all released together | 1.486 | 1.92 |
+| That, compaction 2 margins and throttling 1 margin later, and immediate removal | 1.524 | 1.79 |
+| Segments of 32 KiB | 1.624 | 1.92 |
+| Victims weighted by age to the power 0.3 | 1.521 | 1.77 |
+| Writers get 95% of the freed space | 1.724 | 1.31 |
+
+Thresholds only trade one limit for the other. It needs less padding, or the separate log.
+
+## The burst scenario
+
+Its 1.2 MB store reached 1.53. We blamed the size of new segments, and limiting them to 1/32 of the log gave
+1.69. A trace showed the cause: the threshold at which compaction waits for removal rose with the pending
+bytes, as the throttle's must, so copies came on top of a burst. Without that, the original sizes pass.
