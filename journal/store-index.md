@@ -62,3 +62,19 @@ and the removal of dropped pgs all scan this way. A cursor also stops after 256 
 because one `Next()` could otherwise pass millions.
 
 [verified-scans.md](verified-scans.md) covers the lookups of commits, and incomplete scans.
+
+## From 1.5 to 15 million objects
+
+`store_benchmark` with objects of 100 bytes, one run each on a loaded machine. Costs are per operation.
+
+| | 1.5 million | 15 million |
+|---|---|---|
+| Index | 158 MiB | 1,248 MiB |
+| Load: CPU of the loop, and of the process | 17 and 23 us | 25 and 34 us |
+| Overwrite: the same | 35 and 53 us | 46 and 81 us |
+| Read: the same | 9 and 10 us | 30 and 56 us |
+| Read: bytes from the device | 70 | 1,694 |
+
+Reads lose the most, and over half of their added CPU is outside the loop. The larger index is twice the
+block cache of 640 MiB, and a miss costs a lookup on the loop and another on a background thread. That is
+the likely cause; no profile has confirmed it, and nothing was changed.
