@@ -111,5 +111,6 @@ Thresholds only trade one limit for the other. It needs less padding, or the sep
 ## The burst scenario
 
 Its 1.2 MB store reached 1.53. We blamed the size of new segments, and limiting them to 1/32 of the log gave
-1.69. A trace showed the cause: the threshold at which compaction waits for removal rose with the pending
-bytes, as the throttle's must, so copies came on top of a burst. Without that, the original sizes pass.
+1.69. A trace showed one cause: the threshold at which compaction waits for removal rose with the pending
+bytes, as the throttle's must, so copies came on top of a burst. Without that, the original sizes passed,
+but reached 1.62 after other changes were merged. So there is a further cause, and that change is not kept.
