@@ -340,7 +340,8 @@ bool Operation::is_connected(NodeId node, MonotonicTime time) const {
 
 // In congestion, a further attempt would only delay the others.
 Duration Operation::get_reply_timeout(bool opens_connection, MonotonicTime time) const {
-  const bool is_congested = !get_context().has_spare_capacity(time);
+  const bool is_congested =
+      !get_context().has_spare_capacity(time) || get_context().budget.is_overdrawn();
   return is_congested ? AttemptWindow::kMaxTimeout
                       : get_window().get_timeout(kind_, opens_connection);
 }

@@ -28,6 +28,9 @@ class AttemptBudget {
   bool is_available(MonotonicTime time) const { return waiters_.empty() && has_credit(time); }
   // The same for a caller that has had its turn.
   bool has_credit(MonotonicTime time) const { return credit_ >= 1 || time >= floor_time_; }
+  // Returns whether recent transmissions have cost much more than the credit, as when a large
+  // object was transferred twice.
+  bool is_overdrawn() const { return credit_ < -kMaxCredit / 2; }
   // Calls `on_available` of the waiters in order, never inside a call to the budget.
   void add_waiter(Waiter& waiter, Callback<> on_available);
 

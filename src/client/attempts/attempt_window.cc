@@ -9,6 +9,8 @@ constexpr int kColdRoundTripCount = 3;
 constexpr int kMutationQueueCount = 4;
 // A queue delay above the target divided by this is high, and counts for kMaxTimeout.
 constexpr int kLowQueueDelayDivisor = 2;
+// Above this, the queue that the window allows would make reads overdue, and so cause hedges.
+constexpr Duration kMaxReadTargetDelay = AttemptWindow::kMaxTimeout / 4;
 constexpr Duration kUnboundedLatency = Duration::max() / 2;
 
 }  // namespace
@@ -60,7 +62,7 @@ bool AttemptWindow::has_low_queue_delay(RequestKind kind, MonotonicTime time) co
 
 // A queue that reads see too is left to their limit, which holds back both kinds in order.
 Duration AttemptWindow::get_target_delay(RequestKind kind) const {
-  if (kind == RequestKind::Read) return options_.read_target_delay;
+  if (kind == RequestKind::Read) return std::min(options_.read_target_delay, kMaxReadTargetDelay);
   return options_.mutation_target_delay + kMutationQueueCount * reads_.limit.get_queue_delay();
 }
 

@@ -84,6 +84,7 @@ std::optional<Destination> RelayTable::select_monitor(const ClusterMap& map, con
                                                       MonotonicTime time) {
   std::vector<Destination> monitors;
   const std::span<const MonitorInfo> members = map.get_monitors();
+  monitors.reserve(members.size() + configured_monitors_.size());
   for (size_t offset = 0; offset < members.size(); ++offset) {
     monitors.emplace_back(members[(first_monitor_index_ + offset) % members.size()].address);
   }

@@ -188,5 +188,24 @@ TEST_F(ClientPathTest, HundredWaitingOperationsReachThreeOfSixHundredNodesWithAS
   finish_requests();
 }
 
+TEST_F(ClientPathTest, IsolatedClientStartsAtMostTwoConnectionsASecond) {
+  start_cluster(/*node_count=*/120, /*rack_count=*/4, /*pg_count=*/256);
+  start_request(Request::Put, "key");
+  finish_requests();
+  cluster->run_for(30s);
+  SimulatedNetwork& network = cluster->get_network();
+  network.isolate_machine(client->get_machine());
+  const auto count_connections = [&](Duration duration) {
+    const uint64_t initial_count = network.get_connection_count();
+    for (Duration time = 0s; time < duration; time += 50ms) {
+      std::ignore = cluster->get_history().get_object(*client, {fmt::to_string(time / 1ms)});
+      cluster->run_for(50ms);
+    }
+    return network.get_connection_count() - initial_count;
+  };
+  count_connections(5s);
+  EXPECT_LE(count_connections(20s), 40);
+}
+
 }  // namespace
 }  // namespace reckon::simulation
