@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/attempts/relayed_call.h"
+#include "common/event_counter.h"
 #include "map/map_editor.h"
 #include "rpc/forwarding_service.h"
 #include "simulation/runtime/simulation.h"
@@ -116,6 +117,40 @@ TEST_F(LinkProberTest, RelaysThroughANodeUntilTheLinkIsRepaired) {
   EXPECT_TRUE(simulation_.wait_for(call_peer(IdentifyRequest{})));
   network_.heal_partitions();
   EXPECT_TRUE(simulation_.run_until([&] { return prober_->list_faults().empty(); }, 600ms));
+}
+
+TEST_F(LinkProberTest, TimeoutExtensionDelaysTheFailureOfACallInFlightAndItsProbes) {
+  start_sender(Role::Node);
+  ASSERT_TRUE(simulation_.wait_for(call_peer(IdentifyRequest{})));
+  network_.block_port(sender_, *nodes_[0]);
+  const auto reply = call_peer(IdentifyRequest{}, 500ms);
+  sender_.get_process().get_messenger().set_timeout_extension(2s);
+  simulation_.run_for(2300ms);
+  EXPECT_FALSE(reply.is_ready());
+  EXPECT_EQ(forward_frame_count_, 0);
+  simulation_.run_for(400ms);
+  EXPECT_TRUE(reply.is_ready());
+}
+
+TEST_F(LinkProberTest, HundredsOfBrokenLinksShareFortyRoundsASecond) {
+  MapEditor editor(ClusterId{1});
+  for (uint32_t id = 0; id < 400; ++id) {
+    SimulatedMachine& peer = simulation_.add_machine(fmt::format("peer{}", id));
+    network_.partition_machines({&sender_}, {&peer});
+    ASSERT_TRUE(editor.set_node(
+        {NodeId{id}, peer.get_address(), "rack", "host", kUnitWeight, StoreId{id + 1}}));
+    ASSERT_TRUE(editor.set_liveness(NodeId{id}, {BootId{1}, /*is_up=*/true, /*is_in=*/true}));
+  }
+  map_ = editor.build_map();
+  start_sender(Role::Node);
+  for (const NodeInfo& node : map_->get_nodes()) {
+    std::ignore =
+        sender_.get_process().get_messenger().call({node.id, node.address}, PingRequest{}, {500ms});
+  }
+  simulation_.run_for(10s);
+  const uint64_t initial_count = get_event_counter("rpc_link_probed");
+  simulation_.run_for(10s);
+  EXPECT_NEAR(get_event_counter("rpc_link_probed") - initial_count, 400, 30);
 }
 
 TEST_F(LinkProberTest, ClassifiesALinkAsItsRelaysFail) {

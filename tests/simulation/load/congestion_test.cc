@@ -1,0 +1,136 @@
+// Independent clients on links with a finite packet rate, byte rate and queue.
+
+#include <gtest/gtest.h>
+
+#include "simulation/load/scaled_setup.h"
+
+namespace reckon::simulation {
+namespace {
+
+constexpr Duration kRecoveryTime = kDefaultTimeout + 2s;
+
+class CongestionTest : public testing::Test {
+ protected:
+  OpenLoopLoad& start_run(const ScaledSetup& setup, bool has_flapping_rack = true) {
+    run.emplace(setup);
+    if (has_flapping_rack)
+      run->get_cluster().schedule_event(3s, [this] { run->start_flapping_rack(); });
+    return run->get_load();
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(run->get_counters().back().marked_down_count, 0);
+    if (HasFailure()) run->print_table(std::cout, 1s);
+  }
+
+  std::optional<ScaledRun> run;
+};
+
+struct SetupCase {
+  std::string name;
+  ScaledSetup setup;
+  // Both are multiples of the capacity.
+  double load = 0;
+  double min_goodput = 0;
+};
+
+std::string get_case_name(const testing::TestParamInfo<SetupCase>& info) { return info.param.name; }
+
+class CongestedLinks : public CongestionTest, public testing::WithParamInterface<SetupCase> {};
+
+TEST_P(CongestedLinks, KeepTheirGoodputAndRecoverWithinOneTimeoutPlusTwoSeconds) {
+  const auto& [name, setup, load_factor, min_goodput] = GetParam();
+  constexpr Duration kOverloadEnd = 25s;
+  OpenLoopLoad& load = start_run(setup);
+  load.run_at_rate(load_factor * setup.capacity, 15s);
+  while (load.get_time() < kOverloadEnd) {
+    load.run_at_rate(load_factor * setup.capacity, 5s);
+    ASSERT_GE(load.summarize_interval(load.get_time() - 5s, load.get_time()).successes_per_second,
+              min_goodput * setup.capacity);
+  }
+  load.run_at_rate(setup.normal_rate, kRecoveryTime + 10s);
+  const Duration end_time = load.get_time();
+  load.finish_operations();
+  const LoadSummary summary = load.summarize_interval(kOverloadEnd + kRecoveryTime, end_time);
+  EXPECT_TRUE(summary.meets_flap_slo() && summary.failure_count == 0) << summary;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , CongestedLinks,
+    testing::Values(SetupCase{"QuietClientsAtTwiceTheCapacity", kSetupA, 2, 100. / 120},
+                    SetupCase{"QuietClientsAtThreeTimesTheCapacity", kSetupA, 3, 100. / 120},
+                    SetupCase{"BusyClientsAtThreeTimesTheCapacity", kSetupF, 3, 500. / 800}),
+    get_case_name);
+
+class NormalLoad : public CongestionTest, public testing::WithParamInterface<SetupCase> {};
+
+TEST_P(NormalLoad, MeetsTheFlapSloAndSurvivesACutOffOfAllClients) {
+  const ScaledSetup& setup = GetParam().setup;
+  OpenLoopLoad& load = start_run(setup);
+  load.run_at_rate(setup.normal_rate, 27s);
+  run->run_with_clients_cut_off(setup.normal_rate, 5s);
+  load.run_at_rate(setup.normal_rate, 20s);
+  load.finish_operations();
+  EXPECT_EQ(load.summarize_interval(0s, 52s).failure_count, 0);
+  for (const LoadSummary& summary :
+       {load.summarize_interval(15s, 25s), load.summarize_interval(42s, 52s)}) {
+    EXPECT_TRUE(summary.meets_flap_slo()) << summary;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, NormalLoad,
+                         testing::Values(SetupCase{"QuietClients", kSetupA},
+                                         SetupCase{"BusyClients", kSetupF}),
+                         get_case_name);
+
+constexpr size_t kLargeObjectSize = 1000 * kKiB;
+// The storage machines together send this many large objects a second.
+constexpr double kLargeObjectCapacity = 150;
+
+ScaledSetup make_large_object_setup(size_t client_count, double write_fraction) {
+  ScaledSetup setup = kSetupA;
+  setup.client_count = client_count;
+  setup.mean_client_lifetime = 0s;
+  // Bytes are the limit, not packets.
+  setup.capacity = setup.real_capacity;
+  setup.bytes_per_second = kLargeObjectCapacity * kLargeObjectSize / setup.rack_count;
+  setup.write_fraction = write_fraction;
+  setup.preloaded_key_count = 150;
+  setup.object_size = kLargeObjectSize;
+  return setup;
+}
+
+struct ClosedLoopCase {
+  std::string name;
+  ScaledSetup setup;
+  size_t operation_count = 0;
+};
+
+class ClosedLoop : public CongestionTest, public testing::WithParamInterface<ClosedLoopCase> {};
+
+TEST_P(ClosedLoop, WhoseMeanLatencyIsUnderHalfTheTimeoutHasNoFailure) {
+  const auto& [name, setup, operation_count] = GetParam();
+  OpenLoopLoad& load = start_run(setup, /*has_flapping_rack=*/false);
+  const double rate = load.measure_closed_loop_rate(operation_count, 15s);
+  load.finish_operations();
+  EXPECT_LT(static_cast<double>(operation_count) / rate * 1s, kDefaultTimeout / 2);
+  EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
+}
+
+ScaledSetup make_single_client_setup() {
+  ScaledSetup setup = kSetupA;
+  setup.client_count = 1;
+  setup.mean_client_lifetime = 0s;
+  return setup;
+}
+
+// Each count is about 4 s of the work that the links can do.
+INSTANTIATE_TEST_SUITE_P(
+    , ClosedLoop,
+    testing::Values(ClosedLoopCase{"OneNewClient", make_single_client_setup(), 6000},
+                    ClosedLoopCase{"LargeGets", make_large_object_setup(1, 0), 75},
+                    ClosedLoopCase{"LargePuts", make_large_object_setup(1, 1), 60}),
+    [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace reckon::simulation
