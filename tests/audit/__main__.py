@@ -15,6 +15,7 @@ import signal
 import sys
 import time
 import uuid
+from contextlib import closing
 from pathlib import Path
 
 from audit import verification
@@ -28,6 +29,7 @@ from harness.processes import BUILD_DIRECTORY
 
 INTERFACES = {"cpp": CppInterface, "python": PythonInterface, "s3": S3Interface}
 READ_BACK_TIMEOUT_S = 300
+SHORT_LIVED_CALL_COUNT = 20
 
 
 def read_s3_credentials(path):
@@ -48,6 +50,8 @@ def parse_options():
     parser.add_argument("--pool", default="default")
     parser.add_argument("--prefix", default=f"audit-{uuid.uuid4().hex[:8]}/", help="must be unused")
     parser.add_argument("--clients", type=int, default=6, help="processes for each interface")
+    parser.add_argument("--short-lived-clients", type=int, default=2, metavar="COUNT",
+                        help="processes that keep opening new clients, which send datagrams")
     parser.add_argument("--life-cycle-clients", type=int, default=0, metavar="COUNT",
                         help="processes that race pool and upload life cycles, in pools audit-*")
     parser.add_argument("--duration", type=float, default=60, help="seconds of load")
@@ -64,27 +68,40 @@ def run_client(options, phase_name, index, run_phase):
         run_phase(Workload(recorder, options.prefix), index)
 
 
+def run_short_lived_clients(options, index, is_running):
+    """A client sends no datagram to a node that it is connected to, as after any listing."""
+    with (options.output_directory / f"client-short-lived-{index}.jsonl").open("w") as history_file:
+        while is_running():
+            with closing(PythonInterface(options)) as interface:
+                fields = {"client": f"client-{uuid.uuid4().hex}", "interface": "python"}
+                workload = Workload(Recorder(interface, history_file, fields), options.prefix)
+                for _ in range(SHORT_LIVED_CALL_COUNT):
+                    if is_running():
+                        workload.run_random_call(is_read_only=index % 3 == 2, has_listings=False)
+
+
 def run_life_cycle_client(options, phase_name, index, run_phase):
     path = options.output_directory / f"life-cycle-{phase_name}-{index}.jsonl"
     with path.open("ab", buffering=0) as history_file:
         run_phase(rounds.RoundRunner(options, history_file), index)
 
 
+def start_process(target, *arguments):
+    process = multiprocessing.get_context("fork").Process(target=target, args=arguments, daemon=True)
+    process.start()
+    return process
+
+
 def start_clients(options, phase_name, run_phase, run_life_cycle_phase):
     """Calls `run_phase(workload, index)` or `run_life_cycle_phase(runner, index)` in each."""
-    processes = [
-        multiprocessing.get_context("fork").Process(
-            target=target, args=(options, phase_name, index, function), daemon=True
-        )
+    return [
+        start_process(target, options, phase_name, index, function)
         for target, function, count in [
             (run_client, run_phase, options.clients * len(INTERFACES)),
             (run_life_cycle_client, run_life_cycle_phase, options.life_cycle_clients),
         ]
         for index in range(count)
     ]
-    for process in processes:
-        process.start()
-    return processes
 
 
 def join_clients(processes, timeout_s):
@@ -98,16 +115,21 @@ def run_load(options):
     stop_event = multiprocessing.Event()
     parent_pid = os.getpid()
 
+    def is_running():
+        return not stop_event.is_set() and os.getppid() == parent_pid
+
     def run_phase(workload, index):
         is_read_only = index // len(INTERFACES) % 3 == 2
-        while not stop_event.is_set() and os.getppid() == parent_pid:
+        while is_running():
             workload.run_random_call(is_read_only)
 
     def run_rounds(runner, _):
-        while not stop_event.is_set() and os.getppid() == parent_pid:
+        while is_running():
             runner.run_round()
 
     processes = start_clients(options, "load", run_phase, run_rounds)
+    processes += [start_process(run_short_lived_clients, options, index, is_running)
+                  for index in range(options.short_lived_clients)]
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     signal.sigtimedwait([signal.SIGTERM], options.duration)
     signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)

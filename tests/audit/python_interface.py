@@ -27,6 +27,11 @@ class PythonInterface:
         self.pool = options.pool
         self.timeout = options.timeout
 
+    def close(self):
+        self.client.close()
+        self.runner.run(self.async_client.close())
+        self.runner.close()
+
     @property
     def epoch(self):
         return self.client.epoch

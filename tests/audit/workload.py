@@ -24,10 +24,10 @@ class Workload:
         self.interface = recorder.interface
         self.prefix = prefix
 
-    def run_random_call(self, is_read_only):
+    def run_random_call(self, is_read_only, has_listings=True):
         """A read-only client never waits for a write, so it exposes stale reads during faults."""
         weights = {self.get_object: 25, self.get_range: 10, self.stat_object: 10,
-                   self.list_group: 5}
+                   self.list_group: 5 if has_listings else 0}
         if not is_read_only:
             weights |= {self.put_shared_key: 35, self.put_unique_key: 10, self.delete_object: 10}
         random.choices(list(weights), weights.values())[0]()

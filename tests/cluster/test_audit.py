@@ -4,24 +4,18 @@ RECKON_FAULT_SEEDS and RECKON_FAULT_ROUNDS lengthen the campaign, as in test_ran
 """
 
 import os
-import sys
 import time
 from itertools import product
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from audit.life_cycles.model import is_linearizable
-from audit.recorder import get_time_ns
-from audit.verification import count_results, find_violations, read_records
+from audit.verification import find_violations
+from harness.audit_process import start_audit, stop_and_check, wait_for_puts
 from harness.faults import FaultInjector
-from harness.gateway import Gateway
-from harness.processes import (
-    BUILD_DIRECTORY, CHECK_HISTORY, TIMEOUT_S, run_command, start_process, wait_until,
-)
+from harness.processes import BUILD_DIRECTORY
 
-TESTS_DIRECTORY = Path(__file__).parents[1]
 SEED_COUNT = int(os.environ.get("RECKON_FAULT_SEEDS", 1))
 ROUND_COUNT = int(os.environ.get("RECKON_FAULT_ROUNDS", 3))
 # Longer than a pool stays frozen without progress.
@@ -35,48 +29,6 @@ scrub_interval = "3s"
 [node]
 purge_interval = "2s"
 """
-
-
-def wait_for_puts(audit_process, output_directory):
-    start_ns = get_time_ns()
-
-    def has_every_interface_written():
-        assert audit_process.poll() is None, "the audit exited early"
-        return {"cpp", "python", "s3"} == {
-            record["interface"] for record in read_records(output_directory)
-            if (record["op"], record["result"]) == ("put", "ok") and record["start_ns"] > start_ns
-        }
-
-    wait_until(has_every_interface_written, "a put through each interface")
-
-
-def start_audit(cluster, *arguments):
-    key_path = cluster.directory / "audit-key.json"
-    key_path.write_bytes(
-        cluster.run_cli("key", "create", "audit", "--read=*", "--write=*", "--json").stdout
-    )
-    output_directory = cluster.directory / "audit"
-    gateway = Gateway(cluster, "gateway.bucket_pg_count=4")
-    process = cluster.enter_context(start_process(
-        *cluster.get_command_prefix("load"), sys.executable, "-m", "audit", *arguments,
-        "--duration=86400", "--config", cluster.config_path, "--gateway", gateway.url,
-        "--s3-key", key_path, "--output-directory", output_directory,
-        env={**os.environ, "PYTHONPATH": f"{TESTS_DIRECTORY}:{TESTS_DIRECTORY / 'cluster'}"},
-    ))
-    wait_for_puts(process, output_directory)
-    return process, output_directory
-
-
-def stop_and_check(cluster, process):
-    def has_every_operation_succeeded():
-        results = count_results(read_records(cluster.directory / "audit"))
-        return all(counts["ok"] for counts in results.values()) and len(results) == len(
-            {interface for interface, _ in results}) * len({op for _, op in results})
-
-    wait_until(has_every_operation_succeeded, "each operation to succeed through each interface")
-    process.terminate()
-    assert process.wait(TIMEOUT_S) == 0
-    run_command(CHECK_HISTORY, "--logs", *map(cluster.get_log_path, cluster.daemons))
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
