@@ -24,6 +24,10 @@ class MapTracker {
 
   // Extrapolates from the last reply, so that an idle client's request has its whole lifetime.
   ClusterTime get_cluster_time(MonotonicTime time) const;
+  // The cluster time stops during an outage, so an older estimate may be too far ahead for a node.
+  bool is_cluster_time_recent(MonotonicTime time) const {
+    return time - last_reply_time_ < kRequestLifetime / 2;
+  }
 
   // Takes the map update and the cluster time from any reply of a server.
   void handle_header(const ReplyHeader& header, MonotonicTime time);

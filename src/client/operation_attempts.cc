@@ -324,6 +324,10 @@ Operation::TargetState Operation::classify_target(NodeId node, MonotonicTime tim
 bool Operation::can_send_datagram(NodeId node, MonotonicTime time) const {
   ClientContext& context = get_context();
   if (needs_connection_ || !context.datagrams.is_usable(get_map(), node, kind_, time)) return false;
+  // After a refused datagram, a mutation could no longer correct the time in its request id.
+  if (kind_ == RequestKind::Mutation && !session_->map_tracker.is_cluster_time_recent(time)) {
+    return false;
+  }
   if (unanswered_datagram_count_ > 0 && !context.datagrams.has_received_reply()) return false;
   const Attempt* const datagram = attempts_.find_attempt(node, get_map(), is_pending_datagram);
   if (is_repeated_isolated_loss(datagram, context.node_health)) return false;

@@ -110,6 +110,16 @@ TEST_F(Datagrams, RequestsSucceedIfUdpIsBlockedLater) {
   }
 }
 
+// The cluster time stops during the outage, while the client's estimate of it advances.
+TEST_F(Datagrams, IdleClientWritesAfterALongOutage) {
+  ASSERT_TRUE(get_object());
+  for (SimulatedServer* server : cluster.get_servers()) server->crash(CrashMode::Kill);
+  cluster.run_for(120s);
+  for (SimulatedServer* server : cluster.get_servers()) server->start();
+  ASSERT_TRUE(cluster.wait_for(history.put_object(cluster.add_client(), {"key"})));
+  EXPECT_TRUE(cluster.wait_for(history.put_object(client, {"key"}, 100, {.timeout = 5s})));
+}
+
 // The first copy executes and its reply is lost. The node refuses the second, which has expired.
 TEST_F(Datagrams, RefusalOfAReplayLeavesTheOutcomeUnknown) {
   const Version version = get_object().value().stat.version;
