@@ -87,7 +87,8 @@ def run_life_cycle_client(options, phase_name, index, run_phase):
 
 
 def start_process(target, *arguments):
-    process = multiprocessing.get_context("fork").Process(target=target, args=arguments, daemon=True)
+    context = multiprocessing.get_context("fork")
+    process = context.Process(target=target, args=arguments, daemon=True)
     process.start()
     return process
 
