@@ -173,10 +173,13 @@ void Operation::take_next_path() {
   const bool is_cut_off = context.relays.is_cut_off(time);
   const bool needs_server =
       is_cut_off || context.relays.has_relays() || !(is_new_path || was_overloaded);
-  // With credit for only one transmission, targets and other servers take turns. While no node
+  // With credit for only one transmission, targets and other servers take turns. While no server
   // answers, the monitors need every turn.
+  const bool needs_every_turn =
+      is_cut_off && attempts_.get_total_count() > 0 &&
+      (context.relays.get_last_poll_reply_time() < attempts_.get_attempts().back().send_time);
   const bool asks_first =
-      needs_server && !is_relayed && (!target || is_cut_off || !has_asked_last_);
+      needs_server && !is_relayed && (!target || needs_every_turn || !has_asked_last_);
   has_asked_last_ = asks_first && ask_another_server(targets, time);
   // Where relays are needed, repeated datagrams would use up the credit that their pings need.
   const bool awaits_relay = !pinged_relays_.empty() && context.relays.has_relays() && target &&
@@ -265,6 +268,13 @@ void Operation::handle_ping_reply(const Destination& relay, NodeId target, Monot
   const MonotonicTime time = context.scheduler.get_time();
   std::erase(pinged_relays_, relay);
   if (context.record_answer(send_time, time)) context.budget.refund_credit(reply ? 2 : 1);
+  // A node fails its waiting calls when it has found a relay of its own, so it is asked again.
+  const std::optional<NodeId> relay_node = relay.server_id.get_node_id();
+  if (relay_node && has_error_code(reply, ErrorCode::ConnectionLost) &&
+      context.messenger.get_transport().is_connected(relay, Channel::Data)) {
+    context.node_health.record_reply(*relay_node, time);
+    context.relays.record_ping_reply(relay, target, /*has_reached_target=*/false, time);
+  }
   if (!reply && reply.error().code != ErrorCode::Unavailable) return;
   context.relays.record_ping_reply(relay, target, reply.has_value(), time);
   if (!self_ || permit_.is_waiting() || time >= schedule_.get_deadline()) return;
@@ -273,8 +283,8 @@ void Operation::handle_ping_reply(const Destination& relay, NodeId target, Monot
   if (!reply) {
     // The relay has a newer map.
     if (absl::c_linear_search(targets, target)) session_->map_tracker.poll_server(relay);
-  } else if (context.budget.has_credit(time) && absl::c_linear_search(targets, target) &&
-             context.relays.find_relay(target) && select_target({target}, time)) {
+  } else if (absl::c_linear_search(targets, target) && context.relays.find_relay(target) &&
+             select_target({target}, time)) {
     RECKON_COUNT_EVENT("client_relay_found");
     budget_waiter_.unlink();
     send_attempt(target, /*is_first=*/false, time);

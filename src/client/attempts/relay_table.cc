@@ -130,7 +130,7 @@ void RelayTable::record_poll(const Destination& server, MonotonicTime time) {
 
 void RelayTable::record_poll_reply(const Destination& server, bool is_current, MonotonicTime time) {
   ServerState& state = servers_[server];
-  state.last_reply_time = time;
+  state.last_reply_time = last_poll_reply_time_ = time;
   state.outdated_map_time = is_current ? MonotonicTime::min() : time;
 }
 

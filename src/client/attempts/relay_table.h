@@ -34,6 +34,7 @@ class RelayTable {
   // Returns whether no node has answered this client's requests for kMonitorDelay.
   bool is_cut_off(MonotonicTime time) const;
   bool has_recently_replied(const Destination& server, MonotonicTime time);
+  MonotonicTime get_last_poll_reply_time() const { return last_poll_reply_time_; }
 
   void record_poll(const Destination& server, MonotonicTime time);
   // `is_current` is false if the server has lost contact with the monitors, or has no map.
@@ -76,6 +77,7 @@ class RelayTable {
   const std::vector<Address>& configured_monitors_;
   const uint32_t first_monitor_index_;
   uint32_t node_cursor_;
+  MonotonicTime last_poll_reply_time_ = MonotonicTime::min();
   // Only the servers that have been asked.
   absl::flat_hash_map<Destination, ServerState> servers_;
   absl::flat_hash_map<NodeId, Destination> relays_;
