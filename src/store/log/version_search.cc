@@ -12,6 +12,8 @@ Result<std::map<VersionId, LoggedVersion>> find_logged_versions(
   // of its version and every later record is readable.
   std::map<VersionId, LoggedVersion> copies;
   std::map<VersionId, LoggedVersion> entries;
+  // These have a copy and a later entry that contradicts it.
+  std::set<VersionId> ambiguous_versions;
   for (const SegmentNumber segment : segments) {
     LogPosition expected{segment, 0};
     RECKON_RETURN_IF_ERROR(reader.scan_segment(expected, [&](LocatedRecord& located) {
@@ -24,11 +26,15 @@ Result<std::map<VersionId, LoggedVersion>> find_logged_versions(
       if (entry != nullptr && entry->outcome != MutationOutcome::Applied) return;
       const VersionId id{*find_record_pg(located.record), object->key, object->info.sequence};
       if (!versions.contains(id)) return;
+      if (entry != nullptr && copies.contains(id) && copies.at(id).info != object->info) {
+        ambiguous_versions.insert(id);
+      }
       (entry != nullptr ? entries : copies)[id] = {object->info, located.location};
     }));
     if (expected.segment == segment && expected < end) entries.clear();
   }
   copies.merge(entries);
+  for (const VersionId& id : ambiguous_versions) copies.erase(id);
   return copies;
 }
 
