@@ -1,7 +1,6 @@
 #pragma once
 
 #include "store/log/segment_log.h"
-#include "store/read/record_cache.h"
 #include "store/store_state.h"
 
 namespace reckon {
@@ -10,13 +9,12 @@ namespace reckon {
 // if they are invalid.
 class ObjectReader {
  public:
-  ObjectReader(StoreState& state, SegmentLog& log)
-      : state_(state), log_(log), record_cache_(state.options.large_object_cache_bytes) {}
+  ObjectReader(StoreState& state, SegmentLog& log) : state_(state), log_(log) {}
 
   // See Store::read_object().
   void read_object(PgId pg, std::string_view key, ByteRange range,
                    Callback<Result<StoredObject>> on_done);
-  // As above, but neither reads nor fills the ObjectCache. ReadSource::Disk uses no cache at all.
+  // As above, but neither reads nor fills the object cache.
   void read_from_log(PgId pg, std::string_view key, ByteRange range, ReadSource source,
                      Callback<Result<StoredObject>> on_done);
 
@@ -34,16 +32,10 @@ class ObjectReader {
 
   void insert_into_cache(PgId pg, const StoredObject& object);
   Task<void> read_header_and_blocks(Read read, ReadSource source);
-  // Completes `read` and returns true if `record_cache_` has an intact copy of its blocks.
-  bool try_cached_read(Read& read);
-  // Returns nothing if `header` or `blocks` is invalid.
-  std::optional<StoredObject> decode_object(const Read& read, const Bytes& header,
-                                            const Bytes& blocks) const;
-  void finish_read(Read& read, std::optional<StoredObject> object);
+  void finish_read(Read& read, const Bytes& header, const Bytes& blocks);
 
   StoreState& state_;
   SegmentLog& log_;
-  RecordCache record_cache_;
   LifetimeGuard guard_;
   TaskScope scope_;
 };
