@@ -45,7 +45,7 @@ Setup A scaled to a capacity of 3,000 operations a second, at twice that load ([
 | Waiters served oldest first | After an overload, the backlog delays every operation for several timeouts. |
 | Newest first after a long wait | Starves closed loops. `ServiceOrder` therefore also compares the rates of starts and replies. |
 | Silence counts as a queue | A busy client with three reachable nodes earned no credit from 1 ms replies, and took 7 to 9 s instead of P9's 5. Silence now only shrinks the window. |
-| An operation is sent while the estimator's timeout fits | A client that was cut off sent each operation just before its deadline: 230 to 300 connections in 20 s, against 46 now. |
+| An operation is sent while the estimator's timeout fits | A client that was cut off sent each operation just before its deadline: 230 to 300 connections in 20 s, against 46 with that alone corrected. |
 
 ## Variants on setup A, with TCP only
 
@@ -61,3 +61,16 @@ Single runs, each adding to the previous row. Storage machines had 30 to 45% of 
 The collapse was gone, but the last three did not meet the SLO within 20 s after the load fell to 40,000. The
 slowest machine's link stayed full of retransmitted SYNs, which no budget of a client controls, and of the servers'
 probes. [Datagrams](datagrams.md) remove the first, since only the client repeats one.
+
+## Large reads
+
+The floor allowed two hedges a second of any size, so at twice the capacity for 667 kB gets, 80% of the sent bytes
+were delivered. A queue target of 250 ms instead of 1 s gave 88%. With no early hedge while the budget is overdrawn
+as well, 95%. These are single runs on a loaded machine.
+
+## Setup F
+
+The first attempt measured nothing: during the preload, one slow machine's probes kept its link full for four
+minutes ([server-congestion.md](server-congestion.md)). The second is in the manual. Its counters show the next fault.
+A slow machine accepted up to 1,100 connections a second, and a normal one about 30, because a client takes a late
+or expired datagram as a reason to connect. The machine then spent its link on 3,000 to 8,000 SYN retransmissions a second.

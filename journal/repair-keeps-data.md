@@ -45,3 +45,9 @@ that on one node at a time keeps what the new stores have accepted.
 Rebuilding a whole index from the log was rejected. Compaction removes tombstones and commit records, so
 the store would return deleted and uncommitted objects as current. `reckon node extract` copies them to
 another pool instead, where they cannot be mistaken for the original.
+
+## Records that disagree
+
+`RealStoreTest.DamagedIndexGivesNoWrongAnswerAndIsRebuilt/4` got one wrong object in 6 of 139 runs. The test reuses
+sequence numbers after it drops a pg, and the rebuild preferred any copy in the log to a later entry of the same
+version. It now restores neither, and 320 of 320 runs pass.
