@@ -377,3 +377,82 @@ history covers saturation.
 
 The audit found no automated test of a 5 GiB transfer, or of power loss on a real disk that tears sectors.
 The deployment of 3 billion objects on 600 servers is checked only at smaller scale.
+
+## Release 0.3
+
+This part is model-reviewed, by a model that wrote none of the product except the first fix below.
+
+### The datagram construction
+
+It was compared with a working group draft of RFC 8915 and with the Linux kernel's description of PSP.
+The full texts of that RFC, of RFC 5297 and of PSP's specification were not read.
+
+| Source | Reckon |
+|---|---|
+| NTS: one TLS handshake yields a cookie that names a rotating server key. PSP: the receiver derives the key from a master key and the header. | The ticket secret is an HMAC, under the ticket key, of the access key, a random id and the client's address. |
+| NTS: a key for each direction, and AES-SIV | AES-GCM, which does not tolerate a repeated nonce. Each message therefore has its own key, from its direction, node and 128 random bits from the kernel. |
+| NTS: a cookie that fails gets a NAK | An unauthenticated refusal of 20 bytes, which leaves a write's outcome unknown |
+| NTS: a reply is no larger than its request | A reply may be larger, but is sent once, and only to the ticket's address. |
+
+Replay protection is Reckon's own, and depends on boot ids never repeating; a cold start and
+`monitor recover` both raise their floor. The name of the access key is not encrypted.
+
+`test_datagram_tampering.py` puts a proxy on the router. It replays, reflects, truncates and forges
+datagrams across restarts, key changes and `fork()`. At 2b67c27, its history had 7,132 calls and 6,697
+request datagrams, and forgeries got 18,382 refusals and no reply. No request was accepted twice and no
+nonce repeated. The test fails under the mutations for the replay filter, the boot id and the address. It
+replaces ticket keys by restarts; their hourly expiry was not tested on real processes.
+
+Its first version used `reckon bench` with lasting clients, and passed with only 69 request datagrams in
+3,852 calls, because a connected client sends none. The audit now has clients that are replaced after 20
+calls. Tests that use `harness/load.py` still exercise mostly connections.
+
+### Findings
+
+| Finding | State |
+|---|---|
+| P9: after an outage of 80 s, an idle client's first put took 20 s. Its estimate of the cluster time was ahead, and a refused datagram kept it from correcting the request id. | Fixed in c14387b: 6 ms |
+| P9: while some nodes cannot send to a client, a few writes of short-lived clients take up to 11.5 s. | Present at 2b67c27 |
+
+The second appeared on separate machines. It reproduces with 12 nodes and 5 monitors in network
+namespaces, where 4 nodes and 2 monitors cannot send to `reckon bench --workload contended --clients 500
+--client-lifetime 3s --rate 800`. In four runs, 7 to 12 of about 27,700 calls took over 5 s. The longest
+call took 1.3 s with `--datagrams off`, and 2.5 s with the client of 0.2.
+
+### Runs
+
+| Run | Object calls | Life-cycle calls | Wrong answers |
+|---|---|---|---|
+| One machine, 6a8d811: 6 seeds of random faults, isolated replica sets, tampering | 110,657 | 758 | 0 |
+| One machine, 2b67c27: the same with 4 seeds | 67,789 | 733 | 0 |
+| Separate machines, 6a8d811 | 422,685 | 8,532 | 0 |
+
+Six 3-core servers in three racks ran 12 nodes and 5 monitors, at an MTU of 1,500. A seventh machine ran the
+audit, 2 gateways, 500 short-lived benchmark clients and 16 clients of 0.2, with a timeout of 5 s. It
+counted 266,386 UDP sends. The steps took 210 s:
+
+1. Release 0.2 loses power on three servers in turn and then on all. Each returns with 0.3, and the
+   cluster is finalized.
+2. Power loss of all servers, then of two.
+3. A pause of one server for 7 s. Partitions of 10 s: from all servers to one, from two servers to the
+   clients, and between two racks. Then 2% loss, 20% duplication and 10% reordering on the clients' links.
+4. Three servers are cut off from the other three. Then a three-way partition with a power loss of all.
+5. A power loss of all servers, after which one has an old disk and one an empty disk.
+6. Two servers stay off and are declared lost. Every key and pool is read back.
+
+In step 3, four writes timed out, which is the second finding. Under its other faults the longest call took
+1.5 s. Other calls timed out only in step 4 and just after a power loss of all servers; the audit did not
+check which of those P9 covers. No daemon exited, and the logs have one hash for each of 1,582 epochs.
+
+### Promises new in 0.3
+
+| Promise | Checked here by |
+|---|---|
+| P1 to P5 and P8 hold with datagrams; no write applies twice or after a refusal | Histories, and the proxy |
+| Mixed releases and the upgrade lose nothing; clients of 0.2 keep working | Histories |
+| After `key revoke` exits with 0, the key grants nothing | 52 revocations during steps 2 to 6, each followed by a put, a get and an S3 request. Three more exited with 5. |
+| Purges, scrubs, checkpoints and chunk collection destroy no live data | Histories with frequent maintenance, but with no wrong index |
+
+These rest on their authors' tests: P6, P7, the SLO and behavior at saturation, a downgrade, disputed
+objects, the quarantine commands, suspended access after `monitor recover`, private objects, abandoned S3
+writes, full disks and failed system calls. This audit did not review the changes to existing tests.
