@@ -10,7 +10,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from benchmarks.data_path.measurement import MIB, CsvPrinter, Row
-from benchmarks.gateway.compare import ReckonGateway
+from benchmarks.gateway.systems import ReckonGateway
 from harness.processes import RECKON, run_command
 
 RANGE_SIZES = {"range_4k": 4096, "range_8m": 8 * MIB}

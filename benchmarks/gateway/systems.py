@@ -4,6 +4,7 @@ import json
 import os
 import socket
 import subprocess
+import time
 from contextlib import suppress
 from typing import NoReturn
 
@@ -17,6 +18,7 @@ from harness.processes import BUILD_DIRECTORY, run_command, start_process, wait_
 
 DISK_COUNT = 6
 RACK_COUNT = 3
+SEAWEEDFS_START_DELAY_S = 15
 # radosgw would create these with the default rule, which ignores racks.
 RADOSGW_PG_COUNTS = {
     ".rgw.root": 4, "default.rgw.log": 4, "default.rgw.control": 4, "default.rgw.meta": 4,
@@ -60,6 +62,7 @@ class S3System(System):
                 client.create_bucket(Bucket="default")
             with suppress(ClientError):
                 return client.put_object(Bucket="default", Key="probe", Body=b"probe")
+            return None
 
         wait_until(try_put, "the first put")
 
@@ -156,6 +159,8 @@ class SeaweedFs(S3System):
             f"-port={self.port}", f"-port.grpc={next(ports)}", "-port.iceberg=0",
             f"-config={config_path}",
         )
+        # A new master postpones the creation of volumes, and puts then time out.
+        time.sleep(SEAWEEDFS_START_DELAY_S)
         self.create_bucket()
         run_command("weed", "shell", master,
                     stdin=b"fs.configure -locationPrefix=/buckets/default/ -fsync -apply\n")
