@@ -126,7 +126,8 @@ class PageBuilder {
 
   // Returns what the requests of one round have in common.
   ListRequest make_round_message() const {
-    ListRequest message{.pool = pool_, .range = query_.range};
+    ListRequest message{
+        .pool = pool_, .range = query_.range, .lists_uploads = query_.lists_uploads};
     if (entries_.size() == query_.max_entry_count) message.end_key = entries_.rbegin()->first;
     std::vector<std::string_view> prefixes;
     for (const auto& [name, entry] : entries_) {

@@ -12,6 +12,8 @@ struct KeyQuery {
   size_t max_entry_count = 0;
   // If set, only the pg of this key hash is listed.
   std::optional<uint64_t> key_hash;
+  // See ListRequest::lists_uploads.
+  bool lists_uploads = false;
 };
 
 // Returns the first existing stored keys in the range, with one key for each common prefix. There

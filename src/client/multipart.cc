@@ -2,13 +2,13 @@
 
 #include "client/key_lister.h"
 #include "client/object_requests.h"
+#include "client/upload_lister.h"
 #include "common/stored_value.h"
 #include "protocol/object_settings.h"
 
 namespace reckon {
 namespace {
 
-constexpr size_t kReadWindow = 64;
 constexpr uint64_t kAbortDigest = 0;
 
 // Receipts store its digest, so its encoding must not change.
@@ -19,37 +19,6 @@ struct CompletionArguments {
   bool if_absent = false;
   std::optional<Version> if_version;
 };
-
-Task<Result<std::vector<ReadResult>>> read_keys(RequestRouter& router, std::string pool,
-                                                std::vector<std::string> keys, Duration timeout) {
-  std::vector<Future<Result<ReadResult>>> reads;
-  std::vector<ReadResult> results;
-  while (results.size() < keys.size()) {
-    while (reads.size() < std::min(keys.size(), results.size() + kReadWindow)) {
-      reads.push_back(router.read_key(pool, {.key = keys[reads.size()]}, {timeout}));
-    }
-    Result<ReadResult> result = co_await reads[results.size()];
-    RECKON_CO_RETURN_IF_ERROR(result);
-    results.push_back(std::move(*result));
-  }
-  co_return results;
-}
-
-Task<Result<std::vector<std::string>>> list_multipart_markers(RequestRouter& router,
-                                                              std::string pool, Duration timeout) {
-  const std::string prefix(1, static_cast<char>(KeySpace::Upload));
-  KeyQuery query{std::move(pool), {prefix, prefix}, kMaxListLimit};
-  std::vector<std::string> keys;
-  while (true) {
-    const Result<std::vector<KeyEntry>> entries = co_await list_keys(router, query, timeout);
-    RECKON_CO_RETURN_IF_ERROR(entries);
-    for (const KeyEntry& entry : *entries) {
-      if (entry.info.tag == Upload::kMultipartTag) keys.push_back(entry.key);
-    }
-    if (entries->size() < query.max_entry_count) co_return keys;
-    query.range.start_key = get_key_successor(entries->back().key);
-  }
-}
 
 Result<void> validate_parts(const std::vector<SelectedPart>& parts) {
   if (!parts.empty() && parts.back().number <= kMaxPartNumber &&
@@ -155,21 +124,10 @@ Task<Result<std::vector<ListedPart>>> list_parts(RequestRouter& router, Multipar
 
 Task<Result<std::vector<ListedUpload>>> list_uploads(RequestRouter& router, std::string pool,
                                                      std::string prefix, Duration timeout) {
-  const Result<std::vector<std::string>> keys =
-      co_await list_multipart_markers(router, pool, timeout);
-  RECKON_CO_RETURN_IF_ERROR(keys);
-  const Result<std::vector<ReadResult>> records = co_await read_keys(router, pool, *keys, timeout);
-  RECKON_CO_RETURN_IF_ERROR(records);
-
-  std::vector<ListedUpload> uploads;
-  for (size_t index = 0; index < keys->size(); ++index) {
-    // A marker that was deleted after the listing has no data.
-    const Result<UploadMarker> marker = decode_stored<UploadMarker>((*records)[index].data);
-    const std::optional<UploadKeys> upload_keys = UploadKeys::parse_key((*keys)[index]);
-    if (!marker || !upload_keys || !marker->object_name.starts_with(prefix)) continue;
-    uploads.push_back({{pool, marker->object_name, format_upload_id(upload_keys->upload_id)},
-                       marker->creation_time});
-  }
+  const ListOptions options{.prefix = std::move(prefix), .limit = SIZE_MAX, .timeout = timeout};
+  Result<UploadPage> page = co_await list_upload_page(router, std::move(pool), options, "");
+  RECKON_CO_RETURN_IF_ERROR(page);
+  std::vector<ListedUpload> uploads = std::move(page->uploads);
   std::ranges::sort(uploads, {}, [](const ListedUpload& listed) {
     return std::tie(listed.upload.key, listed.creation_time);
   });

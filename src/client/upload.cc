@@ -14,6 +14,22 @@ Task<Result<MutationResult>> commit_mutation(RequestRouter& router, const std::s
   co_return co_await router.mutate_key(pool, std::move(mutation), timeout);
 }
 
+Task<Result<std::vector<ReadResult>>> read_keys(RequestRouter& router, std::string pool,
+                                                std::vector<std::string> keys, Duration timeout) {
+  constexpr size_t kReadWindow = 64;
+  std::vector<Future<Result<ReadResult>>> reads;
+  std::vector<ReadResult> results;
+  while (results.size() < keys.size()) {
+    while (reads.size() < std::min(keys.size(), results.size() + kReadWindow)) {
+      reads.push_back(router.read_key(pool, {.key = keys[reads.size()]}, {timeout}));
+    }
+    Result<ReadResult> result = co_await reads[results.size()];
+    RECKON_CO_RETURN_IF_ERROR(result);
+    results.push_back(std::move(*result));
+  }
+  co_return results;
+}
+
 Upload::Upload(RequestRouter& router, ObjectPath path, UploadId id, Kind kind, Duration timeout)
     : router_(&router),
       pool_(std::move(path.pool)),

@@ -20,6 +20,10 @@ Task<Result<MutationResult>> commit_mutation(RequestRouter& router, const std::s
                                              Mutation mutation, Duration timeout,
                                              const CommitFunction& commit);
 
+// Reads the stored `keys` concurrently, and returns the results in the same order.
+Task<Result<std::vector<ReadResult>>> read_keys(RequestRouter& router, std::string pool,
+                                                std::vector<std::string> keys, Duration timeout);
+
 // What a repeated request learns about the request that closed a multipart upload.
 struct UploadReceipt {
   uint64_t request_digest = 0;
@@ -34,9 +38,6 @@ struct UploadReceipt {
 class Upload {
  public:
   enum class Kind : uint8_t { Stream, Multipart };
-
-  // The tag of a multipart upload's marker.
-  static constexpr std::string_view kMultipartTag = "multipart";
 
   // Writes a new marker, which holds the encoded `metadata` and UploadMarker::is_public.
   static Task<Result<Upload>> create(RequestRouter& router, ObjectPath path, Kind kind,

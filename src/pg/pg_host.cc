@@ -11,6 +11,7 @@ namespace {
 // A node with more pgs visits each less often, so maintenance takes a fixed share of its CPU.
 constexpr size_t kMaintenanceSliceSize = 256;
 constexpr Duration kMaintenanceSliceInterval = 50ms;
+constexpr Duration kUploadDirectoryIdleTimeout = 1h;
 
 }  // namespace
 
@@ -28,7 +29,13 @@ PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Mess
       {Role::Monitor},
       [this](SampleUsageRequest, const auto& responder) { responder.send_reply(sample_usage()); });
   maintenance_task_.spawn(run_maintenance());
+  store.set_marker_listener([this](PgId pg, std::string_view key, bool exists) {
+    const auto directory = upload_directories_.find(pg.pool);
+    if (directory != upload_directories_.end()) directory->second->record_change(pg, key, exists);
+  });
 }
+
+PgHost::~PgHost() { context_.store.set_marker_listener(nullptr); }
 
 void PgHost::advance_map(const MapPointer& map) {
   const bool is_consecutive =
@@ -139,6 +146,14 @@ Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
   for (const auto& barrier : barriers) {
     if (Result<PgView> view = co_await barrier) views.push_back(std::move(*view));
   }
+  if (request.lists_uploads) {
+    std::shared_ptr<UploadDirectory> directory = upload_directories_[request.pool];
+    if (!directory) {
+      directory = std::make_shared<UploadDirectory>(context_, request.pool);
+      upload_directories_[request.pool] = directory;
+    }
+    co_return co_await directory->list_keys(request, std::move(views));
+  }
   co_return co_await list_member_keys(context_, std::move(request), std::move(views));
 }
 
@@ -209,6 +224,9 @@ Task<void> PgHost::run_maintenance() {
       co_await sleep_for(context_.scheduler, kMaintenanceSliceInterval);
     }
     scrub_service_.run_maintenance();
+    const MonotonicTime idle_time = context_.scheduler.get_time() - kUploadDirectoryIdleTimeout;
+    std::erase_if(upload_directories_,
+                  [&](const auto& entry) { return entry.second->get_last_use_time() < idle_time; });
   }
 }
 

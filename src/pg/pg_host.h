@@ -3,6 +3,7 @@
 #include "map/assignment_tracker.h"
 #include "pg/peer_dispatcher.h"
 #include "pg/scrub_service.h"
+#include "pg/upload_directory.h"
 #include "protocol/list_messages.h"
 #include "protocol/quota_messages.h"
 
@@ -15,6 +16,7 @@ class PgHost {
   // `self` has the boot id that the monitors assigned to this process.
   PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Messenger& messenger,
          Store& store, NodeServices& services);
+  ~PgHost();
 
   // Applies the node's next map. The first call directly follows construction, with a map that
   // contains `self`. A map that skips an epoch ends every activation on this node.
@@ -58,6 +60,8 @@ class PgHost {
   PgTable pgs_;
   PeerDispatcher dispatcher_;
   ScrubService scrub_service_;
+  // Of the pools whose uploads were listed recently.
+  std::map<PoolId, std::shared_ptr<UploadDirectory>> upload_directories_;
   TaskScope maintenance_task_;
   TaskScope read_tasks_;
 };

@@ -3,9 +3,6 @@
 namespace reckon {
 namespace {
 
-// Keeps a reply of the longest keys at about 1 MiB.
-constexpr uint32_t kMaxBatchEntryCount = 1024;
-
 void append_to_batch(KeyScan scan, KeyBatch& batch) {
   for (IndexedObject& object : scan.objects) {
     batch.entries.push_back({std::move(object.key), std::move(object.info)});
@@ -13,13 +10,13 @@ void append_to_batch(KeyScan scan, KeyBatch& batch) {
   batch.next_key = std::move(scan.next_key);
 }
 
+}  // namespace
+
 bool has_whole_history(const Store& store, std::span<const PgView> views) {
   return std::ranges::all_of(views, [&](const PgView& view) {
     return store.get_replica(view.pg).claims.get_prefix_end() >= view.committed;
   });
 }
-
-}  // namespace
 
 Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListRequest& request,
                                                  std::span<const PgView> views) {

@@ -8,6 +8,11 @@
 
 namespace reckon {
 
+// Keeps a reply of the longest keys at about 1 MiB.
+inline constexpr uint32_t kMaxBatchEntryCount = 1024;
+
+bool has_whole_history(const Store& store, std::span<const PgView> views);
+
 // Returns up to `request.max_entry_count` keys that exist, and skips the rest of each common
 // prefix. Returns nothing if the store lacks a part of the history of the pgs.
 Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListRequest& request,

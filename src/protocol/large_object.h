@@ -28,6 +28,8 @@ using UploadId = TaggedInteger<struct UploadIdTag, uint64_t>;
 using ExtentId = TaggedInteger<struct ExtentIdTag, uint64_t>;
 
 inline constexpr ExtentId kPartListExtentId{0};
+// The tag of a multipart upload's marker.
+inline constexpr std::string_view kMultipartTag = "multipart";
 
 // The chunks written by one stream. Each has `chunk_size` bytes, except the last.
 struct Extent {

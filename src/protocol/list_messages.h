@@ -47,6 +47,9 @@ struct ListRequest {
   std::optional<std::string> end_key;
   // These common prefixes count toward `max_entry_count`, but are left out of the result.
   FingerprintSet known_prefixes;
+  // At feature level 3: lists the object keys that have an open multipart upload, with a default
+  // `info`, instead of the keys that exist.
+  bool lists_uploads = false;
 
   bool is_valid() const {
     return max_entry_count > 0 &&

@@ -217,6 +217,9 @@ class LocalStore final : public Store {
   void set_manifest_listener(Callback<PgId, std::string_view> listener) override {
     objects_.set_manifest_listener(std::move(listener));
   }
+  void set_marker_listener(Callback<PgId, std::string_view, bool> listener) override {
+    objects_.set_marker_listener(std::move(listener));
+  }
 
  private:
   // Loads the index row of the entry's key while the entry is being written.

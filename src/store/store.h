@@ -237,6 +237,9 @@ class Store {
   // `listener` receives the key when a later version replaces a Manifest. It runs inside the
   // change, so it must not call the store.
   virtual void set_manifest_listener(Callback<PgId, std::string_view> listener) = 0;
+  // As above, when a key in KeySpace::Upload is created or deleted, but not by drop_pg(). The last
+  // argument is whether the key now exists.
+  virtual void set_marker_listener(Callback<PgId, std::string_view, bool> listener) = 0;
 };
 
 }  // namespace reckon

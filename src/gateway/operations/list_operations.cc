@@ -1,5 +1,5 @@
 #include "client/key_lister.h"
-#include "client/multipart.h"
+#include "client/upload_lister.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
 #include "gateway/s3/xml_requests.h"
@@ -107,43 +107,6 @@ Task<Result<ListPage>> add_object_page(const S3Request& request, Listing& listin
   co_return page;
 }
 
-struct UploadPage {
-  std::vector<ListedUpload> uploads;
-  std::vector<std::string> common_prefixes;
-  bool is_truncated = false;
-  // The last entry. A common prefix has no upload id.
-  MultipartUpload marker;
-};
-
-UploadPage select_upload_page(std::vector<ListedUpload> uploads, const ListOptions& options,
-                              MultipartUpload marker) {
-  // Sorting by id, not by time, keeps the marker meaningful after its upload is aborted.
-  std::ranges::sort(uploads, {}, [](const ListedUpload& listed) {
-    return std::tie(listed.upload.key, listed.upload.upload_id);
-  });
-  UploadPage page{.marker = std::move(marker)};
-  for (const ListedUpload& listed : uploads) {
-    MultipartUpload entry = listed.upload;
-    const size_t delimiter_index = entry.key.find(options.delimiter, options.prefix.size());
-    const bool is_prefix = !options.delimiter.empty() && delimiter_index != std::string::npos;
-    if (is_prefix) entry = {.key = entry.key.substr(0, delimiter_index + options.delimiter.size())};
-
-    const bool is_after_marker = entry.key > page.marker.key ||
-                                 (entry.key == page.marker.key && !page.marker.upload_id.empty() &&
-                                  entry.upload_id > page.marker.upload_id);
-    if (!is_after_marker) continue;
-    page.is_truncated = page.uploads.size() + page.common_prefixes.size() == options.limit;
-    if (page.is_truncated) break;
-    if (is_prefix) {
-      page.common_prefixes.push_back(entry.key);
-    } else {
-      page.uploads.push_back(listed);
-    }
-    page.marker = entry;
-  }
-  return page;
-}
-
 }  // namespace
 
 ResponseTask handle_list_objects(const S3Request& request) {
@@ -203,20 +166,19 @@ ResponseTask handle_list_object_versions(const S3Request& request) {
 ResponseTask handle_list_uploads(const S3Request& request) {
   S3Result<Listing> listing = Listing::open(request, kUploadListNames);
   RECKON_CO_RETURN_IF_ERROR(listing);
-  const ListOptions& options = listing->get_options();
-  auto uploads = co_await list_uploads(request.services.client.get_router(), request.path.pool,
-                                       options.prefix, options.timeout);
-  RECKON_CO_RETURN_IF_ERROR(uploads);
-  const MultipartUpload marker{.key = request.get_parameter("key-marker"),
-                               .upload_id = request.get_parameter("upload-id-marker")};
-  const UploadPage page = select_upload_page(std::move(*uploads), options, marker);
+  ListOptions options = listing->get_options();
+  options.start_after = request.get_parameter("key-marker");
+  const std::string start_after_id = request.get_parameter("upload-id-marker");
+  const Result<UploadPage> page = co_await list_upload_page(
+      request.services.client.get_router(), request.path.pool, options, start_after_id);
+  RECKON_CO_RETURN_IF_ERROR(page);
 
   listing->add_text("Bucket", request.bucket_name);
-  listing->add_key("KeyMarker", marker.key);
-  listing->add_text("UploadIdMarker", marker.upload_id);
-  listing->add_key("NextKeyMarker", page.marker.key);
-  listing->add_text("NextUploadIdMarker", page.marker.upload_id);
-  for (const auto& [upload, creation_time] : page.uploads) {
+  listing->add_key("KeyMarker", options.start_after);
+  listing->add_text("UploadIdMarker", start_after_id);
+  listing->add_key("NextKeyMarker", page->marker.key);
+  listing->add_text("NextUploadIdMarker", page->marker.upload_id);
+  for (const auto& [upload, creation_time] : page->uploads) {
     listing->open_element("Upload");
     listing->add_key("Key", upload.key);
     listing->add_text("UploadId", upload.upload_id);
@@ -226,8 +188,8 @@ ResponseTask handle_list_uploads(const S3Request& request) {
     listing->add_text("StorageClass", "STANDARD");
     listing->close_element();
   }
-  listing->add_common_prefixes(page.common_prefixes);
-  co_return listing->finish_listing(page.is_truncated);
+  listing->add_common_prefixes(page->common_prefixes);
+  co_return listing->finish_listing(page->is_truncated);
 }
 
 }  // namespace reckon::gateway

@@ -195,6 +195,10 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
   } else {
     const ObjectKind old_kind = old_info == nullptr ? ObjectKind::Tombstone : old_info->kind;
     if (old_kind == ObjectKind::Manifest && manifest_listener_) manifest_listener_(pg, key);
+    if (marker_listener_ && get_key_space(key) == KeySpace::Upload &&
+        object.info.exists() == (old_kind == ObjectKind::Tombstone)) {
+      marker_listener_(pg, key, object.info.exists());
+    }
     if (!object.info.exists()) {
       empty_ranges_.record_deletion(pg.pool, key);
     } else if (old_kind == ObjectKind::Tombstone) {
@@ -266,6 +270,10 @@ bool ObjectIndex::check_liveness(PgId pg, std::string_view key, const RecordLoca
 
 void ObjectIndex::set_manifest_listener(Callback<PgId, std::string_view> listener) {
   manifest_listener_ = std::move(listener);
+}
+
+void ObjectIndex::set_marker_listener(Callback<PgId, std::string_view, bool> listener) {
+  marker_listener_ = std::move(listener);
 }
 
 void ObjectIndex::drop_pg(PgId pg) {

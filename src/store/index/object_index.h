@@ -95,6 +95,7 @@ class ObjectIndex {
   // `key`, so a false result means that `location` does not count as live.
   bool check_liveness(PgId pg, std::string_view key, const RecordLocation& location);
   void set_manifest_listener(Callback<PgId, std::string_view> listener);
+  void set_marker_listener(Callback<PgId, std::string_view, bool> listener);
 
   // These two leave obsolete rows.
   void drop_pg(PgId pg);
@@ -150,6 +151,7 @@ class ObjectIndex {
   // Where list_corrupt_objects() continues, so that irreparable objects do not hide the others.
   std::pair<PgId, std::string> next_corrupt_key_;
   Callback<PgId, std::string_view> manifest_listener_;
+  Callback<PgId, std::string_view, bool> marker_listener_;
 };
 
 }  // namespace reckon

@@ -85,6 +85,9 @@ class FaultyIndexStore final : public Store {
   void set_manifest_listener(Callback<PgId, std::string_view> listener) override {
     store_.set_manifest_listener(std::move(listener));
   }
+  void set_marker_listener(Callback<PgId, std::string_view, bool> listener) override {
+    store_.set_marker_listener(std::move(listener));
+  }
 
  private:
   struct WrongRow {
