@@ -14,6 +14,9 @@ namespace {
 // omit what those returned. Each round then asks kRequestLimitGrowth times as many.
 constexpr size_t kFirstRequestLimit = 8;
 constexpr size_t kRequestLimitGrowth = 16;
+// A member that has restarted or is recovering passes tombstones one by one, which the others can
+// skip. So after this many consecutive batches without a key, its pgs try their next member, once.
+constexpr uint32_t kMaxEmptyBatchCount = 2;
 
 // Merges one page from the members of all pgs, in rounds of parallel requests. Each pg is in
 // exactly one cursor until it can no longer contribute to the page.
@@ -44,6 +47,7 @@ class PageBuilder {
       }
       if (const std::optional<Error> error = find_final_error()) co_return tl::unexpected(*error);
       prune_cursors();
+      if (!query_.lists_uploads) reassign_slow_cursors();
       update_request_limit();
       if (!error_) {
         // A page may have to pass millions of tombstones, and a new call would start again.
@@ -68,6 +72,7 @@ class PageBuilder {
     std::string next_key;
     uint32_t failure_count = 0;
     uint32_t batch_count = 0;
+    uint32_t empty_batch_count = 0;
   };
 
   struct Request {
@@ -87,7 +92,7 @@ class PageBuilder {
       }
       for (auto& [node, pg_indexes] : assign_pgs(cursor)) {
         Cursor part{std::move(pg_indexes), cursor.next_key, cursor.failure_count,
-                    cursor.batch_count};
+                    cursor.batch_count, cursor.empty_batch_count};
         if (node) {
           requests.push_back(send_request(*node, std::move(part), message));
         } else {
@@ -165,7 +170,8 @@ class PageBuilder {
                                 std::back_inserter(uncovered_pg_indexes));
     if (result.batch.next_key && !result.pg_indexes.empty()) {
       cursors_.push_back({std::move(result.pg_indexes), std::move(*result.batch.next_key),
-                          cursor.failure_count, cursor.batch_count + 1});
+                          cursor.failure_count, cursor.batch_count + 1,
+                          result.batch.entries.empty() ? cursor.empty_batch_count + 1 : 0});
     }
     if (uncovered_pg_indexes.empty()) return;
     cursor.pg_indexes = std::move(uncovered_pg_indexes);
@@ -199,6 +205,23 @@ class PageBuilder {
     if (entries_.size() < query_.max_entry_count) return;
     const std::string& last_name = entries_.rbegin()->first;
     std::erase_if(cursors_, [&](const Cursor& cursor) { return cursor.next_key >= last_name; });
+  }
+
+  // Merges them into one cursor, so that a node gets one request for all of their pgs.
+  void reassign_slow_cursors() {
+    const auto is_slow = [](const Cursor& cursor) {
+      return cursor.failure_count == 0 && cursor.empty_batch_count >= kMaxEmptyBatchCount;
+    };
+    Cursor merged{.failure_count = 1};
+    for (const Cursor& cursor : cursors_) {
+      if (!is_slow(cursor)) continue;
+      merged.next_key =
+          merged.pg_indexes.empty() ? cursor.next_key : std::min(merged.next_key, cursor.next_key);
+      std::ranges::copy(cursor.pg_indexes, std::back_inserter(merged.pg_indexes));
+    }
+    if (std::erase_if(cursors_, is_slow) == 0) return;
+    std::ranges::sort(merged.pg_indexes);
+    cursors_.push_back(std::move(merged));
   }
 
   void update_request_limit() {

@@ -174,6 +174,18 @@ TEST_F(ListingTest, ContinuesWhenANodeIsKilledOrPaused) {
   check_random_listings(10);
 }
 
+TEST_F(ListingTest, RestartedNodeLeavesItsTombstonesToOtherMembers) {
+  delete_many_keys();
+  SimulatedNode& node = get_primary();
+  node.crash();
+  node.start();
+  cluster.run_for(5s);
+  const auto row_counts = record_reply_row_counts();
+  EXPECT_EQ(list_all_pages({}), compute_expected_listing({}));
+  // Two replies from each node. The restarted one alone would need 8000 / 128.
+  EXPECT_LE(row_counts->size(), 2 * cluster.get_nodes().size());
+}
+
 TEST_F(ListingTest, IsExactWhileNoMemberHasTheWholeHistory) {
   change_random_keys(500);
   restart_nodes_without_recovery();
