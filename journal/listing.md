@@ -88,3 +88,12 @@ uncached seek now goes to a background thread and loads a whole step.
 - The empty ranges are in memory, so the first listing after a restart scans the tombstones once. A
   member that lacks part of a pg's history scans them for every page.
 - One unavailable pg fails the page.
+
+## One slow member
+
+The first listing after 2 million deletes and a recovery took 6.9 s. By the second limit above, the
+returned node passes every tombstone, while the other members know the empty range. After two batches
+without a key, the client now moves those pgs to their next member, once. It merges their cursors first, so
+that a cluster in which every node has restarted scans the range once per node, not once per pair of nodes.
+In `RestartedNodeLeaves*`, a page over 8,000 tombstones takes at most two replies per node, where a scan of
+them takes 63. The case of 2 million was not timed again.
