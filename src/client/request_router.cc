@@ -150,6 +150,16 @@ class MutateOperation final : public Operation {
     send_message(this, attempt, request_);
   }
 
+  // After a step of the cluster time, an id that may not change stays refused. The step is backward
+  // after `reckon monitor recover`.
+  std::optional<Error> find_early_error(MonotonicTime time) const override {
+    const std::optional<Error>& error = get_last_error();
+    if (!error || error->code != ErrorCode::RequestExpired || !may_have_executed()) return {};
+    const ClusterTime now = get_session().map_tracker.get_cluster_time(time);
+    const auto [earlier, later] = std::minmax(request_.mutation.request_id.creation_time, now);
+    return later - earlier > kRequestLifetime ? error : std::nullopt;
+  }
+
   void report_error(Error error) override {
     // If a send may have been executed, the code is OutcomeUnknown instead.
     if (error.code == ErrorCode::PoolNotFound) {

@@ -89,6 +89,25 @@ TEST_F(MutationTest, OutcomeStaysUnknownWhenLaterSendsAreRefused) {
   }
 }
 
+TEST_F(MutationTest, UnansweredWriteEndsAtOnceAfterAStepOfTheClusterTime) {
+  const ClusterTime start_time = cluster_time += 10 * kRequestLifetime;
+  for (const ClusterTime stepped_time :
+       {start_time + 2 * kRequestLifetime, start_time - 2 * kRequestLifetime}) {
+    ASSERT_TRUE(put_key());
+    ScriptedNode& primary = get_primary();
+    primary.request_ids.clear();
+    primary.error_code = ErrorCode::Sealed;
+    const auto put = start_put(20s);
+    ASSERT_TRUE(simulation.run_until([&] { return !primary.request_ids.empty(); }));
+    primary.error_code = ErrorCode::RequestExpired;
+    cluster_time = stepped_time;
+
+    ASSERT_TRUE(simulation.run_until([&] { return put.is_ready(); }, 1s));
+    EXPECT_EQ(get_outcome(simulation.wait_for(put)), "outcome_unknown");
+    primary.error_code.reset();
+  }
+}
+
 TEST_F(MutationTest, RestampsARequestThatWasOnlyRefused) {
   ASSERT_TRUE(put_key());
   cluster_time += 10 * kRequestLifetime;
