@@ -25,7 +25,12 @@ void AttemptBudget::add_waiter(Waiter& waiter, Callback<> on_available) {
 void AttemptBudget::record_send(double cost, MonotonicTime time) {
   // What the floor allows is free.
   credit_ = credit_ >= 1 ? std::max(credit_ - cost, -kMaxDebt) : std::min(credit_, 0.0);
-  floor_time_ = time + kFloorInterval;
+  floor_time_ = time + (time < short_floor_end_time_ ? kShortFloorInterval : kFloorInterval);
+}
+
+void AttemptBudget::refund_credit(double cost) {
+  if (cost > 0) short_floor_end_time_ = scheduler_.get_time() + kShortFloorDuration;
+  add_credit(cost);
 }
 
 void AttemptBudget::record_duplicate_reply(size_t size_bytes) {

@@ -12,6 +12,10 @@ namespace reckon {
 class AttemptBudget {
  public:
   static constexpr Duration kFloorInterval = 500ms;
+  // Replaces kFloorInterval for kShortFloorDuration after refund_credit(). Each step around a fault
+  // would otherwise take kFloorInterval, although the network has no queue.
+  static constexpr Duration kShortFloorInterval = 100ms;
+  static constexpr Duration kShortFloorDuration = 2s;
   static constexpr double kMaxCredit = 6;
 
   // Leaves the queue when it is unlinked or destroyed.
@@ -35,8 +39,8 @@ class AttemptBudget {
   void add_waiter(Waiter& waiter, Callback<> on_available);
 
   void record_send(double cost, MonotonicTime time);
-  // Returns the `cost` of a transmission that has loaded nobody for long.
-  void refund_credit(double cost) { add_credit(cost); }
+  // Returns the `cost` of a poll or ping that was answered without a queue delay.
+  void refund_credit(double cost);
   // A transmission of `cost` that was needed pays for two, so that a backlog behind a fault drains
   // at an exponential rate.
   void record_useful_send(double cost) { add_credit(2 * cost); }
@@ -54,6 +58,7 @@ class AttemptBudget {
   // Exceeds kMaxCredit only until the waiters have been resumed.
   double credit_ = kMaxCredit;
   MonotonicTime floor_time_ = MonotonicTime::min();
+  MonotonicTime short_floor_end_time_ = MonotonicTime::min();
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
   Timer timer_{scheduler_};
 };

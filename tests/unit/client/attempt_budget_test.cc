@@ -57,6 +57,21 @@ TEST_F(AttemptBudgetTest, ClientWithoutCreditSendsTwiceASecondWhateverItsDebt) {
   EXPECT_EQ(spend_budget(), 1);
 }
 
+TEST_F(AttemptBudgetTest, AnswerWithoutQueueDelayShortensTheFloorIntervalForTwoSeconds) {
+  const auto count_sends = [this](Duration duration) {
+    size_t send_count = 0;
+    for (; duration > 0s; duration -= 50ms) {
+      simulation_.run_for(50ms);
+      send_count += spend_budget();
+    }
+    return send_count;
+  };
+  budget_.refund_credit(1);
+  EXPECT_EQ(spend_budget(), 1);
+  EXPECT_EQ(count_sends(2s), 20);
+  EXPECT_EQ(count_sends(2s), 4);
+}
+
 TEST_F(AttemptBudgetTest, UsefulSendsDrainABacklogAtAnExponentialRate) {
   std::vector<AttemptBudget::Waiter> waiters(1000);
   size_t send_count = 0;
