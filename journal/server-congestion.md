@@ -59,6 +59,20 @@ No healthy node was marked down in these four, so the detector's change shows no
 that saturates before the others, and the simulated links are all equal. The probe limits have only a unit
 test: 400 broken links cause 40 rounds a second.
 
+## Two faults of the first version
+
+**A short delay excused isolation.** A heartbeat's round trip includes the monitors' batch and their Paxos round. With
+latencies up to 15 ms or slow cores, eight in a row sometimes exceed twice the minimum by 25 ms. Each such estimate
+hid the node's isolation for 5 s, and returned a node that was down for it: 4 of 10,000 seeds missed P9. The
+excuse now needs an extension above the 500 ms that a search for a relay waits. A shorter one only adds to the time
+for which the isolation must last.
+
+**A killed rack stayed up for 5 s.** The probe that follows a closed heartbeat connection had 300 ms, less than the
+queue's round trip, and the heartbeat timeout was extended by several seconds. At three times the capacity of setup
+A, 10 of the 20 kills of a node were noticed after more than 3 s or only at the restart, and the writes missed the SLO
+until 13 s after the overload. The probe now has the extension too, and all 20 are marked down within 0.8 s. A connect
+timeout has the error code of a refusal, so in congestion only two refusals in a row prove an exit.
+
 ## Wrong guesses
 
 - **The pings were the load.** They were the most numerous messages, but limiting them restored nothing.

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "monitor/liveness/isolated_nodes.h"
 #include "monitor/pg_records/pg_health.h"
+#include "rpc/call_router.h"
 
 namespace reckon {
 namespace {
@@ -48,13 +49,16 @@ void FailureDetector::record_heartbeat(NodeId id, Heartbeat heartbeat) {
   observation.heartbeat_time = now_;
   observation.process_fault.reset();
   if (observation.get_queue_delay() > kMinSlowLatency / 4) {
-    observation.backlogged_until = now_ + options_.single_report_delay;
+    observation.backlogged_until =
+        std::max(observation.backlogged_until, now_ + options_.single_report_delay);
   }
-  if (observation.get_timeout_extension() > 0s) {
-    observation.congested_until = now_ + options_.overload_duration;
+  const Duration extension = observation.get_timeout_extension();
+  if (extension > 0s) observation.congested_until = now_ + options_.overload_duration;
+  // A shorter queue fails no search for a relay, and variation in the monitors' own response time
+  // looks the same.
+  if (extension > CallRouter::kStallCheckDelay) {
+    observation.backlogged_until = observation.congested_until;
   }
-  observation.backlogged_until =
-      std::max(observation.backlogged_until, observation.congested_until);
 }
 
 void FailureDetector::record_exit(NodeId id) {
@@ -180,7 +184,8 @@ void FailureDetector::evaluate_links(const ClusterMap& map) {
       observation.isolated_since = now_;
     }
     observation.is_isolation_confirmed =
-        now_ - observation.isolated_since.value_or(now_) > options_.corroborated_report_delay;
+        now_ - observation.isolated_since.value_or(now_) >
+        options_.corroborated_report_delay + observation.get_timeout_extension();
   }
 }
 

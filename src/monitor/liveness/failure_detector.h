@@ -62,7 +62,7 @@ class FailureDetector {
     Duration late_until{};
     Duration recently_suspected_until{};
     Duration reports_ignored_until{};
-    // The node has recently reported a long queue delay.
+    // The node has recently reported a queue, for its CPU or on its link, that may drop probes.
     Duration backlogged_until{};
     // The node has recently reported a queue on its link.
     Duration congested_until{};

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "monitor/liveness/process_probe.h"
 #include "monitor/liveness/registration_service.h"
+#include "protocol/latency_limit.h"
 
 namespace reckon {
 namespace {
@@ -66,7 +67,8 @@ Task<void> HeartbeatService::handle_disconnect(ConnectionId connection) {
   if (sender.empty()) co_return;
   const auto [node_id, boot_id] = sender.mapped();
   // The next heartbeat corrects a wrong result.
-  const ProcessState state = co_await probe_process(context_, node_id, boot_id, /*is_direct=*/true);
+  const ProcessState state = co_await probe_process(context_, node_id, boot_id, /*is_direct=*/true,
+                                                    compute_timeout_extension(max_link_delay_));
   if (state != ProcessState::Exited) co_return;
   RECKON_COUNT_EVENT("monitor_node_exit_detected");
   batch_.exited_processes[node_id] = boot_id;

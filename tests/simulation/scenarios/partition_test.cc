@@ -94,6 +94,16 @@ TEST_F(PartialPartition, NodeWithAnUnreachablePortStaysDownUntilItIsRepaired) {
   EXPECT_TRUE(cluster.run_until([&] { return is_up(0); }, 1500ms));
 }
 
+// The heartbeats report the added latency as a link delay of 30 to 60 ms.
+TEST_F(PartialPartition, NodeWithAnUnreachablePortIsMarkedDownDespiteAShortLinkDelay) {
+  network.get_options().min_latency = network.get_options().max_latency = 10ms;
+  cluster.run_for(2s);
+  block_port_for_servers(get_machine(0));
+  check_service({0}, 8s);
+  EXPECT_FALSE(is_up(0));
+  EXPECT_THAT(get_status().warnings, Contains(HasSubstr("to node 0 is broken (no relay found)")));
+}
+
 TEST_F(PartialPartition, NodeWhoseAddressReachesAnotherNodeIsMarkedDown) {
   const Address address = get_machine(0).get_address();
   network.forward_address(address, get_machine(1).get_address());
@@ -125,6 +135,18 @@ TEST_F(PartialPartition, ClientReachesAPrimaryThroughARelay) {
                              {&get_machine(0), &get_machine(1), &get_machine(2)});
   check_service({});
   EXPECT_EQ(get_epoch(), initial_epoch);
+}
+
+// The first pings wait until their relays have found a monitor, and use up the client's budget.
+TEST_F(PartialPartition, NewClientReachesPrimariesThatOnlyTheMonitorsReach) {
+  cluster.get_monitors()[(leader.get_options().id.value + 1) % 3].crash();
+  SimulatedClient& new_client = cluster.add_client();
+  network.partition_machines(
+      {&new_client.get_machine(), &get_machine(3), &get_machine(4), &get_machine(5)},
+      {&get_machine(0), &get_machine(1), &get_machine(2)});
+  std::set<NodeId> node_ids;
+  for (const SimulatedNode& node : cluster.get_nodes()) node_ids.insert(node.get_id());
+  EXPECT_LT(ServiceChecker(cluster, new_client, node_ids).check_service(6s), 4s);
 }
 
 TEST_F(PartialPartition, ClientThatReachesOnlyTheMonitorsStartsThroughThem) {

@@ -201,6 +201,35 @@ TEST_F(LivenessTest, ReportedNodeStaysUpWhileItsLinkHasAQueue) {
   EXPECT_THAT(collect_down_nodes(7s), ElementsAre(0));
 }
 
+TEST_F(LivenessTest, ShortLinkQueueOnlyDelaysTheMarkDownOfAnIsolatedNode) {
+  get_node(kNode).report.latencies.link_delay = 75ms;
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
+  EXPECT_THAT(collect_down_nodes(800ms), IsEmpty());
+  EXPECT_THAT(collect_down_nodes(600ms), ElementsAre(0));
+}
+
+TEST_F(LivenessTest, ExitIsDetectedOnACongestedLinkThatDelaysTheProbe) {
+  get_node(kNode).report.latencies.link_delay = 1s;
+  simulation_.run_for(200ms);
+  for (const SimulatedMachine* monitor : monitor_machines_) {
+    simulation_.get_network().block_link(*monitor, get_machine(kNode));
+  }
+  get_machine(kNode).crash();
+  simulation_.run_for(600ms);
+  simulation_.get_network().heal_partitions();
+  EXPECT_LT(wait_until([&] { return !is_up(kNode); }), 300ms);
+}
+
+TEST_F(LivenessTest, ConnectTimeoutOnACongestedLinkIsNoExit) {
+  get_node(kNode).report.latencies.link_delay = 1s;
+  simulation_.run_for(200ms);
+  get_machine(kNode).get_process().get_transport().reset_connections();
+  for (const SimulatedMachine* monitor : monitor_machines_) {
+    simulation_.get_network().block_link(*monitor, get_machine(kNode));
+  }
+  EXPECT_THAT(collect_down_nodes(7s), IsEmpty());
+}
+
 TEST_F(LivenessTest, LinkDelayWidensTheHeartbeatTimeoutOfItsNode) {
   get_node(kNode).report.latencies.link_delay = 525ms;
   simulation_.run_for(200ms);
