@@ -38,8 +38,10 @@ void measure_gets_on_calling_thread(benchmark::State& state) {
   measure_gets(state, *client);
 }
 
-void measure_gets_on_background_thread(benchmark::State& state) {
-  static const std::unique_ptr<Client> client = open_client({.max_direct_call_count = 0});
+template <size_t kMaxDirectCallCount>
+void measure_gets_with_limit(benchmark::State& state) {
+  static const std::unique_ptr<Client> client =
+      open_client({.max_direct_call_count = kMaxDirectCallCount});
   measure_gets(state, *client);
 }
 
@@ -86,7 +88,11 @@ void measure_list_page(benchmark::State& state) {
 }
 
 BENCHMARK(measure_gets_on_calling_thread)->Apply(configure_gets);
-BENCHMARK(measure_gets_on_background_thread)->Apply(configure_gets);
+BENCHMARK(measure_gets_with_limit<0>)->Apply(configure_gets);
+BENCHMARK(measure_gets_with_limit<1>)->Apply(configure_gets);
+BENCHMARK(measure_gets_with_limit<4>)->Apply(configure_gets);
+BENCHMARK(measure_gets_with_limit<8>)->Apply(configure_gets);
+BENCHMARK(measure_gets_with_limit<16>)->Apply(configure_gets);
 BENCHMARK(measure_asynchronous_gets)->Arg(1)->Arg(256)->MeasureProcessCPUTime()->UseRealTime();
 BENCHMARK(measure_list_page)->UseRealTime();
 

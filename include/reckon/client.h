@@ -11,8 +11,9 @@ struct ClientOptions {
   // Threads that run completions, and the network I/O of asynchronous calls and streams. It also
   // multiplies the limit on the threads that transfer large objects. Each starts on first use.
   size_t thread_count = 1;
-  // With 0, only the threads above do network I/O. With any other value, a blocked caller does it
-  // whenever no other thread does, which saves two thread switches.
+  // The most event loops, up to 32, that concurrent blocking calls use at a high throughput. A
+  // blocked caller runs its loop whenever no other thread does, which saves two thread switches.
+  // With 0 there is one loop, which only the threads above run.
   size_t max_direct_call_count = 32;
   // With this many asynchronous calls in flight, the completion of another one runs
   // inside the call, with Unavailable.
@@ -23,8 +24,8 @@ struct ClientOptions {
   std::function<bool()> is_interrupted;
 };
 
-// A connection to a cluster. Thread-safe: all threads share one map, one retry budget and at most
-// two connections to each node.
+// A connection to a cluster. Thread-safe: all threads share one map, ticket and retry budget.
+// Each event loop has at most two connections to each node.
 //
 // A call retries by itself until its timeout. A mutation that fails with OutcomeUnknown may have
 // been applied, or may still be, at most once. After any other error it has had no effect.
@@ -115,9 +116,9 @@ class Client {
   void list_pools_async(RequestOptions options, Completion<std::vector<std::string>> on_done);
 
  private:
-  explicit Client(std::unique_ptr<class CallDispatcher> dispatcher);
+  explicit Client(std::unique_ptr<class DispatcherPool> dispatchers);
 
-  std::unique_ptr<CallDispatcher> dispatcher_;
+  std::unique_ptr<DispatcherPool> dispatchers_;
 };
 
 }  // namespace reckon

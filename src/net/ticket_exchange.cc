@@ -91,8 +91,13 @@ void TicketExchange::store_ticket(const Bytes& body) {
   const std::optional<PskSecret> secret = parse_psk_secret(notice->secret.view());
   if (!secret) return;
   const Duration lifetime = std::clamp<Duration>(notice->lifetime, 0s, key_lifetime_);
-  ticket_ = {notice->identity, *secret, scheduler_.get_time() + lifetime};
-  ticket_expiry_timer_.start(lifetime, [this] { ticket_.reset(); });
+  set_ticket({notice->identity, *secret, scheduler_.get_time() + lifetime});
+}
+
+void TicketExchange::set_ticket(Ticket ticket) {
+  ticket_ = std::move(ticket);
+  ticket_expiry_timer_.start(ticket_->expiry_time - scheduler_.get_time(),
+                             [this] { ticket_.reset(); });
 }
 
 void TicketExchange::discard_ticket(std::string_view identity) {

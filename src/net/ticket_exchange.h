@@ -25,6 +25,8 @@ class TicketExchange {
 
   // Returns this transport's own ticket, or null.
   const Ticket* find_ticket() const { return ticket_ ? &*ticket_ : nullptr; }
+  // Replaces it by one that any transport with the same access key has received.
+  void set_ticket(Ticket ticket);
   // Has no effect if another ticket has replaced the one with `identity`.
   void discard_ticket(std::string_view identity);
 

@@ -49,6 +49,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void close_stalled_connections(const Destination& destination) override;
 
   TransportStatistics get_statistics() const;
+  net::TicketExchange& get_tickets() { return tickets_; }
 
  private:
   using Connection = net::Connection;

@@ -9,23 +9,18 @@ constexpr Duration kInterruptCheckInterval = 100ms;
 
 thread_local bool is_checking_interruption = false;
 
-void post_call(ClientLoop& loop, Callback<ClientCore&> start) {
-  loop.event_loop.post([&loop, start = std::move(start)]() mutable { start(loop.core); });
-}
-
 }  // namespace
 
-CallDispatcher::CallDispatcher(ClientConfig config, const ClientOptions& options)
-    : config_(std::move(config)), options_(options) {}
+CallDispatcher::CallDispatcher(ClientConfig config, const ClientOptions& options,
+                               std::shared_ptr<SharedClientState> shared_state)
+    : config_(std::move(config)), options_(options), shared_state_(std::move(shared_state)) {}
 
 CallDispatcher::~CallDispatcher() {
-  Lock lock(mutex_);
-  calls_finished_.wait(lock, [&] { return pending_call_count_ == 0; });
-  lock.unlock();
+  wait_for_completions();
   // Ends the calls that were interrupted.
   close();
 
-  lock.lock();
+  Lock lock(mutex_);
   is_stopping_ = true;
   if (is_loop_running_) loop_->event_loop.post([] {});
   background_wakeup_.notify_all();
@@ -33,12 +28,22 @@ CallDispatcher::~CallDispatcher() {
   for (std::thread& thread : background_threads_) thread.join();
 }
 
-void CallDispatcher::close() {
+void CallDispatcher::wait_for_completions() {
   Lock lock(mutex_);
+  calls_finished_.wait(lock, [&] { return pending_call_count_ == 0; });
+}
+
+void CallDispatcher::fail_calls() {
+  const Lock lock(mutex_);
   is_closed_ = true;
   if (is_loop_running_) {
     post_call(*loop_, [](ClientCore& core) { core.get_router().get_context().is_closed = true; });
   }
+}
+
+void CallDispatcher::close() {
+  fail_calls();
+  Lock lock(mutex_);
   // A signal handler that `is_interrupted` runs would wait for its own thread's call.
   if (is_checking_interruption && caller_count_ > 0) return;
   calls_finished_.wait(
@@ -100,7 +105,7 @@ Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<Clie
 
 void CallDispatcher::finish_blocking_call(std::shared_ptr<BlockingCall> call) {
   Lock lock(mutex_);
-  publish_epoch();
+  shared_state_->publish_updates(*loop_);
   call->is_finished = true;
   call->unlink();
   const bool is_detached = call->is_detached;
@@ -129,7 +134,7 @@ void CallDispatcher::start_pending_call(Callback<ClientCore&> start) {
 
 void CallDispatcher::finish_pending_call(Callback<> completion) {
   const Lock lock(mutex_);
-  publish_epoch();
+  shared_state_->publish_updates(*loop_);
   --detached_call_count_;
   completions_.push_back(std::move(completion));
   wake_background_thread();
@@ -162,10 +167,20 @@ void CallDispatcher::run_background_thread() {
   }
 }
 
+void CallDispatcher::post_call(ClientLoop& loop, Callback<ClientCore&> start) {
+  loop.event_loop.post(
+      [this, &loop, start = std::move(start)]() mutable { start_call(loop, start); });
+}
+
+void CallDispatcher::start_call(ClientLoop& loop, Callback<ClientCore&>& start) {
+  shared_state_->synchronize_loop(loop);
+  start(loop.core);
+}
+
 void CallDispatcher::run_loop_for_call(Lock& lock, const BlockingCall& call,
                                        Callback<ClientCore&> start, Clock::time_point deadline) {
   use_loop(lock, [&](ClientLoop& loop) {
-    if (start) start(loop.core);
+    if (start) start_call(loop, start);
     bool has_expired = false;
     Timer timer(loop.event_loop);
     if (options_.is_interrupted) timer.start(deadline - Clock::now(), [&] { has_expired = true; });
@@ -248,12 +263,9 @@ ClientLoop& CallDispatcher::get_loop() {
   if (!loop_) {
     loop_ = std::make_unique<ClientLoop>(config_, get_process_connection_limit(),
                                          options_.thread_count);
+    shared_state_->share_budget(*loop_);
   }
   return *loop_;
-}
-
-void CallDispatcher::publish_epoch() {
-  epoch_ = std::max(epoch_.load(), loop_->core.get_map_stamp().epoch.value);
 }
 
 }  // namespace reckon

@@ -6,11 +6,11 @@
 #include <thread>
 
 #include "reckon/client.h"
-#include "sdk/client_loop.h"
+#include "sdk/shared_client_state.h"
 
 namespace reckon {
 
-// Runs the calls of a Client, from any number of threads, on one ClientLoop
+// Runs calls of a Client, from any number of threads, on one ClientLoop
 // (journal/client-threads.md). A call is a function `start(ClientCore&, Callback<Result<T>>)`.
 //
 // One thread at a time runs the loop. A blocked caller does so if no other thread does, and
@@ -20,12 +20,18 @@ namespace reckon {
 // those can neither stall nor reenter it. Thread-safe.
 class CallDispatcher {
  public:
-  CallDispatcher(ClientConfig config, const ClientOptions& options);
+  CallDispatcher(
+      ClientConfig config, const ClientOptions& options,
+      std::shared_ptr<SharedClientState> shared_state = std::make_shared<SharedClientState>());
   // Waits for the asynchronous calls in flight.
   ~CallDispatcher();
 
   // See Client::close().
   void close();
+  // Like close(), but does not wait.
+  void fail_calls();
+  // Waits until no asynchronous call is in flight.
+  void wait_for_completions();
 
   template <typename T, typename Start>
   Result<T> run_call(Start start) {
@@ -70,8 +76,6 @@ class CallDispatcher {
   RequestRouter& add_stream();
   void remove_stream();
 
-  uint64_t get_epoch() const { return epoch_; }
-
  private:
   using Lock = std::unique_lock<std::mutex>;
   using Clock = std::chrono::steady_clock;
@@ -91,6 +95,8 @@ class CallDispatcher {
   void start_pending_call(Callback<ClientCore&> start);
   void finish_pending_call(Callback<> completion);
   void run_background_thread();
+  void post_call(ClientLoop& loop, Callback<ClientCore&> start);
+  void start_call(ClientLoop& loop, Callback<ClientCore&>& start);
 
   // The remaining methods require `mutex_`.
 
@@ -110,11 +116,10 @@ class CallDispatcher {
   // Returns false if all background threads are busy.
   bool wake_background_thread();
   ClientLoop& get_loop();
-  void publish_epoch();
 
   const ClientConfig config_;
   const ClientOptions options_;
-  std::atomic<uint64_t> epoch_ = 0;
+  const std::shared_ptr<SharedClientState> shared_state_;
 
   // Guards the members below, but not the contents of `loop_`.
   std::mutex mutex_;

@@ -22,6 +22,9 @@ struct ClientLoop {
   Messenger messenger{event_loop, transport};
   ClientContext context;
   ClientCore core{context};
+  // That of the last ticket exchanged with a SharedClientState, which must not install a ticket
+  // again after a node has refused it.
+  MonotonicTime shared_ticket_expiry_time;
 };
 
 }  // namespace reckon

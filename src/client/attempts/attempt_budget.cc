@@ -10,6 +10,15 @@ constexpr double kCreditPerDelayedSuccess = 0.03;
 // About one request of the largest size.
 constexpr double kMaxDebt = 20;
 
+// Atomically replaces `credit` by `function(credit)`. The usual success leaves it at kMaxCredit,
+// and must not write a cache line that all threads share.
+template <typename Function>
+void update_credit(AttemptBudget::Credit& credit, Function function) {
+  double value = credit;
+  while (function(value) != value && !credit.compare_exchange_weak(value, function(value))) {
+  }
+}
+
 }  // namespace
 
 double AttemptBudget::get_cost(size_t size_bytes, bool opens_connection) {
@@ -24,7 +33,9 @@ void AttemptBudget::add_waiter(Waiter& waiter, Callback<> on_available) {
 
 void AttemptBudget::record_send(double cost, MonotonicTime time) {
   // What the floor allows is free.
-  credit_ = credit_ >= 1 ? std::max(credit_ - cost, -kMaxDebt) : std::min(credit_, 0.0);
+  update_credit(*credit_, [&](double credit) {
+    return credit >= 1 ? std::max(credit - cost, -kMaxDebt) : std::min(credit, 0.0);
+  });
   floor_time_ = time + (time < short_floor_end_time_ ? kShortFloorInterval : kFloorInterval);
 }
 
@@ -35,7 +46,9 @@ void AttemptBudget::refund_credit(double cost) {
 
 void AttemptBudget::record_duplicate_reply(size_t size_bytes) {
   // Also takes back what record_useful_send() may have added.
-  credit_ = std::max(credit_ - 2 - get_cost(size_bytes), -kMaxDebt);
+  update_credit(*credit_, [&](double credit) {
+    return std::max(credit - 2 - get_cost(size_bytes), -kMaxDebt);
+  });
 }
 
 void AttemptBudget::record_success(size_t size_bytes, bool has_low_queue_delay) {
@@ -43,12 +56,10 @@ void AttemptBudget::record_success(size_t size_bytes, bool has_low_queue_delay) 
 }
 
 void AttemptBudget::add_credit(double credit) {
-  credit_ += credit;
-  if (waiters_.empty()) {
-    credit_ = std::min(credit_, kMaxCredit);
-  } else if (credit_ >= 1) {
-    schedule_waiters();
-  }
+  update_credit(*credit_, [&](double previous) {
+    return waiters_.empty() ? std::min(previous + credit, kMaxCredit) : previous + credit;
+  });
+  if (!waiters_.empty() && *credit_ >= 1) schedule_waiters();
 }
 
 void AttemptBudget::schedule_waiters() {
@@ -63,7 +74,7 @@ void AttemptBudget::resume_waiters() {
     waiters_.pop_front();
     on_available();
   }
-  credit_ = std::min(credit_, kMaxCredit);
+  update_credit(*credit_, [](double credit) { return std::min(credit, kMaxCredit); });
   if (!waiters_.empty()) schedule_waiters();
 }
 

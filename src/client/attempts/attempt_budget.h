@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <boost/intrusive/list.hpp>
+#include <memory>
 
 #include "runtime/scheduler.h"
 
@@ -24,17 +26,23 @@ class AttemptBudget {
     Callback<> on_available;
   };
 
+  using Credit = std::atomic<double>;
+
+  static std::shared_ptr<Credit> create_credit() { return std::make_shared<Credit>(kMaxCredit); }
   static double get_cost(size_t size_bytes, bool opens_connection = false);
 
   explicit AttemptBudget(Scheduler& scheduler) : scheduler_(scheduler) {}
 
+  // Replaces the credit by one that budgets on other threads use too. Each keeps its own floor.
+  void share_credit(std::shared_ptr<Credit> credit) { credit_ = std::move(credit); }
+
   // Returns whether the caller may send now, without passing a waiter.
   bool is_available(MonotonicTime time) const { return waiters_.empty() && has_credit(time); }
   // The same for a caller that has had its turn.
-  bool has_credit(MonotonicTime time) const { return credit_ >= 1 || time >= floor_time_; }
+  bool has_credit(MonotonicTime time) const { return *credit_ >= 1 || time >= floor_time_; }
   // Returns whether recent transmissions have cost much more than the credit, as when a large
   // object was transferred twice.
-  bool is_overdrawn() const { return credit_ < -kMaxCredit / 2; }
+  bool is_overdrawn() const { return *credit_ < -kMaxCredit / 2; }
   // Calls `on_available` of the waiters in order, never inside a call to the budget.
   void add_waiter(Waiter& waiter, Callback<> on_available);
 
@@ -56,7 +64,7 @@ class AttemptBudget {
 
   Scheduler& scheduler_;
   // Exceeds kMaxCredit only until the waiters have been resumed.
-  double credit_ = kMaxCredit;
+  std::shared_ptr<Credit> credit_ = create_credit();
   MonotonicTime floor_time_ = MonotonicTime::min();
   MonotonicTime short_floor_end_time_ = MonotonicTime::min();
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
