@@ -7,7 +7,7 @@
 #include <future>
 #include <latch>
 
-#include "sdk/call_dispatcher.h"
+#include "sdk/dispatcher_pool.h"
 #include "simulation/runtime/outcome_name.h"
 
 namespace reckon {
@@ -115,6 +115,62 @@ TEST_P(ClientThreads, EveryKindOfCallSharesTwoConnectionsToEachNode) {
   const size_t socket_count = count_sockets() - initial_count;
   EXPECT_GT(socket_count, 0);
   EXPECT_LE(socket_count, 2 * kNodeCount + 1);
+}
+
+TEST(LoopCountEstimator, FollowsTheThroughputAndReturnsToOneLoopWhenCallsStopFinishing) {
+  for (const auto& [interval, size_bytes, expected_count] :
+       {std::tuple{200us, size_t{0}, 1}, {40us, 0, 3}, {10us, 0, 11}, {500us, kMiB, 4}}) {
+    LoopCountEstimator estimator;
+    auto time = LoopCountEstimator::Clock::time_point(1h);
+    for (const auto end_time = time + 1s; time < end_time; time += interval) {
+      estimator.record_call(size_bytes, time);
+    }
+    EXPECT_EQ(estimator.get_loop_count(time), expected_count);
+    EXPECT_EQ(estimator.get_loop_count(time + 100ms), 1);
+  }
+}
+
+TEST(DispatcherPool, LoopsShareOneKeyExchangeMapAndBudget) {
+  constexpr size_t kLoopCount = 4;
+  // Justifies every loop, however slow the machine is.
+  constexpr size_t kReportedSize = 1 * kGiB;
+  const size_t initial_count = count_sockets();
+  DispatcherPool pool(load_client_config(get_config_path()).value(),
+                      {.max_direct_call_count = kLoopCount});
+  std::mutex mutex;
+  std::set<ClientContext*> contexts;
+  const auto count_loops = [&] {
+    const std::lock_guard lock(mutex);
+    return contexts.size();
+  };
+  const auto put_object = [&](ClientCore& core, Callback<Result<Version>> on_done) {
+    const std::lock_guard lock(mutex);
+    contexts.insert(&core.get_router().get_context());
+    core.put(kPool, "loops", Bytes::from_string(std::string(2 * datagram::kMaxDataSize, 'x')),
+             {.timeout = kTimeout}, std::move(on_done));
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  run_threads([&](size_t /*index*/) {
+    while (count_loops() < kLoopCount && std::chrono::steady_clock::now() < deadline) {
+      ASSERT_TRUE(pool.run_object_call<Version>(put_object, kReportedSize));
+    }
+  });
+  pool.close();
+
+  ASSERT_EQ(contexts.size(), kLoopCount);
+  EXPECT_LE(count_sockets() - initial_count, kLoopCount * (2 * kNodeCount + 1));
+  (*contexts.begin())->budget.record_duplicate_reply(kGiB);
+  size_t key_exchange_count = 0;
+  size_t bootstrapped_loop_count = 0;
+  for (const ClientContext* const context : contexts) {
+    const TransportStatistics statistics =
+        dynamic_cast<TlsTransport&>(context->messenger.get_transport()).get_statistics();
+    key_exchange_count += statistics.handshake_count - statistics.resumption_count;
+    bootstrapped_loop_count += context->get_counters().monitor_request_count > 0 ? 1 : 0;
+    EXPECT_TRUE(context->budget.is_overdrawn());
+  }
+  EXPECT_EQ(key_exchange_count, 1);
+  EXPECT_EQ(bootstrapped_loop_count, 1);
 }
 
 TEST_P(ClientThreads, AnyCallerCanOutlastTheOneThatRunsTheLoop) {
