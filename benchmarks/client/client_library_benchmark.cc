@@ -90,9 +90,7 @@ void measure_list_page(benchmark::State& state) {
 BENCHMARK(measure_gets_on_calling_thread)->Apply(configure_gets);
 BENCHMARK(measure_gets_with_limit<0>)->Apply(configure_gets);
 BENCHMARK(measure_gets_with_limit<1>)->Apply(configure_gets);
-BENCHMARK(measure_gets_with_limit<4>)->Apply(configure_gets);
 BENCHMARK(measure_gets_with_limit<8>)->Apply(configure_gets);
-BENCHMARK(measure_gets_with_limit<16>)->Apply(configure_gets);
 BENCHMARK(measure_asynchronous_gets)->Arg(1)->Arg(256)->MeasureProcessCPUTime()->UseRealTime();
 BENCHMARK(measure_list_page)->UseRealTime();
 

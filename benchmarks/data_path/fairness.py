@@ -97,7 +97,7 @@ def run_loads(loads: dict[str, Command], duration_s: int, cpus: dict[bool, list[
                 row[f"{key_name}_{field}"] = row.get(f"{key_name}_{field}", 0) + window[field]
             for kind in ("read", "write"):
                 if key_name == "light" and kind in window:
-                    row |= {f"{kind}_{field}": window[kind][field] for field in ("p50_ms", "p99_ms")}
+                    row |= {f"{kind}_{item}": window[kind][item] for item in ("p50_ms", "p99_ms")}
     return row
 
 
@@ -114,10 +114,10 @@ def measure_case(case: str, arguments: argparse.Namespace) -> Row:
         for name, command in loads.items():
             command += ["--json", "--prefix", name]
             preload_objects(command)
-        light_loads = {name: load for name, load in loads.items() if name.startswith("light")}
         if arguments.alone:
-            return run_loads(light_loads, arguments.duration, cpus)
-        return run_loads(loads, arguments.duration, cpus)
+            loads = {name: load for name, load in loads.items() if name.startswith("light")}
+        row = run_loads(loads, arguments.duration, cpus)
+    return row
 
 
 def main() -> None:

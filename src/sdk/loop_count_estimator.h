@@ -22,11 +22,12 @@ class LoopCountEstimator {
   }
 
   size_t get_loop_count(Clock::time_point time) const {
-    return time - interval_start_time_.load() < 2 * kInterval ? loop_count_.load() : 1;
+    return time - interval_start_time_.load() < kMaxEstimateAge ? loop_count_.load() : 1;
   }
 
  private:
-  static constexpr Duration kInterval = 50ms;
+  static constexpr Duration kInterval = 20ms;
+  static constexpr Duration kMaxEstimateAge = 100ms;
   static constexpr Duration kTimePerCall = 100us;
   static constexpr size_t kBytesPerCall = 64 * kKiB;
 
