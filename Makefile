@@ -29,7 +29,7 @@ build-tests:
 build-next-release:
 	scripts/install-packages.sh build
 	$(PYTHON) tests/cluster/write_next_release.py $@/source
-	cmake -S $@/source -B $@ -G Ninja --log-level=WARNING
+	cmake -S $@/source -B $@ -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=ON
 	cmake --build $@ --parallel $(JOB_COUNT) --target reckon
 
 package: build

@@ -16,7 +16,7 @@ struct RightsArguments : AdminArguments {
   std::vector<std::string> writable_pools;
 };
 
-struct CreateArguments : RightsArguments {
+struct KeyCreateArguments : RightsArguments {
   std::string role = "client";
   std::optional<std::string> output_path;
 };
@@ -37,7 +37,7 @@ std::vector<PoolRights> make_pool_rights(const RightsArguments& arguments) {
   return pool_rights;
 }
 
-Result<AccessKey> generate_key(const CreateArguments& arguments) {
+Result<AccessKey> generate_key(const KeyCreateArguments& arguments) {
   AccessKey key{.name = arguments.name,
                 .secret = generate_secret(),
                 .role = static_cast<Role>(std::ranges::find(get_role_names(), arguments.role) -
@@ -69,7 +69,7 @@ Result<void> create_key_with_config(AdminConnection& admin, const AccessKey& key
   return forward_error(epoch);
 }
 
-Result<void> run_key_create(AdminConnection& admin, const CreateArguments& arguments) {
+Result<void> run_key_create(AdminConnection& admin, const KeyCreateArguments& arguments) {
   const Result<AccessKey> key = generate_key(arguments);
   RECKON_RETURN_IF_ERROR(key);
   std::vector<TableRow> rows{{"name", key->name}, {"role", arguments.role}};
@@ -155,12 +155,12 @@ void add_update_command(Command key) {
   add_rights_options(update, arguments);
 }
 
-void add_create_command(Command key) {
+void add_key_create_command(Command key) {
   const Command create = key.add_subcommand(
       "create", "Create a key, and print its secret and its S3 credentials once",
       "reckon key create transcoder --read '*' --write videos --output transcoder.toml\n"
       "reckon key create admin-2 --role admin --output admin-2.toml");
-  CreateArguments& arguments = set_admin_action(create, run_key_create);
+  KeyCreateArguments& arguments = set_admin_action(create, run_key_create);
   create.add_option("NAME", arguments.name, "Letters, digits, '-', '_' and '.'").set_required();
   create.add_option("--role", arguments.role, "What the key acts as").set_choices(get_role_names());
   add_rights_options(create, arguments);
@@ -174,7 +174,7 @@ void add_create_command(Command key) {
 
 void add_key_commands(Command root) {
   const Command key = root.add_group("key", "Create, list, update and revoke access keys");
-  add_create_command(key);
+  add_key_create_command(key);
   add_update_command(key);
   set_admin_action(key.add_subcommand("list", "List the keys and their rights", "reckon key list"),
                    run_key_list);

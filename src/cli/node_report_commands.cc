@@ -8,7 +8,7 @@
 namespace reckon {
 namespace {
 
-struct ReportArguments : AdminArguments {
+struct NodeReportArguments : AdminArguments {
   NodeSelection nodes;
 };
 
@@ -116,7 +116,7 @@ void print_node_details(const NodeListing& listing, NodeId id) {
   print_table(rows);
 }
 
-Result<void> run_node_list(AdminConnection& admin, const ReportArguments& arguments) {
+Result<void> run_node_list(AdminConnection& admin, const NodeReportArguments& arguments) {
   const Result<NodeListing> listing = arguments.nodes.is_empty()
                                           ? fetch_all_nodes(admin)
                                           : fetch_selected_nodes(admin, arguments.nodes);
@@ -129,7 +129,7 @@ Result<void> run_node_list(AdminConnection& admin, const ReportArguments& argume
   return {};
 }
 
-Result<void> run_node_show(AdminConnection& admin, const ReportArguments& arguments) {
+Result<void> run_node_show(AdminConnection& admin, const NodeReportArguments& arguments) {
   const Result<NodeListing> listing = fetch_selected_nodes(admin, arguments.nodes);
   RECKON_RETURN_IF_ERROR(listing);
   if (arguments.prints_json) {
@@ -144,7 +144,7 @@ Result<void> run_node_show(AdminConnection& admin, const ReportArguments& argume
   return {};
 }
 
-Result<void> run_node_ok_to_stop(AdminConnection& admin, const ReportArguments& arguments) {
+Result<void> run_node_ok_to_stop(AdminConnection& admin, const NodeReportArguments& arguments) {
   const Result<NodeListing> listing = fetch_selected_nodes(admin, arguments.nodes);
   RECKON_RETURN_IF_ERROR(listing);
   const Result<PgSummary> pgs = admin.call_leader(PreviewStopRequest{listing->selected_ids});

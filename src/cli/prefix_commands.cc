@@ -19,7 +19,7 @@ struct ListArguments {
   bool prints_json = false;
 };
 
-struct DeleteArguments {
+struct PrefixDeleteArguments {
   ConnectionArguments connection;
   std::string object;
   std::optional<uint64_t> if_version;
@@ -125,7 +125,7 @@ Result<void> delete_page(Client& client, const std::string& pool, const ListPage
 }
 
 Result<void> delete_prefix(Client& client, const ObjectArgument& prefix,
-                           const DeleteArguments& arguments) {
+                           const PrefixDeleteArguments& arguments) {
   const Duration timeout = arguments.connection.timeout;
   DeletionTotals totals;
   ProgressLine progress;
@@ -162,7 +162,7 @@ Result<void> delete_prefix(Client& client, const ObjectArgument& prefix,
   return {};
 }
 
-Result<void> run_delete(const DeleteArguments& arguments) {
+Result<void> run_delete(const PrefixDeleteArguments& arguments) {
   // This also refuses an empty prefix, which is more often an unset shell variable than intended.
   const Result<ObjectArgument> object = parse_object_argument(arguments.object);
   RECKON_RETURN_IF_ERROR(object);
@@ -201,7 +201,7 @@ void add_delete_command(Command root) {
   const Command command = root.add_subcommand("delete", "Delete an object, or all with a prefix",
                                               "reckon delete default/live/0001.ts\n"
                                               "reckon delete default/live/ --prefix --dry-run");
-  DeleteArguments& arguments = command.set_action(run_delete);
+  PrefixDeleteArguments& arguments = command.set_action(run_delete);
   command.add_option("POOL/KEY", arguments.object, "The object").set_required();
   command
       .add_option("--if-version", arguments.if_version, "Fail unless the object has this version")

@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct RestoreArguments {
+struct QuarantineRestoreArguments {
   std::string directory;
   std::optional<std::string> name;
 };
@@ -36,7 +36,7 @@ Result<std::unique_ptr<FileSystem>> open_existing_directory(EventLoop& loop, con
   return open_posix_file_system(loop, path, {DiskBackend::Threads});
 }
 
-Result<std::string> select_store(const RestoreArguments& arguments) {
+Result<std::string> select_store(const QuarantineRestoreArguments& arguments) {
   const auto names = list_quarantined_stores(arguments.directory);
   RECKON_RETURN_IF_ERROR(names);
   if (names->empty()) {
@@ -62,7 +62,7 @@ Result<void> check_store_opens(const fs::path& path) {
                     path.string(), store.error().message);
 }
 
-Result<void> run_restore(const RestoreArguments& arguments) {
+Result<void> run_restore(const QuarantineRestoreArguments& arguments) {
   EventLoop loop;
   const auto lock = open_existing_directory(loop, arguments.directory);
   RECKON_RETURN_IF_ERROR(lock);
@@ -178,7 +178,7 @@ void add_quarantine_commands(Command node) {
   const Command restore = node.add_subcommand(
       "restore", "Exchange a stopped node's store with a quarantined one that still opens",
       "reckon node restore --dir /srv/disk0");
-  RestoreArguments& restore_arguments = restore.set_action(run_restore);
+  QuarantineRestoreArguments& restore_arguments = restore.set_action(run_restore);
   restore.add_option("--dir", restore_arguments.directory, "The node's data directory")
       .set_value_name("DIR")
       .set_required();

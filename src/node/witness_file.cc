@@ -11,8 +11,8 @@
 namespace reckon {
 namespace {
 
-constexpr const char* kFileName = "witness";
-constexpr uint32_t kFormatVersion = 2;
+constexpr const char* kWitnessFileName = "witness";
+constexpr uint32_t kWitnessFormatVersion = 2;
 constexpr size_t kSlotSize = File::kSectorSize;
 constexpr size_t kSlotCount = 2;
 
@@ -23,7 +23,8 @@ struct SlotContent {
 };
 
 std::string encode_slot(const SlotContent& content) {
-  std::string slot(make_checksummed_record(kFormatVersion, encode_stored(content).view()).view());
+  std::string slot(
+      make_checksummed_record(kWitnessFormatVersion, encode_stored(content).view()).view());
   slot.resize(kSlotSize);
   return slot;
 }
@@ -33,7 +34,8 @@ Result<SlotContent> decode_newest_slot(const Bytes& file_contents) {
   std::optional<SlotContent> newest;
   for (size_t index = 0; index < kSlotCount; ++index) {
     Bytes slot = file_contents.slice(index * kSlotSize, kSlotSize);
-    const Result<Bytes> body = take_checksummed_record(slot, kFormatVersion, kFileName);
+    const Result<Bytes> body =
+        take_checksummed_record(slot, kWitnessFormatVersion, kWitnessFileName);
     if (has_error_code(body, ErrorCode::Corrupt)) continue;
     RECKON_RETURN_IF_ERROR(body);
     const auto content = decode_stored<SlotContent>(*body);
@@ -43,7 +45,8 @@ Result<SlotContent> decode_newest_slot(const Bytes& file_contents) {
   if (!newest) {
     // The monitors already allow for a node that returns with an old disk.
     RECKON_COUNT_EVENT("node_witness_file_corrupt");
-    spdlog::warn("both slots of file \"{}\" are corrupt; using an empty witness state", kFileName);
+    spdlog::warn("both slots of file \"{}\" are corrupt; using an empty witness state",
+                 kWitnessFileName);
   }
   return newest.value_or(SlotContent{});
 }
@@ -54,17 +57,18 @@ WitnessFile::WitnessFile(Scheduler& scheduler, Duration write_delay)
     : scheduler_(scheduler), write_delay_(write_delay), write_timer_(scheduler) {}
 
 Result<void> WitnessFile::load_state(FileSystem& file_system) {
-  auto file = file_system.open_file(kFileName, OpenMode::Existing);
+  auto file = file_system.open_file(kWitnessFileName, OpenMode::Existing);
   if (has_error_code(file, ErrorCode::NotFound)) {
-    const auto created = replace_file(file_system, kFileName, encode_slot({}) + encode_slot({}));
+    const auto created =
+        replace_file(file_system, kWitnessFileName, encode_slot({}) + encode_slot({}));
     // On a full disk the file starts empty, and the writes extend it.
     if (!has_error_code(created, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(created);
-    file = file_system.open_file(kFileName, OpenMode::CreateIfAbsent);
+    file = file_system.open_file(kWitnessFileName, OpenMode::CreateIfAbsent);
     if (!created) RECKON_RETURN_IF_ERROR(file_system.sync_directory());
   }
   RECKON_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
-  const auto content = salvage_file(file_system, kFileName).and_then(decode_newest_slot);
+  const auto content = salvage_file(file_system, kWitnessFileName).and_then(decode_newest_slot);
   RECKON_RETURN_IF_ERROR(content);
   write_number_ = content->write_number;
   state_ = durable_state_ = content->state;

@@ -8,7 +8,7 @@ namespace {
 // A prime above any node count, so that its multiples visit every node, in distant racks.
 constexpr uint64_t kNodeStride = 2'654'435'761;
 // Enough for a storage node to find a relay of its own.
-constexpr Duration kPingTimeout = 1s;
+constexpr Duration kRelayPingTimeout = 1s;
 // A monitor is polled at most once in this interval, unless it serves as a relay.
 constexpr Duration kMonitorPollInterval = 3s;
 // Relays, failed pings and outdated maps are forgotten after this long.
@@ -59,7 +59,7 @@ bool RelayTable::is_suitable(const Destination& server, const Query& query, Mono
   const bool is_poll_overdue = state.unanswered_poll_time > get_last_reply_time(server) &&
                                state.unanswered_poll_time <= time - query.poll_timeout;
   const bool is_ping_overdue = state.unanswered_ping_time > time - kStateLifetime &&
-                               state.unanswered_ping_time <= time - kPingTimeout;
+                               state.unanswered_ping_time <= time - kRelayPingTimeout;
   return !is_poll_overdue && !(query.target && is_ping_overdue) &&
          state.outdated_map_time <= time - kStateLifetime;
 }

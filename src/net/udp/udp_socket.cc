@@ -11,7 +11,7 @@
 namespace reckon::net {
 namespace {
 
-constexpr size_t kBatchSize = 32;
+constexpr size_t kDatagramsPerBatch = 32;
 // Holds any datagram, and any sequence that the kernel has coalesced.
 constexpr size_t kReceiveBufferSize = 64 * kKiB;
 // The kernel lowers this to net.core.rmem_max and net.core.wmem_max.
@@ -47,19 +47,19 @@ struct Batch {
                                      .msg_controllen = sizeof(Control)};
   }
 
-  std::array<mmsghdr, kBatchSize> headers;
-  std::array<iovec, kBatchSize> vectors;
-  std::array<Control, kBatchSize> controls;
+  std::array<mmsghdr, kDatagramsPerBatch> headers;
+  std::array<iovec, kDatagramsPerBatch> vectors;
+  std::array<Control, kDatagramsPerBatch> controls;
 };
 
 struct ReceiveBatch : Batch {
   ReceiveBatch() {
-    for (size_t index = 0; index < kBatchSize; ++index) reset_message(index);
+    for (size_t index = 0; index < kDatagramsPerBatch; ++index) reset_message(index);
   }
   void reset_message(size_t index) { set_message(index, sources[index], buffers[index]); }
 
-  std::array<Endpoint, kBatchSize> sources;
-  std::array<std::array<char, kReceiveBufferSize>, kBatchSize> buffers;
+  std::array<Endpoint, kDatagramsPerBatch> sources;
+  std::array<std::array<char, kReceiveBufferSize>, kDatagramsPerBatch> buffers;
 };
 
 // Returns the size of each datagram in a received message of `total_size` bytes.
@@ -172,7 +172,8 @@ void UdpSocket::receive_batch() {
   thread_local std::unique_ptr<ReceiveBatch> idle_batch;
   std::unique_ptr<ReceiveBatch> batch =
       idle_batch ? std::move(idle_batch) : std::make_unique_for_overwrite<ReceiveBatch>();
-  const int count = ::recvmmsg(socket_.get(), batch->headers.data(), kBatchSize, 0, nullptr);
+  const int count =
+      ::recvmmsg(socket_.get(), batch->headers.data(), kDatagramsPerBatch, 0, nullptr);
   for (int index = 0; index < count; ++index) {
     const mmsghdr& header = batch->headers[index];
     const UdpEndpoint source = to_udp_endpoint(batch->sources[index]);
@@ -196,7 +197,8 @@ void UdpSocket::send_datagrams(const UdpEndpoint& destination, std::string datag
 void UdpSocket::flush_messages() {
   std::span<Message> messages = send_queue_;
   while (!messages.empty() && !loop_.has_failed()) {
-    messages = messages.subspan(send_batch(messages.first(std::min(messages.size(), kBatchSize))));
+    messages =
+        messages.subspan(send_batch(messages.first(std::min(messages.size(), kDatagramsPerBatch))));
   }
   send_queue_.clear();
 }

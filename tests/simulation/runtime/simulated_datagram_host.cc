@@ -11,7 +11,7 @@ namespace {
 using datagram::DatagramKind;
 
 // Of IPv4 and UDP.
-constexpr size_t kHeaderSize = 28;
+constexpr size_t kDatagramHeaderSize = 28;
 // The IP address of an endpoint is an index into the network's datagram hosts or, with this port,
 // into its resolved addresses. A datagram to the latter reaches whichever process then listens.
 constexpr uint16_t kListeningPort = 7000;
@@ -136,7 +136,7 @@ std::optional<Duration> SimulatedDatagramHost::pass_link(const Packet& packet,
   SimulatedLink* const link = process_.get_machine().get_link();
   if (link == nullptr || link == peer.process_.get_machine().get_link()) return 0s;
   return link->enqueue_packet(packet.source == this ? Egress : Ingress, events_.get_time(),
-                              kHeaderSize + packet.get_datagram().size());
+                              kDatagramHeaderSize + packet.get_datagram().size());
 }
 
 void SimulatedDatagramHost::transmit_message(const std::shared_ptr<Message>& message) {

@@ -53,9 +53,9 @@ TEST_F(DelayedPeering, SecondFailureEndsTheDelay) {
   EXPECT_TRUE(cluster.run_until([&] { return is_recorded({b, d, e}); }, 1s));
 }
 
-enum class Fault : uint8_t { Kill, Pause, Link };
+enum class FlapFault : uint8_t { Kill, Pause, Link };
 
-class RackFlap : public testing::TestWithParam<Fault> {
+class RackFlap : public testing::TestWithParam<FlapFault> {
  protected:
   static constexpr uint32_t kRackCount = 5;
   static constexpr int kKeyCount = 500;
@@ -93,8 +93,8 @@ class RackFlap : public testing::TestWithParam<Fault> {
 
  private:
   void inject_fault(SimulatedNode& node) {
-    if (GetParam() == Fault::Kill) return node.crash();
-    if (GetParam() == Fault::Pause) return node.get_process().pause();
+    if (GetParam() == FlapFault::Kill) return node.crash();
+    if (GetParam() == FlapFault::Pause) return node.get_process().pause();
     cluster.get_network().partition_machines({&node.get_machine()}, {&client_.get_machine()});
     for (const SimulatedServer* const server : cluster.get_servers()) {
       cluster.get_network().partition_machines({&node.get_machine()}, {&server->get_machine()});
@@ -102,8 +102,8 @@ class RackFlap : public testing::TestWithParam<Fault> {
   }
 
   void remove_fault(SimulatedNode& node) {
-    if (GetParam() == Fault::Kill) return node.start();
-    if (GetParam() == Fault::Pause) return node.get_process().resume();
+    if (GetParam() == FlapFault::Kill) return node.start();
+    if (GetParam() == FlapFault::Pause) return node.get_process().resume();
     cluster.get_network().heal_partitions();
   }
 
@@ -135,7 +135,7 @@ TEST_P(RackFlap, StallsNoOperationForLongerThanOneFailover) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachFault, RackFlap,
-                         testing::Values(Fault::Kill, Fault::Pause, Fault::Link));
+                         testing::Values(FlapFault::Kill, FlapFault::Pause, FlapFault::Link));
 
 }  // namespace
 }  // namespace reckon::simulation

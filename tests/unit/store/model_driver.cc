@@ -7,7 +7,6 @@
 namespace reckon {
 namespace {
 
-constexpr SequenceRange kAllSequences{0, std::numeric_limits<Sequence>::max()};
 constexpr size_t kUnlimited = std::numeric_limits<size_t>::max();
 
 // Returns `earlier` without the pending entries and stages that `actual` lacks.

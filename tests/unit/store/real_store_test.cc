@@ -12,9 +12,8 @@
 namespace reckon {
 namespace {
 
-constexpr uint64_t kSeedCount = 12;
+constexpr uint64_t kRealDiskSeedCount = 12;
 constexpr uint32_t kPgCount = 3;
-constexpr SequenceRange kAllSequences{0, std::numeric_limits<Sequence>::max()};
 
 uint64_t count_events(const std::string& name) { return get_event_counter(name); }
 
@@ -25,7 +24,7 @@ class RealStoreTest : public testing::TestWithParam<uint64_t> {
 
   static uint64_t get_seed() {
     const int repetition = testing::UnitTest::GetInstance()->random_seed();
-    return GetParam() + (GTEST_FLAG_GET(shuffle) ? repetition * kSeedCount : 0);
+    return GetParam() + (GTEST_FLAG_GET(shuffle) ? repetition * kRealDiskSeedCount : 0);
   }
 
   void SetUp() override {
@@ -247,7 +246,7 @@ TEST_P(RealStoreTest, DamagedIndexGivesNoWrongAnswerAndIsRebuilt) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RealStoreTest, testing::Range<uint64_t>(0, kSeedCount));
+INSTANTIATE_TEST_SUITE_P(Seeds, RealStoreTest, testing::Range<uint64_t>(0, kRealDiskSeedCount));
 
 // Cases whose outcome does not depend on the seed.
 class RealStoreFaultTest : public RealStoreTest {};

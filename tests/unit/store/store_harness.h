@@ -8,6 +8,8 @@
 
 namespace reckon {
 
+constexpr SequenceRange kAllSequences{0, std::numeric_limits<Sequence>::max()};
+
 inline constexpr PgId kTestPg{PoolId{1}, 0};
 
 // Returns an inline object whose contents depend on `sequence`.
