@@ -24,7 +24,7 @@ using Rows = absl::btree_set<IndexRow, KeyOrder>;
 
 // Holds the changes since the preceding file and the next part of a rolling snapshot. Once a
 // snapshot has covered all keys, the files before its start are obsolete.
-struct CheckpointFile {
+struct MemoryCheckpoint {
   static constexpr size_t kVersion1FieldCount = 2;
   uint64_t first_required_number = 1;
   // In the order of application. An empty value erases its key.
@@ -32,7 +32,7 @@ struct CheckpointFile {
 };
 
 Result<void> write_checkpoint_file(FileSystem& file_system, uint64_t number,
-                                   const CheckpointFile& file) {
+                                   const MemoryCheckpoint& file) {
   RECKON_RETURN_IF_ERROR(write_checksummed_file(
       file_system, make_numbered_name(kFilePrefix, number), encode_stored(file).view()));
   const auto numbers = list_file_numbers(file_system, kFilePrefix);
@@ -109,7 +109,7 @@ class MemoryIndex final : public Index {
       add_snapshot_rows(next_file_.rows.size());
     }
     set_file_size(last_number_, get_stored_size(next_file_));
-    CheckpointFile file{next_file_.first_required_number, std::exchange(next_file_.rows, {})};
+    MemoryCheckpoint file{next_file_.first_required_number, std::exchange(next_file_.rows, {})};
     return [&file_system = file_system_, number = last_number_, file = std::move(file)] {
       return write_checkpoint_file(file_system, number, file);
     };
@@ -147,7 +147,7 @@ class MemoryIndex final : public Index {
   }
 
  private:
-  Result<CheckpointFile> read_checkpoint_file(uint64_t number) {
+  Result<MemoryCheckpoint> read_checkpoint_file(uint64_t number) {
     const std::string name = make_numbered_name(kFilePrefix, number);
     const auto contents = read_checksummed_file(file_system_, name);
     if (has_error_code(contents, ErrorCode::NotFound)) {
@@ -155,7 +155,7 @@ class MemoryIndex final : public Index {
     }
     RECKON_RETURN_IF_ERROR(contents);
     set_file_size(number, contents->size());
-    return decode_stored<CheckpointFile>(*contents);
+    return decode_stored<MemoryCheckpoint>(*contents);
   }
 
   void set_file_size(uint64_t number, uint64_t size) {
@@ -182,7 +182,7 @@ class MemoryIndex final : public Index {
 
   FileSystem& file_system_;
   Rows rows_;
-  CheckpointFile next_file_;
+  MemoryCheckpoint next_file_;
   uint64_t last_number_ = 0;
   // The file in which the current snapshot starts, and the key at which it continues.
   uint64_t snapshot_start_number_ = 1;
