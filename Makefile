@@ -79,7 +79,10 @@ lint: build-tests
 	$(PYTHON) -m flake8
 	git ls-files '*.py' '*.pyi' ':!tests' | xargs --no-run-if-empty $(PYTHON) -m mypy --strict
 	git ls-files '*.sh' .ci/run 'deploy/debian/p*' | xargs shellcheck
-	run-clang-tidy-19 -p $(BUILD_DIRECTORY) -quiet -j $(JOB_COUNT)
+	cmake -S . -B build-lint -G Ninja --log-level=WARNING -DRECKON_BUILD_TESTS=ON \
+	    -DCMAKE_UNITY_BUILD=ON
+	cmake --build build-lint --target reckon_all_messages
+	$(PYTHON) scripts/run_clang_tidy.py $(BUILD_DIRECTORY) build-lint --jobs $(JOB_COUNT)
 
 format:
 	git ls-files '*.cc' '*.h' | xargs clang-format-19 -i
