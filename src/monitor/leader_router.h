@@ -26,32 +26,37 @@ class LeaderRouter {
   // Returns an encoded LeaderReply, given its `commit_stamp` and `is_fully_replicated`.
   using ReplyEncoder = absl::AnyInvocable<Bytes(CommitStamp, bool)>;
 
+  // A decoded request of any type. It must outlive the tasks that it returns.
+  class AnyRequest {
+   public:
+    virtual ~AnyRequest() = default;
+    virtual MessageType get_type() const = 0;
+    // Records `key_name` as the origin, if this is a ChangeRequest.
+    virtual void set_origin(const std::string& key_name) = 0;
+    virtual Task<Result<Bytes>> call_leader(Messenger& messenger, Address leader,
+                                            Duration timeout) = 0;
+    virtual Task<Result<ReplyEncoder>> execute_on(Leadership& leadership) = 0;
+  };
+  template <typename Request, typename Service>
+  class TypedRequest;
+
   template <typename Body>
   static Bytes encode_reply(Body& body, CommitStamp commit_stamp, bool is_fully_replicated) {
     return encode(std::variant<LeaderRedirect, LeaderReply<Body>>(
         LeaderReply<Body>{commit_stamp, std::move(body), is_fully_replicated}));
   }
 
-  // Returns whether `key` can read secrets or change rights.
-  static bool is_privileged(const AccessKey& key);
-
   template <typename Request, typename Service>
   void add_route(std::vector<Role> roles, Service Leadership::* service);
 
-  // Returns the leader to which a request of `key` is forwarded, or an empty address if this
-  // monitor handles it.
-  Result<Address> admit_request(const AccessKey& key, bool allows_suspended_key) const;
-
-  // `leadership_` must not be null when the task starts.
-  template <typename Request, typename Service>
-  Task<Result<ReplyEncoder>> execute_request(Request request, Service Leadership::* service);
-  // Runs `execution` if this monitor leads, and sends the reply.
-  void serve_request(Task<Result<ReplyEncoder>> execution, RouteResponder responder);
-  // Sends NotLeader as a redirect.
-  void send_error(const RouteResponder& responder, const Error& error) const;
-
-  // `call` sends the request to `leader` and returns the encoded reply.
-  void forward_request(const Address& leader, Task<Result<Bytes>> call, RouteResponder responder);
+  void route_request(std::unique_ptr<AnyRequest> request, const RouteResponder& responder);
+  void serve_request(std::unique_ptr<AnyRequest> request, const RouteResponder& responder);
+  void forward_request(const Address& leader, std::unique_ptr<AnyRequest> request,
+                       const RouteResponder& responder);
+  Task<Result<Bytes>> call_leader(Address leader, std::unique_ptr<AnyRequest> request,
+                                  bool has_privileged_caller);
+  Task<Result<ReplyEncoder>> execute_request(std::unique_ptr<AnyRequest> request);
+  void send_redirect(const RouteResponder& responder) const;
   // Redirects the forwarded requests as soon as this monitor stops following `forwarding_leader_`.
   void check_forwarding_leader();
 

@@ -6,9 +6,6 @@
 namespace reckon {
 namespace {
 
-// Longer than any caller waits. A change of the leader ends a forwarded request sooner.
-constexpr Duration kForwardingTimeout = 30s;
-
 // Has the encoding of LeaderRequest<Request>, and one Responder type for every `Request`.
 template <typename Request>
 struct RoutedRequest {
@@ -18,30 +15,37 @@ struct RoutedRequest {
   Request body;
 };
 
-// The leader trusts this monitor's check of the caller's key, but a follower that is catching up
-// may have kept that key past its revocation.
-template <typename Message>
-Task<Result<Bytes>> call_leader(const MonitorContext& context, Address leader, Message message,
-                                bool has_privileged_caller) {
-  if (has_privileged_caller) {
-    RECKON_CO_RETURN_IF_ERROR(co_await check_keys_current(context, leader, kForwardingTimeout));
-  }
-  const Future<Result<Bytes>> reply;
-  context.messenger.call_for_encoded_reply(leader, message, {kForwardingTimeout},
-                                           reply.get_callback());
-  co_return co_await reply;
-}
-
 }  // namespace
 
 template <typename Request, typename Service>
-Task<Result<LeaderRouter::ReplyEncoder>> LeaderRouter::execute_request(
-    Request request, Service Leadership::* service) {
-  Result<typename Request::Reply> body =
-      co_await ((*leadership_).*service).handle_request(std::move(request));
-  if (!body) co_return forward_error(body);
-  co_return ReplyEncoder(std::bind_front(encode_reply<typename Request::Reply>, std::move(*body)));
-}
+class LeaderRouter::TypedRequest final : public AnyRequest {
+ public:
+  TypedRequest(RoutedRequest<Request>&& message, Service Leadership::* service)
+      : message_(std::move(message)), service_(service) {}
+
+  MessageType get_type() const override { return Request::kType; }
+
+  void set_origin(const std::string& key_name) override {
+    if constexpr (ChangeRequest<Request>) message_.body.origin.key_name = key_name;
+  }
+
+  Task<Result<Bytes>> call_leader(Messenger& messenger, Address leader, Duration timeout) override {
+    const Future<Result<Bytes>> reply;
+    messenger.call_for_encoded_reply(leader, message_, {timeout}, reply.get_callback());
+    co_return co_await reply;
+  }
+
+  Task<Result<ReplyEncoder>> execute_on(Leadership& leadership) override {
+    using Body = typename Request::Reply;
+    Result<Body> body = co_await (leadership.*service_).handle_request(std::move(message_.body));
+    if (!body) co_return forward_error(body);
+    co_return ReplyEncoder(std::bind_front(encode_reply<Body>, std::move(*body)));
+  }
+
+ private:
+  RoutedRequest<Request> message_;
+  Service Leadership::* service_;
+};
 
 template <typename Request, typename Service>
 void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* service) {
@@ -49,19 +53,9 @@ void LeaderRouter::add_route(std::vector<Role> roles, Service Leadership::* serv
   // A follower forwards only what the role of its own caller permits.
   roles.push_back(Role::Monitor);
   context_.messenger.register_handler<Message>(
-      std::move(roles), [this, service](Message message, RouteResponder responder) {
-        const AccessKey& key = responder.get_peer_key();
-        const Result<Address> leader =
-            admit_request(key, std::is_same_v<Request, GetStatusRequest>);
-        if (!leader) return send_error(responder, leader.error());
-        if constexpr (ChangeRequest<Request>) {
-          if (key.role != Role::Monitor) message.body.origin.key_name = key.name;
-        }
-        if (!leader->empty()) {
-          auto call = call_leader(context_, *leader, std::move(message), is_privileged(key));
-          return forward_request(*leader, std::move(call), std::move(responder));
-        }
-        serve_request(execute_request(std::move(message.body), service), std::move(responder));
+      std::move(roles), [this, service](Message&& message, const RouteResponder& responder) {
+        route_request(std::make_unique<TypedRequest<Request, Service>>(std::move(message), service),
+                      responder);
       });
 }
 
