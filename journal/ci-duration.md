@@ -1,0 +1,40 @@
+# The duration of `.ci/run`
+
+`.ci/run` needed 30 minutes on 32 cores to reach its first failure. It compiles the tree five times
+(release, ASan, TSan, fuzzers, next release) and runs clang-tidy on 641 files.
+
+## Where the time went
+
+CPU seconds for one file, one run each on a loaded machine:
+
+| | `pg/peering.cc` | `node/heartbeat_sender.cc` |
+|---|---|---|
+| `-O2` | 25.5 | 22.0 |
+| `-O2`, ASan and UBSan | 43.9 | 34.7 |
+| `-O1`, ASan and UBSan | 42.2 | 32.7 |
+| clang-tidy | 73 | 79 |
+
+Little of that is the file's own code. Of the 111 KB of symbols in `heartbeat_sender.o`, 9 KB name
+`HeartbeatSender` and 62 KB name fmt. clang-tidy without the static analyzer needs 27 s for
+`peering.cc`, because each matcher visits every header. The analyzer needs about 8 s for each function
+that exhausts its node budget.
+
+## Changes
+
+**Unity builds.** The sanitized builds and the next release compile 16 files at a time: 94 translation
+units instead of 641. Fourteen file-local names collided and were renamed. The release build still
+compiles each file alone, which finds missing includes and unused functions.
+
+**clang-tidy.** `scripts/run_clang_tidy.py` runs the matchers on the unity files. The analyzer stays on
+single files: it skips a function that it has inlined, so a larger unit would check less. A translation
+unit that has passed is skipped until one of its inputs changes.
+
+**`leader_router.cc`** took 1,082 s in clang-tidy. Each of its 31 routes instantiated the admission,
+forwarding and reply logic, and the analyzer exhausted its budget on several lambdas per route. Moving
+that logic into ordinary functions left one such lambda per route, and 309 s. Now a route only wraps its
+request in `AnyRequest`.
+
+## Not adopted
+
+- `-O1` for the sanitizers saves 4% to 6% of the compilation.
+- A smaller node budget or the shallow mode of the analyzer would check less.
