@@ -26,6 +26,10 @@ if(RECKON_SANITIZERS)
   add_compile_options(-fsanitize=${RECKON_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${RECKON_SANITIZERS})
 endif()
+if(CMAKE_UNITY_BUILD)
+  # A unity file includes absolute paths, which ccache cannot share between checkouts in __FILE__.
+  add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
+endif()
 
 include(cmake/modules.cmake)
 if(RECKON_BUILD_WHEEL)

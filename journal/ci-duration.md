@@ -32,7 +32,8 @@ unit that has passed is skipped until one of its inputs changes.
 **`leader_router.cc`** took 1,082 s in clang-tidy. Each of its 31 routes instantiated the admission,
 forwarding and reply logic, and the analyzer exhausted its budget on several lambdas per route. Moving
 that logic into ordinary functions left one such lambda per route, and 309 s. Now a route only wraps its
-request in `AnyRequest`.
+request in `AnyRequest`. `leader_routes.cc` still takes 286 s, in which the analyzer follows the encoder
+of each request type.
 
 ## Not adopted
 
