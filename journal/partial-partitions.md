@@ -135,6 +135,8 @@ below explains the one that failed.
   link had broken, 180 ms before the prober replaced that relay. A relayed call now checks its route every
   500 ms and fails if it has changed. Closing the connection to the old relay would also fail the calls to
   that healthy server.
+- **A node left the monitor of its heartbeats after one reset connection,** and waited 1 s for a dead one. It now
+  repeats the call there once.
 - **Blocked pgs starved a client's other writes.** A failover shrank its send window to one. Retries to
   blocked pgs, each held for 250 ms and then refused, took turns in it and never enlarged it. Such a
   refusal now does.

@@ -27,7 +27,7 @@ class LeaderConnection {
   // `monitor_addresses` is not empty.
   void set_monitor_addresses(std::vector<Address> monitor_addresses);
   // Sends the next attempts to `address`, which is known to reach the leader.
-  void set_monitor(const Address& address) { presumed_leader_ = address; }
+  void set_monitor(const Address& address) { presumed_leader_ = confirmed_monitor_ = address; }
 
   // Repeats `request`, which must be idempotent, until a leader answers. Returns the leader's reply
   // or error, or Unavailable after `options.total_timeout`.
@@ -64,21 +64,27 @@ class LeaderConnection {
     const MonotonicTime deadline = scheduler_.get_time() + options.total_timeout;
     Backoff backoff(2ms, 100ms);
     KeyDenialTracker key_denials(scheduler_);
-    while (true) {
+    for (bool is_first_attempt = true;; is_first_attempt = false) {
       const Address address = presumed_leader_;
       const MonotonicTime send_time = scheduler_.get_time();
       const Duration timeout = std::max(options.attempt_timeout,
                                         std::min(latencies_.get_timeout(), deadline - send_time));
       auto reply = co_await call_monitor(address, message, timeout);
       key_denials.record_result(address, send_time, reply);
+      // A reset connection, to this monitor or from it to the leader, fails one attempt. The next
+      // monitor may be silent, which would cost a whole timeout.
+      const bool keeps_monitor = is_first_attempt && address == confirmed_monitor_ &&
+                                 !has_error_code(reply, ErrorCode::Timeout);
       if (!reply) {
         const bool is_final = has_error_code(reply, ErrorCode::AccessDenied)
                                   ? key_denials.is_denied_by_majority(monitor_addresses_)
                                   : !is_unanswered(reply);
         if (is_final) co_return forward_error(reply);
-        switch_monitor(address, {});
+        if (!keeps_monitor) switch_monitor(address, {});
       } else if (const auto* redirect = std::get_if<LeaderRedirect>(&*reply)) {
-        switch_monitor(address, redirect->leader_address);
+        if (!keeps_monitor || !redirect->leader_address.empty()) {
+          switch_monitor(address, redirect->leader_address);
+        }
       } else {
         co_return std::get<1>(std::move(*reply));
       }
@@ -115,6 +121,8 @@ class LeaderConnection {
   Messenger& messenger_;
   std::vector<Address> monitor_addresses_;
   Address presumed_leader_;
+  // The argument of the last set_monitor().
+  Address confirmed_monitor_;
   size_t next_monitor_index_ = 0;
   LatencyEstimator latencies_{kMinTimeout};
   LifetimeGuard guard_;

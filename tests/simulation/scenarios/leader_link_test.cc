@@ -135,6 +135,22 @@ TEST_F(LeaderLink, NodeThatOnlyMonitorsReachStaysUpWhileAMonitorIsMissing) {
   EXPECT_EQ(cluster.get_latest_map()->get_epoch(), epoch);
 }
 
+TEST_F(LeaderLink, ResetConnectionDoesNotMoveACallToASilentMonitor) {
+  SimulatedMachine& silent =
+      cluster.get_monitors()[(leader.get_options().id.value + 1) % 3].get_machine();
+  network.isolate_machine(silent);
+  SimulatedProcess& caller =
+      cluster.add_machine("caller").start_process(make_test_key(Role::Admin));
+  LeaderConnection connection(caller, caller.get_messenger(),
+                              {leader.get_machine().get_address(), silent.get_address()});
+  connection.set_monitor(leader.get_machine().get_address());
+  TaskScope scope;
+  const auto reply = start_task(scope, connection.call_leader(ListNodesRequest{}, {}));
+  caller.get_transport().reset_connections();
+  ASSERT_TRUE(cluster.run_until([&] { return reply.is_ready(); }, 200ms));
+  EXPECT_TRUE(cluster.wait_for(reply));
+}
+
 // The parameter shifts the fault against the heartbeats and the followers' pings.
 class LeaderPort : public LeaderLink, public testing::WithParamInterface<int> {};
 
