@@ -29,6 +29,10 @@ scale quadruple the timeout. Reports on that scale are ignored for 5 s. Nodes th
 because of reports count, so a cascade cannot proceed one node at a time. A refused probe is never
 ignored. The cost: three unrelated slow disks in a small cluster all stay up.
 
+**Silence alone only doubles the timeout.** The quadrupled 2.8 s, an election and the search for one relay exceeded
+the 5 s of P9 in about one of 4,000 random configurations. Overload delays heartbeats, whereas a fault stops them. The factor
+is therefore 2 unless late heartbeats have resumed beyond one rack, or the other nodes are too few to serve.
+
 **A busy node says so.** Each heartbeat carries the node's queue delay: the lateness of its heartbeat
 timer, or the age of its handshake backlog. Reports by and about a node are ignored while that exceeds
 12.5 ms, and its heartbeat timeout grows by eight times the delay. Ignoring every delayed node would keep

@@ -9,6 +9,8 @@ namespace reckon {
 namespace {
 
 constexpr int kOverloadTimeoutFactor = 4;
+// For widespread silence with no other sign of overload. It leaves 3.6 s of the bound of P9.
+constexpr int kSilenceTimeoutFactor = 2;
 // Hosts pause independently, so the simultaneous silence of this many has a common cause.
 constexpr size_t kMinSilentHostCount = 3;
 // The share of the nodes, beyond one rack, whose symptoms indicate overload. It is lower for
@@ -191,17 +193,30 @@ void FailureDetector::evaluate_links(const ClusterMap& map) {
 
 bool FailureDetector::detect_silence(const ClusterMap& map) {
   std::set<NodeId> late_nodes;
+  // Those of `late_nodes` whose heartbeats have resumed.
+  std::set<NodeId> delayed_nodes;
   for (const NodeInfo& node : map.get_nodes()) {
     Observation& observation = get_observation(node.id);
     if (observation.process_fault) continue;
     if (is_late(observation)) observation.late_until = now_ + options_.overload_duration;
     if (now_ < observation.late_until && map.get_liveness(node.id).is_up) {
       late_nodes.insert(node.id);
+      if (!is_late(observation)) delayed_nodes.insert(node.id);
     }
   }
 
   const bool is_overloaded = is_widespread(map, late_nodes, kWidespreadSilencePercent);
-  const int timeout_factor = is_overloaded ? kOverloadTimeoutFactor : 1;
+  int timeout_factor = 1;
+  if (is_overloaded) {
+    // Overload delays heartbeats, while a fault stops them. Without enough other hosts, marking the
+    // silent nodes down would gain nothing.
+    const bool is_fault_likely =
+        !is_widespread(map, delayed_nodes, /*percent=*/0) &&
+        has_enough_hosts_among(map, [&](NodeId id) {
+          return find_heartbeat(id) != nullptr && !is_late(observations_.at(id));
+        });
+    timeout_factor = is_fault_likely ? kSilenceTimeoutFactor : kOverloadTimeoutFactor;
+  }
   for (auto& [id, observation] : observations_) {
     // Single iterations of a busy event loop take several times its median delay.
     const Duration timeout = std::min(options_.heartbeat_timeout * timeout_factor +

@@ -67,6 +67,20 @@ TEST_F(LivenessTest, LateHeartbeatsInEveryRackWidenTheTimeout) {
   EXPECT_EQ(collect_down_nodes(2s).size(), kNodeCount);
 }
 
+TEST_F(LivenessTest, SilenceInEveryRackOnlyDoublesTheTimeoutIfNoHeartbeatIsDelayed) {
+  for (const uint32_t id : {0, 1, 2}) get_machine(NodeId{id}).get_process().pause();
+  EXPECT_THAT(collect_down_nodes(1200ms), IsEmpty());
+  EXPECT_THAT(collect_down_nodes(400ms), ElementsAre(0, 1, 2));
+}
+
+TEST_F(LivenessTest, DelayedHeartbeatsInEveryRackQuadrupleTheTimeoutOfSilentNodes) {
+  for (SimulatedMachine* machine : node_machines_) machine->get_process().pause();
+  simulation_.run_for(600ms);
+  for (const uint32_t id : {3, 4, 5}) get_machine(NodeId{id}).get_process().resume();
+  EXPECT_THAT(collect_down_nodes(2s), IsEmpty());
+  EXPECT_THAT(collect_down_nodes(400ms), ElementsAre(0, 1, 2));
+}
+
 TEST_F(LivenessTest, ReportsFromTwoRacksMarkTheNodeDownAfterItsLeaseEnds) {
   nodes_[1]->report.failing_peers = nodes_[2]->report.failing_peers = {kNode};
   EXPECT_LT(wait_until([&] { return !is_up(kNode); }), 1s);
