@@ -30,6 +30,7 @@ send nothing by themselves. They replace the client mode of `LinkProber`, `Conne
 |---|---|
 | Floor of one transmission in 500 ms | P9 with 3 of 600 nodes, 3 of 5 monitors and a stale map needs about five steps in 5 s. |
 | One in 100 ms, for 2 s after a poll or ping that was answered without a queue delay | Pings that wait for their relay's own search use up the credit. With the floor alone, a client then took more than 2.4 s to reach a pg that already served, and missed P9. A cut-off or congested client gets no such answer. |
+| No second backoff after a refusal | A poll that took the last credit made the retry wait up to 1 s more, although the pg already served. |
 | A needed transmission pays for two | At the floor alone, 100 waiting operations would take 50 s. |
 | 3% credit for a delayed success | Keeps the sends per success under 1.2 in overload. |
 | Queue delay targets of 150 and 250 ms | Above the latencies of a healthy cluster, and below TCP's 1 s for a SYN. |

@@ -187,6 +187,10 @@ void Operation::take_next_path() {
   if (!has_asked_last_ || (context.budget.has_credit(time) && !awaits_relay)) {
     if (!target) target = find_timed_out_target(targets, time);
     if (target) return send_attempt(*target, /*is_first=*/false, time);
+  } else if (target && last_error_ && last_error_->code == ErrorCode::Unavailable &&
+             !context.node_health.is_silent(*target)) {
+    // handle_failure() has already backed off, so the retry waits only for the budget.
+    return start_timer(0s, time);
   }
   start_timer(std::max(schedule_.get_next_delay(), context.options.min_poll_interval), time);
 }

@@ -24,13 +24,15 @@ class PartialPartition : public testing::Test {
     cluster.check_final_state();
   }
 
-  // Aborts if a pg that needs none of `faulty_ids` stalls for 3 s.
-  void check_service(const std::set<uint32_t>& faulty_ids, Duration duration = 20s) {
+  // Aborts if a pg that needs none of `faulty_ids` stalls for `max_stall`.
+  void check_service(const std::set<uint32_t>& faulty_ids, Duration duration = 20s,
+                     Duration max_stall = 3s) {
     std::set<NodeId> core_nodes;
     for (const SimulatedNode& node : cluster.get_nodes()) {
       if (!faulty_ids.contains(node.get_id().value)) core_nodes.insert(node.get_id());
     }
-    const Duration stall = ServiceChecker(cluster, client, core_nodes, 3s).check_service(duration);
+    const Duration stall =
+        ServiceChecker(cluster, client, core_nodes, max_stall).check_service(duration);
     RecordProperty("longest_stall_ms", static_cast<int>(stall / 1ms));
   }
 
@@ -99,7 +101,8 @@ TEST_F(PartialPartition, NodeWithAnUnreachablePortIsMarkedDownDespiteAShortLinkD
   network.get_options().min_latency = network.get_options().max_latency = 10ms;
   cluster.run_for(2s);
   block_port_for_servers(get_machine(0));
-  check_service({0}, 8s);
+  // The delay extends the timeouts of the failed call, the probe and the isolation.
+  check_service({0}, 8s, ServiceChecker::kPromisedMaxStall);
   EXPECT_FALSE(is_up(0));
   EXPECT_THAT(get_status().warnings, Contains(HasSubstr("to node 0 is broken (no relay found)")));
 }
@@ -137,7 +140,30 @@ TEST_F(PartialPartition, ClientReachesAPrimaryThroughARelay) {
   EXPECT_EQ(get_epoch(), initial_epoch);
 }
 
-// The first pings wait until their relays have found a monitor, and use up the client's budget.
+// The refusals of a pg that is peering use up the client's credit.
+TEST_F(PartialPartition, PutFollowsALongPeeringWithoutDelay) {
+  for (Duration duration = 3s; duration < 4s; duration += 200ms) {
+    const NodeId member = cluster.get_replica_set(cluster.locate_key("key")).back();
+    network.set_frame_filter([](const SentFrame& sent) {
+      return sent.frame.type == StageRequest::kType ? FrameAction::Drop : FrameAction::Deliver;
+    });
+    get_machine(member.value).crash();
+    const auto put = cluster.get_history().put_object(client, {"key"});
+    cluster.run_for(duration);
+    ASSERT_FALSE(put.is_ready());
+    network.set_frame_filter(nullptr);
+    // The new epoch starts another attempt.
+    cluster.get_node(member).start();
+    const ActivationId old_id = cluster.find_pg_record(cluster.locate_key("key"))->writable.id;
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return cluster.find_pg_record(cluster.locate_key("key"))->writable.id != old_id; },
+        1min));
+    EXPECT_TRUE(cluster.run_until([&] { return put.is_ready(); }, 250ms));
+    EXPECT_TRUE(cluster.wait_for(put));
+    cluster.wait_until(check_convergence);
+  }
+}
+
 TEST_F(PartialPartition, NewClientReachesPrimariesThatOnlyTheMonitorsReach) {
   cluster.get_monitors()[(leader.get_options().id.value + 1) % 3].crash();
   SimulatedClient& new_client = cluster.add_client();
