@@ -67,6 +67,10 @@ backup would produce the same epochs.
 
 ## Limits
 
+- Step 3 has an open fault, which one of 10,000 seeds found. It trusts a claim whose record may be corrupt. If the
+  only claim of a write is such a record, and the only intact copy is pending on a former member, that member discards
+  it and the object stays corrupt. Keeping the entry regardless is unsafe, because an old disk with a superseded entry
+  gives the same reports. The fix needs a second round that compares the entry with the claimed version.
 - Keys, bucket settings and drains come from the survivor, so later changes to them are lost.
 - A node that only lost nodes knew, and that is not running, cannot be awaited.
 - With more than R-1 members of one pg lost, the loss of its newest activation goes unnoticed unless
