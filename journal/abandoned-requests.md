@@ -30,13 +30,30 @@ These were compared by their interleavings; only the last was built.
   wrong when the winner is conditional, so it retries, and a queue per key keeps that to one contender
   for each gateway.
 - **ffmpeg** closes without waiting for any response, so cancelling would lose the end of every stream
-  that follows the documentation of 0.2. Its requests are chunked and have no signature header. Those get
-  a first attempt after the close, and the queue keeps successive playlists in order. At first that also
-  exempted a chunked upload whose client had timed out, which then replaced the later write. Such a client
-  waits before it closes, and ffmpeg does not. `TCP_INFO` has the arrival times of the last data and of the
-  FIN, even if the gateway was paused, so the exemption now ends when they are 500 ms apart.
+  that follows the documentation of 0.2. Its requests are chunked and have no signature header. The next
+  section is about those.
+- **Purged tombstones.** `AbsentSince` held again once the later tombstone was purged. A key without a row
+  now has the version of the purge floor.
 
 The gateway learns of the close from TCP. A proxy that keeps its own connection open hides it.
+
+## Clients that close and still expect the write
+
+| Option | Verdict |
+|---|---|
+| A first attempt after any close | Built first. It replaced the later write of a client that had timed out. |
+| The same, if the FIN follows the data within 500 ms | Built second. A client that closes sooner had the same fault, and so had one whose body was still in its send buffer. |
+| Cancel these too | Correct, but ffmpeg would lose the end of each stream, or all of it, and exit with 0. |
+| Compare `Last-Modified` with the arrival | Depends on the wall clocks of two hosts. |
+| Ask the node how old the version is | Chosen. Both sides measure durations on monotonic clocks. |
+
+Each replica keeps samples of its watermark, thinned so that they give at least half of any age. `TCP_INFO`
+gives the age of the request. It is read before the first `recv`, which opens the window and lets the rest
+of a buffered body arrive late. The version is read at the start of the upload, since a node that restarts
+during a long one no longer knows its age.
+
+Ages alone would lose the last playlist, which ffmpeg often sends before the previous one has committed. So
+the gateway remembers which request wrote the last 65,536 versions of streaming uploads.
 
 ## ffmpeg loses segments by itself
 

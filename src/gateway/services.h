@@ -7,6 +7,7 @@
 #include "gateway/gateway_options.h"
 #include "gateway/payload/commit_queue.h"
 #include "gateway/payload/transfer_cache.h"
+#include "gateway/payload/upload_history.h"
 
 namespace reckon::gateway {
 
@@ -20,6 +21,7 @@ struct SharedState {
   FairBudget requests{"gateway.max_connection_count", options.max_connection_count};
   TransferCache transfers{options.cache_size_bytes};
   CommitQueue commits;
+  UploadHistory uploads;
   std::atomic<uint32_t> connection_count = 0;
 };
 

@@ -53,7 +53,10 @@ Task<Result<size_t>> ClientSocket::read_some(std::span<char> buffer) {
   }
   while (true) {
     const Progress progress = try_read(buffer);
-    if (progress.size_bytes > 0) co_return progress.size_bytes;
+    if (progress.size_bytes > 0) {
+      expects_message_ = false;
+      co_return progress.size_bytes;
+    }
     RECKON_CO_RETURN_IF_ERROR(co_await wait_for_event(progress.awaited_event));
   }
 }
@@ -82,12 +85,12 @@ bool ClientSocket::is_closed_by_peer() const {
   return descriptor.revents != 0;
 }
 
-Duration ClientSocket::get_peer_wait_time() const {
+MonotonicTime ClientSocket::get_last_input_time() const {
+  const MonotonicTime time = loop_.get_time();
   tcp_info info{};
   socklen_t size = sizeof(info);
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  // Both are ages. A FIN carries an acknowledgement, but no data.
-  return std::chrono::milliseconds(int64_t{info.tcpi_last_data_recv} - info.tcpi_last_ack_recv);
+  return time - std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
 void ClientSocket::restart_timeout() {
@@ -97,6 +100,7 @@ void ClientSocket::restart_timeout() {
 
 ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
   if ((ready_events_ & (EPOLLIN | EPOLLRDHUP)) == 0) return {.awaited_event = EPOLLIN};
+  if (expects_message_) message_time_ = get_last_input_time();
   if (tls_) return record_progress(SSL_read(tls_.get(), buffer.data(), buffer.size()), EPOLLIN);
   const Progress progress =
       record_progress(::recv(socket_.get(), buffer.data(), buffer.size(), 0), EPOLLIN);

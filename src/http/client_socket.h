@@ -37,9 +37,11 @@ class ClientSocket {
 
   // Asks the kernel whether the client has ended its side of the stream, even if input is unread.
   bool is_closed_by_peer() const;
-  // Returns the time from the client's last data to its last segment, as the kernel received them.
-  // After is_closed_by_peer(), that is how long the client waited for a response.
-  Duration get_peer_wait_time() const;
+  // Returns when the kernel last received data, which may still be unread.
+  MonotonicTime get_last_input_time() const;
+  // Makes the next read from the kernel save that time first, since reading lets more data arrive.
+  void expect_message() { expects_message_ = !tls_ || SSL_has_pending(tls_.get()) == 0; }
+  MonotonicTime get_message_time() const { return message_time_; }
 
   void restart_timeout();
 
@@ -65,6 +67,9 @@ class ClientSocket {
   uint32_t ready_events_ = 0;
   uint32_t awaited_event_ = 0;
   Callback<bool> on_wait_done_;
+
+  bool expects_message_ = false;
+  MonotonicTime message_time_;
 
   const Duration timeout_;
   Duration remaining_time_;

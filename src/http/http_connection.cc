@@ -61,6 +61,8 @@ HttpResult<HttpRequest> convert_head(const http::request_header<>& head) {
   return request;
 }
 
+std::atomic<uint64_t> connection_count = 0;
+
 }  // namespace
 
 struct HttpConnection::Parser {
@@ -69,7 +71,7 @@ struct HttpConnection::Parser {
 };
 
 HttpConnection::HttpConnection(ClientSocket& socket)
-    : socket_(socket), parser_(std::make_unique_for_overwrite<Parser>()) {}
+    : socket_(socket), id_(++connection_count), parser_(std::make_unique_for_overwrite<Parser>()) {}
 
 HttpConnection::~HttpConnection() = default;
 
@@ -112,6 +114,7 @@ Task<HttpResult<void>> HttpConnection::skip_empty_lines() {
 
 Task<bool> HttpConnection::wait_for_request() {
   socket_.restart_timeout();
+  if (parser_->input.size() == 0) socket_.expect_message();
   co_return is_reusable_ && (co_await skip_empty_lines()).has_value();
 }
 
@@ -131,7 +134,9 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   RECKON_CO_RETURN_IF_ERROR(request);
 
   request->is_connection_closed = [this] { return socket_.is_closed_by_peer(); };
-  request->get_client_wait_time = [this] { return socket_.get_peer_wait_time(); };
+  request->connection_id = id_;
+  request->arrival_time = socket_.get_message_time();
+  request->get_last_input_time = [this] { return socket_.get_last_input_time(); };
   request->body_size = parser.content_length().value_or(0);
   if (const auto encoding = request->headers.find_value("transfer-encoding")) {
     if (to_lower_case(*encoding) != "chunked") {

@@ -44,6 +44,7 @@ class HttpConnection final : public ByteSource {
   Task<bool> write_data(std::string_view data);
 
   ClientSocket& socket_;
+  const uint64_t id_;
   std::unique_ptr<Parser> parser_;
   uint64_t body_bytes_ = 0;
   bool is_head_request_ = false;

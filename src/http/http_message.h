@@ -52,6 +52,9 @@ struct RequestTarget {
 
 HttpResult<RequestTarget> parse_request_target(std::string_view text);
 
+// The kernel measures the times of an HttpRequest in ticks, which have at most this length.
+inline constexpr Duration kInputTimeError = 10ms;
+
 struct HttpRequest {
   std::string method;
   RequestTarget target;
@@ -60,8 +63,12 @@ struct HttpRequest {
   // Absent for a chunked body.
   std::optional<uint64_t> body_size = 0;
   std::function<bool()> is_connection_closed = [] { return false; };
-  // Once the connection is closed, returns how long the client kept it open after its last byte.
-  std::function<Duration()> get_client_wait_time = [] { return Duration(); };
+  // Unique in this process.
+  uint64_t connection_id = 0;
+  // When this host had received the start of the request, even if the process was paused then.
+  MonotonicTime arrival_time;
+  // Returns when it last received data on the connection.
+  std::function<MonotonicTime()> get_last_input_time = [] { return MonotonicTime(); };
 };
 
 struct HttpResponse {

@@ -26,17 +26,27 @@ tl::unexpected<Error> make_dispute_error() {
                     "overwrite it, or run `reckon scrub restore`");
 }
 
+void add_version_age(ReadResult& result, const Replica* replica) {
+  if (replica == nullptr) return;
+  const Sequence sequence = result.info.sequence;
+  if (sequence == 0) result.purge_floor = replica->get_max_purge_floor();
+  result.min_age = replica->get_min_age(std::max(sequence, result.purge_floor));
+}
+
 }  // namespace
 
 void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done) {
   const PgId pg = get_pg(pool, get_key_hash(request.key));
   pg_host_->read_object(pg, std::move(request.key), request.range,
-                        [this, on_done = std::move(on_done)](Result<StoredObject> object) {
+                        [this, pg, is_for_fence = request.is_for_fence,
+                         on_done = std::move(on_done)](Result<StoredObject> object) {
                           if (!object) return on_done(forward_error(object));
                           if (object->info.is_disputed) return on_done(make_dispute_error());
                           statistics_.reads.data_bytes += object->data.size();
-                          on_done(ReadResult{std::move(object->info), std::move(object->metadata),
-                                             std::move(object->data)});
+                          ReadResult result{std::move(object->info), std::move(object->metadata),
+                                            std::move(object->data)};
+                          if (is_for_fence) add_version_age(result, pg_host_->find_replica(pg));
+                          on_done(std::move(result));
                         });
 }
 

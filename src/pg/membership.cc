@@ -7,7 +7,9 @@
 namespace reckon {
 
 Membership::Membership(PgContext& context, PgId pg, Callback<> on_change)
-    : context_(context), replica_(context.store, pg), on_change_(std::move(on_change)) {}
+    : context_(context),
+      replica_(context.store, pg, &context.scheduler),
+      on_change_(std::move(on_change)) {}
 
 Result<ActiveMember*> Membership::find_active_member(ActivationId activation) const {
   if (active_member_ && active_member_->get_context().activation.id == activation) {

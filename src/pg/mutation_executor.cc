@@ -171,9 +171,10 @@ Result<void> MutationExecutor::check_space(const Mutation& mutation) {
 MutationOutcome MutationExecutor::decide_outcome(const Submission& submission) {
   const Mutation& mutation = submission.mutation;
   for (const Condition& condition : mutation.conditions) {
-    if (!condition.is_met(get_latest_version(submission, get_condition_key(mutation, condition)))) {
-      return MutationOutcome::ConditionFailed;
-    }
+    ObjectInfo info = get_latest_version(submission, get_condition_key(mutation, condition));
+    // The key may have had a tombstone up to that floor.
+    if (info.sequence == 0) info.sequence = context_.replica.get_max_purge_floor();
+    if (!condition.is_met(info)) return MutationOutcome::ConditionFailed;
   }
   if (!mutation.object.info.exists() &&
       !get_latest_version(submission, mutation.object.key).exists()) {

@@ -38,6 +38,11 @@ class PgHost {
   size_t count_assigned_pgs() const { return pgs_.get_roles().member_count; }
   uint64_t count_primary_activations() const { return pgs_.get_roles().primary_activation_count; }
   bool is_primary(PgId id) const;
+  // Returns null if this node has no replica of `id`.
+  const Replica* find_replica(PgId id) const {
+    Pg* const pg = pgs_.find_pg(id);
+    return pg == nullptr ? nullptr : &pg->get_membership().get_replica();
+  }
   DamageReport get_damage_report() const {
     return scrub_service_.get_damage_report(DamageReport::kMaxExampleCount);
   }

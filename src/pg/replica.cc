@@ -11,6 +11,11 @@ void Replica::apply_record(const PgRecord& record) {
   record_ = record;
   resolve_pending_entries();
   apply_purge_floor();
+  record_commit_time();
+}
+
+void Replica::record_commit_time() {
+  if (clock_ != nullptr) commit_times_.record_watermark(get_state().committed, clock_->get_time());
 }
 
 bool Replica::has_stage_decided_by(const PgRecord& record) const {
@@ -60,6 +65,7 @@ void Replica::apply_watermark(ActivationId activation, Sequence committed) {
   const Sequence through = std::min(committed, state.get_end());
   if (state.activation == activation && through > state.committed) {
     store_.commit_entries(pg_, through);
+    record_commit_time();
   }
 }
 

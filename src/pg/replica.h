@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pg/commit_times.h"
 #include "protocol/peer_messages.h"
 #include "store/store.h"
 
@@ -8,7 +9,9 @@ namespace reckon {
 // One store's copy of a pg, kept consistent with the newest pg record that this process has seen.
 class Replica {
  public:
-  Replica(Store& store, PgId pg) : store_(store), pg_(pg) {}
+  // Only get_min_age() needs `clock`.
+  Replica(Store& store, PgId pg, const Scheduler* clock = nullptr)
+      : store_(store), pg_(pg), clock_(clock) {}
 
   PgId get_pg() const { return pg_; }
   const PgRecord& get_record() const { return record_; }
@@ -24,6 +27,14 @@ class Replica {
 
   // Commits up to `committed` if the pending entries belong to `activation`.
   void apply_watermark(ActivationId activation, Sequence committed);
+  // Returns a lower bound of the time since `sequence` was committed.
+  Duration get_min_age(Sequence sequence) const {
+    return commit_times_.get_min_age(sequence, clock_->get_time());
+  }
+  // No store that this one reads from has purged a later tombstone.
+  Sequence get_max_purge_floor() const {
+    return std::max(record_.purge_floor, get_state().purge_floor);
+  }
 
   // Returns the last pending version of `key`, or null. Valid until the store is next changed.
   const ObjectInfo* find_pending_version(std::string_view key) const;
@@ -40,10 +51,13 @@ class Replica {
  private:
   void resolve_pending_entries();
   void apply_purge_floor();
+  void record_commit_time();
 
   Store& store_;
   PgId pg_;
+  const Scheduler* clock_;
   PgRecord record_;
+  CommitTimes commit_times_;
 };
 
 }  // namespace reckon

@@ -171,7 +171,7 @@ void Replicator::advance_watermark() {
   if (entry_count == 0) return;
   watermark = state.committed + entry_count;
 
-  node_.store.commit_entries(context_.get_pg(), watermark);
+  context_.replica.apply_watermark(state.activation, watermark);
   if (!commit_notice_timer_.is_running()) {
     commit_notice_timer_.start(node_.options.commit_notice_delay,
                                [this] { send_commit_notices(); });

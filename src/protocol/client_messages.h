@@ -62,6 +62,11 @@ struct ReadResult {
   ObjectInfo info;
   Bytes metadata;
   Bytes data;
+  // These two are set only for ReadRequest::is_for_fence. If `info.sequence` is 0, a tombstone up
+  // to `purge_floor` may have been purged.
+  Sequence purge_floor = 0;
+  // `info.sequence`, or else `purge_floor`, was committed at least this long before the reply.
+  Duration min_age{};
 };
 
 // Served by any member. A stat is a read of zero bytes.
@@ -73,6 +78,7 @@ struct ReadRequest {
   PoolId pool;
   std::string key;
   ByteRange range;
+  bool is_for_fence = false;
 
   bool is_valid() const { return is_valid_key(key); }
 };
@@ -81,8 +87,9 @@ enum class ConditionKind : uint8_t {
   Absent = 0,
   Present = 1,
   HasVersion = 2,
-  // Feature level 3. The key is absent, and has no tombstone after `version`. A delete with this
-  // condition writes a tombstone, so that it fails earlier mutations that have it too.
+  // Feature level 3. The key is absent, and has no tombstone after `version`, not even a purged
+  // one. A delete with this condition writes a tombstone, so that it fails earlier mutations that
+  // have it.
   AbsentSince = 3,
 };
 

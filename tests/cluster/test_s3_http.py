@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import time
 from base64 import b64encode
 from contextlib import ExitStack, suppress
 from hashlib import md5, sha256
@@ -211,22 +212,31 @@ def test_streaming_uploads_survive_the_exit_of_the_client(cluster, gateway, s3):
     wait_until(lambda: cluster.get_object("playlist") == b"9", "the last playlist")
 
 
-def test_chunked_upload_is_cancelled_after_its_client_has_timed_out(cluster, gateway):
+@pytest.mark.parametrize("timeout_s", [0, 1])
+def test_chunked_upload_replaces_only_writes_from_before_its_close(cluster, gateway, timeout_s):
     token = cluster.run_cli("gateway", "token", "default/", "--write").stdout.decode().strip()
+    cluster.run_cli("put", "default/replaced", "-", stdin=b"earlier")
+    # The margin for clock drift is 5% of the pause.
+    time.sleep(1)
     gateway.process.send_signal(signal.SIGSTOP)
     os.waitpid(gateway.process.pid, os.WUNTRACED)
-    for key, timeout_s in (("abandoned", 1), ("streamed", 0)):
+    # The end of the large body stays in the client's kernel until the gateway resumes.
+    bodies = {"abandoned": b"old", "buffered": bytes(MIB), "created": b"old", "replaced": b"old"}
+    for key, body in bodies.items():
         with connect_to(gateway) as connection:
             connection.sendall(
                 f"PUT /default/{key} HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer {token}\r\n"
-                "Transfer-Encoding: chunked\r\n\r\n3\r\nold\r\n0\r\n\r\n".encode())
-            select([connection], [], [], timeout_s)
-    cluster.run_cli("put", "default/abandoned", "-", stdin=b"new")
+                f"Transfer-Encoding: chunked\r\n\r\n{len(body):x}\r\n".encode()
+                + body + b"\r\n0\r\n\r\n")
+            select([connection], [], [], timeout_s if key == "abandoned" else 0)
+    for key in ("abandoned", "buffered"):
+        cluster.run_cli("put", f"default/{key}", "-", stdin=b"new")
     gateway.process.send_signal(signal.SIGCONT)
-    wait_until(lambda: gateway.read_metric("gateway_request_abandoned") == 1, "the cancellation")
-    wait_until(lambda: gateway.send_signed_request("GET", "/default/streamed").content == b"old",
-               "the streaming upload")
-    assert cluster.get_object("abandoned") == b"new"
+    wait_until(lambda: gateway.read_metric("gateway_request_abandoned") == 2, "the cancellations")
+    for key in ("created", "replaced"):
+        wait_until(lambda: gateway.send_signed_request("GET", f"/default/{key}").content == b"old",
+                   "the streaming upload")
+    assert cluster.get_object("abandoned") == cluster.get_object("buffered") == b"new"
 
 
 def test_writes_that_a_paused_gateway_received_before_the_close_are_cancelled(cluster, gateway, s3):

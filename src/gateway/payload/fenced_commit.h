@@ -13,7 +13,8 @@ namespace reckon::gateway {
 // Fails with Unavailable if the client has closed the connection.
 Result<void> check_client_connected(const HttpRequest& http);
 
-// Returns a function for the pool of `request`, which must outlive it.
+// Returns a function for the pool of `request`, which must outlive it. Call it before reading an
+// upload's body.
 CommitFunction make_fenced_commit(const S3Request& request);
 
 }  // namespace reckon::gateway

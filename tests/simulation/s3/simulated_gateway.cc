@@ -7,11 +7,19 @@ namespace {
 
 class TextSource final : public ByteSource {
  public:
-  explicit TextSource(std::string_view text) : data_(Bytes::copy_from(text)) {}
+  TextSource(Scheduler& scheduler, const S3Call& call)
+      : scheduler_(scheduler),
+        delay_(call.stream ? call.stream->body_duration : 0s),
+        data_(Bytes::copy_from(call.body)) {}
 
-  Task<HttpResult<Bytes>> read_piece() override { co_return std::exchange(data_, {}); }
+  Task<HttpResult<Bytes>> read_piece() override {
+    if (delay_ > 0s) co_await sleep_for(scheduler_, std::exchange(delay_, 0s));
+    co_return std::exchange(data_, {});
+  }
 
  private:
+  Scheduler& scheduler_;
+  Duration delay_;
   Bytes data_;
 };
 
@@ -59,6 +67,24 @@ HttpRequest make_signed_request(S3Call call, WallTime time) {
   return request;
 }
 
+HttpRequest make_streaming_request(const S3Call& call, const Scheduler& scheduler) {
+  const auto [connection_id, start_delay, end_delay, body_duration] = call.stream.value();
+  const AccessKey& key = call.key.value();
+  const MonotonicTime end_time = scheduler.get_time() + body_duration - end_delay;
+  HttpRequest request{.method = call.method,
+                      .target = {call.path},
+                      .body_size = std::nullopt,
+                      .is_connection_closed = call.is_connection_closed,
+                      .connection_id = connection_id,
+                      .arrival_time = scheduler.get_time() - start_delay,
+                      .get_last_input_time = [end_time] { return end_time; }};
+  const gateway::ScopedToken token{
+      key.name, {"default", true, true}, "", scheduler.get_wall_time() + 1h};
+  request.headers.add_field("authorization",
+                            "Bearer " + gateway::sign_token(token, derive_s3_secret(key).value()));
+  return request;
+}
+
 S3Reply make_error_reply(const HttpError& error) {
   return {.error_code = std::string(error.code.name), .body = error.message};
 }
@@ -91,8 +117,10 @@ class SimulatedGateway::Server {
   Task<S3Reply> execute_call(S3Call call) {
     // A real gateway would not accept the connection yet.
     if (shared_.directory.get_directory()->version == 0) co_return S3Reply{"ServiceUnavailable"};
-    TextSource body(call.body);
-    HttpRequest request = make_signed_request(std::move(call), process_.get_wall_time());
+    TextSource body(process_, call);
+    HttpRequest request = call.stream
+                              ? make_streaming_request(call, process_)
+                              : make_signed_request(std::move(call), process_.get_wall_time());
     gateway::RequestContext context;
     const auto response = co_await gateway::handle_request(services_, request, body, context);
     if (!response) co_return make_error_reply(response.error());

@@ -15,6 +15,16 @@ struct S3Call {
   // Signs the call, unless it is absent.
   std::optional<AccessKey> key = make_test_key(Role::Client);
   std::function<bool()> is_connection_closed = [] { return false; };
+  // If set, the call is chunked and has a token of `key`, as ffmpeg sends it.
+  struct Stream {
+    uint64_t connection_id = 0;
+    // The times for which the start and the end of the call have waited in the gateway's kernel.
+    Duration start_delay{};
+    Duration end_delay{};
+    // The time that the gateway waits for the body.
+    Duration body_duration{};
+  };
+  std::optional<Stream> stream;
 };
 
 struct S3Reply {

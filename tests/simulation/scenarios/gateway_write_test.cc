@@ -26,7 +26,8 @@ std::string get_element(const std::string& xml, const std::string& name) {
 
 class GatewayWrites : public Scenario {
  protected:
-  GatewayWrites() : Scenario([](ClusterOptions& options) { options.client.chunk_size = 100; }) {
+  explicit GatewayWrites(void (*change_options)(ClusterOptions&) = set_chunk_size)
+      : Scenario(change_options) {
     AccessKey key = make_test_key(Role::Gateway);
     key.pool_rights.clear();
     EXPECT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{key})));
@@ -35,6 +36,8 @@ class GatewayWrites : public Scenario {
     for (const char* name : {"first", "second"}) gateways.emplace_back(cluster, name, key);
     cluster.run_for(1s);
   }
+
+  static void set_chunk_size(ClusterOptions& options) { options.client.chunk_size = 100; }
 
   S3Reply send_call(const S3Call& call) {
     return cluster.wait_for(gateways.back().send_call(call));
@@ -147,6 +150,128 @@ TEST_F(GatewayWrites, AbandonedWriteNeverReplacesALaterPutOrDelete) {
     }
   }
   EXPECT_GT(count_events("gateway_fence_conflict"), 0);
+}
+
+class StreamingUploads : public GatewayWrites {
+ protected:
+  using GatewayWrites::GatewayWrites;
+
+  // Returns a put whose client closes the connection directly after the last byte.
+  static S3Call make_upload(const std::string& content, S3Call::Stream stream) {
+    return {.method = "PUT",
+            .path = kPath,
+            .body = content,
+            .is_connection_closed = [] { return true; },
+            .stream = stream};
+  }
+
+  std::string send_upload(const S3Call& call) {
+    return cluster.wait_for(gateways.front().send_call(call)).error_code;
+  }
+
+  // Returns the content, or the S3 error code.
+  std::string read_object() {
+    const S3Reply reply = send_call({.method = "GET", .path = kPath});
+    return reply.error_code.empty() ? reply.body : reply.error_code;
+  }
+};
+
+TEST_F(StreamingUploads, NeverReplaceAWriteThatFollowsTheClose) {
+  uint64_t connection_id = 0;
+  for (const std::string& content : {std::string("abandoned"), kLargeContent}) {
+    for (const S3Call& earlier : {kPut, kDelete}) {
+      for (const S3Call& later : {kPut, kDelete}) {
+        SCOPED_TRACE(fmt::format("{} bytes between {} and {}", content.size(), earlier.method,
+                                 later.method));
+        check_later_call_wins([&] {
+          expect_success(earlier);
+          cluster.run_for(100ms);
+          return CallPair{make_upload(content, {++connection_id}), later};
+        });
+      }
+    }
+  }
+}
+
+TEST_F(StreamingUploads, AreOrderedAtTheirArrivalAfterAPause) {
+  for (const S3Call& later : {kPut, kDelete}) {
+    const Duration arrival_time = cluster.get_time();
+    expect_success(later);
+    const std::string expected = read_object();
+    cluster.run_for(1s);
+    // The end of the body waited in the client's kernel.
+    EXPECT_EQ(send_upload(make_upload("abandoned", {1, cluster.get_time() - arrival_time})),
+              "ServiceUnavailable");
+    EXPECT_EQ(read_object(), expected);
+    EXPECT_EQ(send_upload(make_upload("streamed", {2, 400ms, 400ms})), "");
+    EXPECT_EQ(read_object(), "streamed");
+  }
+}
+
+TEST_F(StreamingUploads, ReplaceOnlyTheEarlierUploadsOfAPause) {
+  for (const auto& [connection_id, delay] : {std::pair(1, 3s), {2, 2s}, {2, 2s}, {3, 1s}}) {
+    EXPECT_EQ(send_upload(make_upload(std::to_string(connection_id),
+                                      {uint64_t(connection_id), delay, delay})),
+              "");
+  }
+  EXPECT_EQ(send_upload(make_upload("earlier", {4, 2s, 2s})), "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "3");
+}
+
+TEST_F(StreamingUploads, ReplaceAnAnsweredUploadOnlyOnItsConnection) {
+  S3Call answered = make_upload("answered", {1, 1s, 1s});
+  answered.is_connection_closed = [] { return false; };
+  EXPECT_EQ(send_upload(answered), "");
+  EXPECT_EQ(send_upload(make_upload("other", {2, 1s, 1s})), "ServiceUnavailable");
+  EXPECT_EQ(send_upload(make_upload("pipelined", {1, 1s, 1s})), "");
+  EXPECT_EQ(read_object(), "pipelined");
+}
+
+TEST_F(StreamingUploads, LongUploadSurvivesRestartsOfTheNodes) {
+  expect_success(kPut);
+  cluster.run_for(100ms);
+  const Future<S3Reply> reply =
+      gateways.front().send_call(make_upload("streamed", {.body_duration = 30s}));
+  for (SimulatedNode& node : Nodes{a, b, c}) {
+    cluster.run_for(5s);
+    node.crash();
+    node.start();
+  }
+  EXPECT_EQ(cluster.wait_for(reply).error_code, "");
+  EXPECT_EQ(read_object(), "streamed");
+}
+
+class PurgedDeletion : public StreamingUploads {
+ protected:
+  PurgedDeletion()
+      : StreamingUploads([](ClusterOptions& options) { options.node.pg.purge_interval = 1s; }) {}
+
+  void delete_and_purge() {
+    expect_success(kDelete);
+    const Sequence committed = get_replica(a).committed;
+    wait_until([&] {
+      return std::ranges::all_of(Nodes{a, b, c}, [&](const SimulatedNode& node) {
+        return get_replica(node).purge_floor >= committed &&
+               get_stored_version(node, "object") == 0;
+      });
+    });
+  }
+};
+
+TEST_F(PurgedDeletion, CancelsOnlyAnEarlierStreamingUpload) {
+  const Duration arrival_time = cluster.get_time();
+  delete_and_purge();
+  const Duration delay = cluster.get_time() - arrival_time;
+  EXPECT_EQ(send_upload(make_upload("abandoned", {1, delay, delay})), "ServiceUnavailable");
+  EXPECT_EQ(send_upload(make_upload("streamed", {2})), "");
+}
+
+TEST_F(PurgedDeletion, FailsAnEarlierFence) {
+  Mutation mutation = make_put("object", "abandoned");
+  mutation.conditions = {{.kind = ConditionKind::AbsentSince}};
+  delete_and_purge();
+  EXPECT_EQ(run_mutation(a, mutation), "condition_failed");
+  expect_success(kPut);
 }
 
 TEST_F(GatewayWrites, AbandonedPartNeverReplacesALaterOne) {

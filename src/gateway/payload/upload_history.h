@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <mutex>
+#include <optional>
+
+#include "protocol/range_set.h"
+#include "runtime/scheduler.h"
+
+namespace reckon::gateway {
+
+// The requests that wrote the latest versions of streaming uploads. Thread-safe.
+class UploadHistory {
+ public:
+  // A hash of the pool and key, and a sequence number.
+  using VersionId = std::pair<size_t, Sequence>;
+
+  struct Writer {
+    uint64_t connection_id = 0;
+    MonotonicTime arrival_time;
+    // The client had closed the connection before the response.
+    bool was_closed = false;
+  };
+
+  void add_writer(VersionId version, Writer writer);
+  std::optional<Writer> find_writer(VersionId version) const;
+
+ private:
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<VersionId, Writer> writers_;
+  // The keys of `writers_`, oldest first.
+  std::deque<VersionId> versions_;
+};
+
+}  // namespace reckon::gateway
