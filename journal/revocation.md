@@ -25,8 +25,10 @@ was timed.
 | A lease from the leader alone | Every monitor outage becomes an S3 outage, although intact pgs serve and no key can change. |
 | A lease that storage nodes extend while they have no leader either (chosen) | The gateway fails closed exactly when a change could have passed it by. It needs no new node message: a map reply already carries the time since the node's last read lease. |
 
-The lease is 5 s, so that an election and two silent monitors fit in it. Five nodes are asked, since
-one may lack a leader through a fault of its own. A gateway that has once seen a leader that it could
+The lease is 5 s, so that an election and two silent monitors fit in it. At first any of five random
+nodes extended it, so a gateway that was cut off with one rack kept granting a revoked key. It now takes more
+than half of the nodes that are in. No rule can close the remaining case: a gateway that reaches most nodes,
+none with a leader, gets the same messages whether the monitors are dead or have just revoked a key. A gateway that has once seen a leader that it could
 not reach stays closed through a later outage; the first draft reopened it.
 
 `/health` fails after 5 s without the leader even while the lease is extended. From the gateway's side,
@@ -48,6 +50,11 @@ So the command waits for the lease to expire and then reports the gateway as ina
 dropped after 10 minutes. While a node is silent, it may be extending that lease, and the gateway stays
 unconfirmed. The first version dropped its name even then, and making a bucket private succeeded while that
 gateway still served it. Names now stay while R nodes are silent; fewer cannot serve a pg.
+
+A gateway of release 0.2 sends no name, so the monitor that receives its poll names it by its host. A name for
+each connection would have outlived every reconnection. It also has no lease and sends nothing when it stops,
+so it is unconfirmed and never inactive. Keeping its name for good was rejected: after an upgrade onto new hosts,
+every revocation would fail until the gateway key was rotated.
 
 Refusing admin requests only on a learner was not enough either. A voter that returns from a partition
 knows the leader before it has the missed entries. A follower now asks the leader for its key version before

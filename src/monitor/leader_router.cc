@@ -42,7 +42,10 @@ void LeaderRouter::route_request(std::unique_ptr<AnyRequest> request,
       return responder.send_result(forward_error(is_active));
     }
   }
-  if (key.role != Role::Monitor) request->set_origin(key.name);
+  if (key.role != Role::Monitor) {
+    request->set_origin(
+        key.name, context_.messenger.get_transport().get_peer_host(responder.get_connection()));
+  }
   const size_t max_count = context_.options.max_pending_request_count;
   if ((leadership_ ? leadership_->requests : forwarded_requests_).get_task_count() >= max_count) {
     return responder.send_result(

@@ -31,8 +31,9 @@ class LeaderRouter {
    public:
     virtual ~AnyRequest() = default;
     virtual MessageType get_type() const = 0;
-    // Records `key_name` as the origin, if this is a ChangeRequest.
-    virtual void set_origin(const std::string& key_name) = 0;
+    // Records `key_name` as the origin, if this is a ChangeRequest, or `host` if it is a gateway's
+    // poll.
+    virtual void set_origin(const std::string& key_name, const std::string& host) = 0;
     virtual Task<Result<Bytes>> call_leader(Messenger& messenger, Address leader,
                                             Duration timeout) = 0;
     virtual Task<Result<ReplyEncoder>> execute_on(Leadership& leadership) = 0;

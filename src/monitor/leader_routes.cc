@@ -25,8 +25,9 @@ class LeaderRouter::TypedRequest final : public AnyRequest {
 
   MessageType get_type() const override { return Request::kType; }
 
-  void set_origin(const std::string& key_name) override {
+  void set_origin(const std::string& key_name, const std::string& host) override {
     if constexpr (ChangeRequest<Request>) message_.body.origin.key_name = key_name;
+    if constexpr (std::is_same_v<Request, GetDirectoryRequest>) message_.body.sender_host = host;
   }
 
   Task<Result<Bytes>> call_leader(Messenger& messenger, Address leader, Duration timeout) override {

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "common/result.h"
+#include "runtime/address.h"
 
 namespace reckon {
 namespace {
@@ -160,6 +161,12 @@ void TlsTransport::close_revoked_connections() {
     close_connection(*connection, {ErrorCode::AccessDenied,
                                    fmt::format("key {:?} was revoked", presented_key->name)});
   }
+}
+
+std::string TlsTransport::get_peer_host(ConnectionId id) const {
+  const Connection* connection = connections_.find(id);
+  if (connection == nullptr) return {};
+  return parse_address(connection->peer.address).map(&HostAndPort::host).value_or("");
 }
 
 bool TlsTransport::is_stalled(ConnectionId id) const {

@@ -43,6 +43,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void send(ConnectionId id, Frame frame) override;
   void close(ConnectionId id) override;
   void close_revoked_connections() override;
+  std::string get_peer_host(ConnectionId id) const override;
   bool is_stalled(ConnectionId id) const override;
   bool is_transferring(ConnectionId id) const override;
   Duration get_handshake_delay() const override { return handshake_queue_.get_delay(); }

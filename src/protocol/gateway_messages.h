@@ -58,7 +58,7 @@ struct GatewayDirectory {
 
 // A gateway grants access for this long after it has sent a poll that the leader answered.
 inline constexpr Duration kDirectoryLeaseDuration = 5s;
-// A storage node that has had no leader for this long extends that lease. See DirectoryLease.
+// Storage nodes that have had no leader for this long extend that lease. See DirectoryLease.
 inline constexpr Duration kMinLeaderOutage = 1s;
 
 struct GetDirectoryRequest {
@@ -71,6 +71,10 @@ struct GetDirectoryRequest {
   std::string gateway_name;
   // The gateway serves no more requests.
   bool has_stopped = false;
+  // False for a gateway of release 0.2, which sends no name, and serves without the monitors.
+  bool has_lease = false;
+  // Set by the monitor that first receives the request.
+  std::string sender_host;
 
   bool is_valid() const { return gateway_name.size() <= kMaxLabelSize; }
 };

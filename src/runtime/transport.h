@@ -110,6 +110,9 @@ class Transport : public FrameSender {
   virtual std::optional<ConnectionId> find_reverse_connection(
       const Destination& destination) const = 0;
 
+  // Returns the peer's address without the port, or no text if `connection` is closed.
+  virtual std::string get_peer_host(ConnectionId connection) const = 0;
+
   virtual void close(ConnectionId connection) = 0;
 
   // Closes each inbound connection whose key the KeyLookup no longer returns with equal contents.

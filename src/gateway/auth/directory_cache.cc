@@ -17,7 +17,9 @@ Task<Result<void>> DirectoryCache::refresh_directory(Scheduler& scheduler, Leade
   const uint64_t refresh_number = ++started_refresh_count_;
   const MonotonicTime send_time = scheduler.get_time();
   auto reply = co_await leader.call_leader(
-      GetDirectoryRequest{get_directory()->version, std::move(gateway_name)}, {timeout});
+      GetDirectoryRequest{get_directory()->version, std::move(gateway_name), /*has_stopped=*/false,
+                          /*has_lease=*/true},
+      {timeout});
   RECKON_CO_RETURN_IF_ERROR(reply);
   const std::lock_guard lock(mutex_);
   if (reply->body && reply->body->version > directory_->version) {
@@ -28,9 +30,9 @@ Task<Result<void>> DirectoryCache::refresh_directory(Scheduler& scheduler, Leade
   co_return {};
 }
 
-void DirectoryCache::record_node_answers(MonotonicTime send_time, MonotonicTime leader_time) {
+void DirectoryCache::record_node_answers(const NodeAnswers& answers) {
   const std::lock_guard lock(mutex_);
-  lease_.record_node_answers(send_time, leader_time);
+  lease_.record_node_answers(answers);
 }
 
 Task<Result<void>> DirectoryCache::wait_for_lease(Scheduler& scheduler) const {

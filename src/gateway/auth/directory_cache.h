@@ -25,7 +25,7 @@ class DirectoryCache {
   Task<Result<void>> refresh_directory(Scheduler& scheduler, LeaderConnection& leader,
                                        Duration timeout, std::string gateway_name = {});
   // See DirectoryLease.
-  void record_node_answers(MonotonicTime send_time, MonotonicTime leader_time);
+  void record_node_answers(const NodeAnswers& answers);
   // Waits for a poll or two, as after a pause of the process. Fails with Unavailable.
   Task<Result<void>> wait_for_lease(Scheduler& scheduler) const;
 

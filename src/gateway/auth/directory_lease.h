@@ -4,9 +4,18 @@
 
 namespace reckon::gateway {
 
+// What the storage nodes that were asked at `send_time` know about the monitor leader.
+struct NodeAnswers {
+  MonotonicTime send_time;
+  // The latest contact of any of them with a leader.
+  MonotonicTime leader_time;
+  // More than half of the nodes that are in have answered.
+  bool is_majority = false;
+};
+
 // Decides until when a gateway may grant access from its copy of the directory. The leader's
-// confirmation starts a lease. Storage nodes extend it while they have had no leader either, since
-// no change can then commit, so that S3 outlasts an outage of the monitors. Performs no I/O.
+// confirmation starts a lease. A majority of the storage nodes extends it while they have had no
+// leader either, so that S3 outlasts an outage of the monitors. Performs no I/O.
 class DirectoryLease {
  public:
   // The leader has answered a poll that was sent at `send_time`.
@@ -15,13 +24,13 @@ class DirectoryLease {
     expiry_time_ = std::max(expiry_time_, send_time + kDirectoryLeaseDuration);
   }
 
-  // Of the nodes that were asked at `send_time`, the last had contact with a leader at
-  // `leader_time`.
-  void record_node_answers(MonotonicTime send_time, MonotonicTime leader_time) {
-    leader_time_ = std::max(leader_time_, leader_time);
+  void record_node_answers(const NodeAnswers& answers) {
+    leader_time_ = std::max(leader_time_, answers.leader_time);
+    // The other nodes may have a leader.
+    if (!answers.is_majority) return;
     const bool has_missed_leader = leader_time_ >= confirmation_time_ + kDirectoryLeaseDuration;
-    if (has_missed_leader || leader_time_ > send_time - kMinLeaderOutage) return;
-    expiry_time_ = std::max(expiry_time_, send_time + kDirectoryLeaseDuration);
+    if (has_missed_leader || leader_time_ > answers.send_time - kMinLeaderOutage) return;
+    expiry_time_ = std::max(expiry_time_, answers.send_time + kDirectoryLeaseDuration);
   }
 
   bool is_valid(MonotonicTime time) const { return time < expiry_time_; }

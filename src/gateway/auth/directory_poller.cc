@@ -9,8 +9,6 @@ namespace {
 
 // The period and the timeout of the requests to storage nodes.
 constexpr Duration kNodePollInterval = kDirectoryLeaseDuration / 5;
-// One node may lack a leader because of a fault of its own.
-constexpr size_t kAskedNodeCount = 5;
 
 }  // namespace
 
@@ -38,7 +36,8 @@ void DirectoryPoller::start_polling() {
 
 Task<Result<void>> DirectoryPoller::stop_polling() {
   tasks_.cancel_all();
-  const GetDirectoryRequest request{UINT64_MAX, gateway_name_, /*has_stopped=*/true};
+  const GetDirectoryRequest request{UINT64_MAX, gateway_name_, /*has_stopped=*/true,
+                                    /*has_lease=*/true};
   RECKON_CO_RETURN_IF_ERROR(co_await leader_.call_leader(request, {kNodePollInterval}));
   co_return {};
 }
@@ -53,7 +52,7 @@ Result<void> DirectoryPoller::check_health() const {
       ErrorCode::Unavailable, "no monitor leader has confirmed the keys and buckets for {} s; {}",
       get_directory_age() / 1s,
       directory_.get_lease().is_valid(scheduler_.get_time())
-          ? "requests are served with the last ones, since the storage nodes have no leader either"
+          ? "requests are served with the last ones, since most storage nodes have no leader either"
           : "requests are refused");
 }
 
@@ -106,25 +105,24 @@ Task<void> DirectoryPoller::poll_nodes() {
 }
 
 Task<void> DirectoryPoller::ask_nodes_for_leader(MapPointer map) {
-  std::vector<const NodeInfo*> nodes;
-  for (const NodeInfo& node : map->get_nodes()) {
-    if (map->get_liveness(node.id).is_up) nodes.push_back(&node);
-  }
   const MonotonicTime send_time = scheduler_.get_time();
+  size_t node_count = 0;
   std::vector<Future<Result<ReplyHeader>>> calls;
-  while (calls.size() < kAskedNodeCount && !nodes.empty()) {
-    std::swap(nodes[scheduler_.generate_random() % nodes.size()], nodes.back());
-    calls.push_back(messenger_.call({nodes.back()->id, nodes.back()->address},
-                                    GetMapRequest{map->get_stamp()}, {kNodePollInterval}));
-    nodes.pop_back();
+  for (const NodeInfo& node : map->get_nodes()) {
+    const NodeLiveness liveness = map->get_liveness(node.id);
+    node_count += liveness.is_in;
+    if (!liveness.is_in || !liveness.is_up) continue;
+    calls.push_back(messenger_.call({node.id, node.address}, GetMapRequest{map->get_stamp()},
+                                    {kNodePollInterval}));
   }
-  std::optional<Duration> min_age;
+  std::vector<Duration> ages;
   for (const auto& call : calls) {
     const Result<ReplyHeader> reply = co_await call;
-    if (!reply || !reply->max_map_age) continue;
-    min_age = std::min<Duration>(*reply->max_map_age, min_age.value_or(Duration::max()));
+    if (reply && reply->max_map_age) ages.push_back(*reply->max_map_age);
   }
-  if (min_age) directory_.record_node_answers(send_time, send_time - *min_age);
+  if (ages.empty()) co_return;
+  directory_.record_node_answers(
+      {send_time, send_time - std::ranges::min(ages), 2 * ages.size() > node_count});
 }
 
 }  // namespace reckon::gateway

@@ -76,12 +76,12 @@ void PropagationService::record_heartbeats(const RelayRequest& request) {
 }
 
 Task<Result<void>> PropagationService::record_poll(GetDirectoryRequest request) {
-  const std::string& name = request.gateway_name;
+  const std::string name = get_gateway_name(request);
   if (name.empty()) co_return {};
   if (request.has_stopped) {
     tracker_.remove_gateway(name);
   } else {
-    tracker_.record_poll(name, request.known_version, context_.scheduler.get_time());
+    tracker_.record_poll(request, context_.scheduler.get_time());
     if (context_.state.get_cluster_record().gateway_names.contains(name)) co_return {};
   }
   co_return co_await save_gateway_names();

@@ -1,6 +1,21 @@
 #include "monitor/admin/propagation_tracker.h"
 
 namespace reckon {
+namespace {
+
+constexpr std::string_view kRelease02Suffix = " (release 0.2)";
+
+std::string make_release_02_name(const std::string& host) {
+  return host + std::string(kRelease02Suffix);
+}
+
+}  // namespace
+
+std::string get_gateway_name(const GetDirectoryRequest& request) {
+  if (request.has_lease) return request.gateway_name;
+  // A monitor of release 0.2 forwards neither the name nor the host.
+  return request.sender_host.empty() ? "" : make_release_02_name(request.sender_host);
+}
 
 PropagationTracker::PropagationTracker(const std::set<std::string>& gateway_names,
                                        MonotonicTime start_time)
@@ -21,9 +36,11 @@ void PropagationTracker::record_heartbeat(NodeId id, BootId boot_id, uint64_t ke
   node.heartbeat_time = time;
 }
 
-void PropagationTracker::record_poll(const std::string& gateway_name, uint64_t directory_version,
-                                     MonotonicTime time) {
-  gateways_[gateway_name] = {directory_version, time};
+void PropagationTracker::record_poll(const GetDirectoryRequest& request, MonotonicTime time) {
+  const std::string name = get_gateway_name(request);
+  // A new gateway is the upgrade of the one on its host, unless that polls again.
+  if (!gateways_.contains(name)) gateways_.erase(make_release_02_name(request.sender_host));
+  gateways_[name] = {request.known_version, time};
 }
 
 void PropagationTracker::remove_silent_gateways(MonotonicTime time) {
@@ -57,7 +74,8 @@ void PropagationTracker::add_gateways(PropagationReport& report, MonotonicTime t
     if (gateway.directory_version >= report.version.directory) continue;
     const MonotonicTime expiry_time =
         std::max(gateway.poll_time, node_return_time_) + add_drift_margin(kDirectoryLeaseDuration);
-    const bool has_expired = !has_silent_node && time >= expiry_time;
+    const bool has_expired =
+        !name.ends_with(kRelease02Suffix) && !has_silent_node && time >= expiry_time;
     (has_expired ? report.inactive : report.unconfirmed).gateways.insert(name);
   }
 }

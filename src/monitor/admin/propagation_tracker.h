@@ -4,6 +4,10 @@
 
 namespace reckon {
 
+// Returns no text unless `request` is a periodic poll. The gateways of release 0.2 on one host
+// share a name.
+std::string get_gateway_name(const GetDirectoryRequest& request);
+
 // One leader's knowledge of which keys each node has, and which directory each gateway has.
 // Performs no I/O.
 class PropagationTracker {
@@ -12,7 +16,7 @@ class PropagationTracker {
   PropagationTracker(const std::set<std::string>& gateway_names, MonotonicTime start_time);
 
   void record_heartbeat(NodeId id, BootId boot_id, uint64_t key_version, MonotonicTime time);
-  void record_poll(const std::string& gateway_name, uint64_t directory_version, MonotonicTime time);
+  void record_poll(const GetDirectoryRequest& request, MonotonicTime time);
   void remove_gateway(const std::string& name) { gateways_.erase(name); }
   // Removes the gateways whose last poll was before `time`.
   void remove_silent_gateways(MonotonicTime time);

@@ -78,6 +78,12 @@ void SimulatedTransport::close_revoked_connections() {
   }
 }
 
+std::string SimulatedTransport::get_peer_host(ConnectionId connection) const {
+  const SimulatedSocket* const socket = find_open_socket(connection);
+  if (socket == nullptr || !socket->is_established()) return {};
+  return socket->get_peer_transport()->get_machine().get_name();
+}
+
 bool SimulatedTransport::is_stalled(ConnectionId connection) const {
   const SimulatedSocket* const socket = find_open_socket(connection);
   return socket != nullptr && socket->is_stalled();

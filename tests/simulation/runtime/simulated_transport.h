@@ -26,6 +26,7 @@ class SimulatedTransport final : public Transport {
   void send(ConnectionId connection, Frame frame) override;
   void close(ConnectionId connection) override;
   void close_revoked_connections() override;
+  std::string get_peer_host(ConnectionId connection) const override;
   bool is_stalled(ConnectionId connection) const override;
   Duration get_handshake_delay() const override;
   void close_stalled_connections(const Destination& destination) override;

@@ -273,6 +273,53 @@ TEST_F(Revocation, PrivateBucketNamesAGatewayThatUnreachableNodesKeepServing) {
   EXPECT_EQ(get_object(gateway, std::nullopt), "AccessDenied");
 }
 
+TEST_F(Revocation, GatewayThatIsCutOffWithHalfOfTheNodesStopsGranting) {
+  SimulatedGateway& gateway = gateways.back();
+  // These are all members of the pg, which keeps serving.
+  const std::vector<const SimulatedMachine*> side{&gateway.get_machine(), &a.get_machine(),
+                                                  &b.get_machine(), &c.get_machine()};
+  for (const SimulatedMachine* machine : side) cut_from_monitors(*machine);
+  cluster.get_network().partition_machines(side,
+                                           {&d.get_machine(), &e.get_machine(), &f.get_machine()});
+  call_admin(RevokeKeyRequest{user_key.name});
+  cluster.run_for(kDirectoryLeaseDuration);
+  EXPECT_EQ(get_object(gateway, user_key), "ServiceUnavailable");
+  EXPECT_EQ(get_object(gateway, std::nullopt), "ServiceUnavailable");
+}
+
+TEST_F(Revocation, GatewayServesThroughAMonitorOutageWithMostOfTheNodes) {
+  for (SimulatedMonitor& monitor : monitors) monitor.crash();
+  for (const SimulatedNode& node : Nodes{e, f})
+    cluster.get_network().isolate_machine(node.get_machine());
+  for (int second = 0; second < 20; ++second) {
+    ASSERT_EQ(get_object(gateways.back(), user_key), "") << second;
+    cluster.run_for(1s);
+  }
+}
+
+TEST_F(Revocation, GatewayOfRelease02IsNamedUntilItConfirmsOrIsUpgraded) {
+  SimulatedProcess& process = cluster.add_machine("old").start_process(gateway_key);
+  const auto send_poll = [&](const GetDirectoryRequest& request) {
+    const auto reply = cluster.wait_for(process.get_messenger().call(
+        find_follower().get_destination(), LeaderRequest<GetDirectoryRequest>{request}, {}));
+    ASSERT_TRUE(reply && !std::holds_alternative<LeaderRedirect>(*reply));
+  };
+  send_poll({check_propagation().version.directory});
+  call_admin(UpdateKeyRequest{user_key.name, {{"default", true, false}}});
+  const PropagationReport report = check_propagation();
+  EXPECT_THAT(report.unconfirmed.gateways, ElementsAre("old (release 0.2)"));
+  send_poll({report.version.directory});
+  EXPECT_TRUE(check_propagation().unconfirmed.is_empty());
+
+  // It has no lease that could expire.
+  call_admin(RevokeKeyRequest{user_key.name});
+  cluster.run_for(30s);
+  const PropagationReport later_report = check_propagation();
+  EXPECT_THAT(later_report.unconfirmed.gateways, ElementsAre("old (release 0.2)"));
+  send_poll({later_report.version.directory, "new", /*has_stopped=*/false, /*has_lease=*/true});
+  EXPECT_TRUE(check_propagation().unconfirmed.is_empty());
+}
+
 TEST_F(Revocation, RecoveringMonitorDoesNotForwardForARevokedKey) {
   SimulatedMonitor& follower = find_follower();
   follower.crash();
