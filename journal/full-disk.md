@@ -58,3 +58,17 @@ block. The nodes started, but could not log a stage, so every pg stayed blocked.
 have removed their emptied segments did not fit. Such a segment is now removed without one, if replay
 does not read it. The cost is that a corrupt copy made by compaction then has no original to fall back on,
 and is repaired from another node. In two runs with no free block and no reserve, all pgs then served.
+
+## Peering without a free block
+
+Once the log had used its preallocated blocks, a stage could not become durable, so the next peering left
+the pg without reads too.
+
+| Option | Verdict |
+|---|---|
+| Keep log space that only stages may use | Each peering uses some, so it only postpones the fault. |
+| Mark such nodes down | Already done while R hosts remain. Marking down all three would serve nothing. |
+| A read-only activation on the same members | Chosen. It existed for fewer than R hosts, and neither it nor a seal writes anything. |
+
+A member refuses the stage with `NoSpace`, and the primary repeats the attempt with `lacks_space`. That member
+seals the activation once its log has written again, so no attempt is repeated while the disk stays full.

@@ -78,7 +78,9 @@ Comparing the members before a release was rejected: three new members that copi
 Instead a second holder returns the sequence numbers of the page, which costs one round trip and an index
 scan, and no object read. If the sets differ, both pages are merged. That is usually a concurrent overwrite;
 200 random runs did it 302 times. The effect on the rebuild rate was not measured. With no second holder
-up, the page is copied unchecked.
+up, only the source's digests check the page. Waiting for an absent holder would leave one copy for longer,
+which is the likelier loss. Keeping absent holders recorded until they have been compared was rejected too:
+with two replicas, every dead node would stop all purges until an operator declared it lost.
 
 A first version stored the old version of a key that it had just had disputed, before that entry committed
 locally. The claim checker found it (`WrongPurgedSource.*`, seed 6). The page is now fetched again.

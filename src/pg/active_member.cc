@@ -21,6 +21,12 @@ bool ActiveMember::can_read_locally(std::string_view key) const {
 
 void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completion on_done) {
   if (executor_) return executor_->submit_mutation(std::move(mutation), std::move(on_done));
+  if (context_.activation.lacks_space) {
+    return on_done(make_error(
+        ErrorCode::Unavailable,
+        "pg {} is read-only because a member's disk has no free block; see `reckon status`",
+        context_.get_pg()));
+  }
   on_done(make_error(ErrorCode::Unavailable,
                      "pg {} is read-only because only {} hosts are up for its replicas",
                      context_.get_pg(), context_.activation.members.size()));

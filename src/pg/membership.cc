@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 
 namespace reckon {
 
@@ -80,14 +81,51 @@ Task<Result<SealReply>> Membership::handle_peering_request(SealRequest request) 
 Task<Result<StageReply>> Membership::handle_peering_request(StageRequest request) {
   RECKON_CO_RETURN_IF_ERROR(begin_stage(request));
   if (staged_->undecided_keys) co_return StageReply{};
+  RECKON_CO_RETURN_IF_ERROR(check_space());
   RECKON_CO_RETURN_IF_ERROR(co_await fetch_request_rows(request));
 
   context_.store.add_stage(request.pg, {request.activation.id, request.committed,
                                         std::move(request.tail), request.record.writable.id});
   StageReply reply{replica_.get_intact_claims()};
   reply.ranges.add(SequenceRange{request.committed, request.activation.start_after});
-  co_await context_.sync_store();
+  RECKON_CO_RETURN_IF_ERROR(co_await sync_stage());
   co_return reply;
+}
+
+Result<void> Membership::check_space() {
+  // A daemon of release 0.2 takes every activation with R members as writable.
+  if (!context_.store.get_usage().is_out_of_space ||
+      context_.map->get_feature_level() < kRelease03FeatureLevel) {
+    return {};
+  }
+  has_lacked_space_ = true;
+  return make_error(ErrorCode::NoSpace, "node {} has no disk space for a stage of pg {}",
+                    context_.self.node_id, replica_.get_pg());
+}
+
+Task<Result<void>> Membership::sync_stage() {
+  const Future<Result<void>> result;
+  TaskScope scope;
+  context_.store.sync_changes([on_done = result.get_callback()] { on_done(Result<void>()); });
+  scope.spawn(forward_result(wait_for_space_error(), result.get_callback()));
+  co_return co_await result;
+}
+
+Task<Result<void>> Membership::wait_for_space_error() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, context_.options.peer_timeout);
+    RECKON_CO_RETURN_IF_ERROR(check_space());
+  }
+}
+
+bool Membership::seal_if_space_is_free() {
+  if (!has_lacked_space_ || !active_member_ || context_.store.get_usage().is_out_of_space)
+    return false;
+  has_lacked_space_ = false;
+  const Activation& activation = active_member_->get_context().activation;
+  if (!activation.lacks_space) return false;
+  seal_through(activation.id);
+  return true;
 }
 
 // Staging the same attempt again has no further effect, so the primary can repeat the request.
@@ -108,7 +146,7 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
   replica_.apply_record(request.record);
   replica_.apply_watermark(predecessor, request.committed);
   staged_ = {id};
-  if (members_.size() < context_.map->find_pool(request.pg.pool)->replica_count) {
+  if (!request.activation.is_writable(context_.map->find_pool(request.pg.pool)->replica_count)) {
     RECKON_COUNT_EVENT("pg_read_only_staged");
     staged_->undecided_keys.emplace();
     for (const LogEntry& entry : request.tail) staged_->undecided_keys->insert(entry.object.key);

@@ -34,6 +34,10 @@ class Membership {
   // Seals what `record` supersedes, and starts the staged activation if `record` names it.
   void apply_record(const PgRecord& record);
 
+  // Seals an activation that is read-only because this store lacked space, once it has some.
+  // Returns whether it did.
+  bool seal_if_space_is_free();
+
   Task<Result<SealReply>> handle_peering_request(SealRequest request);
   Task<Result<StageReply>> handle_peering_request(StageRequest request);
 
@@ -46,6 +50,10 @@ class Membership {
 
   Result<void> begin_stage(const StageRequest& request);
   Result<void> check_staged(ActivationId activation) const;
+  // These fail with NoSpace if the stage cannot become durable.
+  Result<void> check_space();
+  Task<Result<void>> sync_stage();
+  Task<Result<void>> wait_for_space_error();
   Task<Result<void>> fetch_request_rows(const StageRequest& request);
 
   PgContext& context_;
@@ -55,6 +63,7 @@ class Membership {
   // This store refuses every activation up to this one, for good.
   ActivationId sealed_through_;
   bool is_retained_ = false;
+  bool has_lacked_space_ = false;
   // At most one of these two is set.
   std::optional<StagedAttempt> staged_;
   std::unique_ptr<ActiveMember> active_member_;

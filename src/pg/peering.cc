@@ -38,7 +38,10 @@ Task<void> Peering::run_attempts() {
   co_await sleep_for(context_.scheduler, 0s);
   Backoff backoff(kInitialRetryDelay, kMaxRetryDelay);
   while (true) {
-    const Result<void> result = co_await run_attempt();
+    Result<void> result = co_await run_attempt(/*lacks_space=*/false);
+    // The member that has refused the stage seals this activation once it has space.
+    if (has_error_code(result, ErrorCode::NoSpace))
+      result = co_await run_attempt(/*lacks_space=*/true);
     if (result) co_return;
     RECKON_COUNT_EVENT("pg_peering_attempt_failed");
     spdlog::debug("pg {}: peering attempt failed: {}", get_pg(), result.error().message);
@@ -46,7 +49,7 @@ Task<void> Peering::run_attempts() {
   }
 }
 
-Task<Result<void>> Peering::run_attempt() {
+Task<Result<void>> Peering::run_attempt(bool lacks_space) {
   // Only commit_activation() may start an activation, even if an earlier attempt wins late.
   membership_.seal_through({context_.map->get_epoch(), attempt_count_});
   // A retained member knows the recorded members, but not the current purge floor.
@@ -74,7 +77,7 @@ Task<Result<void>> Peering::run_attempt() {
 
   Result<std::vector<SealReply>> seal_replies = co_await seal_members(record);
   RECKON_CO_RETURN_IF_ERROR(seal_replies);
-  const StageRequest stage = plan_stage(record, *seal_replies);
+  const StageRequest stage = plan_stage(record, *seal_replies, lacks_space);
   Result<std::vector<RangeSet>> member_ranges = co_await stage_members(stage, admission);
   RECKON_CO_RETURN_IF_ERROR(member_ranges);
 
@@ -177,7 +180,8 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(const PgRecord& recor
                        "too few members of activation {} replied to the seal", record.writable.id);
 }
 
-StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies) {
+StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies,
+                                 bool lacks_space) {
   StageRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
   if (!seal_replies.empty()) {
     request.committed =
@@ -191,11 +195,13 @@ StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>&
   }
   if (!request.tail.empty()) RECKON_COUNT_EVENT("pg_tail_staged");
 
-  const std::vector<Member>& members = membership_.get_members();
-  const bool is_writable = members.size() == context_.map->find_pool(get_pg().pool)->replica_count;
   request.activation = {{context_.map->get_epoch(), ++attempt_count_},
-                        members,
-                        request.committed + (is_writable ? request.tail.size() : 0)};
+                        membership_.get_members(),
+                        request.committed,
+                        lacks_space};
+  if (request.activation.is_writable(context_.map->find_pool(get_pg().pool)->replica_count)) {
+    request.activation.start_after += request.tail.size();
+  }
   return request;
 }
 

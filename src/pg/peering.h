@@ -28,7 +28,8 @@ class Peering {
   };
 
   Task<void> run_attempts();
-  Task<Result<void>> run_attempt();
+  // With `lacks_space`, the activation is read-only.
+  Task<Result<void>> run_attempt(bool lacks_space);
   Task<Result<void>> refresh_record();
   bool can_delay_attempt() const;
   Task<void> wait_for_pacer();
@@ -36,7 +37,8 @@ class Peering {
   Task<void> wait_for_admission(Admission& admission);
   Task<Result<SealReply>> seal_member(NodeId peer, SealRequest request);
   Task<Result<std::vector<SealReply>>> seal_members(const PgRecord& record);
-  StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies);
+  StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies,
+                          bool lacks_space);
   Task<Result<std::vector<RangeSet>>> stage_members(const StageRequest& request,
                                                     Admission& admission);
   Task<Result<void>> commit_activation(const ActivatePgRequest& request, Admission& admission);

@@ -104,6 +104,7 @@ Task<void> Pg::poll_record() {
 }
 
 void Pg::run_maintenance() {
+  if (membership_.seal_if_space_is_free()) return;
   if (is_active()) return membership_.get_active_member()->run_maintenance();
   if (!is_member() || is_primary()) return;
   if (membership_.is_staged_read_only() && poll_task_.get_task_count() == 0) {

@@ -22,7 +22,7 @@ void ReadBarrier::confirm_activation(Callback<Result<void>> on_done) {
   if (undecided_keys_) {
     return on_done(make_error(
         ErrorCode::Unavailable,
-        "pg {} has too few nodes up, and this read needs a lease or the outcome of a pending write",
+        "pg {} is read-only, and this read needs a lease or the outcome of a pending write",
         context_.get_pg()));
   }
   last_arrival_time_ = context_.node.scheduler.get_time();

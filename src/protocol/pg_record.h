@@ -41,7 +41,13 @@ struct Activation {
   std::vector<Member> members;
   // The end of the preceding activation. This one's entries start at `start_after` + 1.
   Sequence start_after = 0;
+  // Feature level 3. A member has no disk space for a stage, which a read-only activation does not
+  // need.
+  bool lacks_space = false;
 
+  bool is_writable(size_t replica_count) const {
+    return members.size() == replica_count && !lacks_space;
+  }
   const Member* find_member(StoreId store_id) const;
 
   friend bool operator==(const Activation&, const Activation&) = default;
@@ -74,7 +80,7 @@ struct PgRecord {
   // Increases with every change.
   uint64_t version = 0;
   Activation writable;
-  // Follows `writable`, while fewer than R hosts are up.
+  // Follows `writable`, while fewer than R hosts are up or a member lacks space.
   std::optional<Activation> read_only;
   std::vector<Holder> holders;
   // Tombstones up to this sequence number may have been purged.

@@ -42,6 +42,7 @@ class LocalStore final : public Store {
     usage.object_count = objects_.get_state().object_count;
     // The index can outgrow a stale capacity after the last write, and a full store gets no puts.
     if (usage.is_full) state_->segments.request_space_measurement();
+    usage.is_out_of_space = log_.is_out_of_space();
     return usage;
   }
 

@@ -69,6 +69,8 @@ struct StoreUsage {
   uint64_t object_count = 0;
   // Only the reserve is left. Callers refuse puts and copies; every method still works.
   bool is_full = false;
+  // The log cannot write its next batch, so no change becomes durable until the disk has room.
+  bool is_out_of_space = false;
 };
 
 // For metrics. Counters start at zero when the store is opened.

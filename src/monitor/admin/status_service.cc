@@ -13,7 +13,7 @@ std::string describe_pg_state(PgState state, const PgSummary& summary) {
       if (summary.needed_nodes.empty()) return "blocked: no node that is not lost can serve them";
       return "blocked: waiting for " + format_node_ids(summary.needed_nodes);
     case PgState::ReadOnly:
-      return "read-only: waiting for as many hosts as the pool has replicas";
+      return "read-only: waiting for as many hosts as the pool has replicas, or for disk space";
     case PgState::Peering:
       return "peering";
     case PgState::Degraded:

@@ -102,14 +102,17 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
                        PgObservation observation) {
   if (map.find_pool(pg.pool)->phase == PoolPhase::Fencing) return;
   PgAvailability availability = assess_availability(map, record);
-  availability.is_blocked |= !observation.unresponsive_members.empty();
+  // Such an activation serves reads although a member reports a stalled disk.
+  const bool lacks_space =
+      record.read_only && record.read_only->lacks_space && !observation.is_peering;
+  availability.is_blocked |= !observation.unresponsive_members.empty() && !lacks_space;
   availability.needed_nodes.merge(observation.unresponsive_members);
   const uint32_t replica_count = map.find_pool(pg.pool)->replica_count;
   const uint32_t copy_count = availability.copy_count.value_or(replica_count);
   const PgState state = [&] {
     const size_t member_count = compute_replica_set(map, pg).size();
     if (availability.is_blocked || member_count == 0) return PgState::Blocked;
-    if (member_count < replica_count) return PgState::ReadOnly;
+    if (member_count < replica_count || lacks_space) return PgState::ReadOnly;
     if (observation.is_peering) return PgState::Peering;
     if (copy_count < replica_count) return PgState::Degraded;
     return is_recovery_complete(record) ? PgState::Healthy : PgState::Recovering;

@@ -14,8 +14,8 @@ Task<Result<PgRecord>> PgRecordService::handle_request(ActivatePgRequest request
     RECKON_COUNT_EVENT("monitor_activation_refused");
     co_return read_record(pg);
   }
-  const bool is_writable = request.activation.members.size() ==
-                           context_.state.get_map()->find_pool(pg.pool)->replica_count;
+  const bool is_writable =
+      request.activation.is_writable(context_.state.get_map()->find_pool(pg.pool)->replica_count);
   const MonotonicTime fence_time = get_fence_time(request);
   if (const MonotonicTime now = context_.scheduler.get_time(); now < fence_time) {
     RECKON_COUNT_EVENT("monitor_activation_waited_for_lease");

@@ -110,7 +110,7 @@ void PgRecordTable::activate_pg(const ActivatePgRequest& request, const ClusterM
   if (!can_activate_pg(request, map)) return;
   PgRecord& record = records_[request.pg.pool][request.pg.index];
   ++record.version;
-  if (request.activation.members.size() < map.find_pool(request.pg.pool)->replica_count) {
+  if (!request.activation.is_writable(map.find_pool(request.pg.pool)->replica_count)) {
     record.read_only = request.activation;
   } else {
     end_writable_activation(record, request.activation.start_after);

@@ -254,6 +254,7 @@ Task<void> SegmentLog::write_batch(const Batch& batch) {
       file.write_durably_async(offset, contents, write.get_callback());
     }
     const Result<void> written = co_await write;
+    has_failed_write_ = !written;
     if (written) co_return;
     segments_.request_space_measurement();
     co_await wait_for_space_or_stop(scheduler_, written.error());

@@ -46,6 +46,10 @@ class SegmentLog {
   void sync_records(Callback<> on_durable);
   Future<> sync_records();
   Duration get_write_delay() const;
+  // Returns whether the current write has failed with NoSpace, or the creation of its file has.
+  bool is_out_of_space() const {
+    return has_failed_write_ || (on_file_created_ && segments_.has_failed_creation());
+  }
   // While paused, no write starts.
   void set_paused(bool is_paused);
 
@@ -137,6 +141,7 @@ class SegmentLog {
   SegmentNumber last_requested_file_ = 0;
   Callback<> on_file_created_;
   std::optional<MonotonicTime> write_start_time_;
+  bool has_failed_write_ = false;
   bool is_paused_ = false;
   OnDemandTask file_creator_;
   OnDemandTask writer_;

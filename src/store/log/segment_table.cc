@@ -126,6 +126,7 @@ Task<void> SegmentTable::create_file(SegmentNumber number) {
         scheduler_, [&file_system = file_system_, number, size = reserve_segment(number)] {
           return create_segment_file(file_system, number, size);
         });
+    has_failed_creation_ = !file;
     if (file) {
       segments_[number].file = std::move(*file);
     } else {

@@ -49,6 +49,8 @@ class SegmentTable {
   void extend_segment(SegmentNumber number, uint64_t min_size);
   // Durably creates and preallocates the file of segment `number`, unless it exists.
   Task<void> create_file(SegmentNumber number);
+  // Returns whether create_file() is waiting for free space.
+  bool has_failed_creation() const { return has_failed_creation_; }
   Task<void> remove_segments(std::vector<SegmentNumber> numbers);
 
   void add_live_bytes(SegmentNumber number, int64_t byte_count);
@@ -82,6 +84,7 @@ class SegmentTable {
   uint64_t live_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;
   uint64_t disk_capacity_bytes_ = 0;
+  bool has_failed_creation_ = false;
   OnDemandTask space_monitor_;
 };
 

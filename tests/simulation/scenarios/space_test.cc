@@ -60,5 +60,59 @@ TEST_F(FullFollower, GetsNoPutWhileItsRepliesAreLate) {
   put_value(a, "key", "value");
 }
 
+// Another program takes every block that is or becomes free.
+class NoFreeBlock : public Scenario {
+ protected:
+  NoFreeBlock()
+      : Scenario([](ClusterOptions& options) { options.store.min_segment_bytes = 32 * kKiB; }) {}
+
+  void SetUp() override {
+    change_nodes(NodeAction::Drain, {d, e, f});
+    put_value(a, "key", "value");
+  }
+
+  // Deletes an absent key until the log of a node has used up its preallocated blocks.
+  void fill_disks(const Nodes& nodes) {
+    for (SimulatedNode& node : nodes) node.get_disk().get_options().capacity_bytes = 0;
+    for (int count = 0; count < 100; ++count) {
+      const MutateFuture reply = start_mutation(a, make_delete("absent"));
+      cluster.run_for(100ms);
+      if (!reply.is_ready()) return;
+    }
+    FAIL() << "the logs still have room";
+  }
+
+  void expect_reads_until_space_is_free() {
+    wait_for_activation({a, b, c});
+    for (int count = 0; count < 3; ++count) {
+      cluster.run_for(5s);
+      for (SimulatedNode& node : Nodes{a, b, c}) EXPECT_EQ(read_value(node, "key"), "value");
+      EXPECT_EQ(run_mutation(a, make_delete("key")), "unavailable");
+    }
+    const auto status = cluster.wait_for(cluster.call_admin(GetStatusRequest{}));
+    EXPECT_EQ(status.value().pgs.counts.at(PgState::ReadOnly), 1);
+
+    for (SimulatedNode& node : Nodes{a, b, c}) {
+      node.get_disk().get_options() = cluster.get_options().disk;
+      cluster.run_for(5s);
+    }
+    put_value(a, "key", "new");
+  }
+};
+
+TEST_F(NoFreeBlock, PgServesReadsAfterARestartOfAllMembers) {
+  fill_disks({a, b, c});
+  crash_nodes({a, b, c});
+  start_nodes({a, b, c});
+  expect_reads_until_space_is_free();
+}
+
+TEST_F(NoFreeBlock, PgServesReadsAfterARestartOfThePrimary) {
+  fill_disks({c});
+  a.crash();
+  a.start();
+  expect_reads_until_space_is_free();
+}
+
 }  // namespace
 }  // namespace reckon::simulation

@@ -379,6 +379,24 @@ INSTANTIATE_TEST_SUITE_P(, WrongSource,
                                          RowFault::Resurrected),
                          get_fault_name);
 
+// No second holder is up, so only the digests of `a` can show its wrong row.
+TEST_P(WrongSource, IsNotCopiedFromTheOnlyRunningHolder) {
+  StoredObject row = write_history(GetParam());
+  cluster.run_for(50ms);
+  a.get_faulty_store()->set_wrong_row(pg, std::move(row), IndexFaultScope::Lookups);
+  crash_nodes({b, c});
+  change_nodes(NodeAction::Drain, {b, c});
+  wait_for_activation({a, d, e});
+  cluster.run_for(kBackgroundWorkDuration);
+  EXPECT_EQ(get_record().holders.size(), 5);
+  for (const SimulatedNode& node : Nodes{d, e}) EXPECT_EQ(get_stored_version(node, "key"), 0);
+
+  start_nodes({b, c});
+  wait_until([&] { return get_record().holders.size() == 3; });
+  expect_value({d, e}, get_expected_value(GetParam()));
+  a.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
+}
+
 class WrongPurgedSource : public WrongSource {
  protected:
   WrongPurgedSource() : WrongSource(set_short_intervals) {}
