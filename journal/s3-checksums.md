@@ -11,7 +11,8 @@ or a library had overwritten with as many bytes. The options were compared by re
 | A version-derived ETag in the form of an MD5 | Clients verify downloads against it, and would report corruption. |
 | Every client computes the MD5 | Puts a serial hash on the main path for the sake of one tool, and leaves existing objects wrong. |
 | `reckon put` computes it (chosen) | Covers the command, at MD5's speed for one file. |
-| The gateway computes it for a HEAD from rclone (chosen) | Covers the libraries, existing objects and other tools' multipart uploads. Only rclone pays, with a read of the object. Anonymous users cannot trigger it. |
+| The gateway computes it for a HEAD from rclone (release 0.2) | Covers the libraries, existing objects and other tools' multipart uploads. Only rclone pays, with a read of the object. Anonymous users cannot trigger it. But `rclone lsl` then read every multipart object in full, and another User-Agent got the stale backup again. |
+| The same for every client, below 8 MiB and not for multipart uploads (chosen) | Bounds the cost of a HEAD. Larger objects behave as S3's multipart objects do. |
 
 The gateway does not store the result, because a read would then change the object's version and fail a
 writer's `if_version`.

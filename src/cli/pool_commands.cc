@@ -45,17 +45,20 @@ Result<void> run_pool_create(AdminConnection& admin, const CreateArguments& argu
 Result<void> run_pool_list(AdminConnection& admin, const AdminArguments& arguments) {
   const Result<MapPointer> map = admin.read_map();
   RECKON_RETURN_IF_ERROR(map);
-  const std::map<PoolId, ObjectUsage> usage_by_pool = fetch_pool_usage(admin, **map);
+  const std::map<PoolId, PoolUsage> usage_by_pool = fetch_pool_usage(admin, **map);
   Json pools = make_pool_array(**map);
   std::vector<TableRow> rows = make_pool_table((*map)->get_pools());
-  rows[0].insert(rows[0].end(), {"OBJECTS", "SIZE"});
+  rows[0].insert(rows[0].end(), {"OBJECTS", "SIZE", "UPLOADS"});
   for (size_t index = 0; index < pools.size(); ++index) {
     const auto usage = usage_by_pool.find((*map)->get_pools()[index].id);
     const bool is_known = usage != usage_by_pool.end();
-    pools[index]["object_count"] = is_known ? Json(usage->second.object_count) : Json();
-    pools[index]["size_bytes"] = is_known ? Json(usage->second.size_bytes) : Json();
-    rows[index + 1].push_back(is_known ? fmt::to_string(usage->second.object_count) : "-");
-    rows[index + 1].push_back(is_known ? format_approximate_size(usage->second.size_bytes) : "-");
+    pools[index]["object_count"] = is_known ? Json(usage->second.objects.object_count) : Json();
+    pools[index]["size_bytes"] = is_known ? Json(usage->second.objects.size_bytes) : Json();
+    pools[index]["upload_bytes"] = is_known ? Json(usage->second.upload_bytes) : Json();
+    rows[index + 1].push_back(is_known ? fmt::to_string(usage->second.objects.object_count) : "-");
+    rows[index + 1].push_back(is_known ? format_approximate_size(usage->second.objects.size_bytes)
+                                       : "-");
+    rows[index + 1].push_back(is_known ? format_approximate_size(usage->second.upload_bytes) : "-");
   }
   if (arguments.prints_json) {
     print_json(pools);

@@ -5,7 +5,7 @@
 
 namespace reckon {
 
-std::map<PoolId, ObjectUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map) {
+std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map) {
   const auto replies = admin.call_up_nodes(map, ListReplicaUsageRequest{});
   std::map<PgId, ReplicaUsage> best_replicas;
   for (const auto& [node_id, reply] : replies) {
@@ -16,14 +16,15 @@ std::map<PoolId, ObjectUsage> fetch_pool_usage(AdminConnection& admin, const Clu
   }
 
   const auto has_answered = [&](NodeId node_id) { return replies.at(node_id).has_value(); };
-  std::map<PoolId, ObjectUsage> usage_by_pool;
+  std::map<PoolId, PoolUsage> usage_by_pool;
   for (const PoolInfo& pool : map.get_pools()) {
     for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
       if (std::ranges::none_of(compute_replica_set(map, pg), has_answered)) {
         usage_by_pool.erase(pool.id);
         break;
       }
-      usage_by_pool[pool.id] += best_replicas[pg].usage;
+      usage_by_pool[pool.id].objects += best_replicas[pg].usage;
+      usage_by_pool[pool.id].upload_bytes += best_replicas[pg].upload_bytes;
     }
   }
   return usage_by_pool;

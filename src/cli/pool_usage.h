@@ -5,8 +5,14 @@
 
 namespace reckon {
 
+struct PoolUsage {
+  ObjectUsage objects;
+  // See PgContents.
+  uint64_t upload_bytes = 0;
+};
+
 // Asks the nodes that are up, and counts each pg by the most complete replica among their replies.
 // Omits a pool that has a pg of which no member answered.
-std::map<PoolId, ObjectUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map);
+std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map);
 
 }  // namespace reckon

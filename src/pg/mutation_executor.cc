@@ -28,6 +28,21 @@ bool is_rewrite(const Mutation& mutation) {
          mutation.conditions.front().kind == ConditionKind::HasVersion;
 }
 
+// Returns whether `mutation` turns an open upload, whose chunks already count toward the quota,
+// into an object.
+bool is_completion(const Mutation& mutation) {
+  const auto removes_marker = [&](const Condition& condition) {
+    return !condition.key.empty() && get_key_space(condition.key) == KeySpace::Upload &&
+           (condition.kind == ConditionKind::Present ||
+            condition.kind == ConditionKind::HasVersion) &&
+           std::ranges::any_of(mutation.companions, [&](const StoredObject& companion) {
+             return companion.key == condition.key && !companion.info.exists();
+           });
+  };
+  return mutation.object.info.kind == ObjectKind::Manifest &&
+         std::ranges::any_of(mutation.conditions, removes_marker);
+}
+
 }  // namespace
 
 MutationExecutor::MutationExecutor(ActivationContext& context)
@@ -152,7 +167,7 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
 Result<void> MutationExecutor::check_space(const Mutation& mutation) {
   if (!mutation.has_put()) return {};
   if (const PoolInfo& pool = *node_.map->find_pool(context_.get_pg().pool);
-      pool.has_reached_quota) {
+      pool.has_reached_quota && !is_completion(mutation)) {
     return make_error(ErrorCode::NoSpace,
                       "put refused: pool {0:?} has reached its quota of {1} bytes; delete objects, "
                       "or raise it with `reckon pool set {0} --quota`",

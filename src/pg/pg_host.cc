@@ -119,7 +119,8 @@ SampleUsageRequest::Reply PgHost::sample_usage() const {
     for (const PgId id : pgs_.list_pool_pgs(pool.id)) {
       const ActiveMember* const member = pgs_.find_pg(id)->get_membership().get_active_member();
       if (member != nullptr && member->get_context().has_whole_history()) {
-        samples[id.pool] += {1, context_.store.get_contents(id).usage.size_bytes};
+        const PgContents contents = context_.store.get_contents(id);
+        samples[id.pool] += {1, contents.usage.size_bytes + contents.upload_bytes};
       }
     }
   }

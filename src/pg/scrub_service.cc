@@ -61,7 +61,9 @@ std::map<PgId, ReplicaUsage> ScrubService::list_replica_usage() const {
   const Store& store = context_.store;
   std::map<PgId, ReplicaUsage> replicas;
   for (const PgId pg : store.list_pgs()) {
-    replicas[pg] = {store.get_replica(pg).claims.count_sequences(), store.get_contents(pg).usage};
+    const PgContents contents = store.get_contents(pg);
+    replicas[pg] = {store.get_replica(pg).claims.count_sequences(), contents.usage,
+                    contents.upload_bytes};
   }
   return replicas;
 }

@@ -54,6 +54,8 @@ struct ReplicaUsage {
   // The replica that claims the most sequence numbers is the most complete one.
   uint64_t claimed_count = 0;
   ObjectUsage usage;
+  // See PgContents.
+  uint64_t upload_bytes = 0;
 };
 
 struct ListReplicaUsageRequest {

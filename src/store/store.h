@@ -59,6 +59,8 @@ struct PgContents {
   // history up to the same watermark.
   VersionDigest digest;
   ObjectUsage usage;
+  // Chunks that belong to no object: those of open uploads, and those that await collection.
+  uint64_t upload_bytes = 0;
 };
 
 struct StoreUsage {

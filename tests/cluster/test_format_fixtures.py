@@ -135,6 +135,8 @@ def test_killed_degraded_cluster_of_a_release_recovers(start_cluster, archive_na
     check_new_writes(cluster, expected)
     cluster.wait_until_healthy()
     assert not any(cluster.read_metric(node, "corrupt") for node in cluster.nodes)
+    # The migration has counted the part of the open upload.
+    assert cluster.query_json("pool", "list")[0]["upload_bytes"] >= 5 * MIB
 
     # The logs and indexes now mix both formats. Node 3 was absent, and must have caught up.
     cluster.kill_daemons(cluster.daemons)

@@ -209,3 +209,35 @@ def test_key_update_applies_to_open_connections(cluster, reckon, gateway):
         result = cluster.run_cli("key", *command, "--read=videos/tenant1/", expected_exit_code=2)
         assert b"whole pool" in result.stderr
     cluster.run_cli("key", "update", "absent", "--read=*", expected_exit_code=3)
+
+
+def test_open_upload_counts_toward_the_quota(cluster, s3):
+    def is_part_refused():
+        try:
+            s3.upload_part(**upload, PartNumber=2, Body=b"")
+        except s3.exceptions.ClientError as error:
+            assert error.response["Error"]["Code"] == "InsufficientCapacity"
+            return True
+
+    create_pool(cluster)
+    upload = {"Bucket": "videos", "Key": "large"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    etag = s3.upload_part(**upload, PartNumber=1, Body=bytes(6 * 2**20))["ETag"]
+    cluster.run_cli("pool", "set", "videos", "--quota=5MiB")
+    wait_until(is_part_refused, "the quota to apply")
+    pool = list_pools(cluster)["videos"]
+    assert (pool["size_bytes"], pool["upload_bytes"]) == (0, 6 * 2**20)
+
+    s3.complete_multipart_upload(
+        **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    wait_until(lambda: list_pools(cluster)["videos"]["size_bytes"], "the members to commit")
+    pool = list_pools(cluster)["videos"]
+    assert (pool["size_bytes"], pool["upload_bytes"]) == (6 * 2**20, 0)
+
+
+def test_bucket_cannot_be_recreated_without_its_quota(cluster, s3):
+    create_pool(cluster)
+    cluster.run_cli("pool", "set", "videos", "--quota=5MiB")
+    with expect_error("AccessDenied"):
+        s3.delete_bucket(Bucket="videos")
+    cluster.run_cli("pool", "delete", "videos")

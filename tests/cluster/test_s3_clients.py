@@ -1,6 +1,7 @@
 """Debian's S3 clients against the gateway, over HTTP and HTTPS."""
 
 import os
+from base64 import b64encode
 from hashlib import md5
 from pathlib import Path
 
@@ -101,6 +102,20 @@ def test_rclone_detects_overwrites_by_other_clients(cluster, python_client, s3, 
             assert (tmp_path / "backup" / key).read_bytes() == content
 
 
+def test_md5_is_computed_only_for_small_objects_of_the_library(python_client, s3):
+    content = os.urandom(1000)
+    python_client.put("default", "small", content)
+    python_client.put("default", "large", bytes(8 << 20))
+    upload = {"Bucket": "default", "Key": "multipart"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    etag = s3.upload_part(**upload, PartNumber=1, Body=content)["ETag"]
+    s3.complete_multipart_upload(
+        **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    small_metadata = {"md5chksum": b64encode(md5(content).digest()).decode()}
+    for key, metadata in {"small": small_metadata, "large": {}, "multipart": {}}.items():
+        assert s3.head_object(Bucket="default", Key=key)["Metadata"] == metadata
+
+
 @pytest.mark.parametrize("gateway", ["http"], indirect=True)
 def test_rclone_uploads_to_a_public_bucket(cluster, gateway, run_rclone, source_directory):
     gateway.publish_bucket(cluster, "default")
@@ -112,7 +127,7 @@ def test_rclone_uploads_to_a_public_bucket(cluster, gateway, run_rclone, source_
 
 
 @pytest.mark.parametrize("gateway", ["http"], indirect=True)
-def test_s3cmd(gateway, run_client, source_directory, tmp_path):
+def test_s3cmd(gateway, s3, run_client, source_directory, tmp_path):
     def run_s3cmd(*arguments):
         return run_client("s3cmd", "--no-ssl", f"--host={gateway.address}",
                           f"--host-bucket={gateway.address}",
@@ -122,6 +137,8 @@ def test_s3cmd(gateway, run_client, source_directory, tmp_path):
     run_s3cmd("mb", "s3://videos")
     run_s3cmd("sync", f"{source_directory}/", "s3://videos/first/")
     run_s3cmd("mv", "--recursive", "s3://videos/first/", "s3://videos/second/")
+    s3.put_object_tagging(Bucket="videos", Key="second/a+b",
+                          Tagging={"TagSet": [{"Key": "team", "Value": "video"}]})
     run_s3cmd("modify", "--add-header=cache-control:max-age=1", "s3://videos/second/a+b")
     for uri in ("s3://videos", "s3://videos/second/a+b"):
         assert b"FULL_CONTROL" in run_s3cmd("info", uri)

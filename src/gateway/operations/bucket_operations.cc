@@ -111,7 +111,8 @@ ResponseTask handle_delete_bucket(const S3Request& request) {
     co_return make_http_error(kBucketNotEmpty, "bucket {:?} has objects", request.bucket_name);
   }
   if (has_error_code(result, ErrorCode::ConditionFailed)) {
-    co_return make_http_error(kAccessDenied, "bucket {:?} is protected against deletion",
+    co_return make_http_error(kAccessDenied,
+                              "bucket {:?} is protected against deletion, or has a quota",
                               request.bucket_name);
   }
   RECKON_CO_RETURN_IF_ERROR(result);

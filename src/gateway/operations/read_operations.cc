@@ -11,6 +11,8 @@ namespace {
 
 // The metadata entry in which rclone looks for an MD5 that the ETag lacks.
 constexpr const char* kRcloneMd5Name = "md5chksum";
+// From this size, the AWS SDKs upload in parts.
+constexpr uint64_t kMaxComputedMd5Size = 8 * kMiB;
 
 bool has_field_with_prefix(const FieldList& fields, std::string_view prefix) {
   return std::ranges::any_of(fields,
@@ -77,9 +79,11 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
 }
 
 // Without an MD5, `rclone sync --checksum` compares only sizes, and misses an overwrite.
+// A multipart object has none in S3 either.
 bool needs_computed_md5(const S3Request& request, const ObjectStat& stat) {
-  return request.http.method == "HEAD" && request.get_header("user-agent").starts_with("rclone/") &&
-         !has_content_md5(stat) && !stat.metadata.contains(kRcloneMd5Name) &&
+  return request.http.method == "HEAD" && stat.size_bytes < kMaxComputedMd5Size &&
+         !has_content_md5(stat) && !is_multipart_object(stat, /*part_count=*/1) &&
+         !stat.metadata.contains(kRcloneMd5Name) &&
          request.identity.has_permission(Permission::Read, request.bucket_name, request.path.key);
 }
 

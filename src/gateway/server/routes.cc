@@ -14,6 +14,9 @@ const Patterns kCheckedHeaders{"x-amz-*", "if-*", "content-range"};
 const Patterns kCommonHeaders{"x-amz-date",       "x-amz-content-sha256",
                               "x-amz-user-agent", "x-amz-api-version",
                               "x-amz-te",         "x-amz-cf-id"};
+// These describe a response. s3cmd repeats them in a copy.
+const Patterns kResponseHeaders{"x-amz-tagging-count", "x-amz-missing-meta", "x-amz-mp-parts-count",
+                                "x-amz-request-id"};
 const Patterns kCommonParameters{"x-id", "X-Amz-*", "x-amz-*"};
 
 // A read accepts any other parameter, because CDNs and players add their own.
@@ -57,7 +60,7 @@ const std::vector<Route> kRoutes{
     {"UploadPart", "PUT", Object, {"uploadId"}, handle_upload_part, Write,
      {"partNumber"}, {kChecksums}},
     {"CopyObject", "PUT", Object, {"x-amz-copy-source"}, handle_copy_object, Write,
-     {}, {kCopyConditions, kSettings, kWriteConditions,
+     {}, {kCopyConditions, kSettings, kWriteConditions, kResponseHeaders,
           {"x-amz-metadata-directive", "x-amz-tagging-directive", "x-amz-checksum-algorithm"}}},
     {"PutObject", "PUT", Object, {}, handle_put_object, Write,
      {}, {kChecksums, kSettings, kWriteConditions}},

@@ -51,7 +51,13 @@ Task<Result<Epoch>> PoolDeleter::handle_request(DeletePoolRequest request) {
 }
 
 Task<Result<Epoch>> PoolDeleter::handle_request(DeleteBucketRequest request) {
-  return handle_request(
+  // Its user could create the bucket again, without the quota.
+  const PoolInfo* const pool = context_.state.get_map()->find_pool(request.pool);
+  if (pool != nullptr && pool->quota_bytes > 0 && pool->phase == PoolPhase::Active) {
+    co_return make_error(ErrorCode::ConditionFailed,
+                         "pool {0:?} has a quota; run `reckon pool delete {0}`", pool->name);
+  }
+  co_return co_await handle_request(
       DeletePoolRequest{.pool = request.pool, .origin = std::move(request.origin)});
 }
 

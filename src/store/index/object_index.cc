@@ -21,6 +21,13 @@ Future<> suspend_if_failed(const Index& index) {
   return is_intact;
 }
 
+int64_t get_upload_bytes(std::string_view key, const ObjectInfo& info) {
+  const auto size_bytes = static_cast<int64_t>(info.size_bytes);
+  if (get_key_space(key) == KeySpace::Chunk && info.kind == ObjectKind::Inline) return size_bytes;
+  return get_key_space(key) == KeySpace::Object && info.kind == ObjectKind::Manifest ? -size_bytes
+                                                                                     : 0;
+}
+
 // `sign` is 1 to add the version and -1 to remove it.
 void count_version(IndexedPg& pg, std::string_view key, const ObjectInfo& info, int64_t sign) {
   const VersionDigest digest = VersionDigest::from_version(key, info.sequence);
@@ -29,6 +36,7 @@ void count_version(IndexedPg& pg, std::string_view key, const ObjectInfo& info, 
   if (!info.exists()) return;
   pg.object_count += change.version_count;
   pg.object_hash_sum += change.hash_sum;
+  pg.upload_bytes += sign * get_upload_bytes(key, info);
   if (get_key_space(key) == KeySpace::Object) {
     pg.usage += {change.version_count, sign * info.size_bytes};
   }
@@ -52,11 +60,13 @@ ObjectRow decode_object_row(std::string_view value) {
 
 void ObjectIndex::restore_state(State state) {
   state_ = std::move(state);
-  if (!state_.has_digests) migrate_rows();
+  if (!state_.has_upload_bytes) migrate_rows();
 }
 
 void ObjectIndex::migrate_rows() {
-  for (auto& [pg, pg_state] : state_.pgs) pg_state.object_count = 0;
+  if (!state_.has_digests) {
+    for (auto& [pg, pg_state] : state_.pgs) pg_state.object_count = 0;
+  }
   uint64_t object_count = 0;
   std::vector<std::pair<Generation, SequenceRow>> tombstones;
   const std::string prefix{IndexKey(IndexTable::Objects)};
@@ -65,11 +75,16 @@ void ObjectIndex::migrate_rows() {
     if (cursor->get_value().empty()) continue;
     const auto [pool, key] = parse_object_row_key(cursor->get_key());
     const ObjectRow row = decode_object_row(cursor->get_value());
-    if (!row.info.exists()) {
+    if (!row.info.exists() && !state_.has_digests) {
       tombstones.push_back({row.generation, {row.info.sequence, std::string(key)}});
     }
     if (!is_visible(pool, row)) continue;
-    state_.pgs.at(PgId{pool, row.pg_index}).add_version(key, row.info);
+    IndexedPg& pg_state = state_.pgs.at(PgId{pool, row.pg_index});
+    if (state_.has_digests) {
+      pg_state.upload_bytes += get_upload_bytes(key, row.info);
+    } else {
+      pg_state.add_version(key, row.info);
+    }
     if (row.info.exists()) ++object_count;
   }
   cursor.reset();
@@ -81,7 +96,7 @@ void ObjectIndex::migrate_rows() {
     index_.erase_value(IndexKey(IndexTable::Tombstones, generation, row.sequence));
     sequences_.put_row(generation, row.sequence, row.key, /*is_tombstone=*/true);
   }
-  state_.has_digests = has_migrated_ = true;
+  state_.has_digests = state_.has_upload_bytes = has_migrated_ = true;
 }
 
 bool ObjectIndex::is_row_cached(PgId pg, std::string_view key) {
@@ -161,7 +176,9 @@ PgContents ObjectIndex::get_contents(PgId pg) const {
   const auto position = state_.pgs.find(pg);
   if (position == state_.pgs.end()) return {};
   const IndexedPg& pg_state = position->second;
-  return {{pg_state.object_count, pg_state.object_hash_sum}, pg_state.usage};
+  return {{pg_state.object_count, pg_state.object_hash_sum},
+          pg_state.usage,
+          static_cast<uint64_t>(std::max<int64_t>(pg_state.upload_bytes, 0))};
 }
 
 Generation ObjectIndex::get_generation(PgId pg) const {

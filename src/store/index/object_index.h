@@ -36,6 +36,8 @@ struct IndexedPg {
   uint64_t object_hash_sum = 0;
   ObjectUsage usage;
   RangeDigests range_digests;
+  // The sizes of the chunks less those of the manifests. Negative while chunks await copying.
+  int64_t upload_bytes = 0;
 
   // Each updates the counts and digests.
   void add_version(std::string_view key, const ObjectInfo& info);
@@ -61,6 +63,8 @@ class ObjectIndex {
     uint64_t data_bytes = 0;
     // False in a checkpoint of format version 1.
     bool has_digests = false;
+    // False in a checkpoint of release 0.1 or 0.2.
+    bool has_upload_bytes = false;
   };
 
   ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, ObjectCache& cache,
@@ -72,7 +76,7 @@ class ObjectIndex {
         empty_ranges_(options) {}
 
   const State& get_state() const { return state_; }
-  // Without digests in `state`, computes them from all rows. Blocks.
+  // Computes the digests and counts that `state` lacks from all rows. Blocks.
   void restore_state(State state);
   // Returns whether restore_state() did so.
   bool has_migrated() const { return has_migrated_; }
@@ -142,7 +146,7 @@ class ObjectIndex {
   SequenceTable sequences_;
   SegmentTable& segments_;
   ObjectCache& cache_;
-  State state_{.has_digests = true};
+  State state_{.has_digests = true, .has_upload_bytes = true};
   bool has_migrated_ = false;
   EmptyRangeTable empty_ranges_;
   // Where the removal of dropped rows continues, so that it need not skip the erased rows.
