@@ -1,6 +1,8 @@
 """A daemon whose file system another program has filled to the last byte."""
 
 import os
+import signal
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -83,6 +85,31 @@ def test_node_with_a_damaged_store_starts_and_recovers(start_cluster, reckon, da
     cluster.wait_until_healthy()
     for key, data in objects.items():
         assert client.get("default", key, timeout=30) == data
+
+
+def test_node_whose_log_has_no_free_block_peers_and_serves_reads(start_cluster, reckon):
+    cluster = start_cluster(monitor_count=1, node_count=1)
+    client = reckon.Client(cluster.config_path)
+    client.put("default", "key", b"data")
+    [node] = cluster.nodes
+    directory = cluster.get_data_directory(node)
+    command = stop_daemon(cluster, node)
+    os.remove(directory / "reserve")
+    process = start_on_full_disk(cluster, node, command)
+    assert client.get("default", "key", timeout=30) == b"data"
+    with pytest.raises((reckon.OutcomeUnknownError, reckon.UnavailableError)):
+        for _ in range(10_000):
+            with suppress(reckon.NotFoundError):
+                client.delete("default", "absent", timeout=5)
+
+    process.send_signal(signal.SIGSTOP)
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 0, "the node to be down")
+    process.send_signal(signal.SIGCONT)
+    cluster.wait_for_status(lambda status: status["pgs"]["read_only"] == status["pgs"]["total"],
+                            "read-only activations")
+    assert client.get("default", "key", timeout=30) == b"data"
+    os.remove(f"/proc/{process.pid}/root{directory}/filler")
+    client.delete("default", "key", timeout=30)
 
 
 def test_monitor_starts_and_commits(start_cluster):

@@ -44,7 +44,9 @@ def test_isolated_replica_refuses_reads_after_an_overwrite(start_routed_cluster)
     assert cluster.run_cli("get", "default/key", "-", host="interactive").stdout == b"new"
     cluster.network.block_ports(itertools.product(cluster.monitors, other_nodes), cluster.PORT)
     # The reader's map still names the isolated node, the only one that it can reach.
+    error_count = cluster.read_metric(isolated_node, "node_request_errors")
     assert read_key(reader).startswith("Unavailable")
+    assert cluster.read_metric(isolated_node, "node_request_errors") > error_count
     cluster.run_cli("get", "default/key", "-", "--timeout=5s", host="interactive",
                     expected_exit_code=ExitCode.UNAVAILABLE)
     cluster.network.unblock_all_links()
