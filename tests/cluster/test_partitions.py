@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 from harness.load import Load
-from harness.processes import BUILD_DIRECTORY, ExitCode
+from harness.processes import BUILD_DIRECTORY, ExitCode, run_command
 
 # Reads the key once for each line of input, and keeps its map in between.
 READER_PROGRAM = """
@@ -22,6 +22,13 @@ for _ in sys.stdin:
 def read_key(reader):
     print(file=reader.stdin, flush=True)
     return reader.stdout.readline().strip()
+
+
+def count_error_replies(cluster, node):
+    lines = run_command(*cluster.get_command_prefix(node), "curl", "--silent", "--noproxy", "*",
+                        f"http://{cluster.get_metrics_address(node)}/metrics").stdout.splitlines()
+    return sum(float(line.split()[-1]) for line in lines
+               if line.startswith(b"reckon_node_request_errors_total"))
 
 
 def test_isolated_replica_refuses_reads_after_an_overwrite(start_routed_cluster):
@@ -44,9 +51,9 @@ def test_isolated_replica_refuses_reads_after_an_overwrite(start_routed_cluster)
     assert cluster.run_cli("get", "default/key", "-", host="interactive").stdout == b"new"
     cluster.network.block_ports(itertools.product(cluster.monitors, other_nodes), cluster.PORT)
     # The reader's map still names the isolated node, the only one that it can reach.
-    error_count = cluster.read_metric(isolated_node, "node_request_errors")
+    error_count = count_error_replies(cluster, isolated_node)
     assert read_key(reader).startswith("Unavailable")
-    assert cluster.read_metric(isolated_node, "node_request_errors") > error_count
+    assert count_error_replies(cluster, isolated_node) > error_count
     cluster.run_cli("get", "default/key", "-", "--timeout=5s", host="interactive",
                     expected_exit_code=ExitCode.UNAVAILABLE)
     cluster.network.unblock_all_links()
