@@ -94,8 +94,9 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
 
   void handle_accept(FileDescriptor socket, Address peer_address) override {
     const bool exceeds_limit = ++shared_.connection_count > options_.max_connection_count;
-    workers_[accepted_count_++ % workers_.size()].add_connection(
-        std::move(socket), std::move(peer_address), exceeds_limit);
+    const uint64_t id = accepted_count_++;
+    workers_[id % workers_.size()].add_connection(std::move(socket), id, std::move(peer_address),
+                                                  exceeds_limit);
   }
 
   EventLoop& loop_;

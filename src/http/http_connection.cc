@@ -61,8 +61,6 @@ HttpResult<HttpRequest> convert_head(const http::request_header<>& head) {
   return request;
 }
 
-std::atomic<uint64_t> connection_count = 0;
-
 }  // namespace
 
 struct HttpConnection::Parser {
@@ -70,8 +68,8 @@ struct HttpConnection::Parser {
   std::optional<http::request_parser<http::buffer_body>> request;
 };
 
-HttpConnection::HttpConnection(ClientSocket& socket)
-    : socket_(socket), id_(++connection_count), parser_(std::make_unique_for_overwrite<Parser>()) {}
+HttpConnection::HttpConnection(ClientSocket& socket, uint64_t id)
+    : socket_(socket), id_(id), parser_(std::make_unique_for_overwrite<Parser>()) {}
 
 HttpConnection::~HttpConnection() = default;
 

@@ -9,7 +9,8 @@ namespace reckon {
 // ByteSource it supplies the body of the current request.
 class HttpConnection final : public ByteSource {
  public:
-  explicit HttpConnection(ClientSocket& socket);
+  // See HttpRequest::connection_id.
+  explicit HttpConnection(ClientSocket& socket, uint64_t id = 0);
   ~HttpConnection() override;
 
   // Returns false if the connection ends, times out or cannot be reused before another request

@@ -45,7 +45,12 @@ Task<bool> StreamingUpload::can_replace_version(ReadResult current) const {
   // ffmpeg can send a playlist before its previous one has committed.
   if (const auto writer = request_.services.shared.uploads.find_writer(make_version_id(sequence))) {
     if (writer->connection_id == http.connection_id) co_return true;
-    if (writer->was_closed) co_return writer->arrival_time <= http.arrival_time + kInputTimeError;
+    const Duration interval = http.arrival_time - writer->arrival_time;
+    // The ids are in the order in which the connections were accepted.
+    const bool is_earlier = abs(interval) > kInputTimeError
+                                ? interval > 0s
+                                : writer->connection_id < http.connection_id;
+    if (writer->was_closed) co_return is_earlier;
   }
   co_return co_await initial_sequence_ == sequence;
 }

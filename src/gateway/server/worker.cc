@@ -47,11 +47,12 @@ Worker::Worker(const ClientConfig& config, SharedState& shared,
         RECKON_ASSERT(result, "{}", result.error().message);
       }) {}
 
-void Worker::add_connection(FileDescriptor socket, Address peer_address, bool exceeds_limit) {
-  loop_.post([this, socket = std::move(socket), peer_address = std::move(peer_address),
+void Worker::add_connection(FileDescriptor socket, uint64_t id, Address peer_address,
+                            bool exceeds_limit) {
+  loop_.post([this, socket = std::move(socket), id, peer_address = std::move(peer_address),
               exceeds_limit]() mutable {
     if (exceeds_limit && !evict_idle_connection()) return refuse_connection(socket);
-    tasks_.spawn(serve_connection(std::move(socket), std::move(peer_address)));
+    tasks_.spawn(serve_connection(std::move(socket), id, std::move(peer_address)));
   });
 }
 
@@ -90,10 +91,10 @@ Task<void> Worker::stop_when_idle(Duration timeout) {
   loop_.stop();
 }
 
-Task<void> Worker::serve_connection(FileDescriptor descriptor, Address peer_address) {
+Task<void> Worker::serve_connection(FileDescriptor descriptor, uint64_t id, Address peer_address) {
   ClientSocket socket(loop_, std::move(descriptor), certificates_.get_context().get(),
                       services_.shared.options.client_timeout);
-  HttpConnection connection(socket);
+  HttpConnection connection(socket, id);
   const auto state =
       connections_.insert(connections_.end(), {&socket, loop_.get_time(), {peer_address}});
   while (co_await connection.wait_for_request()) {

@@ -17,7 +17,7 @@ class Worker {
 
   // Decrements SharedState::connection_count when the connection ends. If `exceeds_limit`, the
   // connection replaces an idle one or is refused.
-  void add_connection(FileDescriptor socket, Address peer_address, bool exceeds_limit);
+  void add_connection(FileDescriptor socket, uint64_t id, Address peer_address, bool exceeds_limit);
 
   // Ends the thread once it has no request in progress, or after `timeout`.
   void request_stop(Duration timeout);
@@ -37,7 +37,7 @@ class Worker {
 
   bool evict_idle_connection();
   void refuse_connection(const FileDescriptor& socket) const;
-  Task<void> serve_connection(FileDescriptor descriptor, Address peer_address);
+  Task<void> serve_connection(FileDescriptor descriptor, uint64_t id, Address peer_address);
   Task<void> serve_request(HttpConnection& connection, RequestContext& context);
   Task<void> stop_when_idle(Duration timeout);
 

@@ -218,6 +218,17 @@ TEST_F(StreamingUploads, ReplaceOnlyTheEarlierUploadsOfAPause) {
   EXPECT_EQ(read_object(), "3");
 }
 
+TEST_F(StreamingUploads, ThatArriveInOneTickFollowTheOrderOfTheirConnections) {
+  const Duration arrival_time = cluster.get_time();
+  for (const uint64_t connection_id : {1, 3, 2}) {
+    const Duration delay = cluster.get_time() - arrival_time;
+    EXPECT_EQ(send_upload(make_upload(std::to_string(connection_id), {connection_id, delay, delay}))
+                  .empty(),
+              connection_id != 2);
+  }
+  EXPECT_EQ(read_object(), "3");
+}
+
 TEST_F(StreamingUploads, ReplaceAnAnsweredUploadOnlyOnItsConnection) {
   S3Call answered = make_upload("answered", {1, 1s, 1s});
   answered.is_connection_closed = [] { return false; };
