@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "The health is not ok. `reckon status` names the causes."
 
+      - alert: ReckonWarnings
+        expr: max(reckon_cluster_warnings) > 0 and min(reckon_cluster_healthy) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node is dead and out, or a pool is at its quota. Run `reckon status`."
+
       - alert: ReckonNoQuorumMargin
         expr: min(reckon_cluster_quorum_margin) < 1
         for: 5m
@@ -75,6 +82,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Storage nodes fail repeatedly. Run `reckon node list`."
+
+      - alert: ReckonGatewayDown
+        expr: up == 0 and on (instance) count_over_time(reckon_gateway_directory_age_seconds[1d])
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The S3 gateway {{ $labels.instance }} does not answer."
 
       - alert: ReckonGatewayKeysStale
         expr: reckon_gateway_directory_age_seconds > 60

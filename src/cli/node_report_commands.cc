@@ -150,7 +150,7 @@ Result<void> run_node_ok_to_stop(AdminConnection& admin, const NodeReportArgumen
   const Result<PgSummary> pgs = admin.call_leader(PreviewStopRequest{listing->selected_ids});
   RECKON_RETURN_IF_ERROR(pgs);
 
-  const bool is_safe = pgs->get_unavailable_count() == 0;
+  const bool is_safe = pgs->get_unavailable_count() == 0 && pgs->needed_nodes.empty();
   const std::string nodes = format_node_ids(listing->selected_ids);
   if (arguments.prints_json) {
     print_json({{"ok_to_stop", is_safe}, {"pgs", make_pg_summary_json(*pgs)}});
@@ -161,6 +161,9 @@ Result<void> run_node_ok_to_stop(AdminConnection& admin, const NodeReportArgumen
                pgs->get_total_count(), *pgs->min_copy_count);
   }
   if (is_safe) return {};
+  if (pgs->get_unavailable_count() == 0) {
+    return make_error(ErrorCode::Unsafe, "stopping {} would leave one copy of some data", nodes);
+  }
   return make_error(ErrorCode::Unsafe, "stopping {} would leave {} pgs blocked and {} read-only",
                     nodes, pgs->get_count(PgState::Blocked), pgs->get_count(PgState::ReadOnly));
 }
@@ -176,7 +179,8 @@ void add_node_report_commands(Command root) {
   add_command("list", "List the storage nodes", "reckon node list\nreckon node list --rack rack2",
               run_node_list);
   add_command("show", "Show a node in detail", "reckon node show 17", run_node_show);
-  add_command("ok-to-stop", "Succeed only if every pg would keep serving without these nodes",
+  add_command("ok-to-stop",
+              "Succeed only if every pg keeps serving, and two copies, without these nodes",
               "reckon node ok-to-stop --rack rack2", run_node_ok_to_stop);
 }
 

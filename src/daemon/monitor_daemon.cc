@@ -56,6 +56,8 @@ void add_monitor_metrics(MetricSet& metrics, const Monitor& monitor) {
   add_node_counts(metrics, *map);
   if (statistics.is_healthy) {
     metrics.add_gauge("reckon_cluster_healthy", "1 if the health is ok.", *statistics.is_healthy);
+    metrics.add_gauge("reckon_cluster_warnings", "Warnings in the status.",
+                      statistics.warning_count);
   }
   if (statistics.pgs) add_pg_metrics(metrics, *statistics.pgs);
 }

@@ -82,6 +82,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
       if (const auto& cluster = leadership->status.get_recent_status()) {
         statistics.pgs = cluster->pgs;
         statistics.is_healthy = cluster->health == Health::Ok;
+        statistics.warning_count = cluster->warnings.size();
       }
     }
     return statistics;

@@ -28,9 +28,10 @@ struct MonitorStatistics {
   // The rest is set only on the leader.
   size_t quorum_count = 0;
   size_t held_down_node_count = 0;
-  // Both are at most MonitorOptions::statistics_interval old.
+  // These are at most MonitorOptions::statistics_interval old.
   std::optional<PgSummary> pgs;
   std::optional<bool> is_healthy;
+  size_t warning_count = 0;
 };
 
 // One monitor process. Not thread-safe.

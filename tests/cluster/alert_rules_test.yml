@@ -54,6 +54,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="ReckonDegraded"}', value: 1}
 
+  - name: a warning and a dead gateway fire although the health is ok
+    interval: 1m
+    input_series:
+      - {series: reckon_monitor_leader, values: 1x20}
+      - {series: reckon_cluster_healthy, values: 1x20}
+      - {series: reckon_cluster_warnings, values: 1x20}
+      - {series: 'reckon_gateway_directory_age_seconds{instance="gateway"}', values: 0x3 stale}
+      - {series: 'up{instance="gateway"}', values: 1x3 0x17}
+      - {series: 'up{instance="other"}', values: 0x20}
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ReckonWarnings"}', value: 1}
+          - {labels: '{alertname="ReckonGatewayDown"}', value: 1}
+
   - name: damped flapping fires although the epoch rises slowly
     interval: 1m
     input_series:

@@ -258,3 +258,30 @@ def test_revocation_ends_the_access_of_a_connected_client(cluster):
         writer.stdin.close()
         assert writer.wait(TIMEOUT_S) == ExitCode.DENIED
     get_error(cluster, "stat", "default/key", exit_code=ExitCode.NOT_FOUND)
+
+
+def test_removed_node_stays_out_after_a_restart(start_cluster):
+    cluster = start_cluster(node_count=4)
+    node = cluster.nodes[3]
+    cluster.run_cli("node", "drain", node.id)
+    cluster.run_cli("node", "remove", node.id)
+    cluster.start_daemons([node])
+    status = cluster.wait_for_status(lambda status: status["nodes"]["up"] == 4, "the restart")
+    assert status["nodes"]["in"] == 3
+    cluster.run_cli("node", "drain", node.id, "--cancel")
+    assert cluster.query_json("status")["nodes"]["in"] == 4
+
+
+def test_dead_node_has_a_warning_until_it_is_declared_lost(start_cluster):
+    cluster = start_cluster("--set=monitor.out_timeout=1s")
+    cluster.kill_daemons(cluster.nodes[:1])
+    status = cluster.wait_for_status(
+        lambda status: status["health"] == "ok" and status["nodes"]["in"] == 5, "the recovery")
+    assert "node 0 stayed down" in status["warnings"][0]
+    cluster.run_cli("node", "lost", 0)
+    cluster.wait_for_status(lambda status: not status["warnings"], "the warning to end")
+
+
+def test_stop_that_leaves_one_of_three_copies_is_refused(cluster):
+    nodes = cluster.locate_replicas("key")[:2]
+    assert "one copy" in get_error(cluster, "node", "ok-to-stop", *(node.id for node in nodes))

@@ -225,6 +225,7 @@ def test_open_upload_counts_toward_the_quota(cluster, s3):
     etag = s3.upload_part(**upload, PartNumber=1, Body=bytes(6 * 2**20))["ETag"]
     cluster.run_cli("pool", "set", "videos", "--quota=5MiB")
     wait_until(is_part_refused, "the quota to apply")
+    assert "reached its quota" in str(cluster.query_json("status")["warnings"])
     pool = list_pools(cluster)["videos"]
     assert (pool["size_bytes"], pool["upload_bytes"]) == (0, 6 * 2**20)
 

@@ -1,5 +1,6 @@
 #include "monitor/admin/node_admin_service.h"
 
+#include "map/feature_level.h"
 #include "monitor/pg_records/pg_health.h"
 
 namespace reckon {
@@ -21,9 +22,21 @@ void invalidate_registrations(StateDraft& draft, NodeLiveness liveness) {
   floor = BootId{std::max(floor, liveness.boot_id).value + 1};
 }
 
+// A supervisor restarts the process of a removed node, which must not undo the removal.
+void record_removed_store(StateDraft& draft, NodeId id) {
+  constexpr size_t kMaxStoreCount = 1024;
+  const NodeInfo* const node = draft.get_map().find_node(id);
+  if (node == nullptr || draft.get_map().get_settings().feature_level < kRelease03FeatureLevel)
+    return;
+  std::vector<StoreId>& stores = draft.edit_cluster_record().removed_stores;
+  if (stores.size() == kMaxStoreCount) stores.erase(stores.begin());
+  stores.push_back(node->store_id);
+}
+
 void apply_action(StateDraft& draft, NodeAction action, NodeId id) {
   NodeLiveness liveness = draft.get_map().get_liveness(id);
   if (action == NodeAction::Remove) {
+    record_removed_store(draft, id);
     if (draft.edit_map().remove_node(id)) invalidate_registrations(draft, liveness);
     return;
   }

@@ -94,6 +94,29 @@ void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetec
   if (auto warning = describe_differing_pgs(damage)) status.warnings.push_back(std::move(*warning));
 }
 
+// These leave the health ok, but do not end by themselves.
+std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const ClusterMap& map) {
+  std::set<NodeId> dead_nodes;
+  for (const NodeInfo& node : map.get_nodes()) {
+    const NodeLiveness liveness = map.get_liveness(node.id);
+    if (!liveness.is_up && !liveness.is_in && !liveness.is_lost &&
+        !state.get_node_record(node.id).is_drained) {
+      dead_nodes.insert(node.id);
+    }
+  }
+  std::vector<std::string> warnings;
+  if (!dead_nodes.empty()) {
+    warnings.push_back(
+        fmt::format("{} stayed down and {} marked out; restart each, or run `reckon node lost`",
+                    format_node_ids(dead_nodes), dead_nodes.size() == 1 ? "was" : "were"));
+  }
+  for (const PoolInfo& pool : map.get_pools()) {
+    if (!pool.has_reached_quota) continue;
+    warnings.push_back(fmt::format("pool {:?} has reached its quota and refuses puts", pool.name));
+  }
+  return warnings;
+}
+
 }  // namespace
 
 StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness,
@@ -160,6 +183,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
   if (status.pgs.get_unavailable_count() == 0) {
     status.health = status.warnings.empty() ? Health::Ok : Health::Degraded;
   }
+  std::ranges::copy(list_operator_tasks(context_.state, *map), std::back_inserter(status.warnings));
   co_return status;
 }
 
@@ -216,6 +240,11 @@ Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& re
   co_await context_.scan_pg_records(map, [&](PgId pg, const PgRecord& record) {
     if (!has_holder_among(*map, record, request.node_ids)) return;
     add_pg_to_summary(summary, *map, pg, record, {});
+    // A pool with two replicas has one copy during any restart.
+    if (map->find_pool(pg.pool)->replica_count > 2 &&
+        assess_availability(*map, record).copy_count == 1) {
+      summary.needed_nodes.insert(request.node_ids.begin(), request.node_ids.end());
+    }
   });
   co_return summary;
 }

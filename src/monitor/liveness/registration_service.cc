@@ -112,6 +112,11 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
   record.is_stopped = false;
   record.key_name = request.key_name;
   record.mount_point = request.mount_point.path;
+  if (std::ranges::count(draft.get_cluster_record().removed_stores, node.store_id) > 0) {
+    spdlog::warn("node {} was removed, so it registers as drained", node.id);
+    record.is_drained = true;
+    std::erase(draft.edit_cluster_record().removed_stores, node.store_id);
+  }
   liveness_.admit_process(draft, node.id);
   spdlog::info("registering node {} with boot id {}", node.id, liveness.boot_id);
   return {};

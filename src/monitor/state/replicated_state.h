@@ -48,6 +48,9 @@ struct ClusterRecord {
   // The nodes that have become or ceased to be witnesses since the oldest map that a cold start
   // could recover. Absent until a map of feature level 3 has been confirmed.
   std::optional<std::set<NodeId>> changed_witnesses;
+  // Feature level 3. Those of the last removed nodes, oldest first. Each registers again as
+  // drained.
+  std::vector<StoreId> removed_stores;
 };
 
 // The new values of everything that a batch of edits has changed.

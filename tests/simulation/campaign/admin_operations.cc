@@ -59,7 +59,8 @@ Task<void> reweight_isolated_node(FaultContext& context) {
   context.network.rejoin_machine(node.get_machine());
 }
 
-// The supervisor restarts a removed node, which then joins again with its old store.
+// The supervisor restarts a removed node, which joins again with its old store once its drain is
+// cancelled.
 Task<void> drain_node(FaultContext& context) {
   const SimulatedNode& node = context.draw_node();
   if (!is_in_map(context, node) || !context.budget.reserve_removal(node)) co_return;
@@ -74,7 +75,8 @@ Task<void> drain_node(FaultContext& context) {
   for (int attempt_count = 0; attempt_count < 20; ++attempt_count) {
     if (co_await context.cluster.call_admin(
             ChangeNodesRequest{NodeAction::Remove, {node.get_id()}})) {
-      co_return;
+      co_await context.sleep_for_fault_duration();
+      co_return co_await change_node(context, NodeAction::CancelDrain, node);
     }
     co_await context.sleep_for(300ms);
   }
