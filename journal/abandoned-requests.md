@@ -55,7 +55,7 @@ during a long one no longer knows its age.
 Ages alone would lose the last playlist, which ffmpeg often sends before the previous one has committed. So
 the gateway remembers which request wrote the last 65,536 versions of streaming uploads. Faster than real
 time, two playlists arrive within one tick of the kernel, and 2 of 8 streams kept an earlier one. Such a tie now
-goes to the connection that was accepted last.
+goes to the connection that was accepted last, and 24 of 24 were complete.
 
 ## ffmpeg loses segments by itself
 
