@@ -85,8 +85,9 @@ class Reckon(System):
 
     @contextmanager
     def disable_data_cache(self) -> Iterator[System]:
-        # A second cluster, because the size of the object cache is fixed when a node starts.
-        arguments = (*self.start_arguments, "--set", "store.object_cache_size=0B")
+        # A second cluster, because the sizes of the object caches are fixed when a node starts.
+        arguments = (*self.start_arguments, "--set", "store.object_cache_size=0B",
+                     "--set", "store.large_object_cache_size=0B")
         cluster = self.enter_context(Reckon(*arguments, program=self.program))
         cluster.start_cluster()
         with cluster.disable_page_cache():

@@ -81,6 +81,7 @@ void read_store_options(ConfigReader& reader, StoreOptions& options) {
   read_positive_size(reader, "store.direct_write_size", options.direct_write_bytes);
   reader.read_size("store.page_cache_budget", options.page_cache_budget_bytes);
   reader.read_size("store.object_cache_size", options.object_cache_bytes);
+  reader.read_size("store.large_object_cache_size", options.large_object_cache_bytes);
   read_positive(reader, "store.scrub_interval", options.scrub_interval);
 }
 

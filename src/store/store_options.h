@@ -53,6 +53,8 @@ struct StoreOptions {
   Duration summary_delay = 1s;
   // The most memory for small objects that are read repeatedly. See journal/object-cache.md.
   uint64_t object_cache_bytes = 128 * kMiB;
+  // The same for all other objects. See journal/large-object-cache.md.
+  uint64_t large_object_cache_bytes = 256 * kMiB;
   // The amount of log that starts a checkpoint, which bounds the replay time.
   uint64_t checkpoint_interval_bytes = 512 * kMiB;
   // The number of log records and index changes that does the same.

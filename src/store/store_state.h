@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/log/page_cache_budget.h"
+#include "store/read/record_cache.h"
 #include "store/replica/replica_table.h"
 #include "store/store_identity.h"
 
@@ -26,6 +27,7 @@ struct StoreState {
         index(std::move(opened_index)),
         segments(scheduler, file_system, *index, options),
         scanner(scheduler, *index, options),
+        record_cache(scheduler, options.large_object_cache_bytes),
         object_cache(options.object_cache_bytes),
         objects(*index, scanner, segments, object_cache, options),
         replicas(*index, objects) {}
@@ -37,6 +39,7 @@ struct StoreState {
   std::unique_ptr<Index> index;
   SegmentTable segments;
   IndexScanner scanner;
+  RecordCache record_cache;
   ObjectCache object_cache;
   ObjectIndex objects;
   ReplicaTable replicas;

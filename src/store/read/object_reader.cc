@@ -1,5 +1,6 @@
 #include "store/read/object_reader.h"
 
+#include "common/event_counter.h"
 #include "common/result.h"
 
 namespace reckon {
@@ -65,14 +66,38 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
       clamp_range(row.info.kind == ObjectKind::Inline ? range : ByteRange(), location.data_size);
   const ByteRange blocks = expand_to_blocks(range, location.data_size);
   Read read{pg, std::string(key), row.info.sequence, location, range, blocks, std::move(on_done)};
+  const bool is_cacheable =
+      source == ReadSource::PageCache && location.data_size > ObjectCache::kMaxDataSize;
+  if (is_cacheable && try_cached_read(read)) return;
   if (blocks.offset > 0) return scope_.spawn(read_header_and_blocks(std::move(read), source));
 
+  auto handle_contents = [this, is_cacheable,
+                          read = std::move(read)](Result<Bytes> result) mutable {
+    const Bytes contents = std::move(result).value_or(Bytes());
+    auto object = decode_object(read, contents, contents.slice(read.location.header_size));
+    if (is_cacheable && object && contents.size() == read.location.get_size()) {
+      state_.record_cache.record_miss(read.location.position, contents.view());
+    }
+    finish_read(read, std::move(object));
+  };
   log_.read_range(location.position, location.header_size + blocks.length,
-                  guard_.bind([this, read = std::move(read)](Result<Bytes> result) mutable {
-                    const Bytes contents = std::move(result).value_or(Bytes());
-                    finish_read(read, contents, contents.slice(read.location.header_size));
-                  }),
-                  source);
+                  guard_.bind(std::move(handle_contents)), source);
+}
+
+bool ObjectReader::try_cached_read(Read& read) {
+  const Bytes* const record = state_.record_cache.find_record(read.location.position);
+  if (record == nullptr) return false;
+  auto object = decode_object(
+      read, *record,
+      record->slice(read.location.header_size + read.blocks.offset, read.blocks.length));
+  if (!object) {
+    RECKON_COUNT_EVENT("store_cached_object_damaged");
+    state_.record_cache.erase_record(read.location.position);
+    return false;
+  }
+  ++state_.statistics.object_cache_hit_count;
+  read.on_done(std::move(*object));
+  return true;
 }
 
 Task<void> ObjectReader::read_header_and_blocks(Read read, ReadSource source) {
@@ -84,20 +109,25 @@ Task<void> ObjectReader::read_header_and_blocks(Read read, ReadSource source) {
                                            read.blocks.length, source);
   const Bytes header = (co_await header_read).value_or(Bytes());
   const Bytes blocks = (co_await blocks_read).value_or(Bytes());
-  finish_read(read, header, blocks);
+  finish_read(read, decode_object(read, header, blocks));
 }
 
-void ObjectReader::finish_read(Read& read, const Bytes& header, const Bytes& blocks) {
-  const LogPosition position = read.location.position;
-  auto decoded = state_.codec.decode_header(header, position);
+std::optional<StoredObject> ObjectReader::decode_object(const Read& read, const Bytes& header,
+                                                        const Bytes& blocks) const {
+  auto decoded = state_.codec.decode_header(header, read.location.position);
   StoredObject* const object = decoded ? find_record_object(decoded->record) : nullptr;
-  if (object != nullptr && decoded->location == read.location && object->key == read.key &&
-      object->info.sequence == read.sequence && blocks.size() == read.blocks.length &&
-      RecordCodec::verify_blocks(header.view(), read.blocks.offset, blocks.view())) {
-    object->data = blocks.slice(read.range.offset - read.blocks.offset, read.range.length);
-    return read.on_done(std::move(*object));
+  if (object == nullptr || decoded->location != read.location || object->key != read.key ||
+      object->info.sequence != read.sequence || blocks.size() != read.blocks.length ||
+      !RecordCodec::verify_blocks(header.view(), read.blocks.offset, blocks.view())) {
+    return std::nullopt;
   }
+  object->data = blocks.slice(read.range.offset - read.blocks.offset, read.range.length);
+  return std::move(*object);
+}
 
+void ObjectReader::finish_read(Read& read, std::optional<StoredObject> object) {
+  if (object) return read.on_done(std::move(*object));
+  const LogPosition position = read.location.position;
   const auto row = state_.objects.find_row(read.pg, read.key);
   if (row && row->location == read.location) state_.objects.mark_corrupt(read.pg, read.key);
   read.on_done(make_error(ErrorCode::Corrupt,

@@ -14,7 +14,7 @@ class ObjectReader {
   // See Store::read_object().
   void read_object(PgId pg, std::string_view key, ByteRange range,
                    Callback<Result<StoredObject>> on_done);
-  // As above, but neither reads nor fills the object cache.
+  // As above, but neither reads nor fills the ObjectCache. ReadSource::Disk uses no cache at all.
   void read_from_log(PgId pg, std::string_view key, ByteRange range, ReadSource source,
                      Callback<Result<StoredObject>> on_done);
 
@@ -32,7 +32,12 @@ class ObjectReader {
 
   void insert_into_cache(PgId pg, const StoredObject& object);
   Task<void> read_header_and_blocks(Read read, ReadSource source);
-  void finish_read(Read& read, const Bytes& header, const Bytes& blocks);
+  // Completes `read` and returns true if the RecordCache has an intact copy of its blocks.
+  bool try_cached_read(Read& read);
+  // Returns nothing if `header` or `blocks` is invalid.
+  std::optional<StoredObject> decode_object(const Read& read, const Bytes& header,
+                                            const Bytes& blocks) const;
+  void finish_read(Read& read, std::optional<StoredObject> object);
 
   StoreState& state_;
   SegmentLog& log_;
