@@ -1,8 +1,8 @@
 """Runs the same loads on each system in turn, on a new cluster for each run. Prints CSV.
 
 A virtual disk's speed changes with time and with its history, so fio measures it directly after
-each load that it bounds, and `disk_fraction` is the load's share of that rate. The last table has
-the medians over the runs.
+each load that it bounds and for as long, and `disk_fraction` is the load's share of that rate. The
+last table has the medians over the runs.
 """
 
 import argparse
@@ -71,19 +71,22 @@ def create_system(description: str, node_count: int, osd_size_mib: int) -> Syste
     return Reckon("--nodes", node_count, *start_arguments, program=Path(program))
 
 
-def measure_disk_limit(load_name: str, fio_directory: Path) -> float:
+def measure_disk_limit(load_name: str, duration_s: int, fio_directory: Path) -> float:
     """Returns the operations per second that the disk allows now."""
     fio_name, operations_per_request = DISK_LIMITS[load_name]
     with TemporaryDirectory() as new_directory:
         # An append needs new files. The other loads reuse theirs.
         directory = Path(new_directory) if "append" in fio_name else fio_directory
-        return operations_per_request * measure_disk(directory, FIO_OPTIONS[fio_name])["ops_per_s"]
+        row = measure_disk(directory, FIO_OPTIONS[fio_name], duration_s)
+    return operations_per_request * row["ops_per_s"]
 
 
 def measure_with_limit(system: System, load_name: str, duration_s: int, fio_directory: Path) -> Row:
     load = LOADS[load_name]
-    row = measure_load(system, replace(load, duration_s=duration_s or load.duration_s))
-    limit = measure_disk_limit(load_name, fio_directory) if load_name in DISK_LIMITS else 0
+    duration_s = duration_s or load.duration_s
+    row = measure_load(system, replace(load, duration_s=duration_s))
+    is_disk_bound = load_name in DISK_LIMITS
+    limit = measure_disk_limit(load_name, duration_s, fio_directory) if is_disk_bound else 0
     fraction = row["ops_per_s"] / limit if limit else 0
     return row | {"disk_limit_ops_per_s": limit, "disk_fraction": fraction}
 

@@ -28,13 +28,13 @@ TCP_ARGUMENTS = {
 }
 
 
-def measure_disk(directory: Path, options: str) -> Row:
+def measure_disk(directory: Path, options: str, duration_s: int = 2) -> Row:
     # As in a node, large buffers consist of huge pages, which can double the rate.
     job = json.loads(run_command(
         "env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1",
         "fio", "--output-format=json", "--name=limit", f"--directory={directory}", "--size=384M",
         "--numjobs=6", "--group_reporting", "--ioengine=io_uring", "--direct=1", "--time_based",
-        "--runtime=2", "--iomem_align=2M", *options.split(),
+        f"--runtime={duration_s}", "--iomem_align=2M", *options.split(),
     ).stdout)["jobs"][0]
     result = max(job["read"], job["write"], key=lambda direction: float(direction["iops"]))
     return {"ops_per_s": result["iops"], "mean_ms": result["lat_ns"]["mean"] / 1e6}
