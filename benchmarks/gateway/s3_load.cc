@@ -22,6 +22,7 @@ namespace http = boost::beast::http;
 
 constexpr double kZipfExponent = 0.8;
 constexpr size_t kContentOffsetCount = kMiB;
+constexpr size_t kReadSize = 128 * kKiB;
 
 struct Options : LoadOptions {
   uint16_t port = 0;
@@ -80,12 +81,33 @@ class LoadThread {
         encode_hex(compute_hmac_sha256(signing_key_, string_to_sign)));
   }
 
+  // Compares each read with `expected_body` in the receive buffer, which a body parser would copy.
+  static asio::awaitable<void> verify_response(asio::ip::tcp::socket& socket,
+                                               boost::beast::flat_buffer& input, uint64_t index,
+                                               std::string_view expected_body) {
+    http::response_parser<http::empty_body> parser;
+    parser.body_limit(UINT64_MAX);
+    co_await http::async_read_header(socket, input, parser, asio::use_awaitable);
+    RECKON_ASSERT(parser.get().result_int() == 200, "object {}: status {}", index,
+                  parser.get().result_int());
+    RECKON_ASSERT(parser.content_length() == expected_body.size(),
+                  "object {} has the wrong Content-Length", index);
+    while (true) {
+      const std::string_view part(static_cast<const char*>(input.data().data()), input.size());
+      RECKON_ASSERT(expected_body.starts_with(part), "object {} is wrong", index);
+      expected_body.remove_prefix(part.size());
+      input.clear();
+      if (expected_body.empty()) co_return;
+      input.commit(co_await socket.async_read_some(input.prepare(kReadSize), asio::use_awaitable));
+    }
+  }
+
   asio::awaitable<void> run_connection() {
     asio::ip::tcp::socket socket(context_);
     socket.connect({asio::ip::address_v4::loopback(), options_.port});
     socket.set_option(asio::ip::tcp::no_delay(true));
     boost::beast::flat_buffer input;
-    input.reserve(64 * kKiB);
+    input.reserve(kReadSize);
     while (absl::Now() < phase_.end_time) {
       const uint64_t index =
           phase_.is_put ? phase_.next_put_index++ : popularity_.draw_index(random_generator_);
@@ -98,12 +120,8 @@ class LoadThread {
       const absl::Time start_time = absl::Now();
       const std::array<asio::const_buffer, 2> output{asio::buffer(head), asio::buffer(body)};
       co_await asio::async_write(socket, output, asio::use_awaitable);
-      http::response<http::string_body> response;
-      co_await http::async_read(socket, input, response, asio::use_awaitable);
+      co_await verify_response(socket, input, index, phase_.is_put ? "" : content);
       const absl::Time end_time = absl::Now();
-
-      RECKON_ASSERT(response.result_int() == 200, "object {}: {}", index, response.body());
-      RECKON_ASSERT(phase_.is_put || response.body() == content, "object {} is wrong", index);
       if (end_time >= phase_.window_start && end_time < phase_.end_time) {
         latencies_.record_latency(absl::ToChronoNanoseconds(end_time - start_time));
       }

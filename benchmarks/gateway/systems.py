@@ -74,7 +74,7 @@ class S3System(System):
 
     def get_load_command(self, thread_count: int) -> list[object]:
         return [
-            BUILD_DIRECTORY / "benchmarks/gateway/s3_load", "--threads", 8, "--port", self.port,
+            BUILD_DIRECTORY / "benchmarks/gateway/s3_load", "--threads", 16, "--port", self.port,
             "--access-key-id", self.access_key_id, "--secret", self.secret,
         ]
 
