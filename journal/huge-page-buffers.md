@@ -23,5 +23,5 @@ Recycled segments and a second log were not built.
 ## The gain holds only for bursts on this disk
 
 Over 20 s, Reckon made 288, 326 and 294 puts/s, and Ceph 256, 331 and 332. Two seconds of fio directly
-afterwards allowed 1,404 to 1,658. The host probably absorbs a burst in its cache and sustains about
-900 MiB/s; no long run of fio has confirmed that.
+afterwards allowed 1,404 to 1,658. On another guest, six writers of 8 MiB peaked at over 4,400 MiB/s, but averaged 1,091 MiB/s over
+11 s of appends and 1,459 over 12 s of overwrites. `compare.py` therefore runs fio for as long as the load.

@@ -8,8 +8,8 @@ of 1 MiB in flight, in three alternating runs of 2 s.
 |---|---|---|---|
 | Uncached | Through the page cache | 1,649, 1,697, 1,854 | 1,868, 2,080, 1,947 |
 | | Direct at the first miss (chosen) | 2,133, 2,010, 2,026 | 1,610, 1,769, 1,688 |
-| Cached | From the page cache (chosen) | 7,452, 7,210, 7,287 | 2,234, 2,161, 2,185 |
-| | From `RecordCache`, 256 MiB of log records in each node | 9,375, 9,356, 9,380 | 1,631, 1,586, 1,565 |
+| Cached | From the page cache | 7,452, 7,210, 7,287 | 2,234, 2,161, 2,185 |
+| | From `RecordCache`, 256 MiB of log records in each node (chosen) | 9,375, 9,356, 9,380 | 1,631, 1,586, 1,565 |
 | | That, and encryption without a preceding copy | 9,638, 9,568, 9,539 | 1,538, 1,505, 1,533 |
 | | That cache, and sends of 256 KiB | 9,296, 9,555, 9,790 | 1,610, 1,532, 1,522 |
 
@@ -19,5 +19,44 @@ The last two save at most 6%, and were not kept.
 the page cache. The page cache uses a server's free memory without configuration, but an object that is
 read repeatedly costs two disk reads instead of one.
 
-`RecordCache` is commit 08482e1. It was keyed by log position, so it needed no invalidation, and each hit
-was verified. It never released its memory, which `test_memory.py` detected, and commit df7063a removed it.
+`RecordCache` is keyed by log position, so it needs no invalidation, and each hit is verified. Its first
+version never released its memory, which `test_memory.py` detected. It now empties after 5 to 10 s without
+a large read. It helps only objects that are read again within 256 MiB of other reads, such as the newest
+segments of a live stream.
+
+## What else did not help a cached get
+
+Three alternating runs of 4 s on a 32-vCPU Zen 3 guest.
+
+| Option | Gets/s | Node CPU, us |
+|---|---|---|
+| No record cache | 7,493, 7,273, 7,254 | 2,254, 2,294, 2,292 |
+| The record cache (chosen) | 9,496, 9,393, 9,320 | 1,609, 1,628, 1,639 |
+| That, and the cipher reads the object instead of a copy | 9,340, 9,519, 9,600 | 1,605, 1,577, 1,562 |
+| Both, and `MSG_MORE` within a frame | 9,556, 9,462, 9,417 | 1,598, 1,607, 1,626 |
+
+The copy before the cipher was 6% of the machine's profile, but its cost is the cache miss, which moves to
+the cipher. A batch of 128 KiB is two loopback segments and 282 bytes, so we expected `MSG_MORE` to save a
+third of the packets' cost. Neither was kept.
+
+| Not built | Reason |
+|---|---|
+| Encrypting from a mapping of the page cache | A page can be evicted and read again between its verification and its encryption, and a read error becomes SIGBUS. |
+| AES-GCM with 256-bit VAES, which Zen 3 has | intel-ipsec-mb 1.3 uses VAES only with AVX-512, and we write no cipher of our own. |
+
+## More large reads in flight
+
+Two alternating runs of 5 s of uncached gets on that guest, whose disk then read 4,313 MiB/s.
+
+| Large reads in flight in a node | Gets/s | p50 / p99, ms |
+|---|---|---|
+| 4 (kept) | 2,542, 2,469 | 23 / 158, 23 / 174 |
+| 8 | 2,439, 2,516 | 31 / 121, 36 / 90 |
+| 16 | 2,779, 2,822 | 35 / 67, 34 / 66 |
+
+Sixteen gain 12%, but put four times as many bytes ahead of each small read in the device's queue.
+
+Most of the remaining gap is probably the reads that fill the page cache, because they use ordinary pages
+([huge-page-buffers.md](huge-page-buffers.md)). The benchmark evicts each object and reads it again, so in
+these runs a third of the reads were an object's 2nd, 4th or 8th miss. A rarer admission would improve this
+benchmark, and cost real workloads disk reads.

@@ -42,3 +42,16 @@ One run of `benchmarks.gateway.compare` on 8 of those shared cores, before that 
 Each thread's client first fetched its map lazily. With every monitor down, a thread that had served no
 request then answered 503 while the others served. The test missed this twice: it used one connection,
 and it left one monitor alive, which still hands out maps. Threads now fetch the map when they start.
+
+## Against MinIO and SeaweedFS
+
+The load generator had 8 threads and took 557 us for a get of 667 kB, which limited it to 14,000 a second.
+It now has 16, and compares each read in the receive buffer: 312 us against this gateway and 397 against
+MinIO. In single runs of 4 to 6 s, that took MinIO from 10,208 to 10,774 gets/s and the gateway from 11,085
+to 13,265. With 16 and 32 threads the gateway reached 14,566 and 14,464. The default stays at 8, because each
+thread has its own connections to every node.
+
+SeaweedFS 4.18 wrote only 394 kB to the disk for each put of 667 kB with three replicas, although its bucket
+had `fs.configure -fsync`. Under `strace`, its processes made no sync call for 100 S3 puts. For 20 puts
+through its filer's HTTP interface they made 20, one for the three replicas of each. Its S3 puts are
+therefore not durable when they are acknowledged.

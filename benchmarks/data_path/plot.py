@@ -16,9 +16,6 @@ COMPARISON_PANELS = [
     ("Uncached 4 KiB get, ops/s", "get-uncached", "ops_per_s"),
     ("4 KiB put, ops/s", "put", "ops_per_s"),
     ("Depth-1 get, p50 ms", "get-depth-1", "read_p50_ms"),
-    ("Cached 1 MiB get, MiB/s", "get-1m-cached", "ops_per_s"),
-    ("Uncached 1 MiB get, MiB/s", "get-1m-uncached", "ops_per_s"),
-    ("1 MiB put, MiB/s", "put-1m", "ops_per_s"),
     ("Depth-1 put, p50 ms", "put-depth-1", "write_p50_ms"),
 ]
 SYSTEM_COLORS = {"ceph": "tab:gray", "reckon": "tab:blue"}
@@ -39,8 +36,8 @@ def read_first_table(name: str) -> list[dict[str, str]]:
 
 def plot_comparison() -> Figure:
     rows = read_first_table("compare.csv")
-    figure = Figure(figsize=(10, 5), layout="constrained")
-    for axes, (title, load, column) in zip(figure.subplots(2, 4).flat, COMPARISON_PANELS):
+    figure = Figure(figsize=(10, 3), layout="constrained")
+    for axes, (title, load, column) in zip(figure.subplots(1, 5), COMPARISON_PANELS):
         for system, color in SYSTEM_COLORS.items():
             values = [float(row[column]) for row in rows
                       if (row["system"], row["load"]) == (system, load)]
