@@ -43,6 +43,7 @@ void MapTracker::handle_header(const ReplyHeader& header, MonotonicTime time) {
   cluster_time_ = header.cluster_time;
   last_reply_time_ = time;
   poll_error_.reset();
+  context_.node_health.set_slow_nodes(header.slow_nodes);
   context_.counters.map_update_bytes += header.map_update.encoded.size();
   if (header.map_stamp == stamp_) return;
 

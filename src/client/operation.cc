@@ -104,7 +104,9 @@ void Operation::record_reply(const Attempt& attempt, const ReplyHeader& header,
   // Any other refusal may have waited for a failover, which is no queue.
   if (!header.error) {
     record_host_speed(attempt, /*is_answered=*/true, time);
-    get_window().record_reply(kind_, time - attempt.send_time, attempt.opens_connection, time);
+    if (!is_isolated_delay(attempt, time)) {
+      get_window().record_reply(kind_, time - attempt.send_time, attempt.opens_connection, time);
+    }
   } else if (header.error->code == ErrorCode::Overloaded) {
     get_window().record_overload(kind_, time);
   }
@@ -120,6 +122,14 @@ void Operation::record_host_speed(const Attempt& attempt, bool is_answered, Mono
   if (node != nullptr && (is_slow || is_answered)) {
     get_context().node_health.record_host_speed(*node, is_slow, time);
   }
+}
+
+// A few slow machines would otherwise keep every client from hedging. The latency of a mutation
+// always counts, because no other node can take its load.
+bool Operation::is_isolated_delay(const Attempt& attempt, MonotonicTime time) const {
+  return kind_ == RequestKind::Read && channel_ == Channel::Data &&
+         get_context().node_health.is_overtaken(attempt.send_time) &&
+         time - attempt.send_time > get_window().get_timeout(kind_, attempt.opens_connection);
 }
 
 void Operation::record_success(const Attempt& attempt, size_t data_size_bytes, MonotonicTime time) {
@@ -141,7 +151,8 @@ void Operation::handle_call_error(uint32_t number, const Error& error) {
   if (attempt.relay) {
     get_context().relays.remove_relay(attempt.node);
   } else if (attempt.is_datagram && error.code != ErrorCode::Timeout) {
-    require_connection();
+    if (time - attempt.send_time <= datagram::DatagramClient::kMaxRefusalDelay)
+      require_connection();
   } else if (attempt.boot_id == get_map().get_liveness(attempt.node).boot_id) {
     const bool is_unreachable =
         error.code == ErrorCode::ConnectFailed || error.code == ErrorCode::ConnectionLost;

@@ -107,6 +107,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_call_error(uint32_t number, const Error& error);
   Attempt finish_attempt(uint32_t number);
   void record_reply(const Attempt& attempt, const ReplyHeader& header, MonotonicTime time);
+  // Returns whether `attempt` is late only because of its own target or path.
+  bool is_isolated_delay(const Attempt& attempt, MonotonicTime time) const;
   // `attempt` has taken until `time`, or longer unless `is_answered`.
   void record_host_speed(const Attempt& attempt, bool is_answered, MonotonicTime time);
   void record_success(const Attempt& attempt, size_t data_size_bytes, MonotonicTime time);
@@ -124,6 +126,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
 
   // First attempts. Returns false, with no effect, unless one is due.
   bool try_start_first_attempt(MonotonicTime time);
+  // The same for an operation whose datagrams were lost in an outage.
+  bool try_restart_after_outage(MonotonicTime time);
   // Returns whether `node` is silent on every known path, although the client is served quickly.
   bool has_failed_alone(NodeId node, MonotonicTime time) const;
   void handle_permit();
@@ -133,6 +137,10 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_timer();
   // Returns false if the latest attempt is still being transferred.
   bool mark_overdue_attempts(MonotonicTime time);
+  // Returns how long `node` has left this operation unanswered.
+  Duration get_silence_duration(NodeId node, MonotonicTime time) const;
+  // Returns whether a broken link explains the silence of `node` better than a queue does.
+  bool may_be_broken_link(NodeId node, MonotonicTime time) const;
   void release_overdue_permit(MonotonicTime time);
   void take_next_path();
   std::optional<NodeId> find_timed_out_target(const ReplicaSet& targets, MonotonicTime time);
@@ -184,6 +192,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // The relays that have an unanswered ping of this operation.
   std::vector<Destination> pinged_relays_;
   uint32_t ping_count_ = 0;
+  MonotonicTime last_ping_time_ = MonotonicTime::min();
   bool has_asked_last_ = false;
   ExecutionTracker executions_;
   ReplicaSet corrupt_nodes_;

@@ -46,6 +46,13 @@ bool Operation::try_start_first_attempt(MonotonicTime time) {
   return true;
 }
 
+// These are the oldest operations. In the queue of the budget they would wait for the whole
+// backlog.
+bool Operation::try_restart_after_outage(MonotonicTime time) {
+  const NodeHealth& health = get_context().node_health;
+  return attempts_.discard_datagrams(health.get_outage_end_time()) && try_start_first_attempt(time);
+}
+
 bool Operation::has_failed_alone(NodeId node, MonotonicTime time) const {
   ClientContext& context = get_context();
   return context.node_health.is_faulty(node) && context.has_spare_capacity(time) &&
@@ -104,6 +111,7 @@ void Operation::handle_timer() {
   const MonotonicTime time = context.scheduler.get_time();
   if (fail_if_final(time)) return;
   if (permit_.is_waiting()) return start_timer(context.options.max_retry_delay, time);
+  if (try_restart_after_outage(time)) return;
   // Congestion may have begun since the timer started.
   const Duration early_time = first_attempt_time_ + get_reply_timeout(false, time) - time;
   if (permit_.is_granted() && early_time > 0s) return start_timer(early_time, time);
@@ -127,22 +135,37 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
     const Attempt* const attempt = attempts_.find_pending_attempt(node, get_map());
     if (attempt == nullptr) continue;
     if (transport.is_transferring(attempt->connection)) return false;
-    attempts_.get_attempt(attempt->number).is_presumed_lost = attempt->is_datagram;
+    // The interval between the datagrams to one node doubles.
+    const Duration silence_duration = get_silence_duration(node, time);
+    const Duration age = time - attempt->send_time;
+    attempts_.get_attempt(attempt->number).is_presumed_lost =
+        attempt->is_datagram &&
+        age >= (health.is_slow(node) ? AttemptWindow::kMaxTimeout
+                                     : std::min(silence_duration / 2, AttemptWindow::kMaxTimeout));
     // A node that answers other requests is busy, or the request waits for its pg.
     if (attempt->relay || health.get_last_reply_time(node) >= time - timeout / 2) continue;
     record_host_speed(*attempt, /*is_answered=*/false, time);
-    // Congestion stalls connections too, and a relay would add to it.
-    const bool may_be_fault = get_context().has_spare_capacity(time) ||
-                              time - attempt->send_time >= get_context().options.send_timeout;
     // Nothing acknowledges a datagram, and a mutation often waits for another member.
     const bool is_stalled = attempt->is_datagram
                                 ? kind_ == RequestKind::Read ||
                                       get_context().relays.is_cut_off(time) ||
-                                      time - attempt->send_time >= AttemptBudget::kFloorInterval
+                                      silence_duration >= AttemptBudget::kFloorInterval
                                 : transport.is_stalled(attempt->connection);
-    health.mark_silent(node, may_be_fault && is_stalled, time);
+    health.mark_silent(node, is_stalled && may_be_broken_link(node, time), time);
   }
   return true;
+}
+
+Duration Operation::get_silence_duration(NodeId node, MonotonicTime time) const {
+  const Attempt* const attempt = attempts_.find_oldest_pending_attempt(node, get_map());
+  return attempt == nullptr ? 0s : time - attempt->send_time;
+}
+
+// A connection or a relay would add to a queue.
+bool Operation::may_be_broken_link(NodeId node, MonotonicTime time) const {
+  const ClientContext& context = get_context();
+  return (context.has_spare_capacity(time) && !context.node_health.is_slow(node)) ||
+         get_silence_duration(node, time) >= context.options.send_timeout;
 }
 
 // While nothing is answered, the attempts stay in the window and hold back the other operations.
@@ -162,6 +185,7 @@ void Operation::take_next_path() {
   ClientContext& context = get_context();
   const MonotonicTime time = context.scheduler.get_time();
   if (time >= schedule_.get_deadline()) return start_timer(0s, time);
+  if (try_restart_after_outage(time)) return;
   const ReplicaSet targets = get_current_targets();
   if (targets.empty()) {
     last_error_ = {ErrorCode::Unavailable, fmt::format("no storage node is up for pg {}", pg_)};
@@ -184,7 +208,11 @@ void Operation::take_next_path() {
   // Where relays are needed, repeated datagrams would use up the credit that their pings need.
   const bool awaits_relay = !pinged_relays_.empty() && context.relays.has_relays() && target &&
                             attempts_.find_attempt(*target, get_map(), is_pending_datagram);
-  if (!has_asked_last_ || (context.budget.has_credit(time) && !awaits_relay)) {
+  // At the end of an outage the monitors are overloaded, and a datagram is answered sooner.
+  const bool shares_turn =
+      needs_every_turn && target && can_send_datagram(*target, time) &&
+      context.node_health.get_last_send_time() <= time - AttemptBudget::kFloorInterval;
+  if (!has_asked_last_ || shares_turn || (context.budget.has_credit(time) && !awaits_relay)) {
     if (!target) target = find_timed_out_target(targets, time);
     if (target) return send_attempt(*target, /*is_first=*/false, time);
   } else if (target && last_error_ && last_error_->code == ErrorCode::Unavailable &&
@@ -215,8 +243,11 @@ std::optional<NodeId> Operation::find_timed_out_target(const ReplicaSet& targets
 bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time) {
   ClientContext& context = get_context();
   ReplicaSet unreachable_targets;
-  std::ranges::copy_if(targets, std::back_inserter(unreachable_targets),
-                       [&](NodeId node) { return context.node_health.is_unreachable(node); });
+  std::ranges::copy_if(targets, std::back_inserter(unreachable_targets), [&](NodeId node) {
+    return context.node_health.is_unreachable(node) &&
+           (!context.node_health.is_slow(node) ||
+            last_ping_time_ <= time - AttemptWindow::kMaxTimeout);
+  });
   std::optional<NodeId> target;
   if (!unreachable_targets.empty()) {
     target = unreachable_targets[ping_count_++ % unreachable_targets.size()];
@@ -228,7 +259,8 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
   const Destination server = context.relays.select_server(
       get_map(), {get_start_time(), map_tracker.get_poll_timeout(), target, pinged_relays_}, time);
   // A ping needs a connection to the relay, so the first lost datagrams do not cause one.
-  if (target && server.server_id.get_node_id() && can_send_datagram(*target, time) &&
+  if (target && server.server_id.get_node_id() &&
+      time - get_start_time() < AttemptBudget::kFloorInterval && can_send_datagram(*target, time) &&
       !context.messenger.get_transport().is_connected(server, Channel::Data)) {
     if (!is_poll_due) return false;
     target.reset();
@@ -257,6 +289,7 @@ void Operation::ping_target(const Destination& relay, NodeId target) {
   context.budget.record_send(1, time);
   context.relays.record_ping(relay, time);
   pinged_relays_.push_back(relay);
+  last_ping_time_ = time;
   call_through_relay(context.messenger, relay, target, get_map().get_epoch(), PingRequest{},
                      {context.options.send_timeout},
                      [operation = boost::intrusive_ptr(this), relay, target,
@@ -271,7 +304,7 @@ void Operation::handle_ping_reply(const Destination& relay, NodeId target, Monot
   ClientContext& context = get_context();
   const MonotonicTime time = context.scheduler.get_time();
   std::erase(pinged_relays_, relay);
-  if (context.record_answer(send_time, time)) context.budget.refund_credit(reply ? 2 : 1);
+  if (context.record_answer(send_time, time)) context.budget.refund_credit(reply ? 2 : 0.5);
   // A node fails its waiting calls when it has found a relay of its own, so it is asked again.
   const std::optional<NodeId> relay_node = relay.server_id.get_node_id();
   if (relay_node && has_error_code(reply, ErrorCode::ConnectionLost) &&
@@ -327,7 +360,9 @@ Operation::TargetState Operation::classify_target(NodeId node, MonotonicTime tim
       context.read_interval * std::ssize(get_map().get_nodes()) >= kMinSparseReadInterval ||
       !context.has_spare_capacity(time);
   if (!avoids_connections) return TargetState::Ready;
-  if (context.node_health.is_host_slow(*get_map().find_node(node), time)) return TargetState::Slow;
+  if (context.node_health.is_diverted(node, session_->client_id + pg_.index) ||
+      context.node_health.is_host_slow(*get_map().find_node(node), time))
+    return TargetState::Slow;
   if (session_->map_tracker.get_routing_map()->is_substitute(pg_, node)) {
     return TargetState::Substitute;
   }
@@ -385,12 +420,11 @@ void Operation::send_attempt(NodeId node, bool is_first, MonotonicTime time) {
     attempt.opens_connection = !is_datagram && !is_connected(node, time);
     if (is_datagram) {
       ++unanswered_datagram_count_;
-      attempt.follows_isolated_loss =
-          context.node_health.is_faulty(node) ||
-          std::ranges::any_of(attempts_.get_attempts(), [&](const Attempt& earlier) {
-            return is_pending_datagram(earlier) &&
-                   context.node_health.is_overtaken(earlier.send_time);
-          });
+      // A mutation also waits for a failover, in which its primary answers nobody.
+      const Duration silence_duration = get_silence_duration(node, time);
+      attempt.follows_isolated_loss = silence_duration >= AttemptBudget::kFloorInterval &&
+                                      context.node_health.is_overtaken(time - silence_duration) &&
+                                      may_be_broken_link(node, time);
     }
     if (attempt.opens_connection && !needs_connection_) {
       context.datagrams.prepare_datagrams(get_map(), node,

@@ -57,7 +57,8 @@ void DatagramClient::start_call(const Target& target, Frame request, Duration ti
   const TimerId timer = scheduler_.start_timer(timeout, [this, request_id] {
     finish_call(request_id, make_error(ErrorCode::Timeout, "no reply before the timeout"));
   });
-  calls_.emplace(request_id, Call{ticket_, target.node_id, timer, std::move(on_reply)});
+  calls_.emplace(request_id,
+                 Call{ticket_, target.node_id, scheduler_.get_time(), timer, std::move(on_reply)});
 
   const RequestFields fields{
       .ticket_key_id = ticket_->key_id,
@@ -95,9 +96,11 @@ void DatagramClient::handle_datagram(std::string_view datagram) {
   if (entry == calls_.end()) return;
   const Call& call = entry->second;
   if (fragment->common.kind == DatagramKind::Refusal) {
-    // The node may lack the ticket key, or see another source address.
-    was_refused_ |= call.ticket == ticket_;
-    is_ticket_accepted_ = false;
+    if (scheduler_.get_time() - call.send_time <= kMaxRefusalDelay) {
+      // The node may lack the ticket key, or see another source address.
+      was_refused_ |= call.ticket == ticket_;
+      is_ticket_accepted_ = false;
+    }
     return refuse_call(request_id);
   }
   if (fragment->common.kind != DatagramKind::Reply) return;

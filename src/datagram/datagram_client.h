@@ -12,6 +12,9 @@ namespace reckon::datagram {
 // No callback runs inside the call that registers it, or after destruction.
 class DatagramClient {
  public:
+  // A later refusal may only show that the request has expired in a queue.
+  static constexpr Duration kMaxRefusalDelay = kRequestValidity / 3;
+
   struct Target {
     NodeId node_id;
     BootId boot_id;
@@ -63,6 +66,7 @@ class DatagramClient {
   struct Call {
     std::shared_ptr<const Ticket> ticket;
     NodeId node_id;
+    MonotonicTime send_time;
     TimerId timer;
     Callback<const Result<Bytes>&> on_reply;
   };

@@ -22,8 +22,9 @@ struct RelayRequest {
     ReadLease lease;
     // The processes that get `lease`.
     std::map<NodeId, BootId> lease_holders;
-    // As in HeartbeatReply.
+    // Both as in HeartbeatReply.
     std::set<NodeId> absent_peers;
+    std::vector<SlowNode> slow_nodes;
   };
 
   ClusterTime cluster_time;

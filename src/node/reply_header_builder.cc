@@ -15,7 +15,8 @@ ReplyHeaderBuilder::ReplyHeaderBuilder(Duration resend_interval, Scheduler& sche
 
 ReplyHeader ReplyHeaderBuilder::build_bare_header() const {
   return {.map_stamp = maps_.get_map() ? maps_.get_history().get_stamp() : MapStamp{},
-          .cluster_time = clock_.get_time()};
+          .cluster_time = clock_.get_time(),
+          .slow_nodes = slow_nodes_};
 }
 
 ReplyHeader ReplyHeaderBuilder::build_header(const RequestHeader& request,

@@ -13,6 +13,8 @@ class ReplyHeaderBuilder {
   ReplyHeaderBuilder(Duration resend_interval, Scheduler& scheduler, const MapFollower& maps,
                      const ClusterClock& clock);
 
+  void set_slow_nodes(std::vector<SlowNode> nodes) { slow_nodes_ = std::move(nodes); }
+
   // Has no map update. Its stamp is zero until the node has joined.
   ReplyHeader build_bare_header() const;
 
@@ -25,6 +27,7 @@ class ReplyHeaderBuilder {
   Duration resend_interval_;
   const MapFollower& maps_;
   const ClusterClock& clock_;
+  std::vector<SlowNode> slow_nodes_;
   // The connections and client ids that were sent an update to `recipients_epoch_`.
   absl::flat_hash_set<std::pair<ConnectionId, uint64_t>> recipients_;
   Epoch recipients_epoch_;

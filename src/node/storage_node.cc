@@ -120,6 +120,7 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   if (!maps_.verify_stamp(reply.map_stamp)) return;
   if (reply.access_keys) replace_access_keys(*reply.access_keys);
   for (const NodeId peer : reply.absent_peers) links_.remove_link(peer);
+  if (reply.has_reached_leader) clients_.set_slow_nodes(reply.slow_nodes);
   if (reply.lease) {
     maps_.record_current_epoch(reply.lease->epoch, send_time);
     if (options_.uses_read_leases) lease_.add_lease(*reply.lease, send_time);

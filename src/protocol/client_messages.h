@@ -6,6 +6,7 @@
 
 #include "map/cluster_map.h"
 #include "protocol/object.h"
+#include "protocol/slow_node.h"
 #include "runtime/transport.h"
 
 namespace reckon {
@@ -31,6 +32,8 @@ struct ReplyHeader {
   std::optional<Duration> max_map_age;
   // How long the request waited in the node's scheduler. With Overloaded, the delay before a retry.
   std::chrono::milliseconds queue_delay{};
+  // Sorted by id. Only a preference, from the monitors.
+  std::vector<SlowNode> slow_nodes;
 };
 
 template <typename Body>

@@ -14,6 +14,7 @@
 #include "protocol/link_messages.h"
 #include "protocol/mount_point.h"
 #include "protocol/object.h"
+#include "protocol/slow_node.h"
 #include "protocol/witness.h"
 
 namespace reckon {
@@ -162,6 +163,8 @@ struct HeartbeatReply {
   std::set<NodeId> absent_peers;
   // The highest NodeLatencies::link_delay that this monitor has recently received.
   Duration max_link_delay{};
+  // For ReplyHeader::slow_nodes.
+  std::vector<SlowNode> slow_nodes;
 };
 
 // Any monitor answers, within a lease duration, with or without a quorum. A node should change

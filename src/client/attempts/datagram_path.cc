@@ -50,7 +50,8 @@ void DatagramPath::record_send(NodeId node) {
   state.was_used_last = true;
   if (std::exchange(state.second, get_second(time)) != get_second(time)) state.send_count = 0;
   ++state.send_count;
-  if (state.unanswered_count < kMaxUnansweredCount && health_.is_faulty(node)) {
+  if (state.unanswered_count < kMaxUnansweredCount && health_.is_faulty(node) &&
+      !health_.is_slow(node)) {
     ++state.unanswered_count;
   }
 }

@@ -7,6 +7,7 @@ void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
   state.last_reply_time = time;
   state.silent_time.reset();
   state.is_unreachable = false;
+  if (get_silence_duration(time) >= kMinOutageDuration) outage_end_time_ = time;
   silence_start_time_.reset();
 }
 
@@ -20,6 +21,11 @@ void NodeHealth::mark_silent(NodeId node, bool is_unreachable, MonotonicTime tim
   if (state.silent_time) return;
   state.silent_time = time;
   state.next_probe_time = time + kProbeInterval;
+}
+
+uint32_t NodeHealth::get_diverted_share(NodeId node) const {
+  const auto entry = std::ranges::lower_bound(slow_nodes_, node, {}, &SlowNode::id);
+  return entry != slow_nodes_.end() && entry->id == node ? entry->diverted_share : 0;
 }
 
 void NodeHealth::record_host_speed(const NodeInfo& node, bool is_slow, MonotonicTime time) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "map/cluster_map.h"
+#include "protocol/slow_node.h"
 #include "runtime/transport.h"
 
 namespace reckon {
@@ -18,12 +19,17 @@ class NodeHealth {
   // A node that has just come up is avoided for this long, because its pgs are still peering or
   // reading through other members.
   static constexpr Duration kRejoinDuration = 2s;
+  // A silence of all nodes for this long is an outage.
+  static constexpr Duration kMinOutageDuration = 2s;
   // Long enough for a client with few requests to meet the same host again.
   static constexpr Duration kSlowHostDuration = 20s;
 
   explicit NodeHealth(Transport& transport) : transport_(transport) {}
 
-  void record_send(MonotonicTime time) { silence_start_time_ = silence_start_time_.value_or(time); }
+  void record_send(MonotonicTime time) {
+    last_send_time_ = time;
+    silence_start_time_ = silence_start_time_.value_or(time);
+  }
   // Records a direct reply of `node`.
   void record_reply(NodeId node, MonotonicTime time);
   // Records that a transmission at `send_time`, to any server, was answered without a queue delay.
@@ -32,6 +38,14 @@ class NodeHealth {
   // The next direct reply clears both marks.
   void mark_silent(NodeId node, bool is_unreachable, MonotonicTime time);
 
+  // Takes ReplyHeader::slow_nodes.
+  void set_slow_nodes(const std::vector<SlowNode>& nodes) { slow_nodes_ = nodes; }
+  bool is_slow(NodeId node) const { return get_diverted_share(node) > 0; }
+  // Returns whether a read is among those that `node` should not get. `selector` must differ
+  // between clients, so that they divide a hot key between its members.
+  bool is_diverted(NodeId node, uint64_t selector) const {
+    return selector % SlowNode::kWholeShare < get_diverted_share(node);
+  }
   // The nodes of one host share its processors and its link.
   void record_host_speed(const NodeInfo& node, bool is_slow, MonotonicTime time);
   bool is_host_slow(const NodeInfo& node, MonotonicTime time) const;
@@ -41,8 +55,13 @@ class NodeHealth {
   void record_map(const MapPointer& map, MonotonicTime time);
 
   MonotonicTime get_last_reply_time(NodeId node) { return get_state(node).last_reply_time; }
-  // Returns the time of the first send since the last direct reply of any node.
-  std::optional<MonotonicTime> get_silence_start_time() const { return silence_start_time_; }
+  MonotonicTime get_last_send_time() const { return last_send_time_; }
+  // Returns the time since the first send after the last direct reply of any node.
+  Duration get_silence_duration(MonotonicTime time) const {
+    return time - silence_start_time_.value_or(time);
+  }
+  // Returns the time of the reply that ended the last outage.
+  MonotonicTime get_outage_end_time() const { return outage_end_time_; }
   // Returns whether a request that was sent after `time` had a timely answer. An earlier one is
   // then late because of its own path or target, and not because of congestion or a cut-off.
   bool is_overtaken(MonotonicTime time) const { return time < last_answered_send_time_; }
@@ -69,13 +88,17 @@ class NodeHealth {
   };
 
   State& get_state(NodeId node);
+  uint32_t get_diverted_share(NodeId node) const;
 
   Transport& transport_;
   std::optional<MonotonicTime> silence_start_time_;
   MonotonicTime last_answered_send_time_ = MonotonicTime::min();
+  MonotonicTime outage_end_time_ = MonotonicTime::min();
+  MonotonicTime last_send_time_ = MonotonicTime::min();
   MapPointer newest_map_;
   // By host label, when it last was slow.
   absl::flat_hash_map<std::string, MonotonicTime> slow_host_times_;
+  std::vector<SlowNode> slow_nodes_;
   // Indexed by node id.
   std::vector<State> states_;
 };

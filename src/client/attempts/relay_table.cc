@@ -36,7 +36,7 @@ Destination RelayTable::select_server(const ClusterMap& map, const Query& query,
 }
 
 bool RelayTable::is_cut_off(MonotonicTime time) const {
-  return time - health_.get_silence_start_time().value_or(time) >= kMonitorDelay;
+  return health_.get_silence_duration(time) >= kMonitorDelay;
 }
 
 bool RelayTable::has_recently_replied(const Destination& server, MonotonicTime time) {

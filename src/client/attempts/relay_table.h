@@ -13,7 +13,7 @@ namespace reckon {
 class RelayTable {
  public:
   // Monitors are asked only when no suitable node has answered for this long.
-  static constexpr Duration kMonitorDelay = 2s;
+  static constexpr Duration kMonitorDelay = NodeHealth::kMinOutageDuration;
 
   struct Query {
     // When the caller began to wait for a reply.

@@ -21,7 +21,13 @@ HeartbeatService::HeartbeatService(const MonitorContext& context, LocalLeader lo
   context.messenger.register_handler<HeartbeatRequest>(
       {Role::Node}, std::bind_front(&HeartbeatService::handle_heartbeat, this));
   context.messenger.register_handler<RelayRequest>(
-      {Role::Monitor}, std::bind_front(&HeartbeatService::handle_relay, this));
+      {Role::Monitor},
+      [this](RelayRequest request, const Responder<RelayRequest::Reply>& responder) {
+        handle_relay(std::move(request), responder.get_connection(),
+                     [responder](const Result<RelayRequest::Reply>& reply) {
+                       responder.send_result(reply);
+                     });
+      });
   context.messenger.add_disconnect_listener(
       [this](ConnectionId connection) { tasks_.spawn(handle_disconnect(connection)); });
 }
@@ -53,13 +59,20 @@ void HeartbeatService::record_link_delay(Duration delay) {
   max_link_delay_expiry_time_ = now + kLinkDelayLifetime + max_link_delay_;
 }
 
-void HeartbeatService::handle_relay(RelayRequest request,
-                                    Responder<RelayRequest::Reply> responder) {
+void HeartbeatService::handle_relay(RelayRequest request, ConnectionId path,
+                                    Callback<Result<RelayRequest::Reply>> on_done) {
   clock_.advance_time(request.cluster_time);
-  local_leader_(std::move(request), [this, responder](Result<RelayRequest::Reply> reply) {
-    if (reply) reply->cluster_time = clock_.get_time();
-    responder.send_result(reply);
-  });
+  for (const auto& [node_id, heartbeat] : request.heartbeats) {
+    slow_nodes_.record_heartbeat(node_id, path, heartbeat.report.latencies.round_trip_time);
+  }
+  local_leader_(std::move(request),
+                [this, on_done = std::move(on_done)](Result<RelayRequest::Reply> reply) mutable {
+                  if (reply) {
+                    reply->cluster_time = clock_.get_time();
+                    reply->slow_nodes = slow_nodes_.list_slow_nodes(context_.scheduler.get_time());
+                  }
+                  on_done(std::move(reply));
+                });
 }
 
 Task<void> HeartbeatService::handle_disconnect(ConnectionId connection) {
@@ -103,6 +116,7 @@ Task<void> HeartbeatService::relay_batch(RelayRequest request,
       HeartbeatReply reply = make_reply(heartbeat);
       reply.has_reached_leader = grant.lease.epoch != Epoch{};
       reply.absent_peers = grant.absent_peers;
+      reply.slow_nodes = grant.slow_nodes;
       const auto holder = grant.lease_holders.find(heartbeat.node_id);
       if (holder != grant.lease_holders.end() && holder->second == heartbeat.boot_id) {
         reply.lease = grant.lease;
@@ -118,7 +132,7 @@ Future<Result<RelayRequest::Reply>> HeartbeatService::send_to_leader(RelayReques
                                    {context_.options.lease_duration / 2, Channel::Control});
   }
   Future<Result<RelayRequest::Reply>> reply;
-  local_leader_(std::move(request), reply.get_callback());
+  handle_relay(std::move(request), ConnectionId{}, reply.get_callback());
   return reply;
 }
 

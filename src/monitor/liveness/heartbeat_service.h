@@ -1,5 +1,6 @@
 #pragma once
 
+#include "monitor/liveness/slow_node_detector.h"
 #include "monitor/monitor_context.h"
 #include "monitor/relay_messages.h"
 #include "protocol/cluster_clock.h"
@@ -26,7 +27,9 @@ class HeartbeatService {
   };
 
   void handle_heartbeat(HeartbeatRequest request, Responder<HeartbeatReply> responder);
-  void handle_relay(RelayRequest request, Responder<RelayRequest::Reply> responder);
+  // `path` is the connection of the monitor that sent `request`, or 0 for this one.
+  void handle_relay(RelayRequest request, ConnectionId path,
+                    Callback<Result<RelayRequest::Reply>> on_done);
   Task<void> handle_disconnect(ConnectionId connection);
 
   void record_link_delay(Duration delay);
@@ -44,6 +47,7 @@ class HeartbeatService {
   absl::flat_hash_map<ConnectionId, std::pair<NodeId, BootId>> senders_;
   Duration max_link_delay_{};
   MonotonicTime max_link_delay_expiry_time_ = MonotonicTime::min();
+  SlowNodeDetector slow_nodes_;
   Timer batch_timer_;
   TaskScope tasks_;
 };

@@ -4,6 +4,7 @@
 
 #include "common/assertion.h"
 #include "common/result.h"
+#include "runtime/address.h"
 
 namespace reckon::net {
 namespace {
@@ -28,9 +29,11 @@ Result<void> UdpHost::listen(const Address& address) {
 
 void UdpHost::resolve_address(const Address& address,
                               Callback<std::optional<UdpEndpoint>> on_done) {
-  if (const auto entry = resolved_names_.find(address);
+  const Result<HostAndPort> parts = parse_address(address);
+  if (!parts) return on_done(std::nullopt);
+  if (const auto entry = resolved_names_.find(parts->host);
       entry != resolved_names_.end() && loop_.get_time() < entry->second.expiry_time) {
-    return on_done(entry->second.endpoint);
+    return on_done(UdpEndpoint{entry->second.ip, parts->port});
   }
   if (const auto endpoint =
           select_endpoint(net::resolve_address(address, ResolveMode::NumericOnly))) {
@@ -38,11 +41,11 @@ void UdpHost::resolve_address(const Address& address,
   }
   resolver_.resolve_name(
       address, guard_,
-      [this, address,
+      [this, host = parts->host,
        on_done = std::move(on_done)](const Result<std::vector<Endpoint>>& endpoints) mutable {
         const std::optional<UdpEndpoint> endpoint = select_endpoint(endpoints);
         if (endpoint)
-          resolved_names_[address] = {*endpoint, loop_.get_time() + kResolvedNameLifetime};
+          resolved_names_[host] = {endpoint->ip, loop_.get_time() + kResolvedNameLifetime};
         on_done(endpoint);
       });
 }

@@ -27,7 +27,7 @@ class UdpHost final : public DatagramHost {
 
  private:
   struct ResolvedName {
-    UdpEndpoint endpoint;
+    IpAddress ip;
     MonotonicTime expiry_time;
   };
 
@@ -40,7 +40,8 @@ class UdpHost final : public DatagramHost {
   std::unique_ptr<UdpSocket> listening_socket_;
   std::unique_ptr<UdpSocket> ipv4_socket_;
   std::unique_ptr<UdpSocket> ipv6_socket_;
-  absl::flat_hash_map<Address, ResolvedName> resolved_names_;
+  // By host, which several nodes share.
+  absl::flat_hash_map<std::string, ResolvedName> resolved_names_;
   LifetimeGuard guard_;
 };
 

@@ -61,7 +61,7 @@ TEST_F(ClientOverloadTest, ClientsThatAreCutOffForFiveSecondsHaveNoFailure) {
   options.network.retransmit_timeout = 4s;
   // Unlike in an overload, each client polls throughout the outage, as often as it starts
   // operations.
-  max_sends_per_success = 2;
+  max_sends_per_success = 1.35;
   ASSERT_NO_FATAL_FAILURE(start_cluster(options, 300));
   load->run_at_rate(600, 20s);
   for (const SimulatedClient& client : cluster->get_clients()) {

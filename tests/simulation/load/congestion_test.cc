@@ -83,6 +83,30 @@ INSTANTIATE_TEST_SUITE_P(, NormalLoad,
                                          SetupCase{"BusyClients", kSetupF}),
                          get_case_name);
 
+// The backlog takes most of the time that the oldest operations have left.
+TEST(CutOffAtTwiceTheNormalLoad, OperationsThatWereSentDuringItPrecedeTheBacklog) {
+  constexpr double kRate = 2 * kSetupF.normal_rate;
+  ScaledRun run(kSetupF);
+  OpenLoopLoad& load = run.get_load();
+  load.run_at_rate(kRate, 5s);
+  run.run_with_clients_cut_off(kRate, 5s);
+  load.run_at_rate(kRate, 6s);
+  load.finish_operations();
+  EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
+}
+
+// The slow machine's link carries its share of the writes, but not of the reads as well.
+TEST_F(CongestionTest, OneSlowMachineFailsNoOperation) {
+  ScaledSetup setup = kSetupA;
+  setup.slow_link_factor = 0.17;
+  OpenLoopLoad& load = start_run(setup);
+  load.run_at_rate(setup.normal_rate, 30s);
+  load.finish_operations();
+  EXPECT_EQ(load.summarize_interval(0s, 30s).failure_count, 0);
+  EXPECT_TRUE(load.summarize_interval(15s, 30s).meets_flap_slo());
+  EXPECT_LE(load.get_sends_per_success(), 1.2);
+}
+
 constexpr size_t kLargeObjectSize = 1000 * kKiB;
 // The storage machines together send this many large objects a second.
 constexpr double kLargeObjectCapacity = 150;

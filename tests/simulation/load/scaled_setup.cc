@@ -68,6 +68,9 @@ ScaledRun::ScaledRun(const ScaledSetup& setup, uint64_t seed)
     if (!link) link = make_link(setup, packet_rate / setup.rack_count);
     node.get_machine().set_link(link);
   }
+  rack_links.at(cluster_.get_node(NodeId{setup.rack_count - 1}).get_options().rack)
+      ->get_options()
+      .packets_per_second *= setup.slow_link_factor;
   for (SimulatedMonitor& monitor : cluster_.get_monitors()) {
     const auto link = make_link(setup, packet_rate * kNodesPerRealMachine / setup.real_node_count);
     // At this rate, the few packets of one request would otherwise take up to 100 ms.

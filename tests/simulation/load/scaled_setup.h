@@ -26,6 +26,8 @@ struct ScaledSetup {
   double real_capacity = 0;
   double client_link_factor = 0;
   Duration max_queue_delay = 300ms;
+  // The link of the last storage machine has this share of the others' packet rate.
+  double slow_link_factor = 1;
   double write_fraction = 0.1;
   // With 0, gets find no object.
   uint64_t preloaded_key_count = 0;

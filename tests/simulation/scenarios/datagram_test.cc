@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/link_messages.h"
 #include "simulation/checks/checked_cluster.h"
 #include "simulation/scenarios/frame_holds.h"
 
@@ -81,6 +82,21 @@ TEST_F(Datagrams, LostReplyIsRecoveredWithoutAConnection) {
   EXPECT_EQ(count_connections(), 0);
 }
 
+// The client's polls are answered meanwhile, as they are during a failover.
+TEST_F(Datagrams, WriteThatWaitsForAMemberOpensNoConnection) {
+  ASSERT_TRUE(get_object());
+  cluster.get_network().set_frame_filter([](const SentFrame& sent) {
+    return sent.frame.type == AppendRequest::kType ? FrameAction::Hold : FrameAction::Deliver;
+  });
+  cluster.schedule_event(450ms, [this] {
+    cluster.get_network().set_frame_filter(nullptr);
+    cluster.get_network().release_held_frames();
+  });
+  EXPECT_TRUE(put_object());
+  EXPECT_EQ(count_connections(), 0);
+  EXPECT_LE(client.get_counters().retry_count, 3);
+}
+
 TEST_F(Datagrams, BlockedUdpDelaysOneRequestUntilItIsUnblocked) {
   network.loss_probability = 1;
   for (int index = 0; index < 5; ++index) {
@@ -125,9 +141,10 @@ TEST_F(Datagrams, RefusalOfAReplayLeavesTheOutcomeUnknown) {
   const Version version = get_object().value().stat.version;
   network = {.replay_probability = 1, .min_replay_delay = 8s, .max_replay_delay = 8s};
   cluster.get_network().set_frame_filter([](const SentFrame& sent) {
-    return sent.frame.type == MutateRequest::kType && sent.frame.kind == FrameKind::Reply
-               ? FrameAction::Drop
-               : FrameAction::Deliver;
+    const bool may_be_mutation =
+        sent.frame.type == MutateRequest::kType || sent.frame.type == ForwardRequest::kType;
+    return may_be_mutation && sent.frame.kind == FrameKind::Reply ? FrameAction::Drop
+                                                                  : FrameAction::Deliver;
   });
   EXPECT_TRUE(
       has_error_code(cluster.wait_for(history.put_object(client, {"key"}, 100, {.timeout = 9s})),

@@ -74,6 +74,9 @@ int run_program(int argument_count, char** arguments) {
   app.add_option_function<unsigned>(
       "--queue-ms", [&](unsigned delay) { setup.max_queue_delay = delay * 1ms; },
       "The longest wait at a link");
+  app.add_option("--slow-link-factor", setup.slow_link_factor,
+                 "One storage machine's packet rate over the others'")
+      ->check(CLI::PositiveNumber);
   app.add_option("--write-fraction", setup.write_fraction)->check(CLI::Range(0.0, 1.0));
   app.add_option("--objects", setup.preloaded_key_count, "Objects to write first");
   app.add_option("--size", setup.object_size, "Bytes in each of them");

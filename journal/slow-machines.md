@@ -1,0 +1,65 @@
+# A few slow machines among many
+
+## Problem
+
+With datagrams, setup F of [many-machines.md](../docs/many-machines.md) served 2 million operations a second, but
+missed the SLO at 400,000: three runs had a read p99 of 128 to 262 ms, and 12 to 6,974 failures. The counters showed a few
+machines with much steal that accepted up to 1,100 connections a second, and retransmitted 3,000 to 8,000 SYNs.
+
+A client with 20 requests a second meets one of 150 machines every 7 s, and lives for 60 s. It cannot learn
+which are slow, and drew three wrong conclusions:
+
+| Observation | Conclusion | Now |
+|---|---|---|
+| One read took over 75 ms | The network is congested, so no read is hedged for 1 s | A late read that a prompt one has overtaken is no sample |
+| A write had no reply for 200 ms, as in every failover | UDP is blocked, so the write opens a connection | Its datagrams back off, and it connects after 500 ms, or 2 s if the node is slow |
+| A datagram expired in a queue and was refused | The ticket is invalid, so all writes use connections | A refusal after more than 2 s changes nothing |
+
+## Diverting reads
+
+The leader knows each node's heartbeat round-trip time. `SlowNodeDetector` compares it with the median of the nodes
+that use the same monitor, and each reply to a client carries the outliers. Reads are 90% of the operations and about
+half of a machine's packets, so without them a slow machine can still take its writes, which nobody else can.
+
+Each cell has seeds 1 and 2 of `reckon_overload_simulator`. The first column is `--setup A --overload 0 --warmup 25
+--recovery 0 --slow-link-factor 0.15`. The second is `--setup F --load 3 --overload 12 --recovery 0`, in which all
+links are equal and 94% busy.
+
+| Variant | Failures with one slow machine | Failures, and read p99 in s, near capacity |
+|---|---|---|
+| Before | 122, 146 | 0, 0; 1.5, 1.4 |
+| The second and third corrections above | 101, 71 | 0, 4; 1.3, 4.0 |
+| All three | 72, 119 | 18, 0; 3.1, 1.5 |
+| Also divert all reads of a node that is 50 ms above the median | 0, 0 | 8, 39; 3.5, 6.5 |
+| Divert a share that grows by 9% and shrinks by 0.8% every 250 ms (kept) | 1, 0 | 0, 0; 1.7, 1.1 |
+
+Only the list removes the failures. The first correction shows in the read p99 of `--setup F --slow-link-factor 0.3`:
+358 and 193 ms with it, 444 and 661 ms without.
+
+On the real F, the first run with these changes met the SLO at 400,000, 800,000 and 1,000,000 with no failure. That run
+also gave the nodes IP addresses. With host names, each client had resolved each node's name on threads of its own,
+which on 53 machines took 57% of a core on a client machine instead of 42%. The machines differed too, so the gain on F is
+not that of one change.
+
+## The end of a cut-off
+
+That run still had 24 failures after a cut-off of 5 s. In the simulator they were the oldest operations: their
+datagrams were lost, so they waited for the budget, while the backlog passed them as first attempts. They are now first
+attempts again. With `--setup F --warmup 5 --overload 0 --cut-off 5 --recovery 6 --normal-rate 3000 --steady`, three
+seeds had 145, 275 and 331 failures before, 35 to 152 with only a refund for such a repetition, and none now.
+
+## Wrong guesses
+
+- **"The list replaces each client's own record of slow hosts."** Without that record, four seeds near capacity had
+  1,246 to 3,090 failures instead of 0 to 10. For busy clients it balances the load faster than heartbeats can.
+- **"A CPU hog on two of 30 machines reproduces F."** With 65% and 45% of their time taken, the old code had a read
+  p99 of 17 ms and the new one 14 ms.
+- **"All clients should divert the same pgs, to cache each object once."** That moves a hot key whole to the next member.
+- **"Closing the window during a cut-off saves enough sends."** Sends per success fell from 1.31 to 1.25, against
+  a target of 1.2, and failures after the cut-off rose from under 50 to several hundred.
+
+## Open
+
+- A rack whose nodes share one link is marked down when that link's queue jumps to 300 ms, because its silence looks like a
+  cut-off. The simulated F shows it in a cold start at 2,600 operations a second.
+- After 2 s, every write to a saturated node still opens a connection, about 400 a second on one machine at 1,200,000.

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/monitor_messages.h"
+#include "runtime/transport.h"
+
+namespace reckon {
+
+// Finds the nodes whose heartbeats take much longer than those of the others, so that clients can
+// read from other members. A client meets one host too rarely to learn that itself. The result is
+// only a preference, and is not in the map. See journal/slow-machines.md. Pure.
+class SlowNodeDetector {
+ public:
+  static constexpr Duration kUpdateInterval = 250ms;
+  // A round-trip time is slow if it exceeds the median by this much, and is twice as long.
+  static constexpr Duration kMinExcess = 25ms;
+  // In each update, the diverted share of a node grows by this much if it is slow, and otherwise
+  // shrinks by 1. Diverting all reads at once would overload the next machine.
+  static constexpr uint32_t kShareIncrease = 12;
+  // Bounds the size of each reply to a client.
+  static constexpr size_t kMaxCount = 128;
+
+  // `path` identifies the monitor that received the heartbeat, whose own delay is no node's fault.
+  void record_heartbeat(NodeId node, ConnectionId path, Duration round_trip_time);
+  // Returns the slow nodes, sorted by id.
+  const std::vector<SlowNode>& list_slow_nodes(MonotonicTime time);
+
+ private:
+  struct Sample {
+    ConnectionId path;
+    Duration round_trip_time{};
+  };
+
+  void update_shares();
+
+  // Since the last update.
+  absl::flat_hash_map<NodeId, Sample> samples_;
+  // Only the positive ones.
+  std::map<NodeId, uint32_t> diverted_shares_;
+  MonotonicTime next_update_time_ = MonotonicTime::min();
+  std::vector<SlowNode> slow_nodes_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,60 @@
+#include "monitor/liveness/slow_node_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace reckon {
+namespace {
+
+using Shares = std::map<uint32_t, uint32_t>;
+
+class SlowNodeDetectorTest : public testing::Test {
+ protected:
+  // Node n sends its heartbeats to monitor n % 2. Returns the diverted shares by node.
+  Shares run_for(Duration duration) {
+    Shares shares;
+    for (const MonotonicTime end_time = time_ + duration; time_ < end_time; time_ += 50ms) {
+      for (uint32_t id = 0; id < round_trip_times.size(); ++id) {
+        detector_.record_heartbeat(NodeId{id}, ConnectionId{id % 2}, round_trip_times[id]);
+      }
+      const std::vector<SlowNode>& nodes = detector_.list_slow_nodes(time_);
+      EXPECT_TRUE(std::ranges::is_sorted(nodes, {}, &SlowNode::id));
+      shares.clear();
+      for (const SlowNode& node : nodes) shares[node.id.value] = node.diverted_share;
+    }
+    return shares;
+  }
+
+  std::vector<Duration> round_trip_times = std::vector<Duration>(10, 10ms);
+
+ private:
+  SlowNodeDetector detector_;
+  MonotonicTime time_;
+};
+
+TEST_F(SlowNodeDetectorTest, DivertsReadsGraduallyAndReturnsThemSlowly) {
+  round_trip_times[3] = 200ms;
+  round_trip_times[4] = 30ms;
+  EXPECT_EQ(run_for(250ms), (Shares{{3, SlowNodeDetector::kShareIncrease}}));
+  EXPECT_EQ(run_for(3s), (Shares{{3, SlowNode::kWholeShare}}));
+  round_trip_times[3] = 10ms;
+  EXPECT_EQ(run_for(16s), (Shares{{3, SlowNode::kWholeShare / 2}}));
+  EXPECT_EQ(run_for(16s), Shares());
+}
+
+TEST_F(SlowNodeDetectorTest, SlowMonitorMakesNoNodeSlow) {
+  for (size_t id = 0; id < round_trip_times.size(); id += 2) round_trip_times[id] = 200ms;
+  EXPECT_EQ(run_for(3s), Shares());
+}
+
+TEST_F(SlowNodeDetectorTest, LongListKeepsTheLargestShares) {
+  round_trip_times.assign(1000, 10ms);
+  round_trip_times[999] = 200ms;
+  run_for(3s);
+  std::fill_n(round_trip_times.begin(), 300, 200ms);
+  const Shares shares = run_for(1s);
+  EXPECT_EQ(shares.size(), SlowNodeDetector::kMaxCount);
+  EXPECT_TRUE(shares.contains(999));
+}
+
+}  // namespace
+}  // namespace reckon
