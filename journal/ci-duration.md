@@ -21,13 +21,14 @@ that exhausts its node budget.
 
 ## Changes
 
-**Unity builds.** The sanitized builds and the next release compile 16 files at a time: 94 translation
-units instead of 641. Fourteen file-local names collided and were renamed. The release build still
+**Unity builds.** The sanitized builds and the next release compile 16 files at a time: about 100
+translation units instead of 641. Fifteen file-local names collided and were renamed. The release build still
 compiles each file alone, which finds missing includes and unused functions.
 
-**clang-tidy.** `scripts/run_clang_tidy.py` runs the matchers on the unity files. The analyzer stays on
-single files: it skips a function that it has inlined, so a larger unit would check less. A translation
-unit that has passed is skipped until one of its inputs changes.
+**clang-tidy.** `scripts/run_clang_tidy.py` runs the matchers on the unity files, in 3,285 CPU seconds
+for the whole tree. The analyzer stays on single files: it skips a function that it has inlined, so a
+larger unit would check less. It is now the largest part of a cold run. A translation unit that has passed
+is skipped until one of its inputs changes.
 
 **`leader_router.cc`** took 1,082 s in clang-tidy. Each of its 31 routes instantiated the admission,
 forwarding and reply logic, and the analyzer exhausted its budget on several lambdas per route. Moving
