@@ -67,3 +67,27 @@ avoid that, but each new cause of work would have to remember to wake its pg. Th
 tenth of its time.
 
 A usage sample still visits every pg of the pools that have a quota, and a checkpoint saves every pg.
+
+## An epoch that moves every pg
+
+The script that paused those daemons still failed on a core that also compiled. With 6 nodes, one failure changes half
+of all pgs. Each node applied that epoch in one loop iteration, which took 1 to 5 s on its share of the core. So it missed
+its heartbeats and was marked down, which was the next epoch. A shorter iteration would only move that limit.
+
+A node now moves 1,024 pgs to the next epoch in each iteration, and stays at the current epoch until all have moved. A pg
+that has moved has sealed its activation, and starts nothing; the others continue as if the map had not arrived. Their
+peering then starts in slices too, those with a waiting request first. An epoch that changes no node places no pg.
+
+| The core also runs | Version | Epochs from the last pause on | All pgs available after |
+|---|---|---|---|
+| Compilers | Before, three runs | 33, 2, 0 | Not within 55 s, twice; 42 s |
+| | After, two runs | 0, 0 | 22 s, 31 s |
+| Compilers and 8 busy loops | Before | 10 | 58,153 unavailable after 43 s |
+| | After | 0 | 39 s |
+
+**Not built:** applying an epoch to each pg when a request first needs it. The pg's own tasks would then see a map that is
+newer than its members, and one iteration with many requests would again do all the work.
+
+Epochs that change pools or nodes are still applied at once, because a pg that has not moved would look for them in the
+wrong map. No timeout causes such an epoch, so they feed nothing back. The longest iterations that remain, 0.4 s on that
+core, are probably checkpoints, which save every pg.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/assertion.h"
 #include "map/find_by_id.h"
 
 namespace reckon {
@@ -21,13 +22,38 @@ bool ranks_as_high(const StrawNode& left, const StrawNode& right) {
          left.host_key == right.host_key;
 }
 
+bool have_equal_nodes(const ClusterMap& left, const ClusterMap& right) {
+  return left.get_shared_topology() == right.get_shared_topology() &&
+         std::ranges::all_of(left.get_nodes(), [&](const NodeInfo& node) {
+           return left.get_liveness(node.id) == right.get_liveness(node.id);
+         });
+}
+
 }  // namespace
 
 AssignmentTracker::AssignmentTracker(NodeId node_id) : node_id_(node_id) {}
 
-std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map) {
+std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map,
+                                                         size_t max_placement_count) {
   std::vector<PgAssignment> changes;
-  drop_deleted_pools(*map, changes);
+  if (map != map_) {
+    RECKON_ASSERT(!has_pending_pgs(), "epoch {} has unplaced pgs", map_->get_epoch());
+    drop_deleted_pools(*map, changes);
+    select_pending_pgs(map);
+  }
+  for (size_t count = 0; count < max_placement_count && has_pending_pgs(); ++count) {
+    const PgId pg = pending_pgs_[next_pending_index_++];
+    place_pg(*map, pg, pools_.at(pg.pool), changes);
+  }
+  if (!has_pending_pgs()) pending_pgs_ = std::vector<PgId>();
+  std::ranges::sort(changes, {}, &PgAssignment::pg);
+  return changes;
+}
+
+void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
+  const MapPointer previous_map = std::exchange(map_, map);
+  const bool has_node_changed = !previous_map || !have_equal_nodes(*previous_map, *map);
+  next_pending_index_ = 0;
 
   // An ineligible node only leaves its pgs. The last members are checked when it returns.
   const bool is_eligible = find_eligible_node(*map, node_id_) != nullptr;
@@ -39,16 +65,16 @@ std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map) 
   is_eligible_ = is_eligible;
 
   for (const PoolInfo& pool : map->get_pools()) {
-    PoolState& state = pools_.try_emplace(pool.id, pool).first->second;
+    const auto [entry, is_new_pool] = pools_.try_emplace(pool.id, pool);
+    if (!has_node_changed && !is_new_pool && *previous_map->find_pool(pool.id) == pool) continue;
+    const PoolState& state = entry->second;
     std::vector<uint32_t> affected_pgs;
     if (is_eligible) affected_pgs = state.last_members.find_affected_pgs(failed_members);
     std::vector<uint32_t> pg_indexes;
     std::ranges::set_union(affected_pgs, std::views::keys(state.memberships),
                            std::back_inserter(pg_indexes));
-    for (const uint32_t pg_index : pg_indexes) place_pg(*map, {pool.id, pg_index}, state, changes);
+    for (const uint32_t pg_index : pg_indexes) pending_pgs_.push_back({pool.id, pg_index});
   }
-  std::ranges::sort(changes, {}, &PgAssignment::pg);
-  return changes;
 }
 
 std::vector<NodeId> AssignmentTracker::find_failed_members(const ClusterMap& map) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 
 #include "map/last_member_table.h"
@@ -25,7 +27,12 @@ class AssignmentTracker {
 
   // Moves to `map`, which may skip epochs. Returns, sorted by pg, each pg whose replica set
   // contained or now contains the node and has changed, in its nodes, their order or a boot id.
-  std::vector<PgAssignment> advance_map(const MapPointer& map);
+  //
+  // Places at most `max_placement_count` pgs. While has_pending_pgs(), the next call must have the
+  // same `map`, and returns the next changes.
+  std::vector<PgAssignment> advance_map(const MapPointer& map,
+                                        size_t max_placement_count = SIZE_MAX);
+  bool has_pending_pgs() const { return next_pending_index_ < pending_pgs_.size(); }
 
   // Returns how many times advance_map() has placed a pg.
   uint64_t get_placement_count() const { return placement_count_; }
@@ -43,9 +50,11 @@ class AssignmentTracker {
 
     LastMemberTable last_members;
     // The pgs that contain the node, by index.
-    std::map<uint32_t, Membership> memberships;
+    absl::btree_map<uint32_t, Membership> memberships;
   };
 
+  // Sets `pending_pgs_` to the pgs whose membership may differ in `map`.
+  void select_pending_pgs(const MapPointer& map);
   // Requires that the node is eligible in `map`.
   std::vector<NodeId> find_failed_members(const ClusterMap& map) const;
   void drop_deleted_pools(const ClusterMap& map, std::vector<PgAssignment>& changes);
@@ -53,6 +62,10 @@ class AssignmentTracker {
                 std::vector<PgAssignment>& changes);
 
   NodeId node_id_;
+  MapPointer map_;
+  // Sorted. Those from `next_pending_index_` on have not been placed under `map_`.
+  std::vector<PgId> pending_pgs_;
+  size_t next_pending_index_ = 0;
   bool is_eligible_ = false;
   // The newest map in which the node was eligible. Every last member is valid in it.
   MapPointer last_eligible_map_;

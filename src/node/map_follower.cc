@@ -39,10 +39,32 @@ void MapFollower::apply_update(const MapUpdate& update) {
     spdlog::warn("discarded a map update: {}", maps.error().message);
     return;
   }
-  for (const MapPointer& map : *maps) {
+  if (maps->empty()) return;
+  pending_maps_.insert(pending_maps_.end(), maps->begin(), maps->end());
+  apply_pending_maps();
+}
+
+void MapFollower::apply_pending_maps() {
+  while (!pending_maps_.empty()) {
+    const MapPointer map = pending_maps_.front();
+    if (can_prepare_map(*map) && !prepare_map_(map)) {
+      RECKON_COUNT_EVENT("node_map_preparation_continued");
+      preparation_timer_.start(options_.pg.map_slice_interval, [this] { apply_pending_maps(); });
+      break;
+    }
+    pending_maps_.pop_front();
     if (!apply_map(map)) return;
   }
   resume_waiters();
+}
+
+// Pgs that the preparer has moved and pgs that it has not must find the same pools and nodes.
+bool MapFollower::can_prepare_map(const ClusterMap& map) const {
+  const ClusterMap& newest_map = *history_.get_map();
+  return prepare_map_ && map_ && map.get_epoch().value == map_->get_epoch().value + 1 &&
+         map.get_liveness(options_.node_id).boot_id == boot_id_ &&
+         newest_map.get_shared_settings() == map_->get_shared_settings() &&
+         newest_map.get_shared_topology() == map_->get_shared_topology();
 }
 
 bool MapFollower::verify_stamp(MapStamp stamp) {
@@ -101,7 +123,8 @@ Task<bool> MapFollower::wait_for_epoch(Epoch epoch, Duration timeout) {
 
 Task<bool> MapFollower::catch_up_with_peer(MapStamp stamp, NodeId peer) {
   if (stamp.epoch > get_epoch()) {
-    if (fetch_sources_.size() < kMaxConcurrentFetchCount && fetch_sources_.insert(peer).second) {
+    if (stamp.epoch > history_.get_stamp().epoch &&
+        fetch_sources_.size() < kMaxConcurrentFetchCount && fetch_sources_.insert(peer).second) {
       tasks_.spawn(fetch_updates(peer));
     }
     if (!co_await wait_for_epoch(stamp.epoch, options_.map_wait_timeout)) co_return false;
@@ -117,7 +140,7 @@ Task<void> MapFollower::fetch_updates(NodeId peer) {
         {peer, node->address}, GetMapRequest{history_.get_stamp(), /*needs_every_epoch=*/true}, {});
     if (!reply || reply->map_update.encoded.empty()) break;
     apply_update(reply->map_update);
-    if (waiters_.empty() || get_epoch() < reply->map_stamp.epoch) break;
+    if (waiters_.empty() || history_.get_stamp().epoch < reply->map_stamp.epoch) break;
   }
   fetch_sources_.erase(peer);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "node/node_options.h"
@@ -19,6 +20,14 @@ class MapFollower {
   // Listeners run in the order in which they were added, before the waiters for that epoch.
   void add_listener(Callback<const MapPointer&> listener);
 
+  // `prepare_map` does a bounded part of the listeners' work for the next epoch, and returns
+  // whether that is done. It is called once in each loop iteration until then, so that an epoch
+  // that moves many pgs does not delay the heartbeats. It gets only epochs that change nothing but
+  // liveness.
+  void set_preparer(std::function<bool(const MapPointer&)> prepare_map) {
+    prepare_map_ = std::move(prepare_map);
+  }
+
   // 0 before registration.
   BootId get_boot_id() const { return boot_id_; }
   void set_boot_id(BootId boot_id);
@@ -26,7 +35,8 @@ class MapFollower {
   // The last applied map and its epoch: null and 0 until the node has joined.
   const MapPointer& get_map() const { return map_; }
   Epoch get_epoch() const { return map_ ? map_->get_epoch() : Epoch{}; }
-  // Everything received, which includes maps from before the node joined.
+  // Everything received, which includes maps from before the node joined. Afterwards its map
+  // differs from get_map() at most in liveness.
   const MapHistory& get_history() const { return history_; }
 
   // The sender of these is a monitor or a storage node.
@@ -45,6 +55,8 @@ class MapFollower {
   Task<bool> catch_up_with_peer(MapStamp stamp, NodeId peer);
 
  private:
+  void apply_pending_maps();
+  bool can_prepare_map(const ClusterMap& map) const;
   // Returns false if this process has been superseded.
   bool apply_map(const MapPointer& map);
   void resume_waiters();
@@ -56,6 +68,10 @@ class MapFollower {
   MapHistory history_;
   BootId boot_id_;
   MapPointer map_;
+  // Received, and not yet applied.
+  std::deque<MapPointer> pending_maps_;
+  std::function<bool(const MapPointer&)> prepare_map_;
+  Timer preparation_timer_{scheduler_};
   // `map_` includes every change that was committed before this time.
   std::optional<MonotonicTime> confirmation_time_;
   std::vector<Callback<const MapPointer&>> listeners_;

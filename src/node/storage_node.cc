@@ -26,6 +26,7 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
       clients_(options_, scheduler, messenger_, maps_, clock_) {
   clock_.advance_time(store.get_request_floor() + kRequestLifetime);
   maps_.add_listener([this](const MapPointer& map) { handle_map(map); });
+  maps_.set_preparer([this](const MapPointer& map) { return pg_host_->prepare_map(map); });
   accept_forwarded_messages(messenger_, std::bind_front(&AccessKeyTable::find_key, &keys_));
   messenger_.register_handler<ProbeRequest>(
       {Role::Monitor}, [this](ProbeRequest, const Responder<ProbeRequest::Reply>& responder) {
@@ -102,7 +103,7 @@ HeartbeatRequest StorageNode::build_heartbeat() {
   return {.cluster_id = options_.cluster_id,
           .node_id = options_.node_id,
           .boot_id = maps_.get_boot_id(),
-          .map_stamp = maps_.get_history().get_stamp(),
+          .map_stamp = get_map() ? get_map()->get_stamp() : maps_.get_history().get_stamp(),
           .cluster_time = clock_.get_time(),
           .access_key_version = keys_.get_version(),
           .report = std::move(report)};

@@ -32,10 +32,10 @@ bool Membership::can_read_while_sealed(std::string_view key) const {
          replica_.find_pending_version(key) == nullptr && !replica_.has_staged_version(key);
 }
 
-void Membership::set_members(std::vector<Member> members) {
+void Membership::set_members(std::vector<Member> members, Epoch epoch) {
   members_ = std::move(members);
   if (members_.empty()) is_retained_ = false;
-  seal_through({context_.map->get_epoch(), 0});
+  seal_through({epoch, 0});
 }
 
 void Membership::seal_through(ActivationId activation) {

@@ -28,8 +28,8 @@ class Membership {
   bool can_read_while_sealed(std::string_view key) const;
 
   void seal_through(ActivationId activation);
-  // Also seals every activation and attempt from before the current epoch.
-  void set_members(std::vector<Member> members);
+  // Also seals every activation and attempt from before `epoch`, whose replica set is `members`.
+  void set_members(std::vector<Member> members, Epoch epoch);
 
   // Seals what `record` supersedes, and starts the staged activation if `record` names it.
   void apply_record(const PgRecord& record);

@@ -18,6 +18,7 @@ class Peering {
   // Urgent attempts wait neither for the PeeringPacer nor behind attempts that are not urgent. The
   // setting outlasts stop_attempts().
   void set_urgent(bool is_urgent);
+  bool is_urgent() const { return is_urgent_; }
 
  private:
   // An attempt's share of a window of the PgContext.

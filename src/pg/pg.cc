@@ -12,12 +12,22 @@ Pg::Pg(PgContext& context, PgRoles& roles, PgId id)
       peering_(context, membership_),
       waiter_timer_(context.scheduler) {}
 
-void Pg::set_members(std::vector<Member> members) {
+void Pg::set_members(std::vector<Member> members, Epoch epoch) {
   const bool was_active = is_active();
   roles_.member_count -= is_member();
   roles_.member_count += !members.empty();
-  membership_.set_members(std::move(members));
+  if (peering_.is_urgent()) {
+    roles_.suspended_pgs.push_front(id_);
+  } else if (!is_suspended_) {
+    roles_.suspended_pgs.push_back(id_);
+  }
+  is_suspended_ = true;
+  membership_.set_members(std::move(members), epoch);
   if (!was_active) handle_membership_change();
+}
+
+void Pg::resume_work() {
+  if (is_suspended_) start_work();
 }
 
 void Pg::handle_membership_change() {
@@ -26,12 +36,20 @@ void Pg::handle_membership_change() {
   last_change_time_ = context_.scheduler.get_time();
   notice_delay_ = context_.options.max_idle_peering_delay;
   if (is_active() || !is_member()) peering_.set_urgent(false);
-  roles_.peering_pgs.erase(id_);
+  if (is_primary() && !is_active()) {
+    roles_.peering_pgs.insert(id_);
+  } else {
+    roles_.peering_pgs.erase(id_);
+  }
+  if (is_active() || !is_suspended_) start_work();
+}
+
+void Pg::start_work() {
+  is_suspended_ = false;
   if (is_active()) {
     roles_.primary_activation_count += is_primary();
     announce_read_only_activation();
   } else if (is_primary()) {
-    roles_.peering_pgs.insert(id_);
     peering_.start_attempts();
   } else if (!is_member()) {
     poll_task_.spawn(poll_record());
@@ -43,8 +61,13 @@ void Pg::handle_membership_change() {
   notify_waiters({});
 }
 
-void Pg::expedite_peering() {
+void Pg::set_urgent() {
+  if (is_suspended_ && !peering_.is_urgent()) roles_.suspended_pgs.push_front(id_);
   peering_.set_urgent(true);
+}
+
+void Pg::expedite_peering() {
+  set_urgent();
   if (!is_primary()) send_sealed_notice(/*is_urgent=*/true);
 }
 
@@ -78,7 +101,7 @@ void Pg::handle_sealed_notice(const SealedNotice& notice) {
     RECKON_COUNT_EVENT("pg_sealed_by_notice");
     active.seal_activation();
   }
-  if (notice.is_urgent) peering_.set_urgent(true);
+  if (notice.is_urgent) set_urgent();
 }
 
 // A writable activation needs no announcement, because its first append carries the record.
@@ -106,7 +129,7 @@ Task<void> Pg::poll_record() {
 void Pg::run_maintenance() {
   if (membership_.seal_if_space_is_free()) return;
   if (is_active()) return membership_.get_active_member()->run_maintenance();
-  if (!is_member() || is_primary()) return;
+  if (!is_member() || is_primary() || is_suspended_) return;
   if (membership_.is_staged_read_only() && poll_task_.get_task_count() == 0) {
     poll_task_.spawn(poll_record());
   }

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <deque>
+
 #include "pg/peering.h"
 
 namespace reckon {
@@ -10,6 +12,8 @@ namespace reckon {
 struct PgRoles {
   // The pgs whose primary is this node but which are not serving.
   absl::btree_set<PgId> peering_pgs;
+  // The pgs that await resume_work(). Those with a waiting request come first. An id may be stale.
+  std::deque<PgId> suspended_pgs;
   // The number of pgs whose replica set contains this node.
   size_t member_count = 0;
   // How often a pg has become active with this node as its primary.
@@ -30,8 +34,11 @@ class Pg {
   bool is_joining() const { return is_member() && !is_active() && !membership_.is_retained(); }
   tl::unexpected<Error> make_peering_error() const;
 
-  // Ends any activation and starts peering. `members` is empty if this node is not among them.
-  void set_members(std::vector<Member> members);
+  // Ends any activation, and suspends the pg. `members` is the replica set of `epoch`, which may be
+  // the node's next one, or empty if this node is not in it.
+  void set_members(std::vector<Member> members, Epoch epoch);
+  // Starts peering, if the pg is suspended. Requires that the node has applied that epoch.
+  void resume_work();
 
   // Has the primary peer without delay, because a request needs the pg. Requires that this node is
   // a member and not active.
@@ -49,6 +56,8 @@ class Pg {
 
  private:
   void handle_membership_change();
+  void start_work();
+  void set_urgent();
   void notify_waiters(const Result<void>& result);
   void send_sealed_notice(bool is_urgent);
   void announce_read_only_activation();
@@ -59,6 +68,7 @@ class Pg {
   PgId id_;
   Membership membership_;
   Peering peering_;
+  bool is_suspended_ = false;
   MonotonicTime last_change_time_;
   // From `last_change_time_` to the next SealedNotice of a member that is not active.
   Duration notice_delay_{};

@@ -48,16 +48,35 @@ void PgHost::advance_map(const MapPointer& map) {
     for (const PgId id : pgs_.list_pgs()) {
       Pg& pg = *pgs_.find_pg(id);
       changes[id] = pg.get_membership().get_members();
-      pg.set_members({});
+      pg.set_members({}, map->get_epoch());
     }
   }
   for (const PgAssignment& assignment : assignments_.advance_map(map)) {
     changes[assignment.pg] = get_members(*map, assignment.replica_set);
   }
-  for (auto& [id, members] : changes) {
-    if (std::ranges::count(members, context_.self) == 0) members.clear();
-    pgs_.get_or_create_pg(id).set_members(std::move(members));
+  for (auto& [id, members] : changes) set_members(id, std::move(members), map->get_epoch());
+  resume_pgs();
+}
+
+// A pg that has moved has sealed every activation before `map`, and starts none until the node has
+// applied `map`. Any other pg continues under the current map, as if `map` had not arrived.
+bool PgHost::prepare_map(const MapPointer& map) {
+  resume_timer_.cancel();
+  for (const PgAssignment& assignment :
+       assignments_.advance_map(map, context_.options.map_slice_size)) {
+    set_members(assignment.pg, get_members(*map, assignment.replica_set), map->get_epoch());
   }
+  return !assignments_.has_pending_pgs();
+}
+
+void PgHost::set_members(PgId id, std::vector<Member> members, Epoch epoch) {
+  if (std::ranges::count(members, context_.self) == 0) members.clear();
+  pgs_.get_or_create_pg(id).set_members(std::move(members), epoch);
+}
+
+void PgHost::resume_pgs() {
+  if (pgs_.resume_pgs(context_.options.map_slice_size)) return;
+  resume_timer_.start(context_.options.map_slice_interval, [this] { resume_pgs(); });
 }
 
 tl::unexpected<Error> PgHost::make_ownership_error(PgId id, std::string_view role) const {

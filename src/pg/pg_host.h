@@ -22,6 +22,10 @@ class PgHost {
   // contains `self`. A map that skips an epoch ends every activation on this node.
   void advance_map(const MapPointer& map);
 
+  // Moves one slice of the pgs to `map`, and returns whether none is left. `map` is the argument of
+  // the next advance_map(), and differs from the current map only in liveness.
+  bool prepare_map(const MapPointer& map);
+
   // These check ownership under the current map and fail with the codes listed in ReplyHeader. They
   // wait briefly for a pg that is peering. `on_done` runs exactly once, possibly inside the call.
   void read_object(PgId id, std::string key, ByteRange range,
@@ -50,6 +54,8 @@ class PgHost {
   const PgContext& get_context() const { return context_; }
 
  private:
+  void set_members(PgId id, std::vector<Member> members, Epoch epoch);
+  void resume_pgs();
   void handle_find_object(FindObjectRequest request, Responder<ListResult> responder);
   // Returns whether this node is the primary of `id`, and no write that it has accepted can still
   // commit.
@@ -68,6 +74,7 @@ class PgHost {
   // Of the pools whose uploads were listed recently.
   std::map<PoolId, std::shared_ptr<UploadDirectory>> upload_directories_;
   TaskScope maintenance_task_;
+  Timer resume_timer_{context_.scheduler};
   TaskScope read_tasks_;
 };
 

@@ -19,6 +19,10 @@ struct PgOptions {
   // mean time between two such pgs in the whole cluster, and the longest delay of one.
   Duration idle_peering_interval = 1ms;
   Duration max_idle_peering_delay = 5s;
+  // In one loop iteration, a node moves at most this many pgs to the next epoch, or starts their
+  // peering. The next slice follows after the interval.
+  size_t map_slice_size = 1024;
+  Duration map_slice_interval = 0s;
   // How long the primary waits for an append to carry its watermark before it sends it alone.
   Duration commit_notice_delay = 5ms;
   // How often each pg checks for recovery, repair and release.

@@ -27,6 +27,16 @@ std::vector<PgId> PgTable::list_pgs_from(PgId first_id, size_t max_count) const 
   return ids;
 }
 
+bool PgTable::resume_pgs(size_t max_count) {
+  std::deque<PgId>& ids = roles_.suspended_pgs;
+  for (size_t count = 0; count < max_count && !ids.empty(); ++count) {
+    Pg* const pg = find_pg(ids.front());
+    ids.pop_front();
+    if (pg != nullptr) pg->resume_work();
+  }
+  return ids.empty();
+}
+
 void PgTable::drop_pg(PgId id) {
   pgs_.erase(id);
   ids_.erase(id);

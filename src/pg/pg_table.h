@@ -24,6 +24,8 @@ class PgTable {
     return {ids_.lower_bound({pool, 0}), ids_.upper_bound({pool, UINT32_MAX})};
   }
   const PgRoles& get_roles() const { return roles_; }
+  // Resumes at most `max_count` suspended pgs, and returns whether none is left.
+  bool resume_pgs(size_t max_count);
   // Destroys the pg, of which this node is no member, and deletes its data.
   void drop_pg(PgId id);
 

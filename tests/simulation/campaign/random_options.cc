@@ -59,6 +59,8 @@ void draw_pg_options(SeededRandom& random, PgOptions& options) {
   vary_option(random, options.busy_copy_page_bytes, {1, 4 * kKiB});
   vary_option(random, options.max_range_count, {1, 3});
   vary_option(random, options.max_list_duration, {0ms});
+  vary_option(random, options.map_slice_size, {1, 3});
+  vary_option(random, options.map_slice_interval, {1ms, 20ms});
   options.chunk_grace_period = random.draw_element<Duration>({0s, 1s});
   options.upload_scan_interval = 3s;
 }

@@ -33,6 +33,37 @@ TEST_P(RestartWithManyPgs, TakesNoLongerThanTheirCreation) {
 
 INSTANTIATE_TEST_SUITE_P(, RestartWithManyPgs, testing::Values(8, 16, 32));
 
+// The interval stands for the CPU time of a slice, which the simulator does not charge.
+TEST(EpochWithManyPgs, MayTakeLongerThanTheHeartbeatTimeout) {
+  constexpr size_t kSliceSize = 4;
+  SimulatedCluster cluster(
+      /*seed=*/1, {.pool = {.name = "default", .pg_count = 1024},
+                   .node = {.pg = {.map_slice_size = kSliceSize, .map_slice_interval = 50ms}}});
+  cluster.start();
+  ASSERT_TRUE(measure_convergence_time(cluster, 1min));
+  const Epoch epoch = cluster.get_latest_map()->get_epoch();
+  // Node 3 takes over the pgs of node 0, which is in the same rack.
+  SimulatedNode& substitute = cluster.get_node(NodeId{3});
+  const PgHost& pgs = *substitute.get_storage_node()->get_pg_host();
+  cluster.get_node(NodeId{0}).crash();
+  const Duration start_time = cluster.get_time();
+  size_t pg_count = pgs.count_assigned_pgs();
+  size_t max_increase = 0;
+  ASSERT_TRUE(cluster.run_until([&] {
+    const size_t previous_count = std::exchange(pg_count, pgs.count_assigned_pgs());
+    max_increase = std::max(max_increase, pg_count - previous_count);
+    return substitute.get_map()->get_epoch() > epoch;
+  }));
+  EXPECT_EQ(pg_count, 1024);
+  EXPECT_LE(max_increase, kSliceSize);
+  EXPECT_GT(cluster.get_time() - start_time, 10s);
+  EXPECT_EQ(cluster.get_latest_map()->get_epoch().value, epoch.value + 1);
+
+  cluster.get_node(NodeId{0}).start();
+  EXPECT_TRUE(measure_convergence_time(cluster, 2min));
+  EXPECT_EQ(cluster.get_latest_map()->get_epoch().value, epoch.value + 2);
+}
+
 // The leader has more work than that of 1,000 nodes and 32,768 pgs at full speed.
 TEST(ClusterStart, ConvergesOnOneMachineWithSteal) {
   SimulatedCluster cluster(/*seed=*/1,

@@ -1,5 +1,6 @@
 #include "map/assignment_tracker.h"
 
+#include "map/map_editor.h"
 #include "unit/map/map_generators.h"
 
 namespace reckon {
@@ -38,7 +39,16 @@ RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgAtEveryEpoch, ()) {
   for (NodeId id; id.value < 6; ++id.value) trackers.emplace(id, id);
   for (int step = 0; step < 40; ++step) {
     for (auto& [id, tracker] : trackers) {
-      const std::vector<PgAssignment> changes = tracker.advance_map(map);
+      // The trackers of the even nodes work in one call, and the others in slices.
+      const size_t slice_size = id.value % 2 == 0 ? SIZE_MAX : id.value;
+      std::vector<PgAssignment> changes;
+      do {
+        const uint64_t placement_count = tracker.get_placement_count();
+        std::ranges::move(tracker.advance_map(map, slice_size), std::back_inserter(changes));
+        RC_ASSERT(tracker.get_placement_count() - placement_count <= slice_size);
+      } while (tracker.has_pending_pgs());
+      // The first slice also has the pgs of deleted pools.
+      if (slice_size != SIZE_MAX) std::ranges::sort(changes, {}, &PgAssignment::pg);
       RC_ASSERT(std::ranges::equal(changes, find_changed_pgs(*previous_map, *map, id), {},
                                    &PgAssignment::pg));
       for (const PgAssignment& change : changes) {
@@ -68,6 +78,16 @@ TEST(AssignmentTracker, PlacesOnlyItsOwnPgsWhileARackFlaps) {
     flap_rack(100);
     EXPECT_LT(tracker.get_placement_count() - initial_count, 100U * 250);
   }
+}
+
+TEST(AssignmentTracker, PlacesNoPgIfOnlyASettingChanges) {
+  const MapPointer map = make_synthetic_map({}).value();
+  AssignmentTracker tracker({0});
+  tracker.advance_map(map);
+  MapEditor editor(map);
+  editor.set_maintenance(true);
+  tracker.advance_map(editor.build_map());
+  EXPECT_EQ(tracker.get_placement_count(), 32768);
 }
 
 TEST(AssignmentTracker, PlacesOnlyItsOwnPgsWhenNodesJoin) {
