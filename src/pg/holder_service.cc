@@ -49,6 +49,13 @@ Task<std::vector<PageRead>> start_page_reads(Store& store, PgId pg, SequenceRang
 
 }  // namespace
 
+FetchRequestRowsReply list_request_rows(const Store& store, PgId pg, SequenceRange range,
+                                        size_t max_count) {
+  std::vector<RequestRow> rows = store.list_requests(pg, range, max_count);
+  const bool has_more = rows.size() == max_count;
+  return {std::move(rows), has_more, store.get_request_floor()};
+}
+
 Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
                                                          FetchRequestRowsRequest request) {
   const PgView& view = request.view;
@@ -57,11 +64,8 @@ Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
                          "node {} lacks the request table of pg {} up to sequence number {}",
                          context.self.node_id, view.pg, view.committed);
   }
-  const size_t max_count = context.options.request_page_row_count;
-  std::vector<RequestRow> rows =
-      context.store.list_requests(view.pg, {request.after, view.committed}, max_count);
-  const bool has_more = rows.size() == max_count;
-  co_return FetchRequestRowsReply{std::move(rows), has_more, context.store.get_request_floor()};
+  co_return list_request_rows(context.store, view.pg, {request.after, view.committed},
+                              context.options.request_page_row_count);
 }
 
 Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest request) {

@@ -8,6 +8,10 @@
 
 namespace reckon {
 
+// Requires that `store` has committed `range`.
+FetchRequestRowsReply list_request_rows(const Store& store, PgId pg, SequenceRange range,
+                                        size_t max_count);
+
 Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
                                                          FetchRequestRowsRequest request);
 Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest request);

@@ -158,6 +158,18 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
 Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
   FetchRequestRowsRequest fetch{{request.pg, request.record, request.committed},
                                 replica_.get_state().committed};
+  const auto add_rows = [&](FetchRequestRowsReply page) {
+    const Sequence after = fetch.after;
+    fetch.after =
+        page.has_more && !page.rows.empty() ? page.rows.back().sequence : request.committed;
+    std::erase_if(page.rows, [&](const RequestRow& row) { return row.sequence <= after; });
+    context_.store.raise_request_floor(page.request_floor);
+    context_.store.add_requests(request.pg, std::move(page.rows));
+  };
+  if (request.request_rows && request.request_rows->after <= fetch.after) {
+    RECKON_COUNT_EVENT("pg_request_rows_staged");
+    add_rows(request.request_rows->reply);
+  }
   const Sequence purge_floor = replica_.get_state().purge_floor;
   while (fetch.after < request.committed) {
     auto reply =
@@ -172,10 +184,7 @@ Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
     if (replica_.get_state().purge_floor != purge_floor) {
       co_return make_error(ErrorCode::Unavailable, "the purge floor of pg {} rose", request.pg);
     }
-    fetch.after =
-        reply->has_more && !reply->rows.empty() ? reply->rows.back().sequence : request.committed;
-    context_.store.raise_request_floor(reply->request_floor);
-    if (!reply->rows.empty()) context_.store.add_requests(request.pg, std::move(reply->rows));
+    add_rows(std::move(*reply));
   }
   co_return {};
 }

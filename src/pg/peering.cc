@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 #include "pg/entry_group.h"
+#include "pg/holder_service.h"
 
 namespace reckon {
 namespace {
@@ -19,6 +21,12 @@ std::set<NodeId> list_up_members(const ClusterMap& map, const PgRecord& record) 
     }
   }
   return node_ids;
+}
+
+// Returns whether the two records agree in every field that the swap compares.
+bool have_equal_swap_conditions(const PgRecord& left, const PgRecord& right) {
+  return left.get_latest_activation().id == right.get_latest_activation().id &&
+         left.purge_floor == right.purge_floor;
 }
 
 }  // namespace
@@ -65,20 +73,24 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
     co_await wait_for_pacer();
   }
   co_await wait_for_admission(admission);
-  // A record that was read before the delay may be outdated too.
+
+  // A record that was read before the delay may be outdated too. It rarely is, and an outdated seal
+  // ends only outdated activations, so the seals do not wait for the read.
+  const PgRecord known_record = membership_.get_replica().get_record();
+  TaskScope seal_scope;
+  auto seals = start_task(seal_scope, seal_members(known_record));
   if (is_delayed || knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
-
   const PgRecord record = membership_.get_replica().get_record();
-  const ActivationId recorded_id = record.get_latest_activation().id;
-  if (recorded_id.epoch > context_.map->get_epoch()) {
-    co_return make_error(ErrorCode::Unavailable, "activation {} is from a later epoch",
-                         recorded_id);
+  if (!have_equal_swap_conditions(known_record, record)) {
+    RECKON_COUNT_EVENT("pg_seals_repeated");
+    seal_scope.cancel_all();
+    seals = start_task(seal_scope, seal_members(record));
   }
-
-  Result<std::vector<SealReply>> seal_replies = co_await seal_members(record);
+  Result<std::vector<SealReply>> seal_replies = co_await seals;
   RECKON_CO_RETURN_IF_ERROR(seal_replies);
   const StageRequest stage = plan_stage(record, *seal_replies, lacks_space);
-  Result<std::vector<RangeSet>> member_ranges = co_await stage_members(stage, admission);
+  Result<std::vector<RangeSet>> member_ranges =
+      co_await stage_members(stage, *seal_replies, admission);
   RECKON_CO_RETURN_IF_ERROR(member_ranges);
 
   // Staging a successor seals its predecessor too.
@@ -89,12 +101,19 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
     }
   }
   co_return co_await commit_activation(
-      {get_pg(), recorded_id, stage.activation, std::move(*member_ranges),
+      {get_pg(), record.get_latest_activation().id, stage.activation, std::move(*member_ranges),
        std::move(sealed_members), record.purge_floor},
       admission);
 }
 
 Task<Result<void>> Peering::refresh_record() {
+  // The handshakes with new members then overlap the read.
+  if (is_urgent_) {
+    Transport& transport = context_.messenger.get_transport();
+    for (const Member& member : std::span(membership_.get_members()).subspan(1)) {
+      transport.connect(context_.get_destination(member.node_id), Channel::Data);
+    }
+  }
   const Result<PgRecord> record = co_await context_.services.read_pg_record({get_pg()});
   RECKON_CO_RETURN_IF_ERROR(record);
   membership_.apply_record(*record);
@@ -150,7 +169,11 @@ Task<Result<SealReply>> Peering::seal_member(NodeId peer, SealRequest request) {
 // Each seal saves the wait for that member's lease. But a former member may have failed, and no new
 // replica set would then end the wait for it. A current member that stays silent is reported in the
 // stage.
-Task<Result<std::vector<SealReply>>> Peering::seal_members(const PgRecord& record) {
+Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
+  if (const ActivationId id = record.get_latest_activation().id;
+      id.epoch > context_.map->get_epoch()) {
+    co_return make_error(ErrorCode::Unavailable, "activation {} is from a later epoch", id);
+  }
   const SealRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
   const std::set<NodeId> node_ids = list_up_members(*context_.map, record);
   size_t pending_count = node_ids.size();
@@ -205,16 +228,38 @@ StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>&
   return request;
 }
 
+// Spares `receiver` a round trip to the log source, and often a handshake.
+StageRequest Peering::attach_request_rows(StageRequest request, NodeId receiver,
+                                          const std::vector<SealReply>& seal_replies) const {
+  const auto get_watermark = [&](NodeId id) {
+    const auto reply = std::ranges::find(
+        seal_replies, id, [](const SealReply& seal) { return seal.response.member.node_id; });
+    return reply == seal_replies.end() ? Sequence{0} : reply->committed;
+  };
+  const SequenceRange range{get_watermark(receiver), request.committed};
+  if (context_.map->get_feature_level() < kRelease03FeatureLevel || range.after == range.through ||
+      get_watermark(context_.self.node_id) < request.committed ||
+      membership_.get_replica().get_state().committed < request.committed) {
+    return request;
+  }
+  FetchRequestRowsReply page = list_request_rows(context_.store, request.pg, range,
+                                                 context_.options.stage_request_row_count);
+  if (!page.has_more) request.request_rows = {range.after, std::move(page)};
+  return request;
+}
+
 // Repeats unanswered requests within the attempt, because every attempt leaves a stage on disk.
-Task<Result<std::vector<RangeSet>>> Peering::stage_members(const StageRequest& request,
-                                                           Admission& admission) {
+Task<Result<std::vector<RangeSet>>> Peering::stage_members(
+    const StageRequest& request, const std::vector<SealReply>& seal_replies, Admission& admission) {
   const std::vector<Member>& members = request.activation.members;
   const Duration timeout = context_.options.peering_timeout;
   TaskScope scope;
   std::vector<Future<Result<StageReply>>> calls;
   calls.reserve(members.size());
   for (const Member& member : members) {
-    calls.push_back(call_member(scope, member.node_id, request, timeout));
+    calls.push_back(call_member(scope, member.node_id,
+                                attach_request_rows(request, member.node_id, seal_replies),
+                                timeout));
   }
 
   std::vector<RangeSet> member_ranges;

@@ -37,10 +37,13 @@ class Peering {
   // Has no effect if `admission` is granted.
   Task<void> wait_for_admission(Admission& admission);
   Task<Result<SealReply>> seal_member(NodeId peer, SealRequest request);
-  Task<Result<std::vector<SealReply>>> seal_members(const PgRecord& record);
+  Task<Result<std::vector<SealReply>>> seal_members(PgRecord record);
   StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies,
                           bool lacks_space);
+  StageRequest attach_request_rows(StageRequest request, NodeId receiver,
+                                   const std::vector<SealReply>& seal_replies) const;
   Task<Result<std::vector<RangeSet>>> stage_members(const StageRequest& request,
+                                                    const std::vector<SealReply>& seal_replies,
                                                     Admission& admission);
   Task<Result<void>> commit_activation(const ActivatePgRequest& request, Admission& admission);
 

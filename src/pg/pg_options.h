@@ -41,6 +41,8 @@ struct PgOptions {
   SendWindowOptions background_window{.target_delay = 250ms, .min_limit = 1, .initial_limit = 2};
 
   size_t request_page_row_count = 32768;
+  // A stage carries the request rows that its receiver may lack, if they are fewer than this.
+  size_t stage_request_row_count = 1024;
   // The copy pages that one node has in flight, and their size without and with client traffic.
   size_t recovery_concurrency = 32;
   uint32_t idle_copy_page_bytes = 512 * kKiB;

@@ -111,6 +111,19 @@ struct StageReply {
   RangeSet ranges;
 };
 
+struct FetchRequestRowsReply {
+  std::vector<RequestRow> rows;
+  bool has_more = false;
+  // Rows created before this time may be missing.
+  ClusterTime request_floor;
+};
+
+// The reply to a FetchRequestRowsRequest with `after`.
+struct RequestRowsPage {
+  Sequence after = 0;
+  FetchRequestRowsReply reply;
+};
+
 // Makes the receiver a member of `activation`, should that become the successor of `record`.
 struct StageRequest {
   static constexpr MessageType kType{212};
@@ -126,6 +139,8 @@ struct StageRequest {
   std::vector<LogEntry> tail;
   // The node with the longest log, which supplies the request table.
   NodeId log_source;
+  // Feature level 3: spares the receiver its first fetch, if it has every row up to `after`.
+  std::optional<RequestRowsPage> request_rows;
 
   bool is_valid() const { return are_entries_consecutive(tail, committed); }
 };
@@ -136,13 +151,6 @@ struct RecordNotice {
 
   PgId pg;
   PgRecord record;
-};
-
-struct FetchRequestRowsReply {
-  std::vector<RequestRow> rows;
-  bool has_more = false;
-  // Rows created before this time may be missing.
-  ClusterTime request_floor;
 };
 
 // Asks for the request table's rows in (`after`, `view.committed`].

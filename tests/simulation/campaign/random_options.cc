@@ -54,6 +54,7 @@ void draw_pg_options(SeededRandom& random, PgOptions& options) {
   vary_option(random, options.append_window, {{1us, 1}, {2ms, 2}});
   vary_option(random, options.urgent_window, {{1ms, 1, 1}, {500ms, 2, 2}});
   vary_option(random, options.request_page_row_count, {16, 256});
+  vary_option(random, options.stage_request_row_count, {1, 16});
   vary_option(random, options.recovery_concurrency, {1, 2});
   vary_option(random, options.idle_copy_page_bytes, {kKiB, 8 * kKiB});
   vary_option(random, options.busy_copy_page_bytes, {1, 4 * kKiB});

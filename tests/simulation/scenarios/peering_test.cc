@@ -115,6 +115,22 @@ TEST_F(Failover, S8OldPendingEntryIsNotCommittedByTheEndOfALaterActivation) {
   EXPECT_EQ(read_value(a, "key"), "acknowledged");
 }
 
+TEST_F(Failover, RetainedPrimarySealsWhileItReadsTheRecord) {
+  put_value(a, "key", "value");
+  FrameHold& reads = holds.hold_messages<LeaderRequest<ReadPgRecordRequest>>({&a});
+  FrameHold& seals = holds.hold_messages<SealRequest>({&a, &b});
+  const FrameHold& stages = holds.hold_messages<StageRequest>({&a});
+  crash_nodes({c});
+  wait_for_frame(reads);
+  wait_for_frame(seals);
+  holds.release_frames(seals);
+  cluster.run_for(200ms);
+  EXPECT_EQ(stages.frame_count, 0);
+  holds.release_frames(reads);
+  wait_for_frame(stages);
+  EXPECT_EQ(count_events("pg_seals_repeated"), 0);
+}
+
 TEST_F(Failover, S13TornEntryOfThePrimaryDoesNotExtendTheLog) {
   const std::string torn_value(2000, 'x');
   put_value(a, "key", "acknowledged");

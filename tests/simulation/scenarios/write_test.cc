@@ -157,6 +157,22 @@ TEST_F(Retries, PutIsAppliedOnceAfterEveryMemberIsReplaced) {
   EXPECT_EQ(read_value(d, "key"), "second");
 }
 
+TEST_F(Retries, PutIsAppliedOnceByAMemberThatGotItsRequestRowInTheStage) {
+  const Mutation put = make_put("key", "first");
+  ASSERT_EQ(run_mutation(a, put), "applied");
+  put_value(a, "key", "second");
+  const FrameHold& fetches = holds.hold_messages<FetchRequestRowsRequest>();
+  crash_nodes({b, c});
+  wait_for_activation({a, d, e});
+  EXPECT_EQ(fetches.frame_count, 0);
+  holds.stop_all_holds();
+  change_nodes(NodeAction::Drain, {a});
+  wait_for_activation({d, e, f});
+
+  EXPECT_EQ(run_mutation(d, put), "applied");
+  EXPECT_EQ(read_value(d, "key"), "second");
+}
+
 TEST_F(Retries, PutIsRefusedOnceItsRequestRowHasExpired) {
   const Mutation put = make_put("key", "first");
   ASSERT_EQ(run_mutation(a, put), "applied");
