@@ -11,6 +11,7 @@ import pytest
 from harness.lasting_faults import LastingFaults
 from harness.load import Load
 from harness.processes import wait_until
+from harness.service_probe import ServiceProbe
 
 SEED_COUNT = int(os.environ.get("RECKON_FAULT_SEEDS", 4))
 
@@ -76,3 +77,21 @@ def test_pgs_serve_during_random_lasting_faults(start_routed_cluster, seed):
     load.require_service(max_stall_s=5)
     faults.resume_daemons()
     end_faults(cluster, load)
+
+
+def test_every_kind_of_client_is_served_while_a_rack_is_silent(start_routed_cluster):
+    cluster = start_routed_cluster(node_count=12)
+    probe = ServiceProbe(cluster, "default")
+    rack = [node for node in cluster.nodes if cluster.get_rack(node) == "rack0"]
+    hosts = [*cluster.daemons, "load"]
+    cluster.network.block_links([*itertools.product(rack, hosts), *itertools.product(hosts, rack)])
+    probe.require_service(max_stall_s=5)
+
+
+@pytest.mark.parametrize("blocked_count", [1, 8])
+def test_every_kind_of_client_is_relayed_to_unreachable_nodes(start_routed_cluster, blocked_count):
+    cluster = start_routed_cluster(node_count=12)
+    probe = ServiceProbe(cluster, "default")
+    nodes = [node for node in cluster.nodes if cluster.get_rack(node) != "rack0"]
+    cluster.network.block_links(itertools.product(["load"], nodes[:blocked_count]))
+    probe.require_service(max_stall_s=5)
