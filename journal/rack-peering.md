@@ -118,6 +118,26 @@ The slowest writes that remained in a trace had met two failures in a row: the s
 flapping rack too, and each detection takes 0.7 s. The slowest reads were of a pg whose primary had
 failed with a write in flight.
 
+## Fewer round trips for a waiting write
+
+Since idle pgs peer later, a write that finds its pg idle waits for a whole attempt. That happens to 2 to 3% of the writes in
+a flap, so the attempt's round trips set the write p99. Three of its steps were sequential without need:
+
+1. The primary connects to its members while it reads the record.
+2. A primary that knows the record sends the seals while it reads it again. It repeats them if the activation or the purge
+   floor has changed, so no stage is wasted, as it was when the read was skipped.
+3. A stage carries the request rows that its receiver may lack. That saves a call, and for a returned node a handshake.
+
+Seeds 1 to 3 of `reckon_flap_simulator --fault kill --separate --nodes 30 --pgs 512 --rate 600 --write-fraction 1
+--idle-peering-ms 64 --latency-us 10000 --warmup 2 --duration 19`, where a round trip takes about 11 ms:
+
+| Changes | None | Only 1 | Only 2 | Only 3 | All |
+|---|---|---|---|---|---|
+| Write p99, ms | 128, 128, 135 | 124, 127, 131 | 113, 122, 120 | 113, 118, 122 | 103, 106, 107 |
+
+With 60 nodes, 20% steal and a stall of up to 300 ms in one frame of 200, one seed showed no gain: 304 against 298 ms. Those
+stalls then set the p99. The wait for the failed node's lease is unchanged. No run on separate machines isolates these changes.
+
 ## Damping
 
 These runs precede the pacing.

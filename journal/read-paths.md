@@ -50,3 +50,22 @@ hot key to one node for as long as the monitors have no quorum, so we did not ch
 A model's review found two faults in the first version, which kept the connection in the activation.
 It could be the Bulk connection, and nothing closed it when an outage had stalled it. The transport
 now tracks it.
+
+## The collapse after an election
+
+It reproduces in the simulator when monitors share saturated cores with the nodes. A confirmed read costs over twice as
+much as one under a lease. The run queue then delays each heartbeat beyond its 300 ms lease, so no lease is ever usable.
+
+[Late leases](server-congestion.md), built for congested links, end that loop too: a lease that arrives expired still covers
+the reads that waited for it, so they cost no message. These are single runs of `reckon_flap_simulator --fault election --shared
+--nodes 60 --cores 12 --slowdown 12 --steal 0.25 --steal-ms 10 --clients 64 --pgs 1024 --warmup 8 --period 100 --duration 12`.
+
+| `--rate` | Use of the available CPU time before | Worst read p99 of a second | Within the steady SLO again after |
+|---|---|---|---|
+| 4,200 | 68% | 525 ms | 2 s |
+| 5,500 | 81% | 892 ms | 3 s |
+| 6,300 | 91% | 1,450 ms | 5 s |
+| 5,500, without late leases | | At least 1,943 ms | Not within 12 s |
+
+No operation failed. An earlier attempt, which was not merged, paused a node's confirmations for up to 1 s after four slow
+rounds. It also ended the collapse, but needed four constants and a timer.

@@ -101,5 +101,6 @@ production does not use.
   lapsed and the state persists: 3,300 ops/s, with the old and the new code alike. The simulated cores
   are FIFO and Linux's are fair, but either gives a monitor only the share of one process.
 
-So an overloaded machine must give its monitor priority. The systemd unit now does; that was not measured. The real run that collapsed had separate monitor
+Late leases have since [ended that state](read-paths.md#the-collapse-after-an-election). An overloaded machine should still
+give its monitor priority. The systemd unit now does; that was not measured. The real run that collapsed had separate monitor
 cores and about 40% steal; the same loop is plausible there, but was not reproduced.

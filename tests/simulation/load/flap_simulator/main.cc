@@ -1,0 +1,173 @@
+// Prints the latencies of a full-size cluster on one contended machine, while a rack flaps or the
+// monitors elect a leader. See journal/contended-host.md.
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "common/event_counter.h"
+#include "simulation/load/open_loop_load.h"
+
+namespace reckon::simulation {
+namespace {
+
+struct FlapOptions {
+  uint64_t seed = 1;
+  std::string fault = "pause";
+  uint32_t node_count = 600;
+  uint32_t rack_count = 15;
+  uint32_t pg_count = 32768;
+  size_t client_count = 4;
+  double rate = 10'000;
+  double write_fraction = 0.1;
+  SimulatedCpuOptions cpu{.core_count = 26};
+  bool has_shared_monitor_cores = false;
+  bool has_machine_per_node = false;
+  unsigned max_steal_ms = 50;
+  unsigned max_sync_ms = 1;
+  unsigned max_latency_us = 500;
+  double stall_probability = 0;
+  unsigned warmup_seconds = 6;
+  unsigned period_seconds = 10;
+  unsigned duration_seconds = 20;
+  unsigned purge_seconds = 600;
+  unsigned idle_peering_ms = 1;
+  bool prints_events = false;
+};
+
+ClusterOptions make_cluster_options(const FlapOptions& flap) {
+  ClusterOptions options{.node_count = flap.node_count,
+                         .rack_count = flap.rack_count,
+                         .pool = {.name = "default", .pg_count = flap.pg_count},
+                         .is_damping_enabled = false,
+                         .network = {.min_latency = flap.max_latency_us * 100ns,
+                                     .max_latency = flap.max_latency_us * 1us,
+                                     .stall_probability = flap.stall_probability},
+                         .disk = {.max_latency = flap.max_sync_ms * 1ms},
+                         .store = kLoadStoreOptions};
+  options.node.pg.purge_interval = flap.purge_seconds * 1s;
+  options.node.pg.idle_peering_interval = flap.idle_peering_ms * 1ms;
+  SimulatedCpuOptions cpu = flap.cpu;
+  cpu.max_steal_duration = flap.max_steal_ms * 1ms;
+  if (flap.has_shared_monitor_cores) {
+    options.shared_cpu = cpu;
+    return options;
+  }
+  options.node_cpus = {flap.node_count, cpu};
+  cpu.core_count = 1;
+  options.monitor_cpus = {1, cpu};
+  if (flap.has_machine_per_node) options.node_cpus = {1, cpu};
+  return options;
+}
+
+std::vector<SimulatedServer*> select_faulty_servers(SimulatedCluster& cluster,
+                                                    std::string_view fault) {
+  if (fault == "none") return {};
+  if (fault == "election") return {cluster.find_leader()};
+  std::vector<SimulatedServer*> servers;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (node.get_options().rack == "rack0") servers.push_back(&node);
+  }
+  return servers;
+}
+
+// The fault lasts for the first half of each period.
+void start_flapping(SimulatedCluster& cluster, const FlapOptions& flap) {
+  const Duration period = flap.period_seconds * 1s;
+  for (SimulatedServer* const server : select_faulty_servers(cluster, flap.fault)) {
+    if (flap.fault == "kill") {
+      server->crash();
+      cluster.schedule_event(period / 2, [server] { server->start(); });
+    } else {
+      server->get_process().pause();
+      cluster.schedule_event(period / 2, [server] { server->get_process().resume(); });
+    }
+  }
+  cluster.schedule_event(period, [&] { start_flapping(cluster, flap); });
+}
+
+// Returns the events since the call that had the same `previous_counts`.
+std::string format_new_events(std::map<std::string, uint64_t>& previous_counts) {
+  std::string text;
+  for (const auto& [name, count] : get_event_counts()) {
+    const uint64_t increase = count - std::exchange(previous_counts[name], count);
+    if (increase > 0) text += fmt::format(" {}={}", name, increase);
+  }
+  return text;
+}
+
+void run_flap(const FlapOptions& flap) {
+  SimulatedCluster cluster(flap.seed, make_cluster_options(flap));
+  cluster.start();
+  RECKON_ASSERT(measure_convergence_time(cluster, 5min), "the new cluster did not converge");
+  OpenLoopLoad load(cluster, flap.client_count, flap.write_fraction);
+  const SimulatedCpu& cpu = *cluster.get_nodes().back().get_machine().get_cpu();
+  const size_t core_count = flap.has_machine_per_node ? 1 : flap.cpu.core_count;
+  const unsigned end_second = flap.warmup_seconds + flap.duration_seconds;
+  std::map<std::string, uint64_t> event_counts;
+  std::vector<std::string> details;
+  for (unsigned second = 0; second < end_second; ++second) {
+    if (second == flap.warmup_seconds) start_flapping(cluster, flap);
+    const Duration used_time = cpu.get_used_time();
+    const size_t connection_count = cluster.get_network().get_connection_count();
+    // The clients open their connections while the rate rises.
+    load.run_at_rate(flap.rate * std::min(1.0, 2.0 * (second + 1) / flap.warmup_seconds), 1s);
+    details.push_back(fmt::format("cpu={}% connections={}{}",
+                                  (cpu.get_used_time() - used_time) / (core_count * 10ms),
+                                  cluster.get_network().get_connection_count() - connection_count,
+                                  flap.prints_events ? format_new_events(event_counts) : ""));
+  }
+  load.finish_operations();
+  for (unsigned second = 0; second < end_second; ++second) {
+    std::cout << second << " s: " << load.summarize_interval(second * 1s, (second + 1) * 1s) << ' '
+              << details[second] << '\n';
+  }
+  std::cout << "after the warm-up: "
+            << load.summarize_interval(flap.warmup_seconds * 1s, end_second * 1s)
+            << " marked_down=" << get_event_counts()["monitor_node_marked_down"] << '\n';
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app("Runs a simulated cluster whose nodes share cores with steal, during a fault.");
+  app.option_defaults()->always_capture_default();
+  FlapOptions flap;
+  app.add_option("--seed", flap.seed);
+  app.add_option("--fault", flap.fault, "Pauses or kills a rack, or pauses the monitor leader")
+      ->check(CLI::IsMember({"pause", "kill", "election", "none"}));
+  app.add_option("--nodes", flap.node_count)->check(CLI::Range(4, 1000));
+  app.add_option("--racks", flap.rack_count)->check(CLI::Range(4, 1000));
+  app.add_option("--pgs", flap.pg_count)->check(CLI::PositiveNumber);
+  app.add_option("--clients", flap.client_count)->check(CLI::PositiveNumber);
+  app.add_option("--rate", flap.rate, "Operations per second")->check(CLI::PositiveNumber);
+  app.add_option("--write-fraction", flap.write_fraction)->check(CLI::Range(0.0, 1.0));
+  app.add_option("--cores", flap.cpu.core_count, "Of all nodes together")
+      ->check(CLI::PositiveNumber);
+  auto* const shared = app.add_flag("--shared", flap.has_shared_monitor_cores,
+                                    "Monitors and clients use those cores too");
+  app.add_flag("--separate", flap.has_machine_per_node, "Each node has its own core instead")
+      ->excludes(shared);
+  app.add_option("--slowdown", flap.cpu.slowdown)->check(CLI::PositiveNumber);
+  app.add_option("--steal", flap.cpu.steal_fraction)->check(CLI::Range(0.0, 0.9));
+  app.add_option("--steal-ms", flap.max_steal_ms, "The longest interval of steal")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--sync-ms", flap.max_sync_ms, "The longest disk operation")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--latency-us", flap.max_latency_us, "The longest one-way network delay");
+  app.add_option("--stalls", flap.stall_probability, "The share of frames that are retransmitted")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--warmup", flap.warmup_seconds, "Seconds")->check(CLI::PositiveNumber);
+  app.add_option("--period", flap.period_seconds, "Seconds")->check(CLI::PositiveNumber);
+  app.add_option("--duration", flap.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
+  app.add_option("--purge-interval", flap.purge_seconds, "Seconds")->check(CLI::PositiveNumber);
+  app.add_option("--idle-peering-ms", flap.idle_peering_ms, "Between two idle pgs that peer");
+  app.add_flag("--events", flap.prints_events, "Also prints the event counts of each second");
+  CLI11_PARSE(app, argument_count, arguments);
+  run_flap(flap);
+  return 0;
+}
+
+}  // namespace
+}  // namespace reckon::simulation
+
+int main(int argument_count, char** arguments) {
+  return reckon::simulation::run_program(argument_count, arguments);
+}
