@@ -81,7 +81,7 @@ peering then starts in slices too, those with a waiting request first. An epoch 
 | The core also runs | Version | Epochs from the last pause on | All pgs available after |
 |---|---|---|---|
 | Compilers | Before, three runs | 33, 2, 0 | Not within 55 s, twice; 42 s |
-| | After, two runs | 0, 0 | 22 s, 31 s |
+| | After, three runs | 0, 0, 2 | 22 s, 31 s; 9,521 unavailable after 55 s |
 | Compilers and 8 busy loops | Before | 10 | 58,153 unavailable after 43 s |
 | | After | 0 | 39 s |
 
@@ -89,5 +89,9 @@ peering then starts in slices too, those with a waiting request first. An epoch 
 newer than its members, and one iteration with many requests would again do all the work.
 
 Epochs that change pools or nodes are still applied at once, because a pg that has not moved would look for them in the
-wrong map. No timeout causes such an epoch, so they feed nothing back. The longest iterations that remain, 0.4 s on that
-core, are probably checkpoints, which save every pg.
+wrong map. No timeout causes such an epoch, so they feed nothing back.
+
+**Open:** iterations of 0.4 to 0.8 s remain on that core, about every 10 s. They are probably checkpoints, which save every pg
+and start whenever 4 MiB of stage records have become garbage. In the third run, one of them got a node marked down after 33 s,
+and half of the peering was repeated. A checkpoint could save only the changed pgs, or wait for garbage in proportion to the pgs,
+which would raise the space bound.
