@@ -54,3 +54,33 @@ disk. With a disk for each node the 20 ms target should apply; that was not meas
 - The primary's window is first come, first served, so it does not share bandwidth fairly by client.
 - A pg's appends change their connection only when it is idle, so a busy pg can send large entries
   on the data connection between two nodes. The window bounds them.
+
+## A closed loop collects at one primary
+
+96 puts of 1 MiB were in flight on six nodes that share one disk, in three alternating runs of 3 s.
+
+| Window | Puts/s | p50 / p99, ms | Small put's p99, ms |
+|---|---|---|---|
+| Target of 20 ms, at least 2 MiB | 883, 643, 694 | 44 / 672, 61 / 512, 81 / 426 | 84, 65, 54 |
+| 8 ms and 1/16 of the queue delay, at least 1 MiB (chosen) | 848, 704, 741 | 114 / 223, 135 / 311, 129 / 229 | 55, 36, 40 |
+| The same with 1/4 | 812, 709, 723 | 114 / 229, 133 / 223, 131 / 242 | |
+| 5 ms and 1/32, with segments created early | 3 to 8% below the chosen one | | 35, 38, 34 |
+| At least 64 MiB | 660, 646, 683 | 133 / 348, 129 / 422, 172 / 287 | |
+
+We then capped the target at 20 ms, to protect small puts. That removed the effect on a slow disk: over
+20 s, at 300 puts/s, the p50 was 100 to 160 ms and the p99 about 2,100 ms. A window that is at least a
+fraction of the queued bytes restores it. Two alternating runs of 5 to 6 s on a Zen 3 guest:
+
+| Fraction | Puts/s | p50 / p99, ms | Small put beside them, p50 / p99, ms |
+|---|---|---|---|
+| None | 436, 433 | 135 / 1,753, 139 / 1,147 | 19 / 61, 18 / 66 |
+| 1/16 | 433, 748 | 154 / 901, 143 / 438 | 19 / 94, 22 / 104 |
+| 1/8 | 431, 442 | 166 / 811, 141 / 770 | 20 / 120, 21 / 131 |
+
+The two goals conflict, and the small put has an SLO. We built a variant that uses 1/8 only while one key
+is active and the primary has had no small write for 10 s. It is not in release 0.3. Small puts that reach
+only some primaries could still see the last row, because the others do not know of them.
+
+Beside six fio writers of 1 MiB, a durable 4 KiB write took 1.7 ms at the median and 15 ms at p99. The
+minimum window puts three times as many bytes on the shared disk, so a p99 of 25 ms needs small entries
+to overtake large ones in the log and between the nodes. That was not built.
