@@ -24,6 +24,7 @@ class ReplayTransport final : public Transport {
   void send(ConnectionId, Frame frame) override { call_id_ = frame.call_id; }
   void close(ConnectionId) override {}
   void close_revoked_connections() override {}
+  std::string get_peer_host(ConnectionId) const override { return {}; }
   bool is_stalled(ConnectionId) const override { return false; }
   void close_stalled_connections(const Destination&) override {}
   void set_reverse_connection(const Destination&, ConnectionId) override {}
