@@ -60,14 +60,19 @@ void ClientCore::get(std::string_view pool, std::string_view key, const GetOptio
 
 void ClientCore::stat(std::string_view pool, std::string_view key, const StatOptions& options,
                       Callback<Result<ObjectStat>> on_done) {
+  stat_object(router_, pool, key, options, std::move(on_done));
+}
+
+void stat_object(RequestRouter& router, std::string_view pool, std::string_view key,
+                 const StatOptions& options, Callback<Result<ObjectStat>> on_done) {
   Result<ReadRequest> request = make_read_request(key, {.length = 0});
   if (!request) {
-    return router_.run_task(return_error<ObjectStat>(request.error()), std::move(on_done));
+    return router.run_task(return_error<ObjectStat>(request.error()), std::move(on_done));
   }
-  router_.read_key(pool, std::move(*request), {options.timeout},
-                   [on_done = std::move(on_done)](Result<ReadResult> head) mutable {
-                     on_done(make_object(std::move(head)).map(&Object::stat));
-                   });
+  router.read_key(pool, std::move(*request), {options.timeout},
+                  [on_done = std::move(on_done)](Result<ReadResult> head) mutable {
+                    on_done(make_object(std::move(head)).map(&Object::stat));
+                  });
 }
 
 void ClientCore::refresh_map(Duration timeout, Callback<Result<void>> on_done) {

@@ -40,4 +40,8 @@ class ClientCore {
   RequestRouter router_;
 };
 
+// ClientCore::stat() through any router.
+void stat_object(RequestRouter& router, std::string_view pool, std::string_view key,
+                 const StatOptions& options, Callback<Result<ObjectStat>> on_done);
+
 }  // namespace reckon

@@ -58,11 +58,16 @@ class ListOperation final : public Operation {
 
 }  // namespace
 
+void RequestRouter::send_listing(NodeId node, ListRequest request, ListTimeouts timeouts,
+                                 Callback<Result<ListResult>> on_done) {
+  start_operation(
+      *new ListOperation(get_session(), node, std::move(request), timeouts, std::move(on_done)));
+}
+
 Future<Result<ListResult>> list_on_node(RequestRouter& router, NodeId node, ListRequest request,
                                         ListTimeouts timeouts) {
   Future<Result<ListResult>> result;
-  router.start_operation(*new ListOperation(router.get_session(), node, std::move(request),
-                                            timeouts, result.get_callback()));
+  router.send_listing(node, std::move(request), timeouts, result.get_callback());
   return result;
 }
 

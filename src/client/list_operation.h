@@ -1,17 +1,8 @@
 #pragma once
 
 #include "client/request_router.h"
-#include "protocol/list_messages.h"
 
 namespace reckon {
-
-struct ListTimeouts {
-  Duration timeout{};
-  // While other nodes answer directly, the call fails this long after its start if the node is
-  // silent, or if a connection has failed. The caller then asks other members.
-  Duration silence_timeout{};
-  Duration error_timeout{};
-};
 
 // Sends `request` to `node`, through a relay if necessary. Fails at once if the node refuses the
 // request or is marked down.

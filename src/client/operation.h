@@ -17,8 +17,6 @@ struct ClientSession {
   MapTracker map_tracker;
   const uint64_t client_id = context.scheduler.generate_random();
   uint64_t last_request_number = 0;
-
-  RequestHeader make_request_header() const { return {map_tracker.get_stamp(), client_id}; }
 };
 
 // One request, from its first attempt to its result.
@@ -61,7 +59,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Passes the body of the first successful reply to `operation->report_success()`.
   template <typename Derived, typename Request>
   static void send_message(Derived* operation, Attempt& attempt, Request& request) {
-    request.header = operation->session_->make_request_header();
+    request.header.map_stamp = operation->session_->map_tracker.get_stamp();
+    request.header.client_id = operation->session_->client_id;
     request.header.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(
         operation->schedule_.get_deadline() - attempt.send_time);
     auto on_reply = [operation = boost::intrusive_ptr(operation),

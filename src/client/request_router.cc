@@ -112,14 +112,15 @@ class ReadOperation final : public Operation {
 
 class MutateOperation final : public Operation {
  public:
-  MutateOperation(RequestRouter& router, PoolBinding pool, PgId pg, Mutation mutation,
+  MutateOperation(RequestRouter& router, PoolBinding pool, PgId pg, MutateRequest request,
                   CallOptions options, Callback<Result<MutationResult>> on_done)
       : Operation(router.get_session(), RequestKind::Mutation, pg, options,
-                  mutation.object.data.size()),
+                  request.mutation.object.data.size()),
         router_(router),
         pool_(std::move(pool)),
-        request_{.pool = pg.pool, .mutation = std::move(mutation)},
+        request_(std::move(request)),
         on_done_(std::move(on_done)) {
+    request_.pool = pg.pool;
     // A version from an earlier pool wraps around to a value that no object has.
     for (Condition& condition : request_.mutation.conditions) {
       condition.version -= pool_.version_floor;
@@ -167,8 +168,8 @@ class MutateOperation final : public Operation {
       for (Condition& condition : request_.mutation.conditions) {
         condition.version += pool_.version_floor;
       }
-      return router_.mutate_key(pool_.name, std::move(request_.mutation), get_remaining_time(),
-                                std::move(on_done_));
+      return router_.send_mutation(pool_.name, std::move(request_), get_remaining_time(),
+                                   std::move(on_done_));
     }
     report_result(tl::unexpected(std::move(error)));
   }
@@ -188,9 +189,10 @@ class MutateOperation final : public Operation {
 }  // namespace
 
 RequestRouter::RequestRouter(ClientContext& context)
-    : session_{context, MapTracker(context, [this] {
-                 for (Operation& operation : operations_) operation.handle_map_change();
-               })} {}
+    : session_(new ClientSession{context, MapTracker(context, [this] {
+                                   for (Operation& operation : operations_)
+                                     operation.handle_map_change();
+                                 })}) {}
 
 RequestRouter::~RequestRouter() {
   tasks_.cancel_all();
@@ -201,7 +203,7 @@ template <typename T, typename Function>
 void RequestRouter::retry_with_pool(std::string_view pool, Duration timeout,
                                     Callback<Result<T>> on_done, Function retry) {
   const RetrySchedule schedule(get_context(), timeout);
-  run_task(session_.map_tracker.wait_for_pool(std::string(pool), schedule),
+  run_task(session_->map_tracker.wait_for_pool(std::string(pool), schedule),
            [schedule, on_done = std::move(on_done),
             retry = std::move(retry)](const Result<PoolInfo>& found_pool) mutable {
              if (!found_pool) return on_done(forward_error(found_pool));
@@ -209,9 +211,9 @@ void RequestRouter::retry_with_pool(std::string_view pool, Duration timeout,
            });
 }
 
-void RequestRouter::read_key(std::string_view pool, ReadRequest request, CallOptions options,
-                             Callback<Result<ReadResult>> on_done) {
-  const PoolInfo* const pool_info = session_.map_tracker.find_pool(pool);
+void RequestRouter::send_read(std::string_view pool, ReadRequest request, CallOptions options,
+                              Callback<Result<ReadResult>> on_done) {
+  const PoolInfo* const pool_info = session_->map_tracker.find_pool(pool);
   if (pool_info == nullptr) {
     return retry_with_pool(pool, options.timeout, std::move(on_done),
                            [=, this](std::string_view name, Duration timeout, auto on_result) {
@@ -229,24 +231,23 @@ void RequestRouter::read_key(std::string_view pool, ReadRequest request, CallOpt
   }
   const PgId pg = get_pg(*pool_info, key_hash);
   start_operation(*new ReadOperation(*this, {std::string(pool), pool_info->version_floor}, pg,
-                                     avoid_long_queue(session_, pg, member_selector),
+                                     avoid_long_queue(*session_, pg, member_selector),
                                      std::move(request), options, std::move(on_done)));
 }
 
-void RequestRouter::mutate_key(std::string_view pool, Mutation mutation, Duration timeout,
-                               Callback<Result<MutationResult>> on_done) {
-  const PoolInfo* const pool_info = session_.map_tracker.find_pool(pool);
+void RequestRouter::send_mutation(std::string_view pool, MutateRequest request, Duration timeout,
+                                  Callback<Result<MutationResult>> on_done) {
+  const PoolInfo* const pool_info = session_->map_tracker.find_pool(pool);
   if (pool_info == nullptr) {
     return retry_with_pool(pool, timeout, std::move(on_done),
                            [=, this](std::string_view name, Duration remaining, auto on_result) {
-                             mutate_key(name, mutation, remaining, std::move(on_result));
+                             send_mutation(name, request, remaining, std::move(on_result));
                            });
   }
-  const PgId pg = get_pg(*pool_info, get_key_hash(mutation.object.key));
-  const Channel channel = choose_channel(mutation.object.data.size());
+  const PgId pg = get_pg(*pool_info, get_key_hash(request.mutation.object.key));
+  const Channel channel = choose_channel(request.mutation.object.data.size());
   start_operation(*new MutateOperation(*this, {std::string(pool), pool_info->version_floor}, pg,
-                                       std::move(mutation), {timeout, channel},
-                                       std::move(on_done)));
+                                       std::move(request), {timeout, channel}, std::move(on_done)));
 }
 
 Future<Result<ReadResult>> RequestRouter::read_key(std::string_view pool, ReadRequest request,

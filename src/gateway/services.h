@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <functional>
 
 #include "client/client_core.h"
@@ -8,6 +10,7 @@
 #include "gateway/payload/commit_queue.h"
 #include "gateway/payload/transfer_cache.h"
 #include "gateway/payload/upload_history.h"
+#include "gateway/user_router.h"
 
 namespace reckon::gateway {
 
@@ -28,6 +31,11 @@ struct SharedState {
 // What the requests of one thread use.
 struct Services {
   Duration get_timeout() const { return shared.options.cluster_timeout; }
+  // `key` is null for anonymous users, who count as one. The result lives as long as the thread.
+  RequestRouter& get_user_router(const AccessKey* key) {
+    const std::string name = key != nullptr ? key->name : "(anonymous)";
+    return user_routers.try_emplace(name, client.get_router(), scheduler, name).first->second;
+  }
 
   SharedState& shared;
   Scheduler& loop;
@@ -35,6 +43,8 @@ struct Services {
   LeaderConnection& leader;
   // Runs its argument on `loop`. Any thread may call it.
   std::function<void(Callback<>)> post_callback;
+  FairScheduler scheduler{shared.options.scheduler, loop};
+  absl::node_hash_map<std::string, UserRouter> user_routers;
 };
 
 }  // namespace reckon::gateway

@@ -20,6 +20,11 @@ struct Connection : boost::intrusive::list_base_hook<> {
   bool is_inbound() const { return stream.get_session().is_server(); }
   bool is_control() const { return stream.get_session().get_channel() == Channel::Control; }
   bool is_bulk() const { return stream.get_session().get_channel() == Channel::Bulk; }
+  // Whether a client's replies need more than one write.
+  bool has_large_replies() const {
+    return stream.get_queued_size() >= kMinBulkSize && is_inbound() && !is_high_priority &&
+           state == State::Established;
+  }
   // Requires an established session.
   bool is_peer_monitor() const {
     return is_inbound() ? stream.get_session().get_peer_key()->role == Role::Monitor

@@ -11,6 +11,11 @@ namespace {
 
 // Bounds the steps of Bulk connections in each loop iteration. At least one runs.
 constexpr Duration kMaxBulkDuration = 100us;
+// Replication sends and receives each large put twice, so its steps count for a quarter.
+constexpr uint64_t kReplicationStepCost = 1;
+constexpr uint64_t kClientStepCost = 4;
+// Further connections take their steps on the loop, so that none waits long for a thread.
+constexpr size_t kMaxTransfersPerThread = 2;
 // Small frames are sent once they total this size, while they are in the CPU cache. The count per
 // iteration is limited, so that backpressure still ends the turn of a peer that reads quickly.
 constexpr size_t kEarlyFlushSize = 60 * kKiB;
@@ -280,8 +285,7 @@ void TlsTransport::finish_handshake(Connection& connection) {
   // Replication completes requests that were already admitted, so it precedes new client requests.
   const net::TlsSession& session = connection.stream.get_session();
   const bool is_replication =
-      key_.role == Role::Node && session.get_channel() == Channel::Data &&
-      (!connection.is_inbound() || session.get_peer_key()->role == Role::Node);
+      session.get_channel() == Channel::Data && is_between_nodes(connection);
   connection.is_high_priority = connection.is_control() || is_replication;
   if (connection.is_high_priority) {
     loop_.set_watch_priority(connection.stream.get_socket().get(), EventLoop::Priority::High);
@@ -306,8 +310,12 @@ void TlsTransport::broadcast_control_frame(const Frame& frame) {
 void TlsTransport::handle_events(Connection& connection, uint32_t events) {
   if (connection.state == State::Opening) return schedule_handshake_step(connection);
   if (connection.stream.is_transferring()) return;
-  if (connection.is_bulk()) return schedule_bulk_step(connection);
+  if (connection.is_bulk() || connection.has_large_replies()) {
+    suspend_events(connection);
+    return schedule_bulk_step(connection);
+  }
   if (connection.stream.can_receive(events)) receive_frames(connection);
+  if (connection.has_large_replies()) return schedule_bulk_step(connection);
   // Replies are sent while the socket and its keys are in the CPU cache. Requests wait for the end
   // of the iteration, because replies on other connections cause further ones.
   if (connection.is_inbound() || !connection.is_flush_scheduled) flush_connection(connection);
@@ -347,7 +355,8 @@ void TlsTransport::flush_connection(Connection& connection) {
     return;
   }
   connections_.mark_used(connection);
-  if (connection.stream.should_transfer(!bulk_queue_.empty()) && !connection.is_control()) {
+  if (connection.stream.should_transfer(!bulk_queue_.is_empty()) && !connection.is_control() &&
+      transfer_count_ < kMaxTransfersPerThread * options_.max_transfer_thread_count) {
     return start_transfer(connection);
   }
   if (const Result<void> result = connection.stream.flush(); !result) {
@@ -373,39 +382,54 @@ void TlsTransport::run_output() {
   for (const ConnectionId id : flush_queue_) {
     if (Connection* connection = connections_.find(id)) {
       connection->is_flush_scheduled = false;
-      flush_connection(*connection);
+      if (connection->has_large_replies()) {
+        schedule_bulk_step(*connection);
+      } else {
+        flush_connection(*connection);
+      }
     }
   }
   flush_queue_.clear();
   handshake_queue_.run_steps([this](ConnectionId id) {
     if (Connection* connection = connections_.find(id)) run_handshake_step(*connection);
   });
-  if (!bulk_queue_.empty()) run_bulk_steps();
-  if (!handshake_queue_.is_empty() || !bulk_queue_.empty()) schedule_output();
+  if (!bulk_queue_.is_empty()) run_bulk_steps();
+  if (!handshake_queue_.is_empty() || !bulk_queue_.is_empty()) schedule_output();
 }
 
+bool TlsTransport::is_between_nodes(const Connection& connection) const {
+  return key_.role == Role::Node &&
+         (!connection.is_inbound() ||
+          connection.stream.get_session().get_peer_key()->role == Role::Node);
+}
+
+// Each access key gets an equal share of the steps, however many connections it has.
 void TlsTransport::schedule_bulk_step(Connection& connection) {
-  suspend_events(connection);
   if (std::exchange(connection.is_bulk_step_scheduled, true)) return;
-  bulk_queue_.push_back(connection.id);
+  if (!connection.is_inbound() || is_between_nodes(connection)) {
+    bulk_queue_.push_item("", kReplicationStepCost, connection.id);
+  } else {
+    bulk_queue_.push_item(connection.stream.get_session().get_peer_key()->name, kClientStepCost,
+                          connection.id);
+  }
   schedule_output();
 }
 
 void TlsTransport::run_bulk_steps() {
   const MonotonicTime deadline = loop_.get_time() + kMaxBulkDuration;
   do {
-    Connection* connection = connections_.find(bulk_queue_.front());
-    bulk_queue_.pop_front();
+    Connection* connection = connections_.find(bulk_queue_.pop_item());
     if (connection == nullptr) continue;
     connection->is_bulk_step_scheduled = false;
     if (connection->stream.is_transferring()) continue;
     if (connection->stream.can_receive(EPOLLIN)) receive_frames(*connection);
     flush_connection(*connection);
-  } while (!bulk_queue_.empty() && loop_.get_time() < deadline);
+  } while (!bulk_queue_.is_empty() && loop_.get_time() < deadline);
 }
 
 void TlsTransport::start_transfer(Connection& connection) {
   suspend_events(connection);
+  ++transfer_count_;
   transfer_threads_.submit(
       [&loop = loop_, transfer = connection.stream.begin_transfer(),
        on_done = guard_.bind([this, id = connection.id] { finish_transfer(id); })]() mutable {
@@ -415,6 +439,7 @@ void TlsTransport::start_transfer(Connection& connection) {
 }
 
 void TlsTransport::finish_transfer(ConnectionId id) {
+  --transfer_count_;
   Connection* connection = connections_.find(id);
   if (connection == nullptr) return;
   const Result<void> result = connection->stream.end_transfer();

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/fair_queue.h"
 #include "net/connection_table.h"
 #include "net/event_loop.h"
 #include "net/handshake_queue.h"
@@ -77,6 +78,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void schedule_output();
   void run_output();
 
+  bool is_between_nodes(const Connection& connection) const;
   void schedule_bulk_step(Connection& connection);
   void run_bulk_steps();
   void start_transfer(Connection& connection);
@@ -112,7 +114,9 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   // The work of run_output(). A connection is in each queue at most once.
   net::HandshakeQueue handshake_queue_{loop_};
   std::deque<ConnectionId> flush_queue_;
-  std::deque<ConnectionId> bulk_queue_;
+  FairQueue<ConnectionId> bulk_queue_;
+  // The transfers that `transfer_threads_` have not finished.
+  size_t transfer_count_ = 0;
   bool is_output_scheduled_ = false;
   int early_flush_count_ = 0;
   LifetimeGuard guard_;

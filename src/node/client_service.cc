@@ -20,6 +20,11 @@ size_t get_request_size(const MutateRequest& request) {
 
 size_t get_request_size(const ListRequest& request) { return get_encoded_size(request); }
 
+// Only a key that may run a gateway can charge a request to another.
+const std::string& select_charged_key(const AccessKey& key, const RequestHeader& header) {
+  return key.role == Role::Client || header.user_name.empty() ? key.name : header.user_name;
+}
+
 tl::unexpected<Error> make_dispute_error() {
   return make_error(ErrorCode::Corrupt,
                     "the replicas disagreed on whether the object had been deleted; delete it, "
@@ -78,28 +83,31 @@ void ClientService::send_result(const RequestHeader& request,
 template <typename Request>
 void ClientService::serve_request(RequestClass& request_class, Request& request,
                                   ResponderOf<Request>& responder) {
-  const RequestHeader header = request.header;
+  const RequestHeader& header = request.header;
   const Result<const PoolInfo*> pool = authorize_request(
       header.map_stamp, request.pool, responder.get_peer_key(), request_class.access);
   if (!pool) return send_result(header, responder, forward_error(pool));
 
   const size_t size_bytes = get_request_size(request);
   const AccessKey& key = responder.get_peer_key();
+  const std::string& key_name = select_charged_key(key, header);
   AdmissionCounter& admission = request_class.admission;
   if (!admission.admit_request(size_bytes) &&
-      !admission.admit_request(size_bytes, request_class.scheduler.is_below_share(key.name))) {
+      !admission.admit_request(size_bytes, request_class.scheduler.is_below_share(key_name))) {
     return send_result(header, responder, make_overload_error(admission),
                        request_class.scheduler.get_queue_delay());
   }
   pg_host_->get_context().recovery_throttle.record_client_request();
   const MonotonicTime start_time = scheduler_.get_time();
-  auto on_done = [this, &request_class, header, size_bytes, start_time,
+  auto on_done = [this, &request_class, header = RequestHeader{header.map_stamp, header.client_id},
+                  size_bytes, start_time,
                   responder = std::move(responder)](auto result, Duration queue_delay = 0s) {
     request_class.admission.release_request(size_bytes);
     request_class.statistics.record_latency(scheduler_.get_time() - start_time);
     send_result(header, responder, std::move(result), queue_delay);
   };
-  if (detect_key_contention(key, start_time) || &request_class == &bulk_mutations_) {
+  if (fair_scheduler_.detect_key_contention(key_name, start_time) ||
+      &request_class == &bulk_mutations_) {
     return schedule_request(request_class, std::move(request), key, std::move(on_done));
   }
   execute_request(**pool, request, std::move(on_done));
@@ -111,14 +119,21 @@ void ClientService::schedule_request(RequestClass& request_class, Request reques
   const auto remaining_time = std::min(request.header.remaining_time, kMaxRemainingTime);
   const MonotonicTime deadline =
       scheduler_.get_time() + (remaining_time > 0ms ? remaining_time : kMaxRemainingTime);
-  const size_t size_bytes = get_request_size(request);
+  const std::string key_name = select_charged_key(key, request.header);
+  size_t size_bytes = get_request_size(request);
+  if constexpr (std::is_same_v<Request, ReadRequest>) {
+    size_bytes += fair_scheduler_.estimate_read_size(key_name, request.range);
+  }
   // The responder in `on_done` owns `key`.
-  auto start = [this, &request_class, &key, request = std::move(request),
+  auto start = [this, &request_class, &key, key_name = key_name, request = std::move(request),
                 on_done = std::move(on_done)](RequestScheduler::Grant grant) mutable {
     if (!grant.id) return on_done(make_expiry_error(grant.queue_delay), grant.queue_delay);
-    auto finish = [&request_class, grant,
+    auto finish = [&, grant, key_name = std::move(key_name),
                    on_done = std::move(on_done)](Result<decltype(Request::Reply::body)> result) {
       request_class.scheduler.finish_request(*grant.id, result.has_value());
+      if constexpr (std::is_same_v<Request, ReadRequest>) {
+        if (result) fair_scheduler_.record_read_size(key_name, result->data.size());
+      }
       on_done(std::move(result), grant.queue_delay);
     };
     // The map may have changed during the wait.
@@ -127,15 +142,7 @@ void ClientService::schedule_request(RequestClass& request_class, Request reques
     if (!pool) return finish(forward_error(pool));
     execute_request(**pool, request, std::move(finish));
   };
-  request_class.scheduler.submit_request(key.name, size_bytes, deadline, std::move(start));
-}
-
-bool ClientService::detect_key_contention(const AccessKey& key, MonotonicTime time) {
-  if (key.name != last_key_name_) {
-    if (!last_key_name_.empty()) key_contention_end_time_ = time + options_.key_contention_duration;
-    last_key_name_ = key.name;
-  }
-  return time < key_contention_end_time_;
+  request_class.scheduler.submit_request(key_name, size_bytes, deadline, std::move(start));
 }
 
 template <typename Request>
@@ -180,18 +187,12 @@ ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, M
       scheduler_(scheduler),
       maps_(maps),
       headers_(options.map_resend_interval, scheduler, maps, clock),
-      reads_{PoolAccess::Read,
-             AdmissionCounter(options.read_limits),
-             statistics_.reads,
-             {options.read, scheduler}},
-      mutations_{PoolAccess::Write,
-                 AdmissionCounter(options.mutation_limits),
-                 statistics_.mutations,
-                 {options.small_write, scheduler}},
-      bulk_mutations_{PoolAccess::Write,
-                      AdmissionCounter(options.mutation_limits),
-                      statistics_.mutations,
-                      {options.bulk_write, scheduler}},
+      reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads,
+             fair_scheduler_.get_read_scheduler()},
+      mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
+                 statistics_.mutations, fair_scheduler_.get_write_scheduler(/*is_bulk=*/false)},
+      bulk_mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),
+                      statistics_.mutations, fair_scheduler_.get_write_scheduler(/*is_bulk=*/true)},
       map_waits_(options.map_wait_limits) {
   register_request<ReadRequest>(messenger);
   register_request<ListRequest>(messenger);

@@ -28,18 +28,15 @@ class ClientService {
     PoolAccess access;
     AdmissionCounter admission;
     OperationStatistics& statistics;
-    RequestScheduler scheduler;
+    RequestScheduler& scheduler;
   };
 
   template <typename Request>
   using ResponderOf = Responder<typename Request::Reply>;
 
-  bool is_bulk_mutation(const MutateRequest& request) const {
-    return request.mutation.object.data.size() >= options_.min_bulk_write_bytes;
-  }
   RequestClass& classify_request(const auto& /*read_or_list*/) { return reads_; }
   RequestClass& classify_request(const MutateRequest& request) {
-    return is_bulk_mutation(request) ? bulk_mutations_ : mutations_;
+    return fair_scheduler_.is_bulk_write(request.mutation.object) ? bulk_mutations_ : mutations_;
   }
 
   template <typename Request>
@@ -57,8 +54,6 @@ class ClientService {
   template <typename Request, typename Function>
   void schedule_request(RequestClass& request_class, Request request, const AccessKey& key,
                         Function on_done);
-  // Records a request of `key`, and returns whether another key has recently sent one.
-  bool detect_key_contention(const AccessKey& key, MonotonicTime time);
 
   // Each consumes `request` and calls `on_done` once, with the Result of the reply's body.
   void execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done);
@@ -80,12 +75,11 @@ class ClientService {
   PgHost* pg_host_ = nullptr;
   ReplyHeaderBuilder headers_;
   ClientStatistics statistics_;
+  FairScheduler fair_scheduler_{options_.scheduler, scheduler_};
   RequestClass reads_;
   RequestClass mutations_;
   RequestClass bulk_mutations_;
   AdmissionCounter map_waits_;
-  std::string last_key_name_;
-  MonotonicTime key_contention_end_time_ = MonotonicTime::min();
   TaskScope tasks_;
 };
 

@@ -3,9 +3,9 @@
 #include "map/map_history.h"
 #include "node/admission_counter.h"
 #include "node/peer_health.h"
-#include "node/request_scheduler.h"
 #include "pg/pg_host.h"
 #include "protocol/mount_point.h"
+#include "rpc/fair_scheduler.h"
 
 namespace reckon {
 
@@ -51,16 +51,7 @@ struct NodeOptions {
   // For requests that wait for a newer map.
   AdmissionLimits map_wait_limits{.max_request_count = 2048, .max_bytes = 16 * kMiB};
 
-  // A mutation with at least this much data is large.
-  uint64_t min_bulk_write_bytes = kMinBulkSize;
-  RequestSchedulerOptions bulk_write{.min_window_bytes = kMiB, .min_target_latency = 8ms};
-  // The size of a read is unknown beforehand, so each counts as one small object.
-  RequestSchedulerOptions read{.min_request_bytes = 4 * kKiB, .min_window_bytes = 256 * kKiB};
-  RequestSchedulerOptions small_write{
-      .min_request_bytes = 4 * kKiB, .min_window_bytes = 256 * kKiB, .target_latency = 40ms};
-  // Reads and small mutations bypass their schedulers once only one access key has sent requests
-  // for this long.
-  Duration key_contention_duration = 10s;
+  FairSchedulerOptions scheduler;
 
   MapHistoryOptions map_history;
   PeerHealthOptions peer_health;

@@ -44,10 +44,16 @@ struct ClientReply {
 
 // Starts every request from a client.
 struct RequestHeader {
+  static constexpr size_t kMaxUserNameSize = 256;
+
   MapStamp map_stamp;
   uint64_t client_id = 0;
   // The client stops waiting this long after it has sent the request. 0 means no limit.
   std::chrono::milliseconds remaining_time{};
+  // From a gateway: the access key whose share the request counts toward. It grants no right.
+  std::string user_name;
+
+  bool is_valid() const { return user_name.size() <= kMaxUserNameSize; }
 };
 
 // Also sent by a storage node to a peer that has shown a newer epoch.

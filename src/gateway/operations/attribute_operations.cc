@@ -57,8 +57,8 @@ S3Result<void> add_object_parts(XmlWriter& xml, const FieldList& headers,
 ResponseTask handle_get_object_attributes(const S3Request& request) {
   const auto names = parse_attribute_names(request.get_header("x-amz-object-attributes"));
   RECKON_CO_RETURN_IF_ERROR(names);
-  const Result<ObjectLayout> layout = co_await read_object_layout(
-      request.services.client.get_router(), request.path, request.services.get_timeout());
+  const Result<ObjectLayout> layout =
+      co_await read_object_layout(request.router, request.path, request.services.get_timeout());
   RECKON_CO_RETURN_IF_ERROR(layout);
   const ObjectStat& stat = layout->stat;
   RECKON_CO_RETURN_IF_ERROR(

@@ -99,7 +99,7 @@ ResponseTask handle_create_bucket(const S3Request& request) {
 // The directory may be outdated, but only a pool that exists answers a read, even without monitors.
 ResponseTask handle_head_bucket(const S3Request& request) {
   const Result<ObjectStat> stat =
-      co_await stat_object(request.services, {request.path.pool, request.bucket_name});
+      co_await stat_object(request, {request.path.pool, request.bucket_name});
   if (!has_error_code(stat, ErrorCode::NotFound)) RECKON_CO_RETURN_IF_ERROR(stat);
   co_return HttpResponse();
 }

@@ -82,8 +82,7 @@ Task<Result<ListPage>> add_object_page(const S3Request& request, Listing& listin
   ListOptions options = listing.get_options();
   if (options.limit == 0) co_return ListPage();
   options.start_after = std::move(start_after);
-  Result<ListPage> page =
-      co_await list_objects(request.services.client.get_router(), request.path.pool, options);
+  Result<ListPage> page = co_await list_objects(request.router, request.path.pool, options);
   RECKON_CO_RETURN_IF_ERROR(page);
   const bool lists_versions = request.http.target.query.contains("versions");
   const bool lists_owners = request.identity.access_key &&
@@ -169,8 +168,8 @@ ResponseTask handle_list_uploads(const S3Request& request) {
   ListOptions options = listing->get_options();
   options.start_after = request.get_parameter("key-marker");
   const std::string start_after_id = request.get_parameter("upload-id-marker");
-  const Result<UploadPage> page = co_await list_upload_page(
-      request.services.client.get_router(), request.path.pool, options, start_after_id);
+  const Result<UploadPage> page =
+      co_await list_upload_page(request.router, request.path.pool, options, start_after_id);
   RECKON_CO_RETURN_IF_ERROR(page);
 
   listing->add_text("Bucket", request.bucket_name);

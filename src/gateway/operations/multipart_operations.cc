@@ -40,13 +40,12 @@ XmlWriter start_upload_document(const char* root_name, const S3Request& request)
 }
 
 Task<Result<UploadState>> read_stored_upload(const S3Request& request) {
-  return read_upload_state(request.services.client.get_router(), get_upload(request),
-                           request.services.get_timeout());
+  return read_upload_state(request.router, get_upload(request), request.services.get_timeout());
 }
 
 Task<S3Result<void>> require_upload_checksum(const S3Request& request, PayloadReader& payload) {
-  const Result<Upload> upload = co_await Upload::open(
-      request.services.client.get_router(), get_upload(request), request.services.get_timeout());
+  const Result<Upload> upload =
+      co_await Upload::open(request.router, get_upload(request), request.services.get_timeout());
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(upload));
   const Result<Metadata> metadata = decode_metadata(upload->get_metadata());
   RECKON_CO_RETURN_IF_ERROR(metadata);
@@ -58,8 +57,7 @@ Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload
   const S3Result<uint32_t> number = request.parse_part_number();
   RECKON_CO_RETURN_IF_ERROR(number);
   RECKON_CO_RETURN_IF_ERROR(co_await require_upload_checksum(request, payload));
-  StreamWriter writer(request.services.client.get_router(), get_upload(request), *number,
-                      request.services.get_timeout());
+  StreamWriter writer(request.router, get_upload(request), *number, request.services.get_timeout());
   if (is_private) writer.mark_part_private();
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await write_payload(request, payload, writer)));
   const auto& [md5_hex, checksum] = payload.get_digests();
@@ -137,9 +135,9 @@ Task<S3Result<UploadReceipt>> attempt_completion(const S3Request& request,
                                                  uint64_t digest) {
   S3Result<CompletionPlan> plan = co_await plan_completion(request, completion);
   RECKON_CO_RETURN_IF_ERROR(plan);
-  const Result<UploadReceipt> receipt = co_await complete_upload_once(
-      request.services.client.get_router(), get_upload(request), std::move(plan->parts),
-      plan->options, digest, make_fenced_commit(request));
+  const Result<UploadReceipt> receipt =
+      co_await complete_upload_once(request.router, get_upload(request), std::move(plan->parts),
+                                    plan->options, digest, make_fenced_commit(request));
   if (has_error_code(receipt, ErrorCode::InvalidArgument)) {
     co_return make_http_error(kInvalidPart, "{}", receipt.error().message);
   }
@@ -160,7 +158,7 @@ Task<S3Result<UploadReceipt>> execute_completion(const S3Request& request,
 
   // The failure stands only if the upload is still open. Otherwise an earlier send of this request
   // may be what changed the upload or the object.
-  RequestRouter& router = request.services.client.get_router();
+  RequestRouter& router = request.router;
   const Duration timeout = request.services.get_timeout();
   const Result<Upload> opened = co_await Upload::open(router, get_upload(request), timeout);
   if (opened) co_return result;
@@ -185,10 +183,9 @@ ResponseTask handle_create_upload(const S3Request& request) {
   const auto checksum = UploadChecksum::parse_headers(request.http.headers);
   RECKON_CO_RETURN_IF_ERROR(checksum);
   if (*checksum) (*checksum)->add_to_metadata(*metadata);
-  const Result<MultipartUpload> upload =
-      co_await create_upload_with_acl(request.services.client.get_router(), request.path,
-                                      {std::move(*metadata), request.services.get_timeout()},
-                                      request.get_header(kAclName) == "public-read");
+  const Result<MultipartUpload> upload = co_await create_upload_with_acl(
+      request.router, request.path, {std::move(*metadata), request.services.get_timeout()},
+      request.get_header(kAclName) == "public-read");
   RECKON_CO_RETURN_IF_ERROR(upload);
   XmlWriter xml = start_upload_document("InitiateMultipartUploadResult", request);
   xml.add_text("UploadId", upload->upload_id);
@@ -274,7 +271,7 @@ ResponseTask handle_complete_upload(const S3Request& request) {
 
 ResponseTask handle_abort_upload(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(
-      co_await commit_upload_abort(request.services.client.get_router(), get_upload(request),
+      co_await commit_upload_abort(request.router, get_upload(request),
                                    request.services.get_timeout(), make_fenced_commit(request))));
   co_return HttpResponse{.status = 204};
 }

@@ -108,8 +108,8 @@ Task<S3Result<ObjectStat>> stat_with_computed_md5(const S3Request& request) {
 // Returns nothing if the object changed after its layout was read.
 Task<S3Result<std::optional<HttpResponse>>> read_object_part(const S3Request& request,
                                                              uint64_t part_number) {
-  const Result<ObjectLayout> layout = co_await read_object_layout(
-      request.services.client.get_router(), request.path, request.services.get_timeout());
+  const Result<ObjectLayout> layout =
+      co_await read_object_layout(request.router, request.path, request.services.get_timeout());
   RECKON_CO_RETURN_IF_ERROR(layout);
   RECKON_CO_RETURN_IF_ERROR(
       check_object_access(request.identity, request.bucket_name, request.path.key, layout->stat));
@@ -147,7 +147,7 @@ Task<S3Result<std::optional<HttpResponse>>> read_object_part(const S3Request& re
 ResponseTask handle_head_object(const S3Request& request) {
   const S3Result<RequestedRange> range = parse_read_request(request);
   RECKON_CO_RETURN_IF_ERROR(range);
-  const Result<ObjectStat> stat = co_await stat_object(request.services, request.path);
+  const Result<ObjectStat> stat = co_await stat_object(request, request.path);
   RECKON_CO_RETURN_IF_ERROR(stat);
   if (!needs_computed_md5(request, *stat)) co_return describe_object(request, *stat, *range);
   const S3Result<ObjectStat> hashed_stat = co_await stat_with_computed_md5(request);

@@ -6,7 +6,7 @@
 namespace reckon::gateway {
 
 ResponseTask handle_get_object_tagging(const S3Request& request) {
-  const Result<ObjectStat> stat = co_await stat_object(request.services, request.path);
+  const Result<ObjectStat> stat = co_await stat_object(request, request.path);
   RECKON_CO_RETURN_IF_ERROR(stat);
   XmlWriter xml("Tagging");
   xml.open_element("TagSet");

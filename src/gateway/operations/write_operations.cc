@@ -13,7 +13,7 @@ namespace {
 Task<S3Result<void>> store_object(const S3Request& request, PayloadReader& payload,
                                   PutOptions options, std::optional<std::string_view> etags) {
   Metadata metadata = std::exchange(options.metadata, {});
-  StreamWriter writer(request.services.client.get_router(), request.path, std::move(options));
+  StreamWriter writer(request.router, request.path, std::move(options));
   RECKON_CO_RETURN_IF_ERROR(co_await write_payload(request, payload, writer));
   const PayloadDigests& digests = payload.get_digests();
   if (digests.checksum) metadata.insert(*digests.checksum);
@@ -94,9 +94,8 @@ ResponseTask copy_onto_itself(const S3Request& request, CopySource& source, PutO
   options.tag = digests->md5_hex;
   // The digests and the copied settings describe only this version.
   options.if_version = options.if_version.value_or(source.object.stat.version);
-  Result<Version> version =
-      co_await rewrite_object(request.services.client.get_router(), request.path,
-                              std::move(options), make_fenced_commit(request));
+  Result<Version> version = co_await rewrite_object(
+      request.router, request.path, std::move(options), make_fenced_commit(request));
   const std::string_view etags = request.http.headers.find_value("if-match").value_or("*");
   RECKON_CO_RETURN_IF_ERROR(
       co_await check_mutation(request, request.path, etags, std::move(version)));

@@ -92,8 +92,8 @@ class FencedCommit {
     RECKON_CO_RETURN_IF_ERROR(timeout);
     Mutation mutation = mutation_;
     if (current) mutation.conditions.push_back(make_fence(*current));
-    const Result<MutationResult> result = co_await request_.services.client.get_router().mutate_key(
-        request_.path.pool, std::move(mutation), *timeout);
+    const Result<MutationResult> result =
+        co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
     if (upload_ != nullptr && result && result->outcome == MutationOutcome::Applied) {
       upload_->record_commit(result->sequence);
     }

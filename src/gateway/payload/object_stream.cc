@@ -66,12 +66,12 @@ S3Result<ObjectStream> make_cluster_stream(const S3Request& request, StreamReade
 Task<S3Result<ObjectStream>> open_suffix(const S3Request& request, const ObjectPath& path,
                                          RequestedRange range) {
   Services& services = request.services;
-  const Result<ObjectStat> stat = co_await stat_object(services, path);
+  const Result<ObjectStat> stat = co_await stat_object(request, path);
   RECKON_CO_RETURN_IF_ERROR(stat);
   uint64_t offset = range.resolve(stat->size_bytes).offset;
   while (true) {
     Result<StreamReader> reader = co_await StreamReader::open(
-        services.client.get_router(), path, {.offset = offset, .timeout = services.get_timeout()});
+        request.router, path, {.offset = offset, .timeout = services.get_timeout()});
     RECKON_CO_RETURN_IF_ERROR(reader);
     const uint64_t suffix_offset = range.resolve(reader->get_stat().size_bytes).offset;
     if (suffix_offset >= offset) {
@@ -85,8 +85,8 @@ Task<S3Result<ObjectStream>> open_range(const S3Request& request, const ObjectPa
                                         RequestedRange range) {
   Services& services = request.services;
   const auto [offset, length] = range.resolve(std::numeric_limits<uint64_t>::max());
-  Result<StreamReader> reader = co_await StreamReader::open(
-      services.client.get_router(), path, {offset, length, services.get_timeout()});
+  Result<StreamReader> reader =
+      co_await StreamReader::open(request.router, path, {offset, length, services.get_timeout()});
   RECKON_CO_RETURN_IF_ERROR(reader);
   co_return make_cluster_stream(request, std::move(*reader), 0);
 }
@@ -115,8 +115,8 @@ Task<Result<SharedObjectPointer>> load_object(const S3Request& request,
 Task<S3Result<ObjectStream>> run_transfer(const S3Request& request, const ObjectPath& path,
                                           const std::string& name) {
   Services& services = request.services;
-  Result<StreamReader> reader = co_await StreamReader::open(services.client.get_router(), path,
-                                                            {.timeout = services.get_timeout()});
+  Result<StreamReader> reader =
+      co_await StreamReader::open(request.router, path, {.timeout = services.get_timeout()});
   const Result<SharedObjectPointer> object = co_await load_object(request, reader);
   services.shared.transfers.finish_transfer(name, object.value_or(nullptr));
   RECKON_CO_RETURN_IF_ERROR(object);
@@ -138,7 +138,7 @@ Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const O
       co_return co_await run_transfer(request, path, name);
     }
     // The transfer began before this request, so it may have missed an acknowledged write.
-    const Result<ObjectStat> stat = co_await stat_object(services, path);
+    const Result<ObjectStat> stat = co_await stat_object(request, path);
     RECKON_CO_RETURN_IF_ERROR(stat);
     object = co_await transfer;
     if (!object) break;
@@ -154,9 +154,10 @@ Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const O
 
 }  // namespace
 
-Future<Result<ObjectStat>> stat_object(Services& services, const ObjectPath& path) {
+Future<Result<ObjectStat>> stat_object(const S3Request& request, const ObjectPath& path) {
   Future<Result<ObjectStat>> stat;
-  services.client.stat(path.pool, path.key, {services.get_timeout()}, stat.get_callback());
+  reckon::stat_object(request.router, path.pool, path.key, {request.services.get_timeout()},
+                      stat.get_callback());
   return stat;
 }
 

@@ -12,7 +12,7 @@ struct ObjectStream {
   std::unique_ptr<ByteSource> content;
 };
 
-Future<Result<ObjectStat>> stat_object(Services& services, const ObjectPath& path);
+Future<Result<ObjectStat>> stat_object(const S3Request& request, const ObjectPath& path);
 
 // Linearizable. Readers of a whole object share one transfer (journal/s3-shared-transfers.md).
 Task<S3Result<ObjectStream>> open_object(const S3Request& request, const ObjectPath& path,

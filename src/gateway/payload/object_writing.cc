@@ -53,7 +53,7 @@ S3Result<Metadata> parse_object_settings(const S3Request& request) {
 }
 
 Task<Result<void>> edit_metadata(const S3Request& request, std::function<void(Metadata&)> edit) {
-  return update_metadata(request.services.client.get_router(), request.path, std::move(edit),
+  return update_metadata(request.router, request.path, std::move(edit),
                          request.services.get_timeout(), make_fenced_commit(request));
 }
 
@@ -74,7 +74,7 @@ Task<S3Result<Version>> find_matching_version(const S3Request& request, const Ob
     co_return make_http_error(kAccessDenied, "a condition on the ETag needs the right to read {:?}",
                               path.key);
   }
-  const Result<ObjectStat> stat = co_await stat_object(request.services, path);
+  const Result<ObjectStat> stat = co_await stat_object(request, path);
   RECKON_CO_RETURN_IF_ERROR(stat);
   if (matches_etag(etags, *stat)) co_return stat->version;
   co_return make_http_error(kPreconditionFailed, "the object's ETag is not {:?}", etags);

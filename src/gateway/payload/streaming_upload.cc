@@ -8,7 +8,7 @@ namespace reckon::gateway {
 
 Future<Result<ReadResult>> read_fenced_version(const S3Request& request, std::string key,
                                                Duration timeout) {
-  return request.services.client.get_router().read_key(
+  return request.router.read_key(
       request.path.pool, {.key = std::move(key), .range = {.length = 0}, .is_for_fence = true},
       {timeout});
 }

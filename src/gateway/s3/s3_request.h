@@ -36,6 +36,8 @@ struct S3Request {
   BucketInfo bucket;
   // As the user wrote it.
   std::string bucket_name = path.pool;
+  // For every request to the cluster.
+  RequestRouter& router = services.get_user_router(identity.access_key.get());
 };
 
 }  // namespace reckon::gateway

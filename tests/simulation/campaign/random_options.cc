@@ -101,8 +101,8 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   draw_store_options(random, options.store);
   options.client.chunk_size = random.draw_element({300, 1500});
   vary_option(random, options.client.max_pipelined_read_size, {16, 256});
-  vary_option(random, options.node.min_bulk_write_bytes, {64, 256});
-  options.node.bulk_write.min_window_bytes = 2 * options.client.chunk_size;
+  vary_option(random, options.node.scheduler.min_bulk_write_bytes, {64, 256});
+  options.node.scheduler.bulk_write.min_window_bytes = 2 * options.client.chunk_size;
   options.client.stream_upload_lifetime = 6s;
   vary_option(random, options.client.hedge_delay, {1ms, 25ms});
   vary_option(random, options.client.send_timeout, {200ms, 2s});

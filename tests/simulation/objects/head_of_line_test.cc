@@ -102,7 +102,7 @@ TEST_F(HeadOfLineTest, SmallPutOvertakesLargePutsThatFillTheAdmissionLimit) {
   const auto overtaken_count = std::ranges::count_if(
       large_puts, [&](const auto& put) { return cluster_.wait_for(put).value() > small_version; });
   EXPECT_EQ(overtaken_count,
-            large_puts.size() - NodeOptions().bulk_write.min_window_bytes / kLargeSize);
+            large_puts.size() - NodeOptions().scheduler.bulk_write.min_window_bytes / kLargeSize);
 }
 
 TEST_F(HeadOfLineTest, GetAssemblesChunksOnBackgroundThreadsInOrder) {

@@ -1,4 +1,4 @@
-#include "node/request_scheduler.h"
+#include "rpc/request_scheduler.h"
 
 #include <gtest/gtest.h>
 
@@ -73,7 +73,7 @@ TEST_F(RequestSchedulerTest, KeepsTheDiskBusyIfTheRoundTripExceedsTheTargetLaten
 
 TEST_F(RequestSchedulerTest, PrimariesThatShareADiskHaveSimilarLatenciesInAClosedLoop) {
   constexpr size_t kWriteCount = 5000;
-  options_ = NodeOptions().bulk_write;
+  options_ = NodeOptions().scheduler.bulk_write;
   std::deque<RequestScheduler> primaries;
   while (primaries.size() < 6) primaries.emplace_back(options_, process_);
   std::vector<Duration> latencies;
@@ -142,6 +142,65 @@ TEST_F(RequestSchedulerTest, KeysShareTheBytesEquallyWhateverTheirRequestSizes) 
   simulation_.run_for(5ms);
   EXPECT_EQ(started_bytes["small"], 100 * kMiB);
   EXPECT_FALSE(scheduler_.is_below_share("other"));
+}
+
+// Submits requests of one key to `scheduler`, and never finishes them.
+void submit_pending_requests(RequestScheduler& scheduler, const std::string& key_name,
+                             size_t request_count, size_t& started_count) {
+  for (size_t index = 0; index < request_count; ++index) {
+    scheduler.submit_request(key_name, kMiB, MonotonicTime::max(),
+                             [&](RequestScheduler::Grant /*grant*/) { ++started_count; });
+  }
+}
+
+TEST_F(RequestSchedulerTest, CreditOfAnIdleKeyPassesTheWindowAndIsBounded) {
+  const RequestSchedulerOptions options = FairSchedulerOptions().bulk_write;
+  RequestScheduler scheduler(options, process_);
+  for (int count = 0; count < 100; ++count) {
+    scheduler.submit_request("heavy", kMiB, MonotonicTime::max(),
+                             [&](RequestScheduler::Grant grant) {
+                               scheduler.finish_request(*grant.id, /*has_succeeded=*/true);
+                             });
+  }
+  size_t heavy_count = 0;
+  size_t light_count = 0;
+  submit_pending_requests(scheduler, "heavy", 20, heavy_count);
+  simulation_.run_for(5ms);
+  // Requests that finished inside `start` have not widened the window.
+  EXPECT_EQ(heavy_count, 1);
+
+  submit_pending_requests(scheduler, "light", 20, light_count);
+  simulation_.run_for(5ms);
+  EXPECT_EQ(light_count, 4);
+  for (const char* const name : {"a", "b", "c"}) {
+    submit_pending_requests(scheduler, name, 20, light_count);
+  }
+  simulation_.run_for(5ms);
+  EXPECT_EQ(light_count * kMiB, options.max_credit_bytes);
+  EXPECT_EQ(heavy_count, 1);
+}
+
+TEST_F(RequestSchedulerTest, EachKeyPaysForTheSizeOfItsOwnReads) {
+  const FairSchedulerOptions options;
+  FairScheduler scheduler(options, process_);
+  scheduler.record_read_size("large", kMiB / 2);
+  scheduler.record_read_size("small", kKiB);
+  // A stat says nothing about the next get.
+  scheduler.record_read_size("large", 0);
+  EXPECT_EQ(scheduler.estimate_read_size("large", {}), kMiB / 2);
+  EXPECT_EQ(scheduler.estimate_read_size("large", {.length = 100}), 100);
+  EXPECT_EQ(scheduler.estimate_read_size("small", {}), kKiB);
+}
+
+TEST(FairQueue, KeepsTheOrderOfABackloggedKeyWhileManyOthersComeAndGo) {
+  FairQueue<int> queue(/*max_credit=*/10);
+  for (int index = 0; index < 1000; ++index) queue.push_item("heavy", 2, index);
+  for (int index = 0; index < 1000; ++index) {
+    queue.push_item(std::to_string(index), 1, -1);
+    ASSERT_EQ(queue.pop_item(), -1);
+    ASSERT_EQ(queue.pop_item(), index);
+  }
+  EXPECT_TRUE(queue.is_empty());
 }
 
 TEST_F(RequestSchedulerTest, RequestWhoseDeadlinePassesInTheQueueDoesNotExecute) {

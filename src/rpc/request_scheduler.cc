@@ -1,4 +1,4 @@
-#include "node/request_scheduler.h"
+#include "rpc/request_scheduler.h"
 
 #include "common/event_counter.h"
 
@@ -33,7 +33,7 @@ void RequestScheduler::finish_request(ExecutionId id, bool has_succeeded) {
   const ActiveRequest& request = node.mapped();
   active_bytes_ -= request.size_bytes;
   schedule_slice();
-  if (!has_succeeded) return;
+  if (!has_succeeded || (is_starting_ && id == last_id_)) return;
 
   const Duration latency = scheduler_.get_time() - request.start_time;
   min_latency_ = std::min(min_latency_.value_or(latency), latency);
@@ -47,6 +47,11 @@ void RequestScheduler::finish_request(ExecutionId id, bool has_succeeded) {
                (window_bytes_ * (kAverageRequestCount - 1) + estimate) / kAverageRequestCount);
 }
 
+bool RequestScheduler::can_start_request() const {
+  const uint64_t extra_bytes = queue_.has_credited_item() ? options_.max_credit_bytes : 0;
+  return !queue_.is_empty() && active_bytes_ < window_bytes_ + extra_bytes;
+}
+
 void RequestScheduler::schedule_slice() {
   if (queue_.is_empty() || slice_request_time_) return;
   slice_request_time_ = scheduler_.get_time();
@@ -58,12 +63,12 @@ void RequestScheduler::run_slice() {
   const MonotonicTime end_time =
       time + std::max(kMinSliceDuration, (time - *slice_request_time_) / kSliceDivisor);
   release_stalled_requests(time);
-  while (!queue_.is_empty() && active_bytes_ < window_bytes_ && time < end_time) {
+  while (can_start_request() && time < end_time) {
     start_next_request(time);
     time = scheduler_.get_time();
   }
   slice_request_time_.reset();
-  if (active_bytes_ < window_bytes_) {
+  if (can_start_request()) {
     schedule_slice();
   } else if (!queue_.is_empty()) {
     timer_.start(get_stall_time() - time, [this] { schedule_slice(); });
@@ -76,7 +81,9 @@ void RequestScheduler::start_next_request(MonotonicTime time) {
   if (time >= request.deadline) return request.start({std::nullopt, last_queue_delay_});
   active_bytes_ += request.size_bytes;
   active_requests_[++last_id_] = {request.size_bytes, active_bytes_, time};
+  is_starting_ = true;
   request.start({last_id_, last_queue_delay_});
+  is_starting_ = false;
 }
 
 // The requests of a stalled pg must not block those of the other pgs.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/fair_queue.h"
+#include "common/fair_queue.h"
 #include "runtime/scheduler.h"
 
 namespace reckon {
@@ -9,6 +9,8 @@ struct RequestSchedulerOptions {
   // A smaller request counts as this size.
   uint64_t min_request_bytes = 1;
   uint64_t min_window_bytes = 2 * kMiB;
+  // A key that has used less than its share starts this many bytes at once, beyond the window.
+  uint64_t max_credit_bytes = 0;
   // Raised to twice the lowest latency observed, so that a slow disk or network stays busy.
   Duration target_latency = 20ms;
   // If set, the target grows with the queue delay, from this to `target_latency`. Of the primaries
@@ -34,13 +36,17 @@ class RequestScheduler {
   };
 
   RequestScheduler(const RequestSchedulerOptions& options, Scheduler& scheduler)
-      : options_(options), scheduler_(scheduler), timer_(scheduler) {}
+      : options_(options),
+        scheduler_(scheduler),
+        queue_(options.max_credit_bytes),
+        timer_(scheduler) {}
 
   // Calls `start` once, never inside this call. The caller bounds the count of requests, and calls
   // finish_request() for each granted id.
   void submit_request(const std::string& key_name, uint64_t size_bytes, MonotonicTime deadline,
                       Callback<Grant> start);
-  // The latency of a request counts only if it `has_succeeded`.
+  // The latency of a request counts only if it `has_succeeded`, and not inside `start`: a cached
+  // read says nothing about the queue of the disk.
   void finish_request(ExecutionId id, bool has_succeeded);
 
   // Returns whether other keys have caused the queue.
@@ -63,6 +69,7 @@ class RequestScheduler {
     MonotonicTime start_time;
   };
 
+  bool can_start_request() const;
   void schedule_slice();
   // Starts requests for a small part of one loop iteration.
   void run_slice();
@@ -78,6 +85,8 @@ class RequestScheduler {
   FairQueue<QueuedRequest> queue_;
   absl::btree_map<ExecutionId, ActiveRequest> active_requests_;
   ExecutionId last_id_ = 0;
+  // Whether the `start` of `last_id_` is running.
+  bool is_starting_ = false;
   uint64_t active_bytes_ = 0;
   uint64_t window_bytes_ = options_.min_window_bytes;
   std::optional<Duration> min_latency_;
