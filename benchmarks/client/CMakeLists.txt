@@ -1,4 +1,5 @@
 find_package(benchmark REQUIRED)
+find_package(CLI11 REQUIRED)
 
 add_executable(client_core_benchmark client_core_benchmark.cc)
 target_link_libraries(client_core_benchmark PRIVATE reckon_client reckon_net benchmark::benchmark_main)
@@ -11,3 +12,9 @@ target_link_libraries(operation_benchmark PRIVATE reckon_bench reckon_sdk)
 
 add_executable(interference_benchmark interference_benchmark.cc)
 target_link_libraries(interference_benchmark PRIVATE reckon_bench reckon_sdk)
+
+add_executable(client_process_benchmark client_process_benchmark.cc)
+target_link_libraries(client_process_benchmark PRIVATE reckon_bench reckon_sdk CLI11::CLI11)
+
+add_executable(get_one_object get_one_object.cc)
+target_link_libraries(get_one_object PRIVATE reckon_shared)

@@ -38,6 +38,15 @@ void add_client_metrics(MetricSet& metrics, const ClientStatistics& statistics) 
                       statistics.full_map_count);
 }
 
+void add_datagram_metrics(MetricSet& metrics, const datagram::DatagramServer::Statistics& totals) {
+  for (const auto& [result, count] : {std::pair{"accepted", totals.request_count},
+                                      {"refused", totals.refusal_count},
+                                      {"duplicate", totals.duplicate_count}}) {
+    metrics.add_counter("reckon_node_datagram_requests_total",
+                        "Requests that arrived as datagrams.", count, {{"result", result}});
+  }
+}
+
 void add_store_metrics(MetricSet& metrics, const Store& store) {
   const StoreUsage usage = store.get_usage();
   metrics.add_gauge("reckon_store_capacity_bytes", "Space that the store may use.",
@@ -91,6 +100,7 @@ void add_node_metrics(MetricSet& metrics, const StorageNode& node) {
                       pg_host->count_peering_pgs());
   }
   add_client_metrics(metrics, node.get_client_statistics());
+  add_datagram_metrics(metrics, node.get_datagram_statistics());
 }
 
 std::string get_host_name() {

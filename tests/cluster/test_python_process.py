@@ -96,6 +96,55 @@ def test_parent_and_children_use_one_client_after_fork(run_script):
     """)
 
 
+def test_datagrams_of_parent_and_children_stay_distinct_after_fork(run_script, cluster):
+    # Equal request ids would be dropped as duplicates, and a shared socket would mix up the replies.
+    run_script("""
+        import time
+
+        def check_round_trips():
+            for index in range(40):
+                key, data = f"{os.getpid()}/{index}", os.urandom(100)
+                client.put("default", key, data, if_absent=True)
+                assert client.get("default", key) == data
+                # A busier client would use connections.
+                time.sleep(0.03)
+
+        check_round_trips()
+        for _ in range(4):
+            if os.fork() == 0:
+                check_round_trips()
+                sys.exit()
+        check_round_trips()
+        assert [os.wait()[1] for _ in range(4)] == [0] * 4
+    """)
+
+    def count_requests(result):
+        name = f'reckon_node_datagram_requests_total{{result="{result}"}}'
+        return sum(cluster.read_metric(node, name) for node in cluster.nodes)
+
+    # The parent makes 160 requests, so the children have sent datagrams too.
+    assert count_requests("accepted") > 200
+    assert count_requests("duplicate") == 0
+
+
+def test_clients_stay_within_the_descriptor_limit_and_do_not_raise_it(run_script):
+    # Two connections from each client to each node would need 720 descriptors, beside its own 5.
+    run_script("""
+        import resource
+
+        hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, hard_limit))
+        clients = [reckon.Client(sys.argv[1]) for _ in range(60)]
+        for client in clients:
+            for index in range(12):
+                for data in (bytes(20 << 10), bytes(128 << 10)):
+                    client.put("default", str(index), data, timeout=60)
+                    assert client.get("default", str(index), timeout=60) == data
+        assert resource.getrlimit(resource.RLIMIT_NOFILE) == (1024, hard_limit)
+        assert 512 < len(os.listdir("/proc/self/fd")) < 1000
+    """)
+
+
 @pytest.mark.parametrize("cluster_signal", ["SIGCONT", "SIGSTOP"])
 def test_the_interpreter_exits_with_calls_in_flight(run_script, cluster, cluster_signal):
     run_script(f"""
