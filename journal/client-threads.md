@@ -16,10 +16,9 @@ windows and retry budgets, so no limit that protects the cluster held for the pr
 3. One loop, which a blocked caller runs while no other thread does. Others post their calls and wait. When
    its own call ends, it wakes a waiting caller as its successor (commit "Make one Client one client on any
    number of threads").
-4. The same, but the successor is a background thread, which stays until no caller waits (chosen).
+4. The same, but the successor is a background thread, which stays until no caller waits (chosen first).
 
-Several loops that share a map, ticket and budget were not built: they need locks throughout the sans-I/O
-client, and still open connections for each loop.
+5. [Several loops](#several-loops-under-one-map) of option 4, which share a map, ticket and budget (chosen later).
 
 `client_library_benchmark`, verified gets from 12 local nodes, three alternating runs of 0.7 s. The 32-core
 virtual machine had a load of 27 to 50 from other work, so only the ratios mean much. CPU is the whole
@@ -45,7 +44,7 @@ process's. System calls come from `perf stat`; with few threads most are the loo
 
 **One thread and asynchronous calls cost what they did. 32 blocking threads on one `Client` reach a
 quarter to a fifth of their former rate,** at up to 1.6 times the CPU per get, because one core now makes
-every send. A program that needs more opens several clients, and so chooses its number of connections.
+every send.
 
 | Step, 32 threads and 4 KiB, each in its own series | Before, 1,000/s | After |
 |---|---|---|
@@ -73,7 +72,26 @@ grow with the load.
 
 ## Several loops under one map
 
-A variant spread blocking calls over four loops above 10,000 calls a second, sharing the map, the ticket and the
-budget's credit. Each loop had its own window and floor, and the bound rose from 2 to 8 connections per node. On a
-loaded machine, 32 threads got 14,200 to 23,800 gets a second against 13,300 to 17,000, which decides nothing. It
-was not merged.
+Each loop takes the newest map and TLS ticket when a call starts, and the budget's credit is one atomic value, so the
+sans-I/O client needs no locks. The window and the budget's floor belong to each loop, because P9 needs the floor
+for each set of connections. Only finished calls justify further loops, so an outage returns new calls to the first.
+
+A first variant switched from one loop to four above 10,000 calls a second. On a loaded machine it got 14,200 to
+23,800 gets a second against 13,300 to 17,000, which decided nothing. An idle machine showed that four are too
+few. These are 32 threads on 12 nodes and 32 vCPUs, in three runs of 0.7 s:
+
+| Most loops | 4 KiB, 1,000 gets/s | CPU per get, us | 1 MiB, 1,000 gets/s |
+|---|---|---|---|
+| 1 | 47, 48, 43 | 46, 46, 49 | 4.2, 3.9, 4.0 |
+| 4 | 84, 81, 79 | 66, 70, 71 | 5.4, 4.9, 5.0 |
+| 8 | 151, 143, 141 | 67, 71, 71 | 6.4, 6.2, 6.0 |
+| 16 | 225, 217, 221 | 59, 61, 60 | 6.5, 6.3, 6.6 |
+| 32 (chosen) | 258, 258, 189 | 58, 60, 66 | 6.7, 6.5, 6.2 |
+
+A shared loop costs two wake-ups for each call, so no small count comes near a loop for each caller. The count
+therefore follows the throughput, with one more for each 10,000 calls a second: a client has many connections
+only while it keeps them busy. In the runs above it was recomputed every 50 ms, and the ramp took a fifth of a
+run; the interval is now 20 ms.
+
+Python is limited by the GIL. Its 32 threads got 18,900 to 19,300 gets of 4 KiB a second (0.2: 15,800 to 16,900),
+and 2,070 to 2,250 of 1 MiB (2,330 to 2,510), with `benchmarks.python_client.threads`.
