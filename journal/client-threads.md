@@ -90,8 +90,8 @@ few. These are 32 threads on 12 nodes and 32 vCPUs, in three runs of 0.7 s:
 
 A shared loop costs two wake-ups for each call, so no small count comes near a loop for each caller. The count
 therefore follows the throughput, with one more for each 10,000 calls a second: a client has many connections
-only while it keeps them busy. In the runs above it was recomputed every 50 ms, and the ramp took a fifth of a
-run; the interval is now 20 ms.
+only while it keeps them busy. In the runs above it was recomputed every 50 ms, so each run started with too few
+loops; the interval is now 20 ms.
 
 Python is limited by the GIL. Its 32 threads got 18,900 to 19,300 gets of 4 KiB a second (0.2: 15,800 to 16,900),
 and 2,070 to 2,250 of 1 MiB (2,330 to 2,510), with `benchmarks.python_client.threads`.

@@ -65,14 +65,16 @@ def measure_process_duration(command: list[object], expected_output: bytes) -> R
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=60)
+    parser.add_argument("--base-port", type=int, default=14_000)
     parser.add_argument("--clients", type=int, default=2000)
     parser.add_argument("--rate", type=int, default=20_000)
     parser.add_argument("--duration", type=int, default=15, help="of each load, in seconds")
     arguments = parser.parse_args()
 
     printer = CsvPrinter()
-    with Reckon("--nodes", arguments.nodes) as system:
-        system.start_cluster()
+    with Reckon() as system:
+        system.callback(system.run_launcher, "stop")
+        system.run_launcher("start", "--nodes", arguments.nodes, "--base-port", arguments.base_port)
         for pid in system.get_node_pids():
             resource.prlimit(pid, resource.RLIMIT_NOFILE, (NODE_DESCRIPTOR_LIMIT,) * 2)
         system.query_json("bench", PREFIX_OPTION, "--duration=0s")
