@@ -97,13 +97,13 @@ def test_parent_and_children_use_one_client_after_fork(run_script):
 
 
 def test_datagrams_of_parent_and_children_stay_distinct_after_fork(run_script, cluster):
-    # Equal request ids would be dropped as duplicates, and a shared socket would mix up the replies.
+    # Equal request ids would be dropped as duplicates, and a shared socket would mix up replies.
     run_script("""
         import time
 
         def check_round_trips():
-            for index in range(40):
-                key, data = f"{os.getpid()}/{index}", os.urandom(100)
+            for _ in range(40):
+                key, data = os.urandom(8).hex(), os.urandom(100)
                 client.put("default", key, data, if_absent=True)
                 assert client.get("default", key) == data
                 # A busier client would use connections.
@@ -128,7 +128,7 @@ def test_datagrams_of_parent_and_children_stay_distinct_after_fork(run_script, c
 
 
 def test_clients_stay_within_the_descriptor_limit_and_do_not_raise_it(run_script):
-    # Two connections from each client to each node would need 720 descriptors, beside its own 5.
+    # Two connections from each client to each node would be 720, and the loops need 300 more.
     run_script("""
         import resource
 
