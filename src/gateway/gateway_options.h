@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/units.h"
-#include "rpc/fair_scheduler.h"
+#include "runtime/transport.h"
 
 namespace reckon::gateway {
 
@@ -24,9 +24,6 @@ struct GatewayOptions {
   uint64_t memory_limit_bytes = 2 * kGiB;
   uint64_t cache_size_bytes = 256 * kMiB;
   uint64_t max_shared_size_bytes = 32 * kMiB;
-
-  // Not configurable.
-  FairSchedulerOptions scheduler;
 
   // 0 lets the monitors choose.
   uint32_t bucket_pg_count = 0;

@@ -43,7 +43,7 @@ struct Services {
   LeaderConnection& leader;
   // Runs its argument on `loop`. Any thread may call it.
   std::function<void(Callback<>)> post_callback;
-  FairScheduler scheduler{shared.options.scheduler, loop};
+  FairScheduler scheduler{get_scheduler_options(), loop};
   absl::node_hash_map<std::string, UserRouter> user_routers;
 };
 

@@ -3,6 +3,24 @@
 #include "common/event_counter.h"
 
 namespace reckon::gateway {
+namespace {
+
+// The windows bound the work in a thread's loop, where a small request costs about as much as
+// 64 KiB of data. The minimums keep a cluster busy that is slower than the targets.
+constexpr RequestSchedulerOptions make_window_options(Duration target_latency) {
+  return {.min_request_bytes = 64 * kKiB,
+          .min_window_bytes = 2 * kMiB,
+          .max_credit_bytes = 5 * kMiB,
+          .target_latency = target_latency};
+}
+
+constexpr FairSchedulerOptions kSchedulerOptions{.read = make_window_options(5ms),
+                                                 .small_write = make_window_options(10ms),
+                                                 .bulk_write = make_window_options(10ms)};
+
+}  // namespace
+
+const FairSchedulerOptions& get_scheduler_options() { return kSchedulerOptions; }
 
 template <typename T, typename Function>
 void UserRouter::schedule_request(RequestScheduler& queue, uint64_t size_bytes, Duration timeout,

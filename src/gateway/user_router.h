@@ -5,6 +5,9 @@
 
 namespace reckon::gateway {
 
+// For the FairScheduler of each thread.
+const FairSchedulerOptions& get_scheduler_options();
+
 // Sends the requests of one user through the client of a gateway's thread. Each names the user, so
 // that storage nodes charge it to the user's share. While users compete, each also waits in the
 // thread's FairScheduler, which keeps the queues of the shared window and connections short.
