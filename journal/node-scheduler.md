@@ -36,4 +36,33 @@ single runs decide nothing, and **none meets the SLO**. The client's policy also
 A small window helps the light key, but starves the heavy key's puts when syncs are slow: with 8, their
 median was 1.7 s. The failures are operations that [the client](sender-policy.md) never sent.
 
-Recovery, compaction and scrubbing keep their own limits, and a gateway counts as one key.
+## Real sizes and gateways
+
+`benchmarks.data_path.fairness` gives the cluster its own six vCPUs of an idle machine. There the scheduler above
+already met the SLO with small objects, so the misses in the table came from the shared core. With real sizes it
+did not, for these reasons:
+
+- Large frames took turns by connection, and replication's turns were among the clients'. They now take turns by
+  key, with four for replication. Large replies on data connections join them, and at most two transfers for each
+  thread wait in the thread pool, which serves in order.
+- Every read cost 4 KiB, so the smallest window held 42 MB. A key now pays for the mean of its recent reads. Cache
+  hits no longer adjust the window: each asked to double it, which outweighs any latency of the misses.
+- The chunks of an object of 4 MiB alternated with the other key's, one window at a time. A key below its share now
+  has credit with which it passes the window.
+- A gateway was one key to the nodes, and one queue to its users. It now names the user, and runs the same
+  scheduler. A window and connections for each user were not built: they would not share the gateway's CPU.
+
+The changes were measured only together, in single runs of 5 s, on two machines of one type:
+
+| Case | Before: saturating ops/s | Read, write p99, ms | After: ops/s | Read, write p99, ms |
+|---|---|---|---|---|
+| Small, TCP | 107,500 | 15, 36 | 98,700 | 15, 44 |
+| Small, datagrams | 88,000 | 27, 56 | 91,100 | 26, 39 |
+| Real, TCP | 7,240 | 104, 337 | 6,380 | 47, 114 |
+| Real, datagrams | 7,020 | 66, 299 | 6,420 | 32, 88 |
+| Small, gateway with the node's options | 56,900 | 124, 185 | 49,800 | 108, 145 |
+| Real, gateway with the node's options | 8,930 | 556, 2,035 | 4,340 | 150, 204 |
+
+A gateway needs lower targets than a node, because a request passes its loop at least twice.
+
+Recovery, compaction and scrubbing keep their own limits; classes for them were not built.

@@ -11,7 +11,6 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
-#include <random>
 
 #include "bench/object_value.h"
 #include "bench/reply_verifier.h"
@@ -48,7 +47,7 @@ class ProcessLoad {
   ProcessLoad(const Options& options, const Workload& workload, WallTime start_time)
       : options_(options),
         key_states_(workload),
-        key_space_(options.key_prefix, absl::Uniform<uint64_t>(random_) >> 16, workload,
+        key_space_(options.key_prefix, absl::Uniform<uint64_t>(RandomGenerator()) >> 16, workload,
                    key_states_),
         generator_(workload, key_space_),
         result_{.start_time = start_time, .duration = 1s * options.duration_s},
@@ -121,7 +120,6 @@ class ProcessLoad {
   }
 
   const Options& options_;
-  RandomGenerator random_;
   // Guards the members below.
   std::mutex mutex_;
   SharedKeyStates key_states_;
