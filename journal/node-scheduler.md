@@ -63,6 +63,9 @@ The changes were measured only together, in single runs of 5 s, on two machines 
 | Small, gateway with the node's options | 56,900 | 124, 185 | 49,800 | 108, 145 |
 | Real, gateway with the node's options | 8,930 | 556, 2,035 | 4,340 | 150, 204 |
 
-A gateway needs lower targets than a node, because a request passes its loop at least twice.
+On the gateway, the other key's median read took twice the target of 20 ms, probably because a request passes the
+loop at least twice. The targets are therefore 5 and 10 ms there. A window that follows the latency alone would
+shrink to one large read in front of a slow cluster, so the smallest has 32 small requests or 2 MiB. These values
+have not been measured on an idle machine. The delay of the loop itself would be a better signal than the latency.
 
 Recovery, compaction and scrubbing keep their own limits; classes for them were not built.
