@@ -61,7 +61,7 @@ Writes per byte in `SpaceBoundTest`:
 | Weighted by the square root of its age | 1.91 | 2.28 | 1.45 |
 | Weighted by its age | 1.95 | 2.37 | 1.48 |
 
-A separate log for copies would segregate cold objects. It is not built.
+[relocation-segments.md](relocation-segments.md) later separated the copies from new writes.
 
 ## Ten overwrites
 
@@ -89,7 +89,7 @@ is 1.3 device bytes for each byte put. These are counts from `getrusage`, one ru
 
 The likely cause of the rise is that a busier writer puts more short-lived objects between the copies, which
 are then copied again. With a separate log for copies, each lasting object would be copied once, which gives
-1.1 plus headers and padding. That is a calculation. The log is not built: replay, truncation and the index
+1.1 plus headers and padding. That is a calculation. The log was not built then: replay, truncation and the index
 rebuild, also those of 0.2 after a downgrade, assume one sequence of segments.
 
 ## The relocation limit of `SpaceBoundTest`
@@ -113,4 +113,5 @@ Thresholds only trade one limit for the other. It needs less padding, or the sep
 Its 1.2 MB store reached 1.53. We blamed the size of new segments, and limiting them to 1/32 of the log gave
 1.69. A trace showed one cause: the threshold at which compaction waits for removal rose with the pending
 bytes, as the throttle's must, so copies came on top of a burst. Without that, the original sizes passed,
-but reached 1.62 after other changes were merged. So there is a further cause, and that change is not kept.
+but reached 1.62 after other changes were merged. So there is a further cause, and that change was not kept until
+[relocation-segments.md](relocation-segments.md), which restores both tests.

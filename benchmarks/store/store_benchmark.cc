@@ -14,6 +14,7 @@
 #include "map/placement.h"
 #include "net/event_loop.h"
 #include "store/open_store.h"
+#include "store/store_files.h"
 
 namespace reckon {
 namespace {
@@ -32,6 +33,7 @@ struct BenchmarkOptions {
   uint64_t pause_us = 0;
   uint64_t lifetime_put_count = 500;
   uint32_t pg_count = 160;
+  FeatureLevel feature_level = kMaxFeatureLevel;
   ByteRange range;
   bool evicts_page_cache = false;
 };
@@ -166,6 +168,7 @@ Result<void> run_benchmark(const BenchmarkOptions& options) {
   const auto file_system =
       open_posix_file_system(loop, options.store.directory, options.file_system);
   RECKON_RETURN_IF_ERROR(file_system);
+  RECKON_RETURN_IF_ERROR(record_feature_level(**file_system, options.feature_level));
   const auto store = open_store(loop, **file_system, options.store);
   RECKON_RETURN_IF_ERROR(store);
   fmt::print("open_ms={} ", (loop.get_time() - start) / 1ms);
@@ -213,6 +216,7 @@ void add_options(CLI::App& app, BenchmarkOptions& options) {
       ->transform(make_enum_parser<DiskBackend>(
           {{"io_uring", DiskBackend::IoUring}, {"threads", DiskBackend::Threads}}));
   app.add_option("--direct-write-size", options.store.direct_write_bytes);
+  app.add_option("--feature-level", options.feature_level, "Level 2 has no relocation segments");
   app.add_option("--objects", options.object_count)->check(CLI::PositiveNumber);
   app.add_option("--operations", options.operation_count, "Default: one for each object");
   app.add_option("--size", options.object_size)->check(CLI::Range(kMaxInlineSize));

@@ -2,22 +2,13 @@
 
 #include "protocol/feature_level_messages.h"
 #include "runtime/background.h"
-#include "runtime/numbered_files.h"
 #include "runtime/space_wait.h"
+#include "store/store_files.h"
 
 namespace reckon {
-namespace {
-
-constexpr std::string_view kFilePrefix = "feature-level-";
-// The format version of the store's identity already requires this level.
-constexpr FeatureLevel kImpliedLevel = 2;
-
-}  // namespace
 
 Result<void> check_required_feature_level(FileSystem& file_system) {
-  const auto levels = list_file_numbers(file_system, kFilePrefix);
-  RECKON_RETURN_IF_ERROR(levels);
-  return check_feature_level(levels->empty() ? kImpliedLevel : levels->back());
+  return read_feature_level(file_system).and_then(check_feature_level);
 }
 
 FeatureLevelFile::FeatureLevelFile(Scheduler& scheduler, Messenger& messenger,
@@ -37,10 +28,8 @@ FeatureLevelFile::FeatureLevelFile(Scheduler& scheduler, Messenger& messenger,
 
 Task<Result<FeatureLevel>> FeatureLevelFile::require_level(FeatureLevel level) {
   RECKON_CO_RETURN_IF_ERROR(check_feature_level(level));
-  if (level <= kImpliedLevel) co_return level;
   const auto create_file = [&file_system = file_system_, level] {
-    return file_system.open_file(make_numbered_name(kFilePrefix, level), OpenMode::CreateIfAbsent)
-        .and_then([&](const auto& /*file*/) { return file_system.sync_directory(); });
+    return record_feature_level(file_system, level);
   };
   while (true) {
     const Result<void> created = co_await compute_in_background(scheduler_, create_file);

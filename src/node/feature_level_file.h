@@ -1,7 +1,6 @@
 #pragma once
 
-// An empty file "feature-level-N" in a node's directory means that the store may use level N. An
-// earlier release would drop the fields of that level, or take its records for damage.
+// Keeps the feature level of a node's directory current. See read_feature_level().
 
 #include "map/feature_level.h"
 #include "rpc/messenger.h"

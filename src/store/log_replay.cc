@@ -18,9 +18,8 @@ namespace {
 // Files are created in order, so a gap means that the index is older than the log or that a file
 // was removed. Truncating there could discard most of the store.
 Result<void> check_no_gap(const SegmentTable& segments, SegmentNumber last_segment) {
-  const SegmentTable::Segments& table = segments.get_segments();
   if (segments.find_file(last_segment) != nullptr ||
-      table.upper_bound(last_segment) == table.end()) {
+      segments.get_last_log_segment() <= last_segment) {
     return {};
   }
   return make_error(ErrorCode::Corrupt, "the index needs segment {}, which is missing",
@@ -67,6 +66,7 @@ class LogReplay {
     for (const auto& [number, byte_count] : checkpoint->live_bytes) {
       state_.segments.add_live_bytes(number, byte_count);
     }
+    state_.segments.raise_relocation_segment_count(checkpoint->relocation_segment_count);
     state_.objects.restore_state(std::move(checkpoint->objects));
     state_.scrub = std::move(checkpoint->scrub);
     for (auto& [position, saved] : checkpoint->replicas.entries) {
@@ -123,11 +123,9 @@ class LogReplay {
   // After NoSpace, the index is unusable, but the next replay succeeds.
   Result<void> record_damage() {
     RECKON_RETURN_IF_ERROR(upgrade_identity(state_.file_system, state_.identity));
-    const SegmentTable::Segments& segments = state_.segments.get_segments();
-    LogRepair repair{
-        end_.position,
-        std::max(end_.position.segment, segments.empty() ? 0 : segments.rbegin()->first) + 1,
-        reader_.is_known_durable(end_.position)};
+    LogRepair repair{end_.position,
+                     std::max(end_.position.segment, state_.segments.get_last_log_segment()) + 1,
+                     reader_.is_known_durable(end_.position)};
     for (const CorruptRecord& record : corrupt_records_) {
       repair.corrupt_records.insert(record.position);
     }

@@ -8,6 +8,9 @@ namespace {
 
 // Covers the identity file, the log and the index.
 constexpr uint32_t kStoreFormatVersion = 2;
+// kStoreFormatVersion already requires this level.
+constexpr FeatureLevel kImpliedLevel = 2;
+constexpr std::string_view kFeatureLevelFilePrefix = "feature-level-";
 
 }  // namespace
 
@@ -21,6 +24,19 @@ Result<Bytes> read_checksummed_file(FileSystem& file_system, const std::string& 
   Result<Bytes> file = salvage_file(file_system, name);
   RECKON_RETURN_IF_ERROR(file);
   return take_checksummed_record(*file, kStoreFormatVersion, name);
+}
+
+Result<FeatureLevel> read_feature_level(FileSystem& file_system) {
+  const auto levels = list_file_numbers(file_system, kFeatureLevelFilePrefix);
+  RECKON_RETURN_IF_ERROR(levels);
+  return levels->empty() ? kImpliedLevel : levels->back();
+}
+
+Result<void> record_feature_level(FileSystem& file_system, FeatureLevel level) {
+  if (level <= kImpliedLevel) return {};
+  RECKON_RETURN_IF_ERROR(file_system.open_file(make_numbered_name(kFeatureLevelFilePrefix, level),
+                                               OpenMode::CreateIfAbsent));
+  return file_system.sync_directory();
 }
 
 }  // namespace reckon

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/feature_level.h"
 #include "store/log/page_cache_budget.h"
 #include "store/read/record_cache.h"
 #include "store/replica/replica_table.h"
@@ -48,6 +49,13 @@ struct StoreState {
   StoreStatistics statistics;
   // A replay from the last checkpoint reads no segment before this one.
   SegmentNumber first_replayed_segment = 0;
+  // The segment that the RelocationLog is writing.
+  std::optional<SegmentNumber> open_relocation_segment;
+  // The sources and destinations of the relocations that a crash would undo, apart from those in a
+  // running checkpoint.
+  std::set<SegmentNumber> unsaved_relocation_segments;
+  // The last result of read_feature_level(), or 0.
+  FeatureLevel feature_level = 0;
   // Set if start-up has made changes that no checkpoint has yet.
   bool has_unsaved_repairs = false;
   // Set while the disk has no room for a rebuilt index, which is then only in memory. The store

@@ -22,8 +22,8 @@ struct KeyOrder : std::less<std::string_view> {
 
 using Rows = absl::btree_set<IndexRow, KeyOrder>;
 
-// Holds the changes since the preceding file and the next part of a rolling snapshot. Once a
-// snapshot has covered all keys, the files before its start are obsolete.
+// Holds the changes since the preceding file and the next part of a rolling snapshot. A file is
+// obsolete once the snapshot rows of the later files cover all keys.
 struct MemoryCheckpoint {
   static constexpr size_t kVersion1FieldCount = 2;
   uint64_t first_required_number = 1;
@@ -53,7 +53,6 @@ class MemoryIndex final : public Index {
     RECKON_RETURN_IF_ERROR(numbers);
     if (numbers->empty()) return {};
     last_number_ = numbers->back();
-    snapshot_start_number_ = last_number_ + 1;
     const auto last_file = read_checkpoint_file(last_number_);
     RECKON_RETURN_IF_ERROR(last_file);
     next_file_.first_required_number = last_file->first_required_number;
@@ -102,8 +101,8 @@ class MemoryIndex final : public Index {
     ++last_number_;
     changed_bytes_ = 0;
     if (has_damaged_file_->exchange(false)) {
-      snapshot_key_.clear();
-      snapshot_start_number_ = last_number_;
+      snapshot_position_.key.clear();
+      file_starts_.clear();
       add_snapshot_rows(rows_.size());
     } else {
       add_snapshot_rows(next_file_.rows.size());
@@ -147,6 +146,14 @@ class MemoryIndex final : public Index {
   }
 
  private:
+  // Where the rolling snapshot continues.
+  struct SnapshotPosition {
+    uint64_t pass_number = 1;
+    std::string key;
+
+    friend auto operator<=>(const SnapshotPosition&, const SnapshotPosition&) = default;
+  };
+
   Result<MemoryCheckpoint> read_checkpoint_file(uint64_t number) {
     const std::string name = make_numbered_name(kFilePrefix, number);
     const auto contents = read_checksummed_file(file_system_, name);
@@ -169,24 +176,29 @@ class MemoryIndex final : public Index {
   }
 
   void add_snapshot_rows(size_t row_count) {
-    for (auto row = rows_.lower_bound(snapshot_key_); row != rows_.end(); ++row) {
-      if (row_count-- == 0) {
-        snapshot_key_ = row->get_key();
-        return;
-      }
+    file_starts_[last_number_] = snapshot_position_;
+    auto& [pass_number, key] = snapshot_position_;
+    auto row = rows_.lower_bound(key);
+    for (; row != rows_.end() && row_count > 0; ++row, --row_count) {
       next_file_.rows.emplace_back(row->get_key(), row->get_value());
     }
-    snapshot_key_.clear();
-    next_file_.first_required_number = std::exchange(snapshot_start_number_, last_number_ + 1);
+    key = row == rows_.end() ? "" : row->get_key();
+    if (row == rows_.end()) ++pass_number;
+
+    // The files from one that started a whole pass ago contain every row.
+    const SnapshotPosition previous_pass{pass_number - 1, key};
+    while (!file_starts_.empty() && file_starts_.begin()->second <= previous_pass) {
+      next_file_.first_required_number = file_starts_.extract(file_starts_.begin()).key();
+    }
   }
 
   FileSystem& file_system_;
   Rows rows_;
   MemoryCheckpoint next_file_;
   uint64_t last_number_ = 0;
-  // The file in which the current snapshot starts, and the key at which it continues.
-  uint64_t snapshot_start_number_ = 1;
-  std::string snapshot_key_;
+  SnapshotPosition snapshot_position_;
+  // The value of `snapshot_position_` before each file of the last pass, by file number.
+  std::map<uint64_t, SnapshotPosition> file_starts_;
   std::map<uint64_t, uint64_t> file_sizes_;
   uint64_t disk_bytes_ = 0;
   uint64_t changed_bytes_ = 0;

@@ -80,7 +80,7 @@ Result<void> BatchReader::collect_summaries(LogPosition first_batch) {
     if (summary != nullptr && summary->start >= first_batch) summaries_[summary->start] = *summary;
   };
   for (const auto& [number, segment] : segments_) {
-    if (number < first_batch.segment) continue;
+    if (number < first_batch.segment || is_relocation_segment(number)) continue;
     RECKON_RETURN_IF_ERROR(scan_segment(std::max(first_batch, {number, 0}), add_summary));
   }
   return {};

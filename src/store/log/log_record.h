@@ -13,6 +13,13 @@ namespace reckon {
 // Segments are numbered from 1, in log order.
 using SegmentNumber = uint64_t;
 
+// Segments from this number on are outside the log's order. See RelocationLog.
+inline constexpr SegmentNumber kFirstRelocationSegment = 500'000'000'001;
+
+constexpr bool is_relocation_segment(SegmentNumber number) {
+  return number >= kFirstRelocationSegment;
+}
+
 inline constexpr size_t kRecordPrefixSize = 20;
 // Object data has one checksum for each block of this size.
 inline constexpr size_t kDataBlockSize = 16 * kKiB;

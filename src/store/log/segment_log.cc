@@ -302,6 +302,7 @@ void SegmentLog::notify_waiters() {
 }
 
 std::optional<Bytes> SegmentLog::find_buffered_range(LogPosition position, size_t size) const {
+  if (is_relocation_segment(position.segment)) return std::nullopt;
   if (position >= buffer_position_) {
     return Bytes::copy_from(
         std::string_view(buffer_).substr(position.offset - buffer_position_.offset, size));

@@ -1,7 +1,5 @@
 #include "store/log/segment_table.h"
 
-#include <ranges>
-
 #include "common/event_counter.h"
 #include "store/store_files.h"
 
@@ -63,6 +61,9 @@ Result<void> SegmentTable::open_files() {
     RECKON_RETURN_IF_ERROR(size);
     segments_[number].file = *file;
     extend_segment(number, *size);
+    if (is_relocation_segment(number)) {
+      raise_relocation_segment_count(number - kFirstRelocationSegment + 1);
+    }
   }
   RECKON_RETURN_IF_ERROR(evict_last_files());
   const auto space = file_system_.get_space();
@@ -74,7 +75,7 @@ Result<void> SegmentTable::open_files() {
 
 Result<void> SegmentTable::evict_last_files() {
   // The last write went to the active segment, and at most one later segment is preallocated.
-  auto files = segments_ | std::views::values | std::views::transform(&Segment::file);
+  auto files = get_log_segments() | std::views::values | std::views::transform(&Segment::file);
   for (const auto& file : files | std::views::reverse | std::views::take(2)) {
     RECKON_RETURN_IF_ERROR(file->sync());
     RECKON_RETURN_IF_ERROR(file->evict_cached_pages());
@@ -89,9 +90,9 @@ Result<void> SegmentTable::truncate_log(LogPosition end) {
     RECKON_RETURN_IF_ERROR(file->resize(round_up_to_sector(end.offset)));
     RECKON_RETURN_IF_ERROR(file->sync());
   }
-  auto position = segments_.upper_bound(end.segment);
-  if (position == segments_.end()) return {};
-  for (; position != segments_.end(); position = segments_.erase(position)) {
+  if (get_last_log_segment() <= end.segment) return {};
+  for (auto position = segments_.upper_bound(end.segment); position != get_log_segments().end();
+       position = segments_.erase(position)) {
     RECKON_RETURN_IF_ERROR(file_system_.remove_file(get_file_name(position->first)));
     total_bytes_ -= position->second.size_bytes;
   }
@@ -103,6 +104,10 @@ Result<void> SegmentTable::preallocate_last_segment(LogPosition end) {
   if (!file) return {};
   extend_segment(end.segment, std::max(end.offset, options_.min_segment_bytes));
   return preallocate_file(*file, segments_[end.segment].size_bytes);
+}
+
+SegmentNumber SegmentTable::get_last_log_segment() const {
+  return get_log_segments().empty() ? 0 : get_log_segments().back().first;
 }
 
 std::shared_ptr<File> SegmentTable::find_file(SegmentNumber number) const {
@@ -122,17 +127,24 @@ void SegmentTable::extend_segment(SegmentNumber number, uint64_t min_size) {
 
 Task<void> SegmentTable::create_file(SegmentNumber number) {
   while (find_file(number) == nullptr) {
-    auto file = co_await compute_in_background(
-        scheduler_, [&file_system = file_system_, number, size = reserve_segment(number)] {
-          return create_segment_file(file_system, number, size);
-        });
-    has_failed_creation_ = !file;
-    if (file) {
-      segments_[number].file = std::move(*file);
-    } else {
-      co_await wait_for_space_or_stop(scheduler_, file.error());
-    }
+    const Result<void> created = co_await try_create_file(number, reserve_segment(number));
+    has_failed_creation_ = !created;
+    if (!created) co_await wait_for_space_or_stop(scheduler_, created.error());
   }
+}
+
+Task<Result<void>> SegmentTable::try_create_file(SegmentNumber number, uint64_t size) {
+  auto file =
+      co_await compute_in_background(scheduler_, [&file_system = file_system_, number, size] {
+        return create_segment_file(file_system, number, size);
+      });
+  RECKON_CO_RETURN_IF_ERROR(file);
+  segments_[number].file = std::move(*file);
+  co_return {};
+}
+
+void SegmentTable::raise_relocation_segment_count(uint64_t count) {
+  relocation_segment_count_ = std::max(relocation_segment_count_, count);
 }
 
 Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
@@ -162,6 +174,11 @@ Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
 void SegmentTable::add_live_bytes(SegmentNumber number, int64_t byte_count) {
   segments_[number].live_bytes += byte_count;
   live_bytes_ += byte_count;
+}
+
+uint64_t SegmentTable::get_size_bytes(SegmentNumber number) const {
+  const auto position = segments_.find(number);
+  return position == segments_.end() ? 0 : position->second.size_bytes;
 }
 
 uint64_t SegmentTable::get_live_bytes(SegmentNumber number) const {
@@ -196,9 +213,7 @@ StoreUsage SegmentTable::get_usage() const {
 }
 
 bool SegmentTable::is_oversized(SegmentNumber number) const {
-  const auto position = segments_.find(number);
-  return position != segments_.end() &&
-         position->second.size_bytes > kOversizeFactor * compute_segment_size(kLargeSegmentDivisor);
+  return get_size_bytes(number) > kOversizeFactor * compute_segment_size(kLargeSegmentDivisor);
 }
 
 uint64_t SegmentTable::get_available_disk_bytes() const {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <ranges>
 
 #include "runtime/background.h"
 #include "runtime/file_system.h"
@@ -25,7 +26,7 @@ struct Segment {
   uint64_t live_bytes = 0;
 };
 
-// The segment files of the log, and the accounting of disk space.
+// The segment files of the log and of the RelocationLog, and the accounting of disk space.
 class SegmentTable {
  public:
   using Segments = absl::btree_map<SegmentNumber, Segment>;
@@ -41,6 +42,12 @@ class SegmentTable {
   Result<void> preallocate_last_segment(LogPosition end);
 
   const Segments& get_segments() const { return segments_; }
+  // Omits the relocation segments.
+  std::ranges::subrange<Segments::const_iterator> get_log_segments() const {
+    return {segments_.begin(), segments_.lower_bound(kFirstRelocationSegment)};
+  }
+  // Returns 0 if the log has no segment.
+  SegmentNumber get_last_log_segment() const;
   std::shared_ptr<File> find_file(SegmentNumber number) const;
 
   uint64_t choose_segment_size() const;
@@ -51,9 +58,20 @@ class SegmentTable {
   Task<void> create_file(SegmentNumber number);
   // Returns whether create_file() is waiting for free space.
   bool has_failed_creation() const { return has_failed_creation_; }
+  // Makes one such attempt, with `size` bytes of preallocation.
+  Task<Result<void>> try_create_file(SegmentNumber number, uint64_t size);
+  // No number is used twice, because the quarantine may have a link of that name.
+  SegmentNumber allocate_relocation_number() {
+    return kFirstRelocationSegment + relocation_segment_count_++;
+  }
+  // Counts the removed segments too.
+  uint64_t get_relocation_segment_count() const { return relocation_segment_count_; }
+  void raise_relocation_segment_count(uint64_t count);
   Task<void> remove_segments(std::vector<SegmentNumber> numbers);
 
   void add_live_bytes(SegmentNumber number, int64_t byte_count);
+  // These two return 0 for a segment that was removed.
+  uint64_t get_size_bytes(SegmentNumber number) const;
   uint64_t get_live_bytes(SegmentNumber number) const;
   // Returns the disk use above which the store is full.
   uint64_t get_usable_bytes() const;
@@ -80,6 +98,7 @@ class SegmentTable {
   const Index& index_;
   const StoreOptions& options_;
   Segments segments_;
+  uint64_t relocation_segment_count_ = 0;
   uint64_t total_bytes_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;

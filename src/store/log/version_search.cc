@@ -12,24 +12,39 @@ Result<std::map<VersionId, LoggedVersion>> find_logged_versions(
   // of its version and every later record is readable.
   std::map<VersionId, LoggedVersion> copies;
   std::map<VersionId, LoggedVersion> entries;
-  // These have a copy and a later entry that contradicts it.
+  // These have a copy that another record contradicts, and that is not known to be the later one.
   std::set<VersionId> ambiguous_versions;
+  std::map<VersionId, ObjectInfo> last_infos;
+  const auto add_record = [&](LocatedRecord& located) {
+    const StoredObject* const object = find_record_object(located.record);
+    if (object == nullptr || !object->info.exists()) return;
+    const LogEntry* const entry = find_record_entry(located.record);
+    if (entry != nullptr && entry->outcome != MutationOutcome::Applied) return;
+    const VersionId id{*find_record_pg(located.record), object->key, object->info.sequence};
+    if (!versions.contains(id)) return;
+    const LogPosition position = located.location.position;
+    if (entry != nullptr && copies.contains(id) && copies.at(id).info != object->info) {
+      ambiguous_versions.insert(id);
+    }
+    const ObjectInfo last_info = std::exchange(last_infos[id], object->info);
+    if (is_relocation_segment(position.segment)) {
+      if (last_info.exists() && last_info != object->info) ambiguous_versions.insert(id);
+      // A crash may have torn its data, in which case the original is the current record.
+      if (!reader.read_record(position).value_or(std::nullopt)) return;
+    }
+    (entry != nullptr ? entries : copies)[id] = {object->info, located.location};
+  };
   for (const SegmentNumber segment : segments) {
     LogPosition expected{segment, 0};
+    if (is_relocation_segment(segment)) {
+      RECKON_RETURN_IF_ERROR(reader.scan_segment(expected, add_record));
+      continue;
+    }
     RECKON_RETURN_IF_ERROR(reader.scan_segment(expected, [&](LocatedRecord& located) {
       if (expected >= end) return;
       if (located.location.position != expected) entries.clear();
       expected = located.get_next_position();
-      const StoredObject* const object = find_record_object(located.record);
-      if (object == nullptr || !object->info.exists() || located.location.position >= end) return;
-      const LogEntry* const entry = find_record_entry(located.record);
-      if (entry != nullptr && entry->outcome != MutationOutcome::Applied) return;
-      const VersionId id{*find_record_pg(located.record), object->key, object->info.sequence};
-      if (!versions.contains(id)) return;
-      if (entry != nullptr && copies.contains(id) && copies.at(id).info != object->info) {
-        ambiguous_versions.insert(id);
-      }
-      (entry != nullptr ? entries : copies)[id] = {object->info, located.location};
+      if (located.location.position < end) add_record(located);
     }));
     if (expected.segment == segment && expected < end) entries.clear();
   }

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kRefillInterval = 50ms;
 constexpr uint64_t kRefillDivisor = 32;
 // Writers that are released one at a time return one at a time, and each pads its own batch.
-constexpr int64_t kMinReleaseSize = 8 * File::kSectorSize;
+constexpr int64_t kMinReleaseSize = 16 * File::kSectorSize;
 
 }  // namespace
 

@@ -43,7 +43,8 @@ Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
                         .objects = state.objects.get_state(),
                         .replicas = state.replicas.save_state(),
                         .scrub = state.scrub,
-                        .has_verified_rows = true};
+                        .has_verified_rows = true,
+                        .relocation_segment_count = state.segments.get_relocation_segment_count()};
   state.index->put_value(IndexKey(IndexTable::Checkpoint), encode_stored(checkpoint).view());
   return state.index->begin_checkpoint();
 }
@@ -73,9 +74,10 @@ std::vector<std::pair<SegmentNumber, Segment>> Checkpointer::list_reclaimable_se
   const std::set<SegmentNumber> pinned = state_.replicas.list_pinned_segments();
   std::vector<std::pair<SegmentNumber, Segment>> segments;
   for (const auto& [number, segment] : state_.segments.get_segments()) {
-    if (number < log_.get_active_segment() && !pinned.contains(number)) {
-      segments.emplace_back(number, segment);
-    }
+    const bool is_complete = is_relocation_segment(number)
+                                 ? number != state_.open_relocation_segment
+                                 : number < log_.get_active_segment();
+    if (is_complete && !pinned.contains(number)) segments.emplace_back(number, segment);
   }
   return segments;
 }
@@ -95,18 +97,29 @@ std::vector<SegmentNumber> Checkpointer::list_unused_segments() const {
   return numbers;
 }
 
+bool Checkpointer::is_removable_early(SegmentNumber number) const {
+  if (captured_relocation_segments_.contains(number) ||
+      state_.unsaved_relocation_segments.contains(number)) {
+    return false;
+  }
+  return is_relocation_segment(number) ? state_.first_replayed_segment > 0
+                                       : number < state_.first_replayed_segment;
+}
+
 Task<void> Checkpointer::remove_segments_early(std::vector<SegmentNumber>& unused_segments) {
-  const auto end = std::ranges::lower_bound(unused_segments, state_.first_replayed_segment);
-  std::vector<SegmentNumber> numbers(unused_segments.begin(), end);
+  const auto is_removable = std::bind_front(&Checkpointer::is_removable_early, this);
+  std::vector<SegmentNumber> numbers;
+  std::ranges::copy_if(unused_segments, std::back_inserter(numbers), is_removable);
   if (numbers.empty()) co_return;
   RECKON_COUNT_EVENT("store_segments_removed_early");
-  std::erase_if(unused_segments, [&](SegmentNumber number) { return number <= numbers.back(); });
+  std::erase_if(unused_segments, is_removable);
   co_await state_.segments.remove_segments(std::move(numbers));
 }
 
 Task<void> Checkpointer::write_checkpoint() {
   is_running_ = true;
   std::vector<SegmentNumber> unused_segments = list_unused_segments();
+  captured_relocation_segments_ = std::exchange(state_.unsaved_relocation_segments, {});
   checkpoint_length_ = log_.get_length();
   const LogPosition position = log_.end_batch();
   const SegmentNumber first_replayed_segment = find_first_replayed_segment(state_, position);
@@ -126,7 +139,8 @@ Task<void> Checkpointer::write_checkpoint() {
     if (written.error().code == ErrorCode::NoSpace) co_await remove_segments_early(unused_segments);
     co_await wait_for_space_or_stop(scheduler_, written.error());
     std::vector<SegmentNumber> later_segments = list_unused_segments();
-    if (!later_segments.empty() && later_segments.front() < state_.first_replayed_segment) {
+    if (std::ranges::any_of(later_segments,
+                            std::bind_front(&Checkpointer::is_removable_early, this))) {
       co_await log_.sync_records();
       co_await remove_segments_early(later_segments);
     }

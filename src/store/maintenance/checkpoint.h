@@ -17,6 +17,8 @@ struct Checkpoint {
   // False if release 0.1 or 0.2 wrote the checkpoint, also after a downgrade. See
   // verify_index_rows().
   bool has_verified_rows = false;
+  // See SegmentTable::get_relocation_segment_count().
+  uint64_t relocation_segment_count = 0;
 };
 
 std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments);
@@ -47,8 +49,10 @@ class Checkpointer {
  private:
   std::vector<SegmentNumber> list_unused_segments() const;
   Task<void> write_checkpoint();
-  // Frees space while a checkpoint does not fit. Removes those of `unused_segments` that no replay
-  // reads, from the disk and from that list. The changes that emptied them must be durable.
+  // Returns whether a start from the last checkpoint would not need the unused segment `number`.
+  bool is_removable_early(SegmentNumber number) const;
+  // Frees space while a checkpoint does not fit. Removes such segments of `unused_segments` from
+  // the disk and from that list. The changes that emptied them must be durable.
   Task<void> remove_segments_early(std::vector<SegmentNumber>& unused_segments);
 
   Scheduler& scheduler_;
@@ -56,6 +60,8 @@ class Checkpointer {
   SegmentLog& log_;
   // The length of the log when the last checkpoint began.
   LogLength checkpoint_length_;
+  // StoreState::unsaved_relocation_segments when the running checkpoint began.
+  std::set<SegmentNumber> captured_relocation_segments_;
   bool is_running_ = false;
   bool is_writing_index_ = false;
   std::vector<Callback<>> waiters_;

@@ -24,6 +24,7 @@ Compactor::Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log,
     : scheduler_(scheduler),
       state_(state),
       log_(log),
+      relocation_log_(scheduler, state),
       checkpointer_(checkpointer),
       scrubber_(scrubber),
       throttle_(throttle),
@@ -135,15 +136,21 @@ bool Compactor::should_compact(const SegmentSurvey& survey, const SpaceBudget& b
 }
 
 Task<void> Compactor::compact_segment(SegmentNumber number) {
-  for (RecordRelocator relocator(state_, log_, number); !relocator.is_finished();) {
+  const bool has_own_segment = co_await relocation_log_.open_segment(number);
+  RecordRelocator relocator(scheduler_, state_, log_, has_own_segment ? &relocation_log_ : nullptr,
+                            number);
+  while (!relocator.is_finished()) {
     update_throttle(co_await relocator.relocate_next_records());
     // Other writers share the log, and wait behind the copies of at most two writes.
-    if (log_.count_unrequested_bytes() >= kMinCopyWriteSize) {
+    if (!has_own_segment && log_.count_unrequested_bytes() >= kMinCopyWriteSize) {
       const auto previous_sync = std::exchange(last_step_sync_, log_.sync_records());
       if (previous_sync) co_await *previous_sync;
     }
     co_await sleep_for(scheduler_, 0s);
   }
+  const bool is_complete = co_await relocator.finish_relocation();
+  relocation_log_.close_segment();
+  if (!is_complete) co_return;
 
   has_compacted_ = true;
   ++state_.statistics.compacted_segment_count;

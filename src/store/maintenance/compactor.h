@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/log/relocation_log.h"
 #include "store/log/write_throttle.h"
 #include "store/maintenance/checkpoint.h"
 #include "store/maintenance/scrubber.h"
@@ -7,8 +8,8 @@
 
 namespace reckon {
 
-// Keeps the store within its SpaceBudget. Copies the live records of the emptiest segments to the
-// end of the log, has checkpoints remove those segments, and throttles writers if it falls behind.
+// Keeps the store within its SpaceBudget. Relocates the live records of the emptiest
+// segments, has checkpoints remove those segments, and throttles writers if it falls behind.
 class Compactor {
  public:
   Compactor(Scheduler& scheduler, StoreState& state, SegmentLog& log, Checkpointer& checkpointer,
@@ -49,6 +50,7 @@ class Compactor {
   Scheduler& scheduler_;
   StoreState& state_;
   SegmentLog& log_;
+  RelocationLog relocation_log_;
   Checkpointer& checkpointer_;
   Scrubber& scrubber_;
   WriteThrottle& throttle_;

@@ -6,32 +6,50 @@ namespace {
 // These bound the time for which one step occupies the loop.
 constexpr uint64_t kStepSize = kMiB;
 constexpr size_t kMaxStepRecordCount = 256;
+// Bounds the memory for the copies of tiny objects.
+constexpr size_t kMaxWriteRecordCount = 4096;
 // After a large record, a step reads only the next headers, and then the data if it is live.
 constexpr uint64_t kLargeRecordSize = 256 * kKiB;
 constexpr uint64_t kHeaderReadSize = 16 * kKiB;
 
 }  // namespace
 
-RecordRelocator::RecordRelocator(StoreState& state, SegmentLog& log, SegmentNumber number)
-    : state_(state),
+RecordRelocator::RecordRelocator(Scheduler& scheduler, StoreState& state, SegmentLog& log,
+                                 RelocationLog* relocation_log, SegmentNumber number)
+    : scheduler_(scheduler),
+      state_(state),
       log_(log),
+      relocation_log_(relocation_log),
       position_{number, 0},
-      segment_size_(state.segments.get_segments().at(number).size_bytes),
-      next_read_size_(kStepSize) {}
+      segment_size_(state.segments.get_size_bytes(number)),
+      next_read_size_(kStepSize),
+      uncharged_padding_bytes_(relocation_log == nullptr ? 0 : File::kSectorSize) {}
 
 bool RecordRelocator::is_finished() const {
-  return position_.offset + kRecordPrefixSize >= segment_size_ ||
+  return has_failed_write_ || position_.offset + kRecordPrefixSize >= segment_size_ ||
          state_.segments.get_live_bytes(position_.segment) == 0;
+}
+
+Future<> RecordRelocator::prefetch_rows(auto&& records) {
+  Future<> prefetched;
+  const auto count_down = [remaining_count = std::make_shared<size_t>(records.size() + 1),
+                           on_done = prefetched.get_callback()] {
+    if (--*remaining_count == 0) on_done();
+  };
+  for (auto& [record, location] : records) {
+    state_.objects.prefetch_row(*find_record_pg(record), find_record_object(record)->key,
+                                count_down);
+  }
+  count_down();
+  return prefetched;
 }
 
 Task<uint64_t> RecordRelocator::relocate_next_records() {
   const uint64_t start_offset = position_.offset;
   const uint64_t read_size = std::min(next_read_size_, segment_size_ - start_offset);
   const Bytes window = (co_await log_.read_range(position_, read_size)).value_or(Bytes());
-  if (window.size() < read_size) {
-    position_.offset = segment_size_;
-    co_return 0;
-  }
+  // A file is shorter than its segment if its preallocation or a write has failed.
+  if (window.size() < read_size) segment_size_ = start_offset + window.size();
   std::vector<LocatedRecord> records = scan_headers(window);
   co_await prefetch_rows(records);
 
@@ -45,7 +63,40 @@ Task<uint64_t> RecordRelocator::relocate_next_records() {
     }
     garbage_bytes -= relocate_if_live(record, contents);
   }
-  co_return garbage_bytes;
+  if (relocation_log_ != nullptr &&
+      (relocation_log_->is_buffer_full() || pending_copies_.size() >= kMaxWriteRecordCount)) {
+    co_await start_write();
+  }
+  const uint64_t offset_bytes = std::min(garbage_bytes, uncharged_padding_bytes_);
+  uncharged_padding_bytes_ -= offset_bytes;
+  co_return garbage_bytes - offset_bytes;
+}
+
+Task<bool> RecordRelocator::finish_relocation() {
+  co_await start_write();
+  co_return last_write_ ? co_await *last_write_ : !has_failed_write_;
+}
+
+Task<void> RecordRelocator::start_write() {
+  if (const auto write = std::exchange(last_write_, {})) has_failed_write_ = !co_await *write;
+  if (has_failed_write_ || pending_copies_.empty()) co_return;
+  last_write_ = start_task(tasks_, write_copies(std::exchange(pending_copies_, {})));
+}
+
+Task<bool> RecordRelocator::write_copies(std::vector<PendingCopy> copies) {
+  if (!co_await relocation_log_->write_records()) co_return false;
+  for (size_t index = 0; index < copies.size(); index += kMaxStepRecordCount) {
+    if (index > 0) co_await sleep_for(scheduler_, 0s);
+    const auto step =
+        std::span(copies).subspan(index, std::min(kMaxStepRecordCount, copies.size() - index));
+    co_await prefetch_rows(step | std::views::transform(&PendingCopy::original));
+    for (auto& [original, location] : step) {
+      if (!is_live(original)) continue;
+      state_.replicas.apply_record(std::move(original.record), location);
+      state_.unsaved_relocation_segments.insert({position_.segment, location.position.segment});
+    }
+  }
+  co_return true;
 }
 
 std::vector<LocatedRecord> RecordRelocator::scan_headers(const Bytes& window) {
@@ -77,20 +128,6 @@ std::vector<LocatedRecord> RecordRelocator::scan_headers(const Bytes& window) {
   return records;
 }
 
-Future<> RecordRelocator::prefetch_rows(std::vector<LocatedRecord>& records) {
-  Future<> prefetched;
-  const auto count_down = [remaining_count = std::make_shared<size_t>(records.size() + 1),
-                           on_done = prefetched.get_callback()] {
-    if (--*remaining_count == 0) on_done();
-  };
-  for (auto& [record, location] : records) {
-    state_.objects.prefetch_row(*find_record_pg(record), find_record_object(record)->key,
-                                count_down);
-  }
-  count_down();
-  return prefetched;
-}
-
 bool RecordRelocator::is_live(LocatedRecord& record) {
   return state_.objects.check_liveness(*find_record_pg(record.record),
                                        find_record_object(record.record)->key, record.location);
@@ -107,8 +144,17 @@ uint64_t RecordRelocator::relocate_if_live(LocatedRecord& record, const Bytes& c
     return 0;
   }
   LogRecord copy = log_record::InsertCopy{pg, std::move(object)};
-  const RecordLocation location = log_.append_relocation(copy);
-  state_.replicas.apply_record(std::move(copy), location);
+  RecordLocation location;
+  if (relocation_log_ == nullptr) {
+    location = log_.append_relocation(copy);
+    state_.replicas.apply_record(std::move(copy), location);
+  } else {
+    StoredObject& copied = *find_record_object(copy);
+    const Bytes data = std::exchange(copied.data, {});
+    location = relocation_log_->append_record(copy, data.view());
+    copied.metadata = {};
+    pending_copies_.push_back({{std::move(copy), record.location}, location});
+  }
   state_.statistics.relocated_bytes += location.get_size();
   return location.get_size();
 }

@@ -1,33 +1,57 @@
 #pragma once
 
+#include "store/log/relocation_log.h"
 #include "store/log/segment_log.h"
 
 namespace reckon {
 
-// Copies the live records of a complete segment to the end of the log.
+// Copies the live records of a complete segment to `relocation_log`, or to the end of `log` if that
+// is null.
 class RecordRelocator {
  public:
-  RecordRelocator(StoreState& state, SegmentLog& log, SegmentNumber number);
+  RecordRelocator(Scheduler& scheduler, StoreState& state, SegmentLog& log,
+                  RelocationLog* relocation_log, SegmentNumber number);
 
   bool is_finished() const;
   // Handles as many records as keep the loop busy for a few milliseconds, and returns the size of
-  // the garbage among them. Marks a live record with corrupt data. Starts no disk write.
+  // the garbage among them. Marks a live record with corrupt data. Starts no write of `log`.
   Task<uint64_t> relocate_next_records();
+  // Call once is_finished(). Returns false if copies were discarded for lack of disk space.
+  Task<bool> finish_relocation();
 
  private:
+  // A record whose copy is not yet durable. The index refers to `original` until then.
+  struct PendingCopy {
+    // Without data and metadata.
+    LocatedRecord original;
+    RecordLocation location;
+  };
+
   // Advances `position_` through `window`, which starts there, and returns the object records that
   // it passes. The data of the last one may lie beyond `window`.
   std::vector<LocatedRecord> scan_headers(const Bytes& window);
-  Future<> prefetch_rows(std::vector<LocatedRecord>& records);
+  Future<> prefetch_rows(auto&& records);
   bool is_live(LocatedRecord& record);
   // `contents` starts with the encoded `record`. Returns the size of the copy, or 0.
   uint64_t relocate_if_live(LocatedRecord& record, const Bytes& contents);
+  // Waits for the preceding write, and starts one for `pending_copies_`.
+  Task<void> start_write();
+  // Returns false after NoSpace.
+  Task<bool> write_copies(std::vector<PendingCopy> copies);
 
+  Scheduler& scheduler_;
   StoreState& state_;
   SegmentLog& log_;
+  RelocationLog* relocation_log_;
   LogPosition position_;
   uint64_t segment_size_;
   uint64_t next_read_size_;
+  // The last write's padding is new garbage, which reduces the result of relocate_next_records().
+  uint64_t uncharged_padding_bytes_;
+  std::vector<PendingCopy> pending_copies_;
+  std::optional<Future<bool>> last_write_;
+  bool has_failed_write_ = false;
+  TaskScope tasks_;
 };
 
 }  // namespace reckon

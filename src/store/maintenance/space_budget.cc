@@ -48,7 +48,8 @@ SpaceBudget compute_space_budget(const StoreState& state) {
     return budget;
   }
   budget.compaction_bytes = limit - kCompactionMarginCount * margin;
-  budget.removal_wait_bytes = limit - margin + pending_bytes;
+  // Pending entries take disk space, so they leave less room for copies.
+  budget.removal_wait_bytes = limit - margin;
   budget.removal_batch_bytes = margin;
   budget.min_garbage_bytes = tolerated_garbage / 2;
   return budget;

@@ -4,7 +4,9 @@
 
 #include <ranges>
 
+#include "runtime/numbered_files.h"
 #include "simulation/campaign/fault_context.h"
+#include "store/log/log_record.h"
 
 namespace reckon::simulation {
 namespace {
@@ -167,7 +169,9 @@ Task<void> corrupt_recent_log(FaultContext& context) {
   const DiskSnapshot files = node.get_disk().take_snapshot();
   for (const auto& [name, contents] : std::views::reverse(files)) {
     const size_t last_offset = contents.find_last_not_of('\0');
-    if (!name.starts_with("segment-") || last_offset == std::string::npos) continue;
+    const bool is_log_segment = name.starts_with("segment-") &&
+                                name < make_numbered_name("segment-", kFirstRelocationSegment);
+    if (!is_log_segment || last_offset == std::string::npos) continue;
     if (!context.budget.reserve_damage(node)) break;
     const uint64_t first =
         last_offset - context.random.draw_integer(0, std::min(last_offset, 32 * kKiB));

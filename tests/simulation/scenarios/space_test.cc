@@ -6,12 +6,12 @@ namespace {
 class SmallSegments : public Scenario {
  protected:
   SmallSegments()
-      : Scenario([](ClusterOptions& options) { options.store.min_segment_bytes = 32 * kKiB; }) {}
+      : Scenario([](ClusterOptions& options) { options.store.min_segment_bytes = 8 * kKiB; }) {}
 };
 
 TEST_F(SmallSegments, BurstOfOverwritesWaitsInMemoryInsteadOfOnDisk) {
   constexpr size_t kObjectCount = 300;
-  const std::string value(16 * kKiB, 'x');
+  const std::string value(4 * kKiB, 'x');
   for (size_t count = 0; count < kObjectCount * 3 / 2; ++count) {
     put_value(a, std::to_string(count < kObjectCount ? count : count * 7 % kObjectCount), value);
   }

@@ -9,13 +9,14 @@ namespace {
 constexpr uint64_t kSeedCount = 60;
 constexpr int kRoundCount = 25;
 
-// Random changes against the reference model on a simulated disk. To run further seeds, add
+// Random changes against the reference model on a simulated disk. Seeds from kSeedCount on have
+// feature level 2, at which compaction's copies are in the log. To run further seeds, add
 // --gtest_shuffle --gtest_repeat=N.
 class StoreCrashTest : public testing::TestWithParam<uint64_t> {
  protected:
   static uint64_t get_seed() {
     const int repetition = testing::UnitTest::GetInstance()->random_seed();
-    return GetParam() + (GTEST_FLAG_GET(shuffle) ? repetition * kSeedCount : 0);
+    return GetParam() + (GTEST_FLAG_GET(shuffle) ? repetition * 2 * kSeedCount : 0);
   }
 
   void SetUp() override {
@@ -29,6 +30,7 @@ class StoreCrashTest : public testing::TestWithParam<uint64_t> {
       harness_.options.index_kind = IndexKind::RocksDb;
       harness_.options.directory = directory_.get_path();
     }
+    if (GetParam() >= kSeedCount) harness_.feature_level = 2;
     ASSERT_TRUE(harness_.restart_store());
   }
 
@@ -110,7 +112,7 @@ TEST_P(StoreCrashTest, NeverGivesAWrongAnswerFromCorruptFiles) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StoreCrashTest, testing::Range<uint64_t>(0, kSeedCount));
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreCrashTest, testing::Range<uint64_t>(0, 2 * kSeedCount));
 
 }  // namespace
 }  // namespace reckon

@@ -26,6 +26,7 @@ class DiskStoreHarness final : public StoreHarness {
     RECKON_RETURN_IF_ERROR(file_system);
     process_->file_system =
         std::make_unique<SpaceOverride>(std::move(*file_system), available_bytes);
+    RECKON_RETURN_IF_ERROR(initialize_if_empty(*process_->file_system));
     auto store = open_store(process_->loop, *process_->file_system, options);
     RECKON_RETURN_IF_ERROR(store);
     process_->store = std::move(*store);

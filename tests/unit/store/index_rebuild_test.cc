@@ -5,9 +5,11 @@
 #include <fstream>
 
 #include "pg/replica.h"
+#include "runtime/numbered_files.h"
 #include "store/index/damage_marker.h"
 #include "store/index/index_key.h"
 #include "store/index/rocksdb_index.h"
+#include "store/log/log_record.h"
 #include "store/quarantine_files.h"
 #include "unit/store/disk_store_harness.h"
 #include "unit/store/faulty_rocksdb_files.h"
@@ -98,6 +100,24 @@ TEST_F(IndexRebuildTest, RestoresLostRowsFromTheLog) {
     EXPECT_TRUE(get_store().get_replica(kTestPg).claims.contains(kAllObjects));
     EXPECT_EQ(count_intact_objects(), kObjectCount);
   }
+  EXPECT_FALSE(exists(get_directory() / kQuarantineDirectoryName));
+}
+
+TEST_F(IndexRebuildTest, RestoresLostRowsFromRelocationSegments) {
+  put_objects();
+  ASSERT_TRUE(harness_.restart_store());
+  for (size_t index = 0; index < kObjectCount; ++index) {
+    if (index % 10 != 0) objects_[index] = harness_.put_object(objects_[index].key.substr(1), 100);
+  }
+  ASSERT_TRUE(
+      harness_.run_until([&] { return !exists(get_directory() / "segment-000000000001"); }, 1min));
+  harness_.sync_changes();
+  harness_.close_store();
+  ASSERT_TRUE(exists(get_directory() / make_numbered_name("segment-", kFirstRelocationSegment)));
+
+  erase_object_row(1);
+  ASSERT_TRUE(harness_.restart_store());
+  EXPECT_EQ(count_intact_objects(), kObjectCount);
   EXPECT_FALSE(exists(get_directory() / kQuarantineDirectoryName));
 }
 

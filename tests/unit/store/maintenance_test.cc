@@ -160,7 +160,7 @@ TEST_F(StoreMaintenanceTest, ScrubFindsCorruptionAndACopyRepairsIt) {
 TEST_F(StoreMaintenanceTest, ScrubRepairsTheIdentityAndTheIndexFiles) {
   const std::vector<StoredObject> objects = put_objects(500);
   for (const std::string& name : disk.list_files()) {
-    if (!name.starts_with("segment-")) disk.corrupt_byte(name, 20);
+    if (name.starts_with("store-") || name.starts_with("index-")) disk.corrupt_byte(name, 20);
   }
   run_for(options.scrub_interval + 1min);
   ASSERT_TRUE(restart_store());

@@ -11,9 +11,6 @@ struct OverwriteLoad {
   bool is_zipf = false;
   double delete_fraction = 0;
   size_t depth = 16;
-  // Of the bytes that compaction copies to those that the writers store. See
-  // journal/disk-faults.md.
-  double max_relocation_ratio = 1.5;
 };
 
 // Closed-loop writers, who are as fast as the store lets them be.
@@ -72,8 +69,7 @@ class SpaceBoundTest : public SimulatedStoreTest,
 
 TEST_P(SpaceBoundTest, HoldsThroughoutTenOverwrites) {
   EXPECT_LE(run_writers(), 1.5);
-  EXPECT_LE(get_store().get_statistics().relocated_bytes,
-            GetParam().max_relocation_ratio * written_bytes_);
+  EXPECT_LE(get_store().get_statistics().relocated_bytes, 1.5 * written_bytes_);
   for (const auto& [number, object] : objects_) ASSERT_TRUE(has_object(object));
 }
 
@@ -92,12 +88,8 @@ TEST_P(SpaceBoundTest, IsRestoredAfterMostObjectsAreDeleted) {
 INSTANTIATE_TEST_SUITE_P(
     Loads, SpaceBoundTest,
     testing::Values(
-        OverwriteLoad{.name = "Uniform", .max_relocation_ratio = 1.8},
-        OverwriteLoad{.name = "Zipf", .is_zipf = true, .max_relocation_ratio = 2.2},
-        OverwriteLoad{.name = "Deletes",
-                      .object_count = 2000,
-                      .delete_fraction = 0.1,
-                      .max_relocation_ratio = 1.9},
+        OverwriteLoad{.name = "Uniform"}, OverwriteLoad{.name = "Zipf", .is_zipf = true},
+        OverwriteLoad{.name = "Deletes", .object_count = 2000, .delete_fraction = 0.1},
         OverwriteLoad{.name = "Large", .object_count = 200, .sizes = {300 * kKiB}, .depth = 4},
         OverwriteLoad{.name = "Mixed", .sizes = {100, kKiB, 4 * kKiB, 64 * kKiB}, .depth = 8}),
     [](const auto& parameter) { return parameter.param.name; });

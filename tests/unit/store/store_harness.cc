@@ -1,6 +1,7 @@
 #include "unit/store/store_harness.h"
 
 #include "common/result.h"
+#include "store/store_files.h"
 
 namespace reckon {
 
@@ -14,6 +15,12 @@ StoredObject make_test_object(std::string_view name, Sequence sequence, size_t s
 
 LogEntry make_test_entry(StoredObject object) {
   return {.request_id = {1, object.info.sequence}, .object = std::move(object)};
+}
+
+Result<void> StoreHarness::initialize_if_empty(FileSystem& file_system) const {
+  const auto names = file_system.list_files();
+  RECKON_RETURN_IF_ERROR(names);
+  return names->empty() ? record_feature_level(file_system, feature_level) : Result<void>();
 }
 
 void StoreHarness::run_for(Duration duration) {
@@ -74,6 +81,7 @@ void StoreHarness::delete_object(std::string_view name) {
 Result<void> SimulatedStoreHarness::restart_store() {
   machine.crash(CrashMode::Kill);
   SimulatedProcess& process = machine.start_process();
+  RECKON_RETURN_IF_ERROR(initialize_if_empty(process.get_file_system()));
   auto store = open_store(process, process.get_file_system(), options);
   RECKON_RETURN_IF_ERROR(store);
   store_ = &process.adopt_object(std::move(*store));

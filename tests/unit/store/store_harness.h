@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "map/feature_level.h"
 #include "runtime/task.h"
 #include "simulation/runtime/simulation.h"
 #include "store/open_store.h"
@@ -57,8 +58,12 @@ class StoreHarness {
                        .max_segment_bytes = 64 * kKiB,
                        .checkpoint_interval_bytes = 32 * kKiB,
                        .deletion_sample_interval = 2};
+  // The level of a new directory.
+  FeatureLevel feature_level = kMaxFeatureLevel;
 
  protected:
+  Result<void> initialize_if_empty(FileSystem& file_system) const;
+
   Store* store_ = nullptr;
 };
 
