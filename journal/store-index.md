@@ -76,5 +76,27 @@ because one `Next()` could otherwise pass millions.
 | Read: bytes from the device | 70 | 1,694 |
 
 Reads lose the most, and over half of their added CPU is outside the loop. The larger index is twice the
-block cache of 640 MiB, and a miss costs a lookup on the loop and another on a background thread. That is
-the likely cause; no profile has confirmed it, and nothing was changed.
+block cache of 640 MiB, and a miss costs a lookup on the loop and another on a background thread. A profile
+confirmed it: `DB::Get` took 39% of the process's time even after the change below.
+
+## Batched lookups
+
+A read that missed searched the block cache twice on the loop, started a background job, and then took the
+read path of an incomplete replica. Now the misses of one loop iteration share jobs of 16 lookups, and the
+read starts again on the ordinary path. While any such lookup is unfinished, the loop does not search the block
+cache at all. That needs no estimate of the hit rate: a store whose blocks are cached never starts a job.
+
+`store_benchmark read|overwrite --size 16`, at depths 256 and 1,024, alternating on the same directories.
+The load average was 60 to 120 on 32 cores, so only CPU time counts. Microseconds of the loop per operation:
+
+| | Before | Batched |
+|---|---|---|
+| Read, 1.5 million | 11.9, 11.9, 20.6 | 12.9, 9.7, 16.6 |
+| Read, 15 million | 29.2, 24.1, 29.6 | 17.0, 15.3, 15.3 |
+| Overwrite, 1.5 million | 33.8, 47.2 | 36.4, 38.6 |
+| Overwrite, 15 million | 46.1, 44.5 | 29.6, 31.0 |
+
+The third runs of the read followed the overwrites. Those also start compaction in the smaller store, so its
+figures overstate the cost of its lookups. The work only moves: a read at 15 million still takes 36 to 39 us over
+all threads, against 35 to 49. A block cache that holds every object row would take about 1 GiB, and leave no room in the
+target of 1.5 GiB. Reading cached index files on the loop was not built, because it keeps the search there.

@@ -16,7 +16,7 @@ bool ActiveMember::can_read_locally(std::string_view key) const {
   // In a read-only activation, or with placeholders, the only intact copies of an object may be
   // down, so a local Corrupt error must not reach the client.
   return is_writable_ && context_.has_whole_history() && !recovery_.may_have_placeholders() &&
-         read_barrier_.is_open(key) && context_.node.store.is_lookup_cached(context_.get_pg(), key);
+         read_barrier_.is_open(key);
 }
 
 void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completion on_done) {

@@ -92,7 +92,14 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
   Pg* const pg = pgs_.find_pg(id);
   if (pg != nullptr && pg->is_active() &&
       pg->get_membership().get_active_member()->can_read_locally(key)) {
-    return context_.store.read_object(id, key, range, std::move(on_done));
+    Store& store = context_.store;
+    if (store.is_lookup_cached(id, key))
+      return store.read_object(id, key, range, std::move(on_done));
+    // The pg may change during the lookup, so the read starts again.
+    return store.prefetch_object(
+        id, key, guard_.bind([this, id, key, range, on_done = std::move(on_done)]() mutable {
+          read_object(id, std::move(key), range, std::move(on_done));
+        }));
   }
   if (pg != nullptr && pg->is_joining()) {
     // The client tries another member at once, which is faster than waiting for peering.

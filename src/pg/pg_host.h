@@ -76,6 +76,7 @@ class PgHost {
   TaskScope maintenance_task_;
   Timer resume_timer_{context_.scheduler};
   TaskScope read_tasks_;
+  LifetimeGuard guard_;
 };
 
 }  // namespace reckon

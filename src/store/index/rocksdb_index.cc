@@ -20,6 +20,9 @@ namespace {
 constexpr size_t kRowCacheBytes = 192 * kMiB;
 // One step of a scan, and about 16 blocks.
 constexpr size_t kPrefetchedRowCount = 1024;
+// The lookups of one loop iteration share background jobs of this size, because a job costs the
+// loop more than a lookup. See journal/store-index.md.
+constexpr size_t kMaxJobLookupCount = 16;
 
 rocksdb::Status load_into_block_cache(rocksdb::DB& database, std::string_view prefix,
                                       std::string_view key) {
@@ -61,16 +64,18 @@ class RocksDbIndex final : public Index {
   }
 
   bool is_value_cached(std::string_view key) override {
+    // While lookups miss the block cache, a search of it on the loop costs more than joining a job.
+    if (unfinished_lookup_count_ > 0)
+      return find_buffered_value(HashedKey::from_text(key)).has_value();
     return load_value(key, rocksdb::kBlockCacheTier).has_value();
   }
 
   void prefetch_value(std::string_view key, Callback<> on_ready) override {
     if (is_value_cached(key)) return on_ready();
-    prefetch_batch({std::string(key)},
-                   [this, key = std::string(key), on_ready = std::move(on_ready)]() mutable {
-                     cache_.put_value(HashedKey::from_text(key), std::string(find_value(key)));
-                     on_ready();
-                   });
+    ++unfinished_lookup_count_;
+    if (queued_lookups_.empty()) scheduler_.defer(guard_.bind([this] { start_queued_lookups(); }));
+    queued_lookups_.push_back({std::string(key), std::move(on_ready)});
+    if (queued_lookups_.size() == kMaxJobLookupCount) start_queued_lookups();
   }
 
   void prefetch_batch(std::vector<std::string> keys, Callback<> on_ready) override {
@@ -173,6 +178,26 @@ class RocksDbIndex final : public Index {
   }
 
  private:
+  struct Lookup {
+    std::string key;
+    Callback<> on_ready;
+  };
+
+  void start_queued_lookups() {
+    if (queued_lookups_.empty()) return;
+    std::vector<std::string> keys;
+    keys.reserve(queued_lookups_.size());
+    for (const Lookup& lookup : queued_lookups_) keys.push_back(lookup.key);
+    auto lookups = std::make_unique<std::vector<Lookup>>(std::exchange(queued_lookups_, {}));
+    prefetch_batch(std::move(keys), [this, lookups = std::move(lookups)] {
+      for (auto& [key, on_ready] : *lookups) {
+        --unfinished_lookup_count_;
+        cache_.put_value(HashedKey::from_text(key), std::string(find_value(key)));
+        on_ready();
+      }
+    });
+  }
+
   // A checkpoint that finishes during a prefetch removes changes that `stale_values` may lack.
   void repeat_prefetch(const ValuesByKey& stale_values, Callback<> on_ready) {
     std::vector<std::string> keys;
@@ -187,15 +212,20 @@ class RocksDbIndex final : public Index {
     return position->second;
   }
 
-  // Returns nothing if `tier` does not have the answer or the read fails.
-  std::optional<std::string_view> load_value(std::string_view key_text, rocksdb::ReadTier tier) {
-    const HashedKey key = HashedKey::from_text(key_text);
+  // Returns nothing if only the database has the answer.
+  std::optional<std::string_view> find_buffered_value(const HashedKey& key) {
     if (const auto cached = cache_.find_value(key)) return cached;
     auto changed = changes_->find_value(key);
     if (!changed && checkpoint_changes_) changed = checkpoint_changes_->find_value(key);
-    if (const auto value = find_batch_value(key_text); value && !changed) return value;
-    const std::shared_ptr<rocksdb::DB> handle = changed ? nullptr : database_->get_handle();
-    if (!handle) return cache_.put_value(key, changed.value_or(""));
+    return changed ? cache_.put_value(key, *changed) : find_batch_value(key.text);
+  }
+
+  // Returns nothing if `tier` does not have the answer or the read fails.
+  std::optional<std::string_view> load_value(std::string_view key_text, rocksdb::ReadTier tier) {
+    const HashedKey key = HashedKey::from_text(key_text);
+    if (const auto value = find_buffered_value(key)) return value;
+    const std::shared_ptr<rocksdb::DB> handle = database_->get_handle();
+    if (!handle) return cache_.put_value(key, {});
 
     rocksdb::ReadOptions options;
     options.read_tier = tier;
@@ -229,6 +259,9 @@ class RocksDbIndex final : public Index {
   // During the callback of prefetch_batch(), the values of its keys in the database. They do not
   // enter `cache_`, where they would cost time and displace the rows that clients read.
   ValuesByKey batch_values_;
+  // The calls of prefetch_value() that await a job, and the number of those and of running ones.
+  std::vector<Lookup> queued_lookups_;
+  size_t unfinished_lookup_count_ = 0;
   Result<void> status_;
   bool has_started_ = false;
   LifetimeGuard guard_;

@@ -166,6 +166,29 @@ TEST_P(IndexTest, BatchPrefetchReflectsChangesAndCheckpointsWhileItRuns) {
   }
 }
 
+TEST_P(IndexTest, ConcurrentPrefetchesReflectEachOthersChanges) {
+  for (int round = 0; round < 10; ++round) {
+    reopen_index();
+    constexpr size_t kLookupCount = 300;
+    size_t completed_count = 0;
+    for (size_t count = 0; count < kLookupCount; ++count) {
+      const std::string key = fmt::format("o{}", random_.draw_integer(0, 100));
+      index_->prefetch_value(key, [&, key] {
+        EXPECT_TRUE(index_->is_value_cached(key));
+        EXPECT_EQ(index_->find_value(key), expected_.contains(key) ? expected_[key] : "");
+        index_->put_value(key, expected_[key] = std::to_string(random_.draw_bits()));
+        ++completed_count;
+      });
+    }
+    ASSERT_TRUE(simulation_.run_until([&] { return completed_count > 0; }));
+    write_checkpoint();
+    ASSERT_TRUE(simulation_.run_until([&] { return completed_count == kLookupCount; }));
+    // A checkpoint needs at least one change.
+    apply_changes(1);
+    write_checkpoint();
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, IndexTest, testing::Values(IndexKind::RocksDb, IndexKind::Memory));
 
 TEST(RowCache, EvictsRowsBeyondItsCapacityAndNeverReturnsAnOldValue) {
