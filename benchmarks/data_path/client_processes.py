@@ -2,11 +2,14 @@
 
 import argparse
 import json
+import math
 import os
 import resource
 import statistics
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from benchmarks.data_path.measurement import CsvPrinter, Row, read_cpu_us, summarize_interval
@@ -15,15 +18,33 @@ from harness.processes import BUILD_DIRECTORY, RECKON, run_command
 
 PROGRAM_DIRECTORY = BUILD_DIRECTORY / "benchmarks/client"
 NODE_DESCRIPTOR_LIMIT = 20_000
+PAIRS_PER_GENERATOR = 15_000
 WINDOW_OPTION = "--window-start=3s"
 PREFIX_OPTION = "--prefix=processes"
 STARTUP_RUN_COUNT = 200
 
 
+def merge_results(directory: Path) -> Any:
+    return json.loads(run_command(RECKON, "bench", "merge", "--json", WINDOW_OPTION,
+                                  *directory.iterdir()).stdout)
+
+
 def run_generator(system: Reckon, arguments: argparse.Namespace) -> Any:
-    return system.query_json(
-        "bench", PREFIX_OPTION, "--skip-preload", "--cold-start", "--clients", arguments.clients,
-        "--rate", arguments.rate, f"--duration={arguments.duration}s", WINDOW_OPTION)
+    """Uses enough processes for a descriptor for each pair of a client and a node."""
+    process_count = math.ceil(arguments.clients * arguments.nodes / PAIRS_PER_GENERATOR)
+    (directory := system.directory / "generator-results").mkdir()
+    start_time = time.time() + 1
+
+    def run_process(index: int) -> None:
+        system.query_json(
+            "bench", PREFIX_OPTION, "--skip-preload", "--cold-start", "--start-time", start_time,
+            "--clients", (arguments.clients + index) // process_count,
+            "--rate", arguments.rate / process_count, f"--duration={arguments.duration}s",
+            "--save", directory / str(index))
+
+    with ThreadPoolExecutor(process_count) as executor:
+        list(executor.map(run_process, range(process_count)))
+    return merge_results(directory)
 
 
 def run_processes(system: Reckon, arguments: argparse.Namespace) -> Any:
@@ -31,8 +52,7 @@ def run_processes(system: Reckon, arguments: argparse.Namespace) -> Any:
     run_command(PROGRAM_DIRECTORY / "client_process_benchmark", "--config", system.config_path,
                 PREFIX_OPTION, "--processes", arguments.clients, "--rate", arguments.rate,
                 "--duration-s", arguments.duration, "--output-directory", output_directory)
-    return json.loads(run_command(RECKON, "bench", "merge", "--json", WINDOW_OPTION,
-                                  *output_directory.iterdir()).stdout)
+    return merge_results(output_directory)
 
 
 def measure_clients(system: Reckon, run_load: Callable[[], Any]) -> Row:
