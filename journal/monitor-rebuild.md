@@ -31,6 +31,12 @@ two other things.
   | Ignore undecided stages | {a, b, c} acknowledges entry 6. {a, b, d} wins with 6 in its tail, c is released, and a and b are lost. Only d's stage has 6. |
   | Take the longest stage | A primary that read a stale record stages a tail that the winner has discarded and overwritten |
 
+- **The ends of earlier activations.** The first version kept a former member's pending entry only if no store
+  claimed it. One of 10,000 seeds lost an object that way: one member was lost, the claimed record was corrupt, and the
+  third member discarded the only intact copy. Keeping every such entry is unsafe, because an old disk with a superseded
+  entry gives the same reports. Verifying the claim would miss damage that follows the rebuild. So each stage
+  records the ends for the holders that are not its members, usually none.
+
 ## The argument for P1
 
 At most R-1 disks are damaged or lost, so every activation has one intact member that reports. Only a
@@ -41,7 +47,8 @@ process that no monitor has answered reports, so no store changes during the reb
 2. A stage that continues W may have won and served its tail. All such tails, and the logs of W's
    members, are prefixes of one log, so the longest is chosen. Committing an entry that was never
    acknowledged is harmless.
-3. Every other store becomes a holder. An entry that no store claims may still be pending on a former
+3. Every other store becomes a holder, and commits up to the end that the members recorded for its
+   activation. Without such an end, an entry that no store claims may still be pending on a former
    member, which missed the end of its activation. A later activation never appends a committed
    sequence number again, so the entry from the latest activation is the committed one.
 4. The purge floor is the highest among the members. Any other store's may be one that a cold start
@@ -67,10 +74,7 @@ backup would produce the same epochs.
 
 ## Limits
 
-- Step 3 has an open fault, which one of 10,000 seeds found. It trusts a claim whose record may be corrupt. If the
-  only claim of a write is such a record, and the only intact copy is pending on a former member, that member discards
-  it and the object stays corrupt. Keeping the entry regardless is unsafe, because an old disk with a superseded entry
-  gives the same reports. The fix needs a second round that compares the entry with the claimed version.
+- While the members of an activation run release 0.2, they record no ends of earlier activations.
 - Keys, bucket settings and drains come from the survivor, so later changes to them are lost.
 - A node that only lost nodes knew, and that is not running, cannot be awaited.
 - With more than R-1 members of one pg lost, the loss of its newest activation goes unnoticed unless

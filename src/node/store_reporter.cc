@@ -17,9 +17,11 @@ ReplicaSummary summarize_replica(Store& store, PgId pg) {
                          .claims = state.claims,
                          .intact_claims = Replica(store, pg).get_intact_claims(),
                          .purge_floor = state.purge_floor,
-                         .truncated_through = state.truncated_through};
+                         .truncated_through = state.truncated_through,
+                         .former_ends = state.former_ends};
   for (const auto& [id, stage] : state.stages) {
-    summary.stages.push_back({id, stage.predecessor, {stage.committed, stage.get_end()}});
+    summary.stages.push_back(
+        {id, stage.predecessor, {stage.committed, stage.get_end()}, stage.former_ends});
   }
   return summary;
 }

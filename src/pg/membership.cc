@@ -6,6 +6,22 @@
 #include "map/feature_level.h"
 
 namespace reckon {
+namespace {
+
+ActivationEnds list_former_ends(const StageRequest& request) {
+  ActivationEnds ends;
+  for (const Holder& holder : request.record.holders) {
+    if (std::ranges::count(request.activation.members, holder.store_id, &Member::store_id) > 0) {
+      continue;
+    }
+    const bool is_ending = holder.last_activation == request.record.writable.id;
+    Sequence& end = ends[holder.last_activation];
+    end = std::max(end, is_ending ? request.activation.start_after : holder.last_activation_end);
+  }
+  return ends;
+}
+
+}  // namespace
 
 Membership::Membership(PgContext& context, PgId pg, Callback<> on_change)
     : context_(context),
@@ -84,8 +100,9 @@ Task<Result<StageReply>> Membership::handle_peering_request(StageRequest request
   RECKON_CO_RETURN_IF_ERROR(check_space());
   RECKON_CO_RETURN_IF_ERROR(co_await fetch_request_rows(request));
 
-  context_.store.add_stage(request.pg, {request.activation.id, request.committed,
-                                        std::move(request.tail), request.record.writable.id});
+  context_.store.add_stage(request.pg,
+                           {request.activation.id, request.committed, std::move(request.tail),
+                            request.record.writable.id, list_former_ends(request)});
   StageReply reply{replica_.get_intact_claims()};
   reply.ranges.add(SequenceRange{request.committed, request.activation.start_after});
   RECKON_CO_RETURN_IF_ERROR(co_await sync_stage());

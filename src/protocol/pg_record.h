@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "map/cluster_map.h"
@@ -57,6 +58,9 @@ inline constexpr size_t kMaxHolderRangeCount = 32;
 
 // Returns the lowest of `ranges` and the highest ones, at most kMaxHolderRangeCount in all.
 RangeSet truncate_holder_ranges(RangeSet ranges);
+
+// The last committed entry of each of some writable activations that have ended.
+using ActivationEnds = std::map<ActivationId, Sequence>;
 
 // A store that has been a member of a writable activation and has not been released.
 struct Holder {

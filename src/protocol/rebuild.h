@@ -27,6 +27,7 @@ struct StageSummary {
   ActivationId activation;
   ActivationId predecessor;
   SequenceRange tail;
+  ActivationEnds former_ends;
 };
 
 // A store's ReplicaState, without the contents of its entries.
@@ -41,6 +42,7 @@ struct ReplicaSummary {
   RangeSet intact_claims;
   Sequence purge_floor = 0;
   std::optional<ActivationId> truncated_through;
+  ActivationEnds former_ends;
 
   bool is_valid() const { return pending.after <= pending.through; }
 };

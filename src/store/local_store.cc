@@ -100,7 +100,7 @@ class LocalStore final : public Store {
       buffer_change(log_record::StageEntry{pg, std::move(entry)});
     }
     write_change(log_record::AddStage{pg, stage.activation, stage.committed, stage.tail.size(),
-                                      stage.predecessor});
+                                      stage.predecessor, std::move(stage.former_ends)});
   }
 
   void install_stage(PgId pg, ActivationId activation) override {

@@ -22,6 +22,9 @@ struct Stage {
   std::vector<LogEntry> tail;
   // The activation whose log this continues. Release 0.1 did not record it.
   ActivationId predecessor;
+  // If the attempt wins, the ends of the last activations of the holders that are not its members.
+  // Only a rebuild of the monitors reads them. Release 0.2 did not record them.
+  ActivationEnds former_ends;
 
   Sequence get_end() const { return committed + tail.size(); }
 };
@@ -42,6 +45,8 @@ struct ReplicaState {
   std::optional<ActivationId> truncated_through;
   // Once claimed, until a rebuild of the index lost these versions. None is a tombstone.
   RangeSet lost_versions;
+  // From the stage of `activation`.
+  ActivationEnds former_ends;
 
   Sequence get_end() const { return committed + pending.size(); }
   // Returns whether the log of `activation` may once have extended past get_end().

@@ -100,6 +100,11 @@ class RecordBuilder {
       }
     }
     find_activation_ends(former_members);
+    // A claim does not prove that its record is intact, so a former member keeps every entry that
+    // is known to be committed.
+    for (const auto& [ended_id, end] : recorded_ends_) {
+      activation_ends_[ended_id] = std::max(activation_ends_[ended_id], end);
+    }
     for (const ReportedReplica& replica : former_members) add_former_member(replica);
   }
 
@@ -136,6 +141,8 @@ class RecordBuilder {
     activation.members.push_back({replica.node_id, replica.store_id});
     has_seal_state_ |= has_whole_log(*replica.summary, activation.id);
     add_holder(replica, activation.id, watermark);
+    const ActivationEnds& ends = stage ? stage->former_ends : replica.summary->former_ends;
+    recorded_ends_.insert(ends.begin(), ends.end());
   }
 
   // Installing a later stage would make a store refuse the record as stale.
@@ -181,7 +188,8 @@ class RecordBuilder {
                               summary.pending.through);
     for (const StageSummary& stage : summary.stages) {
       if (is_earlier_stage(stage) && stage.tail.through > end &&
-          stage.tail.through <= activation_ends_[stage.predecessor]) {
+          (stage.tail.through <= activation_ends_[stage.predecessor] ||
+           recorded_ends_.contains(stage.activation))) {
         last_activation = stage.activation;
         end = stage.tail.through;
       }
@@ -194,7 +202,9 @@ class RecordBuilder {
   RangeSet held_ranges_;
   bool has_seal_state_ = false;
   // A lower bound on the last committed entry of each earlier activation.
-  std::map<ActivationId, Sequence> activation_ends_;
+  ActivationEnds activation_ends_;
+  // What the members stored with the stage of `record_.writable`.
+  ActivationEnds recorded_ends_;
 };
 
 }  // namespace

@@ -88,6 +88,7 @@ struct AddStage {
   Sequence committed = 0;
   uint64_t entry_count = 0;
   ActivationId predecessor;
+  ActivationEnds former_ends;
 };
 
 struct InstallStage {

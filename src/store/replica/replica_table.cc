@@ -106,8 +106,8 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::DiscardPendi
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::AddStage& change) {
   RECKON_ASSERT(change.entry_count <= stage_entries_.size());
-  Stage stage{change.activation, change.committed, {}, change.predecessor};
-  SavedStage saved_stage{change.committed, {}, change.predecessor};
+  Stage stage{change.activation, change.committed, {}, change.predecessor, change.former_ends};
+  SavedStage saved_stage{change.committed, {}, change.predecessor, change.former_ends};
   // Any earlier entries belong to a stage that a crash interrupted.
   for (auto& [entry, location] : std::span(stage_entries_).last(change.entry_count)) {
     stage.tail.push_back(std::move(entry));
@@ -132,6 +132,7 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::InstallStage
   }
   state.committed = stage.get_end();
   state.activation = change.activation;
+  state.former_ends = stage.former_ends;
   apply_change(replica, log_record::RemoveStages{change.pg, change.activation});
 }
 
@@ -232,9 +233,9 @@ ReplicaTable::State ReplicaTable::save_state() {
     Replica& replica = replicas_.at(pg);
     const ReplicaState& state = replica.state;
     replica.requests.save_rows(index_, pg);
-    saved.replicas[pg] = {state.activation,        state.committed,    replica.pending_locations,
-                          replica.saved_stages,    state.claims,       state.purge_floor,
-                          state.truncated_through, state.lost_versions};
+    saved.replicas[pg] = {state.activation,        state.committed,     replica.pending_locations,
+                          replica.saved_stages,    state.claims,        state.purge_floor,
+                          state.truncated_through, state.lost_versions, state.former_ends};
     save_entries(pg, state.pending, replica.pending_locations, saved);
     for (const auto& [activation, stage] : state.stages) {
       save_entries(pg, stage.tail, replica.saved_stages.at(activation).tail, saved);
@@ -251,14 +252,15 @@ void ReplicaTable::restore_state(const State& state) {
                      .claims = saved.claims,
                      .purge_floor = saved.purge_floor,
                      .truncated_through = saved.truncated_through,
-                     .lost_versions = saved.lost_versions};
+                     .lost_versions = saved.lost_versions,
+                     .former_ends = saved.former_ends};
     replica.requests.load_rows(index_, pg);
     replica.pending_locations = saved.pending;
     restore_entries(state, saved.pending, replica.state.pending);
     replica.saved_stages = saved.stages;
     for (const auto& [activation, saved_stage] : saved.stages) {
       Stage& stage = replica.state.stages[activation] = {
-          activation, saved_stage.committed, {}, saved_stage.predecessor};
+          activation, saved_stage.committed, {}, saved_stage.predecessor, saved_stage.former_ends};
       restore_entries(state, saved_stage.tail, stage.tail);
     }
     track_replica(pg, replica);

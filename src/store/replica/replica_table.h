@@ -17,6 +17,7 @@ class ReplicaTable {
     Sequence committed = 0;
     std::vector<RecordLocation> tail;
     ActivationId predecessor;
+    ActivationEnds former_ends;
   };
 
   // A ReplicaState whose entries are represented by their locations.
@@ -30,6 +31,7 @@ class ReplicaTable {
     Sequence purge_floor = 0;
     std::optional<ActivationId> truncated_through;
     RangeSet lost_versions;
+    ActivationEnds former_ends;
   };
 
   // The part of a checkpoint that is not in rows.

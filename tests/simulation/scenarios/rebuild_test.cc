@@ -202,6 +202,41 @@ TEST_F(Rebuild, CommitsAnEntryThatOnlyAFormerMemberHasPending) {
   EXPECT_EQ(read_value(primary, "other"), "later");
 }
 
+// The parameter tells whether a further activation follows the one that replaced `c`.
+class RebuildWithCorruptClaim : public Rebuild, public testing::WithParamInterface<bool> {};
+
+TEST_P(RebuildWithCorruptClaim, KeepsTheIntactCopyThatAFormerMemberHasPending) {
+  holds.hold_messages<CommitNotice>();
+  put_value(a, "key", "acknowledged");
+  c.crash(CrashMode::PowerLoss);
+  wait_for_activation({a, b, d});
+  if (GetParam()) {
+    d.crash();
+    wait_for_activation({a, b, e});
+  }
+  // Replay would take corruption of the last write for a torn write.
+  for (int number = 0; number < 3; ++number) put_value(a, "other", "later");
+  ASSERT_EQ(get_stored_version(GetParam() ? e : d, "key"), 0);
+  stop_monitors();
+  if (GetParam()) d.start();
+  c.start();
+  ASSERT_EQ(get_replica(c).pending.size(), 1);
+  a.crash();
+  size_t corrupted_count = 0;
+  for (const auto& [name, contents] : a.get_disk().take_snapshot()) {
+    const size_t offset = contents.find("acknowledged");
+    if (!name.starts_with("segment-") || offset == std::string::npos) continue;
+    a.corrupt_disk(name, offset);
+    ++corrupted_count;
+  }
+  ASSERT_EQ(corrupted_count, 1);
+  a.start();
+
+  EXPECT_EQ(read_value(destroy_and_rebuild({b}), "key"), "acknowledged");
+}
+
+INSTANTIATE_TEST_SUITE_P(, RebuildWithCorruptClaim, testing::Bool());
+
 TEST_F(Rebuild, InstallsAStageThatOnlyLostNodesKnewToHaveWon) {
   put_unreplicated_value(a, "key", "read once");
   holds.hold_messages<AppendRequest>();

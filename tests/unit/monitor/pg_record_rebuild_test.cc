@@ -72,6 +72,25 @@ TEST(PgRecordRebuild, UnclaimedEntryInstallsTheShortestStageThatHasIt) {
   EXPECT_TRUE(is_complete);
 }
 
+TEST(PgRecordRebuild, FormerMembersKeepTheEntriesThatAMemberRecordedAsCommitted) {
+  ReplicaSummary member = make_replica(4, {0, 9}, 9);
+  member.former_ends = {{make_id(2), 6}, {make_id(3), 8}};
+  const auto [record, is_complete] =
+      rebuild_from({make_replica(1, {0, 2}, 4), make_replica(2, {0, 4}, 7),
+                    make_replica(0, {}, 0, {{make_id(3), make_id(0), {5, 7}}}), member});
+  // An old disk's activation is not recorded, so its entries may have been superseded.
+  EXPECT_EQ(record.find_holder(StoreId{0})->last_activation_end, 2);
+  EXPECT_EQ(record.find_holder(StoreId{1})->last_activation_end, 6);
+  EXPECT_EQ(record.find_holder(StoreId{2})->last_activation, make_id(3));
+}
+
+TEST(PgRecordRebuild, EndsInALosingStageDoNotCount) {
+  const auto [record, is_complete] = rebuild_from(
+      {make_replica(1, {0, 4}, 8, {{make_id(3), make_id(1), {4, 8}, {{make_id(1), 8}}}}),
+       make_replica(2, {0, 9}, 9)});
+  EXPECT_EQ(record.find_holder(StoreId{0})->last_activation_end, 4);
+}
+
 TEST(PgRecordRebuild, ReportsAGapAndATruncatedLog) {
   EXPECT_FALSE(rebuild_from({make_replica(1, {0, 4}, 4), make_replica(3, {5, 9}, 9)}).is_complete);
   ReplicaSummary truncated = make_replica(1, {0, 4}, 4);
