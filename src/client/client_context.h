@@ -42,7 +42,11 @@ struct ClientContext {
   // Records any answer, direct or not, to a transmission at `send_time`. Returns whether it shows
   // spare capacity.
   bool record_answer(MonotonicTime send_time, MonotonicTime time) {
-    const Duration timeout = data_window.get_timeout(RequestKind::Read, /*opens_connection=*/true);
+    // A client that has not read yet has only `hedge_delay`, which may be below its round-trip
+    // time.
+    const Duration timeout =
+        std::max(data_window.get_timeout(RequestKind::Read, /*opens_connection=*/true),
+                 options.read_target_delay / 2);
     if (!has_spare_capacity(time) || time - send_time > timeout) return false;
     node_health.record_timely_answer(send_time);
     return true;
