@@ -232,7 +232,12 @@ TEST_P(RebuildWithCorruptClaim, KeepsTheIntactCopyThatAFormerMemberHasPending) {
   ASSERT_EQ(corrupted_count, 1);
   a.start();
 
-  EXPECT_EQ(read_value(destroy_and_rebuild({b}), "key"), "acknowledged");
+  destroy_and_rebuild({b});
+  EXPECT_EQ(read_value(c, "key"), "acknowledged");
+  // The first read finds the corruption, and starts the repair.
+  read_value(a, "key");
+  cluster.run_for(3s);
+  EXPECT_EQ(read_value(a, "key"), "acknowledged");
 }
 
 INSTANTIATE_TEST_SUITE_P(, RebuildWithCorruptClaim, testing::Bool());
