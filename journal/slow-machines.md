@@ -63,3 +63,10 @@ seeds had 145, 275 and 331 failures before, 35 to 152 with only a refund for suc
 - A rack whose nodes share one link is marked down when that link's queue jumps to 300 ms, because its silence looks like a
   cut-off. The simulated F shows it in a cold start at 2,600 operations a second.
 - After 2 s, every write to a saturated node still opens a connection, about 400 a second on one machine at 1,200,000.
+
+## After a cut-off
+
+A node's round-trip samples are high for about 400 ms after a cut-off, so it is listed as slow for a few seconds, and a
+datagram that a second cut-off loses waits 1 s. In 24 seeds of `RackFlap` with links as the fault, the longest operation
+was 0.43 s before this list existed and 1.37 s with it. A datagram is now repeated early if its node has replied since,
+and the client's reads from that host are not slow: 1.19 s. The rest needs a sample that excludes the cut-off.

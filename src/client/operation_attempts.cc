@@ -138,10 +138,15 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
     // The interval between the datagrams to one node doubles.
     const Duration silence_duration = get_silence_duration(node, time);
     const Duration age = time - attempt->send_time;
+    // A node is listed as slow after a cut-off too. Its later replies then show that it has no
+    // queue.
+    const bool may_be_queued =
+        health.is_slow(node) && (health.get_last_reply_time(node) <= attempt->send_time ||
+                                 health.is_host_slow(*get_map().find_node(node), time));
     attempts_.get_attempt(attempt->number).is_presumed_lost =
         attempt->is_datagram &&
-        age >= (health.is_slow(node) ? AttemptWindow::kMaxTimeout
-                                     : std::min(silence_duration / 2, AttemptWindow::kMaxTimeout));
+        age >= (may_be_queued ? AttemptWindow::kMaxTimeout
+                              : std::min(silence_duration / 2, AttemptWindow::kMaxTimeout));
     // A node that answers other requests is busy, or the request waits for its pg.
     if (attempt->relay || health.get_last_reply_time(node) >= time - timeout / 2) continue;
     record_host_speed(*attempt, /*is_answered=*/false, time);
