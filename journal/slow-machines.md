@@ -63,6 +63,9 @@ seeds had 145, 275 and 331 failures before, 35 to 152 with only a refund for suc
 - A rack whose nodes share one link is marked down when that link's queue jumps to 300 ms, because its silence looks like a
   cut-off. The simulated F shows it in a cold start at 2,600 operations a second.
 - After 2 s, every write to a saturated node still opens a connection, about 400 a second on one machine at 1,200,000.
+  The same three machines saturated in two clusters with different hosts, so they probably hold the hottest keys.
+- Sends per success after a cut-off are 1.27 to 1.31 in `ClientsThatAreCutOffForFiveSecondsHaveNoFailure`, against a target of 1.2.
+  Each request that the cut-off drops is a second datagram, where TCP's retransmission was not counted.
 
 ## After a cut-off
 
