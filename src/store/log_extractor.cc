@@ -32,9 +32,15 @@ void LogExtractor::add_record(Log& log, LocatedRecord& located) {
   Version& version = versions_[object->key];
   if (object->info.sequence < version.sequence) return;
   if (object->info.sequence > version.sequence) version = {object->info.sequence};
-  // Within one log, a later record replaces a discarded entry with the same sequence number.
-  if (!version.records.empty() && version.records.back().first == &log) version.records.pop_back();
-  version.records.emplace_back(&log, located.location.position);
+  const LogPosition position = located.location.position;
+  if (is_relocation_segment(position.segment)) {
+    // A crash may have torn the copy, so the original remains as a fallback.
+    version.records.emplace(version.records.begin(), &log, position);
+  } else {
+    // Within one log, a later record replaces a discarded entry with the same sequence number.
+    std::erase_if(version.records, [&](const auto& record) { return record.first == &log; });
+    version.records.emplace_back(&log, position);
+  }
   version.exists = object->info.exists();
 }
 

@@ -36,7 +36,7 @@ class LogExtractor {
   struct Version {
     Sequence sequence = 0;
     bool exists = false;
-    // At most one for each log.
+    // Compaction's copies, then at most one other record for each log.
     std::vector<std::pair<Log*, LogPosition>> records;
   };
 
