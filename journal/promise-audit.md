@@ -456,3 +456,55 @@ check which of those P9 covers. No daemon exited, and the logs have one hash for
 These rest on their authors' tests: P6, P7, the SLO and behavior at saturation, a downgrade, disputed
 objects, the quarantine commands, suspended access after `monitor recover`, private objects, abandoned S3
 writes, full disks and failed system calls. This audit did not review the changes to existing tests.
+
+### Repeated at ed6ba80
+
+A further model, which wrote none of the product, repeated the run after the last fixes. Six 2-core servers in
+three racks ran 12 nodes and 5 monitors at an MTU of 1,500, with frequent checkpoints, scrubs and purges, and
+hold-downs of at most 3 s. Four 2-core machines ran the clients, each on its own keys, with a timeout of 8 s.
+The steps took 250 s:
+
+1. A power loss, a kill and a 7 s pause, each of one server.
+2. Partitions of 9 to 11 s: from everyone to one server, from two servers to the clients, from the clients to
+   two servers, and between two racks.
+3. 2% loss, 20% duplication and 10% reordering on every link, with a power loss of one server.
+4. The clients are cut off for 10 s, and later paused for 6 s.
+5. Three servers are cut off from the other three. Then a three-way partition with a power loss of all.
+6. A power loss of all servers. A node and a monitor return with disks that are 190 s old, and another two
+   with empty ones. Health was `ok` 19 s later, with no command.
+7. Two servers stay off and are declared lost. Every key and pool is read back.
+
+| Clients | Calls | Wrong answers | Longest call in steps 1 to 3 |
+|---|---|---|---|
+| `tests/audit`: C++, Python, short-lived Python, and S3 through 4 gateways | 198,384, and 3,917 on life cycles | 0 | 2.1 s |
+| 12 threads on one `Client`, which 32 more kept busy enough for 3 loops | 163,778 | 0 | 1.2 s |
+| `reckon bench --datagrams off` | 119,975 | 0 | 1.4 s |
+| `reckon bench` of 0.2 | 60,275 | 0 | 1.2 s |
+| `reckon bench --clients 500 --client-lifetime 3s --rate 800` | 237,956 | 0 | **Timeouts** |
+
+No daemon exited, and the logs have one hash for each of 671 epochs. After each of 77 revocations that exited
+with 0, a put with that key failed; two more exited with 5. Compaction wrote relocation segments during the run.
+The first four rows had timeouts only in steps 4 and 5; the audit did not check which pgs P9 covers in step 5.
+
+**The last row missed P9 for the whole run.** It had no failure in the 27 s before the first power loss. From
+then on, 187,477 of its 220,745 timed calls failed, and it did not recover between faults. Its machine, which also
+ran the other two benchmarks, was at 100% CPU. It made 111,616 handshakes and 238,017 requests to monitors for
+46,885 clients: 5 requests each, against about 1 in the runs below. So the likely cause is that starting clients
+whose machine is saturated repeat work and keep it saturated. That is inferred, not shown. It is not fixed.
+
+The same command, alone on a machine and with one power loss, had no failure in about 25,700 calls, and its
+longest call took 1.8 to 2.1 s. That holds for ed6ba80 and 7aa1b56, each once on one core and once on two. So it
+is unknown whether the collapse is new. On one overloaded machine, an earlier build's calls also timed out
+with that command, without any fault.
+
+The model also read the changes from 7aa1b56 to ed6ba80, except those to the command line. It found no lost
+write and no loosened assertion. These findings come from reading alone, and are not fixed:
+
+| Finding | Where |
+|---|---|
+| `node extract` prefers a relocated copy to the original in the same store. If a crash tore the copy's data, it reports the object as corrupt although the original is intact. | `LogExtractor::add_record` |
+| A closed streaming upload can re-create a deleted key, against guarantees.md, if its gateway is paused until that later deletion has been purged and the end of its body waited in the client's kernel. | `StreamingUpload::can_replace_version` |
+| The store's unit tests now create directories of feature level 3. Only `StoreCrashTest` also runs at level 2, so `SpaceBoundTest` no longer covers compaction before an upgrade is finalized. | `StoreHarness` |
+
+This run did not cover P6, P7, the SLO, upgrades, `monitor recover`, full disks, torn sectors, clock steps,
+streaming uploads, objects over 3 MiB, or two client machines on one key.
