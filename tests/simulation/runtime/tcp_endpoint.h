@@ -103,6 +103,8 @@ class TcpEndpoint {
   void handle_retransmission_timeout();
   void close_with_event(Event event);
 
+  Callback<TcpEndpoint&> on_syn_;
+  Callback<Event> on_event_;
   SimulatedNetwork& network_;
   EventQueue& events_;
   const SimulatedTcpOptions options_;
@@ -113,8 +115,6 @@ class TcpEndpoint {
   // Both endpoints are one allocation, which their sockets, packets and timers share.
   std::weak_ptr<TcpEndpoint> self_;
   TcpEndpoint* peer_ = nullptr;
-  Callback<TcpEndpoint&> on_syn_;
-  Callback<Event> on_event_;
   uint64_t last_packet_number_ = 0;
   Duration last_arrival_time_{};
 
@@ -124,7 +124,6 @@ class TcpEndpoint {
   uint64_t first_segment_index_ = 0;
   uint64_t written_size_ = 0;
   uint64_t sent_size_ = 0;
-  bool is_flush_scheduled_ = false;
   double congestion_window_ = 10;
   double slow_start_threshold_ = std::numeric_limits<double>::max();
   // The loss of a packet up to this number does not reduce the window again.
@@ -134,6 +133,7 @@ class TcpEndpoint {
   Duration retransmission_timeout_ = 1s;
   int retransmission_count_ = 0;
   bool has_sent_loss_probe_ = false;
+  bool is_flush_scheduled_ = false;
   Duration progress_time_{};
   Duration timer_deadline_ = Duration::max();
   Duration timer_event_time_ = Duration::max();

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <set>
 
+#include "common/assertion.h"
 #include "common/checksummed_record.h"
 #include "common/stored_value.h"
 #include "store/store_identity.h"
@@ -236,6 +237,7 @@ class SystemCallTest : public testing::TestWithParam<std::tuple<Activity, FaultK
                 ::setrlimit(RLIMIT_CORE, &no_core_dump);
                 ::setenv("TMPDIR", trial.get_path("").c_str(), 1);
                 const int output = ::creat(trial.get_path("output").c_str(), S_IRWXU);
+                RECKON_ASSERT(output >= 0, "cannot create the output file: errno is {}", errno);
                 ::dup2(output, STDOUT_FILENO);
                 ::dup2(output, STDERR_FILENO);
                 run_trial(trial, fault);
