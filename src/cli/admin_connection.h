@@ -44,14 +44,17 @@ class AdminConnection {
     return replies;
   }
 
-  // Sends `request` once to each storage node that is up in `map`, concurrently.
+  // Sends `request` once to each storage node that is up in `map`, concurrently. A node is
+  // expected to reply after `reply_delay`.
   template <typename Request>
   std::map<NodeId, Result<typename Request::Reply>> call_up_nodes(const ClusterMap& map,
-                                                                  const Request& request) {
+                                                                  const Request& request,
+                                                                  Duration reply_delay = 0s) {
     std::map<NodeId, Future<Result<typename Request::Reply>>> futures;
     for (const NodeInfo& node : map.get_nodes()) {
       if (!map.get_liveness(node.id).is_up) continue;
-      futures[node.id] = messenger_.call({node.id, node.address}, request, {timeout_});
+      futures[node.id] =
+          messenger_.call({node.id, node.address}, request, {timeout_ + reply_delay});
     }
     std::map<NodeId, Result<typename Request::Reply>> replies;
     for (const auto& [id, future] : futures) replies.emplace(id, wait_for(future));

@@ -26,6 +26,7 @@ void add_pool_commands(Command root);
 void add_prefix_commands(Command root);
 void add_scrub_commands(Command root);
 void add_status_commands(Command root);
+void add_top_commands(Command root);
 void add_upgrade_commands(Command root);
 
 }  // namespace reckon

@@ -66,6 +66,7 @@ void read_node_options(ConfigReader& reader, NodeOptions& options) {
       std::max(options.handover_timeout, options.pg.max_idle_peering_delay + 1s);
   reader.read("node.handover_timeout", options.handover_timeout);
   read_positive(reader, "node.disk_stall_timeout", options.disk_stall_timeout);
+  reader.read("node.slow_request_threshold", options.slow_request_threshold);
   read_positive(reader, "node.max_read_count", options.read_limits.max_request_count);
   read_positive(reader, "node.max_mutation_count", options.mutation_limits.max_request_count);
   read_positive_size(reader, "node.max_mutation_size", options.mutation_limits.max_bytes);
@@ -112,6 +113,7 @@ gateway::GatewayOptions read_gateway_options(ConfigReader& reader) {
   read_positive(reader, "gateway.thread_count", options.thread_count);
   read_positive(reader, "gateway.max_connection_count", options.max_connection_count);
   read_positive(reader, "gateway.client_timeout", options.client_timeout);
+  reader.read("gateway.slow_request_threshold", options.slow_request_threshold);
   read_positive_size(reader, "gateway.memory_limit", options.memory_limit_bytes);
   reader.read_size("gateway.cache_size", options.cache_size_bytes);
   if (options.cache_size_bytes > options.memory_limit_bytes / 2) {

@@ -33,6 +33,11 @@ void DatagramServer::listen(const Address& address, BootId boot_id) {
   }
 }
 
+std::optional<IpAddress> DatagramServer::find_peer_ip(ConnectionId connection) const {
+  const auto exchange = exchanges_.find(connection);
+  return exchange != exchanges_.end() ? exchange->second.client.ip : host_.find_peer_ip(connection);
+}
+
 void DatagramServer::handle_datagram(const UdpEndpoint& source, std::string_view datagram) {
   const std::optional<Fragment> fragment = parse_fragment(datagram);
   if (!fragment || fragment->common.kind != DatagramKind::Request) return;

@@ -33,6 +33,8 @@ class DatagramServer final : private FrameSender {
   // `boot_id` is from a committed map, so that no later run of the node can have it.
   void listen(const Address& address, BootId boot_id);
 
+  // As DatagramHost::find_peer_ip(), but also for the id of an unanswered exchange.
+  std::optional<IpAddress> find_peer_ip(ConnectionId connection) const;
   const Statistics& get_statistics() const { return statistics_; }
 
  private:

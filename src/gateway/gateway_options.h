@@ -19,6 +19,7 @@ struct GatewayOptions {
   // The limit for an idle connection, for a request's headers and for each 64 KiB of a body.
   Duration client_timeout = 60s;
   Duration cluster_timeout = 10s;
+  Duration slow_request_threshold = 1s;
 
   // Covers the buffers of all transfers, and the cache.
   uint64_t memory_limit_bytes = 2 * kGiB;

@@ -28,12 +28,16 @@ struct SharedState {
   std::atomic<uint32_t> connection_count = 0;
 };
 
+inline std::string_view get_user_name(const AccessKey* key) {
+  return key != nullptr ? std::string_view(key->name) : "(anonymous)";
+}
+
 // What the requests of one thread use.
 struct Services {
   Duration get_timeout() const { return shared.options.cluster_timeout; }
   // `key` is null for anonymous users, who count as one. The result lives as long as the thread.
   RequestRouter& get_user_router(const AccessKey* key) {
-    const std::string name = key != nullptr ? key->name : "(anonymous)";
+    const std::string name(get_user_name(key));
     return user_routers.try_emplace(name, client.get_router(), scheduler, name).first->second;
   }
 

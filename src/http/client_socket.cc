@@ -139,12 +139,15 @@ Task<Result<void>> ClientSocket::wait_for_event(uint32_t event) {
   Timer timer(loop_);
   timer.start(remaining_time_, [this] { std::exchange(on_wait_done_, nullptr)(false); });
   const MonotonicTime start_time = loop_.get_time();
-  if (!co_await is_ready) {
+  const bool has_event = co_await is_ready;
+  const Duration wait_time = loop_.get_time() - start_time;
+  total_wait_time_ += wait_time;
+  if (!has_event) {
     RECKON_COUNT_EVENT("http_client_timeout");
     co_return make_error(ErrorCode::Timeout, "the client transferred less than {} bytes in {} ms",
                          kMinSizePerTimeout, timeout_ / 1ms);
   }
-  remaining_time_ -= std::min(remaining_time_, loop_.get_time() - start_time);
+  remaining_time_ -= std::min(remaining_time_, wait_time);
   co_return {};
 }
 

@@ -44,6 +44,8 @@ class ClientSocket {
   MonotonicTime get_message_time() const { return message_time_; }
 
   void restart_timeout();
+  // Returns for how long, in total, calls have waited for the client.
+  Duration get_total_wait_time() const { return total_wait_time_; }
 
  private:
   // The result of one non-blocking call: a size, or the epoll event to wait for. Neither is set
@@ -73,6 +75,7 @@ class ClientSocket {
 
   const Duration timeout_;
   Duration remaining_time_;
+  Duration total_wait_time_{};
   uint64_t size_since_restart_ = 0;
 };
 

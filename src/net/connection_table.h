@@ -7,6 +7,7 @@
 #include "net/connector.h"
 #include "net/descriptor_limit.h"
 #include "net/frame_stream.h"
+#include "runtime/datagram_host.h"
 
 namespace reckon::net {
 
@@ -48,6 +49,8 @@ struct Connection : boost::intrusive::list_base_hook<> {
   FrameStream stream;
   // Of an inbound connection, only the address is known.
   Destination peer;
+  // Caches the result of DatagramHost::find_peer_ip().
+  std::optional<IpAddress> peer_ip;
   // Set while an outbound connection has no socket.
   std::unique_ptr<Connector> connector;
   Timer handshake_timer;

@@ -20,6 +20,10 @@ size_t get_request_size(const MutateRequest& request) {
 
 size_t get_request_size(const ListRequest& request) { return get_encoded_size(request); }
 
+uint64_t get_read_size(const auto& /*body*/) { return 0; }
+
+uint64_t get_read_size(const ReadResult& body) { return body.data.size(); }
+
 // Only a key that may run a gateway can charge a request to another.
 const std::string& select_charged_key(const AccessKey& key, const RequestHeader& header) {
   return key.role == Role::Client || header.user_name.empty() ? key.name : header.user_name;
@@ -82,40 +86,53 @@ void ClientService::send_result(const RequestHeader& request,
 
 template <typename Request>
 void ClientService::serve_request(RequestClass& request_class, Request& request,
-                                  ResponderOf<Request>& responder) {
+                                  ResponderOf<Request>& responder, Duration map_delay) {
   const RequestHeader& header = request.header;
-  const Result<const PoolInfo*> pool = authorize_request(
-      header.map_stamp, request.pool, responder.get_peer_key(), request_class.access);
-  if (!pool) return send_result(header, responder, forward_error(pool));
-
-  const size_t size_bytes = get_request_size(request);
   const AccessKey& key = responder.get_peer_key();
   const std::string& key_name = select_charged_key(key, header);
+  const bool is_from_proxy = responder.is_forwarded() || &key_name != &key.name;
+  const MonotonicTime start_time = scheduler_.get_time();
+  const auto trace = tracker_.begin_request(RequestTracker::describe_request(request),
+                                            {key_name, responder.get_connection(), is_from_proxy},
+                                            start_time, map_delay);
+  const auto refuse_request = [&](tl::unexpected<Error> error, Duration queue_delay) {
+    tracker_.finish_request(trace, start_time, std::nullopt);
+    send_result(header, responder, std::move(error), queue_delay);
+  };
+  const Result<const PoolInfo*> pool =
+      authorize_request(header.map_stamp, request.pool, key, request_class.access);
+  if (!pool) return refuse_request(forward_error(pool), 0s);
+
+  const size_t size_bytes = get_request_size(request);
   AdmissionCounter& admission = request_class.admission;
   if (!admission.admit_request(size_bytes) &&
       !admission.admit_request(size_bytes, request_class.scheduler.is_below_share(key_name))) {
-    return send_result(header, responder, make_overload_error(admission),
-                       request_class.scheduler.get_queue_delay());
+    return refuse_request(make_overload_error(admission),
+                          request_class.scheduler.get_queue_delay());
   }
   pg_host_->get_context().recovery_throttle.record_client_request();
-  const MonotonicTime start_time = scheduler_.get_time();
   auto on_done = [this, &request_class, header = RequestHeader{header.map_stamp, header.client_id},
-                  size_bytes, start_time,
-                  responder = std::move(responder)](auto result, Duration queue_delay = 0s) {
+                  size_bytes, start_time, trace, responder = std::move(responder)](
+                     Result<decltype(Request::Reply::body)> result, Duration queue_delay = 0s) {
     request_class.admission.release_request(size_bytes);
-    request_class.statistics.record_latency(scheduler_.get_time() - start_time);
+    const MonotonicTime time = scheduler_.get_time();
+    request_class.statistics.record_latency(time - start_time);
+    tracker_.finish_request(trace, time,
+                            result ? std::optional(get_read_size(*result)) : std::nullopt);
     send_result(header, responder, std::move(result), queue_delay);
   };
   if (fair_scheduler_.detect_key_contention(key_name, start_time) ||
       &request_class == &bulk_mutations_) {
-    return schedule_request(request_class, std::move(request), key, std::move(on_done));
+    return schedule_request(request_class, std::move(request), key, trace, std::move(on_done));
   }
   execute_request(**pool, request, std::move(on_done));
 }
 
 template <typename Request, typename Function>
 void ClientService::schedule_request(RequestClass& request_class, Request request,
-                                     const AccessKey& key, Function on_done) {
+                                     const AccessKey& key, RequestTracker::TraceHandle trace,
+                                     Function on_done) {
+  tracker_.begin_queue_wait(trace);
   const auto remaining_time = std::min(request.header.remaining_time, kMaxRemainingTime);
   const MonotonicTime deadline =
       scheduler_.get_time() + (remaining_time > 0ms ? remaining_time : kMaxRemainingTime);
@@ -125,8 +142,10 @@ void ClientService::schedule_request(RequestClass& request_class, Request reques
     size_bytes += fair_scheduler_.estimate_read_size(key_name, request.range);
   }
   // The responder in `on_done` owns `key`.
-  auto start = [this, &request_class, &key, key_name = key_name, request = std::move(request),
+  auto start = [this, &request_class, &key, key_name = key_name, trace,
+                request = std::move(request),
                 on_done = std::move(on_done)](RequestScheduler::Grant grant) mutable {
+    tracker_.end_queue_wait(trace, grant.queue_delay);
     if (!grant.id) return on_done(make_expiry_error(grant.queue_delay), grant.queue_delay);
     auto finish = [&, grant, key_name = std::move(key_name),
                    on_done = std::move(on_done)](Result<decltype(Request::Reply::body)> result) {
@@ -162,10 +181,11 @@ Task<void> ClientService::serve_after_catch_up(RequestClass& request_class, Requ
     co_return send_result(request.header, responder, make_overload_error(map_waits_));
   }
   RECKON_COUNT_EVENT("node_request_waited_for_map");
+  const MonotonicTime arrival_time = scheduler_.get_time();
   const bool has_caught_up = co_await maps_.wait_for_epoch(epoch, options_.map_wait_timeout);
   map_waits_.release_request(size_bytes);
   if (!has_caught_up) co_return send_result(request.header, responder, make_behind_error(epoch));
-  serve_request(request_class, request, responder);
+  serve_request(request_class, request, responder, scheduler_.get_time() - arrival_time);
 }
 
 template <typename Request>
@@ -182,11 +202,13 @@ void ClientService::register_request(Messenger& messenger) {
 }
 
 ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
-                             MapFollower& maps, const ClusterClock& clock)
+                             MapFollower& maps, const ClusterClock& clock,
+                             RequestTracker::IpLookup find_ip)
     : options_(options),
       scheduler_(scheduler),
       maps_(maps),
       headers_(options.map_resend_interval, scheduler, maps, clock),
+      tracker_(options, scheduler, messenger, maps, std::move(find_ip)),
       reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads,
              fair_scheduler_.get_read_scheduler()},
       mutations_{PoolAccess::Write, AdmissionCounter(options.mutation_limits),

@@ -2,6 +2,7 @@
 
 #include "node/client_statistics.h"
 #include "node/reply_header_builder.h"
+#include "node/request_tracker.h"
 
 namespace reckon {
 
@@ -14,13 +15,15 @@ namespace reckon {
 class ClientService {
  public:
   ClientService(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
-                MapFollower& maps, const ClusterClock& clock);
+                MapFollower& maps, const ClusterClock& clock, RequestTracker::IpLookup find_ip);
 
   // Call this when the first map is applied. `pg_host` is destroyed before this object.
   void attach_pg_host(PgHost& pg_host) { pg_host_ = &pg_host; }
   void set_slow_nodes(std::vector<SlowNode> nodes) { headers_.set_slow_nodes(std::move(nodes)); }
 
   const ClientStatistics& get_statistics() const { return statistics_; }
+  // Call this several times a second after attach_pg_host(), for the slow-request log.
+  void sample_request_stages() { tracker_.sample_stages(*pg_host_, scheduler_.get_time()); }
 
  private:
   // What one type of request needs, and what it counts toward.
@@ -45,15 +48,15 @@ class ClientService {
   Task<void> serve_after_catch_up(RequestClass& request_class, Request request,
                                   ResponderOf<Request> responder);
   template <typename Request>
-  void serve_request(RequestClass& request_class, Request& request,
-                     ResponderOf<Request>& responder);
+  void serve_request(RequestClass& request_class, Request& request, ResponderOf<Request>& responder,
+                     Duration map_delay = 0s);
   template <typename Body>
   void send_result(const RequestHeader& request, const Responder<ClientReply<Body>>& responder,
                    std::type_identity_t<Result<Body>> result, Duration queue_delay = 0s);
   // Calls `on_done` with the Result of the reply's body and the time that `request` has waited.
   template <typename Request, typename Function>
   void schedule_request(RequestClass& request_class, Request request, const AccessKey& key,
-                        Function on_done);
+                        RequestTracker::TraceHandle trace, Function on_done);
 
   // Each consumes `request` and calls `on_done` once, with the Result of the reply's body.
   void execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done);
@@ -75,6 +78,7 @@ class ClientService {
   PgHost* pg_host_ = nullptr;
   ReplyHeaderBuilder headers_;
   ClientStatistics statistics_;
+  RequestTracker tracker_;
   FairScheduler fair_scheduler_{options_.scheduler, scheduler_};
   RequestClass reads_;
   RequestClass mutations_;

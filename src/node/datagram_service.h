@@ -12,6 +12,9 @@ class DatagramService {
   DatagramService(const NodeOptions& options, Messenger& messenger, MapFollower& maps,
                   const ClusterClock& clock, const AccessKeyTable& keys);
 
+  std::optional<IpAddress> find_peer_ip(ConnectionId connection) const {
+    return server_.find_peer_ip(connection);
+  }
   const datagram::DatagramServer::Statistics& get_statistics() const {
     return server_.get_statistics();
   }

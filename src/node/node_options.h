@@ -44,6 +44,7 @@ struct NodeOptions {
   Duration disk_stall_timeout = 2s;
   // Longer than `pg.max_idle_peering_delay`.
   Duration handover_timeout = 6s;
+  Duration slow_request_threshold = 500ms;
 
   AdmissionLimits read_limits{.max_request_count = 8192, .max_bytes = 16 * kMiB};
   // Small and large mutations are counted separately, each against these limits.

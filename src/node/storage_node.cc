@@ -23,7 +23,8 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
       monitors_(options_, store.get_store_id(), scheduler, messenger_, witness_),
       maps_(options_, scheduler, messenger_),
       heartbeats_(options_, scheduler, messenger_, monitors_, maps_, *this),
-      clients_(options_, scheduler, messenger_, maps_, clock_) {
+      clients_(options_, scheduler, messenger_, maps_, clock_,
+               [this](ConnectionId connection) { return datagrams_.find_peer_ip(connection); }) {
   clock_.advance_time(store.get_request_floor() + kRequestLifetime);
   maps_.add_listener([this](const MapPointer& map) { handle_map(map); });
   maps_.set_preparer([this](const MapPointer& map) { return pg_host_->prepare_map(map); });
@@ -99,6 +100,7 @@ HeartbeatRequest StorageNode::build_heartbeat() {
   if (pg_host_) {
     report.peering_pgs = pg_host_->list_peering_pgs();
     report.damage = pg_host_->get_damage_report();
+    clients_.sample_request_stages();
   }
   return {.cluster_id = options_.cluster_id,
           .node_id = options_.node_id,

@@ -18,6 +18,9 @@ class ActiveMember {
   ReadBarrier& get_read_barrier() { return read_barrier_; }
   bool is_writable() const { return is_writable_; }
   bool has_mutations_in_progress() const { return executor_ && !executor_->is_idle(); }
+  std::optional<NodeId> find_slowest_member() const {
+    return executor_ ? executor_->get_replicator().find_slowest_member() : std::nullopt;
+  }
 
   // Returns whether the local store alone can answer a read of `key` now.
   bool can_read_locally(std::string_view key) const;

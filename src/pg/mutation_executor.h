@@ -17,6 +17,7 @@ class MutationExecutor {
 
   // Whether every submitted mutation has its result.
   bool is_idle() const { return loading_.empty() && queued_.empty() && commit_waiters_.empty(); }
+  const Replicator& get_replicator() const { return replicator_; }
 
   // Completes every mutation with an error, because the activation has ended.
   void fail_mutations();

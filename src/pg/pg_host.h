@@ -42,7 +42,8 @@ class PgHost {
   size_t count_assigned_pgs() const { return pgs_.get_roles().member_count; }
   uint64_t count_primary_activations() const { return pgs_.get_roles().primary_activation_count; }
   bool is_primary(PgId id) const;
-  // Returns null if this node has no replica of `id`.
+  // These return null if this node has no replica of `id`.
+  Pg* find_pg(PgId id) const { return pgs_.find_pg(id); }
   const Replica* find_replica(PgId id) const {
     Pg* const pg = pgs_.find_pg(id);
     return pg == nullptr ? nullptr : &pg->get_membership().get_replica();

@@ -53,6 +53,13 @@ bool Replicator::is_reported_full(const Follower& follower) const {
          node_.scheduler.get_time() - report->second < kFullReportLifetime;
 }
 
+std::optional<NodeId> Replicator::find_slowest_member() const {
+  if (context_.replica.get_state().pending.empty()) return std::nullopt;
+  const auto follower = std::ranges::min_element(followers_, {}, &Follower::durable_end);
+  const bool is_local = follower == followers_.end() || local_durable_end_ <= follower->durable_end;
+  return is_local ? node_.self.node_id : follower->node_id;
+}
+
 void Replicator::flush_entries() {
   is_flush_scheduled_ = false;
   for (Follower& follower : followers_) send_entries(follower);

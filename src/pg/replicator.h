@@ -17,6 +17,8 @@ class Replicator {
 
   // Returns a member whose store is full, and keeps asking that member until it has space.
   std::optional<NodeId> find_full_member();
+  // Returns the member with the fewest durable entries, if any entry is pending.
+  std::optional<NodeId> find_slowest_member() const;
 
  private:
   struct Follower {

@@ -65,6 +65,7 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
   S3Result<Identity> identity = authenticate_request(
       http, services.shared.directory.get_directory(), services.loop.get_wall_time());
   RECKON_CO_RETURN_IF_ERROR(identity);
+  context.key_name = get_user_name(identity->access_key.get());
   copy_parameters_to_headers(http);
   const S3Result<const Route*> found_route = find_route(http, get_resource(path));
   RECKON_CO_RETURN_IF_ERROR(found_route);

@@ -10,6 +10,8 @@ struct RequestContext {
   std::string_view peer_address;
   // A literal.
   std::string_view operation_name = "Unknown";
+  // Empty until the request is authenticated.
+  std::string key_name;
   // Set once the request counts against its user's share of the connections.
   std::optional<Reservation> admission;
 };

@@ -10,6 +10,8 @@ namespace {
 
 // A client has this long to send a request before its connection can be evicted.
 constexpr Duration kMinEvictionAge = 1s;
+// A request may take a further `slow_request_threshold` for each such part of its bodies.
+constexpr uint64_t kBytesPerSlowThreshold = 16 * kMiB;
 
 // HTTP connections may take up to half of the descriptors, and the workers' clients share the rest.
 size_t get_node_connection_limit(const GatewayOptions& options) {
@@ -99,7 +101,7 @@ Task<void> Worker::serve_connection(FileDescriptor descriptor, uint64_t id, Addr
       connections_.insert(connections_.end(), {&socket, loop_.get_time(), {peer_address}});
   while (co_await connection.wait_for_request()) {
     ++active_request_count_;
-    co_await serve_request(connection, state->request);
+    co_await serve_request(socket, connection, state->request);
     --active_request_count_;
     if (!state->request.admission) continue;
     state->request.admission.reset();
@@ -111,10 +113,15 @@ Task<void> Worker::serve_connection(FileDescriptor descriptor, uint64_t id, Addr
   --services_.shared.connection_count;
 }
 
-Task<void> Worker::serve_request(HttpConnection& connection, RequestContext& context) {
+Task<void> Worker::serve_request(const ClientSocket& socket, HttpConnection& connection,
+                                 RequestContext& context) {
   const MonotonicTime start_time = loop_.get_time();
+  // This clock stops while the socket waits for the client.
+  const auto get_server_time = [&] { return loop_.get_time() - socket.get_total_wait_time(); };
+  const MonotonicTime operation_start_time = get_server_time();
   const std::string request_id = fmt::format("{:016X}", loop_.generate_random());
   context.operation_name = RequestContext().operation_name;
+  context.key_name.clear();
   HttpResult<HttpRequest> request = co_await connection.read_request();
   S3Result<HttpResponse> result =
       request ? co_await handle_request(services_, *request, connection, context)
@@ -126,12 +133,26 @@ Task<void> Worker::serve_request(HttpConnection& connection, RequestContext& con
   response.headers.add_field("x-amz-request-id", request_id);
   const unsigned status = response.status;
   if (is_stopping_) connection.disable_reuse();
+  const MonotonicTime response_start_time = get_server_time();
   const HttpResult<void> written = co_await connection.write_response(std::move(response));
+  const MonotonicTime end_time = get_server_time();
 
   statistics_.record_request(context.operation_name, status, loop_.get_time() - start_time,
                              connection.get_body_bytes());
   log_request(request, request_id, context.peer_address, status,
               result ? written : forward_error(result));
+  const int64_t unit_count = 1 + connection.get_body_bytes() / kBytesPerSlowThreshold;
+  if (request &&
+      (end_time - operation_start_time) / unit_count >=
+          services_.shared.options.slow_request_threshold &&
+      slow_log_.admit_record(loop_.get_time())) {
+    const StageDuration stages[] = {{"operation", response_start_time - operation_start_time},
+                                    {"response_body", end_time - response_start_time}};
+    slow_log_.write_record(
+        {context.operation_name, context.key_name, context.peer_address,
+         fmt::format("status={} id={} path={:?}", status, request_id, request->target.path),
+         stages});
+  }
 }
 
 }  // namespace reckon::gateway

@@ -5,6 +5,7 @@
 #include "gateway/services.h"
 #include "http/certificate_source.h"
 #include "http/http_connection.h"
+#include "runtime/slow_request_log.h"
 #include "sdk/client_loop.h"
 
 namespace reckon::gateway {
@@ -38,7 +39,8 @@ class Worker {
   bool evict_idle_connection();
   void refuse_connection(const FileDescriptor& socket) const;
   Task<void> serve_connection(FileDescriptor descriptor, uint64_t id, Address peer_address);
-  Task<void> serve_request(HttpConnection& connection, RequestContext& context);
+  Task<void> serve_request(const ClientSocket& socket, HttpConnection& connection,
+                           RequestContext& context);
   Task<void> stop_when_idle(Duration timeout);
 
   ClientLoop client_;
@@ -47,6 +49,7 @@ class Worker {
   Services services_;
   const CertificateSource& certificates_;
   RequestStatistics statistics_;
+  SlowRequestLog slow_log_;
   // By ascending `last_use_time`.
   std::list<ConnectionState> connections_;
   size_t active_request_count_ = 0;

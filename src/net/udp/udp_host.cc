@@ -69,13 +69,14 @@ void UdpHost::fill_random(std::span<uint8_t> output) {
 }
 
 std::optional<IpAddress> UdpHost::find_peer_ip(ConnectionId id) const {
-  const Connection* const connection = connections_.find(id);
+  Connection* const connection = connections_.find(id);
+  if (connection == nullptr || !connection->is_inbound()) return std::nullopt;
+  if (connection->peer_ip) return connection->peer_ip;
   Endpoint peer;
-  if (connection == nullptr || !connection->is_inbound() ||
-      ::getpeername(connection->stream.get_socket().get(), peer.get_sockaddr(), &peer.size) != 0) {
-    return std::nullopt;
+  if (::getpeername(connection->stream.get_socket().get(), peer.get_sockaddr(), &peer.size) == 0) {
+    connection->peer_ip = to_udp_endpoint(peer).ip;
   }
-  return to_udp_endpoint(peer).ip;
+  return connection->peer_ip;
 }
 
 std::optional<DatagramHost::IssuingKey> UdpHost::find_issuing_key() const {

@@ -1,0 +1,30 @@
+# `reckon top` and the slow-request log
+
+An operator could see that a node was busy or slow, but not for whom or why. Both answers had to stay
+off the hot path.
+
+## Load
+
+| Option | Verdict |
+|---|---|
+| Prometheus labels by key and address | 600 nodes times 1,000 keys are 600,000 series, and addresses are unbounded. |
+| Counters in heartbeats | The leader would pay for them ten times a second, whether or not anyone looks. |
+| Cumulative counters that the CLI reads twice | A bounded table fills with clients that left long ago, and an eviction corrupts the difference. |
+| **The request names a duration, and the node counts only meanwhile** | Chosen. Each sample has its own table, so there is nothing to evict or reset. |
+
+The first 4,096 rows get counted. A client with 1% of a node's requests misses them with a probability below
+0.99^4096, so no heavy-hitter sketch is needed. A reply has at most 128 clients, which bounds the CLI's input
+from 600 nodes.
+
+## Slow stage
+
+Timestamps at each stage would have changed every callback between `ClientService` and the store, and added
+clock reads. Instead each heartbeat looks at the 256 oldest requests, and charges the time since the last look
+to what their pg waits for. The resolution is 100 ms, against a threshold of 500 ms. The waits for a map and in
+the fair queue were already measured, and are exact.
+
+The client's address is saved when the request arrives: the slowest requests are those whose client has timed
+out and closed its connection. The key names are copied into reused buffers.
+
+A gateway stops its clock while it waits for the client. Otherwise viewers on slow links would use up the log's
+rate limit.
