@@ -22,3 +22,17 @@ writer's `if_version`.
 A part's tag has 64 bytes: the MD5 in hexadecimal, then the checksum in base64. A SHA-256 did not fit, and
 0.1 truncated it. Both together in base64 are exactly 64 bytes, so listing the parts still reads only the
 index.
+
+## The speed of the CRCs
+
+Current AWS SDKs add a CRC to every upload by default. Our load generator sends none, so no profile had shown that
+Boost's CRC, with one table lookup after another, cost more than the MD5. CPU time for 667 kB in us, the range of
+three runs on Zen 5:
+
+| Option | CRC-32 | CRC-64/NVME |
+|---|---|---|
+| Boost | 1,413-1,433 | 1,428-1,433 |
+| Slicing by 16, one template for all three CRCs (chosen) | 169-172 | 171-176 |
+| zlib, which has only CRC-32 | 105-112 | |
+
+Carry-less multiplication would be faster still, but the CRC now takes far less than the MD5 that runs beside it.

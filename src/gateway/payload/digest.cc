@@ -3,17 +3,14 @@
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
 
-#include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "common/assertion.h"
+#include "gateway/payload/reflected_crc.h"
 #include "http/openssl_pointer.h"
 
 namespace reckon::gateway {
 namespace {
-
-using Crc32c = boost::crc_optimal<32, 0x1EDC6F41, ~0U, ~0U, true, true>;
-using Crc64Nvme = boost::crc_optimal<64, 0xAD93D23594C93659, ~0UL, ~0UL, true, true>;
 
 void check_status(int status) { RECKON_ASSERT(status == 1, "OpenSSL cannot compute a digest"); }
 
@@ -38,51 +35,32 @@ class OpenSslHasher final : public Hasher {
   OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free> context_{EVP_MD_CTX_new()};
 };
 
+std::string encode_crc(auto crc) {
+  boost::endian::native_to_big_inplace(crc);
+  return {reinterpret_cast<const char*>(&crc), sizeof crc};
+}
+
 template <typename Crc>
 class CrcHasher final : public Hasher {
  public:
-  void add_data(std::string_view data) override { crc_.process_bytes(data.data(), data.size()); }
+  void add_data(std::string_view data) override { crc_ = Crc::extend_crc(crc_, data); }
 
-  std::string finish_digest() override {
-    const auto value = boost::endian::native_to_big(crc_.checksum());
-    return {reinterpret_cast<const char*>(&value), sizeof value};
-  }
+  std::string finish_digest() override { return encode_crc(crc_); }
 
  private:
-  Crc crc_;
+  Crc::Value crc_ = 0;
 };
 
-// The initial value and the final XOR cancel, so this is first * x^(8 * second_size) + second.
 template <typename Crc>
-std::string combine_reflected_crcs(std::string_view first_crc, std::string_view second_crc,
-                                   uint64_t second_size) {
-  using Value = Crc::value_type;
-  RECKON_ASSERT(first_crc.size() == sizeof(Value) && second_crc.size() == sizeof(Value));
-  // The highest bit is the coefficient of x^0.
-  constexpr Value kOne = Value{1} << (Crc::bit_count - 1);
-  Value polynomial = 0;
-  for (size_t bit = 0; bit < Crc::bit_count; ++bit) {
-    if ((Crc::truncated_polynominal >> bit & 1) != 0) polynomial |= kOne >> bit;
-  }
-  const auto multiply_polynomials = [&](Value left, Value right) {
-    Value product = 0;
-    for (Value term = kOne; term != 0; term >>= 1) {
-      if ((left & term) != 0) product ^= right;
-      right = (right >> 1) ^ ((right & 1) != 0 ? polynomial : 0);
-    }
-    return product;
-  };
-  const auto load_value = [](std::string_view bytes) {
+std::string combine_encoded_crcs(std::string_view first_crc, std::string_view second_crc,
+                                 uint64_t second_size) {
+  using Value = Crc::Value;
+  const auto decode_crc = [](std::string_view bytes) {
+    RECKON_ASSERT(bytes.size() == sizeof(Value));
     return boost::endian::endian_load<Value, sizeof(Value), boost::endian::order::big>(
         reinterpret_cast<const unsigned char*>(bytes.data()));
   };
-  Value value = load_value(first_crc);
-  for (Value power = kOne >> 8; second_size > 0; second_size >>= 1) {
-    if ((second_size & 1) != 0) value = multiply_polynomials(value, power);
-    power = multiply_polynomials(power, power);
-  }
-  value = boost::endian::native_to_big<Value>(value ^ load_value(second_crc));
-  return {reinterpret_cast<const char*>(&value), sizeof value};
+  return encode_crc(Crc::combine_crcs(decode_crc(first_crc), decode_crc(second_crc), second_size));
 }
 
 OpenSslPointer<EVP_MD, EVP_MD_free> fetch_algorithm(const char* name) {
@@ -110,7 +88,7 @@ std::unique_ptr<Hasher> Hasher::create(std::string_view algorithm) {
   if (algorithm == "md5") return std::make_unique<OpenSslHasher>(md5.get());
   if (algorithm == "sha1") return std::make_unique<OpenSslHasher>(sha1.get());
   if (algorithm == "sha256") return std::make_unique<OpenSslHasher>(sha256.get());
-  if (algorithm == "crc32") return std::make_unique<CrcHasher<boost::crc_32_type>>();
+  if (algorithm == "crc32") return std::make_unique<CrcHasher<Crc32>>();
   if (algorithm == "crc32c") return std::make_unique<CrcHasher<Crc32c>>();
   if (algorithm == "crc64nvme") return std::make_unique<CrcHasher<Crc64Nvme>>();
   return nullptr;
@@ -124,9 +102,9 @@ std::string compute_digest(std::string_view algorithm, std::string_view data) {
 
 std::string combine_crcs(std::string_view algorithm, std::string_view first_crc,
                          std::string_view second_crc, uint64_t second_size) {
-  auto* combine = combine_reflected_crcs<Crc64Nvme>;
-  if (algorithm == "crc32") combine = combine_reflected_crcs<boost::crc_32_type>;
-  if (algorithm == "crc32c") combine = combine_reflected_crcs<Crc32c>;
+  auto* combine = combine_encoded_crcs<Crc64Nvme>;
+  if (algorithm == "crc32") combine = combine_encoded_crcs<Crc32>;
+  if (algorithm == "crc32c") combine = combine_encoded_crcs<Crc32c>;
   return combine(first_crc, second_crc, second_size);
 }
 
