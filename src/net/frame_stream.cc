@@ -15,6 +15,9 @@ namespace {
 constexpr size_t kBatchSize = 128 * kKiB;
 // The same for a transfer, in batches.
 constexpr int kMaxTransferBatchCount = 16;
+// The ciphertext of this much fits in the 64 KiB packet that TCP hands to a device. If TCP paces,
+// each further packet of one send() costs a timer interrupt. See journal/send-size.md.
+constexpr size_t kMaxSendSize = 65'000;
 // Bounds the replies that asynchronous reads can add to a queue that is already congested.
 constexpr size_t kMaxUnansweredCount = 8;
 // This much unsent ciphertext, such as a client's Finished message, shares a write with new frames.
@@ -23,7 +26,7 @@ constexpr size_t kMaxPrefixSize = 128;
 struct ThreadBuffers {
   std::array<char, kBatchSize> received_ciphertext;
   std::array<char, kBatchSize + TlsSession::kMaxRecordSize> plaintext;
-  std::array<char, kBatchSize> sent_plaintext;
+  std::array<char, kMaxSendSize> sent_plaintext;
   std::string sent_ciphertext;
 };
 
@@ -75,11 +78,15 @@ Result<void> FrameStream::flush() {
 
 Result<void> FrameStream::write_frames(FrameEncoder& encoder, StreamCounters& counters) {
   ThreadBuffers& buffers = get_thread_buffers();
-  const std::string_view plaintext = encoder.read(buffers.sent_plaintext);
-  counters.queued_bytes -= plaintext.size();
-  buffers.sent_ciphertext = unsent_ciphertext_;
-  session_.encrypt(plaintext, buffers.sent_ciphertext);
-  return write_ciphertext(buffers.sent_ciphertext, counters);
+  for (size_t count = 0; count < kBatchSize / kMaxSendSize; ++count) {
+    const std::string_view plaintext = encoder.read(buffers.sent_plaintext);
+    counters.queued_bytes -= plaintext.size();
+    buffers.sent_ciphertext = unsent_ciphertext_;
+    session_.encrypt(plaintext, buffers.sent_ciphertext);
+    RECKON_RETURN_IF_ERROR(write_ciphertext(buffers.sent_ciphertext, counters));
+    if (encoder.get_queued_size() == 0 || !unsent_ciphertext_.empty()) break;
+  }
+  return {};
 }
 
 Result<void> FrameStream::write_ciphertext(std::string_view ciphertext, StreamCounters& counters) {

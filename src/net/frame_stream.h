@@ -16,7 +16,7 @@ struct StreamCounters {
   size_t queued_bytes = 0;
 };
 
-// Frames over TLS over one non-blocking socket. Each method makes at most one system call, on a
+// Frames over TLS over one non-blocking socket. Each method makes at most two system calls, on a
 // bounded count of bytes. An idle stream owns no buffers: it borrows those of its thread.
 class FrameStream {
  public:

@@ -11,9 +11,9 @@ namespace {
 // Two streams over a socket pair. Transfers run on the test's thread, at chosen points.
 class FrameStreamTest : public testing::Test {
  protected:
-  FrameStreamTest() {
+  explicit FrameStreamTest(int socket_type = SOCK_STREAM) {
     std::array<int, 2> sockets{};
-    EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+    EXPECT_EQ(::socketpair(AF_UNIX, socket_type | SOCK_NONBLOCK, 0, sockets.data()), 0);
     client_.attach_socket(FileDescriptor(sockets[0]));
     server_.attach_socket(FileDescriptor(sockets[1]));
     for (FrameStream* stream : {&client_, &server_, &client_, &server_}) {
@@ -109,6 +109,26 @@ TEST_F(FrameStreamTest, TransferReportsThatThePeerClosedInsideAFrame) {
   client_.close();
   EXPECT_TRUE(has_error_code(run_transfer(server_), ErrorCode::IoError));
   EXPECT_TRUE(frames_.empty());
+}
+
+// Each recv() returns the data of one send().
+class FrameStreamPacketTest : public FrameStreamTest {
+ protected:
+  FrameStreamPacketTest() : FrameStreamTest(SOCK_SEQPACKET) {}
+};
+
+TEST_F(FrameStreamPacketTest, EachSendFitsInOneOffloadedPacket) {
+  // 45 Ethernet segments with timestamps.
+  constexpr size_t kMaxPacketSize = size_t{45} * 1448;
+  const Frame expected = make_request(1, kMiB);
+  client_.enqueue(expected);
+  for (size_t packet_count = 0; packet_count <= kMiB / kMaxPacketSize; ++packet_count) {
+    const uint64_t previous_bytes = counters_.received_bytes;
+    ASSERT_TRUE(client_.flush() && receive_frames(server_));
+    EXPECT_LE(counters_.received_bytes - previous_bytes, kMaxPacketSize);
+  }
+  ASSERT_EQ(frames_.size(), 1);
+  EXPECT_EQ(frames_[0].body, expected.body);
 }
 
 }  // namespace
