@@ -57,6 +57,22 @@ the gateway remembers which request wrote the last 65,536 versions of streaming 
 time, two playlists arrive within one tick of the kernel, and 2 of 8 streams kept an earlier one. Such a tie now
 goes to the connection that was accepted last, and 24 of 24 were complete.
 
+## A deletion that is purged during the upload
+
+A key without a row may have had a tombstone up to the purge floor. The upload compared the age of that floor with its
+last input, so it re-created a key that was deleted and purged after its arrival. An audit found this for a paused
+gateway. The test showed that a long body is enough, because the floor rose to commits that were milliseconds old.
+
+| Option | Verdict |
+|---|---|
+| Compare the floor with the arrival | Safe, but each purge would cancel every upload of a new key in its pg: 1 in 100 segments of 6 s. |
+| The node refuses a commit whose request is older than some lifetime | Limits the duration of an upload, and tombstones had no lifetime. |
+| Tombstones stay for 5 s, and the upload reads its key three times in that period | Chosen. Each read proves that no deletion was missed since the previous one. |
+
+The primary reports a compared floor only up to a watermark that it had 5 s earlier. So any replica knows that age
+of the floor, even directly after a restart, when such uploads used to be cancelled. Below feature level 3 no fence
+covers an absent key, and the former rule remains.
+
 ## ffmpeg loses segments by itself
 
 With `-http_persistent 1`, ffmpeg 5.1 closes a socket that has unread responses. The kernel then resets

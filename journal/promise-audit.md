@@ -498,8 +498,9 @@ is unknown whether the collapse is new. On one overloaded machine, an earlier bu
 with that command, without any fault.
 
 The model also read the changes from 7aa1b56 to ed6ba80, except those to the command line. It found no lost
-write and no loosened assertion. These findings come from reading alone. The first has since been fixed, without a
-test. For the second, guarantees.md now states the bound that all other requests have:
+write and no loosened assertion. These findings come from reading alone. The first two have since been fixed
+(`LogSearchTest`, [abandoned-requests.md](abandoned-requests.md)). The first fix of `node extract` had no test, and was
+wrong twice: it fell back to a discarded entry, and it missed the copies that a full store writes to its log.
 
 | Finding | Where |
 |---|---|

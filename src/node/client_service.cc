@@ -35,11 +35,16 @@ tl::unexpected<Error> make_dispute_error() {
                     "overwrite it, or run `reckon scrub restore`");
 }
 
-void add_version_age(ReadResult& result, const Replica* replica) {
+void add_version_age(ReadResult& result, const Replica* replica, const PgOptions& options) {
   if (replica == nullptr) return;
   const Sequence sequence = result.info.sequence;
   if (sequence == 0) result.purge_floor = replica->get_max_purge_floor();
-  result.min_age = replica->get_min_age(std::max(sequence, result.purge_floor));
+  const Sequence last_write = std::max(sequence, result.purge_floor);
+  result.min_age = replica->get_min_age(last_write);
+  // This bound survives a restart.
+  if (last_write <= replica->get_record().compared_floor) {
+    result.min_age = std::max(result.min_age, options.min_tombstone_age);
+  }
 }
 
 }  // namespace
@@ -54,7 +59,9 @@ void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, 
                           statistics_.reads.data_bytes += object->data.size();
                           ReadResult result{std::move(object->info), std::move(object->metadata),
                                             std::move(object->data)};
-                          if (is_for_fence) add_version_age(result, pg_host_->find_replica(pg));
+                          if (is_for_fence) {
+                            add_version_age(result, pg_host_->find_replica(pg), options_.pg);
+                          }
                           on_done(std::move(result));
                         });
 }

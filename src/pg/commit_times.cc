@@ -20,6 +20,11 @@ Duration CommitTimes::get_min_age(Sequence sequence, MonotonicTime time) const {
   return sample == samples_.end() ? Duration() : time - sample->time;
 }
 
+Sequence CommitTimes::get_watermark_at(MonotonicTime time) const {
+  const auto next = std::ranges::upper_bound(samples_, time, {}, &Sample::time);
+  return next == samples_.begin() ? 0 : std::prev(next)->committed;
+}
+
 // A sample can go if the next one is at least half as old as the previous one.
 void CommitTimes::remove_close_samples() {
   if (samples_.empty()) return;

@@ -17,6 +17,9 @@ class CommitTimes {
   // and at most all of it. Returns 0 if none was.
   Duration get_min_age(Sequence sequence, MonotonicTime time) const;
 
+  // Returns the highest sampled watermark that was recorded no later than `time`, or 0.
+  Sequence get_watermark_at(MonotonicTime time) const;
+
   size_t get_sample_count() const { return samples_.size(); }
 
  private:

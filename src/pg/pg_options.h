@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/tombstone_age.h"
 #include "rpc/send_window.h"
 
 namespace reckon {
@@ -30,6 +31,8 @@ struct PgOptions {
   // How often members are compared and tell the monitors what they hold, so that tombstones can be
   // purged.
   Duration purge_interval = 10min;
+  // Must be equal on all nodes, so only simulations change it.
+  Duration min_tombstone_age = kMinTombstoneAge;
 
   // Limits on one pg's pending entries. They keep a seal reply within one frame.
   size_t max_pending_count = 1024;

@@ -9,7 +9,7 @@ namespace reckon {
 // One store's copy of a pg, kept consistent with the newest pg record that this process has seen.
 class Replica {
  public:
-  // Only get_min_age() needs `clock`.
+  // Only get_min_age() and get_aged_watermark() need `clock`.
   Replica(Store& store, PgId pg, const Scheduler* clock = nullptr)
       : store_(store), pg_(pg), clock_(clock) {}
 
@@ -30,6 +30,10 @@ class Replica {
   // Returns a lower bound of the time since `sequence` was committed.
   Duration get_min_age(Sequence sequence) const {
     return commit_times_.get_min_age(sequence, clock_->get_time());
+  }
+  // Returns a sequence number that was committed at least `min_age` ago, or 0.
+  Sequence get_aged_watermark(Duration min_age) const {
+    return commit_times_.get_watermark_at(clock_->get_time() - min_age);
   }
   // No store that this one reads from has purged a later tombstone.
   Sequence get_max_purge_floor() const {

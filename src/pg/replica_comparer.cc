@@ -106,7 +106,8 @@ Task<bool> ReplicaComparer::compare_members(PgId id) {
   active = find_activation(id);
   if (are_all_equal && is_compared_floor_enabled(*context_.map) && active != nullptr &&
       active->activation.id == request.view.record.writable.id) {
-    active->compared_through = request.view.committed;
+    const Sequence aged = active->replica.get_aged_watermark(context_.options.min_tombstone_age);
+    active->compared_through = std::min(request.view.committed, aged);
   }
   co_return is_finished;
 }

@@ -9,7 +9,7 @@ namespace reckon {
 // After each scrub of its store, and once in each `purge_interval` for a pg that has changed, a
 // primary compares its digest of each pg with those of the other members at the same watermark. It
 // has differences repaired, and compares until none is left. Only a comparison that finds all
-// members equal lets tombstones be purged.
+// members equal lets tombstones be purged, and only those older than `min_tombstone_age`.
 class ReplicaComparer {
  public:
   ReplicaComparer(PgContext& context, PgTable& pgs);

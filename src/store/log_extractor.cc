@@ -1,5 +1,7 @@
 #include "store/log_extractor.h"
 
+#include <absl/hash/hash.h>
+
 #include "common/result.h"
 #include "runtime/numbered_files.h"
 #include "store/store_identity.h"
@@ -32,15 +34,17 @@ void LogExtractor::add_record(Log& log, LocatedRecord& located) {
   Version& version = versions_[object->key];
   if (object->info.sequence < version.sequence) return;
   if (object->info.sequence > version.sequence) version = {object->info.sequence};
-  const LogPosition position = located.location.position;
-  if (is_relocation_segment(position.segment)) {
-    // A crash may have torn the copy, so the original remains as a fallback.
-    version.records.emplace(version.records.begin(), &log, position);
-  } else {
-    // Within one log, a later record replaces a discarded entry with the same sequence number.
-    std::erase_if(version.records, [&](const auto& record) { return record.first == &log; });
-    version.records.emplace_back(&log, position);
-  }
+  const ObjectInfo& info = object->info;
+  const Record record{
+      &log, located.location.position,
+      absl::HashOf(info.size_bytes, info.modified_time.time_since_epoch().count(), info.tag)};
+  // Within one log, a later record replaces a discarded entry with the same sequence number. A
+  // crash may have torn a copy, so its original remains as a fallback.
+  std::erase_if(version.records, [&](const Record& earlier) {
+    return earlier.log == &log && (entry != nullptr || earlier.info_hash != record.info_hash);
+  });
+  version.records.insert(entry != nullptr ? version.records.end() : version.records.begin(),
+                         record);
   version.exists = object->info.exists();
 }
 
@@ -55,8 +59,8 @@ std::vector<std::string> LogExtractor::list_keys() const {
 
 Result<StoredObject> LogExtractor::read_object(const std::string& key) {
   if (const auto version = versions_.find(key); version != versions_.end()) {
-    for (const auto& [log, position] : version->second.records) {
-      auto record = log->reader.read_record(position);
+    for (const Record& candidate : version->second.records) {
+      auto record = candidate.log->reader.read_record(candidate.position);
       RECKON_RETURN_IF_ERROR(record);
       StoredObject* const object = *record ? find_record_object((*record)->record) : nullptr;
       if (object != nullptr && object->info.exists()) return std::move(*object);

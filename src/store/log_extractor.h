@@ -33,11 +33,20 @@ class LogExtractor {
     BatchReader reader;
   };
 
+  struct Record {
+    Log* log;
+    LogPosition position;
+    // Distinguishes a discarded entry from the committed one with its sequence number.
+    size_t info_hash;
+
+    friend auto operator<=>(const Record&, const Record&) = default;
+  };
+
   struct Version {
     Sequence sequence = 0;
     bool exists = false;
-    // Compaction's copies, then at most one other record for each log.
-    std::vector<std::pair<Log*, LogPosition>> records;
+    // Copies, which are always of a committed version, then at most one entry for each log.
+    std::vector<Record> records;
   };
 
   void add_record(Log& log, LocatedRecord& located);

@@ -3,8 +3,15 @@
 #include <absl/hash/hash.h>
 
 #include "client/object_requests.h"
+#include "map/feature_level.h"
+#include "protocol/tombstone_age.h"
 
 namespace reckon::gateway {
+namespace {
+
+constexpr Duration kVersionPollInterval = kMinTombstoneAge / 3;
+
+}  // namespace
 
 Future<Result<ReadResult>> read_fenced_version(const S3Request& request, std::string key,
                                                Duration timeout) {
@@ -25,23 +32,51 @@ std::shared_ptr<StreamingUpload> StreamingUpload::start_upload(const S3Request& 
 
 StreamingUpload::StreamingUpload(const S3Request& request, std::string key)
     : request_(request), key_(std::move(key)) {
-  initial_sequence_ = start_task(task_, read_initial_sequence());
+  initial_sequence_ = start_task(tasks_, read_initial_sequence());
+  tasks_.spawn(poll_version());
 }
 
-Task<Sequence> StreamingUpload::read_initial_sequence() const {
+Task<Sequence> StreamingUpload::read_initial_sequence() {
   const Result<ReadResult> version =
       co_await read_fenced_version(request_, key_, request_.services.get_timeout());
   const bool is_initial = version && is_older_than(*version, request_.http.arrival_time);
-  co_return is_initial ? version->info.sequence : 0;
+  if (!is_initial) co_return 0;
+  record_verified_version(*version, request_.http.arrival_time);
+  co_return version->info.sequence;
+}
+
+Task<void> StreamingUpload::poll_version() {
+  Services& services = request_.services;
+  while (true) {
+    co_await sleep_for(services.loop, kVersionPollInterval);
+    const MonotonicTime time = services.loop.get_time();
+    const Result<ReadResult> version =
+        co_await read_fenced_version(request_, key_, services.get_timeout());
+    if (!version) continue;
+    if (const bool is_safe = co_await can_replace_version(*version); is_safe) {
+      record_verified_version(*version, time);
+    }
+  }
+}
+
+void StreamingUpload::record_verified_version(const ReadResult& version, MonotonicTime time) {
+  verified_time_ = std::max(verified_time_, time);
+  verified_sequence_ = std::max({verified_sequence_, version.info.sequence, version.purge_floor});
+}
+
+bool StreamingUpload::may_have_missed_deletion(const ReadResult& current) const {
+  if (current.purge_floor <= verified_sequence_) return false;
+  // Below feature level 3, a tombstone can be purged at once, and the fence ignores it anyway.
+  if (request_.services.client.get_map()->get_feature_level() < kRelease03FeatureLevel) {
+    return !is_older_than(current, request_.http.get_last_input_time());
+  }
+  return !is_older_than(current, verified_time_);
 }
 
 Task<bool> StreamingUpload::can_replace_version(ReadResult current) const {
   const HttpRequest& http = request_.http;
   const Sequence sequence = current.info.sequence;
-  // Only a purged tombstone could be from a later write. The floor can rise during a long upload.
-  if (sequence == 0) {
-    co_return current.purge_floor == 0 || is_older_than(current, http.get_last_input_time());
-  }
+  if (sequence == 0) co_return !may_have_missed_deletion(current);
   // ffmpeg can send a playlist before its previous one has committed.
   if (const auto writer = request_.services.shared.uploads.find_writer(make_version_id(sequence))) {
     if (writer->connection_id == http.connection_id) co_return true;

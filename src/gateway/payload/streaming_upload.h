@@ -31,7 +31,13 @@ class StreamingUpload {
 
  private:
   // Returns the sequence number that the key had when the request arrived, or 0 if that is unknown.
-  Task<Sequence> read_initial_sequence() const;
+  Task<Sequence> read_initial_sequence();
+  // Reads the key so often that no tombstone is written and purged between two reads.
+  Task<void> poll_version();
+  // `version` may be replaced, and its read began no earlier than `time`.
+  void record_verified_version(const ReadResult& version, MonotonicTime time);
+  // Returns whether a key without a row may have had a tombstone that the write must not replace.
+  bool may_have_missed_deletion(const ReadResult& current) const;
   // `version` is the result of a read that has just completed.
   bool is_older_than(const ReadResult& version, MonotonicTime time) const;
   UploadHistory::VersionId make_version_id(Sequence sequence) const;
@@ -39,7 +45,10 @@ class StreamingUpload {
   const S3Request& request_;
   const std::string key_;
   Future<Sequence> initial_sequence_;
-  TaskScope task_;
+  // The write may replace the version that the key had at this time, and at this sequence number.
+  MonotonicTime verified_time_ = request_.http.arrival_time;
+  Sequence verified_sequence_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace reckon::gateway

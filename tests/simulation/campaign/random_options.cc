@@ -48,6 +48,8 @@ void draw_monitor_options(SeededRandom& random, MonitorOptions& options) {
 void draw_pg_options(SeededRandom& random, PgOptions& options) {
   vary_option(random, options.maintenance_interval, {100ms, 300ms});
   vary_option(random, options.purge_interval, {300ms, 2s});
+  // A short run must purge during its faults.
+  if (options.purge_interval < kMinTombstoneAge) options.min_tombstone_age = 0s;
   vary_option(random, options.idle_peering_interval, {0s, 20ms, 200ms});
   vary_option(random, options.commit_notice_delay, {5ms, 200ms});
   vary_option(random, options.max_pending_count, {2, 16});

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/event_counter.h"
 #include "protocol/link_messages.h"
 #include "simulation/checks/checked_cluster.h"
 #include "simulation/scenarios/frame_holds.h"
@@ -139,6 +140,7 @@ TEST_F(Datagrams, IdleClientWritesAfterALongOutage) {
 // The first copy executes and its reply is lost. The node refuses the second, which has expired.
 TEST_F(Datagrams, RefusalOfAReplayLeavesTheOutcomeUnknown) {
   const Version version = get_object().value().stat.version;
+  const uint64_t initial_refusal_count = get_event_counter("datagram_request_refused");
   network = {.replay_probability = 1, .min_replay_delay = 8s, .max_replay_delay = 8s};
   cluster.get_network().set_frame_filter([](const SentFrame& sent) {
     const bool may_be_mutation =
@@ -149,6 +151,7 @@ TEST_F(Datagrams, RefusalOfAReplayLeavesTheOutcomeUnknown) {
   EXPECT_TRUE(
       has_error_code(cluster.wait_for(history.put_object(client, {"key"}, 100, {.timeout = 9s})),
                      ErrorCode::OutcomeUnknown));
+  EXPECT_GT(get_event_counter("datagram_request_refused"), initial_refusal_count);
   cluster.get_network().set_frame_filter(nullptr);
   EXPECT_EQ(get_object().value().stat.version, version + 1);
 }

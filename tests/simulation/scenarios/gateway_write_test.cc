@@ -257,13 +257,12 @@ class PurgedDeletion : public StreamingUploads {
   PurgedDeletion()
       : StreamingUploads([](ClusterOptions& options) { options.node.pg.purge_interval = 1s; }) {}
 
-  void delete_and_purge() {
-    expect_success(kDelete);
+  void delete_and_purge(const std::string& key = "object") {
+    expect_success({.method = "DELETE", .path = "/default/" + key});
     const Sequence committed = get_replica(a).committed;
     wait_until([&] {
       return std::ranges::all_of(Nodes{a, b, c}, [&](const SimulatedNode& node) {
-        return get_replica(node).purge_floor >= committed &&
-               get_stored_version(node, "object") == 0;
+        return get_replica(node).purge_floor >= committed && get_stored_version(node, key) == 0;
       });
     });
   }
@@ -275,6 +274,52 @@ TEST_F(PurgedDeletion, CancelsOnlyAnEarlierStreamingUpload) {
   const Duration delay = cluster.get_time() - arrival_time;
   EXPECT_EQ(send_upload(make_upload("abandoned", {1, delay, delay})), "ServiceUnavailable");
   EXPECT_EQ(send_upload(make_upload("streamed", {2})), "");
+}
+
+TEST_F(PurgedDeletion, CancelsAnUploadWhoseEndWaitedInTheClientDuringAPause) {
+  const Duration arrival_time = cluster.get_time();
+  delete_and_purge();
+  EXPECT_EQ(send_upload(make_upload("abandoned", {1, cluster.get_time() - arrival_time})),
+            "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "NoSuchKey");
+}
+
+TEST_F(PurgedDeletion, CancelsALongUploadThatWasInProgress) {
+  for (const bool is_paused : {false, true}) {
+    const Future<S3Reply> reply =
+        gateways.front().send_call(make_upload("abandoned", {.body_duration = 30s}));
+    cluster.run_for(3s);
+    if (is_paused) gateways.front().get_machine().get_process().pause();
+    delete_and_purge();
+    if (is_paused) gateways.front().get_machine().get_process().resume();
+    ASSERT_FALSE(reply.is_ready());
+    EXPECT_EQ(cluster.wait_for(reply).error_code, "ServiceUnavailable") << is_paused;
+    EXPECT_EQ(read_object(), "NoSuchKey") << is_paused;
+  }
+}
+
+TEST_F(PurgedDeletion, OfAnotherKeyDoesNotCancelALongUpload) {
+  const Future<S3Reply> reply =
+      gateways.front().send_call(make_upload("streamed", {.body_duration = 50s}));
+  for (int round = 0; round < 3; ++round) {
+    delete_and_purge("other");
+    for (SimulatedNode& node : Nodes{a, b, c}) {
+      node.crash();
+      node.start();
+    }
+  }
+  ASSERT_FALSE(reply.is_ready());
+  EXPECT_EQ(cluster.wait_for(reply).error_code, "");
+  EXPECT_EQ(read_object(), "streamed");
+}
+
+TEST_F(PurgedDeletion, DoesNotCancelAnUploadThatArrivesDuringARestartOfTheNodes) {
+  delete_and_purge();
+  for (SimulatedNode& node : Nodes{a, b, c}) {
+    node.crash();
+    node.start();
+  }
+  EXPECT_EQ(send_upload(make_upload("streamed", {1, 3s, 3s})), "");
 }
 
 TEST_F(PurgedDeletion, FailsAnEarlierFence) {

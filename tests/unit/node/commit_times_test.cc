@@ -17,6 +17,15 @@ TEST(CommitTimes, UncommittedSequenceHasNoAge) {
   EXPECT_EQ(times.get_min_age(4, MonotonicTime(5s)), 0s);
 }
 
+TEST(CommitTimes, WatermarkAtATimeOmitsLaterCommits) {
+  CommitTimes times;
+  times.record_watermark(3, MonotonicTime(1s));
+  times.record_watermark(7, MonotonicTime(4s));
+  EXPECT_EQ(times.get_watermark_at(MonotonicTime(0s)), 0);
+  EXPECT_EQ(times.get_watermark_at(MonotonicTime(3s)), 3);
+  EXPECT_EQ(times.get_watermark_at(MonotonicTime(4s)), 7);
+}
+
 TEST(CommitTimes, FewSamplesBoundEveryAgeWithinAFactorOfTwo) {
   std::mt19937 random(1);
   CommitTimes times;

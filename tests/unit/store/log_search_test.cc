@@ -1,0 +1,127 @@
+// Which record of a version `node extract` and an index rebuild use, if a log has several.
+
+#include "runtime/numbered_files.h"
+#include "store/log/version_search.h"
+#include "store/log_extractor.h"
+#include "store/store_identity.h"
+#include "unit/store/simulated_store_test.h"
+
+namespace reckon {
+namespace {
+
+class LogSearchTest : public SimulatedStoreTest {
+ protected:
+  static std::string get_segment_name(SegmentNumber number) {
+    return make_numbered_name(kSegmentFilePrefix, number);
+  }
+
+  FileSystem& get_file_system() { return machine.get_process().get_file_system(); }
+  RecordCodec make_codec() {
+    return RecordCodec(read_any_identity(get_file_system()).value().checksum_salt);
+  }
+
+  void stop_store() {
+    sync_changes();
+    machine.crash(CrashMode::Kill);
+    machine.start_process();
+  }
+
+  // Logs a discarded entry, and returns another version with its key and sequence number.
+  StoredObject discard_entry() {
+    get_store().append_entry(kTestPg, make_test_entry(make_test_object("key", 1, 50)));
+    get_store().discard_pending(kTestPg);
+    StoredObject committed = make_test_object("key", 2, 100);
+    committed.info.sequence = 1;
+    return committed;
+  }
+
+  void write_relocated_copy(StoredObject object, SegmentNumber segment = kFirstRelocationSegment) {
+    const Bytes data = std::exchange(object.data, {});
+    const LogRecord record = log_record::InsertCopy{kTestPg, std::move(object)};
+    const RecordLocation location =
+        RecordCodec::compute_location(record, data.size(), {segment, 0});
+    std::string contents(location.header_size, '\0');
+    make_codec().encode_header(record, data.view(), location, contents.data());
+    contents += data.view();
+    ASSERT_TRUE(replace_file(get_file_system(), get_segment_name(segment), contents));
+  }
+
+  void corrupt_last_record(SegmentNumber segment, const StoredObject& object) {
+    const std::string name = get_segment_name(segment);
+    const size_t offset = disk.take_snapshot().at(name).rfind(object.data.view());
+    ASSERT_NE(offset, std::string::npos);
+    disk.corrupt_byte(name, offset);
+  }
+
+  Result<StoredObject> extract_object(const std::string& key) {
+    LogExtractor extractor(kTestPg.pool);
+    EXPECT_TRUE(extractor.add_log(get_file_system()));
+    return extractor.read_object(key);
+  }
+
+  // Returns the segment of the record from which a rebuild would restore the row of `object`.
+  std::optional<SegmentNumber> find_restored_segment(const StoredObject& object) {
+    const std::set<SegmentNumber> numbers{1, kFirstRelocationSegment};
+    SegmentTable::Segments segments;
+    for (const SegmentNumber number : numbers) {
+      segments[number].file =
+          get_file_system().open_file(get_segment_name(number), OpenMode::Existing).value();
+    }
+    const RecordCodec codec = make_codec();
+    BatchReader reader(get_file_system(), segments, codec);
+    LogPosition end;
+    while (const auto batch = reader.read_batch(end).value()) end = batch->end;
+    const auto versions =
+        find_logged_versions(reader, numbers, end, {{kTestPg, object.key, object.info.sequence}})
+            .value();
+    if (versions.empty()) return std::nullopt;
+    return versions.begin()->second.location.position.segment;
+  }
+};
+
+TEST_F(LogSearchTest, UsesTheRelocatedCopyOfACorruptOriginal) {
+  const StoredObject object = put_object("key", 100);
+  stop_store();
+  write_relocated_copy(object);
+  corrupt_last_record(1, object);
+  EXPECT_TRUE(extract_object(object.key) == object);
+  EXPECT_EQ(find_restored_segment(object), kFirstRelocationSegment);
+}
+
+TEST_F(LogSearchTest, UsesTheOriginalOfATornRelocatedCopy) {
+  const StoredObject object = put_object("key", 100);
+  stop_store();
+  write_relocated_copy(object);
+  corrupt_last_record(kFirstRelocationSegment, object);
+  EXPECT_TRUE(extract_object(object.key) == object);
+  EXPECT_EQ(find_restored_segment(object), 1);
+}
+
+// A full store, or one below feature level 3, relocates to its log.
+TEST_F(LogSearchTest, ExtractsTheOriginalOfATornCopyInTheLog) {
+  const StoredObject object = put_object("key", 100);
+  stop_store();
+  write_relocated_copy(object, 2);
+  corrupt_last_record(2, object);
+  EXPECT_TRUE(extract_object(object.key) == object);
+}
+
+TEST_F(LogSearchTest, NeverExtractsADiscardedEntryInsteadOfACorruptCopy) {
+  const StoredObject object = discard_entry();
+  stop_store();
+  write_relocated_copy(object);
+  EXPECT_TRUE(extract_object(object.key) == object);
+  corrupt_last_record(kFirstRelocationSegment, object);
+  EXPECT_TRUE(has_error_code(extract_object(object.key), ErrorCode::Corrupt));
+}
+
+// Nothing orders the two records, and the copy may be of a pg that was dropped before the entry.
+TEST_F(LogSearchTest, RestoresNoRowIfARelocatedCopyContradictsTheLog) {
+  const StoredObject object = put_object("key", 100);
+  stop_store();
+  write_relocated_copy(make_test_object("key", object.info.sequence, 50));
+  EXPECT_EQ(find_restored_segment(object), std::nullopt);
+}
+
+}  // namespace
+}  // namespace reckon
