@@ -45,3 +45,23 @@ scheduled time.
 
 In a closed loop on that machine, a verified 4 KiB get cost 6.7 to 10.6 us of generator CPU. In a
 profile, `src/bench` had 10% of it, TLS 26% and the kernel 25%.
+
+## Short-lived clients with too little CPU
+
+`--clients 500 --connection-pools 500 --client-lifetime 3s --rate 800 --threads 1` collapsed in an
+[audit](promise-audit.md). It does so whenever its thread gets less than the 15 to 20% of a core that it needs. Below, it shares
+one core with busy loops, and a monitor and 3 of 12 nodes are silent for 8 of 30 s. Each cell is one run on a loaded machine:
+successes of about 24,000 operations, and requests to monitors.
+
+| Change | 4 busy loops | 10 busy loops |
+|---|---|---|
+| None | 2,714; 28,535 | 1,074; 30,565 |
+| The loop reads for 2 ms per connection pool | All; 5,313 | 14,238; 11,780 |
+| Also no further poll while a handshake waits for the CPU | All; 5,044 | 19,106; 6,092 |
+
+The first row ended near 0 successes a second. In the others, no operation that was sent failed.
+
+The guess was that hedged first polls cause it. They were the symptom. All 500 clients shared one event loop, which read for
+2 ms and then ran every timer, so replies stayed unread while each timer opened another connection. Separate processes
+would each have read first. The simulator shows the smaller fault of those: after 5 s with a quarter of their CPU,
+`ShortLivedClientsRecover*` needed 20 s to recover with the hedged polls, and 10 s without.

@@ -45,6 +45,7 @@ ClientGroup::ClientGroup(EventLoop& loop, const BenchOptions& options, uint32_t 
          options.get_thread_share(options.connection_pool_count, thread_index)) {
     connection_pools_.push_back(std::make_unique<ConnectionPool>(loop, options));
   }
+  loop.set_emulated_process_count(connection_pools_.size());
   while (clients_.size() < options.get_thread_share(options.client_count, thread_index)) {
     ConnectionPool& pool = *connection_pools_[clients_.size() % connection_pools_.size()];
     clients_.push_back(std::make_unique<Client>(pool, next_serial_number_++));

@@ -144,7 +144,11 @@ void MapTracker::poll_for_waiters(bool is_paid) {
 void MapTracker::schedule_poll(Duration delay, bool is_paid) {
   if (waiters_.empty()) return stop_polling();
   budget_waiter_.unlink();
-  poll_timer_.start(delay, [this, is_paid] {
+  poll_timer_.start(delay, [this, delay, is_paid] {
+    // The last poll is late because of this process, which a further key exchange would delay more.
+    if (is_paid && context_.messenger.get_transport().get_handshake_delay() > 0s) {
+      return schedule_poll(delay, is_paid);
+    }
     if (!is_paid || context_.budget.is_available(context_.scheduler.get_time())) {
       return poll_for_waiters(is_paid);
     }

@@ -114,9 +114,15 @@ void EventLoop::arm_timer_descriptor() {
 void EventLoop::dispatch_descriptors() {
   while (!has_failed() && poller_.dispatch_next(Priority::High)) {
   }
+  const Duration max_duration = kMaxDispatchDuration * emulated_process_count_;
   const MonotonicTime deadline =
-      get_time() + (std::exchange(is_normal_dispatch_limited_, false) ? 0s : kMaxDispatchDuration);
-  while (!has_failed() && poller_.dispatch_next(Priority::Normal) && get_time() < deadline) {
+      get_time() + (std::exchange(is_normal_dispatch_limited_, false) ? 0s : max_duration);
+  for (size_t batch_count = 1;; ++batch_count) {
+    while (!has_failed() && poller_.dispatch_next(Priority::Normal)) {
+      if (get_time() >= deadline) return;
+    }
+    if (batch_count >= emulated_process_count_ || !poller_.was_batch_full()) return;
+    poller_.poll(/*may_block=*/false);
   }
 }
 

@@ -59,6 +59,9 @@ class EventLoop final : public PollingScheduler {
   // Makes the next dispatch of normal descriptors serve only one, because high-priority work
   // remains.
   void limit_normal_dispatch() { is_normal_dispatch_limited_ = true; }
+  // For a loop that stands for `count` processes. Each of those would read its replies before its
+  // timers, so the time for normal descriptors in each iteration is multiplied by `count`.
+  void set_emulated_process_count(size_t count) { emulated_process_count_ = count; }
   // See SpinPolicy.
   void record_partial_frame() { spin_policy_.record_partial_frame(); }
   void unwatch_descriptor(int descriptor) override;
@@ -93,6 +96,7 @@ class EventLoop final : public PollingScheduler {
 
   net::Poller poller_;
   bool is_normal_dispatch_limited_ = false;
+  size_t emulated_process_count_ = 1;
   net::SpinPolicy spin_policy_;
   net::TimerQueue timers_;
   FileDescriptor timer_descriptor_;

@@ -35,6 +35,7 @@ void Poller::EpollSet::wait(int timeout_ms) {
   } while (count < 0 && errno == EINTR);
   RECKON_ASSERT(count >= 0, "epoll_wait: {}", std::strerror(errno));
   ready_events = std::span(buffer).first(count);
+  is_full = ready_events.size() == buffer.size();
 }
 
 Poller::Poller() : all_{create_epoll()}, high_priority_{create_epoll()} {}
@@ -70,7 +71,7 @@ bool Poller::poll(bool may_block) {
   removed_watches_.clear();
   if (all_.ready_events.empty()) {
     all_.wait(may_block ? -1 : 0);
-    if (all_.ready_events.size() < all_.buffer.size()) {
+    if (!all_.is_full) {
       high_priority_.ready_events = all_.ready_events;
       return !all_.ready_events.empty();
     }

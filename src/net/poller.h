@@ -36,6 +36,8 @@ class Poller {
   // Collects ready descriptors. Blocks only if `may_block` and none is left from an earlier poll.
   // Returns whether any is ready.
   bool poll(bool may_block);
+  // Returns whether the last collection may have omitted a ready descriptor.
+  bool was_batch_full() const { return all_.is_full; }
 
   // Runs the callback of the next ready descriptor with `priority`. Returns false if there is none.
   bool dispatch_next(Priority priority);
@@ -54,6 +56,7 @@ class Poller {
     std::array<epoll_event, kBatchSize> buffer;
     // The events in `buffer` that have not been dispatched.
     std::span<epoll_event> ready_events;
+    bool is_full = false;
 
     void update(int operation, const Watch& watch) const;
     void wait(int timeout_ms);

@@ -84,6 +84,28 @@ TEST_F(ClientOverloadTest, ClientsWithTooLittleCpuReachTheRateThatItAllows) {
   EXPECT_GE(load->summarize_interval(35s, 50s).successes_per_second, 800);
 }
 
+// The clients need about two thirds of their shared core, and for 5 s they get a quarter.
+TEST_F(ClientOverloadTest, ShortLivedClientsRecoverFromAShortageOfCpu) {
+  ClusterOptions options =
+      make_options(12, {.machines_per_cpu = UINT32_MAX, .cpu = {.slowdown = 17}});
+  options.monitor_count = 5;
+  options.monitor_cpus = options.node_cpus = {};
+  // A client sends two requests to start, and then has five operations.
+  max_sends_per_success = 1.55;
+  ASSERT_NO_FATAL_FAILURE(start_cluster(options, 200));
+  load->start_replacing_clients(3s);
+  load->run_at_rate(50, 5s);
+  load->run_at_rate(320, 10s);
+  double& slowdown = cluster->get_clients().front().get_machine().get_cpu()->get_options().slowdown;
+  slowdown *= 4;
+  load->run_at_rate(320, 5s);
+  slowdown /= 4;
+  load->run_at_rate(320, 20s);
+  load->finish_operations();
+  EXPECT_EQ(load->summarize_interval(20s, 40s).failure_count, 0);
+  EXPECT_TRUE(load->summarize_interval(32s, 40s).meets_flap_slo());
+}
+
 TEST_F(ClientOverloadTest, KeyWithinItsShareMeetsTheSloWhileAnotherSaturatesTheCluster) {
   ClusterOptions options = make_options(3);
   options.node_cpus.cpu = {.slowdown = 10, .handshake_cost = 0s};

@@ -168,6 +168,26 @@ TEST(EventLoop, LimitedDispatchReturnsToHighPriorityDescriptorsSooner) {
   EXPECT_EQ(order, "HaHbHaHb");
 }
 
+TEST(EventLoop, EmulatedProcessesReadAllTheirInputBeforeATimerFires) {
+  EventLoop loop;
+  loop.set_emulated_process_count(100'000);
+  std::vector<FileDescriptor> descriptors(2 * net::Poller::kBatchSize + 1);
+  size_t read_count = 0;
+  for (FileDescriptor& descriptor : descriptors) {
+    descriptor = create_readable_descriptor();
+    loop.watch_descriptor(descriptor.get(), EPOLLIN, [&](uint32_t) {
+      std::this_thread::sleep_for(10us);
+      eventfd_t value = 0;
+      read_count += ::eventfd_read(descriptor.get(), &value) == 0;
+    });
+  }
+  loop.start_timer(0s, [&] {
+    EXPECT_EQ(read_count, descriptors.size());
+    loop.stop();
+  });
+  ASSERT_TRUE(loop.run());
+}
+
 TEST(EventLoop, ServesBusyDescriptorsRoundRobinWithoutDelayingHighPriorityOnes) {
   EventLoop loop;
   std::vector<FileDescriptor> descriptors;
