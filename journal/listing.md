@@ -97,3 +97,16 @@ without a key, the client now moves those pgs to their next member, once. It mer
 that a cluster in which every node has restarted scans the range once per node, not once per pair of nodes.
 In `RestartedNodeLeaves*`, a page over 8,000 tombstones takes at most two replies per node, where a scan of
 them takes 63. The case of 2 million was not timed again.
+
+## An unreachable member during a slow failover
+
+An idle client's listing once took 7.3 s under several faults. Those faults gave at most 1.9 s in 300 simulated seeds, and
+six real runs passed. `SlowFailover.*` forces the probable case: a failover takes over a second, and one node stays up
+although neither the client nor a relay reaches it. Listings then took 9 s or failed, for two reasons:
+
+- The timeout doubled in each round of the failover, to allow for long scans. Each later round sent a pg to the
+  unreachable node as a probe, and waited up to 4 s for it. A node whose connection loses packets now always gets 500 ms.
+- While it waited for that node alone, the client took itself for cut off, and then never asked another member. That
+  exception is gone; `RelayedListing.*` takes the same time without it.
+
+They now end within 1.9 s of the time at which the monitors can act again.

@@ -147,7 +147,8 @@ class PageBuilder {
     message.pg_indexes = cursor.pg_indexes;
     message.range.start_key = cursor.next_key;
     message.max_entry_count = get_batch_size(cursor);
-    const Duration reassignment_delay = cursor.failure_count == 0 ? 0s : request_timeout_;
+    const Duration reassignment_delay =
+        cursor.failure_count == 0 ? 0s : context_.options.list_timeout;
     return {std::move(cursor), list_on_node(router_, node, message,
                                             {.timeout = schedule_.get_remaining_time(),
                                              .silence_timeout = request_timeout_,

@@ -37,12 +37,19 @@ class ListOperation final : public Operation {
     const std::optional<Error>& error = get_last_error();
     if (error && !is_unanswered(Result<void>(tl::unexpected(*error)))) return error;
     if (!send_time_ || session.context.relays.find_relay(node_) ||
-        session.context.relays.is_cut_off(time) ||
-        time - *send_time_ < (error ? timeouts_.error_timeout : timeouts_.silence_timeout)) {
+        time - *send_time_ < get_reassignment_delay()) {
       return std::nullopt;
     }
     return Error{error && timeouts_.error_timeout == 0s ? error->code : ErrorCode::Timeout,
                  error ? error->message : fmt::format("no reply from storage node {}", node_)};
+  }
+
+  Duration get_reassignment_delay() const {
+    if (get_last_error()) return timeouts_.error_timeout;
+    ClientContext& context = get_session().context;
+    // A node whose connection loses packets is not silent because of a long scan.
+    return context.node_health.is_unreachable(node_) ? context.options.list_timeout
+                                                     : timeouts_.silence_timeout;
   }
 
   void report_error(Error error) override {

@@ -9,8 +9,8 @@ namespace reckon {
 
 struct ListTimeouts {
   Duration timeout{};
-  // While other nodes answer directly, the call fails this long after its start if the node is
-  // silent, or if a connection has failed. The caller then asks other members.
+  // Unless a relay leads to the node, the call fails this long after its first attempt if the node
+  // is silent, or if a connection has failed. The caller then asks other members.
   Duration silence_timeout{};
   Duration error_timeout{};
 };

@@ -188,6 +188,54 @@ TEST_F(ClientPathTest, HundredWaitingOperationsReachThreeOfSixHundredNodesWithAS
   finish_requests();
 }
 
+// The parameter is the number of nodes.
+class RelayedListing : public ClientPathTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(RelayedListing, ReachesEveryNodeThroughTheMonitors) {
+  start_cluster(GetParam(), /*rack_count=*/4, /*pg_count=*/128);
+  start_request(Request::Put, "key");
+  cluster->run_for(15s);
+  block_client_except_from({});
+  start_request(Request::Listing, "");
+  finish_requests();
+}
+
+INSTANTIATE_TEST_SUITE_P(, RelayedListing, testing::Values(8, 24, 120));
+
+// The parameter is the number of milliseconds for which the monitors cannot mark a node down.
+class SlowFailover : public ClientPathTest, public testing::WithParamInterface<int> {};
+
+// Until the failover, the members that the clients reach refuse the pgs of the paused node.
+TEST_P(SlowFailover, IdleClientsListPastTwoSilentNodesWithinFiveSeconds) {
+  start_cluster(/*node_count=*/5, /*rack_count=*/3, /*pg_count=*/128);
+  std::vector<SimulatedClient*> idle_clients(20);
+  for (SimulatedClient*& idle_client : idle_clients) {
+    client = idle_client = &cluster->add_client();
+    start_request(Request::Put, fmt::to_string(cluster->get_clients().size()));
+  }
+  cluster->run_for(5s);
+
+  for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
+    SimulatedProcess& process = monitor.get_machine().get_process();
+    process.pause();
+    cluster->schedule_event(GetParam() * 1ms, [&process] { process.resume(); });
+  }
+  cluster->get_node(NodeId{4}).get_machine().get_process().pause();
+  // Node 0 stays up, and no relay leads to it.
+  cluster->get_network().set_frame_filter([](const SentFrame& sent) {
+    return sent.frame.type == ForwardRequest::kType ? FrameAction::Drop : FrameAction::Deliver;
+  });
+  for (SimulatedClient* const idle_client : idle_clients) {
+    client = idle_client;
+    block_client_from(cluster->get_node(NodeId{0}));
+    start_request(Request::Listing, "");
+    cluster->run_for(50ms);
+  }
+  finish_requests();
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowFailover, testing::Values(1250, 1500, 2000, 3000));
+
 TEST_F(ClientPathTest, IsolatedClientStartsAtMostTwoConnectionsASecond) {
   start_cluster(/*node_count=*/120, /*rack_count=*/4, /*pg_count=*/256);
   start_request(Request::Put, "key");
