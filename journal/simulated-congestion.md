@@ -51,3 +51,8 @@ removing the probes was enough. The tests therefore use two and three times the 
 
 A run without a collapse takes 5 to 10 s of CPU time. A collapsed A takes about 2 s for each virtual second,
 much of it in the timers of the link probes.
+
+## Large replies
+
+`LargeReadsAtTwiceTheCapacity*` first had 72% goodput against its limit of 80%. The simulated transport never reported
+that a frame was arriving, so its clients hedged transfers that real ones await. It passes since `TcpEndpoint` reports that.

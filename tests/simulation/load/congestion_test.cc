@@ -124,6 +124,12 @@ ScaledSetup make_large_object_setup(size_t client_count, double write_fraction) 
   return setup;
 }
 
+TEST_F(CongestionTest, LargeReadsAtTwiceTheCapacityKeepTheirGoodput) {
+  OpenLoopLoad& load = start_run(make_large_object_setup(60, 0), /*has_flapping_rack=*/false);
+  load.run_at_rate(2 * kLargeObjectCapacity, 25s);
+  EXPECT_GE(load.summarize_interval(15s, 25s).successes_per_second, 0.8 * kLargeObjectCapacity);
+}
+
 struct ClosedLoopCase {
   std::string name;
   ScaledSetup setup;

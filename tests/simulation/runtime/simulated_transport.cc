@@ -89,6 +89,11 @@ bool SimulatedTransport::is_stalled(ConnectionId connection) const {
   return socket != nullptr && socket->is_stalled();
 }
 
+bool SimulatedTransport::is_transferring(ConnectionId connection) const {
+  const SimulatedSocket* const socket = find_open_socket(connection);
+  return socket != nullptr && socket->is_transferring();
+}
+
 Duration SimulatedTransport::get_handshake_delay() const {
   const SimulatedEventLoop* const loop = process_.get_event_loop();
   return loop == nullptr ? 0s : loop->get_handshake_delay();

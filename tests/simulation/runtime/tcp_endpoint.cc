@@ -148,7 +148,9 @@ void TcpEndpoint::receive_segment(const Packet& packet) {
     schedule_acknowledgement();
   }
   std::list<Write>& writes = peer_->writes_;
+  if (received_size > 0) partial_write_time_ = events_.get_time();
   while (!writes.empty() && writes.front().end_offset <= received_size) {
+    if (writes.front().end_offset == received_size) partial_write_time_ = Duration::min();
     Callback<> on_received = std::move(writes.front().on_received);
     writes.pop_front();
     on_received();

@@ -36,6 +36,12 @@ class TcpEndpoint {
   bool is_closed() const { return state_ == State::Closed; }
   bool is_connecting() const { return state_ == State::SynSent; }
   bool is_stalled() const { return is_connecting() || retransmission_count_ > 0; }
+  // Returns whether segments are unacknowledged, and none has timed out.
+  bool is_sending() const { return !segments_.empty() && retransmission_count_ == 0; }
+  // Returns whether a part of one of the peer's writes has arrived recently.
+  bool is_receiving() const {
+    return events_.get_time() - 2 * retransmission_timeout_ < partial_write_time_;
+  }
 
   // For `on_syn`, which otherwise drops the SYN.
   void accept_syn();
@@ -143,6 +149,8 @@ class TcpEndpoint {
   uint64_t received_number_ = 0;
   size_t unacknowledged_size_ = 0;
   Duration echoed_send_time_{};
+  // Of the latest segment in order, unless that completed a write.
+  Duration partial_write_time_ = Duration::min();
 };
 
 }  // namespace reckon

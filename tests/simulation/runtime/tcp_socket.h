@@ -12,6 +12,10 @@ class TcpSocket final : public SimulatedSocket {
   using SimulatedSocket::SimulatedSocket;
 
   bool is_stalled() const override { return !endpoint_ || endpoint_->is_stalled(); }
+  bool is_transferring() const override {
+    return is_established() && (endpoint_->is_receiving() ||
+                                (get_channel() == Channel::Bulk && endpoint_->is_sending()));
+  }
   // An outbound socket resets the connection, as SO_LINGER makes a production socket do.
   void close_gracefully() override;
   void close_with_reset() override;
