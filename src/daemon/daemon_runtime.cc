@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "daemon/signals.h"
+#include "protocol/metrics_messages.h"
 
 namespace reckon {
 
@@ -26,7 +27,7 @@ Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(std::string_view role
   return runtime;
 }
 
-Result<void> DaemonRuntime::run_loop(MetricsSource source) {
+Result<void> DaemonRuntime::run_loop(Messenger& messenger, MetricsSource source) {
   source.collect_metrics = [this, collect_role = source.collect_metrics](MetricSet& metrics) {
     collect_role(metrics);
     add_transport_metrics(metrics);
@@ -36,6 +37,11 @@ Result<void> DaemonRuntime::run_loop(MetricsSource source) {
       std::move(source));
   RECKON_RETURN_IF_ERROR(server);
   const Address metrics_address = (*server)->get_address();
+  messenger.register_handler<GetMetricsAddressRequest>(
+      {Role::Monitor},
+      [metrics_address = metrics_address](GetMetricsAddressRequest, const auto& responder) {
+        responder.send_reply(metrics_address);
+      });
   write_status_file("metrics-address", metrics_address);
   write_status_file("pid", std::to_string(getpid()));
   spdlog::info("started pid={} metrics_address={}", getpid(), metrics_address);

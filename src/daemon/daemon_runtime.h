@@ -5,6 +5,7 @@
 #include "daemon/run_daemon.h"
 #include "metrics/metrics_server.h"
 #include "net/tls_transport.h"
+#include "rpc/messenger.h"
 
 namespace reckon {
 
@@ -21,7 +22,7 @@ class DaemonRuntime {
   FileSystem& get_file_system() { return *file_system_; }
 
   // Starts the metrics endpoint, writes the files "metrics-address" and "pid", and runs the loop.
-  Result<void> run_loop(MetricsSource source);
+  Result<void> run_loop(Messenger& messenger, MetricsSource source);
 
  private:
   explicit DaemonRuntime(DaemonArguments arguments) : arguments_(std::move(arguments)) {}

@@ -1,5 +1,6 @@
 #include "daemon/daemon_runtime.h"
 #include "daemon/data_directory.h"
+#include "daemon/target_discovery.h"
 #include "monitor/monitor.h"
 
 namespace reckon {
@@ -79,8 +80,16 @@ Result<void> run_monitor_daemon(const DaemonArguments& arguments) {
       Monitor::start(options, loop, (*runtime)->get_transport(), (*runtime)->get_file_system());
   RECKON_RETURN_IF_ERROR(monitor);
   loop.handle_termination_signals([&] { loop.stop(); });
-  return (*runtime)->run_loop({[&](MetricSet& metrics) { add_monitor_metrics(metrics, **monitor); },
-                               [&] { return check_monitor_health(**monitor); }});
+  TargetDiscovery discovery((*monitor)->get_messenger());
+  const auto list_targets = [&](Callback<Result<std::string>> on_done) {
+    // After an error, Prometheus keeps its previous list.
+    const MapPointer map = (*monitor)->get_map();
+    if (!map) return on_done(make_error(ErrorCode::Unavailable, "the monitor has no map yet"));
+    discovery.list_targets(map, std::move(on_done));
+  };
+  return (*runtime)->run_loop((*monitor)->get_messenger(),
+                              {[&](MetricSet& metrics) { add_monitor_metrics(metrics, **monitor); },
+                               [&] { return check_monitor_health(**monitor); }, list_targets});
 }
 
 }  // namespace reckon

@@ -157,8 +157,8 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
     add_node_metrics(metrics, node);
     add_store_metrics(metrics, **store);
   };
-  const Result<void> result =
-      (*runtime)->run_loop({collect_metrics, [&] { return node.check_health(); }});
+  const Result<void> result = (*runtime)->run_loop(
+      node.get_messenger(), {collect_metrics, [&] { return node.check_health(); }});
   if (!result && !is_handing_over && has_damage_marker(file_system)) {
     return NodeExit::FoundIndexDamage;
   }

@@ -1,6 +1,6 @@
 #include "metrics/metrics_server.h"
 
-#include <future>
+#include <atomic>
 #include <thread>
 
 #include "common/assertion.h"
@@ -14,23 +14,35 @@ constexpr Duration kSourceTimeout = 2s;
 constexpr Duration kConnectionTimeout = 10s;
 constexpr size_t kMaxConnectionCount = 32;
 
-HttpResponse make_response(unsigned status, std::string body) {
+using ResponseCallback = Callback<HttpResponse>;
+
+HttpResponse make_response(unsigned status, std::string body,
+                           const char* content_type = "text/plain; version=0.0.4; charset=utf-8") {
   HttpResponse response{.status = status, .text = std::move(body)};
-  response.headers.add_field("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+  response.headers.add_field("Content-Type", content_type);
   response.headers.add_field("Allow", "GET");
   return response;
 }
 
-HttpResponse make_metrics_response(const MetricsSource& source) {
+HttpResponse make_stall_response() { return make_response(503, "the event loop is stalled\n"); }
+
+void query_metrics(const MetricsSource& source, ResponseCallback on_done) {
   MetricSet metrics;
   source.collect_metrics(metrics);
   metrics.add_process_metrics();
-  return make_response(200, metrics.format_text());
+  on_done(make_response(200, metrics.format_text()));
 }
 
-HttpResponse make_health_response(const MetricsSource& source) {
+void query_health(const MetricsSource& source, ResponseCallback on_done) {
   const Result<void> health = source.check_health();
-  return health ? make_response(200, "ok\n") : make_response(503, health.error().message + "\n");
+  on_done(health ? make_response(200, "ok\n") : make_response(503, health.error().message + "\n"));
+}
+
+void query_targets(const MetricsSource& source, ResponseCallback on_done) {
+  source.list_targets([on_done = std::move(on_done)](const Result<std::string>& document) mutable {
+    on_done(document ? make_response(200, *document, "application/json")
+                     : make_response(503, document.error().message + "\n"));
+  });
 }
 
 class ThreadedMetricsServer final : public MetricsServer, private net::Listener::Handler {
@@ -65,35 +77,47 @@ class ThreadedMetricsServer final : public MetricsServer, private net::Listener:
     if (!co_await connection.wait_for_request()) co_return;
     const HttpResult<HttpRequest> request = co_await connection.read_request();
     connection.disable_reuse();
-    std::ignore = co_await connection.write_response(answer_request(request));
+    HttpResponse response = co_await answer_request(request);
+    std::ignore = co_await connection.write_response(std::move(response));
     co_await connection.drain_input();
   }
 
-  HttpResponse answer_request(const HttpResult<HttpRequest>& request) {
+  Task<HttpResponse> answer_request(const HttpResult<HttpRequest>& request) {
     if (!request) {
-      return make_response(request.error().code.http_status, request.error().message + "\n");
+      co_return make_response(request.error().code.http_status, request.error().message + "\n");
     }
-    if (request->method != "GET") return make_response(405, "only GET is supported\n");
-    if (request->target.path == "/metrics") return query_source(make_metrics_response);
-    if (request->target.path == "/health") return query_source(make_health_response);
-    return make_response(404, "the paths are /metrics and /health\n");
+    if (request->method != "GET") co_return make_response(405, "only GET is supported\n");
+    const std::string& path = request->target.path;
+    if (path == "/metrics") co_return co_await query_source(query_metrics);
+    if (path == "/health") co_return co_await query_source(query_health);
+    if (path == "/targets" && source_.list_targets) co_return co_await query_source(query_targets);
+    co_return make_response(404, "the paths are /metrics, /health and, on a monitor, /targets\n");
   }
 
-  HttpResponse query_source(HttpResponse (*query)(const MetricsSource&)) {
-    // At most one query waits for a stalled executor.
-    if (!response_.valid() || response_.wait_for(0s) == std::future_status::ready) {
-      std::packaged_task<HttpResponse()> task(std::bind_front(query, source_));
-      response_ = task.get_future();
-      executor_(std::move(task));
-      if (response_.wait_for(kSourceTimeout) == std::future_status::ready) return response_.get();
-    }
-    return make_response(503, "the event loop is stalled\n");
+  Task<HttpResponse> query_source(void (*query)(const MetricsSource&, ResponseCallback)) {
+    if (waiting_query_count_ >= kMaxConnectionCount) co_return make_stall_response();
+    ++waiting_query_count_;
+    const Future<HttpResponse> response;
+    auto on_done = guard_.bind([this, set_response = response.get_callback()](HttpResponse value) {
+      loop_.post(
+          [set_response, value = std::move(value)]() mutable { set_response(std::move(value)); });
+    });
+    executor_(guard_.bind([this, query, on_done] {
+      --waiting_query_count_;
+      query(source_, on_done);
+    }));
+    Timer timer(loop_);
+    timer.start(kSourceTimeout, [&] { response.get_callback()(make_stall_response()); });
+    co_return co_await response;
   }
 
   Executor executor_;
   MetricsSource source_;
   Address address_;
-  std::future<HttpResponse> response_;
+  // The queries that the executor has not yet started.
+  std::atomic<size_t> waiting_query_count_ = 0;
+  // Checked only on the thread of the executor, which also destroys the server.
+  LifetimeGuard guard_;
   EventLoop loop_;
   net::Listener listener_;
   TaskScope connections_;

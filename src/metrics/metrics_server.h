@@ -13,9 +13,11 @@ struct MetricsSource {
   std::function<void(MetricSet&)> collect_metrics;
   // The message of an error says why the process cannot serve.
   std::function<Result<void>()> check_health;
+  // If set, passes the JSON document of GET /targets to its argument, now or later.
+  std::function<void(Callback<Result<std::string>>)> list_targets;
 };
 
-// Serves GET /metrics and GET /health over HTTP, on one thread that sleeps between requests.
+// Serves /metrics, /health and /targets over HTTP, on one thread that sleeps between requests.
 class MetricsServer {
  public:
   // Runs its argument on the thread that owns the source's state. Called on the server's thread.

@@ -64,6 +64,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         [this](std::string_view name) { return find_key(name); });
   }
 
+  Messenger& get_messenger() override { return messenger_; }
   bool is_leader() const override { return replica_.is_leader(); }
   paxos::Status get_paxos_status() const override { return replica_.get_status(); }
   MapPointer get_map() const override { return state_.get_map(); }

@@ -9,6 +9,8 @@
 
 namespace reckon {
 
+class Messenger;
+
 // The first state of a cluster. It is the same for every monitor.
 struct ClusterSeed {
   ClusterId cluster_id;
@@ -42,6 +44,7 @@ class Monitor {
                                                 Transport& transport, FileSystem& file_system);
   virtual ~Monitor() = default;
 
+  virtual Messenger& get_messenger() = 0;
   virtual bool is_leader() const = 0;
   virtual paxos::Status get_paxos_status() const = 0;
   virtual MonitorStatistics get_statistics() const = 0;

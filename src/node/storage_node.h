@@ -38,6 +38,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   MapPointer get_map() const { return maps_.get_map(); }
   // Null while get_map() is.
   const PgHost* get_pg_host() const { return pg_host_.get(); }
+  Messenger& get_messenger() { return messenger_; }
 
   // Calls `listener` with each map that the node applies.
   void add_map_listener(Callback<const MapPointer&> listener);

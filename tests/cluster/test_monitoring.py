@@ -42,11 +42,12 @@ def start_prometheus(cluster):
     """Returns a function that evaluates a query on the metrics of the cluster's daemons."""
     address = f"127.0.0.1:{cluster.enter_context(reserve_ports()).getsockname()[1] - 1}"
     config_path = cluster.directory / "prometheus.yml"
-    targets = list(map(cluster.get_metrics_address, cluster.daemons))
+    sources = [{"url": f"http://{cluster.get_metrics_address(monitor)}/targets",
+                "refresh_interval": "3s"} for monitor in cluster.monitors]
     config_path.write_text(json.dumps({
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
         "rule_files": [str(REPOSITORY / "deploy/prometheus/alerts.yml")],
-        "scrape_configs": [{"job_name": "reckon", "static_configs": [{"targets": targets}]}],
+        "scrape_configs": [{"job_name": "reckon", "http_sd_configs": sources}],
     }))
     cluster.enter_context(start_process(
         "prometheus", f"--config.file={config_path}", f"--web.listen-address={address}",
@@ -70,6 +71,37 @@ def test_prometheus_answers_the_dashboard_and_alerts_on_a_dead_rack(cluster):
     wait_until(lambda: evaluate_query("reckon_cluster_healthy == 1"), "health")
     cluster.run_launcher("kill", "--rack=rack0")
     wait_until(lambda: evaluate_query('ALERTS{alertname="ReckonDegraded"}'), "a pending alert")
+
+
+@needs_promtool
+def test_prometheus_discovers_new_and_restarted_nodes_and_keeps_dead_ones(cluster):
+    evaluate_query = start_prometheus(cluster)
+
+    def wait_for_instances(query, daemons):
+        wait_until(lambda: sorted(row["metric"]["instance"] for row in evaluate_query(query) or [])
+                   == sorted(map(str, daemons)), f"{query} to return {daemons}")
+
+    wait_for_instances("up == 1", cluster.daemons)
+    dead_daemons = [cluster.monitors[0], cluster.nodes[0]]
+    cluster.kill_daemons(dead_daemons)
+    new_node = cluster.add_node("rack3")
+    wait_for_instances('up{role="node",rack="rack3"} == 1', [new_node])
+    wait_for_instances("up == 0", dead_daemons)
+    # The node gets another port.
+    cluster.start_daemons(cluster.nodes[:1])
+    wait_for_instances("reckon_node_serving == 1", cluster.nodes)
+
+
+def test_targets_have_the_advertised_host_instead_of_a_wildcard(start_routed_cluster):
+    cluster = start_routed_cluster(monitor_count=1, node_count=3)
+    monitor, node = cluster.monitors[0], cluster.nodes[0]
+    cluster.kill_daemons([node])
+    cluster.get_extra_arguments = lambda daemon: ["--metrics-listen=0.0.0.0:9200"]
+    cluster.start_daemons([node])
+    command = [*cluster.get_command_prefix(monitor), "curl", "--silent", "--noproxy", "*",
+               f"http://{cluster.get_metrics_address(monitor)}/targets"]
+    expected_target = f'"{cluster.network.ips[node]}:9200"'
+    wait_until(lambda: expected_target in run_command(*command).stdout.decode(), expected_target)
 
 
 def test_exported_metrics_are_those_in_the_manual_and_cover_the_alert_rules(cluster, gateway, s3):
