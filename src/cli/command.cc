@@ -64,13 +64,20 @@ template <typename T, typename Element>
 constexpr bool kHolds = std::is_same_v<T, Element> || std::is_same_v<T, std::optional<Element>> ||
                         std::is_same_v<T, std::vector<Element>>;
 
+// Returns text such as "reckon pool create".
+std::string get_command_path(const CLI::App& app) {
+  std::string path = app.get_name();
+  for (const CLI::App* parent = app.get_parent(); parent != nullptr;
+       parent = parent->get_parent()) {
+    path = fmt::format("{} {}", parent->get_name(), path);
+  }
+  return path;
+}
+
 std::string describe_usage_error(const CLI::App* root, const CLI::Error& error) {
   const CLI::App* app = root;
-  std::string path = app->get_name();
-  while (!app->get_subcommands().empty()) {
-    app = app->get_subcommands().front();
-    path += " " + app->get_name();
-  }
+  while (!app->get_subcommands().empty()) app = app->get_subcommands().front();
+  const std::string path = get_command_path(*app);
   std::string message = error.what();
   if (app->get_require_subcommand_min() > 0) {
     if (app->remaining().empty()) return root->help();
@@ -213,14 +220,20 @@ std::vector<std::string> Command::get_option_names() const {
 }
 
 void Command::set_callback(std::function<Result<void>()> callback) const {
-  app_->final_callback([callback = std::move(callback)] {
-    Result<void> result = callback();
+  app_->final_callback([app = app_, callback = std::move(callback)] {
+    Result<void> result;
+    try {
+      result = callback();
+    } catch (const std::system_error& error) {
+      // The process is out of file descriptors or threads, or cannot write its output.
+      result = make_error(ErrorCode::IoError, "{}", error.what());
+    }
     if (std::fflush(stdout) != 0 && result) {
       result = make_error(ErrorCode::IoError, "cannot write to standard output: {}",
                           std::strerror(errno));
     }
     if (result) return;
-    fmt::print(stderr, "error: {}\n", result.error().message);
+    fmt::print(stderr, "error: {}: {}\n", get_command_path(*app), result.error().message);
     throw CLI::RuntimeError(get_exit_code(result.error().code));
   });
 }

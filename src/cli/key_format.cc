@@ -7,10 +7,6 @@
 namespace reckon {
 namespace {
 
-const std::string& get_role_name(Role role) {
-  return get_role_names().at(static_cast<size_t>(role));
-}
-
 std::vector<std::string> list_pools_with_right(const AccessKey& key, bool PoolRights::* right) {
   std::vector<std::string> pool_names;
   if (key.role == Role::Admin || key.role == Role::Gateway) pool_names.emplace_back("*");
@@ -21,11 +17,6 @@ std::vector<std::string> list_pools_with_right(const AccessKey& key, bool PoolRi
 }
 
 }  // namespace
-
-const std::vector<std::string>& get_role_names() {
-  static const std::vector<std::string> names{"client", "node", "monitor", "admin", "gateway"};
-  return names;
-}
 
 Json make_key_json(const AccessKey& key) {
   return {{"name", key.name},

@@ -3,12 +3,9 @@
 // The text and JSON forms of access keys, without their secrets.
 
 #include "cli/output.h"
-#include "runtime/access_key.h"
+#include "runtime/role_names.h"
 
 namespace reckon {
-
-// Indexed by Role.
-const std::vector<std::string>& get_role_names();
 
 Json make_key_json(const AccessKey& key);
 Json make_key_array(const std::vector<AccessKey>& keys);

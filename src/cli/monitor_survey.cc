@@ -8,6 +8,7 @@ Result<MonitorSurvey> survey_monitors(AdminConnection& admin) {
   const auto& newest = *std::ranges::max_element(replies, {}, [](const auto& reply) {
     return reply ? std::optional(reply->applied_index) : std::nullopt;
   });
+  if (has_error_code(newest, ErrorCode::AccessDenied)) return forward_error(newest);
   if (!newest) {
     return make_error(newest.error().code, "no monitor answered ({}): {}",
                       fmt::join(configured_addresses, ", "), newest.error().message);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assertion.h"
+#include "runtime/role_names.h"
 
 namespace reckon {
 namespace {
@@ -162,14 +163,20 @@ Result<Messenger::Route*> Messenger::find_route(MessageType type, const PeerKey&
   const auto route = routes_.find(type);
   if (route == routes_.end()) {
     if (unhandled_error_) return tl::unexpected(*unhandled_error_);
-    return make_error(ErrorCode::ProtocolError, "unsupported message type {}", type);
+    return make_error(ErrorCode::ProtocolError,
+                      "this server's release does not support the request (type {})", type);
   }
   const bool is_allowed = peer_key
                               ? std::ranges::count(route->second.allowed_roles, peer_key->role) > 0
                               : route->second.allows_reverse_calls;
   if (is_allowed) return &route->second;
-  return make_error(ErrorCode::AccessDenied, "the role of this key does not permit message type {}",
-                    type);
+  if (!peer_key) {
+    return make_error(ErrorCode::AccessDenied, "a reverse connection cannot carry request type {}",
+                      type);
+  }
+  return make_error(ErrorCode::AccessDenied, "key {:?} has role {}, but needs role {}",
+                    peer_key->name, get_role_name(peer_key->role),
+                    get_role_name(route->second.allowed_roles.at(0)));
 }
 
 void Messenger::handle_reply(ConnectionId connection, Frame frame) {

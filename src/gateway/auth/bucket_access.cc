@@ -12,6 +12,25 @@ std::optional<BucketInfo> find_cached_bucket(const Services& services, const std
   return entry == directory->buckets.end() ? std::nullopt : std::optional(entry->second);
 }
 
+std::string_view describe_permission(Permission permission) {
+  switch (permission) {
+    case Permission::Read:
+    case Permission::ReadSettings:
+      return "the right to read";
+    case Permission::Write:
+      return "the right to write";
+    case Permission::ReadWrite:
+      return "the rights to read and write";
+    case Permission::Inspect:
+      return "the right to read or write";
+    case Permission::Manage:
+      return "the rights to read and write, without a token, to manage";
+    case Permission::Publish:
+      break;
+  }
+  return "role admin, without a token, to publish";
+}
+
 S3Result<void> check_bucket_permission(const S3Request& request, Permission permission,
                                        const ObjectPath& path,
                                        const std::optional<BucketInfo>& bucket) {
@@ -21,9 +40,9 @@ S3Result<void> check_bucket_permission(const S3Request& request, Permission perm
     if (bucket && bucket->settings.is_public) return {};
   }
   if (!identity.access_key) return make_http_error(kAccessDenied, "the request has no credentials");
-  return make_http_error(kAccessDenied, "{}key {:?} does not permit this operation on {:?}",
+  return make_http_error(kAccessDenied, "{}key {:?} needs {} {:?}",
                          identity.token ? "the token of " : "", identity.access_key->name,
-                         path.pool + "/" + path.key);
+                         describe_permission(permission), path.pool + "/" + path.key);
 }
 
 // The directory may have changed since the request was authenticated.
