@@ -94,6 +94,14 @@ std::unique_ptr<Call> bind_finish(const WriterPointer& writer) {
                    FinishOptions{});
 }
 
+void translate_system_error(std::exception_ptr exception) {
+  try {
+    std::rethrow_exception(std::move(exception));
+  } catch (const std::system_error& error) {
+    PyErr_SetObject(PyExc_OSError, py::make_tuple(error.code().value(), error.what()).ptr());
+  }
+}
+
 void define_calls(const py::module_& module) {
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
       .def(py::init())
@@ -140,6 +148,7 @@ void define_client(const py::module_& module) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
+  py::register_local_exception_translator(translate_system_error);
   define_calls(module);
   define_streams(module);
   define_client(module);

@@ -19,6 +19,17 @@ std::string make_gateway_name(const GatewayOptions& options) {
   return fmt::format("{}@{}", options.listen_address, system.nodename).substr(0, kMaxLabelSize);
 }
 
+// Idle HTTP connections must leave descriptors for the connections to the cluster.
+GatewayOptions apply_descriptor_limit(GatewayOptions options) {
+  if (const size_t limit = get_process_connection_limit() / 2;
+      options.max_connection_count > limit) {
+    spdlog::warn("the descriptor limit lowers gateway.max_connection_count from {} to {}",
+                 options.max_connection_count, limit);
+    options.max_connection_count = limit;
+  }
+  return options;
+}
+
 class ThreadedGateway final : public Gateway, private net::Listener::Handler {
  public:
   ThreadedGateway(EventLoop& loop, const ClientConfig& config, const GatewayOptions& options)
@@ -127,7 +138,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
 
 Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& loop, const ClientConfig& config,
                                                 const GatewayOptions& options) {
-  auto gateway = std::make_unique<ThreadedGateway>(loop, config, options);
+  auto gateway = std::make_unique<ThreadedGateway>(loop, config, apply_descriptor_limit(options));
   RECKON_RETURN_IF_ERROR(gateway->start_serving());
   return gateway;
 }

@@ -16,8 +16,8 @@ class CertificateSource {
       : certificate_path_(std::move(certificate_path)),
         private_key_path_(std::move(private_key_path)) {}
 
-  // Loads the files if they have changed since the last call. A failure keeps the previous context.
-  // Only one thread may call it.
+  // Loads the files if they have changed since the last success. A failure keeps the previous
+  // context. Only one thread may call it.
   Result<void> load_changed_files();
 
   // Thread-safe.
@@ -27,6 +27,7 @@ class CertificateSource {
   const std::string certificate_path_;
   const std::string private_key_path_;
   std::optional<std::array<std::filesystem::file_time_type, 2>> modification_times_;
+  bool has_failed_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<SSL_CTX> context_;
 };

@@ -1,9 +1,12 @@
 #include "net/event_loop.h"
 
 #include <sys/eventfd.h>
+#include <sys/random.h>
 #include <sys/timerfd.h>
 
 #include <csignal>
+
+#include "common/assertion.h"
 
 namespace reckon {
 namespace {
@@ -28,8 +31,9 @@ FileDescriptor create_eventfd() {
 }
 
 std::mt19937_64 create_random_generator() {
-  std::random_device device("/dev/urandom");
-  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
+  std::array<uint32_t, 6> words{};
+  RECKON_ASSERT(::getentropy(words.data(), sizeof words) == 0, "errno is {}", errno);
+  std::seed_seq seed(words.begin(), words.end());
   return std::mt19937_64(seed);
 }
 

@@ -50,6 +50,16 @@ void CallDispatcher::close() {
       lock, [&] { return caller_count_ + pending_call_count_ + detached_call_count_ == 0; });
 }
 
+bool CallDispatcher::try_create_loop() {
+  const Lock lock(mutex_);
+  try {
+    get_loop();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
 RequestRouter& CallDispatcher::add_stream() {
   const Lock lock(mutex_);
   RequestRouter& router = get_loop().core.get_router();

@@ -32,6 +32,8 @@ class CallDispatcher {
   void fail_calls();
   // Waits until no asynchronous call is in flight.
   void wait_for_completions();
+  // Returns false if the process lacks the descriptors for the loop.
+  bool try_create_loop();
 
   template <typename T, typename Start>
   Result<T> run_call(Start start) {

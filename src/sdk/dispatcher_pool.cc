@@ -34,6 +34,10 @@ DispatcherPool::Slot& DispatcherPool::acquire_slot() {
   Slot* selected = &slots_.front();
   for (size_t index = 0; index < slot_count; ++index) {
     Slot& slot = slots_[index];
+    if (index > 0 && !slot.is_usable) {
+      if (!slot.dispatcher.try_create_loop()) break;
+      slot.is_usable = true;
+    }
     size_t caller_count = slot.caller_count;
     if (caller_count == 0 && slot.caller_count.compare_exchange_strong(caller_count, 1))
       return slot;

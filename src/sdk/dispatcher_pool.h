@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sdk/call_dispatcher.h"
 #include "sdk/loop_count_estimator.h"
 
@@ -24,13 +26,13 @@ class DispatcherPool {
   template <typename T, typename Start>
   Result<T> run_object_call(Start start, size_t request_size_bytes = 0) {
     Slot& slot = acquire_slot();
+    const absl::Cleanup release_slot = [&] { --slot.caller_count; };
     Result<T> result = slot.dispatcher.run_call<T>(std::move(start));
     size_t size_bytes = request_size_bytes;
     if constexpr (std::is_same_v<T, Object>) size_bytes += result ? result->data.size() : 0;
     if (result || result.error().code == ErrorCode::NotFound) {
       estimator_.record_call(size_bytes, LoopCountEstimator::Clock::now());
     }
-    --slot.caller_count;
     return result;
   }
 
@@ -42,6 +44,8 @@ class DispatcherPool {
 
     CallDispatcher dispatcher;
     std::atomic<size_t> caller_count = 0;
+    // Set once a further loop has got its descriptors.
+    std::atomic<bool> is_usable = false;
   };
 
   // Increments `caller_count` of the first usable slot that has the fewest callers.

@@ -13,11 +13,9 @@ constexpr Duration kMinEvictionAge = 1s;
 // A request may take a further `slow_request_threshold` for each such part of its bodies.
 constexpr uint64_t kBytesPerSlowThreshold = 16 * kMiB;
 
-// HTTP connections may take up to half of the descriptors, and the workers' clients share the rest.
+// The workers' clients share the descriptors that HTTP connections may not take.
 size_t get_node_connection_limit(const GatewayOptions& options) {
-  const size_t total_count = get_process_connection_limit();
-  return (total_count - std::min<size_t>(options.max_connection_count, total_count / 2)) /
-         options.thread_count;
+  return (get_process_connection_limit() - options.max_connection_count) / options.thread_count;
 }
 
 // Leaves out the query, which may hold a signature.
