@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <arpa/inet.h>
 
 #include "gateway/auth/bucket_access.h"
 #include "gateway/auth/public_access.h"
@@ -11,7 +12,29 @@
 namespace reckon::gateway {
 namespace {
 
-S3Result<void> validate_bucket_name(std::string_view name) {
+// GetBucketLocation's empty answer stands for this region.
+constexpr const char* kRegion = "us-east-1";
+constexpr uint64_t kMaxBucketPageSize = 10'000;
+
+S3Result<void> validate_bucket_features(const FieldList& headers) {
+  if (to_lower_case(headers.find_value("x-amz-bucket-object-lock-enabled").value_or("false")) !=
+      "false") {
+    return make_http_error(kNotImplemented, "object lock is not supported");
+  }
+  // Objects have no owner apart from their bucket, so these two mean the same.
+  const std::string_view ownership =
+      headers.find_value("x-amz-object-ownership").value_or("ObjectWriter");
+  if (ownership == "ObjectWriter" || ownership == "BucketOwnerPreferred") return {};
+  return make_http_error(kNotImplemented, "x-amz-object-ownership {:?} is not supported",
+                         ownership);
+}
+
+S3Result<void> validate_bucket_name(const std::string& name) {
+  if (in_addr address{};
+      name.find("..") != std::string::npos || ::inet_pton(AF_INET, name.c_str(), &address) == 1) {
+    return make_http_error(kInvalidBucketName,
+                           "the bucket name {:?} has adjacent periods or is an IP address", name);
+  }
   const auto is_alphanumeric = [](char character) {
     return absl::ascii_islower(character) || absl::ascii_isdigit(character);
   };
@@ -35,13 +58,19 @@ ResponseTask handle_list_buckets(const S3Request& request) {
     co_return make_http_error(kAccessDenied, "the request has no credentials");
   }
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_current_directory(request.services));
-  S3Result<uint64_t> remaining_count = request.parse_integer_parameter("max-buckets", UINT64_MAX);
-  if (remaining_count.value_or(0) == 0) {
-    co_return make_http_error(kInvalidArgument, "max-buckets must be a positive integer");
+  S3Result<uint64_t> remaining_count =
+      request.parse_integer_parameter("max-buckets", kMaxBucketPageSize);
+  if (remaining_count.value_or(0) == 0 || *remaining_count > kMaxBucketPageSize) {
+    co_return make_http_error(kInvalidArgument, "max-buckets must be from 1 to {}",
+                              kMaxBucketPageSize);
   }
   XmlWriter xml("ListAllMyBucketsResult");
   xml.add_user("Owner", request.identity.access_key->name);
+  const FieldList& query = request.http.target.query;
+  if (const auto prefix = query.find_value("prefix")) xml.add_text("Prefix", *prefix);
   xml.open_element("Buckets");
+  if (query.find_value("bucket-region").value_or(kRegion) != kRegion)
+    co_return xml.finish_response();
   const DirectoryPointer directory = request.services.shared.directory.get_directory();
   for (const auto& [name, bucket] : directory->buckets) {
     if (bucket.settings.is_deleted || !name.starts_with(request.get_parameter("prefix")) ||
@@ -57,6 +86,7 @@ ResponseTask handle_list_buckets(const S3Request& request) {
     xml.open_element("Bucket");
     xml.add_text("Name", name);
     xml.add_text("CreationDate", format_iso_date(bucket.settings.creation_time));
+    xml.add_text("BucketRegion", kRegion);
     xml.close_element();
   }
   co_return xml.finish_response();
@@ -67,6 +97,7 @@ ResponseTask handle_create_bucket(const S3Request& request) {
   const std::string& name = request.bucket_name;
   const auto is_public = parse_public_access(request);
   RECKON_CO_RETURN_IF_ERROR(is_public);
+  RECKON_CO_RETURN_IF_ERROR(validate_bucket_features(request.http.headers));
   RECKON_CO_RETURN_IF_ERROR(
       (co_await request.read_document()).and_then(validate_bucket_configuration));
   // A pool from `reckon pool create` need not have a valid bucket name.
@@ -101,7 +132,10 @@ ResponseTask handle_head_bucket(const S3Request& request) {
   const Result<ObjectStat> stat =
       co_await stat_object(request, {request.path.pool, request.bucket_name});
   if (!has_error_code(stat, ErrorCode::NotFound)) RECKON_CO_RETURN_IF_ERROR(stat);
-  co_return HttpResponse();
+  HttpResponse response;
+  response.headers.add_field("x-amz-bucket-region", kRegion);
+  response.headers.add_field("x-amz-access-point-alias", "false");
+  co_return response;
 }
 
 ResponseTask handle_delete_bucket(const S3Request& request) {

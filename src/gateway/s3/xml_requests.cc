@@ -52,9 +52,9 @@ S3Result<void> check_child_names(pugi::xml_node parent,
 }
 
 S3Result<CompletedPart> parse_part(pugi::xml_node element) {
-  RECKON_RETURN_IF_ERROR(
-      check_child_names(element, {"PartNumber", "ETag", "ChecksumCRC32", "ChecksumCRC32C",
-                                  "ChecksumCRC64NVME", "ChecksumSHA1", "ChecksumSHA256"}));
+  RECKON_RETURN_IF_ERROR(check_child_names(
+      element, {"PartNumber", "ETag", "ChecksumCRC32", "ChecksumCRC32C", "ChecksumCRC64NVME",
+                "ChecksumSHA1", "ChecksumSHA256", "ChecksumMD5"}));
   const uint64_t number =
       parse_integer(trim_whitespace(get_text(element.child("PartNumber")))).value_or(0);
   if (number < 1 || number > kMaxPartNumber) {

@@ -60,6 +60,18 @@ Account select_account(const Identity& identity, const HttpRequest& http,
                          holds_secret ? "" : address.substr(0, address.rfind(':')));
 }
 
+// Every response shows the requesting key as the owner.
+S3Result<void> check_expected_owner(const Identity& identity, const FieldList& headers) {
+  for (const char* name : {"x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"}) {
+    const std::optional<std::string_view> owner = headers.find_value(name);
+    if (owner && (!identity.access_key || owner != identity.access_key->name)) {
+      return make_http_error(kAccessDenied, "{} is {:?}, which is not the request's access key",
+                             name, *owner);
+    }
+  }
+  return {};
+}
+
 ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& body,
                              ObjectPath path, RequestContext& context) {
   S3Result<Identity> identity = authenticate_request(
@@ -71,6 +83,7 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
   RECKON_CO_RETURN_IF_ERROR(found_route);
   const Route& route = **found_route;
   context.operation_name = route.operation_name;
+  RECKON_CO_RETURN_IF_ERROR(check_expected_owner(*identity, http.headers));
 
   const Account account = select_account(*identity, http, context.peer_address);
   Reservation admission(services.shared.requests, account);
@@ -128,10 +141,12 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
   co_return result;
 }
 
-HttpResponse make_error_response(const S3Error& error, std::string_view request_id) {
+HttpResponse make_error_response(const S3Error& error, std::string_view request_id,
+                                 std::string_view path) {
   XmlWriter xml("Error", "");
   xml.add_text("Code", error.code.name);
   xml.add_text("Message", error.message);
+  if (!path.empty()) xml.add_text("Resource", path);
   xml.add_text("RequestId", request_id);
   HttpResponse response = xml.finish_response();
   response.status = error.code.http_status;

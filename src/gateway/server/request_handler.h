@@ -21,6 +21,7 @@ struct RequestContext {
 ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& body,
                             RequestContext& context);
 
-HttpResponse make_error_response(const S3Error& error, std::string_view request_id);
+HttpResponse make_error_response(const S3Error& error, std::string_view request_id,
+                                 std::string_view path = {});
 
 }  // namespace reckon::gateway

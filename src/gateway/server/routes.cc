@@ -11,9 +11,9 @@ using enum Permission;
 
 // Other headers belong to HTTP, proxies or browsers, and do not change what a request means.
 const Patterns kCheckedHeaders{"x-amz-*", "if-*", "content-range"};
-const Patterns kCommonHeaders{"x-amz-date",       "x-amz-content-sha256",
-                              "x-amz-user-agent", "x-amz-api-version",
-                              "x-amz-te",         "x-amz-cf-id"};
+const Patterns kCommonHeaders{
+    "x-amz-date", "x-amz-content-sha256", "x-amz-user-agent",    "x-amz-api-version",
+    "x-amz-te",   "x-amz-cf-id",          "x-amz-request-payer", "x-amz-expected-bucket-owner"};
 // These describe a response. s3cmd repeats them in a copy.
 const Patterns kResponseHeaders{"x-amz-tagging-count", "x-amz-missing-meta", "x-amz-mp-parts-count",
                                 "x-amz-request-id"};
@@ -28,10 +28,12 @@ const Patterns kReadHeaders{"if-*", "x-amz-checksum-mode"};
 const Patterns kWriteConditions{"if-match", "if-none-match"};
 const Patterns kSettings{"x-amz-meta-*", "x-amz-acl", "x-amz-storage-class", "x-amz-tagging"};
 const Patterns kChecksums{
-    "x-amz-checksum-crc32", "x-amz-checksum-crc32c",       "x-amz-checksum-crc64nvme",
-    "x-amz-checksum-sha1",  "x-amz-checksum-sha256",       "x-amz-sdk-checksum-algorithm",
-    "x-amz-trailer",        "x-amz-decoded-content-length"};
-const Patterns kCopyConditions{"x-amz-copy-source-if-*"};
+    "x-amz-checksum-crc32", "x-amz-checksum-crc32c",        "x-amz-checksum-crc64nvme",
+    "x-amz-checksum-sha1",  "x-amz-checksum-sha256",        "x-amz-sdk-checksum-algorithm",
+    "x-amz-trailer",        "x-amz-decoded-content-length", "x-amz-checksum-md5"};
+const Patterns kCopyConditions{"x-amz-copy-source-if-*", "x-amz-source-expected-bucket-owner"};
+// Its only value, RestoreStatus, concerns archived objects.
+const Patterns kListHeaders{"x-amz-optional-object-attributes"};
 
 // The first match applies.
 // clang-format off
@@ -74,11 +76,12 @@ const std::vector<Route> kRoutes{
 
     {"ListObjectsV2", "GET", Bucket, {"list-type"}, handle_list_objects_v2, Read,
      {"prefix", "delimiter", "encoding-type", "max-keys", "start-after", "continuation-token",
-      "fetch-owner"}},
+      "fetch-owner"}, {kListHeaders}},
     {"ListMultipartUploads", "GET", Bucket, {"uploads"}, handle_list_uploads, Write,
      {"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
     {"ListObjectVersions", "GET", Bucket, {"versions"}, handle_list_object_versions, Read,
-     {"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"}},
+     {"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"},
+     {kListHeaders}},
     {"GetBucketVersioning", "GET", Bucket, {"versioning"}, handle_get_bucket_versioning, Inspect},
     {"GetBucketCors", "GET", Bucket, {"cors"}, handle_get_bucket_cors, Manage},
     {"PutBucketCors", "PUT", Bucket, {"cors"}, handle_put_bucket_cors, Manage, {}, {kChecksums}},
@@ -86,16 +89,17 @@ const std::vector<Route> kRoutes{
     {"GetBucketLocation", "GET", Bucket, {"location"}, handle_get_bucket_location, Inspect},
     {"GetBucketAcl", "GET", Bucket, {"acl"}, handle_get_bucket_acl, Manage},
     {"ListObjects", "GET", Bucket, {}, handle_list_objects, Read,
-     {"prefix", "delimiter", "encoding-type", "max-keys", "marker"}},
+     {"prefix", "delimiter", "encoding-type", "max-keys", "marker"}, {kListHeaders}},
     {"HeadBucket", "HEAD", Bucket, {}, handle_head_bucket, Inspect},
     {"PutBucketAcl", "PUT", Bucket, {"acl"}, handle_put_bucket_acl, Manage,
      {}, {kChecksums, {"x-amz-acl"}}},
-    {"CreateBucket", "PUT", Bucket, {}, handle_create_bucket, Manage, {}, {{"x-amz-acl"}}},
+    {"CreateBucket", "PUT", Bucket, {}, handle_create_bucket, Manage,
+     {}, {{"x-amz-acl", "x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}}},
     {"DeleteObjects", "POST", Bucket, {"delete"}, handle_delete_objects, Write, {}, {kChecksums}},
     {"DeleteBucket", "DELETE", Bucket, {}, handle_delete_bucket, Manage},
 
     {"ListBuckets", "GET", Service, {}, handle_list_buckets, Inspect,
-     {"prefix", "max-buckets", "continuation-token"}},
+     {"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 };
 // clang-format on
 

@@ -126,7 +126,8 @@ Task<void> Worker::serve_request(const ClientSocket& socket, HttpConnection& con
               : forward_error(request);
 
   HttpResponse response =
-      result ? std::move(*result) : make_error_response(result.error(), request_id);
+      result ? std::move(*result)
+             : make_error_response(result.error(), request_id, request ? request->target.path : "");
   response.headers.add_field("Date", format_http_date(to_http_time(loop_.get_wall_time())));
   response.headers.add_field("x-amz-request-id", request_id);
   const unsigned status = response.status;
