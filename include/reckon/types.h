@@ -30,6 +30,7 @@ inline constexpr std::chrono::nanoseconds kDefaultTimeout = std::chrono::seconds
 inline constexpr uint64_t kMaxPutSize = uint64_t{5} << 30;
 inline constexpr uint32_t kMaxPartNumber = 10'000;
 inline constexpr size_t kMaxListLimit = 10'000;
+inline constexpr std::chrono::seconds kMaxExpiresIn = std::chrono::hours(24 * 36'500);
 
 struct ObjectStat {
   Version version = 0;
@@ -37,6 +38,8 @@ struct ObjectStat {
   std::chrono::system_clock::time_point modified_time;
   std::string tag;
   Metadata metadata;
+  // Set by PutOptions::expires_in.
+  std::optional<std::chrono::system_clock::time_point> expiry_time;
 };
 
 struct Object {
@@ -59,6 +62,9 @@ struct PutOptions {
   bool if_absent = false;
   std::optional<Version> if_version;
   std::chrono::nanoseconds timeout = kDefaultTimeout;
+  // The cluster deletes this version once it is this old: never earlier, and possibly later. From
+  // 1 s to kMaxExpiresIn. See docs/expiry.md.
+  std::optional<std::chrono::seconds> expires_in;
 };
 
 // Values that are known only at the end of a stream. Each replaces the one in PutOptions.

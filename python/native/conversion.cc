@@ -29,6 +29,15 @@ py::object adopt_reference(PyObject* object) {
        fmt::format("{} is {}; it must be {}", name, std::string(py::repr(value)), expected_range)});
 }
 
+using FloatSeconds = std::chrono::duration<double>;
+
+FloatSeconds parse_positive_seconds(py::handle seconds, std::string_view name) {
+  if (!PyNumber_Check(seconds.ptr())) raise_type_error(seconds, name, "a number of seconds");
+  const double value = py::float_(py::reinterpret_borrow<py::object>(seconds));
+  if (!(value > 0)) raise_range_error(seconds, name, "positive");
+  return FloatSeconds(value);
+}
+
 py::object import_type(const char* name) { return py::module_::import("reckon._types").attr(name); }
 
 py::object make_page(const py::list& entries, const ListPage& page) {
@@ -60,12 +69,17 @@ std::optional<uint64_t> parse_optional_unsigned(py::handle value, std::string_vi
 }
 
 std::chrono::nanoseconds parse_timeout(py::handle seconds) {
-  using Seconds = std::chrono::duration<double>;
-  if (!PyNumber_Check(seconds.ptr())) raise_type_error(seconds, "timeout", "a number of seconds");
-  const double value = py::float_(py::reinterpret_borrow<py::object>(seconds));
-  if (!(value > 0)) raise_range_error(seconds, "timeout", "positive");
   return std::chrono::ceil<std::chrono::nanoseconds>(
-      std::min<Seconds>(Seconds(value), std::chrono::years(1)));
+      std::min<FloatSeconds>(parse_positive_seconds(seconds, "timeout"), std::chrono::years(1)));
+}
+
+std::optional<std::chrono::seconds> parse_expires_in(py::handle seconds) {
+  if (seconds.is_none()) return std::nullopt;
+  const FloatSeconds value = parse_positive_seconds(seconds, "expires_in");
+  if (value > kMaxExpiresIn) {
+    raise_range_error(seconds, "expires_in", fmt::format("at most {}", kMaxExpiresIn.count()));
+  }
+  return std::chrono::ceil<std::chrono::seconds>(value);
 }
 
 Metadata parse_metadata(py::handle mapping) {
@@ -95,9 +109,13 @@ py::object convert_stat(const ObjectStat& stat) {
   for (const auto& [name, value] : stat.metadata) {
     metadata[convert_text(name)] = convert_text(value);
   }
-  const std::chrono::duration<double> modified_time = stat.modified_time.time_since_epoch();
+  const FloatSeconds modified_time = stat.modified_time.time_since_epoch();
+  py::object expiry_time = py::none();
+  if (stat.expiry_time) {
+    expiry_time = py::float_(FloatSeconds(stat.expiry_time->time_since_epoch()).count());
+  }
   return import_type("ObjectStat")(stat.version, stat.size_bytes, modified_time.count(),
-                                   convert_text(stat.tag), metadata);
+                                   convert_text(stat.tag), metadata, expiry_time);
 }
 
 py::object convert_object_data(const Object& object) {

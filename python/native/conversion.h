@@ -16,6 +16,8 @@ std::string parse_text(py::handle value, std::string_view name);
 uint64_t parse_unsigned(py::handle value, std::string_view name);
 std::optional<uint64_t> parse_optional_unsigned(py::handle value, std::string_view name);
 std::chrono::nanoseconds parse_timeout(py::handle seconds);
+// Accepts a number, which it rounds up, or None.
+std::optional<std::chrono::seconds> parse_expires_in(py::handle seconds);
 // Accepts a mapping or None.
 Metadata parse_metadata(py::handle mapping);
 // `buffer` must be contiguous. Copying lets the caller reuse it, and lets the client's threads free

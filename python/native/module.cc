@@ -17,9 +17,13 @@ py::object wrap_stream(ClientPointer client, std::unique_ptr<Stream> stream) {
 }
 
 PutOptions parse_put_options(py::handle metadata, py::handle tag, bool if_absent,
-                             py::handle if_version, py::handle timeout) {
-  return {parse_metadata(metadata), parse_text(tag, "tag"), if_absent,
-          parse_optional_unsigned(if_version, "if_version"), parse_timeout(timeout)};
+                             py::handle if_version, py::handle timeout, py::handle expires_in) {
+  return {parse_metadata(metadata),
+          parse_text(tag, "tag"),
+          if_absent,
+          parse_optional_unsigned(if_version, "if_version"),
+          parse_timeout(timeout),
+          parse_expires_in(expires_in)};
 }
 
 GetOptions parse_get_options(py::handle offset, py::handle length, py::handle timeout) {

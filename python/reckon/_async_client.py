@@ -27,10 +27,11 @@ class AsyncClient(BaseClient):
     async def put(
         self, pool: str, key: Key, data: ReadableBuffer, *,
         metadata: Mapping[str, str] | None = None, tag: str = "", if_absent: bool = False,
-        if_version: int | None = None, timeout: float = DEFAULT_TIMEOUT,
+        if_version: int | None = None, expires_in: float | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
     ) -> int:
         client = self._get_native_client()
-        options = PutOptions(metadata, tag, if_absent, if_version, timeout)
+        options = PutOptions(metadata, tag, if_absent, if_version, timeout, expires_in)
         view = make_byte_view(data)
         if len(view) <= CHUNK_SIZE:
             return await await_call(client.put(pool, key, view, options))
@@ -91,9 +92,10 @@ class AsyncClient(BaseClient):
 
     async def open_writer(
         self, pool: str, key: Key, *, metadata: Mapping[str, str] | None = None, tag: str = "",
-        if_absent: bool = False, if_version: int | None = None, timeout: float = DEFAULT_TIMEOUT,
+        if_absent: bool = False, if_version: int | None = None, expires_in: float | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
     ) -> AsyncObjectWriter:
-        options = PutOptions(metadata, tag, if_absent, if_version, timeout)
+        options = PutOptions(metadata, tag, if_absent, if_version, timeout, expires_in)
         return AsyncObjectWriter(self._get_native_client().open_writer(pool, key, options))
 
     async def close(self) -> None:

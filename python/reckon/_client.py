@@ -25,10 +25,11 @@ class Client(BaseClient):
     def put(
         self, pool: str, key: Key, data: ReadableBuffer, *,
         metadata: Mapping[str, str] | None = None, tag: str = "", if_absent: bool = False,
-        if_version: int | None = None, timeout: float = DEFAULT_TIMEOUT,
+        if_version: int | None = None, expires_in: float | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
     ) -> int:
         """Stores a bytes-like object durably and returns its version."""
-        options = PutOptions(metadata, tag, if_absent, if_version, timeout)
+        options = PutOptions(metadata, tag, if_absent, if_version, timeout, expires_in)
         view = make_byte_view(data)
         if len(view) <= CHUNK_SIZE:
             return self._get_native_client().put(pool, key, view, options).run()
@@ -98,10 +99,11 @@ class Client(BaseClient):
 
     def open_writer(
         self, pool: str, key: Key, *, metadata: Mapping[str, str] | None = None, tag: str = "",
-        if_absent: bool = False, if_version: int | None = None, timeout: float = DEFAULT_TIMEOUT,
+        if_absent: bool = False, if_version: int | None = None, expires_in: float | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
     ) -> ObjectWriter:
         """Returns a binary file that is committed when its `with` block ends without error."""
-        options = PutOptions(metadata, tag, if_absent, if_version, timeout)
+        options = PutOptions(metadata, tag, if_absent, if_version, timeout, expires_in)
         return ObjectWriter(self._get_native_client().open_writer(pool, key, options))
 
     def close(self) -> None:

@@ -35,7 +35,7 @@ class Writer:
 class PutOptions:
     def __init__(
         self, metadata: Mapping[str, str] | None, tag: str, if_absent: bool,
-        if_version: int | None, timeout: float, /,
+        if_version: int | None, timeout: float, expires_in: float | None, /,
     ) -> None: ...
 
 

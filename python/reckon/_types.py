@@ -7,13 +7,14 @@ Key: TypeAlias = str | bytes
 
 
 class ObjectStat(NamedTuple):
-    """The attributes of one version. `modified_time` is in seconds, like `time.time()`."""
+    """The attributes of one version. The times are in seconds, like `time.time()`."""
 
     version: int
     size_bytes: int
     modified_time: float
     tag: str
     metadata: dict[str, str]
+    expiry_time: float | None = None
 
 
 class Object(NamedTuple):

@@ -180,6 +180,12 @@ Option Command::add_duration_option(const std::string& name, Duration& value,
                      ->default_str(format_duration(value)));
 }
 
+Option Command::add_duration_option(const std::string& name, std::optional<Duration>& value,
+                                    const std::string& description) const {
+  return Option(
+      *add_parsed_option(*app_, name, value, description, parse_duration)->type_name("DURATION"));
+}
+
 Option Command::add_size_option(const std::string& name, std::optional<uint64_t>& size_bytes,
                                 const std::string& description) const {
   return Option(

@@ -79,6 +79,8 @@ class Command {
   // Accepts values such as 500ms, 10s and 1m30s.
   Option add_duration_option(const std::string& name, Duration& value,
                              const std::string& description) const;
+  Option add_duration_option(const std::string& name, std::optional<Duration>& value,
+                             const std::string& description) const;
   // Accepts values such as 4096, 4KiB and 1MB.
   Option add_size_option(const std::string& name, std::optional<uint64_t>& size_bytes,
                          const std::string& description) const;

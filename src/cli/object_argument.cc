@@ -26,11 +26,13 @@ std::string format_wall_time(std::chrono::system_clock::time_point time) {
 }
 
 Json make_object_json(const std::string& key, const ObjectStat& stat) {
-  return {{"key", key},
-          {"version", stat.version},
-          {"size_bytes", stat.size_bytes},
-          {"modified_time", format_wall_time(stat.modified_time)},
-          {"tag", stat.tag}};
+  Json json = {{"key", key},
+               {"version", stat.version},
+               {"size_bytes", stat.size_bytes},
+               {"modified_time", format_wall_time(stat.modified_time)},
+               {"tag", stat.tag}};
+  if (stat.expiry_time) json["expiry_time"] = format_wall_time(*stat.expiry_time);
+  return json;
 }
 
 }  // namespace reckon

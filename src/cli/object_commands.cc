@@ -27,6 +27,7 @@ struct PutArguments : ObjectArguments {
   bool if_absent = false;
   std::optional<uint64_t> if_version;
   std::vector<std::string> metadata;
+  std::optional<Duration> expires_in;
 };
 
 struct GetArguments : ObjectArguments {
@@ -113,12 +114,14 @@ Result<void> run_put(Client& client, const ObjectArgument& object, const PutArgu
   RECKON_RETURN_IF_ERROR(metadata);
   Result<InputFile> input = InputFile::open(arguments.path);
   RECKON_RETURN_IF_ERROR(input);
-  const std::unique_ptr<ObjectWriter> writer =
-      client.open_writer(object.pool, object.key,
-                         {.metadata = *metadata,
-                          .if_absent = arguments.if_absent,
-                          .if_version = arguments.if_version,
-                          .timeout = arguments.connection.timeout});
+  PutOptions options{.metadata = *metadata,
+                     .if_absent = arguments.if_absent,
+                     .if_version = arguments.if_version,
+                     .timeout = arguments.connection.timeout};
+  if (arguments.expires_in) {
+    options.expires_in = std::chrono::ceil<std::chrono::seconds>(*arguments.expires_in);
+  }
+  const std::unique_ptr<ObjectWriter> writer = client.open_writer(object.pool, object.key, options);
   // The tag is the S3 ETag, which backup tools compare with the MD5 of their copy.
   const std::unique_ptr<gateway::Hasher> md5 = gateway::Hasher::create("md5");
   const Result<uint64_t> size_bytes = copy_to_writer(*input, *writer, *md5);
@@ -165,6 +168,7 @@ Result<void> run_stat(Client& client, const ObjectArgument& object,
                                 {"version", fmt::to_string(stat->version)},
                                 {"size", fmt::format("{} bytes", stat->size_bytes)},
                                 {"modified", format_wall_time(stat->modified_time)}};
+  if (stat->expiry_time) rows.push_back({"expires", format_wall_time(*stat->expiry_time)});
   if (!stat->tag.empty()) rows.push_back({"tag", stat->tag});
   for (const auto& [name, value] : stat->metadata) {
     rows.push_back({"metadata", fmt::format("{}={}", name, value)});
@@ -200,6 +204,7 @@ void add_put_command(Command root) {
   const Command put = root.add_subcommand(
       "put", "Store a file of up to 5 GiB as an object, atomically",
       "reckon put default/live/0001.ts 0001.ts --metadata content-type=video/mp2t\n"
+      "reckon put default/live/0002.ts 0002.ts --expires-in 2m\n"
       "tar c clips | reckon put default/clips.tar - --if-absent");
   PutArguments& arguments = put.set_action(run_with_client<PutArguments, run_put>);
   add_object_options(put, arguments);
@@ -208,6 +213,8 @@ void add_put_command(Command root) {
       .exclude_option(put.add_option("--if-version", arguments.if_version,
                                      "Fail unless the object has this version"));
   put.add_option("--metadata", arguments.metadata, "Metadata entries").set_value_name("NAME=VALUE");
+  put.add_duration_option("--expires-in", arguments.expires_in,
+                          "Delete this version once it is this old, such as 90s or 7d");
 }
 
 void add_get_command(Command root) {

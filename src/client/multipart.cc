@@ -18,6 +18,7 @@ struct CompletionArguments {
   std::string tag;
   bool if_absent = false;
   std::optional<Version> if_version;
+  std::optional<std::chrono::seconds> expires_in;
 };
 
 Result<void> validate_parts(const std::vector<SelectedPart>& parts) {
@@ -178,8 +179,9 @@ Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, Multipar
 
 Task<Result<Version>> complete_upload(RequestRouter& router, MultipartUpload upload,
                                       std::vector<SelectedPart> parts, PutOptions options) {
-  const uint64_t request_digest = compute_request_digest(encode(CompletionArguments{
-      parts, options.metadata, options.tag, options.if_absent, options.if_version}));
+  const uint64_t request_digest = compute_request_digest(
+      encode(CompletionArguments{parts, options.metadata, options.tag, options.if_absent,
+                                 options.if_version, options.expires_in}));
   const Result<UploadReceipt> receipt = co_await complete_upload_once(
       router, std::move(upload), std::move(parts), std::move(options), request_digest);
   co_return receipt.map(&UploadReceipt::version);

@@ -56,6 +56,11 @@ Result<Mutation> make_put_mutation(std::string_view key, const PutOptions& optio
     return make_error(ErrorCode::InvalidArgument, "the tag has {} bytes; the limit is {}",
                       options.tag.size(), kMaxTagSize);
   }
+  if (options.expires_in && (*options.expires_in < 1s || *options.expires_in > kMaxExpiresIn)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "expires_in is {} s; it must be from 1 s to {} days",
+                      options.expires_in->count(), kMaxExpiresIn / 24h);
+  }
   Result<Bytes> metadata = encode_metadata(options.metadata);
   RECKON_RETURN_IF_ERROR(metadata);
   Result<Mutation> mutation = make_remove_mutation(key, {.if_version = options.if_version});
@@ -63,6 +68,7 @@ Result<Mutation> make_put_mutation(std::string_view key, const PutOptions& optio
   if (options.if_absent) mutation->conditions.push_back({.kind = ConditionKind::Absent});
   mutation->object.info = {.kind = ObjectKind::Inline, .tag = options.tag};
   mutation->object.metadata = std::move(*metadata);
+  mutation->lifetime = options.expires_in;
   return mutation;
 }
 
@@ -91,7 +97,8 @@ Result<Version> get_mutation_version(const Result<MutationResult>& result) {
 }
 
 ObjectStat make_object_stat(ObjectInfo info) {
-  return {info.get_version(), info.size_bytes, info.modified_time, std::move(info.tag)};
+  return {info.get_version(), info.size_bytes, info.modified_time, std::move(info.tag), {},
+          info.expiry_time};
 }
 
 Result<Object> make_object(Result<ReadResult> result) {

@@ -1,7 +1,9 @@
 #include "client/request_router.h"
 
+#include "client/map_queries.h"
 #include "client/version_floor.h"
 #include "common/event_counter.h"
+#include "protocol/expiry_support.h"
 
 namespace reckon {
 namespace {
@@ -186,6 +188,17 @@ class MutateOperation final : public Operation {
   Callback<Result<MutationResult>> on_done_;
 };
 
+Task<Result<MutationResult>> mutate_if_expiry_is_supported(RequestRouter& router, std::string pool,
+                                                           MutateRequest request,
+                                                           Duration timeout) {
+  const RetrySchedule schedule(router.get_context(), timeout);
+  RECKON_CO_RETURN_IF_ERROR(co_await confirm_expiry_support(router, schedule));
+  const Future<Result<MutationResult>> result;
+  router.send_mutation(pool, std::move(request), schedule.get_remaining_time(),
+                       result.get_callback());
+  co_return co_await result;
+}
+
 }  // namespace
 
 RequestRouter::RequestRouter(ClientContext& context)
@@ -243,6 +256,12 @@ void RequestRouter::send_mutation(std::string_view pool, MutateRequest request, 
                            [=, this](std::string_view name, Duration remaining, auto on_result) {
                              send_mutation(name, request, remaining, std::move(on_result));
                            });
+  }
+  if (request.mutation.lifetime &&
+      !check_expiry_support(session_->map_tracker.get_routing_map()->get_map()->get_settings())) {
+    return run_task(
+        mutate_if_expiry_is_supported(*this, std::string(pool), std::move(request), timeout),
+        std::move(on_done));
   }
   const PgId pg = get_pg(*pool_info, get_key_hash(request.mutation.object.key));
   const Channel channel = choose_channel(request.mutation.object.data.size());

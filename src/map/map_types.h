@@ -2,6 +2,7 @@
 
 // The parts of a cluster map. Their field order is part of the map's format.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,26 @@ enum class PoolPhase : uint8_t {
   Fencing = 2,
 };
 
+// What a lifecycle rule deletes among the keys that start with `prefix`. 0 days means nothing.
+struct LifecycleAction {
+  std::string prefix;
+  uint32_t object_days = 0;
+  uint32_t upload_days = 0;
+
+  friend bool operator==(const LifecycleAction&, const LifecycleAction&) = default;
+};
+
+// The enabled lifecycle rules of a pool. They are in the map, so a node's lease covers them.
+struct PoolLifecycle {
+  // Increases with every change, from 1.
+  uint64_t version = 0;
+  // When the pool first had rules. Each version without ObjectInfo::write_time is older.
+  uint32_t first_cluster_time_seconds = 0;
+  std::vector<LifecycleAction> actions;
+
+  friend bool operator==(const PoolLifecycle&, const PoolLifecycle&) = default;
+};
+
 struct PoolInfo {
   static constexpr size_t kVersion1FieldCount = 5;
   PoolId id;
@@ -75,6 +96,8 @@ struct PoolInfo {
   uint64_t quota_bytes = 0;
   // Primaries refuse puts.
   bool has_reached_quota = false;
+  // Feature level 3.
+  std::optional<PoolLifecycle> lifecycle;
 
   friend bool operator==(const PoolInfo&, const PoolInfo&) = default;
 };

@@ -181,6 +181,7 @@ void StorageNode::handle_map(const MapPointer& map) {
                                         services);
     clients_.attach_pg_host(*pg_host_);
     chunk_collector_.emplace(*pg_host_);
+    object_expirer_.emplace(*pg_host_);
     dispute_service_.emplace(*pg_host_);
     messenger_.register_handler<ConfirmEmptyRequest>(
         {Role::Monitor}, [this](ConfirmEmptyRequest request, Responder<ListResult> responder) {

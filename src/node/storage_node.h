@@ -10,6 +10,7 @@
 #include "node/store_reporter.h"
 #include "pg/chunk_collector.h"
 #include "pg/dispute_service.h"
+#include "pg/object_expirer.h"
 #include "rpc/forwarding_service.h"
 #include "rpc/link_prober.h"
 
@@ -99,6 +100,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   DatagramService datagrams_{options_, messenger_, maps_, clock_, keys_};
   std::unique_ptr<PgHost> pg_host_;
   std::optional<ChunkCollector> chunk_collector_;
+  std::optional<ObjectExpirer> object_expirer_;
   std::optional<DisputeService> dispute_service_;
   TaskScope tasks_;
 };

@@ -1,7 +1,9 @@
 #include "pg/mutation_executor.h"
 
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 #include "pg/holder_client.h"
+#include "protocol/expiry_support.h"
 #include "protocol/object_settings.h"
 
 namespace reckon {
@@ -41,6 +43,11 @@ bool is_completion(const Mutation& mutation) {
   };
   return mutation.object.info.kind == ObjectKind::Manifest &&
          std::ranges::any_of(mutation.conditions, removes_marker);
+}
+
+bool can_expire(const StoredObject& object) {
+  const KeySpace space = get_key_space(object.key);
+  return object.info.exists() && (space == KeySpace::Object || space == KeySpace::Upload);
 }
 
 }  // namespace
@@ -125,6 +132,11 @@ void MutationExecutor::execute_submission(Submission submission) {
     return tasks_.spawn(detect_restriction(loading_.insert(loading_.end(), std::move(submission))));
   }
 
+  if (mutation.lifetime) {
+    ObjectInfo& info = mutation.object.info;
+    info.modified_time = node_.scheduler.get_wall_time();
+    info.expiry_time = info.modified_time + *mutation.lifetime;
+  }
   const MutationResult result{decide_outcome(submission),
                               context_.replica.get_state().get_end() + 1};
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
@@ -147,6 +159,11 @@ size_t MutationExecutor::append_entry(LogEntry entry) {
   ObjectInfo& info = entry.object.info;
   info.sequence = context_.replica.get_state().get_end() + 1;
   if (info.modified_time == WallTime()) info.modified_time = node_.scheduler.get_wall_time();
+  if (!can_expire(entry.object) || node_.map->get_feature_level() < kRelease03FeatureLevel) {
+    info.write_time.reset();
+  } else if (!info.write_time) {
+    info.write_time = node_.services.get_cluster_time();
+  }
   const size_t entry_bytes = get_encoded_size(entry);
   replicator_.append_entry(std::move(entry));
   return entry_bytes;
@@ -160,6 +177,17 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
     return make_error(ErrorCode::RequestExpired,
                       "the request has creation_time={} s, but cluster_time={} s",
                       creation_time.time_since_epoch().count(), now.time_since_epoch().count());
+  }
+  if (mutation.lifetime) RECKON_RETURN_IF_ERROR(check_expiry_support(node_.map->get_settings()));
+  if (mutation.lifecycle_version != 0) {
+    const std::optional<PoolLifecycle>& lifecycle =
+        node_.map->find_pool(context_.get_pg().pool)->lifecycle;
+    const bool is_current = lifecycle && lifecycle->version == mutation.lifecycle_version;
+    if (!is_current || !node_.services.has_read_lease()) {
+      RECKON_COUNT_EVENT("pg_lifecycle_deletion_refused");
+      return make_error(ErrorCode::Unavailable, "lifecycle_version={} may have been replaced",
+                        mutation.lifecycle_version);
+    }
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "pg/append_pacer.h"
+#include "pg/expiry_rules.h"
 #include "pg/node_services.h"
 #include "pg/peering_pacer.h"
 #include "pg/recovery_throttle.h"
@@ -30,6 +31,11 @@ struct PgContext {
   SendWindow urgent_window{scheduler, options.urgent_window};
   SendWindow background_window{scheduler, options.background_window};
   RequestId last_request_id{.client_id = scheduler.generate_random()};
+  ClusterAgeMeter age_meter;
+
+  void update_age_meter() {
+    age_meter.record_time(services.get_cluster_time(), scheduler.get_time());
+  }
 
   // For a mutation that this node makes on its own behalf.
   RequestId make_request_id() {

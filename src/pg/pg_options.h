@@ -63,6 +63,12 @@ struct PgOptions {
   // The pause between two scans for abandoned uploads, and after each upload in a scan.
   Duration upload_scan_interval = 5min;
   Duration upload_scan_step_delay = 20ms;
+
+  // The pause between two checks for objects whose own lifetime has elapsed.
+  Duration expiry_interval = 10s;
+  // The pause between two scans of the prefixes of lifecycle rules, and the unit of their ages.
+  Duration lifecycle_scan_interval = 10min;
+  std::chrono::seconds lifecycle_day = 24h;
 };
 
 }  // namespace reckon

@@ -10,9 +10,10 @@ namespace reckon {
 // The most checks that callers put in one call of count_confirmations().
 inline constexpr size_t kMaxVersionCheckCount = 256;
 
-// Returns, for each of `checks`, how many members of its writable activation confirm it, this store
-// included. A member that does not answer confirms nothing. Takes one round trip, with one request
-// to each member.
+// Returns, for each of `checks`, the votes of the members of its writable activation, this store
+// included. Takes one round trip, with one request to each member.
+Task<std::vector<VoteCounts>> count_votes(PgContext& context, std::vector<VersionCheck> checks);
+// Returns only VoteCounts::confirmed_count.
 Task<std::vector<size_t>> count_confirmations(PgContext& context, std::vector<VersionCheck> checks);
 
 // Answers from this store. The caller has applied the view of each check.

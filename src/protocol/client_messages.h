@@ -126,13 +126,18 @@ struct Mutation {
   static constexpr size_t kMaxCompanionDataSize = 4 * kKiB;
 
   RequestId request_id;
-  // The primary sets `info.sequence`, and `info.modified_time` if it is zero.
+  // The primary sets `info.sequence`, and `info.modified_time` and `info.write_time` if unset.
   StoredObject object;
   // All must hold, atomically with the mutation.
   std::vector<Condition> conditions;
   // Other keys with the same key hash, which change atomically with `object` if that is applied.
   // They get the sequence numbers after it.
   std::vector<StoredObject> companions;
+  // Feature level 3. The primary sets `object.info.expiry_time` from it, by its own clock.
+  std::optional<Lifetime> lifetime;
+  // Not 0 in a deletion by a lifecycle rule. It is executed only under a monitor lease, and only if
+  // this is the pool's PoolLifecycle::version.
+  uint64_t lifecycle_version = 0;
 
   // Returns whether any of the keys is written rather than deleted.
   bool has_put() const;

@@ -23,6 +23,9 @@ struct ExpectedVersion {
 struct VersionCheck {
   PgView view;
   std::vector<ExpectedVersion> versions;
+  // If set, this must also have elapsed for each version, by the member's own clocks. The store
+  // then needs to claim only the history from each version on.
+  std::optional<Lifetime> lifetime;
 };
 
 // The checks may be of different pgs.
@@ -31,6 +34,8 @@ struct ConfirmVersionsRequest {
   struct Reply {
     // Indexes into `checks`.
     std::set<uint32_t> confirmed_indexes;
+    // The checks with a `lifetime` for which the store lacks history, and has no later version.
+    std::set<uint32_t> abstained_indexes;
   };
 
   std::vector<VersionCheck> checks;

@@ -2,6 +2,7 @@
 
 // Objects and log entries, as they appear in messages and on disk.
 
+#include <algorithm>
 #include <optional>
 
 #include "common/ids.h"
@@ -25,6 +26,9 @@ using ClusterTime = std::chrono::time_point<ClusterClockTag, std::chrono::durati
 
 // A mutation is executed only if it was created within this interval of the primary's cluster time.
 inline constexpr ClusterTime::duration kRequestLifetime{60};
+
+// The time from the write of a version to its expiry.
+using Lifetime = ClusterTime::duration;
 
 // Identifies one mutation across all its retries.
 struct RequestId {
@@ -63,14 +67,25 @@ struct ObjectInfo {
   std::string tag;
   // Not 0 if the write at `sequence` stored the content of that earlier version again.
   Sequence original_version = 0;
+  // `modified_time` plus Mutation::lifetime.
   std::optional<WallTime> expiry_time;
   // The replicas disagreed on whether the key had been deleted, and nothing shows which were right.
   // Clients read it as corrupt. Set only at feature level 3, by DisputeService.
   bool is_disputed = false;
+  // `modified_time` in cluster time. Set at feature level 3, for objects and upload markers.
+  std::optional<ClusterTime> write_time;
 
   // Returns the version that clients see and that conditions compare.
   Sequence get_version() const { return original_version != 0 ? original_version : sequence; }
   bool exists() const { return kind != ObjectKind::Tombstone; }
+  // Returns nothing unless the version expires by itself.
+  std::optional<Lifetime> get_lifetime() const {
+    if (!expiry_time || !write_time) return std::nullopt;
+    using std::chrono::seconds;
+    const seconds lifetime =
+        std::chrono::ceil<seconds>(*expiry_time) - std::chrono::ceil<seconds>(modified_time);
+    return std::clamp<seconds>(lifetime, seconds(1), Lifetime::max());
+  }
   bool is_valid() const { return kind <= ObjectKind::Manifest && tag.size() <= kMaxTagSize; }
 
   friend bool operator==(const ObjectInfo&, const ObjectInfo&) = default;

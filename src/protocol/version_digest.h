@@ -43,4 +43,10 @@ struct ObjectUsage {
   friend bool operator==(const ObjectUsage&, const ObjectUsage&) = default;
 };
 
+struct RangeDigest {
+  static constexpr bool kHasFixedLayout = true;
+  SequenceRange range;
+  VersionDigest digest;
+};
+
 }  // namespace reckon

@@ -205,6 +205,19 @@ class LocalStore final : public Store {
 
   PgContents get_contents(PgId pg) const override { return objects_.get_contents(pg); }
 
+  std::vector<PgId> list_expiring_pgs() const override {
+    std::vector<PgId> pgs;
+    for (const auto& [pg, pg_state] : objects_.get_state().pgs) {
+      if (!pg_state.expiring_digests.ranges.empty()) pgs.push_back(pg);
+    }
+    return pgs;
+  }
+
+  std::vector<RangeDigest> list_expiring_ranges(PgId pg) const override {
+    const auto& pgs = objects_.get_state().pgs;
+    return pgs.contains(pg) ? pgs.at(pg).expiring_digests.ranges : std::vector<RangeDigest>();
+  }
+
   void start_scrub() override { scrubber_.request_scrub(); }
 
   const std::set<std::pair<PgId, std::string>>& get_corrupt_keys() const override {

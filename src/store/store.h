@@ -234,6 +234,10 @@ class Store {
   // and of some that were replaced meanwhile. A digest that no scan has produced confirms them.
   virtual Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range) = 0;
   virtual PgContents get_contents(PgId pg) const = 0;
+  // Returns the pgs that have a current version with a lifetime, sorted.
+  virtual std::vector<PgId> list_expiring_pgs() const = 0;
+  // Returns short, ascending ranges that contain all those versions, with the digests of only them.
+  virtual std::vector<RangeDigest> list_expiring_ranges(PgId pg) const = 0;
 
   // Starts a scrub now, or after the one that is running.
   virtual void start_scrub() = 0;

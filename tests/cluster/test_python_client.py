@@ -25,7 +25,7 @@ def test_objects_round_trip_with_ranges_metadata_and_conditions(reckon, python_c
         assert client.get("default", "clip", offset=100, length=MIB) == data[100:100 + MIB]
         stat = client.stat("default", "clip")
         modified_time = pytest.approx(time.time(), abs=120)
-        assert stat == (version, size, modified_time, "digest", {"título": "é"})
+        assert stat == (version, size, modified_time, "digest", {"título": "é"}, None)
         assert client.get_object("default", "clip") == (data, stat)
         for condition in ({"if_absent": True}, {"if_version": version + 1}):
             with pytest.raises(reckon.ConditionFailedError):

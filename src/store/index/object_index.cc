@@ -37,6 +37,7 @@ void count_version(IndexedPg& pg, std::string_view key, const ObjectInfo& info, 
   pg.object_count += change.version_count;
   pg.object_hash_sum += change.hash_sum;
   pg.upload_bytes += sign * get_upload_bytes(key, info);
+  if (info.get_lifetime()) pg.expiring_digests.apply_change(info.sequence, change);
   if (get_key_space(key) == KeySpace::Object) {
     pg.usage += {change.version_count, sign * info.size_bytes};
   }

@@ -38,6 +38,8 @@ struct IndexedPg {
   RangeDigests range_digests;
   // The sizes of the chunks less those of the manifests. Negative while chunks await copying.
   int64_t upload_bytes = 0;
+  // Of the versions that have a lifetime. These ranges are never merged.
+  RangeDigests expiring_digests;
 
   // Each updates the counts and digests.
   void add_version(std::string_view key, const ObjectInfo& info);

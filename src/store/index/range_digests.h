@@ -4,12 +4,6 @@
 
 namespace reckon {
 
-struct RangeDigest {
-  static constexpr bool kHasFixedLayout = true;
-  SequenceRange range;
-  VersionDigest digest;
-};
-
 // The digests of one pg's current versions, tombstones included, by ranges of sequence numbers.
 // Changes update them and scans never do, so they show whether a scan returned every row.
 struct RangeDigests {

@@ -1,5 +1,7 @@
 #include "simulation/cluster/faulty_index_store.h"
 
+#include "store/index/range_digests.h"
+
 namespace reckon::simulation {
 namespace {
 
@@ -128,6 +130,25 @@ PgContents FaultyIndexStore::get_contents(PgId pg) const {
       contents.digest += VersionDigest::from_version(row.key, row.info.sequence);
   }
   return contents;
+}
+
+std::vector<PgId> FaultyIndexStore::list_expiring_pgs() const {
+  std::vector<PgId> pgs = store_.list_expiring_pgs();
+  for (const IndexedObject& row : list_wrong_scan_rows()) {
+    if (!row.info.get_lifetime() || std::ranges::binary_search(pgs, row.pg)) continue;
+    pgs.insert(std::ranges::lower_bound(pgs, row.pg), row.pg);
+  }
+  return pgs;
+}
+
+std::vector<RangeDigest> FaultyIndexStore::list_expiring_ranges(PgId pg) const {
+  RangeDigests digests{store_.list_expiring_ranges(pg)};
+  for (const IndexedObject& row : list_wrong_scan_rows()) {
+    if (row.pg != pg || !row.info.get_lifetime()) continue;
+    const Sequence sequence = row.info.sequence;
+    digests.apply_change(sequence, VersionDigest::from_version(row.key, sequence));
+  }
+  return digests.ranges;
 }
 
 }  // namespace reckon::simulation

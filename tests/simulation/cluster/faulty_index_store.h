@@ -30,6 +30,8 @@ class FaultyIndexStore final : public Store {
   Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count) override;
   Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range) override;
   PgContents get_contents(PgId pg) const override;
+  std::vector<PgId> list_expiring_pgs() const override;
+  std::vector<RangeDigest> list_expiring_ranges(PgId pg) const override;
 
   StoreId get_store_id() const override { return store_.get_store_id(); }
   StoreUsage get_usage() const override { return store_.get_usage(); }
