@@ -6,14 +6,14 @@
 
 namespace reckon {
 
-// Finds the keys that receive more than about 1/256 of recent reads, by a majority vote in each of
-// 256 slots.
+// Finds the keys that receive more than about 1/2,048 of recent reads, by a majority vote in each
+// of 2,048 slots.
 class HotKeyDetector {
  public:
   // Records a read, and returns whether its key is hot.
   bool record_read(uint64_t key_hash) {
     Slot& slot = slots_[(key_hash >> 32) % slots_.size()];
-    const auto fingerprint = static_cast<uint32_t>(key_hash);
+    const auto fingerprint = static_cast<uint16_t>(key_hash);
     if (slot.vote_count == 0) slot.fingerprint = fingerprint;
     if (slot.fingerprint != fingerprint) {
       --slot.vote_count;
@@ -24,14 +24,14 @@ class HotKeyDetector {
   }
 
  private:
-  static constexpr uint32_t kHotVoteCount = 8;
+  static constexpr int kHotVoteCount = 8;
 
   struct Slot {
-    uint32_t fingerprint = 0;
-    uint32_t vote_count = 0;
+    uint16_t fingerprint = 0;
+    uint16_t vote_count = 0;
   };
 
-  std::array<Slot, 256> slots_;
+  std::array<Slot, 2048> slots_;
 };
 
 }  // namespace reckon

@@ -157,10 +157,14 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Returns the best of `targets` that has no pending attempt on its current path.
   std::optional<NodeId> select_target(const ReplicaSet& targets, MonotonicTime time) const;
   TargetState classify_target(NodeId node, MonotonicTime time) const;
+  // Ranks the targets that have the same state.
+  Duration draw_queue_time(NodeId node) const;
   bool can_send_datagram(NodeId node, MonotonicTime time) const;
   bool is_connected(NodeId node, MonotonicTime time) const;
   // Returns how long a reply may take before it is overdue.
   Duration get_reply_timeout(bool opens_connection, MonotonicTime time) const;
+  // Returns how much longer the pending attempts may be queued, if every target is a slow node.
+  Duration get_remaining_queue_time(MonotonicTime time) const;
   CallOptions make_call_options() const;
   // Also starts the timer. The budget pays unless `is_first`.
   void send_attempt(NodeId node, bool is_first, MonotonicTime time);

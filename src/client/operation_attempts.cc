@@ -18,6 +18,12 @@ bool is_repeated_isolated_loss(const Attempt* attempt, const NodeHealth& health)
          health.is_overtaken(attempt->send_time);
 }
 
+// Returns the silence that the queue on the link of `node` explains. A full queue drops several
+// attempts in a row.
+Duration get_expected_silence(const NodeHealth& health, NodeId node) {
+  return 4 * health.get_timeout_extension(node);
+}
+
 bool is_pending_datagram(const Attempt& attempt) {
   return attempt.is_datagram && attempt.is_pending;
 }
@@ -119,6 +125,9 @@ void Operation::handle_timer() {
     return start_timer(get_window().get_timeout(kind_, /*opens_connection=*/false), time);
   }
   release_overdue_permit(time);
+  if (const Duration delay = get_remaining_queue_time(time); delay > 0s) {
+    return start_timer(delay, time);
+  }
   if (!budget_waiter_.is_linked()) {
     if (context.budget.is_available(time)) return take_next_path();
     context.budget.add_waiter(budget_waiter_, [this] { take_next_path(); });
@@ -138,15 +147,10 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
     // The interval between the datagrams to one node doubles.
     const Duration silence_duration = get_silence_duration(node, time);
     const Duration age = time - attempt->send_time;
-    // A node is listed as slow after a cut-off too. Its later replies then show that it has no
-    // queue.
-    const bool may_be_queued =
-        health.is_slow(node) && (health.get_last_reply_time(node) <= attempt->send_time ||
-                                 health.is_host_slow(*get_map().find_node(node), time));
     attempts_.get_attempt(attempt->number).is_presumed_lost =
         attempt->is_datagram &&
-        age >= (may_be_queued ? AttemptWindow::kMaxTimeout
-                              : std::min(silence_duration / 2, AttemptWindow::kMaxTimeout));
+        age >= (health.is_slow(node) ? AttemptWindow::kMaxTimeout
+                                     : std::min(silence_duration / 2, AttemptWindow::kMaxTimeout));
     // A node that answers other requests is busy, or the request waits for its pg.
     if (attempt->relay || health.get_last_reply_time(node) >= time - timeout / 2) continue;
     record_host_speed(*attempt, /*is_answered=*/false, time);
@@ -170,7 +174,8 @@ Duration Operation::get_silence_duration(NodeId node, MonotonicTime time) const 
 bool Operation::may_be_broken_link(NodeId node, MonotonicTime time) const {
   const ClientContext& context = get_context();
   return (context.has_spare_capacity(time) && !context.node_health.is_slow(node)) ||
-         get_silence_duration(node, time) >= context.options.send_timeout;
+         get_silence_duration(node, time) >=
+             context.options.send_timeout + get_expected_silence(context.node_health, node);
 }
 
 // While nothing is answered, the attempts stay in the window and hold back the other operations.
@@ -250,6 +255,7 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
   ReplicaSet unreachable_targets;
   std::ranges::copy_if(targets, std::back_inserter(unreachable_targets), [&](NodeId node) {
     return context.node_health.is_unreachable(node) &&
+           get_silence_duration(node, time) >= get_expected_silence(context.node_health, node) &&
            (!context.node_health.is_slow(node) ||
             last_ping_time_ <= time - AttemptWindow::kMaxTimeout);
   });
@@ -336,7 +342,7 @@ void Operation::handle_ping_reply(const Destination& relay, NodeId target, Monot
 std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
                                                MonotonicTime time) const {
   // A target that has not been attempted has the rank 0, and so precedes the others.
-  using Rank = std::pair<uint32_t, TargetState>;
+  using Rank = std::tuple<uint32_t, TargetState, Duration>;
   std::optional<NodeId> best_target;
   Rank best_rank;
   for (const NodeId node : targets) {
@@ -346,19 +352,28 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
     };
     const Attempt* const attempt = attempts_.find_attempt(node, get_map(), is_on_path);
     if (attempt != nullptr && attempt->is_pending && !attempt->is_presumed_lost) continue;
-    const Rank rank{attempt ? attempt->number : 0, classify_target(node, time)};
+    const Rank rank{attempt ? attempt->number : 0, classify_target(node, time),
+                    draw_queue_time(node)};
     if (best_target && rank >= best_rank) continue;
     best_target = node;
     best_rank = rank;
-    if (rank == Rank{0, TargetState::Ready}) break;
+    if (rank == Rank{0, TargetState::Ready, 0s}) break;
   }
   return best_target;
+}
+
+// Without the random factor, all clients would move a hot key to the same member.
+Duration Operation::draw_queue_time(NodeId node) const {
+  const Duration limit = get_context().node_health.get_timeout_extension(node);
+  return limit > 0s ? Duration(get_context().scheduler.generate_random() % limit.count()) : 0s;
 }
 
 Operation::TargetState Operation::classify_target(NodeId node, MonotonicTime time) const {
   ClientContext& context = get_context();
   if (kind_ == RequestKind::Mutation) return TargetState::Ready;
   if (context.relays.find_relay(node)) return TargetState::Relayed;
+  // A queue explains the silence of a node, which is therefore no worse than the others with one.
+  if (context.node_health.get_timeout_extension(node) > 0s) return TargetState::Slow;
   if (!context.node_health.try_select_node(node, time)) return TargetState::Suspect;
   // A connection costs as much as several reads, which outweighs caching a key on each member.
   const bool avoids_connections =
@@ -398,10 +413,25 @@ bool Operation::is_connected(NodeId node, MonotonicTime time) const {
 
 // In congestion, a further attempt would only delay the others.
 Duration Operation::get_reply_timeout(bool opens_connection, MonotonicTime time) const {
-  const bool is_congested =
-      !get_context().has_spare_capacity(time) || get_context().budget.is_overdrawn();
+  const bool may_be_large = kind_ == RequestKind::Read || channel_ == Channel::Bulk;
+  const bool is_congested = !get_context().has_spare_capacity(time) ||
+                            (may_be_large && get_context().budget.is_overdrawn());
   return is_congested ? AttemptWindow::kMaxTimeout
                       : get_window().get_timeout(kind_, opens_connection);
+}
+
+// The other nodes' replies refill the budget, so it does not protect the members of one hot key.
+Duration Operation::get_remaining_queue_time(MonotonicTime time) const {
+  const NodeHealth& health = get_context().node_health;
+  const ReplicaSet targets = get_current_targets();
+  if (!attempts_.has_pending_attempt(targets, get_map())) return 0s;
+  Duration extension = Duration::max();
+  for (const NodeId node : targets) {
+    if (!health.is_slow(node)) return 0s;
+    extension = std::min(extension, health.get_timeout_extension(node));
+  }
+  return attempts_.get_attempts().back().send_time +
+         std::max(AttemptWindow::kMaxTimeout, extension) - time;
 }
 
 CallOptions Operation::make_call_options() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/ids.h"
+#include "common/units.h"
 
 namespace reckon {
 
@@ -11,6 +12,8 @@ struct SlowNode {
   NodeId id;
   // Clients prefer another member for this share of the node's reads, from 1 to kWholeShare.
   uint32_t diverted_share = 0;
+  // NodeLatencies::link_delay, which extends the clients' timeouts as it does the servers'.
+  std::chrono::milliseconds link_delay{};
 };
 
 }  // namespace reckon

@@ -1,5 +1,7 @@
 #include "client/attempts/node_health.h"
 
+#include "protocol/latency_limit.h"
+
 namespace reckon {
 
 void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
@@ -23,9 +25,14 @@ void NodeHealth::mark_silent(NodeId node, bool is_unreachable, MonotonicTime tim
   state.next_probe_time = time + kProbeInterval;
 }
 
-uint32_t NodeHealth::get_diverted_share(NodeId node) const {
+const SlowNode* NodeHealth::find_slow_node(NodeId node) const {
   const auto entry = std::ranges::lower_bound(slow_nodes_, node, {}, &SlowNode::id);
-  return entry != slow_nodes_.end() && entry->id == node ? entry->diverted_share : 0;
+  return entry != slow_nodes_.end() && entry->id == node ? &*entry : nullptr;
+}
+
+Duration NodeHealth::get_timeout_extension(NodeId node) const {
+  const SlowNode* const slow_node = find_slow_node(node);
+  return slow_node == nullptr ? 0s : compute_timeout_extension(slow_node->link_delay);
 }
 
 void NodeHealth::record_host_speed(const NodeInfo& node, bool is_slow, MonotonicTime time) {

@@ -40,11 +40,14 @@ class NodeHealth {
 
   // Takes ReplyHeader::slow_nodes.
   void set_slow_nodes(const std::vector<SlowNode>& nodes) { slow_nodes_ = nodes; }
-  bool is_slow(NodeId node) const { return get_diverted_share(node) > 0; }
+  bool is_slow(NodeId node) const { return find_slow_node(node) != nullptr; }
+  // Returns the time by which the queue on the link of `node` extends the wait for its replies.
+  Duration get_timeout_extension(NodeId node) const;
   // Returns whether a read is among those that `node` should not get. `selector` must differ
   // between clients, so that they divide a hot key between its members.
   bool is_diverted(NodeId node, uint64_t selector) const {
-    return selector % SlowNode::kWholeShare < get_diverted_share(node);
+    const SlowNode* const slow_node = find_slow_node(node);
+    return slow_node != nullptr && selector % SlowNode::kWholeShare < slow_node->diverted_share;
   }
   // The nodes of one host share its processors and its link.
   void record_host_speed(const NodeInfo& node, bool is_slow, MonotonicTime time);
@@ -88,7 +91,7 @@ class NodeHealth {
   };
 
   State& get_state(NodeId node);
-  uint32_t get_diverted_share(NodeId node) const;
+  const SlowNode* find_slow_node(NodeId node) const;
 
   Transport& transport_;
   std::optional<MonotonicTime> silence_start_time_;

@@ -62,8 +62,13 @@ void HeartbeatService::record_link_delay(Duration delay) {
 void HeartbeatService::handle_relay(RelayRequest request, ConnectionId path,
                                     Callback<Result<RelayRequest::Reply>> on_done) {
   clock_.advance_time(request.cluster_time);
+  const MapPointer& map = context_.state.get_map();
   for (const auto& [node_id, heartbeat] : request.heartbeats) {
-    slow_nodes_.record_heartbeat(node_id, path, heartbeat.report.latencies.round_trip_time);
+    if (map && map->get_liveness(node_id).is_up) {
+      slow_nodes_.record_heartbeat(node_id, path, heartbeat.report.latencies);
+    } else {
+      slow_nodes_.record_returning_node(node_id, context_.scheduler.get_time());
+    }
   }
   local_leader_(std::move(request),
                 [this, on_done = std::move(on_done)](Result<RelayRequest::Reply> reply) mutable {

@@ -4,25 +4,37 @@
 
 namespace reckon {
 
-void SlowNodeDetector::record_heartbeat(NodeId node, ConnectionId path, Duration round_trip_time) {
-  samples_[node] = {path, round_trip_time};
+void SlowNodeDetector::record_heartbeat(NodeId node, ConnectionId path,
+                                        const NodeLatencies& latencies) {
+  if (!return_end_times_.contains(node)) samples_[node] = {path, latencies};
+}
+
+void SlowNodeDetector::record_returning_node(NodeId node, MonotonicTime time) {
+  return_end_times_[node] = time + kReturnDuration;
 }
 
 void SlowNodeDetector::update_shares() {
-  for (auto& [node, share] : diverted_shares_) --share;
-  std::erase_if(diverted_shares_, [](const auto& entry) { return entry.second == 0; });
+  for (auto& [id, node] : nodes_) --node.diverted_share;
+  std::erase_if(nodes_, [](const auto& entry) { return entry.second.diverted_share == 0; });
 
   std::map<ConnectionId, std::vector<Duration>> times_by_path;
   for (const auto& [node, sample] : samples_) {
-    times_by_path[sample.path].push_back(sample.round_trip_time);
+    times_by_path[sample.path].push_back(sample.latencies.round_trip_time);
   }
   std::map<ConnectionId, Duration> medians;
   for (auto& [path, times] : times_by_path) medians[path] = compute_lower_median(std::move(times));
-  for (const auto& [node, sample] : std::exchange(samples_, {})) {
+  for (const auto& [id, sample] : std::exchange(samples_, {})) {
     const Duration median = medians[sample.path];
-    if (sample.round_trip_time - median < std::max(kMinExcess, median)) continue;
-    uint32_t& share = diverted_shares_[node];
-    share = std::min(share + kShareIncrease, SlowNode::kWholeShare);
+    if (sample.latencies.round_trip_time - median >= std::max(kMinExcess, median)) {
+      uint32_t& share = nodes_.try_emplace(id, SlowNode{id}).first->second.diverted_share;
+      share = std::min(share + kShareIncrease, SlowNode::kWholeShare);
+    }
+    if (const auto entry = nodes_.find(id); entry != nodes_.end()) {
+      // A hot key moves between its members, so a queue that has just drained may return.
+      entry->second.link_delay = std::max(
+          entry->second.link_delay * 7 / 8,
+          std::chrono::duration_cast<std::chrono::milliseconds>(sample.latencies.link_delay));
+    }
   }
 }
 
@@ -30,9 +42,10 @@ const std::vector<SlowNode>& SlowNodeDetector::list_slow_nodes(MonotonicTime tim
   if (time < next_update_time_) return slow_nodes_;
   next_update_time_ = time + kUpdateInterval;
   update_shares();
+  std::erase_if(return_end_times_, [&](const auto& entry) { return entry.second <= time; });
 
   slow_nodes_.clear();
-  for (const auto& [node, share] : diverted_shares_) slow_nodes_.push_back({node, share});
+  for (const auto& [id, node] : nodes_) slow_nodes_.push_back(node);
   if (slow_nodes_.size() > kMaxCount) {
     std::ranges::nth_element(slow_nodes_, slow_nodes_.begin() + kMaxCount, std::greater(),
                              &SlowNode::diverted_share);

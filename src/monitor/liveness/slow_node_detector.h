@@ -18,26 +18,31 @@ class SlowNodeDetector {
   // In each update, the diverted share of a node grows by this much if it is slow, and otherwise
   // shrinks by 1. Diverting all reads at once would overload the next machine.
   static constexpr uint32_t kShareIncrease = 12;
+  // A node reports the median of its recent round trips, which includes an outage for this long.
+  static constexpr Duration kReturnDuration = 1s;
   // Bounds the size of each reply to a client.
   static constexpr size_t kMaxCount = 128;
 
   // `path` identifies the monitor that received the heartbeat, whose own delay is no node's fault.
-  void record_heartbeat(NodeId node, ConnectionId path, Duration round_trip_time);
+  void record_heartbeat(NodeId node, ConnectionId path, const NodeLatencies& latencies);
+  // Replaces record_heartbeat() for a node that the map shows as down.
+  void record_returning_node(NodeId node, MonotonicTime time);
   // Returns the slow nodes, sorted by id.
   const std::vector<SlowNode>& list_slow_nodes(MonotonicTime time);
 
  private:
   struct Sample {
     ConnectionId path;
-    Duration round_trip_time{};
+    NodeLatencies latencies;
   };
 
   void update_shares();
 
   // Since the last update.
   absl::flat_hash_map<NodeId, Sample> samples_;
-  // Only the positive ones.
-  std::map<NodeId, uint32_t> diverted_shares_;
+  // The samples of each node are ignored until its time.
+  std::map<NodeId, MonotonicTime> return_end_times_;
+  std::map<NodeId, SlowNode> nodes_;
   MonotonicTime next_update_time_ = MonotonicTime::min();
   std::vector<SlowNode> slow_nodes_;
 };

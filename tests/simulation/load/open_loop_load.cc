@@ -108,6 +108,18 @@ void OpenLoopLoad::finish_operations() {
   RECKON_ASSERT(have_finished, "an operation has outlasted its timeout");
 }
 
+uint64_t OpenLoopLoad::draw_key(bool is_write) {
+  SeededRandom& random = cluster_.get_random();
+  const uint64_t uniform_key = random.draw_integer(1, key_count_);
+  if (zipf_exponent_ == 0 || (is_write && random.draw_bool(0.8))) return uniform_key;
+  // Inverts the integral of x^-zipf_exponent_ from 0.5 to key_count_ + 0.5.
+  const auto count = static_cast<double>(key_count_);
+  const double power = 1 - zipf_exponent_;
+  const double area = std::lerp(std::pow(0.5, power), std::pow(count + 0.5, power),
+                                (static_cast<double>(uniform_key) - 0.5) / count);
+  return std::llround(std::pow(area, 1 / power));
+}
+
 void OpenLoopLoad::start_operation() {
   SeededRandom& random = cluster_.get_random();
   Record& record = records_.emplace_back(Record{random.draw_bool(write_fraction_), get_time()});
@@ -122,7 +134,7 @@ void OpenLoopLoad::start_operation() {
     record.success_time = get_time();
   };
   const std::string& pool = cluster_.get_options().pool.name;
-  const std::string key = fmt::to_string(random.draw_integer(1, key_count_));
+  const std::string key = fmt::to_string(draw_key(record.is_write));
   if (!record.is_write) return client->core.get(pool, key, {}, on_done);
   client->core.put(pool, key, Bytes::from_string(std::string(object_size_, 'x')), {}, on_done);
 }

@@ -35,6 +35,9 @@ class OpenLoopLoad {
 
   // Writes `key_count` objects. All later operations use these keys and this size.
   void preload_objects(uint64_t key_count, size_t object_size);
+  // As in the workload `video`, later reads and a fifth of the writes draw their keys from a Zipf
+  // distribution. `exponent` is below 1.
+  void set_zipf_exponent(double exponent) { zipf_exponent_ = exponent; }
   // From now on, new clients replace random ones, which exit when their operations have finished.
   void start_replacing_clients(Duration mean_lifetime);
 
@@ -68,12 +71,14 @@ class OpenLoopLoad {
 
   std::shared_ptr<Client> add_client();
   void exit_if_finished(const Client& client);
+  uint64_t draw_key(bool is_write);
 
   SimulatedCluster& cluster_;
   const double write_fraction_;
   const Role role_;
   Duration start_time_;
   uint64_t key_count_ = 100'000;
+  double zipf_exponent_ = 0;
   size_t object_size_ = 256;
   std::vector<std::shared_ptr<Client>> clients_;
   std::deque<Record> records_;

@@ -58,6 +58,7 @@ ScaledRun::ScaledRun(const ScaledSetup& setup, uint64_t seed)
   cluster_.start();
   RECKON_ASSERT(measure_convergence_time(cluster_, 2min), "the new cluster did not converge");
   load_.emplace(cluster_, setup.client_count, setup.write_fraction);
+  load_->set_zipf_exponent(setup.zipf_exponent);
   if (setup.preloaded_key_count > 0)
     load_->preload_objects(setup.preloaded_key_count, setup.object_size);
   // The servers get their links only now, because a cluster's first peering is not scaled down.

@@ -29,6 +29,8 @@ struct ScaledSetup {
   // The link of the last storage machine has this share of the others' packet rate.
   double slow_link_factor = 1;
   double write_fraction = 0.1;
+  // With 0, all keys are equally popular.
+  double zipf_exponent = 0;
   // With 0, gets find no object.
   uint64_t preloaded_key_count = 0;
   size_t object_size = 4 * kKiB;

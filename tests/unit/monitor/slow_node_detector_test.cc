@@ -14,7 +14,9 @@ class SlowNodeDetectorTest : public testing::Test {
     Shares shares;
     for (const MonotonicTime end_time = time_ + duration; time_ < end_time; time_ += 50ms) {
       for (uint32_t id = 0; id < round_trip_times.size(); ++id) {
-        detector_.record_heartbeat(NodeId{id}, ConnectionId{id % 2}, round_trip_times[id]);
+        detector_.record_heartbeat(
+            NodeId{id}, ConnectionId{id % 2},
+            {.round_trip_time = round_trip_times[id], .link_delay = link_delay});
       }
       const std::vector<SlowNode>& nodes = detector_.list_slow_nodes(time_);
       EXPECT_TRUE(std::ranges::is_sorted(nodes, {}, &SlowNode::id));
@@ -24,7 +26,11 @@ class SlowNodeDetectorTest : public testing::Test {
     return shares;
   }
 
+  void record_returning_node(uint32_t id) { detector_.record_returning_node(NodeId{id}, time_); }
+  Duration get_listed_link_delay() { return detector_.list_slow_nodes(time_).at(0).link_delay; }
+
   std::vector<Duration> round_trip_times = std::vector<Duration>(10, 10ms);
+  Duration link_delay{};
 
  private:
   SlowNodeDetector detector_;
@@ -39,6 +45,23 @@ TEST_F(SlowNodeDetectorTest, DivertsReadsGraduallyAndReturnsThemSlowly) {
   round_trip_times[3] = 10ms;
   EXPECT_EQ(run_for(16s), (Shares{{3, SlowNode::kWholeShare / 2}}));
   EXPECT_EQ(run_for(16s), Shares());
+}
+
+TEST_F(SlowNodeDetectorTest, RoundTripsAcrossAnOutageMakeNoNodeSlow) {
+  round_trip_times[3] = 2s;
+  record_returning_node(3);
+  EXPECT_EQ(run_for(SlowNodeDetector::kReturnDuration), Shares());
+  EXPECT_TRUE(run_for(1s).contains(3));
+}
+
+TEST_F(SlowNodeDetectorTest, LinkDelayRisesAtOnceAndFallsGradually) {
+  round_trip_times[3] = 200ms;
+  link_delay = 160ms;
+  run_for(200ms);
+  EXPECT_EQ(get_listed_link_delay(), 160ms);
+  link_delay = 0s;
+  run_for(250ms);
+  EXPECT_EQ(get_listed_link_delay(), 140ms);
 }
 
 TEST_F(SlowNodeDetectorTest, SlowMonitorMakesNoNodeSlow) {

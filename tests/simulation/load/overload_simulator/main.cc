@@ -60,6 +60,8 @@ int run_program(int argument_count, char** arguments) {
                "Also prints event counts, and requests by role and type");
   app.option_defaults()->always_capture_default(false)->group("Changes to the setup");
   app.add_option("--nodes", setup.node_count)->check(CLI::Range(setup.rack_count, 1000U));
+  app.add_option("--machines", setup.rack_count, "Storage machines, each of which is one rack")
+      ->check(CLI::Range(3U, 1000U));
   app.add_option("--clients", setup.client_count)->check(CLI::PositiveNumber);
   app.add_option_function<unsigned>(
       "--lifetime", [&](unsigned seconds) { setup.mean_client_lifetime = seconds * 1s; },
@@ -78,6 +80,8 @@ int run_program(int argument_count, char** arguments) {
                  "One storage machine's packet rate over the others'")
       ->check(CLI::PositiveNumber);
   app.add_option("--write-fraction", setup.write_fraction)->check(CLI::Range(0.0, 1.0));
+  app.add_option("--zipf-exponent", setup.zipf_exponent, "Of the keys' popularity")
+      ->check(CLI::Range(0.0, 0.99));
   app.add_option("--objects", setup.preloaded_key_count, "Objects to write first");
   app.add_option("--size", setup.object_size, "Bytes in each of them");
   app.add_option("--link-bytes", setup.bytes_per_second, "Bytes per second of a storage machine")
