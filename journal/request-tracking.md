@@ -28,3 +28,12 @@ out and closed its connection. The key names are copied into reused buffers.
 
 A gateway stops its clock while it waits for the client. Otherwise viewers on slow links would use up the log's
 rate limit.
+
+## Measurements
+
+Both are from a machine that was also compiling, so they only show the order of magnitude.
+
+- One node served 138,000 cached gets of 4 KiB a second. `perf` attributed 1.9 and 2.0% of its CPU time to the
+  tracker, its string copies and its address lookup, and 2.5 and 3.0% during `reckon top`.
+- With 600 local nodes under 2,000 operations a second, `reckon top` took 2.3 s for its 2 s interval and 25 MB,
+  and reported 2,007 and 2,030 requests a second. A monitor's first `/targets` took 0.26 s, and later ones 0.01 s.

@@ -161,6 +161,8 @@ def exercise_checksum(send, algorithm):
                       **checksum)
     response = send("CopyObject", Key="a/copy", ChecksumAlgorithm=algorithm, **COPY_SOURCE)
     assert response["CopyObjectResult"][name] == checksum[name]
+    [entry] = send("ListObjectsV2", Prefix="a/copy")["Contents"]
+    assert response["CopyObjectResult"]["LastModified"] == entry["LastModified"]
 
     checksum_type = "FULL_OBJECT" if algorithm == "CRC64NVME" else "COMPOSITE"
     upload = {"Key": f"a/parts/{algorithm}", "ChecksumType": checksum_type}

@@ -210,7 +210,8 @@ ResponseTask handle_upload_part_copy(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(source);
   RECKON_CO_RETURN_IF_ERROR(co_await store_part(request, source->payload,
                                                 is_private_object(source->object.stat.metadata)));
-  co_return make_copy_response(request, "CopyPartResult", source->payload.get_digests());
+  co_return make_copy_response(request, "CopyPartResult", source->payload.get_digests(),
+                               request.services.loop.get_wall_time());
 }
 
 ResponseTask handle_list_parts(const S3Request& request) {

@@ -80,6 +80,16 @@ Task<S3Result<PayloadDigests>> resolve_digests(const S3Request& request, CopySou
   }
 }
 
+// The primary chooses the modification time, and its reply lacks it. The copy has succeeded even if
+// the object cannot be read now.
+Task<HttpResponse> describe_copy(const S3Request& request, PayloadDigests digests) {
+  const WallTime commit_time = request.services.loop.get_wall_time();
+  const Result<ObjectStat> stat = co_await stat_object(request, request.path);
+  const bool is_copy = stat && stat->tag == digests.md5_hex;
+  co_return make_copy_response(request, "CopyObjectResult", digests,
+                               is_copy ? stat->modified_time : commit_time);
+}
+
 // Keeps the chunks of the object.
 ResponseTask copy_onto_itself(const S3Request& request, CopySource& source, PutOptions options) {
   if (request.get_header("x-amz-metadata-directive") != "REPLACE" &&
@@ -99,7 +109,7 @@ ResponseTask copy_onto_itself(const S3Request& request, CopySource& source, PutO
   const std::string_view etags = request.http.headers.find_value("if-match").value_or("*");
   RECKON_CO_RETURN_IF_ERROR(
       co_await check_mutation(request, request.path, etags, std::move(version)));
-  co_return make_copy_response(request, "CopyObjectResult", *digests);
+  co_return co_await describe_copy(request, *digests);
 }
 
 }  // namespace
@@ -133,7 +143,7 @@ ResponseTask handle_copy_object(const S3Request& request) {
   const std::optional<std::string_view> etags = request.http.headers.find_value("if-match");
   RECKON_CO_RETURN_IF_ERROR(
       co_await store_object(request, source->payload, std::move(*options), etags));
-  co_return make_copy_response(request, "CopyObjectResult", source->payload.get_digests());
+  co_return co_await describe_copy(request, source->payload.get_digests());
 }
 
 }  // namespace reckon::gateway

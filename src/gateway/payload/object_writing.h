@@ -52,6 +52,6 @@ struct CopySource {
 Task<S3Result<CopySource>> open_copy_source(const S3Request& request);
 
 HttpResponse make_copy_response(const S3Request& request, const char* root_name,
-                                const PayloadDigests& digests);
+                                const PayloadDigests& digests, WallTime modified_time);
 
 }  // namespace reckon::gateway
