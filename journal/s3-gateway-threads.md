@@ -48,10 +48,25 @@ and it left one monitor alive, which still hands out maps. Threads now fetch the
 The load generator had 8 threads and took 557 us for a get of 667 kB, which limited it to 14,000 a second.
 It now has 16, and compares each read in the receive buffer: 312 us against this gateway and 397 against
 MinIO. In single runs of 4 to 6 s, that took MinIO from 10,208 to 10,774 gets/s and the gateway from 11,085
-to 13,265. With 16 and 32 threads the gateway reached 14,566 and 14,464. The default stays at 8, because each
+to 13,265. With 16 and 32 threads the gateway reached 14,566 and 14,464. The default stayed at 8, because each
 thread has its own connections to every node.
 
 SeaweedFS 4.18 wrote only 394 kB to the disk for each put of 667 kB with three replicas, although its bucket
 had `fs.configure -fsync`. Under `strace`, its processes made no sync call for 100 S3 puts. For 20 puts
 through its filer's HTTP interface they made 20, one for the three replicas of each. Its S3 puts are
 therefore not durable when they are acknowledged.
+
+## Sixteen threads
+
+Once [a get cost the nodes less](send-size.md), the gateway's eight threads were each 100% busy while 12 of 32 vCPUs
+were idle. Two alternating runs of 2 s on Zen 3, with gets of 667 kB:
+
+| Option | Gets/s | p99, ms |
+|---|---|---|
+| 8 threads | 14,196, 13,770 | 14, 14 |
+| `MSG_MORE` for the response's head | 14,211, 14,274 | 14, 14 |
+| `SO_RCVLOWAT` of 256 KiB on connections to the nodes | 14,234, 14,523 | 14, 14 |
+| A transfer thread for every large frame | 13,332, 14,160 | 13, 12 |
+| 16 threads (chosen) | 16,822, 17,346 | 10, 10 |
+
+The cost is twice as many connections to the nodes, on machines with 16 or more cores.

@@ -100,7 +100,7 @@ void read_failure_detector_options(ConfigReader& reader, Duration lease_duration
 }
 
 gateway::GatewayOptions read_gateway_options(ConfigReader& reader) {
-  constexpr uint32_t kMaxDefaultThreadCount = 8;
+  constexpr uint32_t kMaxDefaultThreadCount = 16;
   gateway::GatewayOptions options{
       .thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount)};
   if (reader.has_key("tls")) {
