@@ -84,3 +84,14 @@ only some primaries could still see the last row, because the others do not know
 Beside six fio writers of 1 MiB, a durable 4 KiB write took 1.7 ms at the median and 15 ms at p99. The
 minimum window puts three times as many bytes on the shared disk, so a p99 of 25 ms needs small entries
 to overtake large ones in the log and between the nodes. That was not built.
+
+## The window on a disk with slow syncs
+
+The target latency is at least twice the lowest latency. Group commit alone nearly doubles the latency, so on a disk
+with slow syncs the window stays near its minimum, and the batches stay small. In a model of six logs with syncs of
+10 ms and 1 GB/s, a factor of 2, 3, 4 and 6 used 16, 32, 47 and 62% of the bandwidth. With syncs of 0.1 and 2 ms, a
+factor of 4 changed nothing.
+
+The factor stays at 2. On the shared disk, whose lowest latency is mostly transfer time, a factor of 4 gained no
+throughput, and raised the p99 of small puts from 45 and 54 ms to 95 and 154 ms on a busy machine. A rule that serves
+both needs the fixed cost of a write, which only the store can measure. It was not built.

@@ -60,3 +60,15 @@ Most of the remaining gap is probably the reads that fill the page cache, becaus
 ([huge-page-buffers.md](huge-page-buffers.md)). The benchmark evicts each object and reads it again, so in
 these runs a third of the reads were an object's 2nd, 4th or 8th miss. A rarer admission would improve this
 benchmark, and cost real workloads disk reads.
+
+We later measured that guess, in two alternating runs of 3 s, while fio read 4,341 and 4,930 MiB/s:
+
+| Option | Gets/s |
+|---|---|
+| Unchanged (kept) | 2,703, 2,314 |
+| No read fills the page cache | 3,035, 3,106 |
+| That, and the submitter thread starts direct reads instead of a kernel worker | 2,835, 2,959 |
+| No read fills the page cache, and 16 are in flight | 3,063, 3,362 |
+
+So admission explains only about a quarter of the gap. Neither the depth nor the alignment explains the rest: fio was
+as fast with one read for each of six jobs, and with 1,028 KiB at any sector. Its cause is unknown.

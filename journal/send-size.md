@@ -34,3 +34,31 @@ interface and a zero-filled output, and on Zen 5 a record of 16 KiB then takes 1
 Encrypting a MiB that is not in the CPU's caches takes 150 us from ordinary pages and 87 us from huge pages, so
 we expected a gain from huge pages for the record cache. In the cluster, `MALLOC_CONF=thp:always` gave 492 and
 505 us against 461 and 513.
+
+## HTTPS
+
+The gateway had the opposite fault: OpenSSL sent each record of 16 KiB by itself, so a get of 667 kB was 41 system
+calls and packets. A write of several records now passes through a buffer of the same 65,000 bytes, which exists
+only during that write. With eight `curl` processes on Zen 5, the gateway's CPU time for such a get fell from
+819, 738 and 794 us to 622, 622 and 564 us in alternating runs.
+
+## What remains
+
+Afterwards, 9,946 cached gets a second kept 26 of the Zen 3 guest's 32 vCPUs busy. Its profile, in us for each MiB:
+
+| Work | Nodes | Load generator |
+|---|---|---|
+| AES-GCM | 400 | 540 |
+| The copy into or out of the socket | 240 | 180 |
+| The copy before or after the cipher | 185 | 50 |
+| The checksum; the comparison with the expected content | 160 | 175 |
+| The rest, mostly TCP; no other function exceeds 20 | 375 | 200 |
+
+Each pass over the bytes misses the CPU's caches. Two runs of 2 s each found nothing further:
+
+| Option | Gets/s | Node CPU, us | Generator CPU, us |
+|---|---|---|---|
+| None | 8,759, 9,294 | 1,431, 1,417 | 1,202, 1,180 |
+| `SO_RCVLOWAT` of 128 KiB inside a large frame | 8,694, 9,486 | 1,391, 1,414 | 1,174, 1,181 |
+| A transfer thread after a read of 60,000 bytes, not 128 KiB | 9,143, 9,666 | 1,407, 1,377 | 1,170, 1,158 |
+| One transfer thread instead of three; p99 52 ms instead of 34 | 9,162, 8,999 | 1,179, 1,220 | 952, 992 |

@@ -6,8 +6,10 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "common/assertion.h"
 #include "common/event_counter.h"
 #include "common/result.h"
+#include "net/socket.h"
 
 namespace reckon {
 namespace {
@@ -62,6 +64,27 @@ Task<Result<size_t>> ClientSocket::read_some(std::span<char> buffer) {
 }
 
 Task<Result<void>> ClientSocket::write_all(std::string_view data) {
+  const bool has_several_records = tls_ && data.size() > SSL3_RT_MAX_PLAIN_LENGTH;
+  return has_several_records ? write_coalesced_records(data) : write_parts(data);
+}
+
+// OpenSSL alone sends each record as a packet of its own. An idle connection has no buffer.
+Task<Result<void>> ClientSocket::write_coalesced_records(std::string_view data) {
+  BIO* const buffer = BIO_new(BIO_f_buffer());
+  BIO* const sink = BIO_new_socket(socket_.get(), BIO_NOCLOSE);
+  RECKON_ASSERT(sink != nullptr && BIO_set_write_buffer_size(buffer, net::kMaxSendSize) == 1,
+                "OpenSSL cannot allocate a write buffer");
+  SSL_set0_wbio(tls_.get(), BIO_push(buffer, sink));
+  Result<void> result = co_await write_parts(data);
+  while (result && BIO_flush(buffer) != 1) {
+    result = co_await wait_for_event(BIO_should_retry(buffer) != 0 ? uint32_t{EPOLLOUT} : 0);
+  }
+  // Frees `buffer` and `sink`.
+  SSL_set_wfd(tls_.get(), socket_.get());
+  co_return result;
+}
+
+Task<Result<void>> ClientSocket::write_parts(std::string_view data) {
   while (!data.empty()) {
     const Progress progress = try_write(data);
     data.remove_prefix(progress.size_bytes);

@@ -55,6 +55,8 @@ class ClientSocket {
     uint32_t awaited_event = 0;
   };
 
+  Task<Result<void>> write_parts(std::string_view data);
+  Task<Result<void>> write_coalesced_records(std::string_view data);
   Progress try_read(std::span<char> buffer);
   Progress try_write(std::string_view data);
   Progress record_progress(ssize_t result, uint32_t event);

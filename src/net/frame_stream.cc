@@ -15,9 +15,6 @@ namespace {
 constexpr size_t kBatchSize = 128 * kKiB;
 // The same for a transfer, in batches.
 constexpr int kMaxTransferBatchCount = 16;
-// The ciphertext of this much fits in the 64 KiB packet that TCP hands to a device. If TCP paces,
-// each further packet of one send() costs a timer interrupt. See journal/send-size.md.
-constexpr size_t kMaxSendSize = 65'000;
 // Bounds the replies that asynchronous reads can add to a queue that is already congested.
 constexpr size_t kMaxUnansweredCount = 8;
 // This much unsent ciphertext, such as a client's Finished message, shares a write with new frames.

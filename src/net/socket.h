@@ -11,6 +11,10 @@
 
 namespace reckon::net {
 
+// With the overhead of TLS, this much fits in the 64 KiB packet that TCP hands to a device. If TCP
+// paces, each further packet of one send() costs a timer interrupt. See journal/send-size.md.
+inline constexpr size_t kMaxSendSize = 65'000;
+
 struct Endpoint {
   sockaddr_storage storage{};
   socklen_t size = sizeof storage;

@@ -1,14 +1,18 @@
 """Debian's S3 clients against the gateway, over HTTP and HTTPS."""
 
 import os
+import socket
+import ssl
 from base64 import b64encode
+from contextlib import closing
 from hashlib import md5
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
 
 from harness.gateway import ISOLATED_AWS_ENVIRONMENT, Gateway
-from harness.processes import run_command
+from harness.processes import TIMEOUT_S, run_command
 
 JAVASCRIPT_DIRECTORY = Path(__file__).parent / "javascript"
 FILE_SIZES = {
@@ -165,3 +169,33 @@ def test_boto3_checksums(s3):
         assert get["Body"].read() == content
         assert get[f"Checksum{algorithm}"] == put[f"Checksum{algorithm}"]
         assert "ContentEncoding" not in get
+
+
+def connect_with_small_window(gateway):
+    stream = socket.socket()
+    stream.settimeout(TIMEOUT_S)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+    stream.connect(("127.0.0.1", gateway.port))
+    if gateway.certificate_path:
+        context = ssl.create_default_context(cafile=gateway.certificate_path)
+        stream = context.wrap_socket(stream, server_hostname="127.0.0.1")
+    connection = HTTPConnection(gateway.address)
+    connection.sock = stream
+    return closing(connection)
+
+
+def test_responses_are_complete_although_sends_block(gateway):
+    content = os.urandom(12 << 20)
+    gateway.create_client().put_object(Bucket="default", Key="object", Body=content)
+
+    def request_prefix(connection, size):
+        headers = gateway.sign_headers("GET", "/default/object", {"Range": f"bytes=0-{size - 1}"})
+        connection.request("GET", "/default/object", headers=headers)
+        return connection.getresponse()
+
+    with connect_with_small_window(gateway) as abandoned_connection:
+        assert request_prefix(abandoned_connection, len(content)).read(100) == content[:100]
+    with connect_with_small_window(gateway) as connection:
+        # With TLS 1.3, the records of 64,912 bytes exactly fill the gateway's write buffer.
+        for size in (len(content), 1, 16_384, 64_911, 64_912, 64_913, 667_000, len(content)):
+            assert request_prefix(connection, size).read() == content[:size]
