@@ -1,13 +1,15 @@
 """Runs the same loads on each system in turn, on a new cluster for each run. Prints CSV.
 
 A virtual disk's speed changes with time and with its history, so fio measures it directly after
-each load that it bounds and for as long, and `disk_fraction` is the load's share of that rate. The
-last table has the medians over the runs.
+each load that it bounds and for as long, and `disk_fraction` is the load's share of that rate. A
+host's write cache absorbs the first seconds of a load, so `final_written_mib_per_s` is the disk's
+rate in the last quarter. The last table has the medians over the runs.
 """
 
 import argparse
 import os
 import shlex
+import time
 from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
@@ -15,8 +17,10 @@ from statistics import median
 from tempfile import TemporaryDirectory
 
 from benchmarks.data_path.limits import FIO_OPTIONS, measure_disk
-from benchmarks.data_path.measurement import MIB, CsvPrinter, Load, Row, measure_load
-from benchmarks.data_path.systems import Ceph, Reckon, System
+from benchmarks.data_path.measurement import (
+    MIB, CsvPrinter, Load, Row, measure_load, read_disk_counters,
+)
+from benchmarks.data_path.systems import Ceph, Reckon, System, repeat_in_background
 
 COMMON_LOADS = {
     "put-depth-1": Load("put", 1, duration_s=2),
@@ -81,10 +85,25 @@ def measure_disk_limit(load_name: str, duration_s: int, fio_directory: Path) -> 
     return operations_per_request * row["ops_per_s"]
 
 
+def measure_with_final_write_rate(system: System, load: Load) -> Row:
+    samples: list[tuple[float, float]] = []
+
+    def record_sample() -> None:
+        written_mib = read_disk_counters(system.directory)["disk_written_bytes"] / MIB
+        samples.append((time.monotonic(), written_mib))
+
+    with repeat_in_background(record_sample, interval_s=0.1):
+        row = measure_load(system, load)
+    end_time, end_mib = samples[-1]
+    start_time, start_mib = max(sample for sample in samples
+                                if sample[0] <= end_time - load.duration_s / 4)
+    return row | {"final_written_mib_per_s": (end_mib - start_mib) / (end_time - start_time)}
+
+
 def measure_with_limit(system: System, load_name: str, duration_s: int, fio_directory: Path) -> Row:
     load = LOADS[load_name]
     duration_s = duration_s or load.duration_s
-    row = measure_load(system, replace(load, duration_s=duration_s))
+    row = measure_with_final_write_rate(system, replace(load, duration_s=duration_s))
     is_disk_bound = load_name in DISK_LIMITS
     limit = measure_disk_limit(load_name, duration_s, fio_directory) if is_disk_bound else 0
     fraction = row["ops_per_s"] / limit if limit else 0
