@@ -107,6 +107,13 @@ void add_load_sample(LoadReport& report, const ClusterMap& map, const NodeInfo& 
   }
 }
 
+// The result names no node, so that the nodes with one cause share a warning.
+std::string describe_missing_sample(const Result<LoadSample>& sample) {
+  if (is_unanswered(sample)) return "no reply";
+  return has_error_code(sample, ErrorCode::ProtocolError) ? "it needs release 0.3 or later"
+                                                          : sample.error().message;
+}
+
 Result<LoadReport> measure_load(AdminConnection& admin, Duration interval) {
   const Result<MapPointer> map = admin.read_map();
   RECKON_RETURN_IF_ERROR(map);
@@ -119,14 +126,13 @@ Result<LoadReport> measure_load(AdminConnection& admin, Duration interval) {
     } else if (sample->second) {
       add_load_sample(report, **map, node, *sample->second);
     } else {
-      // The message of a connection's error has the node's address, which would prevent grouping.
-      const bool is_silent = is_unanswered(sample->second);
-      report.missing_nodes[is_silent ? "no reply" : sample->second.error().message].insert(node.id);
+      report.missing_nodes[describe_missing_sample(sample->second)].insert(node.id);
     }
   }
   if (!report.nodes.empty()) return report;
-  return make_error(ErrorCode::Unavailable, "no storage node has reported its load: {}",
-                    samples.empty() ? "none is up" : samples.begin()->second.error().message);
+  return make_error(
+      ErrorCode::Unavailable, "no storage node has reported its load: {}",
+      samples.empty() ? "none is up" : describe_missing_sample(samples.begin()->second));
 }
 
 auto select_top_rows(const LoadRows& rows, const TopArguments& arguments) {
@@ -198,7 +204,7 @@ void print_load_report(const LoadReport& report, const TopArguments& arguments) 
   if (arguments.is_watching && isatty(STDOUT_FILENO) != 0) fmt::print("\x1b[H\x1b[2J");
   print_table(table);
   for (const auto& [reason, ids] : report.missing_nodes) {
-    fmt::print("\nwarning: the load of node {} is missing: {}\n", format_node_ids(ids),
+    fmt::print("\nwarning: the load of {} is missing: {}\n", format_node_ids(ids),
                escape_control_characters(reason));
   }
 }

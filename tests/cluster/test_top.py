@@ -65,6 +65,7 @@ def test_top_counts_datagrams_and_names_missing_nodes(cluster):
     assert report["clients"][0]["address"] == "127.0.0.1"
     assert len(report["nodes"]) == 2
     assert {"id": 0, "reason": "down"} in report["missing_nodes"]
+    assert re.search(rb"load of nodes? 0\b.* is missing: down", cluster.run_cli("top").stdout)
     cluster.run_cli("top", "--interval=2m", expected_exit_code=ExitCode.USAGE)
 
 

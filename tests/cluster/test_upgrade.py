@@ -157,6 +157,8 @@ def test_background_work_beside_daemons_of_the_previous_release(start_cluster, p
     cluster.run_cli("key", "list", config_path=config_path)
     assert cluster.read_metric(follower, "monitor_request_forwarded") > forwarded_count
     assert "cluster finalize" in list_warnings()[0]
+    load_report = cluster.query_json("top")
+    assert {"id": 2, "reason": "it needs release 0.3 or later"} in load_report["missing_nodes"]
 
     objects = {f"key{index}": os.urandom(1 << 20) + b"x" for index in range(20)}
     for key, content in objects.items():
