@@ -62,8 +62,6 @@ seeds had 145, 275 and 331 failures before, 35 to 152 with only a refund for suc
 
 - A rack whose nodes share one link is marked down when that link's queue jumps to 300 ms, because its silence looks like a
   cut-off. The simulated F shows it in a cold start at 2,600 operations a second.
-- After 2 s, every write to a saturated node still opens a connection, about 400 a second on one machine at 1,200,000.
-  The same three machines saturated in two clusters with different hosts, so they probably hold the hottest keys.
 - Sends per success after a cut-off are 1.27 to 1.31 in `ClientsThatAreCutOffForFiveSecondsHaveNoFailure`, against a target of 1.2.
   Each request that the cut-off drops is a second datagram, where TCP's retransmission was not counted.
 
@@ -72,4 +70,5 @@ seeds had 145, 275 and 331 failures before, 35 to 152 with only a refund for suc
 A node's round-trip samples are high for about 400 ms after a cut-off, so it is listed as slow for a few seconds, and a
 datagram that a second cut-off loses waits 1 s. In 24 seeds of `RackFlap` with links as the fault, the longest operation
 was 0.43 s before this list existed and 1.37 s with it. A datagram is now repeated early if its node has replied since,
-and the client's reads from that host are not slow: 1.19 s. The rest needs a sample that excludes the cut-off.
+and the client's reads from that host are not slow: 1.19 s. That special case is gone again: the leader now ignores
+a node's samples for 1 s after it was down, so it is not listed at all.

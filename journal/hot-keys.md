@@ -1,0 +1,44 @@
+# The machines of a hot key
+
+## Problem
+
+At 1,200,000 operations a second on setup F, three of 150 machines saturated and stayed so, and they had the same
+indexes in two clusters. With a Zipf exponent of 0.8 over 3 million keys, the first key gets 1.06% of the reads, which is 1.6 times
+the mean of a machine. The simulator had only uniform keys, and recovered from every overload.
+
+With skewed keys it shows the fault, at a load that needs 60% of the links:
+
+```sh
+reckon_overload_simulator --setup F --machines 75 --clients 280 --lifetime 60 --capacity 9000 \
+    --client-link-factor 2 --zipf-exponent 0.8 --warmup 0 --overload 18 --recovery 0 --load 1.9
+```
+
+A client's budget is refilled by the prompt replies of all other nodes, so it does not limit what the client sends for one key. Each
+late read went to all three members, polled for the map, and after 2 s found a relay, whose TCP connection then retransmitted into
+the full queue. Sends per success rose to 1.7, and all links were 97% busy.
+
+## Steps
+
+Each row adds to the rows above it. Cells are failures of about 350,000 operations, one for each seed; near the limit the system is
+bistable, so single cells decide little.
+
+| Change | Load 1.9 | 2.2 | 2.3 |
+|---|---|---|---|
+| Before | 3,699 | | |
+| If every target is slow, the next attempt or poll waits 1 s | 0 | 4,580 | |
+| The list of slow nodes carries their link delays, and no connection is opened while those explain the silence | | | 4,340 |
+| The wait is eight times the link delay | | | 355 |
+| Among slow members a read prefers the shorter queue, at random; a listed delay falls by an eighth every 250 ms | | | 1,088, 124 |
+| No ping through a relay while the delay explains the silence | | | 0, 1,063 |
+| A congested member that is silent ranks like one that answers (kept) | | | 22, 10, 36, 9 |
+
+From the third row on, the clients' table of hot keys has 2,048 slots instead of 256, which was not measured by itself. In the last row every
+run has a read p99 of 29 to 112 ms from second 15.
+
+## Wrong guesses
+
+- **"Spreading the key is enough."** With every read at a random member and no other change, 4,335 operations failed at a load of 1.9.
+  Together with the wait it was the best variant, with no failure at 2.2, but it caches each object three times.
+- **"Clients must detect a hot key sooner."** Two votes instead of eight gave 146 and 4 failures at 2.3, against 22 and 10.
+- **"A longer timeout for the first attempt is the same as the wait."** Polls continued after it: 8,394 failures at 2.2.
+- **"A write should also wait if any member is slow."** It gained nothing: 6,228 failures at 2.2, against 5,861.
