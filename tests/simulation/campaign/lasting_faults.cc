@@ -44,6 +44,26 @@ class LastingFaults {
     }
   }
 
+  // P1 takes precedence while a monitor is missing, unless the core can witness the return of one
+  // of its nodes: with R nodes that stayed up, or with as many that stayed in as are outside it.
+  // See journal/absent-rack.md.
+  bool may_lack_witnesses() const {
+    if (are_all_monitors_connected()) return false;
+    std::set<NodeId> up_nodes = core_nodes_;
+    std::set<NodeId> in_nodes = core_nodes_;
+    for (const MapPointer& map : cluster_.list_maps_since(first_map_->get_epoch())) {
+      for (const NodeId id : core_nodes_) {
+        const NodeLiveness liveness = map->get_liveness(id);
+        if (!liveness.is_up || liveness.boot_id != first_map_->get_liveness(id).boot_id) {
+          up_nodes.erase(id);
+        }
+        if (!liveness.is_up && !liveness.is_in) in_nodes.erase(id);
+      }
+    }
+    return up_nodes.size() < cluster_.get_options().pool.replica_count &&
+           in_nodes.size() < first_map_->get_nodes().size() - core_nodes_.size();
+  }
+
   void end_faults() {
     cluster_.get_network().heal_partitions();
     for (SimulatedServer* server : stopped_servers_) {
@@ -54,22 +74,37 @@ class LastingFaults {
  private:
   using Machines = SimulatedNetwork::Machines;
 
+  bool are_all_monitors_connected() const {
+    const SimulatedNetwork& network = cluster_.get_network();
+    for (const SimulatedServer* monitor : monitors_) {
+      if (std::ranges::count(stopped_servers_, monitor) > 0) return false;
+      for (const SimulatedServer* peer : monitors_) {
+        if (!network.is_reachable(monitor->get_machine(), peer->get_machine()) ||
+            network.is_port_blocked(monitor->get_machine(), peer->get_machine())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   void draw_faulty_monitors() {
-    std::deque<SimulatedMonitor>& monitors = cluster_.get_monitors();
-    const size_t member_count = cluster_.get_options().monitor_count;
-    SimulatedMonitor* const leader = cluster_.find_leader();
-    const size_t first_index = leader && random_.draw_bool()
-                                   ? leader->get_options().id.value
-                                   : random_.draw_integer(0, member_count - 1);
-    for (size_t offset = 0; offset < member_count / 2; ++offset) {
-      faulty_servers_.push_back(&monitors[(first_index + offset) % member_count]);
+    for (const MonitorInfo& member : first_map_->get_monitors()) {
+      monitors_.push_back(&cluster_.get_monitors().at(member.id.value));
+    }
+    const auto leader = std::ranges::find(monitors_, cluster_.find_leader());
+    const size_t first_index = leader != monitors_.end() && random_.draw_bool()
+                                   ? leader - monitors_.begin()
+                                   : random_.draw_integer(0, monitors_.size() - 1);
+    for (size_t offset = 0; offset < (monitors_.size() - 1) / 2; ++offset) {
+      faulty_servers_.push_back(monitors_[(first_index + offset) % monitors_.size()]);
     }
   }
 
   void draw_core_nodes() {
-    const MapPointer map = cluster_.get_latest_map();
     std::map<uint64_t, const NodeInfo*> shuffled_nodes;
-    for (const NodeInfo& node : map->get_nodes()) shuffled_nodes[random_.draw_bits()] = &node;
+    for (const NodeInfo& node : first_map_->get_nodes())
+      shuffled_nodes[random_.draw_bits()] = &node;
     const double fraction = random_.draw_element({0.0, 0.3, 0.7});
     std::set<std::pair<std::string, std::string>> hosts;
     for (const auto& [rank, node] : shuffled_nodes) {
@@ -79,7 +114,7 @@ class LastingFaults {
         continue;
       }
       core_nodes_.insert(node->id);
-      if (map->get_liveness(node->id).is_in && node->weight > 0) {
+      if (first_map_->get_liveness(node->id).is_in && node->weight > 0) {
         hosts.emplace(node->rack, node->host);
       }
     }
@@ -127,8 +162,11 @@ class LastingFaults {
 
   CheckedCluster& cluster_;
   SeededRandom& random_;
+  const MapPointer first_map_ = cluster_.get_latest_map();
   // The client's, and then the servers'.
   Machines machines_;
+  // The members in the committed map.
+  std::vector<SimulatedMonitor*> monitors_;
   std::set<NodeId> core_nodes_;
   std::vector<SimulatedServer*> faulty_servers_;
   std::vector<SimulatedServer*> stopped_servers_;
@@ -137,16 +175,14 @@ class LastingFaults {
 }  // namespace
 
 void check_service_during_lasting_faults(CheckedCluster& cluster) {
+  cluster.wait_until(check_convergence);
   SeededRandom& random = cluster.get_random();
-  // Steps of the nodes' clocks may have advanced the cluster time since this client's last reply.
-  std::ignore =
-      cluster.wait_for(cluster.get_history().stat_object(cluster.get_clients().front(), {"any"}));
   SimulatedClient& client =
       random.draw_bool(0.25) ? cluster.add_client() : cluster.get_clients().front();
   LastingFaults faults(cluster, client);
   ServiceChecker checker(cluster, client, faults.get_core_nodes());
-  checker.exempt_unwitnessed_returns(cluster.get_latest_map()->get_epoch());
   faults.inject_faults();
+  checker.set_exemption([&faults] { return faults.may_lack_witnesses(); });
   const Duration stall = checker.check_service(random.draw_element<Duration>({6s, 6s, 6s, 25s}));
   ++get_event_counter(fmt::format("simulator_lasting_fault_stall_below_{}s", stall / 1s + 1));
   faults.end_faults();

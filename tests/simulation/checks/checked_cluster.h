@@ -29,6 +29,9 @@ class CheckedCluster : public SimulatedCluster {
 
   History& get_history() { return history_; }
   const BootRecorder& get_boots() const { return boots_; }
+  std::vector<MapPointer> list_maps_since(Epoch first_epoch) const {
+    return map_checker_.list_maps_since(first_epoch);
+  }
 
   // For a test that plants false claims. check_final_state() still checks them.
   void skip_periodic_claim_checks() { checks_claims_periodically_ = false; }

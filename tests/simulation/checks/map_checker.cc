@@ -48,6 +48,14 @@ MapChecker::MapChecker(SimulatedCluster& cluster) : cluster_(cluster) {
   });
 }
 
+std::vector<MapPointer> MapChecker::list_maps_since(Epoch first_epoch) const {
+  std::vector<MapPointer> maps;
+  for (const auto& [epoch, map] : maps_) {
+    if (epoch >= first_epoch) maps.push_back(map);
+  }
+  return maps;
+}
+
 void MapChecker::check_participant(const SimulatedMachine& machine) {
   if (!machine.is_running()) return;
   Participant& participant = participants_[&machine];

@@ -14,6 +14,9 @@ class MapChecker {
  public:
   explicit MapChecker(SimulatedCluster& cluster);
 
+  // Returns the maps from `first_epoch` on that any participant has had, in no particular order.
+  std::vector<MapPointer> list_maps_since(Epoch first_epoch) const;
+
  private:
   struct Participant {
     std::function<MapPointer()> get_map;

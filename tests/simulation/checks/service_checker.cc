@@ -1,7 +1,6 @@
 #include "simulation/checks/service_checker.h"
 
 #include "common/event_counter.h"
-#include "monitor/state/witness_set.h"
 #include "simulation/checks/state_dump.h"
 
 namespace reckon::simulation {
@@ -45,7 +44,7 @@ Task<void> ServiceChecker::check_pg(PgId pg, std::vector<ObjectName> names, Dura
       co_await sleep_for(scheduler, 20ms);
       result = co_await write_and_read(names.front(), read_name, deadline);
     }
-    if (!result && !co_await can_witness_returns()) {
+    if (!result && is_exempt_ && is_exempt_()) {
       RECKON_COUNT_EVENT("simulator_service_exempted");
     } else if (was_covered) {
       RECKON_COUNT_EVENT("simulator_service_checked");
@@ -68,17 +67,6 @@ Task<Result<void>> ServiceChecker::write_and_read(ObjectName written_name, Objec
   const Result<ObjectStat> stat = co_await history.stat_object(client_, read_name, stat_options);
   if (!has_error_code(stat, ErrorCode::NotFound)) RECKON_CO_RETURN_IF_ERROR(stat);
   co_return {};
-}
-
-Task<bool> ServiceChecker::can_witness_returns() {
-  auto listing = co_await cluster_.call_admin(ListNodesRequest{});
-  if (!listing) co_return true;
-  const size_t stable_count = std::ranges::count_if(core_nodes_, [&](NodeId id) {
-    return listing->nodes[id].last_down_event.value_or(DownEvent{}).epoch <= first_epoch_;
-  });
-  const MapPointer map = cluster_.get_latest_map();
-  co_return stable_count >= cluster_.get_options().pool.replica_count ||
-      core_nodes_.size() >= count_required_witnesses(*map, select_witnesses(*map).nodes.size());
 }
 
 bool ServiceChecker::is_in_core(NodeId node_id, StoreId store_id) const {

@@ -18,9 +18,8 @@ class ServiceChecker {
   ServiceChecker(CheckedCluster& cluster, SimulatedClient& client, std::set<NodeId> core_nodes,
                  Duration max_stall = kPromisedMaxStall);
 
-  // P1 takes precedence if a node of the core was marked down after `epoch`, and the core is too
-  // small to witness its return. See journal/absent-rack.md.
-  void exempt_unwitnessed_returns(Epoch epoch) { first_epoch_ = epoch; }
+  // A failure does not count if `is_exempt` then returns true, because P1 takes precedence.
+  void set_exemption(std::function<bool()> is_exempt) { is_exempt_ = std::move(is_exempt); }
 
   // Runs for `duration`, and until every operation has ended. Returns the longest stall of a pg
   // that the promise covers.
@@ -30,7 +29,6 @@ class ServiceChecker {
   Task<void> check_pg(PgId pg, std::vector<ObjectName> names, Duration end_time);
   Task<Result<void>> write_and_read(ObjectName written_name, ObjectName read_name,
                                     Duration deadline);
-  Task<bool> can_witness_returns();
   bool is_covered_by_p9(PgId pg) const;
   bool is_in_core(NodeId node_id, StoreId store_id) const;
 
@@ -38,7 +36,7 @@ class ServiceChecker {
   SimulatedClient& client_;
   std::set<NodeId> core_nodes_;
   Duration max_stall_;
-  Epoch first_epoch_ = kMaxEpoch;
+  std::function<bool()> is_exempt_;
   Duration longest_stall_{};
   TaskScope tasks_;
 };
