@@ -46,14 +46,15 @@ std::string read_and_close(int descriptor) {
   return contents;
 }
 
-[[noreturn]] void run_child(const Job& job) {
+[[noreturn]] void run_child(const Job& job, const CampaignOptions& options) {
   const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds + 1};
   const rlimit core_limit{};
   check_system_call(setrlimit(RLIMIT_CPU, &cpu_limit));
   check_system_call(setrlimit(RLIMIT_CORE, &core_limit));
   check_system_call(dup2(job.error_descriptor, STDERR_FILENO));
   {
-    const Bytes result = encode(SeedResult{run_seed(job.seed), get_event_counts()});
+    const uint64_t fingerprint = run_seed(job.seed, options.min_lasting_fault_count);
+    const Bytes result = encode(SeedResult{fingerprint, get_event_counts()});
     check_system_call(write(job.result_descriptor, result.data(), result.size()));
   }
   std::exit(EXIT_SUCCESS);
@@ -80,7 +81,7 @@ class Campaign {
                   check_system_call(memfd_create("error", 0))};
     std::fflush(stdout);
     const pid_t pid = check_system_call(fork());
-    if (pid == 0) run_child(job);
+    if (pid == 0) run_child(job, options_);
     jobs_[pid] = job;
   }
 
@@ -100,10 +101,12 @@ class Campaign {
 
   void report_failure(uint64_t seed, int status, const std::string& error_output) {
     ++failure_count_;
-    fmt::print("seed {} failed: {}\n  reproduce with: {} --seed {} --log debug\n", seed,
-               error_output.empty() ? strsignal(WTERMSIG(status))
-                                    : std::string(absl::StripAsciiWhitespace(error_output)),
-               options_.program_path, seed);
+    fmt::print(
+        "seed {} failed: {}\n  reproduce with: {} --seed {} --lasting-faults {} --log debug\n",
+        seed,
+        error_output.empty() ? strsignal(WTERMSIG(status))
+                             : std::string(absl::StripAsciiWhitespace(error_output)),
+        options_.program_path, seed, options_.min_lasting_fault_count);
   }
 
   void print_summary() const {

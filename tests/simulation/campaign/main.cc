@@ -15,6 +15,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
+  app.add_option("--lasting-faults", options.min_lasting_fault_count,
+                 "Check P9 in at least this many fault configurations of each seed");
   app.add_flag("--coverage", options.should_print_coverage, "Print how often each rare path ran");
   app.add_option_function<std::string>(
          "--log", [](const std::string& level) { setenv("SPDLOG_LEVEL", level.c_str(), 1); },

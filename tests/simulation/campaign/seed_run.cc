@@ -69,7 +69,7 @@ void count_totals(CheckedCluster& cluster) {
 
 }  // namespace
 
-uint64_t run_seed(uint64_t seed) {
+uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count) {
   SeededRandom random(seed);
   // Only a long run lets requests expire.
   const Duration duration = random.draw_bool(0.05) ? 80s : random.draw_duration(5s, 20s);
@@ -103,7 +103,9 @@ uint64_t run_seed(uint64_t seed) {
   check_acknowledged_keys(context);
   cluster.wait_until(check_chunk_collection);
   context.background_tasks.cancel_all();
-  if (random.draw_bool(0.4)) {
+  const unsigned lasting_fault_count =
+      std::max(random.draw_bool(0.4) ? 1U : 0U, min_lasting_fault_count);
+  for (unsigned index = 0; index < lasting_fault_count; ++index) {
     check_service_during_lasting_faults(cluster);
     cluster.check_final_state();
   }
