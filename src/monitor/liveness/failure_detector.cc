@@ -168,8 +168,10 @@ void FailureDetector::evaluate_links(const ClusterMap& map) {
         if (map.get_liveness(peer).is_up) nodes_with_failing_link_.insert(id);
       }
       // A node drops packets while its listen backlog or its host is overloaded, and the report of
-      // that lasts longer than the load.
-      if (now_ < std::max(observation.backlogged_until, observations_.at(peer).backlogged_until)) {
+      // that lasts longer than the load. That does not refute an isolation that preceded the load.
+      const NodeId suspect = fault == LinkFault::PeerIsolated ? peer : id;
+      if (!observations_.at(suspect).is_isolation_confirmed &&
+          now_ < std::max(observation.backlogged_until, observations_.at(peer).backlogged_until)) {
         continue;
       }
       if (fault == LinkFault::PeerIsolated) links.with_isolated_peer.push_back({id, peer});

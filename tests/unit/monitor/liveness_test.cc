@@ -276,6 +276,15 @@ TEST_F(LivenessTest, NodeWithAHandshakeBacklogIsNotIsolated) {
   EXPECT_THAT(collect_down_nodes(5s), IsEmpty());
 }
 
+TEST_F(LivenessTest, LaterHandshakeBacklogDoesNotReturnAnIsolatedNode) {
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::PeerIsolated}};
+  EXPECT_THAT(collect_down_nodes(2s), ElementsAre(0));
+  get_node(kNode).report.latencies.queue_delay = 30ms;
+  EXPECT_FALSE(simulation_.run_until([&] { return is_up(kNode); }, 5s));
+  nodes_[1]->report.link_faults = {};
+  EXPECT_LT(wait_until([&] { return is_up(kNode); }), 500ms);
+}
+
 TEST_F(LivenessTest, NodeThatFindsAllPeersIsolatedIsItselfMarkedDown) {
   for (uint32_t id = 1; id < kNodeCount; ++id) {
     get_node(kNode).report.link_faults[NodeId{id}] = LinkFault::PeerIsolated;
