@@ -101,8 +101,7 @@ TEST_F(PartialPartition, NodeWithAnUnreachablePortIsMarkedDownDespiteAShortLinkD
   network.get_options().min_latency = network.get_options().max_latency = 10ms;
   cluster.run_for(2s);
   block_port_for_servers(get_machine(0));
-  // The delay extends the timeouts of the failed call, the probe and the isolation.
-  check_service({0}, 8s, ServiceChecker::kPromisedMaxStall);
+  check_service({0}, 8s);
   EXPECT_FALSE(is_up(0));
   EXPECT_THAT(get_status().warnings, Contains(HasSubstr("to node 0 is broken (no relay found)")));
 }
