@@ -269,8 +269,10 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(
       // A silent member must not delay the pgs that it is not in.
       admission.permit.release();
       co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
-      reply = co_await call_member(scope, members[index].node_id, request,
-                                   context_.options.transfer_timeout);
+      reply =
+          co_await call_member(scope, members[index].node_id,
+                               attach_request_rows(request, members[index].node_id, seal_replies),
+                               context_.options.transfer_timeout);
     }
     RECKON_CO_RETURN_IF_ERROR(reply);
     member_ranges.push_back(std::move(reply->ranges));
