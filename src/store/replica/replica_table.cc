@@ -229,13 +229,23 @@ uint64_t ReplicaTable::count_pending_bytes() const {
 
 ReplicaTable::State ReplicaTable::save_state() {
   State saved{request_floor_};
-  for (const PgId pg : list_pgs()) {
-    Replica& replica = replicas_.at(pg);
+  // This holds the event loop, so an idle pg must cost no lookup and almost no allocation.
+  std::vector<std::pair<PgId, Replica*>> replicas;
+  replicas.reserve(replicas_.size());
+  for (auto& [pg, replica] : replicas_) replicas.emplace_back(pg, &replica);
+  std::ranges::sort(replicas, {}, &std::pair<PgId, Replica*>::first);
+  saved.replicas.reserve(replicas.size());
+  for (const auto& [pg, pointer] : replicas) {
+    Replica& replica = *pointer;
     const ReplicaState& state = replica.state;
     replica.requests.save_rows(index_, pg);
-    saved.replicas[pg] = {state.activation,        state.committed,     replica.pending_locations,
-                          replica.saved_stages,    state.claims,        state.purge_floor,
-                          state.truncated_through, state.lost_versions, state.former_ends};
+    saved.replicas.emplace_hint(
+        saved.replicas.end(), pg,
+        SavedReplica{
+            state.activation, state.committed,
+            std::vector(replica.pending_locations.begin(), replica.pending_locations.end()),
+            replica.saved_stages, state.claims, state.purge_floor, state.truncated_through,
+            state.lost_versions, state.former_ends});
     save_entries(pg, state.pending, replica.pending_locations, saved);
     for (const auto& [activation, stage] : state.stages) {
       save_entries(pg, stage.tail, replica.saved_stages.at(activation).tail, saved);
@@ -255,7 +265,7 @@ void ReplicaTable::restore_state(const State& state) {
                      .lost_versions = saved.lost_versions,
                      .former_ends = saved.former_ends};
     replica.requests.load_rows(index_, pg);
-    replica.pending_locations = saved.pending;
+    replica.pending_locations.assign(saved.pending.begin(), saved.pending.end());
     restore_entries(state, saved.pending, replica.state.pending);
     replica.saved_stages = saved.stages;
     for (const auto& [activation, saved_stage] : saved.stages) {

@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <boost/container/flat_map.hpp>
+
 #include "store/index/object_index.h"
 #include "store/replica/request_table.h"
 
@@ -25,7 +27,7 @@ class ReplicaTable {
     static constexpr size_t kVersion1FieldCount = 7;
     ActivationId activation;
     Sequence committed = 0;
-    std::deque<RecordLocation> pending;
+    std::vector<RecordLocation> pending;
     std::map<ActivationId, SavedStage> stages;
     RangeSet claims;
     Sequence purge_floor = 0;
@@ -38,7 +40,7 @@ class ReplicaTable {
   struct State {
     static constexpr size_t kVersion1FieldCount = 3;
     ClusterTime request_floor;
-    std::map<PgId, SavedReplica> replicas;
+    boost::container::flat_map<PgId, SavedReplica> replicas;
     // The pending and staged entries without data and metadata, in case their records are corrupt.
     std::map<LogPosition, log_record::AppendEntry> entries;
   };
