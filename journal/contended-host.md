@@ -55,8 +55,30 @@ python3 benchmarks/scale/emulate_steal.py --percent 20 -- \
 Reads now meet the SLO. **Most writes time out in both versions.** 3,000 writes a second need 9,000 syncs, and such a disk did
 24,000 writes a second in flaps without steal. The emulation probably delays the kernel's disk threads more than steal does.
 
-## Open
+## Slow syncs are no queue
 
-Once writes take over 250 ms, a client's window treats that as a queue and sheds them. With `--fault none --nodes 60 --pgs 1024
---rate 1500 --write-fraction 0.9 --sync-ms 300`, four clients completed about 40 writes a second, although simulated disks have
-no queue. Whether the real disk or that window limited the runs above is not known. The next step is to record sync latency in them.
+The writes timed out because of feedback in the client. If 1,000 nodes share a disk that completes 3,500 syncs a second, a sync
+takes 290 ms. Group commit can still carry 9,000 appends a second, at 2.6 in each sync. But the client took that latency for a
+queue and shrank its window, until each sync had one append and the disk carried a third of the load or less.
+
+| Option | Problem |
+|---|---|
+| A higher limit on the base latency | The base is a minimum, and a write takes between one and two syncs. Every real queue would also have that much more room. |
+| Subtract all the time that the request spent on the node | Nothing would bound the queues of replication. |
+| Replies carry the node's sync latency, and the window subtracts three times that, at most 1.5 s (chosen) | One more field. A log write has at most 8 MiB, so a lack of bandwidth still shows as a queue. |
+
+The first two were not built. The node samples the age of its running log write at each heartbeat, which suffices for syncs
+of this length. One seed each of `--nodes 100 --racks 25 --pgs 2048 --rate 3000 --duration 14`, a tenth of the real run, with
+about 4,200 writes:
+
+| Options | Failed before | Failed after | Write p99 after, ms |
+|---|---|---|---|
+| `--sync-rate 350` | 3,150 | 0 | 1,841 |
+| `--sync-rate 350 --fault none` | 1,807 | 0 | 848 |
+| `--sync-rate 600` | 0, with a p99 of 4,919 ms | 0 | 578 |
+| `--sync-ms 300 --fault none` | 3,552 | 0 | 691 |
+
+Subtracting only two syncs also ended the failures, but the window grew slowly, and the first row had a p99 of 6.9 s.
+
+The first row matches the real runs: reads meet the SLO, and three quarters of the writes fail. Those runs recorded no sync
+latency and were not repeated, so their 3,500 syncs a second are an estimate from the disk's write rate.

@@ -105,7 +105,8 @@ void Operation::record_reply(const Attempt& attempt, const ReplyHeader& header,
   if (!header.error) {
     record_host_speed(attempt, /*is_answered=*/true, time);
     if (!is_isolated_delay(attempt, time)) {
-      get_window().record_reply(kind_, time - attempt.send_time, attempt.opens_connection, time);
+      get_window().record_reply(kind_, time - attempt.send_time, attempt.opens_connection, time,
+                                header.sync_latency);
     }
   } else if (header.error->code == ErrorCode::Overloaded) {
     get_window().record_overload(kind_, time);

@@ -20,6 +20,7 @@ class ClientService {
   // Call this when the first map is applied. `pg_host` is destroyed before this object.
   void attach_pg_host(PgHost& pg_host) { pg_host_ = &pg_host; }
   void set_slow_nodes(std::vector<SlowNode> nodes) { headers_.set_slow_nodes(std::move(nodes)); }
+  void record_write_delay(Duration delay) { headers_.record_write_delay(delay); }
 
   const ClientStatistics& get_statistics() const { return statistics_; }
   // Call this several times a second after attach_pg_host(), for the slow-request log.

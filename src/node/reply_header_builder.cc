@@ -6,6 +6,7 @@ namespace reckon {
 namespace {
 
 constexpr size_t kMaxRecipientCount = 65536;
+constexpr Duration kMinReportedSyncLatency = 10ms;
 
 }  // namespace
 
@@ -13,10 +14,17 @@ ReplyHeaderBuilder::ReplyHeaderBuilder(Duration resend_interval, Scheduler& sche
                                        const MapFollower& maps, const ClusterClock& clock)
     : resend_interval_(resend_interval), maps_(maps), clock_(clock), expiry_timer_(scheduler) {}
 
+void ReplyHeaderBuilder::record_write_delay(Duration delay) {
+  sync_latency_ =
+      std::max(std::chrono::floor<std::chrono::milliseconds>(delay), sync_latency_ * 7 / 8);
+  if (sync_latency_ < kMinReportedSyncLatency) sync_latency_ = {};
+}
+
 ReplyHeader ReplyHeaderBuilder::build_bare_header() const {
   return {.map_stamp = maps_.get_map() ? maps_.get_history().get_stamp() : MapStamp{},
           .cluster_time = clock_.get_time(),
-          .slow_nodes = slow_nodes_};
+          .slow_nodes = slow_nodes_,
+          .sync_latency = sync_latency_};
 }
 
 ReplyHeader ReplyHeaderBuilder::build_header(const RequestHeader& request,

@@ -14,6 +14,8 @@ class ReplyHeaderBuilder {
                      const ClusterClock& clock);
 
   void set_slow_nodes(std::vector<SlowNode> nodes) { slow_nodes_ = std::move(nodes); }
+  // Call this with Store::get_write_delay() in each heartbeat interval.
+  void record_write_delay(Duration delay);
 
   // Has no map update. Its stamp is zero until the node has joined.
   ReplyHeader build_bare_header() const;
@@ -28,6 +30,8 @@ class ReplyHeaderBuilder {
   const MapFollower& maps_;
   const ClusterClock& clock_;
   std::vector<SlowNode> slow_nodes_;
+  // A decaying maximum of the write delays.
+  std::chrono::milliseconds sync_latency_{};
   // The connections and client ids that were sent an update to `recipients_epoch_`.
   absl::flat_hash_set<std::pair<ConnectionId, uint64_t>> recipients_;
   Epoch recipients_epoch_;

@@ -89,6 +89,7 @@ void StorageNode::record_peer_response(NodeId peer, Duration latency, bool has_a
 
 HeartbeatRequest StorageNode::build_heartbeat() {
   raise_request_floor();
+  clients_.record_write_delay(store_.get_write_delay());
   const StoreUsage usage = store_.get_usage();
   NodeReport report{.usage = {usage.capacity_bytes, usage.used_bytes, usage.live_bytes,
                               usage.object_count, usage.is_full},

@@ -34,6 +34,8 @@ struct ReplyHeader {
   std::chrono::milliseconds queue_delay{};
   // Sorted by id. Only a preference, from the monitors.
   std::vector<SlowNode> slow_nodes;
+  // About how long the node's recent log writes took. Zero if that is negligible.
+  std::chrono::milliseconds sync_latency{};
 };
 
 template <typename Body>

@@ -11,12 +11,20 @@ constexpr int kMutationQueueCount = 4;
 constexpr int kLowQueueDelayDivisor = 2;
 // Above this, the queue that the window allows would make reads overdue, and so cause hedges.
 constexpr Duration kMaxReadTargetDelay = AttemptWindow::kMaxTimeout / 4;
+// With group commit, a mutation waits for the running log write and then for its own, however few
+// are in flight. A smaller window would only make the groups smaller. The third sync allows for
+// the slowest member, and for the primary's sampling, which underestimates the latency.
+constexpr int kSyncsPerMutation = 3;
+// The rest of a longer log write counts as a queue.
+constexpr std::chrono::milliseconds kMaxSyncLatency = 500ms;
 constexpr Duration kUnboundedLatency = Duration::max() / 2;
 
 }  // namespace
 
 bool AttemptWindow::Permit::try_acquire() {
   Queue& queue = window_.get_queue(kind_);
+  // After a fault, a limit of 1 would make an idle client find each broken link in turn (P9).
+  if (queue.in_flight_count == 0 && queue.waiters.empty()) queue.limit.expire_limit(start_time_);
   if (!queue.has_room() || !queue.waiters.empty() || !window_.reads_.waiters.empty()) return false;
   ++queue.in_flight_count;
   return is_granted_ = true;
@@ -73,10 +81,14 @@ void AttemptWindow::record_round_trip(Duration latency) {
 }
 
 void AttemptWindow::record_reply(RequestKind kind, Duration latency, bool has_opened_connection,
-                                 MonotonicTime time) {
+                                 MonotonicTime time, std::chrono::milliseconds sync_latency) {
   order_.record_reply(time);
   const bool is_cold_read = has_opened_connection && kind == RequestKind::Read;
   get_queue(kind).latencies.record_latency(is_cold_read ? latency / kColdRoundTripCount : latency);
+  if (kind == RequestKind::Mutation) {
+    const Duration commit_time = kSyncsPerMutation * std::clamp(sync_latency, 0ms, kMaxSyncLatency);
+    latency -= std::min(commit_time, latency);
+  }
   adjust_limit(kind, latency, time);
 }
 

@@ -76,9 +76,9 @@ class AttemptWindow {
   bool has_waiters(RequestKind kind) const { return !get_queue(kind).waiters.empty(); }
 
   void record_round_trip(Duration latency);
-  // Call these before the permit of the attempt is released.
+  // Call these before the permit of the attempt is released. `sync_latency` is from the reply.
   void record_reply(RequestKind kind, Duration latency, bool has_opened_connection,
-                    MonotonicTime time);
+                    MonotonicTime time, std::chrono::milliseconds sync_latency = {});
   // For a refusal with Overloaded.
   void record_overload(RequestKind kind, MonotonicTime time);
   // For an overdue attempt that nothing has overtaken. That shrinks the window, but shows no queue,

@@ -24,6 +24,7 @@ void DelayLimit::update_base_latency(Duration latency, MonotonicTime time) {
 
 void DelayLimit::record_latency(Duration latency, size_t in_flight_count, Duration target_delay,
                                 MonotonicTime time) {
+  last_sample_time_ = time;
   update_base_latency(latency, time);
   const Duration delay = std::min(latency - base_latency_, kMaxDelayRatio * target_delay);
   const int64_t sample_count = std::max<int64_t>(in_flight_count, 1);

@@ -24,14 +24,20 @@ class DelayLimit {
   // below half of `target_delay`, grows by one half below it, and shrinks by up to half above it.
   void record_latency(Duration latency, size_t in_flight_count, Duration target_delay,
                       MonotonicTime time);
+  // Raises the limit to kInitialLimit if the last latency is older than kLimitLifetime.
+  void expire_limit(MonotonicTime time) {
+    if (last_sample_time_ < time - kLimitLifetime) limit_ = std::max(limit_, kInitialLimit);
+  }
 
  private:
   // A latency that is always higher than this counts as a queue.
   static constexpr Duration kMaxBaseLatency = 250ms;
+  static constexpr Duration kLimitLifetime = 1s;
 
   void update_base_latency(Duration latency, MonotonicTime time);
 
   double limit_ = kInitialLimit;
+  MonotonicTime last_sample_time_ = MonotonicTime::min();
   Duration queue_delay_{};
   Duration base_latency_ = kMaxBaseLatency;
   // The minimum latencies of the current period and of the previous one.

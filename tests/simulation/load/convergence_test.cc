@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/open_loop_load.h"
+#include "simulation/load/shared_disk.h"
 
 namespace reckon::simulation {
 namespace {
@@ -74,6 +75,25 @@ TEST(ClusterStart, ConvergesOnOneMachineWithSteal) {
                                 .core_count = 32, .slowdown = 20, .steal_fraction = 0.25}});
   cluster.start();
   EXPECT_TRUE(measure_convergence_time(cluster, 1min));
+}
+
+// The writes need 900 syncs a second, unless each sync commits several.
+TEST(SharedDisk, GroupCommitCarriesMoreWritesThanTheDiskHasSyncs) {
+  SimulatedCluster cluster(/*seed=*/1, {.node_count = 30,
+                                        .rack_count = 15,
+                                        .pool = {.name = "default", .pg_count = 512},
+                                        .store = kLoadStoreOptions});
+  cluster.start();
+  ASSERT_TRUE(measure_convergence_time(cluster, 1min));
+  const Epoch epoch = cluster.get_latest_map()->get_epoch();
+  share_disk_among_nodes(cluster, /*syncs_per_second=*/105);
+  OpenLoopLoad load(cluster, /*client_count=*/4, /*write_fraction=*/0.5);
+  load.run_at_rate(600, 20s);
+  load.finish_operations();
+  EXPECT_EQ(load.summarize_interval(0s, 20s).failure_count, 0);
+  const LoadSummary summary = load.summarize_interval(10s, 20s);
+  EXPECT_TRUE(summary.read_p99 < 50ms && summary.write_p99 < 1500ms) << summary;
+  EXPECT_EQ(cluster.get_latest_map()->get_epoch(), epoch);
 }
 
 // Nodes that share half-used cores, from which a quarter of the time is stolen.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -16,6 +17,8 @@ struct SimulatedDiskOptions {
   // Of asynchronous operations and background work.
   Duration min_latency = 100us;
   Duration max_latency = 1ms;
+  // If set, returns how long a durable write waits for a shared device before that latency.
+  std::function<Duration()> enqueue_sync;
   uint64_t capacity_bytes = 64 * kGiB;
   // A cached read completes inside File::read_async().
   double cached_read_probability = 0.5;

@@ -58,6 +58,16 @@ class SimulatedFileSystem::OpenFile final : public File,
 
   // Like a write with O_DSYNC, this makes no other write to the file durable.
   void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
+    const auto& enqueue_sync = disk_.get_options().enqueue_sync;
+    if (!enqueue_sync) return start_durable_write(offset, data, std::move(on_done));
+    process_.start_timer(enqueue_sync(), [file = shared_from_this(), offset, data = std::move(data),
+                                          on_done = std::move(on_done)]() mutable {
+      file->start_durable_write(offset, data, std::move(on_done));
+    });
+  }
+
+ private:
+  void start_durable_write(uint64_t offset, const Bytes& data, Callback<Result<void>> on_done) {
     const auto result = std::make_shared<Result<void>>();
     const auto file = shared_from_this();
     process_.run_in_background(
@@ -67,7 +77,6 @@ class SimulatedFileSystem::OpenFile final : public File,
         });
   }
 
- private:
   Result<void> check_online() {
     if (!disk_.get_options().is_offline) return {};
     return make_error(ErrorCode::IoError, "injected disk outage");

@@ -111,6 +111,24 @@ TEST_F(AttemptWindowTest, ClosedLoopReturnsToOrderAfterAnOverload) {
   EXPECT_LT(get_max_latency(), 3s);
 }
 
+TEST_F(AttemptWindowTest, ReducedLimitExpiresOnlyWhileNothingIsInFlight) {
+  add_clients(1);
+  AttemptWindow& window = windows_[0];
+  std::deque<AttemptWindow::Permit> permits;
+  const auto try_acquire = [&] {
+    return permits.emplace_back(window, RequestKind::Mutation, process_.get_time(), kTimeout)
+        .try_acquire();
+  };
+  window.record_silence(RequestKind::Mutation, process_.get_time());
+  EXPECT_TRUE(try_acquire());
+  simulation_.run_for(2s);
+  EXPECT_FALSE(try_acquire());
+
+  permits.clear();
+  for (int index = 0; index < DelayLimit::kInitialLimit; ++index) EXPECT_TRUE(try_acquire());
+  EXPECT_FALSE(try_acquire());
+}
+
 TEST_F(AttemptWindowTest, PermitsAreGrantedInOrderAndNeverInsideARelease) {
   add_clients(1);
   AttemptWindow& window = windows_[0];

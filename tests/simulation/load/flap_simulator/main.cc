@@ -6,6 +6,7 @@
 
 #include "common/event_counter.h"
 #include "simulation/load/open_loop_load.h"
+#include "simulation/load/shared_disk.h"
 
 namespace reckon::simulation {
 namespace {
@@ -24,6 +25,7 @@ struct FlapOptions {
   bool has_machine_per_node = false;
   unsigned max_steal_ms = 50;
   unsigned max_sync_ms = 1;
+  unsigned shared_sync_rate = 0;
   unsigned max_latency_us = 500;
   double stall_probability = 0;
   unsigned warmup_seconds = 6;
@@ -99,6 +101,7 @@ void run_flap(const FlapOptions& flap) {
   SimulatedCluster cluster(flap.seed, make_cluster_options(flap));
   cluster.start();
   RECKON_ASSERT(measure_convergence_time(cluster, 5min), "the new cluster did not converge");
+  if (flap.shared_sync_rate > 0) share_disk_among_nodes(cluster, flap.shared_sync_rate);
   OpenLoopLoad load(cluster, flap.client_count, flap.write_fraction);
   const SimulatedCpu& cpu = *cluster.get_nodes().back().get_machine().get_cpu();
   const size_t core_count = flap.has_machine_per_node ? 1 : flap.cpu.core_count;
@@ -151,6 +154,8 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--sync-ms", flap.max_sync_ms, "The longest disk operation")
       ->check(CLI::PositiveNumber);
+  app.add_option("--sync-rate", flap.shared_sync_rate,
+                 "Syncs a second of a disk that all nodes share; 0 for no limit");
   app.add_option("--latency-us", flap.max_latency_us, "The longest one-way network delay");
   app.add_option("--stalls", flap.stall_probability, "The share of frames that are retransmitted")
       ->check(CLI::Range(0.0, 1.0));
