@@ -42,3 +42,4 @@ run has a read p99 of 29 to 112 ms from second 15.
 - **"Clients must detect a hot key sooner."** Two votes instead of eight gave 146 and 4 failures at 2.3, against 22 and 10.
 - **"A longer timeout for the first attempt is the same as the wait."** Polls continued after it: 8,394 failures at 2.2.
 - **"A write should also wait if any member is slow."** It gained nothing: 6,228 failures at 2.2, against 5,861.
+- **"With the later steps, the wait is no longer needed."** Without it, three seeds at 2.3 had 29 to 1,910 failures, and none recovered.
