@@ -65,7 +65,7 @@ The changes were measured only together, in single runs of 5 s, on two machines 
 
 On the gateway, the other key's median read took twice the target of 20 ms, probably because a request passes the
 loop at least twice. The targets are therefore 5 and 10 ms there. A window that follows the latency alone would
-shrink to one large read in front of a slow cluster, so the smallest has 32 small requests or 2 MiB. These values
-have not been measured on an idle machine. The delay of the loop itself would be a better signal than the latency.
+shrink to one large read in front of a slow cluster, so the smallest has 32 small requests or 2 MiB. Measurements
+[lowered these values](s3-fair-shares.md#the-loop-was-still-one-queue). The delay of the loop itself would be a better signal than the latency.
 
 Recovery, compaction and scrubbing keep their own limits; classes for them were not built.

@@ -33,13 +33,17 @@ class FairQueue {
     KeyState& key = keys_[to_absl(key_name)];
     if (key.item_count++ == 0) ++active_key_count_;
     key.finish_time = std::max(key.finish_time, get_min_start_time()) + cost;
-    items_.emplace(key.finish_time, Entry{&key, std::move(item)});
+    items_.emplace(key.finish_time, Entry{&key, cost, std::move(item)});
   }
 
-  // Requires that the queue is not empty.
-  Item pop_item() {
+  // Requires that the queue is not empty, and that an item without `is_charged` is its only one.
+  Item pop_item(bool is_charged = true) {
     auto node = items_.extract(items_.begin());
-    virtual_time_ = std::max(virtual_time_, node.key());
+    if (is_charged) {
+      virtual_time_ = std::max(virtual_time_, node.key());
+    } else {
+      node.mapped().key->finish_time -= node.mapped().cost;
+    }
     if (--node.mapped().key->item_count == 0) --active_key_count_;
     return std::move(node.mapped().item);
   }
@@ -55,6 +59,7 @@ class FairQueue {
 
   struct Entry {
     KeyState* key;
+    uint64_t cost;
     Item item;
   };
 

@@ -6,6 +6,7 @@
 
 #include "client/client_core.h"
 #include "gateway/auth/directory_cache.h"
+#include "gateway/body_scheduler.h"
 #include "gateway/gateway_options.h"
 #include "gateway/payload/commit_queue.h"
 #include "gateway/payload/transfer_cache.h"
@@ -36,7 +37,7 @@ inline std::string_view get_user_name(const AccessKey* key) {
 struct Services {
   Duration get_timeout() const { return shared.options.cluster_timeout; }
   // `key` is null for anonymous users, who count as one. The result lives as long as the thread.
-  RequestRouter& get_user_router(const AccessKey* key) {
+  UserRouter& get_user_router(const AccessKey* key) {
     const std::string name(get_user_name(key));
     return user_routers.try_emplace(name, client.get_router(), scheduler, name).first->second;
   }
@@ -48,6 +49,7 @@ struct Services {
   // Runs its argument on `loop`. Any thread may call it.
   std::function<void(Callback<>)> post_callback;
   FairScheduler scheduler{get_scheduler_options(), loop};
+  BodyScheduler bodies{loop};
   absl::node_hash_map<std::string, UserRouter> user_routers;
 };
 

@@ -7,16 +7,18 @@ namespace {
 
 // The windows bound the work in a thread's loop, where a small request costs about as much as
 // 64 KiB of data. The minimums keep a cluster busy that is slower than the targets.
-constexpr RequestSchedulerOptions make_window_options(Duration target_latency) {
+constexpr RequestSchedulerOptions make_window_options(Duration target_latency,
+                                                      uint64_t min_window_bytes) {
   return {.min_request_bytes = 64 * kKiB,
-          .min_window_bytes = 2 * kMiB,
+          .min_window_bytes = min_window_bytes,
           .max_credit_bytes = 5 * kMiB,
           .target_latency = target_latency};
 }
 
-constexpr FairSchedulerOptions kSchedulerOptions{.read = make_window_options(5ms),
-                                                 .small_write = make_window_options(10ms),
-                                                 .bulk_write = make_window_options(10ms)};
+constexpr FairSchedulerOptions kSchedulerOptions{
+    .read = make_window_options(3ms, 512 * kKiB),
+    .small_write = make_window_options(10ms, 512 * kKiB),
+    .bulk_write = make_window_options(10ms, kMiB)};
 
 }  // namespace
 

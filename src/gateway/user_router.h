@@ -16,6 +16,8 @@ class UserRouter final : public RequestRouter {
   UserRouter(RequestRouter& shared_router, FairScheduler& scheduler, std::string user_name)
       : RequestRouter(&shared_router), scheduler_(scheduler), user_name_(std::move(user_name)) {}
 
+  const std::string& get_user_name() const { return user_name_; }
+
   void send_read(std::string_view pool, ReadRequest request, CallOptions options,
                  Callback<Result<ReadResult>> on_done) override;
   void send_mutation(std::string_view pool, MutateRequest request, Duration timeout,

@@ -18,6 +18,9 @@ constexpr size_t kMaxHeaderCount = 256;
 constexpr uint64_t kPieceSize = kMiB;
 // A body up to this size is copied behind the head, to be sent by the same system call.
 constexpr size_t kMaxCoalescedSize = 32 * kKiB;
+// The sizes that are transferred for one pass of a TransferGate.
+constexpr size_t kMinGatedSize = 64 * kKiB;
+constexpr size_t kMaxGatedSize = 256 * kKiB;
 
 tl::unexpected<HttpError> make_head_size_error() {
   return make_http_error(kRequestHeaderSectionTooLarge,
@@ -85,6 +88,10 @@ Task<HttpResult<void>> HttpConnection::receive_input() {
         size.error().message);
   }
   input.commit(*size);
+  ungated_input_bytes_ += *size;
+  if (transfer_gate_ && ungated_input_bytes_ >= kMinGatedSize) {
+    co_await transfer_gate_(std::exchange(ungated_input_bytes_, 0));
+  }
   co_return {};
 }
 
@@ -121,6 +128,8 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   is_reusable_ = false;
   is_head_request_ = false;
   body_bytes_ = 0;
+  transfer_gate_ = nullptr;
+  ungated_input_bytes_ = 0;
   auto& parser = parser_->request.emplace();
   parser.header_limit(kMaxHeadSize);
   // Each operation has its own limit.
@@ -135,6 +144,7 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   request->connection_id = id_;
   request->arrival_time = socket_.get_message_time();
   request->get_last_input_time = [this] { return socket_.get_last_input_time(); };
+  request->set_transfer_gate = [this](TransferGate gate) { transfer_gate_ = std::move(gate); };
   request->body_size = parser.content_length().value_or(0);
   if (const auto encoding = request->headers.find_value("transfer-encoding")) {
     if (to_lower_case(*encoding) != "chunked") {
@@ -206,7 +216,13 @@ Task<HttpResult<void>> HttpConnection::write_response(HttpResponse response) {
 }
 
 Task<bool> HttpConnection::write_data(std::string_view data) {
-  const Result<void> result = co_await socket_.write_all(data);
+  Result<void> result;
+  while (result && !data.empty()) {
+    const std::string_view step = transfer_gate_ ? data.substr(0, kMaxGatedSize) : data;
+    if (transfer_gate_ && step.size() >= kMinGatedSize) co_await transfer_gate_(step.size());
+    result = co_await socket_.write_all(step);
+    data.remove_prefix(step.size());
+  }
   // After a reset, the requests that have arrived are still executed: ffmpeg pipelines its last
   // uploads and exits without reading the responses.
   if (has_error_code(result, ErrorCode::Timeout)) is_reusable_ = false;

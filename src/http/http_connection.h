@@ -48,6 +48,10 @@ class HttpConnection final : public ByteSource {
   const uint64_t id_;
   std::unique_ptr<Parser> parser_;
   uint64_t body_bytes_ = 0;
+  // Of the current request. May be empty.
+  TransferGate transfer_gate_;
+  // Received since `transfer_gate_` was last passed.
+  size_t ungated_input_bytes_ = 0;
   bool is_head_request_ = false;
   bool expects_continue_ = false;
   bool is_reusable_ = true;

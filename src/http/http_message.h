@@ -55,6 +55,9 @@ HttpResult<RequestTarget> parse_request_target(std::string_view text);
 // The kernel measures the times of an HttpRequest in ticks, which have at most this length.
 inline constexpr Duration kInputTimeError = 10ms;
 
+// Completes when a connection may transfer the next `size_bytes` of a large body.
+using TransferGate = std::function<Future<>(size_t size_bytes)>;
+
 struct HttpRequest {
   std::string method;
   RequestTarget target;
@@ -69,6 +72,8 @@ struct HttpRequest {
   MonotonicTime arrival_time;
   // Returns when it last received data on the connection.
   std::function<MonotonicTime()> get_last_input_time = [] { return MonotonicTime(); };
+  // Applies to the body of this request and to that of its response.
+  std::function<void(TransferGate)> set_transfer_gate = [](const TransferGate&) {};
 };
 
 struct HttpResponse {

@@ -22,6 +22,7 @@ constexpr int kSliceDivisor = 16;
 void RequestScheduler::submit_request(const std::string& key_name, uint64_t size_bytes,
                                       MonotonicTime deadline, Callback<Grant> start) {
   size_bytes = std::max(size_bytes, options_.min_request_bytes);
+  uses_spare_capacity_ = queue_.is_empty() && active_bytes_ < window_bytes_;
   queue_.push_item(key_name, size_bytes,
                    {size_bytes, scheduler_.get_time(), deadline, std::move(start)});
   schedule_slice();
@@ -76,7 +77,8 @@ void RequestScheduler::run_slice() {
 }
 
 void RequestScheduler::start_next_request(MonotonicTime time) {
-  QueuedRequest request = queue_.pop_item();
+  // If spare capacity were charged, a steady key would lose its credit to one that sends bursts.
+  QueuedRequest request = queue_.pop_item(/*is_charged=*/!uses_spare_capacity_);
   last_queue_delay_ = time - request.arrival_time;
   if (time >= request.deadline) return request.start({std::nullopt, last_queue_delay_});
   active_bytes_ += request.size_bytes;

@@ -83,6 +83,8 @@ class RequestScheduler {
   const RequestSchedulerOptions& options_;
   Scheduler& scheduler_;
   FairQueue<QueuedRequest> queue_;
+  // The last submitted request found `queue_` empty and room in the window.
+  bool uses_spare_capacity_ = false;
   absl::btree_map<ExecutionId, ActiveRequest> active_requests_;
   ExecutionId last_id_ = 0;
   // Whether the `start` of `last_id_` is running.

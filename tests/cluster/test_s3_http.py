@@ -162,6 +162,16 @@ def test_stalled_transfers_of_one_user_block_no_other_user(cluster, method, oper
         wait_until(is_connection_accepted, "a new connection to replace a refused one")
 
 
+def test_large_bodies_take_turns_once_two_keys_compete(cluster):
+    gateway = Gateway(cluster, "gateway.thread_count=1")
+    content = os.urandom(3 * MIB)
+    gateway.create_client().put_object(Bucket="default", Key="object", Body=content)
+    assert not gateway.read_metric("gateway_body_step_scheduled")
+    other_s3 = gateway.create_client(create_credentials(cluster, "other", "--read=*"))
+    assert other_s3.get_object(Bucket="default", Key="object")["Body"].read() == content
+    assert gateway.read_metric("gateway_body_step_scheduled") >= 12
+
+
 def test_slow_clients_time_out(cluster):
     gateway = Gateway(cluster, "gateway.client_timeout=1s")
     with connect_to(gateway) as idle, start_put(gateway, MIB) as slow:

@@ -72,6 +72,14 @@ S3Result<void> check_expected_owner(const Identity& identity, const FieldList& h
   return {};
 }
 
+void schedule_bodies(Services& services, const HttpRequest& http, const Identity& identity) {
+  const std::string& name = services.get_user_router(identity.access_key.get()).get_user_name();
+  if (!services.scheduler.detect_key_contention(name, services.loop.get_time())) return;
+  http.set_transfer_gate([&services, &name](size_t size_bytes) {
+    return services.bodies.wait_for_turn(name, size_bytes);
+  });
+}
+
 ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& body,
                              ObjectPath path, RequestContext& context) {
   S3Result<Identity> identity = authenticate_request(
@@ -89,6 +97,7 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
   Reservation admission(services.shared.requests, account);
   RECKON_CO_RETURN_IF_ERROR(admission.grow_to(1));
   context.admission.emplace(std::move(admission));
+  schedule_bodies(services, http, *identity);
 
   AuthorizedBody authorized_body(body, services.loop, services.shared.directory,
                                  {identity->access_key, route.permission, path.pool});

@@ -57,6 +57,27 @@ TEST_F(RequestSchedulerTest, KeepsTheDiskBusyAndItsQueueShort) {
   EXPECT_LT(max_queue_delay_ / 1ms, 25);
 }
 
+TEST_F(RequestSchedulerTest, KeyThatUsedOnlySpareCapacityPassesABurst) {
+  const RequestSchedulerOptions options{.max_credit_bytes = 5 * kMiB};
+  RequestScheduler scheduler(options, process_);
+  size_t finished_count = 0;
+  const auto send_steady_request = [&] {
+    scheduler.submit_request("steady", kMiB, MonotonicTime::max(),
+                             [&](RequestScheduler::Grant grant) {
+                               scheduler.finish_request(grant.id.value(), /*has_succeeded=*/true);
+                               ++finished_count;
+                             });
+    simulation_.run_for(1ms);
+  };
+  for (int count = 0; count < 20; ++count) send_steady_request();
+  for (int count = 0; count < 20; ++count) {
+    scheduler.submit_request("burst", kMiB, MonotonicTime::max(), [](RequestScheduler::Grant) {});
+  }
+  simulation_.run_for(1ms);
+  send_steady_request();
+  EXPECT_EQ(finished_count, 21);
+}
+
 TEST_F(RequestSchedulerTest, ShrinksWhenTheDiskSlowsDown) {
   run_writes(1000);
   transfer_time_ = 5ms;
