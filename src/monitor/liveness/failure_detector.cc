@@ -179,6 +179,10 @@ void FailureDetector::evaluate_links(const ClusterMap& map) {
     }
   }
 
+  // If both ends of a link lack a monitor majority, the one that was selected first stays selected.
+  std::ranges::sort(links.with_isolated_reporter, {}, [this](const PeerReport& link) {
+    return std::pair(observations_.at(link.reporter).isolated_since.value_or(now_), link.reporter);
+  });
   const std::set<NodeId> isolated_nodes = select_isolated_nodes(
       map, links, [this](NodeId id) { return find_heartbeat(id) != nullptr; });
   for (auto& [id, observation] : observations_) {

@@ -285,6 +285,15 @@ TEST_F(LivenessTest, LaterHandshakeBacklogDoesNotReturnAnIsolatedNode) {
   EXPECT_LT(wait_until([&] { return is_up(kNode); }), 500ms);
 }
 
+TEST_F(LivenessTest, FirstIsolatedEndOfALinkStaysDownWhenTheOtherEndReports) {
+  nodes_[1]->report.link_faults = {{kNode, LinkFault::SenderIsolated}};
+  EXPECT_THAT(collect_down_nodes(2s), ElementsAre(1));
+  const Epoch epoch = get_map()->get_epoch();
+  get_node(kNode).report.link_faults = {{NodeId{1}, LinkFault::SenderIsolated}};
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_map()->get_epoch(), epoch);
+}
+
 TEST_F(LivenessTest, NodeThatFindsAllPeersIsolatedIsItselfMarkedDown) {
   for (uint32_t id = 1; id < kNodeCount; ++id) {
     get_node(kNode).report.link_faults[NodeId{id}] = LinkFault::PeerIsolated;
