@@ -68,4 +68,9 @@ loop at least twice. The targets are therefore 5 and 10 ms there. A window that 
 shrink to one large read in front of a slow cluster, so the smallest has 32 small requests or 2 MiB. Measurements
 [lowered these values](s3-fair-shares.md#the-loop-was-still-one-queue). The delay of the loop itself would be a better signal than the latency.
 
+With real sizes over TCP, the other key's writes hardly wait in these queues: the median was at most 0.2 ms in six traced
+runs, and that of their execution 12 to 79 ms. A target of 5 ms for large puts gave no clear result there, because other
+work shared the disk. On an idle machine, targets of 5 ms for all classes gave a write p99 of 102 and 118 ms, against 133
+and 320. That was not adopted, because its cost on slow disks is unmeasured.
+
 Recovery, compaction and scrubbing keep their own limits; classes for them were not built.
