@@ -43,3 +43,10 @@ run has a read p99 of 29 to 112 ms from second 15.
 - **"A longer timeout for the first attempt is the same as the wait."** Polls continued after it: 8,394 failures at 2.2.
 - **"A write should also wait if any member is slow."** It gained nothing: 6,228 failures at 2.2, against 5,861.
 - **"With the later steps, the wait is no longer needed."** Without it, three seeds at 2.3 had 29 to 1,910 failures, and none recovered.
+
+## A much slower machine is still marked down
+
+With `--load 1.6 --slow-link-factor 0.4`, the start of the clients overloads one machine, and its nodes are marked down as isolated for about
+2 s. A link delay needs eight heartbeat replies, so the node with the longest queue reports it last, here after 3 s. Confirming an isolation only
+after the cluster's highest timeout extension reduced the nodes marked down in three seeds from 4, 4 and 2 to 0, 2 and 0. But failures rose from none
+to 3, 1 and 14, because substitutes no longer took the machine's writes. It was not kept.
