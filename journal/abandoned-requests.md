@@ -73,6 +73,9 @@ The primary reports a compared floor only up to a watermark that it had 5 s earl
 of the floor, even directly after a restart, when such uploads used to be cancelled. Below feature level 3 no fence
 covers an absent key, and the former rule remains.
 
+In the first version, the poll and the commit could both await the first read. A `Future` has one waiter, so the commit
+never resumed. A review found that, and `FinishAlthoughLaterReadsOvertakeTheFirst` reproduces it.
+
 ## ffmpeg loses segments by itself
 
 With `-http_persistent 1`, ffmpeg 5.1 closes a socket that has unread responses. The kernel then resets

@@ -52,7 +52,8 @@ Task<void> StreamingUpload::poll_version() {
     const MonotonicTime time = services.loop.get_time();
     const Result<ReadResult> version =
         co_await read_fenced_version(request_, key_, services.get_timeout());
-    if (!version) continue;
+    // A Future has one waiter, and that of `initial_sequence_` is the commit.
+    if (!version || !initial_sequence_.is_ready()) continue;
     if (const bool is_safe = co_await can_replace_version(*version); is_safe) {
       record_verified_version(*version, time);
     }

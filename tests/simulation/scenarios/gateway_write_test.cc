@@ -1,6 +1,7 @@
 // Abandoned S3 requests, and the writes that must keep an object private.
 
 #include "client/multipart.h"
+#include "protocol/link_messages.h"
 #include "protocol/object_settings.h"
 #include "simulation/s3/simulated_gateway.h"
 #include "simulation/scenarios/scenario.h"
@@ -250,6 +251,24 @@ TEST_F(StreamingUploads, LongUploadSurvivesRestartsOfTheNodes) {
   }
   EXPECT_EQ(cluster.wait_for(reply).error_code, "");
   EXPECT_EQ(read_object(), "streamed");
+}
+
+TEST_F(StreamingUploads, FinishAlthoughLaterReadsOvertakeTheFirst) {
+  for (Duration outage = 1200ms; outage < 5s; outage += 20ms) {
+    expect_success(kPut);
+    cluster.run_for(15s);
+    cluster.get_network().set_frame_filter([](const SentFrame& sent) {
+      const bool is_read = sent.frame.type == ReadRequest::kType;
+      return is_read || sent.frame.type == ForwardRequest::kType ? FrameAction::Drop
+                                                                 : FrameAction::Deliver;
+    });
+    const Future<S3Reply> reply =
+        gateways.front().send_call(make_upload("streamed", {.body_duration = outage + 1ms}));
+    cluster.run_for(outage);
+    cluster.get_network().set_frame_filter(nullptr);
+    cluster.run_for(60s);
+    ASSERT_TRUE(reply.is_ready()) << "outage_ms=" << outage / 1ms;
+  }
 }
 
 class PurgedDeletion : public StreamingUploads {
