@@ -157,6 +157,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Returns the best of `targets` that has no pending attempt on its current path.
   std::optional<NodeId> select_target(const ReplicaSet& targets, MonotonicTime time) const;
   TargetState classify_target(NodeId node, MonotonicTime time) const;
+  Duration get_avoidable_queue_time(NodeId node) const;
   // Ranks the targets that have the same state.
   Duration draw_queue_time(NodeId node) const;
   bool can_send_datagram(NodeId node, MonotonicTime time) const;

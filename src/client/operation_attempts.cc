@@ -362,9 +362,16 @@ std::optional<NodeId> Operation::select_target(const ReplicaSet& targets,
   return best_target;
 }
 
+// A few large reads fill another link long before a heartbeat reports its queue.
+Duration Operation::get_avoidable_queue_time(NodeId node) const {
+  const ClientContext& context = get_context();
+  return context.datagrams.expects_small_read() ? context.node_health.get_timeout_extension(node)
+                                                : 0s;
+}
+
 // Without the random factor, all clients would move a hot key to the same member.
 Duration Operation::draw_queue_time(NodeId node) const {
-  const Duration limit = get_context().node_health.get_timeout_extension(node);
+  const Duration limit = get_avoidable_queue_time(node);
   return limit > 0s ? Duration(get_context().scheduler.generate_random() % limit.count()) : 0s;
 }
 
@@ -373,7 +380,7 @@ Operation::TargetState Operation::classify_target(NodeId node, MonotonicTime tim
   if (kind_ == RequestKind::Mutation) return TargetState::Ready;
   if (context.relays.find_relay(node)) return TargetState::Relayed;
   // A queue explains the silence of a node, which is therefore no worse than the others with one.
-  if (context.node_health.get_timeout_extension(node) > 0s) return TargetState::Slow;
+  if (get_avoidable_queue_time(node) > 0s) return TargetState::Slow;
   if (!context.node_health.try_select_node(node, time)) return TargetState::Suspect;
   // A connection costs as much as several reads, which outweighs caching a key on each member.
   const bool avoids_connections =
