@@ -133,7 +133,9 @@ TEST_F(SilentNodesTest, PutBehindTheWindowOfAFailedPrimaryPollsForAMap) {
   get_primary().reply_delay = 600ms;
   ASSERT_TRUE(put_key());
   get_primary().machine->get_process().pause();
-  start_puts(context.options.send_timeout + 500ms);
+  start_puts(500ms);
+  ASSERT_TRUE(context.data_window.has_waiters(RequestKind::Mutation));
+  start_puts(context.options.send_timeout);
   set_node_up(failed_node, false);
 
   const MonotonicTime start_time = process.get_time();
