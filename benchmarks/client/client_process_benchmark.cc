@@ -1,4 +1,4 @@
-// The open loop of `reckon bench`, from many processes that each have one reckon::Client and a
+// The load of `reckon bench`, from many processes that each have one reckon::Client and a
 // descriptor limit of 1,024. The objects must be preloaded. `reckon bench merge` reports the
 // result.
 
@@ -32,6 +32,8 @@ struct Options {
   std::string key_prefix;
   uint32_t process_count = 2000;
   double ops_per_s = 20'000;
+  // Of each process. Set for a closed loop.
+  std::optional<size_t> concurrency;
   uint32_t duration_s = 30;
   double start_time_unix_s = 0;
   std::filesystem::path output_directory;
@@ -54,8 +56,10 @@ class ProcessLoad {
         start_time_(get_time() + (start_time - std::chrono::system_clock::now())),
         end_time_(start_time_ + result_.duration),
         phase_(generator_,
-               {start_time_, end_time_, options.ops_per_s / options.process_count,
-                kMaxInFlightCount, RequestOptions().timeout},
+               {start_time_, end_time_,
+                options.concurrency ? std::nullopt
+                                    : std::optional(options.ops_per_s / options.process_count),
+                options.concurrency.value_or(kMaxInFlightCount), RequestOptions().timeout},
                result_) {}
 
   BenchResult run_load() {
@@ -172,14 +176,18 @@ bool run_processes(const Options& options) {
 
 int main(int argc, char** argv) {
   reckon::bench::Options options;
-  CLI::App app("Generate an open loop from processes that each have one reckon::Client");
+  CLI::App app("Generate load from processes that each have one reckon::Client");
   app.add_option("--config", options.config_path)->required();
   app.add_option("--pool", options.pool);
   app.add_option("--workload", options.workload_name);
   app.add_option("--objects", options.overrides.object_count);
+  app.add_option("--size-bytes", options.overrides.size_bytes);
   app.add_option("--prefix", options.key_prefix, "That of the preload")->required();
   app.add_option("--processes", options.process_count)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.ops_per_s, "Over all processes")->check(CLI::PositiveNumber);
+  app.add_option("--concurrency", options.concurrency, "Of a closed loop in each process")
+      ->check(CLI::Range(size_t{1}, reckon::bench::kMaxInFlightCount))
+      ->excludes("--rate");
   app.add_option("--duration-s", options.duration_s)->check(CLI::PositiveNumber);
   app.add_option("--start-time", options.start_time_unix_s, "Unix time, in seconds");
   app.add_option("--output-directory", options.output_directory, "For one result of each process")
