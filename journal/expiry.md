@@ -43,3 +43,32 @@ suffice. With R = 2 the substitute copies at once, because the range has a singl
 | Digests of the expiring versions, by ranges of 512 sequence numbers | Chosen. The type existed, so the index needs one more line. |
 
 A changed digest also tells a new primary that recovery has copied older objects into a range.
+
+## Lifecycle rules
+
+| Option | Result |
+|---|---|
+| A gateway lists and deletes | Nothing expires without a gateway, and no member votes. |
+| A gateway gives each put a lifetime | A removed rule would still delete, and a new one would miss existing objects. |
+| The enabled rules are in the map | Chosen. A lease names an epoch, so it already proves that the rules are current. Every client gets them, hence the limit of 32 KiB. |
+
+The lease is checked when the deletion gets its sequence number, since the vote before it can take seconds. The
+first version used the read lease, so a review found that `node.read_leases = false` disabled every rule. The leader's
+wait for old leases first restarted with each retry, so with a lease of 3 s no change was ever acknowledged.
+
+`monitor recover` cannot know that a rule was not removed, so it disables all. Objects of 0.2 have no cluster
+time, and their wall time alone must not delete them, so they age from the pool's first rules.
+
+## Measurements
+
+Six local nodes in three racks, on a machine that was also compiling; one run each. About 1,000 puts a second
+with a lifetime of 60 s, for 200 s. Node 0 was killed at 100 s and restarted at 150 s. A listing every 2 s
+found no object missing before its expiry, and these highest ages:
+
+| Who scans | Before the kill | Node down | After its return |
+|---|---|---|---|
+| The primary | 78 s | 128 s, and growing | 139 s |
+| Also the first member with the whole history | 81 s | 81 s | 80 s |
+
+The wrong guess was that a substitute ranks last, as it does in the scenarios, where each node has its own rack. The
+second node of the failed one's rack can outrank the other members, and then is a primary without the older rows.

@@ -22,6 +22,11 @@ std::vector<std::string> list_warnings(const RebuildSummary& summary) {
                   "`reckon node list` and `reckon pool list`",
                   summary.survivor_epoch)};
   if (summary.suspension_warning) warnings.push_back(*summary.suspension_warning);
+  if (!summary.lifecycle_pools.empty()) {
+    warnings.push_back(fmt::format(
+        "any lifecycle rules of these buckets are disabled until they are put again: {}",
+        format_list(summary.lifecycle_pools)));
+  }
   if (!summary.incomplete_pgs.empty()) {
     warnings.push_back(fmt::format("{} pgs have lost writes, and refuse the reads that need them",
                                    summary.incomplete_pgs.size()));

@@ -127,7 +127,7 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   if (reply.has_reached_leader) clients_.set_slow_nodes(reply.slow_nodes);
   if (reply.lease) {
     maps_.record_current_epoch(reply.lease->epoch, send_time);
-    if (options_.uses_read_leases) lease_.add_lease(*reply.lease, send_time);
+    lease_.add_lease(*reply.lease, send_time);
     monitors_.schedule_witness_reports();
   }
 }
@@ -182,7 +182,9 @@ void StorageNode::handle_map(const MapPointer& map) {
                                         services);
     clients_.attach_pg_host(*pg_host_);
     chunk_collector_.emplace(*pg_host_);
-    object_expirer_.emplace(*pg_host_);
+    expiry_service_.emplace(*pg_host_);
+    object_expirer_.emplace(pg_host_->get_context(), *expiry_service_);
+    lifecycle_scanner_.emplace(*pg_host_, *expiry_service_);
     dispute_service_.emplace(*pg_host_);
     messenger_.register_handler<ConfirmEmptyRequest>(
         {Role::Monitor}, [this](ConfirmEmptyRequest request, Responder<ListResult> responder) {

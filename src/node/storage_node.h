@@ -10,6 +10,7 @@
 #include "node/store_reporter.h"
 #include "pg/chunk_collector.h"
 #include "pg/dispute_service.h"
+#include "pg/lifecycle_scanner.h"
 #include "pg/object_expirer.h"
 #include "rpc/forwarding_service.h"
 #include "rpc/link_prober.h"
@@ -46,13 +47,17 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
 
   // Fails with Unavailable, and the reason, unless the node is up and can serve.
   Result<void> check_health() const;
-  bool has_read_lease() const override { return lease_.has_lease(scheduler_.get_time()); }
+  bool has_monitor_lease() const override { return lease_.has_lease(scheduler_.get_time()); }
+  bool has_read_lease() const override { return options_.uses_read_leases && has_monitor_lease(); }
   const ClientStatistics& get_client_statistics() const { return clients_.get_statistics(); }
   const auto& get_datagram_statistics() const { return datagrams_.get_statistics(); }
 
  private:
   Future<bool> wait_for_read_lease(MonotonicTime time) override {
-    return lease_.wait_for_lease(time);
+    if (options_.uses_read_leases) return lease_.wait_for_lease(time);
+    Future<bool> has_lease;
+    has_lease.get_callback()(false);
+    return has_lease;
   }
   ClusterTime get_cluster_time() override { return clock_.get_time(); }
   Task<bool> wait_for_map(MapStamp stamp, NodeId peer) override;
@@ -100,7 +105,9 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   DatagramService datagrams_{options_, messenger_, maps_, clock_, keys_};
   std::unique_ptr<PgHost> pg_host_;
   std::optional<ChunkCollector> chunk_collector_;
+  std::optional<ExpiryService> expiry_service_;
   std::optional<ObjectExpirer> object_expirer_;
+  std::optional<LifecycleScanner> lifecycle_scanner_;
   std::optional<DisputeService> dispute_service_;
   TaskScope tasks_;
 };

@@ -183,7 +183,7 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
     const std::optional<PoolLifecycle>& lifecycle =
         node_.map->find_pool(context_.get_pg().pool)->lifecycle;
     const bool is_current = lifecycle && lifecycle->version == mutation.lifecycle_version;
-    if (!is_current || !node_.services.has_read_lease()) {
+    if (!is_current || !node_.services.has_monitor_lease()) {
       RECKON_COUNT_EVENT("pg_lifecycle_deletion_refused");
       return make_error(ErrorCode::Unavailable, "lifecycle_version={} may have been replaced",
                         mutation.lifecycle_version);

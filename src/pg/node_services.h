@@ -11,7 +11,9 @@ class NodeServices {
  public:
   virtual ~NodeServices() = default;
 
-  // Returns whether the node holds an unexpired read lease and has applied the epoch named in it.
+  // Returns whether the node holds an unexpired lease and has applied the epoch named in it.
+  virtual bool has_monitor_lease() const = 0;
+  // As above, but false if the node is configured to confirm every read.
   virtual bool has_read_lease() const = 0;
   // Returns whether such a lease expires, or has expired, after `time`. Waits for one only while
   // leases keep arriving late.

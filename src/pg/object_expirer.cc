@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "common/event_counter.h"
-#include "pg/expired_versions.h"
 #include "pg/version_age.h"
 
 namespace reckon {
@@ -15,8 +14,8 @@ constexpr Duration kExpiryTimeSlice = 250ms;
 
 }  // namespace
 
-ObjectExpirer::ObjectExpirer(PgHost& host)
-    : host_(host), context_(host.get_context()), pg_tasks_(kMaxExpiringPgCount) {
+ObjectExpirer::ObjectExpirer(PgContext& context, ExpiryService& service)
+    : context_(context), service_(service), pg_tasks_(kMaxExpiringPgCount) {
   periodic_task_.spawn(expire_periodically());
 }
 
@@ -27,7 +26,7 @@ Task<void> ObjectExpirer::expire_periodically() {
         std::exchange(has_backlog_, false) ? 0s : context_.options.expiry_interval;
     co_await sleep_for(context_.scheduler, delay);
     std::vector<PgId> pgs = context_.store.list_expiring_pgs();
-    std::erase_if(pgs, [this](PgId pg) { return !host_.is_primary(pg); });
+    std::erase_if(pgs, [this](PgId pg) { return !service_.should_scan_pg(pg); });
     std::erase_if(scanned_ranges_,
                   [&](const auto& entry) { return !std::ranges::binary_search(pgs, entry.first); });
     if (!pgs.empty()) save_cluster_time(context_.store);
@@ -68,7 +67,8 @@ Task<MonotonicTime> ObjectExpirer::expire_range(PgId pg, SequenceRange range) {
   };
   while (!range.is_empty()) {
     co_await sleep_for(scheduler, 0s);
-    SequenceScan scan = co_await context_.store.scan_sequences(pg, range, kExpiryBatchSize);
+    SequenceScan scan =
+        co_await context_.store.scan_sequences(pg, range, ExpiryService::kBatchSize);
     range = scan.remainder;
     std::vector<ExpiredVersion> expired;
     for (IndexedObject& row : scan.objects) {
@@ -76,13 +76,13 @@ Task<MonotonicTime> ObjectExpirer::expire_range(PgId pg, SequenceRange range) {
       if (!lifetime) continue;
       const auto remaining = measure_remaining_lifetime(context_, pg.pool, row.info, *lifetime);
       if (remaining == 0s) {
-        expired.push_back({std::move(row), *lifetime});
+        expired.push_back({row.pg, std::move(row.key), row.info.get_version(), *lifetime});
       } else {
         // A longer time comes from a wrong clock, which may be corrected.
         schedule_scan(std::min<std::chrono::seconds>(remaining, *lifetime));
       }
     }
-    if (!expired.empty() && !co_await delete_expired_versions(host_, std::move(expired))) {
+    if (!expired.empty() && !co_await service_.delete_versions(std::move(expired))) {
       schedule_scan(context_.options.expiry_interval);
     }
   }

@@ -1,17 +1,17 @@
 #pragma once
 
-#include "pg/pg_host.h"
+#include "pg/expiry_service.h"
 #include "runtime/task_window.h"
 
 namespace reckon {
 
-// Deletes the objects whose own lifetime has elapsed, in the pgs whose primary is this node.
+// Finds the objects whose own lifetime has elapsed.
 //
 // The store lists the ranges of sequence numbers that have such objects. A range is scanned when
 // its digest has changed or its first object is due, so other rows are never read.
 class ObjectExpirer {
  public:
-  explicit ObjectExpirer(PgHost& host);
+  ObjectExpirer(PgContext& context, ExpiryService& service);
 
  private:
   struct ScannedRange {
@@ -26,8 +26,8 @@ class ObjectExpirer {
   // Returns when `range` is due again.
   Task<MonotonicTime> expire_range(PgId pg, SequenceRange range);
 
-  PgHost& host_;
   PgContext& context_;
+  ExpiryService& service_;
   std::map<PgId, ScannedRanges> scanned_ranges_;
   // A pg has used its time slice before it has scanned every due range.
   bool has_backlog_ = false;

@@ -3,6 +3,7 @@
 // Requests from an S3 gateway to the monitor leader, sent through LeaderConnection.
 
 #include "protocol/admin_change.h"
+#include "protocol/lifecycle.h"
 #include "protocol/monitor_messages.h"
 
 namespace reckon {
@@ -29,6 +30,8 @@ struct BucketSettings {
   std::vector<CorsRule> cors_rules;
   // Feature level 3. Counts the UpdateBucketRequests, even those that changed nothing.
   uint64_t version = 0;
+  // Feature level 3.
+  std::vector<LifecycleRule> lifecycle_rules;
 };
 
 struct BucketTable {
@@ -90,6 +93,9 @@ struct UpdateBucketRequest {
   ChangeOrigin origin;
   // If set, the request fails with ConditionFailed unless this is BucketSettings::version.
   std::optional<uint64_t> expected_version;
+  std::optional<std::vector<LifecycleRule>> lifecycle_rules;
+  // With the first rules: a storage node's, for PoolLifecycle::first_cluster_time_seconds.
+  std::optional<ClusterTime> cluster_time;
 };
 
 // A DeletePoolRequest that never deletes objects, which a gateway's key may not do at once.

@@ -101,6 +101,14 @@ void check_cors_document(FuzzedDataProvider& input) {
   }
 }
 
+void check_lifecycle_document(FuzzedDataProvider& input) {
+  const auto rules = parse_lifecycle_document(mutate_text(
+      input,
+      "<LifecycleConfiguration><Rule><Filter><Prefix>a</Prefix></Filter><Status>Enabled</Status>"
+      "<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"));
+  RECKON_ASSERT(!rules || std::ranges::all_of(*rules, &LifecycleRule::is_valid));
+}
+
 // No input knows the secret, so none may verify.
 void check_signature(FuzzedDataProvider& input) {
   auto target = parse_request_target(
@@ -161,7 +169,7 @@ void check_input(FuzzedDataProvider& input) {
   input.PickValueInArray({check_request_target, check_range, check_delete_document,
                           check_completion_document, check_bucket_configuration, check_signature,
                           check_token, check_chunked_body, check_tags, check_acl_document,
-                          check_cors_document})(input);
+                          check_cors_document, check_lifecycle_document})(input);
 }
 
 }  // namespace reckon

@@ -21,6 +21,13 @@ ResponseTask handle_get_bucket_cors(const S3Request& request);
 ResponseTask handle_put_bucket_cors(const S3Request& request);
 ResponseTask handle_delete_bucket_cors(const S3Request& request);
 
+// lifecycle_operations.cc
+ResponseTask handle_get_bucket_lifecycle(const S3Request& request);
+ResponseTask handle_put_bucket_lifecycle(const S3Request& request);
+ResponseTask handle_delete_bucket_lifecycle(const S3Request& request);
+// Adds x-amz-expiration if the object of `request`, which has `stat`, expires.
+void add_expiration_header(FieldList& headers, const S3Request& request, const ObjectStat& stat);
+
 // tagging_operations.cc
 ResponseTask handle_get_object_tagging(const S3Request& request);
 ResponseTask handle_put_object_tagging(const S3Request& request);

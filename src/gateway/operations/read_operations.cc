@@ -51,6 +51,7 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
   response.headers.add_field("ETag", format_etag(stat));
   response.headers.add_field("Last-Modified", format_http_date(to_http_time(stat.modified_time)));
   response.headers.add_field("Accept-Ranges", "bytes");
+  add_expiration_header(response.headers, request, stat);
   add_metadata_headers(
       response.headers,
       get_visible_metadata(request.identity, request.bucket_name, request.path.key, stat.metadata),

@@ -38,6 +38,7 @@ inline constexpr HttpErrorCode kMissingContentLength{"MissingContentLength", 411
 inline constexpr HttpErrorCode kNoSuchBucket{"NoSuchBucket", 404};
 inline constexpr HttpErrorCode kNoSuchCorsConfiguration{"NoSuchCORSConfiguration", 404};
 inline constexpr HttpErrorCode kNoSuchKey{"NoSuchKey", 404};
+inline constexpr HttpErrorCode kNoSuchLifecycleConfiguration{"NoSuchLifecycleConfiguration", 404};
 inline constexpr HttpErrorCode kNoSuchUpload{"NoSuchUpload", 404};
 inline constexpr HttpErrorCode kPreconditionFailed{"PreconditionFailed", 412};
 inline constexpr HttpErrorCode kRequestTimeTooSkewed{"RequestTimeTooSkewed", 403};

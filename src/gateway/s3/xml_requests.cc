@@ -1,6 +1,7 @@
 #include "gateway/s3/xml_requests.h"
 
 #include <pugixml.hpp>
+#include <set>
 
 #include "http/text_encoding.h"
 #include "reckon/types.h"
@@ -90,6 +91,60 @@ S3Result<CorsRule> parse_cors_rule(pugi::xml_node element) {
         "a CORSRule needs an AllowedOrigin, an AllowedMethod, and a number in any MaxAgeSeconds");
   }
   return rule;
+}
+
+// An ignored part of a lifecycle rule could widen what it deletes, so this also refuses a repeated
+// child, and text between the children.
+S3Result<void> check_unique_children(pugi::xml_node parent,
+                                     std::initializer_list<std::string_view> supported_names) {
+  RECKON_RETURN_IF_ERROR(check_child_names(parent, supported_names));
+  for (const pugi::xml_node child : parent) {
+    if (child.type() == pugi::node_element && child.next_sibling(child.name())) {
+      return make_http_error(kMalformedXml, "{} has more than one {}", parent.name(), child.name());
+    }
+  }
+  if (get_text(parent).find_first_not_of(" \t\r\n") == std::string::npos) return {};
+  return make_http_error(kMalformedXml, "{} must contain only elements", parent.name());
+}
+
+// Returns 0 if `action` is absent.
+S3Result<uint32_t> parse_lifecycle_days(pugi::xml_node action, const char* days_name) {
+  if (!action) return 0;
+  RECKON_RETURN_IF_ERROR(check_unique_children(action, {days_name}));
+  const uint64_t day_count =
+      parse_integer(trim_whitespace(get_text(action.child(days_name)))).value_or(0);
+  if (day_count >= 1 && day_count <= kMaxLifecycleDays) return day_count;
+  return make_http_error(kInvalidArgument, "{} needs {} from 1 to {}", action.name(), days_name,
+                         kMaxLifecycleDays);
+}
+
+S3Result<LifecycleRule> parse_lifecycle_rule(pugi::xml_node element) {
+  constexpr const char* kAbortName = "AbortIncompleteMultipartUpload";
+  const pugi::xml_node filter = element.child("Filter");
+  const pugi::xml_node prefix = (filter ? filter : element).child("Prefix");
+  RECKON_RETURN_IF_ERROR(check_unique_children(
+      element, {"ID", "Status", "Filter", "Prefix", "Expiration", kAbortName}));
+  RECKON_RETURN_IF_ERROR(check_unique_children(filter, {"Prefix"}));
+  RECKON_RETURN_IF_ERROR(check_child_names(prefix, {}));
+  if (filter.empty() == element.child("Prefix").empty()) {
+    return make_http_error(kMalformedXml, "a Rule needs either a Filter or a Prefix");
+  }
+  const std::string status(trim_whitespace(get_text(element.child("Status"))));
+  if (status != "Enabled" && status != "Disabled") {
+    return make_http_error(kMalformedXml, "the Status of a Rule must be Enabled or Disabled");
+  }
+  const S3Result<uint32_t> object_days = parse_lifecycle_days(element.child("Expiration"), "Days");
+  RECKON_RETURN_IF_ERROR(object_days);
+  const S3Result<uint32_t> upload_days =
+      parse_lifecycle_days(element.child(kAbortName), "DaysAfterInitiation");
+  RECKON_RETURN_IF_ERROR(upload_days);
+  if (*object_days == 0 && *upload_days == 0) {
+    return make_http_error(kInvalidRequest, "a Rule needs Expiration or {}", kAbortName);
+  }
+  return LifecycleRule{.id = get_text(element.child("ID")),
+                       .is_enabled = status == "Enabled",
+                       .has_filter = !filter.empty(),
+                       .action = {get_text(prefix), *object_days, *upload_days}};
 }
 
 }  // namespace
@@ -194,6 +249,34 @@ S3Result<std::vector<CorsRule>> parse_cors_document(std::string_view text) {
     rules.push_back(std::move(*rule));
   }
   if (rules.empty()) return make_http_error(kMalformedXml, "CORSConfiguration has no CORSRule");
+  return rules;
+}
+
+S3Result<std::vector<LifecycleRule>> parse_lifecycle_document(std::string_view text) {
+  constexpr size_t kMaxIdSize = 255;
+  const S3Result<pugi::xml_document> document = load_document(text, "LifecycleConfiguration");
+  RECKON_RETURN_IF_ERROR(document);
+  RECKON_RETURN_IF_ERROR(check_child_names(document->document_element(), {"Rule"}));
+  std::vector<LifecycleRule> rules;
+  std::set<std::string> ids;
+  for (const pugi::xml_node element : document->document_element().children("Rule")) {
+    S3Result<LifecycleRule> rule = parse_lifecycle_rule(element);
+    RECKON_RETURN_IF_ERROR(rule);
+    if (rule->id.size() > kMaxIdSize || (!rule->id.empty() && !ids.insert(rule->id).second)) {
+      return make_http_error(kInvalidArgument,
+                             "the ID of rule {} must be unique and have at most {} bytes",
+                             rules.size() + 1, kMaxIdSize);
+    }
+    rules.push_back(std::move(*rule));
+  }
+  if (rules.empty()) return make_http_error(kMalformedXml, "LifecycleConfiguration has no Rule");
+  size_t id_number = 0;
+  for (LifecycleRule& rule : rules) {
+    while (rule.id.empty()) {
+      if (std::string id = fmt::format("rule-{}", ++id_number); !ids.contains(id))
+        rule.id = std::move(id);
+    }
+  }
   return rules;
 }
 

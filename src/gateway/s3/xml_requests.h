@@ -51,4 +51,7 @@ S3Result<bool> parse_acl_document(std::string_view text, std::string_view owner_
 // Returns at least one rule.
 S3Result<std::vector<CorsRule>> parse_cors_document(std::string_view text);
 
+// Returns at least one rule.
+S3Result<std::vector<LifecycleRule>> parse_lifecycle_document(std::string_view text);
+
 }  // namespace reckon::gateway

@@ -80,6 +80,11 @@ void schedule_bodies(Services& services, const HttpRequest& http, const Identity
   });
 }
 
+bool creates_object(const Route& route) {
+  return route.handle_request == handle_put_object || route.handle_request == handle_copy_object ||
+         route.handle_request == handle_complete_upload;
+}
+
 ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& body,
                              ObjectPath path, RequestContext& context) {
   S3Result<Identity> identity = authenticate_request(
@@ -115,7 +120,12 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
     request.bucket = *bucket;
   }
   RECKON_CO_RETURN_IF_ERROR(validate_version_id(http.target.query.find_value("versionId")));
-  co_return co_await route.handle_request(request);
+  if (!creates_object(route)) co_return co_await route.handle_request(request);
+  // The write is later, so the header never promises too much.
+  const WallTime start_time = services.loop.get_wall_time();
+  S3Result<HttpResponse> response = co_await route.handle_request(request);
+  if (response) add_expiration_header(response->headers, request, {.modified_time = start_time});
+  co_return response;
 }
 
 std::span<const CorsRule> find_cors_rules(const GatewayDirectory& directory,

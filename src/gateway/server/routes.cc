@@ -16,7 +16,7 @@ const Patterns kCommonHeaders{
     "x-amz-te",   "x-amz-cf-id",          "x-amz-request-payer", "x-amz-expected-bucket-owner"};
 // These describe a response. s3cmd repeats them in a copy.
 const Patterns kResponseHeaders{"x-amz-tagging-count", "x-amz-missing-meta", "x-amz-mp-parts-count",
-                                "x-amz-request-id"};
+                                "x-amz-expiration", "x-amz-request-id"};
 const Patterns kCommonParameters{"x-id", "X-Amz-*", "x-amz-*"};
 
 // A read accepts any other parameter, because CDNs and players add their own.
@@ -86,6 +86,12 @@ const std::vector<Route> kRoutes{
     {"GetBucketCors", "GET", Bucket, {"cors"}, handle_get_bucket_cors, Manage},
     {"PutBucketCors", "PUT", Bucket, {"cors"}, handle_put_bucket_cors, Manage, {}, {kChecksums}},
     {"DeleteBucketCors", "DELETE", Bucket, {"cors"}, handle_delete_bucket_cors, Manage},
+    {"GetBucketLifecycleConfiguration", "GET", Bucket, {"lifecycle"}, handle_get_bucket_lifecycle,
+     Manage},
+    {"PutBucketLifecycleConfiguration", "PUT", Bucket, {"lifecycle"}, handle_put_bucket_lifecycle,
+     Manage, {}, {kChecksums}},
+    {"DeleteBucketLifecycle", "DELETE", Bucket, {"lifecycle"}, handle_delete_bucket_lifecycle,
+     Manage},
     {"GetBucketLocation", "GET", Bucket, {"location"}, handle_get_bucket_location, Inspect},
     {"GetBucketAcl", "GET", Bucket, {"acl"}, handle_get_bucket_acl, Manage},
     {"ListObjects", "GET", Bucket, {}, handle_list_objects, Read,

@@ -2,6 +2,7 @@
 
 #include "map/feature_level.h"
 #include "monitor/admin/names.h"
+#include "monitor/state/lifecycle_edits.h"
 #include "monitor/state/suspended_access.h"
 
 namespace reckon {
@@ -27,23 +28,27 @@ GatewayDirectory build_directory(const ReplicatedState& state) {
 
 // Every change of a key or a bucket replicates the rules of all buckets, and sends them to each
 // gateway.
-Result<void> check_cors_size(const BucketTable& buckets, PoolId pool,
-                             const std::vector<CorsRule>& rules) {
+constexpr size_t kMaxTotalCorsSize = kMiB;
+// These rules are also in the map, which every client receives.
+constexpr size_t kMaxTotalLifecycleSize = 32 * kKiB;
+
+template <typename Rules>
+Result<void> check_rules_size(const BucketTable& buckets, PoolId pool, const Rules& rules,
+                              Rules BucketSettings::* field, size_t max_total_size) {
   constexpr size_t kMaxBucketSize = 8 * kKiB;
-  constexpr size_t kMaxTotalSize = kMiB;
   const size_t bucket_size = get_encoded_size(rules);
   size_t total_size = bucket_size;
   size_t current_size = 0;
   for (const auto& [other_pool, settings] : buckets.settings) {
-    (other_pool == pool ? current_size : total_size) += get_encoded_size(settings.cors_rules);
+    (other_pool == pool ? current_size : total_size) += get_encoded_size(settings.*field);
   }
   // New buckets can take the total past its limit, which must not prevent removing rules.
   if (rules.empty() || bucket_size <= current_size) return {};
-  if (bucket_size <= kMaxBucketSize && total_size <= kMaxTotalSize) return {};
+  if (bucket_size <= kMaxBucketSize && total_size <= max_total_size) return {};
   return make_error(ErrorCode::InvalidArgument,
-                    "the CORS rules have {} bytes, and {} with those of the other buckets; the "
+                    "the rules have {} bytes, and {} with those of the other buckets; the "
                     "limits are {} and {}",
-                    bucket_size, total_size, kMaxBucketSize, kMaxTotalSize);
+                    bucket_size, total_size, kMaxBucketSize, max_total_size);
 }
 
 Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request) {
@@ -54,8 +59,15 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
     return make_error(ErrorCode::ConditionFailed, "another request has changed the bucket");
   }
   if (request.cors_rules) {
+    RECKON_RETURN_IF_ERROR(check_rules_size(draft.get_cluster_record().buckets, request.pool,
+                                            *request.cors_rules, &BucketSettings::cors_rules,
+                                            kMaxTotalCorsSize));
+  }
+  if (request.lifecycle_rules) {
     RECKON_RETURN_IF_ERROR(
-        check_cors_size(draft.get_cluster_record().buckets, request.pool, *request.cors_rules));
+        check_rules_size(draft.get_cluster_record().buckets, request.pool, *request.lifecycle_rules,
+                         &BucketSettings::lifecycle_rules, kMaxTotalLifecycleSize));
+    RECKON_RETURN_IF_ERROR(set_lifecycle_rules(draft, request));
   }
   supersede_suspended_settings(draft.edit_cluster_record(), request);
   BucketSettings& settings = draft.edit_bucket(request.pool);
@@ -80,13 +92,28 @@ Task<Result<Epoch>> GatewayService::handle_request(UpdateBucketRequest request) 
   const Result<Epoch> epoch = co_await changes_.commit_edit(
       request.origin,
       fmt::format(
-          "set bucket {}{}{}", describe_pool(*context_.state.get_map(), request.pool),
+          "set bucket {}{}{}{}", describe_pool(*context_.state.get_map(), request.pool),
           describe_setting("public", request.is_public),
-          request.cors_rules ? fmt::format(" cors_rules={}", request.cors_rules->size()) : ""),
+          request.cors_rules ? fmt::format(" cors_rules={}", request.cors_rules->size()) : "",
+          request.lifecycle_rules
+              ? fmt::format(" lifecycle_rules={}", request.lifecycle_rules->size())
+              : ""),
       [&](StateDraft& draft) { return update_bucket(draft, request); });
+  // A node applies the previous rules until its lease expires.
+  if (epoch && request.lifecycle_rules) co_await wait_for_leases_before(*epoch);
   // As with keys, every connected gateway polls before the caller continues.
   if (epoch) co_await sleep_for(context_.scheduler, context_.options.propagation_delay);
   co_return epoch;
+}
+
+// A retry continues the wait, which may be longer than the timeout of one attempt.
+Task<void> GatewayService::wait_for_leases_before(Epoch epoch) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (epoch > awaited_epoch_) {
+    awaited_epoch_ = epoch;
+    lease_expiry_time_ = now + add_drift_margin(context_.options.lease_duration);
+  }
+  if (lease_expiry_time_ > now) co_await sleep_for(context_.scheduler, lease_expiry_time_ - now);
 }
 
 }  // namespace reckon

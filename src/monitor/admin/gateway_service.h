@@ -16,9 +16,14 @@ class GatewayService {
   Task<Result<Epoch>> handle_request(UpdateBucketRequest request);
 
  private:
+  // Waits until every lease that names an epoch before the committed `epoch` has expired.
+  Task<void> wait_for_leases_before(Epoch epoch);
+
   const MonitorContext& context_;
   ChangeExecutor& changes_;
   PropagationService& propagation_;
+  Epoch awaited_epoch_;
+  MonotonicTime lease_expiry_time_;
 };
 
 }  // namespace reckon

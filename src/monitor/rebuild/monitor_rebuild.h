@@ -42,6 +42,8 @@ struct RebuildSummary {
   std::set<NodeId> added_node_ids;
   // Part of their history is on no store that has reported.
   std::vector<PgId> incomplete_pgs;
+  // The pools that have had lifecycle rules. All rules are now disabled.
+  std::vector<std::string> lifecycle_pools;
 };
 
 // Listens in the place of monitor `options.monitor.id` until every storage node has reported its

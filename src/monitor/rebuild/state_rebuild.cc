@@ -5,6 +5,7 @@
 #include "map/map_editor.h"
 #include "map/placement.h"
 #include "monitor/rebuild/pg_record_rebuild.h"
+#include "monitor/state/lifecycle_edits.h"
 #include "monitor/state/suspended_access.h"
 
 namespace reckon {
@@ -138,6 +139,7 @@ Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Sur
   ClusterRecord& cluster = *merged;
   // Nothing proves that the survivor has the last revocation: every directory may be a backup.
   suspend_access(cluster, list_trusted_keys(options, survey));
+  disable_lifecycle_rules(cluster.buckets, *map.settings);
   cluster.access_keys.version = first_value;
   cluster.buckets.version = first_value;
   cluster.boot_id_floor = BootId{first_value};
@@ -184,6 +186,7 @@ std::optional<Activation> find_lost_activation(const Survivor& survivor, const S
 void summarize_changes(RebuildSummary& summary, const ClusterMap& old_map, const ClusterMap& map) {
   for (const PoolInfo& pool : map.get_pools()) {
     if (!old_map.find_pool(pool.id)) summary.added_pools.push_back(pool.name);
+    if (pool.lifecycle) summary.lifecycle_pools.push_back(pool.name);
   }
   for (const PoolInfo& pool : old_map.get_pools()) {
     if (!map.find_pool(pool.id)) summary.deleted_pools.push_back(pool.name);

@@ -50,6 +50,14 @@ class ExpiryScenario : public Scenario {
     a.get_faulty_store()->set_wrong_row(pg, std::move(old_row), IndexFaultScope::WholeIndex);
   }
 
+  // Makes `d` the primary, beside `a` and `b`, and keeps it from copying any object.
+  void promote_node_without_history() {
+    holds.hold_messages<CopyRequest>();
+    const SetWeightsRequest request{{{d.get_id(), 10'000 * kUnitWeight}}};
+    ASSERT_TRUE(cluster.wait_for(cluster.call_admin(request)));
+    wait_for_activation({d, a, b});
+  }
+
   void cut_all_power() {
     for (SimulatedServer* const server : cluster.get_servers()) server->crash(CrashMode::PowerLoss);
   }
@@ -70,6 +78,9 @@ class ExpiryScenario : public Scenario {
     start_monitors();
     wait_for_convergence();
   }
+
+  SimulatedClient& client = cluster.add_client();
+  RequestRouter& router = client.get_core().get_router();
 };
 
 }  // namespace reckon::simulation

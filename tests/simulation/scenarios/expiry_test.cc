@@ -50,9 +50,6 @@ class Expiry : public ExpiryScenario {
         router, {"default", "key"}, Bytes::copy_from(value), {.expires_in = kLifetime})));
     return expiry_time;
   }
-
-  SimulatedClient& client = cluster.add_client();
-  RequestRouter& router = client.get_core().get_router();
 };
 
 TEST_F(Expiry, DeletesOnlyTheExpiredObjectOnEveryMember) {
@@ -234,6 +231,13 @@ TEST_F(Expiry, ContinuesWithASubstituteAfterAFailover) {
   wait_for_activation({b, c, d});
   expect_expiry("value", expiry_time, kMaxDelay);
   EXPECT_EQ(get_replica(d).claims.get_prefix_end(), 0);
+}
+
+TEST_F(Expiry, ContinuesUnderAPrimaryThatLacksTheObject) {
+  const MonotonicTime expiry_time = put_expiring_value();
+  promote_node_without_history();
+  expect_expiry("value", expiry_time, kMaxDelay);
+  EXPECT_EQ(count_events("pg_expiry_sent_to_primary"), 1);
 }
 
 TEST_F(Expiry, ContinuesOnStoresThatCopiedTheObject) {
