@@ -120,6 +120,9 @@ TEST_F(Expiry, IsNotEarlyWithAFastMonotonicClockAndWrongWallClocks) {
   f.get_machine().get_clock().set_drift(0.049);
   const MonotonicTime expiry_time = put_expiring_value("key", 8min);
   step_wall_clocks(48h);
+  // The primary plans its next scan by its own clock, and this write causes an earlier one.
+  run_until_time(expiry_time - 12s);
+  put_expiring_value("other");
   expect_expiry("value", expiry_time, kMaxDelay);
 }
 
