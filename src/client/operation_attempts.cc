@@ -286,6 +286,16 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
       if (operation->self_) operation->ping_target(server, *target);
     });
   }
+  // The responsive nodes have failed as relays, but still learn when `target` is marked down.
+  if (target && context.has_spare_capacity(time) &&
+      (!server.server_id.get_node_id() || !context.relays.has_recently_replied(server, time)) &&
+      context.relays.get_last_poll_reply_time() <= time - AttemptBudget::kFloorInterval) {
+    const Destination responsive_server = context.relays.select_server(
+        get_map(), {get_start_time(), map_tracker.get_poll_timeout()}, time);
+    if (context.relays.has_recently_replied(responsive_server, time)) {
+      map_tracker.poll_server(responsive_server);
+    }
+  }
   return true;
 }
 
@@ -323,7 +333,16 @@ void Operation::handle_ping_reply(const Destination& relay, NodeId target, Monot
     context.node_health.record_reply(*relay_node, time);
     context.relays.record_ping_reply(relay, target, /*has_reached_target=*/false, time);
   }
-  if (!reply && reply.error().code != ErrorCode::Unavailable) return;
+  if (!reply && reply.error().code != ErrorCode::Unavailable) {
+    context.relays.record_ping_failure(relay);
+    // The back-off is for silence. After a relay's answer, only the budget delays the next path.
+    if (self_ && !permit_.is_waiting() && reply.error().code != ErrorCode::Timeout &&
+        context.has_spare_capacity(time) &&
+        context.messenger.get_transport().is_connected(relay, Channel::Data)) {
+      start_timer(AttemptBudget::kShortFloorInterval, time);
+    }
+    return;
+  }
   context.relays.record_ping_reply(relay, target, reply.has_value(), time);
   if (!self_ || permit_.is_waiting() || time >= schedule_.get_deadline()) return;
   release_overdue_permit(time);

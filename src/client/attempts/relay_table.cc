@@ -31,7 +31,11 @@ Destination RelayTable::select_server(const ClusterMap& map, const Query& query,
                                       MonotonicTime time) {
   const std::optional<Destination> node = find_responsive_node(map, query, time);
   if (node && has_recently_replied(*node, time)) return *node;
-  if (std::optional<Destination> monitor = select_monitor(map, query, time)) return *monitor;
+  // Unlike a monitor, a node that cannot reach the target finds a relay or gets it marked down.
+  const bool needs_node = query.target && std::exchange(has_monitor_ping_failed_, false);
+  if (!needs_node) {
+    if (std::optional<Destination> monitor = select_monitor(map, query, time)) return *monitor;
+  }
   return node ? *node : select_any_node(map, query, time);
 }
 

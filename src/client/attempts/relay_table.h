@@ -43,6 +43,10 @@ class RelayTable {
   // Records that `relay` has reached `target`, or knows that it is down.
   void record_ping_reply(const Destination& relay, NodeId target, bool has_reached_target,
                          MonotonicTime time);
+  // Records that a ping through `relay` has failed.
+  void record_ping_failure(const Destination& relay) {
+    if (!relay.server_id.get_node_id()) has_monitor_ping_failed_ = true;
+  }
 
   // Returns the relay that carries the attempts to `target` until that replies directly, or null.
   // The result is valid until the next call that is not const.
@@ -77,6 +81,8 @@ class RelayTable {
   const std::vector<Address>& configured_monitors_;
   const uint32_t first_monitor_index_;
   uint32_t node_cursor_;
+  // Since the last selection of a relay.
+  bool has_monitor_ping_failed_ = false;
   MonotonicTime last_poll_reply_time_ = MonotonicTime::min();
   // Only the servers that have been asked.
   absl::flat_hash_map<Destination, ServerState> servers_;

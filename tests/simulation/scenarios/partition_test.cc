@@ -140,6 +140,41 @@ TEST_F(PartialPartition, ClientReachesAPrimaryThroughARelay) {
 }
 
 // The refusals of a pg that is peering use up the client's credit.
+TEST_F(PartialPartition, ClientGetsTheMapFromANodeWhosePingsAreOverdue) {
+  const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("key"));
+  bool has_polled_monitor = false;
+  network.set_frame_filter([&](const SentFrame& sent) {
+    has_polled_monitor |= sent.frame.type == BootstrapRequest::kType;
+    return sent.frame.type == BootstrapRequest::kType || sent.frame.type == ForwardRequest::kType
+               ? FrameAction::Drop
+               : FrameAction::Deliver;
+  });
+  network.block_link(client.get_machine(), get_machine(members[0].value));
+  const auto put = cluster.get_history().put_object(client, {"key"});
+  EXPECT_TRUE(cluster.run_until([&] { return has_polled_monitor; }));
+  get_machine(members[0].value).crash();
+  EXPECT_TRUE(cluster.run_until([&] { return !is_up(members[0].value); }));
+  const Duration start_time = cluster.get_time();
+  EXPECT_TRUE(cluster.wait_for(put));
+  EXPECT_LT((cluster.get_time() - start_time) / 1ms, 1000);
+  network.set_frame_filter(nullptr);
+}
+
+TEST_F(PartialPartition, SubstituteNeedsNoRelayOfItsOwnToBeStaged) {
+  const PgId pg = cluster.locate_key("key");
+  const ReplicaSet members = cluster.get_replica_set(pg);
+  // The other node of the rack.
+  const uint32_t substitute = (members[2].value + 3) % 6;
+  network.block_link(get_machine(members[0].value), get_machine(substitute));
+  get_machine(members[2].value).crash();
+  ASSERT_TRUE(cluster.run_until([&] { return !is_up(members[2].value); }));
+  ASSERT_THAT(cluster.get_replica_set(pg), Contains(NodeId{substitute}));
+  const Duration start_time = cluster.get_time();
+  EXPECT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, {"key"})));
+  // Finding one relay takes 600 ms.
+  EXPECT_LT((cluster.get_time() - start_time) / 1ms, 1000);
+}
+
 TEST_F(PartialPartition, PutFollowsALongPeeringWithoutDelay) {
   for (Duration duration = 3s; duration < 4s; duration += 200ms) {
     const NodeId member = cluster.get_replica_set(cluster.locate_key("key")).back();

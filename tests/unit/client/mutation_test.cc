@@ -156,5 +156,28 @@ TEST_F(MutationTest, DestroyedClientReportsNothing) {
   EXPECT_FALSE(get.is_ready());
 }
 
+TEST_F(MutationTest, NodeIsTheNextRelayOnceAMonitorHasFailed) {
+  const ClusterMap& map = *history.get_map();
+  const MonotonicTime time = process.get_time();
+  const RelayTable::Query query{time - RelayTable::kMonitorDelay, 100ms, get_members().front()};
+  const Destination monitor = context.relays.select_server(map, query, time);
+  ASSERT_FALSE(monitor.server_id.get_node_id());
+  context.relays.record_poll_reply(monitor, /*is_current=*/true, time);
+  context.relays.record_ping_failure(monitor);
+  EXPECT_TRUE(context.relays.select_server(map, query, time).server_id.get_node_id());
+  EXPECT_EQ(context.relays.select_server(map, query, time).address, monitor.address);
+}
+
+TEST_F(MutationTest, DebtOfLargeReadsDoesNotDelayTheFailoverOfASmallPut) {
+  ASSERT_TRUE(put_key());
+  context.budget.record_duplicate_reply(kMiB);
+  ASSERT_TRUE(context.budget.is_overdrawn());
+  get_primary().machine->get_process().pause();
+  set_node_up(get_members().front(), false);
+  const MonotonicTime start_time = process.get_time();
+  EXPECT_TRUE(put_key());
+  EXPECT_LT((process.get_time() - start_time) / 1ms, 500);
+}
+
 }  // namespace
 }  // namespace reckon
