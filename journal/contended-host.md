@@ -82,3 +82,5 @@ Subtracting only two syncs also ended the failures, but the window grew slowly, 
 
 The first row matches the real runs: reads meet the SLO, and three quarters of the writes fail. Those runs recorded no sync
 latency and were not repeated, so their 3,500 syncs a second are an estimate from the disk's write rate.
+
+**Limit:** with `--sync-rate 150 --fault none`, a sync takes 670 ms, longer than an append's timeout, and 3,945 writes still fail.

@@ -91,7 +91,14 @@ newer than its members, and one iteration with many requests would again do all 
 Epochs that change pools or nodes are still applied at once, because a pg that has not moved would look for them in the
 wrong map. No timeout causes such an epoch, so they feed nothing back.
 
-**Open:** iterations of 0.4 to 0.8 s remain on that core, about every 10 s. They are probably checkpoints, which save every pg
-and start whenever 4 MiB of stage records have become garbage. In the third run, one of them got a node marked down after 33 s,
-and half of the peering was repeated. A checkpoint could save only the changed pgs, or wait for garbage in proportion to the pgs,
-which would raise the space bound.
+## Checkpoints
+
+Iterations of 0.4 to 0.8 s remained on that core, about every 10 s. In the third run above, one got a node marked down after
+33 s, and half of the peering was repeated. A profile by time showed that they were checkpoints, which capture every pg:
+50 and 87 ms of CPU time for 32,768 pgs, on a core that ten processes share. No other step took more than 19 ms.
+
+Most of that was allocation. Each pg copied a `std::deque`, which allocates even when empty, the codec constructed another in
+each of its passes, and the pgs went into a `std::map`. With vectors, eight checkpoints took 19 to 31 ms. The work is still in
+proportion to the pgs, of which a node has at most 40,000.
+
+**Not built:** saving only the changed pgs. During the peering that matters, most pgs change between two checkpoints.
