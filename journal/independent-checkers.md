@@ -63,3 +63,6 @@ in 16. Those near misses had the same causes as the misses, and were ten times a
 | An earlier fault had left an idle client with a window of 1 and a budget in debt. It found its broken links in turn, at 1 s each. | An idle window returns to its initial limit, and debt does not delay small writes. |
 | A client waits 2 s before it relays to a node that is listed as slow, or while reads are slow. The relay and the primary may then each need a relay of their own. | None. That wait keeps clients from adding connections to congestion. |
 | A lagging monitor that the majority needs fetches a snapshot in the 128-byte batches of some seeds, for 3 s. | None. The default batch is 512 KiB. |
+
+The misses are too few to show a gain. The versions before the last change had 11 in about 80,000 configurations. The last
+had 2 in 12,000, with 47 more above 3 s. Without its change to the monitors as relays, the same seeds had 3 and 40.
