@@ -56,3 +56,9 @@ much of it in the timers of the link probes.
 
 `LargeReadsAtTwiceTheCapacity*` first had 72% goodput against its limit of 80%. The simulated transport never reported
 that a frame was arriving, so its clients hedged transfers that real ones await. It passes since `TcpEndpoint` reports that.
+
+## Open: a closed loop over many clients
+
+`ClosedLoop.*` fails with setup A and 12,000 operations in flight: 1,351 time out, although the links are 99% busy and the mean
+latency is 1.4 s. Each new operation goes to a random client, so for one client the loop is open. The backlog probably
+collects in the clients whose windows are smallest; that was not confirmed.

@@ -72,3 +72,19 @@ datagram that a second cut-off loses waits 1 s. In 24 seeds of `RackFlap` with l
 was 0.43 s before this list existed and 1.37 s with it. A datagram is now repeated early if its node has replied since,
 and the client's reads from that host are not slow: 1.19 s. That special case is gone again: the leader now ignores
 a node's samples for 1 s after it was down, so it is not listed at all.
+
+## A cut-off before a short queue
+
+600 clients use half of a 100 Mbit/s link with a queue of 20 ms, and are cut off for 5 s, eight times. Of 210,000
+operations, 99 fail through `reckon bench` and 33 through `reckon::Client`. These are single runs on a machine with about three
+runnable threads per core. The backlogs overflow the queue, but the replies that arrive show no delay. So the windows
+stay open, clients with replies earn credit for more hedges, and the others lose every attempt at the budget's floor.
+
+| Variant; none is in the product | Result |
+|---|---|
+| After three unanswered paid sends, one send to a node per second | Sends per success fell from 1.27 to 1.23, but 46 operations failed in `CutOffAtTwiceTheNormalLoad`. |
+| Also, an operation near its deadline repeats every 100 ms | 3 to 44 failures in three cut-offs |
+| Instead, any loss within 5 s of the outage halves the window | 1 or 2, against 127 beside it without a change. A rack that failed in those 5 s cost the simulated F 55 operations. |
+| Only if over a fifth of the attempts are lost, and the outage's marks on nodes are cleared | 2 and 16 failures in the eight cut-offs, and 1.199 sends per success. A healthy rack was marked down in 1 of 12 seeds of F, against 0. |
+
+The last row uses `--setup F --warmup 7 --overload 0 --cut-off 5 --recovery 2`; the seed is 1.
