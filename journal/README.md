@@ -49,7 +49,7 @@ product as it is now.
 | [admin-change-durability](admin-change-durability.md) | Acknowledge once every monitor or enough nodes have the commit | A revocation survives a cold start; otherwise its outcome is unknown |
 | [admin-change-log](admin-change-log.md) | The leader issues request ids and logs 4,096 changes | A retry executes once, for one more round trip |
 | [admin-scans](admin-scans.md) | Equal admin requests share one scan of the pg records | A burst causes 8 scans instead of 320 |
-| [monitor-load](monitor-load.md) | No per-pg work for an epoch on the leader; nodes apply epochs in slices | 21% of a core when idle with 1,000 nodes; one saturated core still has long iterations |
+| [monitor-load](monitor-load.md) | No per-pg work for an epoch on the leader; nodes apply epochs in slices | 21% of a core when idle with 1,000 nodes; a node's checkpoint of 32,768 pgs still takes 19 to 31 ms |
 | [monitor-membership](monitor-membership.md) | Add or remove one monitor at a time, with witnesses | Spin refuted larger steps and unwitnessed changes |
 | [monitor-rebuild](monitor-rebuild.md) | Derive pg records from the stores alone | `monitor recover` keeps acknowledged writes, but can lose admin changes |
 
@@ -77,7 +77,7 @@ product as it is now.
 | [sender-policy](sender-policy.md) | One estimator and budget for all nodes, and permits for peering; the client's part was replaced later | 1.11 simulated sends per success instead of 4.67 |
 | [client-attempts](client-attempts.md) | Every transmission is an attempt, under one window and one budget | Goodput of 113,600 at 120,000 offered, instead of 11,000 |
 | [server-congestion](server-congestion.md) | One link delay extends timeouts, and a late lease covers waiting reads | Simulated goodput rises from 884 to 5,404/s, and no healthy node is marked down |
-| [slow-machines](slow-machines.md) | The leader lists slow nodes, and clients divert a share of the reads | At most 1 simulated failure instead of 122 to 146 |
+| [slow-machines](slow-machines.md) | The leader lists slow nodes, and clients divert a share of the reads | At most 1 simulated failure instead of 122 to 146; a cut-off behind a short queue still fails some operations |
 | [connection-storms](connection-storms.md) | Fewer monitor requests at start, and more loop time for handshakes | 99% of 19,000 clients reconnect in 8 to 12 s, at 4,000 requests/s |
 | [node-scheduler](node-scheduler.md) | Fair queuing by access key | Beside a saturating key, read p99 at real sizes falls from 104 to 47 ms over TCP |
 | [head-of-line-blocking](head-of-line-blocking.md) | Large gets move to the bulk connection, and large puts pass a window | A small put's p99 falls from 394 to 90 ms; 25 ms was not reached |
@@ -133,7 +133,7 @@ product as it is now.
 | [data-path](data-path.md) | jemalloc, polling, early sends and fewer cache misses | The second pass raised cached gets from about 630,000 to 1,400,000 a second |
 | [bulk-throughput](bulk-throughput.md) | Transfer threads, and reads on kernel workers | Cached 1 MiB gets rise from 3,755 to 11,863 MiB/s; Ceph without encryption has 18,618 |
 | [large-object-cache](large-object-cache.md) | Cache log records, and read the first miss directly | About 28% more cached gets and 19% more uncached ones |
-| [huge-page-buffers](huge-page-buffers.md) | Huge pages for direct I/O | 70% or more gain in bursts of 1 MiB puts; over 20 s, level with Ceph |
+| [huge-page-buffers](huge-page-buffers.md) | Huge pages for direct I/O | About 70% more 1 MiB puts in bursts; appends reach 90% of fio's rate |
 | [process-footprint](process-footprint.md) | Group initializers, link statically, and release freed memory in the background | An idle node among 1,000 takes 19.4 MiB instead of 30 |
 
 ## Clients, keys and monitoring
@@ -172,7 +172,7 @@ product as it is now.
 | [simulator](simulator.md) | Add directed faults and a probe for the rules whose removal no seed detected | It found over a dozen defects, including lost writes |
 | [simulated-congestion](simulated-congestion.md) | Model TCP and drop-tail queues | It reproduces the collapse of 0.2, at a higher load than real machines |
 | [history-checker](history-checker.md) | Our own linearizability search, ordered by versions | It agrees with brute force on 100,000 histories; 5 million operations take 9.6 s |
-| [independent-checkers](independent-checkers.md) | The checkers of P5, P9 and health do not ask the product | Each detects a mutation; with more faults per seed, 8 of 800 seeds then failed P9 |
+| [independent-checkers](independent-checkers.md) | The checkers of P5, P9 and health do not ask the product | Each detects a mutation; 2 of 12,000 fault configurations still miss P9 |
 | [mutation-testing](mutation-testing.md) | Each safety rule has a scripted interleaving and a patch that removes it | The first run detected 41 of 42, and exposed one wrong script |
 | [load-generator](load-generator.md) | Derive content from the key and a value id, and pace sends by replies | Every reply is verified, and the open loop survives its own backlog |
 | [promise-audit](promise-audit.md) | Models that did not write the product check histories against its promises | No history showed a lost write; directed tests found defects, and some runs missed P9 |
