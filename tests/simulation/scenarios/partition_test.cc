@@ -139,7 +139,6 @@ TEST_F(PartialPartition, ClientReachesAPrimaryThroughARelay) {
   EXPECT_EQ(get_epoch(), initial_epoch);
 }
 
-// The refusals of a pg that is peering use up the client's credit.
 TEST_F(PartialPartition, ClientGetsTheMapFromANodeWhosePingsAreOverdue) {
   const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("key"));
   bool has_polled_monitor = false;
@@ -175,6 +174,7 @@ TEST_F(PartialPartition, SubstituteNeedsNoRelayOfItsOwnToBeStaged) {
   EXPECT_LT((cluster.get_time() - start_time) / 1ms, 1000);
 }
 
+// The refusals of a pg that is peering use up the client's credit.
 TEST_F(PartialPartition, PutFollowsALongPeeringWithoutDelay) {
   for (Duration duration = 3s; duration < 4s; duration += 200ms) {
     const NodeId member = cluster.get_replica_set(cluster.locate_key("key")).back();
