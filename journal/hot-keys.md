@@ -50,3 +50,17 @@ With `--load 1.6 --slow-link-factor 0.4`, the start of the clients overloads one
 2 s. A link delay needs eight heartbeat replies, so the node with the longest queue reports it last, here after 3 s. Confirming an isolation only
 after the cluster's highest timeout extension reduced the nodes marked down in three seeds from 4, 4 and 2 to 0, 2 and 0. But failures rose from none
 to 3, 1 and 14, because substitutes no longer took the machine's writes. It was not kept.
+
+## On real machines
+
+These runs of F are from ed6ba80, before the steps above, with a mean steal of 1 to 10%.
+
+| Offered | Read p99, ms | Write p99, ms | Failed | Healthy nodes marked down |
+|---|---|---|---|---|
+| 400,000 for 60 s | 26 | 182 | 0 | 0 |
+| 800,000 for 35 s, two machines with 48% steal | 57 | 430; p99.9 2,261 | 433 | 3 |
+| 1,000,000 for 35 s | 65, 89, 77 | 256, 393, 240 | 0, 0, 0 | 0, 1, 2 |
+| 1,200,000 for 30 s | 4,325 in the worst 5 s | Timeouts | 0.4%, until over 10 s after the load fell | 1 |
+
+At 1,200,000, the three machines retransmitted 1,800 to 3,300 packets a second. After the steps, no machine exceeded 110, and the worst
+5 s after the start had a read p99 of 291 ms. That was on other machines with about twice the steal, and with other changes.

@@ -61,4 +61,17 @@ that a frame was arriving, so its clients hedged transfers that real ones await.
 
 `ClosedLoop.*` fails with setup A and 12,000 operations in flight: 1,351 time out, although the links are 99% busy and the mean
 latency is 1.4 s. Each new operation goes to a random client, so for one client the loop is open. The backlog probably
-collects in the clients whose windows are smallest; that was not confirmed.
+collects in the clients whose windows are smallest.
+
+A trace of real processes confirms that: 300 clients, 6,000 operations in flight, and six nodes on one core, beside a build on other cores. The
+clients without a backlog keep the shared queue at 100 to 150 ms, just below the target, where a window grows by only half an operation per round
+trip. A few replies of over 1 s had closed some windows to 1 or 2, and up to 600 operations then waited behind each.
+
+| Target delay | Failures of about 550,000 |
+|---|---|
+| 150 ms (kept) | 671, 1,397 |
+| Plus an eighth of the oldest waiter's age, up to 250 ms | 914, 664 |
+| The same, up to 450 ms | 0, 88 |
+
+The last row is not in the product yet. After a cut-off every client has an old backlog, so it would triple the network's queues just then,
+and it has not run on setup A or F.
