@@ -283,5 +283,34 @@ TEST_F(ColdStart, RangeIsNotCopiedFromAStoreWithALostPurgeFloor) {
   EXPECT_EQ(read_value(c, "key"), "not_found");
 }
 
+// With a second holder up, the comparison of the two pages would also find the tombstone.
+TEST_F(ColdStart, RangeIsNotCopiedFromTheOnlyLiveHolderWithALostPurgeFloor) {
+  put_value(a, "key", "deleted");
+  put_value(a, "other", "kept");
+  const DiskSnapshot snapshot = c.get_disk().take_snapshot();
+  lose_purge_floor();
+
+  FrameHold& requests = holds.hold_messages<CopyRequest>();
+  c.restore_disk(snapshot);
+  start_nodes({a, c});
+  wait_for_activation({a, b, c});
+  crash_nodes({b, d});
+  wait_for_activation({a, c, e});
+  ASSERT_EQ(get_stored_version(c, "key"), 1);
+  ASSERT_GT(get_replica(a).purge_floor, get_record().purge_floor);
+
+  FrameHold& pages = holds.hold_replies<CopyRequest>({.source = &a, .destination = &c});
+  holds.release_frames(requests);
+  wait_for_frame(pages);
+  holds.release_frames(pages);
+  cluster.run_for(100ms);
+  EXPECT_EQ(read_value(c, "key"), "unavailable");
+
+  b.start();
+  wait_for_activation({a, b, c});
+  wait_until([&] { return get_stored_version(c, "key") != 1; });
+  EXPECT_EQ(read_value(c, "key"), "not_found");
+}
+
 }  // namespace
 }  // namespace reckon::simulation

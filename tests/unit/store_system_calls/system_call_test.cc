@@ -12,6 +12,7 @@
 
 #include "common/assertion.h"
 #include "common/checksummed_record.h"
+#include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "store/store_identity.h"
 #include "unit/store_system_calls/fault_injector.h"
@@ -94,6 +95,9 @@ class Trial {
             workload.waits_for_space = !fault.fills_disk || !may_stop;
             workload.may_have_corrupt_object = may_have_corrupt_object;
             workload.open_store();
+            // An index in memory would wait for the free space of the real file system to grow.
+            ASSERT_TRUE(fault.fills_disk || get_event_counter("store_index_rebuilt_in_memory") == 0)
+                << "a single failed call left the rebuilt index in memory";
             steps(workload, injector);
           } catch (const ReferenceWorkload::StoreStopped& stopped) {
             if (!may_stop || !injector.has_injected_fault()) throw;
