@@ -54,6 +54,54 @@ class PartialPartition : public testing::Test {
   const Epoch initial_epoch = get_epoch();
 };
 
+// Clients reach both sides, but know only servers of the minority to be responsive.
+TEST(MinorityPartition, NewClientsFindTheMajorityWithinFiveSeconds) {
+  for (const bool uses_datagrams : {true, false}) {
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      SimulatedCluster cluster(seed, [&] {
+        ClusterOptions options{.network = {.datagrams = {.size_limit = 1472}},
+                               .client = {.uses_datagrams = uses_datagrams}};
+        options.monitor_count = 5;
+        options.node_count = 12;
+        options.pool.pg_count = 128;
+        return options;
+      }());
+      cluster.start();
+      cluster.run_for(10s);
+      SimulatedNetwork::Machines sides[2];
+      for (auto& node : cluster.get_nodes()) {
+        sides[node.get_id().value >= 6].push_back(&node.get_machine());
+      }
+      for (auto& monitor : cluster.get_monitors()) {
+        sides[monitor.get_options().id.value >= 3].push_back(&monitor.get_machine());
+      }
+      std::vector<std::pair<SimulatedClient*, std::string>> puts;
+      for (int index = 0; puts.size() < 200; ++index) {
+        const std::string key = std::to_string(index);
+        const ReplicaSet members = cluster.get_replica_set(cluster.locate_key(key));
+        if (members[0].value < 6 || (members[1].value >= 6 && members[2].value >= 6)) continue;
+        SimulatedClient& client = cluster.add_client();
+        client.get_core().get("default", "other" + key, {}, [](const auto&) {});
+        puts.emplace_back(&client, key);
+      }
+      cluster.run_for(600ms);
+      cluster.get_network().partition_machines(sides[0], sides[1]);
+      std::vector<int64_t> late_ms;
+      for (const auto& [client, key] : puts) {
+        client->get_core().put("default", key, Bytes::from_string("x"), {.timeout = 30s},
+                               [&, start_time = cluster.get_time()](const auto& result) {
+                                 const Duration latency = cluster.get_time() - start_time;
+                                 if (!result || latency > 5s) late_ms.push_back(latency / 1ms);
+                               });
+        cluster.run_for(5ms);
+      }
+      cluster.run_for(31s);
+      EXPECT_THAT(late_ms, testing::IsEmpty())
+          << "seed=" << seed << " datagrams=" << uses_datagrams;
+    }
+  }
+}
+
 TEST_F(PartialPartition, LeaderWithAnUnreachablePortIsReplaced) {
   block_port_for_servers(leader.get_machine());
   check_service({});
