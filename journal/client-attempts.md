@@ -76,3 +76,9 @@ The first attempt measured nothing: during the preload, one slow machine's probe
 minutes ([server-congestion.md](server-congestion.md)). The second is in the manual. Its counters show the next fault.
 A slow machine accepted up to 1,100 connections a second, and a normal one about 30, because a client takes a late
 or expired datagram as a reason to connect. The machine then spent its link on 3,000 to 8,000 SYN retransmissions a second.
+
+## A monitor in a minority
+
+A client whose primary was in a minority partition pinged it through a monitor of that minority, and took that monitor's map
+for current, so it never asked another server. 85 of 800 new clients were still waiting after 30 s. A monitor's reply now says
+whether it has a leader, as a node's says how old its map may be, and all 800 finish within 5 s.

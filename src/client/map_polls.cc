@@ -130,7 +130,7 @@ void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply
   }
   const MonotonicTime time = context_.scheduler.get_time();
   if (!routing_map_) context_.record_round_trip(time - poll.send_time);
-  context_.relays.record_poll_reply(poll.server, /*is_current=*/true, time);
+  context_.relays.record_poll_reply(poll.server, /*is_current=*/!reply->has_no_leader, time);
   monitor_calls_.clear();
   const bool had_map = routing_map_ != nullptr;
   const BootstrapRequest::Seed seed = reply->seeds.front();

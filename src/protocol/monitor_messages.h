@@ -224,6 +224,8 @@ struct BootstrapRequest {
     // The monitor's map, if the request has a `map_stamp`. Absent from a monitor that is recovering
     // or runs release 0.2.
     std::optional<ReplyHeader> header;
+    // The monitor may be in a minority, whose map does not advance.
+    bool has_no_leader = false;
   };
 
   std::optional<MapStamp> map_stamp;

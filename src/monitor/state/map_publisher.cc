@@ -78,7 +78,8 @@ Result<BootstrapRequest::Reply> MapPublisher::make_bootstrap_reply(
   for (const NodeInfo& node : map->get_nodes()) {
     (map->get_liveness(node.id).is_up ? up_nodes : down_nodes).push_back(&node);
   }
-  BootstrapRequest::Reply reply{.cluster_id = map->get_cluster_id()};
+  BootstrapRequest::Reply reply{.cluster_id = map->get_cluster_id(),
+                                .has_no_leader = !context_.replica.get_leader_hint()};
   for (auto* const nodes : {&up_nodes, &down_nodes}) {
     while (!nodes->empty() && reply.seeds.size() < kBootstrapAddressCount) {
       std::swap(nodes->at(context_.scheduler.generate_random() % nodes->size()), nodes->back());

@@ -68,7 +68,7 @@ TEST(MinorityPartition, NewClientsFindTheMajorityWithinFiveSeconds) {
       }());
       cluster.start();
       cluster.run_for(10s);
-      SimulatedNetwork::Machines sides[2];
+      std::array<SimulatedNetwork::Machines, 2> sides;
       for (auto& node : cluster.get_nodes()) {
         sides[node.get_id().value >= 6].push_back(&node.get_machine());
       }
