@@ -510,3 +510,61 @@ wrong twice: it fell back to a discarded entry, and it missed the copies that a 
 
 This run did not cover P6, P7, the SLO, upgrades, `monitor recover`, full disks, torn sectors, clock steps,
 streaming uploads, objects over 3 MiB, or two client machines on one key.
+
+### Repeated at f66c721
+
+Another model, which wrote none of the product, used the same servers, three 2-core client machines and a timeout of
+8 s. The steps took 230 s:
+
+1. A power loss, a 7 s pause and another power loss, each of one server.
+2. Every server's wall clock steps by +5 h. Partitions of 9 s: from everyone to one server, and from two servers to
+   the clients.
+3. 2% loss, 20% duplication and 10% reordering on every link.
+4. A power loss of all servers. The clocks step by -8 h. Three servers are cut off from the other three for 9 s.
+5. The clocks step by +3 h. A power loss of all servers. A node and a monitor return with disks that are 165 s old,
+   and another two with empty ones.
+
+| Clients | Calls | Wrong answers | Longest call in steps 1 to 3 |
+|---|---|---|---|
+| `tests/audit`, with 2 gateways | 122,485, and 4,192 on life cycles | 0 | 2.2 s |
+| `reckon bench`, 200 independent clients | 248,589 | 0 | 2.3 s |
+| `reckon bench --clients 500 --client-lifetime 3s --rate 800` | 199,135 | 0 | 2.8 s |
+| `reckon bench --datagrams off` | 100,502 | 0 | 1.1 s |
+| `reckon bench` of 0.2, during 44 changes of lifecycle rules | 51,311 | 0 | 1.2 s |
+| Python, with lifetimes from 1 s to 1 h, or none | 124,469 | 0 | 1.1 s |
+
+The last client overwrote 1,353 versions at about the time of their deletion. Afterwards two servers were declared
+lost, and its 6,766 keys were read back. 3,979 versions had expired, none less than 6.3 s after its lifetime, and no
+other was missing. No remaining version was overdue by more than 21 s, except the 873 that were written while the
+clocks were ahead. The check rejected two falsified histories. No daemon exited, and the logs have one hash for each
+of 815 epochs.
+
+| Finding | State at f66c721 |
+|---|---|
+| **P9 was missed in step 4.** Two puts of short-lived clients, to a primary on the minority's side, timed out. In a simulation of that case, 85 of 800 clients were still stalled after 30 s, and none without datagrams. The unanswered datagram made the client ping through a monitor of the minority. That succeeded, so the client polled only that monitor, whose map was old. | Present |
+| After the restart of step 5, 64 writes of short-lived clients failed with `outcome_unknown` before their timeout. P3 allows that. Most of those clients began during the outage, so they probably had the cluster time of a monitor that had just started. That is inferred. | Present |
+| A streaming upload hung after 1.2 s of lost reads, because two tasks awaited one `Future`. | Fixed in 71407ae |
+| With `node.read_leases = false`, lifecycle rules could delete nothing. This was found by reading. | Fixed in 942581a |
+
+The other 1,128 calls of the last five rows that took over 5 s during that partition were to pgs with every member on
+the minority's side, which P9 does not cover. The 6 failed calls of the first row, all in that partition, were not located.
+
+The collapse at ed6ba80 did not recur. But the same three benchmarks now used only 35 to 50% of their machine, so
+busy loops had to saturate it, and part of the fix is in the load generator. The first row below is from step 1. The
+others are one further run of 60 s each, across a power loss of one server; their 122,043 calls had no wrong answer.
+
+| Busy loops on the 2 cores | The 500 short-lived clients |
+|---|---|
+| 2, for 25 s | No failure; the longest call took 0.9 s. |
+| 4 | No failure; the longest call took 2.2 s. |
+| 10 | 297 of 800 operations a second. The generator could not send the rest; one sent call failed. |
+| 24, for 20 s | 8,756 operations failed. No call that began 3 s or more after the loops had ended took over 0.5 s. |
+
+The model read most changes to `src` that followed the previous audit, and every edit to an existing test. It found no
+loosened assertion. The simulator's exemption from P9 now needs a faulty monitor, which is stricter, and its faults
+begin only after convergence. Random seeds with frequent purges set the minimum age of a tombstone to 0, so only
+scenarios purge with the default.
+
+This run did not cover a deletion by a lifecycle rule, which takes a day, nor P6, P7, the SLO, upgrades, revocations,
+`monitor recover`, full disks, torn sectors, streaming uploads, HTTPS, objects over 3 MiB, steps of the clients' clocks,
+or two client machines on one key.
