@@ -539,15 +539,18 @@ other was missing. No remaining version was overdue by more than 21 s, except th
 clocks were ahead. The check rejected two falsified histories. No daemon exited, and the logs have one hash for each
 of 815 epochs.
 
-| Finding | State at f66c721 |
+| Finding | State |
 |---|---|
-| **P9 was missed in step 4.** Two puts of short-lived clients, to a primary on the minority's side, timed out. In a simulation of that case, 85 of 800 clients were still stalled after 30 s, and none without datagrams. The unanswered datagram made the client ping through a monitor of the minority. That succeeded, so the client polled only that monitor, whose map was old. | Present |
+| **P9 was missed in step 4.** Two puts of short-lived clients, to a primary on the minority's side, timed out. In a simulation of that case, 85 of 800 clients were still stalled after 30 s, and none without datagrams. The unanswered datagram made the client ping through a monitor of the minority. That succeeded, so the client polled only that monitor, whose map was old. | Fixed in 6591be3 |
 | After the restart of step 5, 64 writes of short-lived clients failed with `outcome_unknown` before their timeout. P3 allows that. Most of those clients began during the outage, so they probably had the cluster time of a monitor that had just started. That is inferred. | Present |
 | A streaming upload hung after 1.2 s of lost reads, because two tasks awaited one `Future`. | Fixed in 71407ae |
 | With `node.read_leases = false`, lifecycle rules could delete nothing. This was found by reading. | Fixed in 942581a |
 
 The other 1,128 calls of the last five rows that took over 5 s during that partition were to pgs with every member on
 the minority's side, which P9 does not cover. The 6 failed calls of the first row, all in that partition, were not located.
+
+With 6591be3, the short-lived clients alone made 48,269 calls across three such partitions, with no wrong answer. Each
+of the 1,184 calls that failed or took over 5 s was to a pg that P9 does not cover. The other steps were not repeated.
 
 The collapse at ed6ba80 did not recur. But the same three benchmarks now used only 35 to 50% of their machine, so
 busy loops had to saturate it, and part of the fix is in the load generator. The first row below is from step 1. The
