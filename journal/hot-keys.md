@@ -37,6 +37,8 @@ run has a read p99 of 29 to 112 ms from second 15.
 
 ## Wrong guesses
 
+- **"Large reads should prefer the shorter queue too."** All clients moved to the links that had no queue at the last heartbeat, and filled them
+  before the next. At twice the capacity, simulated goodput fell from 83% to 65%. Link delays now rank the members only for small reads.
 - **"Spreading the key is enough."** With every read at a random member and no other change, 4,335 operations failed at a load of 1.9.
   Together with the wait it was the best variant, with no failure at 2.2, but it caches each object three times.
 - **"Clients must detect a hot key sooner."** Two votes instead of eight gave 146 and 4 failures at 2.3, against 22 and 10.
