@@ -13,8 +13,11 @@ using FeatureLevel = uint32_t;
 // `map.get_feature_level() >= kRelease03FeatureLevel`.
 inline constexpr FeatureLevel kRelease03FeatureLevel = 3;
 
+// Likewise for those that release 0.3 does not know.
+inline constexpr FeatureLevel kRelease04FeatureLevel = 4;
+
 // The highest level that this release supports. A new cluster starts with it.
-inline constexpr FeatureLevel kMaxFeatureLevel = 3;
+inline constexpr FeatureLevel kMaxFeatureLevel = 4;
 
 // Fails with MapConflict, which is fatal to a daemon, if `level` exceeds kMaxFeatureLevel. Clients
 // store nothing, so they do not check the level.
