@@ -112,6 +112,12 @@ Result<void> MapEditor::delete_pool(PoolId id) {
   RECKON_RETURN_IF_ERROR(get_pool(id));
   MapSettings settings = get_settings();
   std::erase_if(settings.pools, [&](const PoolInfo& pool) { return pool.id == id; });
+  // A rebuild can restore a pool whose id was skipped.
+  for (const auto& [first_id, end_id] : get_settings().skipped_pool_ids) {
+    if (id < first_id || id >= end_id) continue;
+    settings.skipped_pool_ids[first_id] = id;
+    settings.skipped_pool_ids.emplace(PoolId{id.value + 1}, end_id);
+  }
   return replace_settings(std::move(settings));
 }
 
@@ -162,7 +168,13 @@ MapDelta MapEditor::build_delta() const {
 MapDelta MapEditor::build_epoch_jump(uint64_t epoch_count) const {
   MapDelta delta = make_full_delta(*build_map());
   // The skipped epochs may have assigned pool ids.
-  delta.settings->next_pool_id.value += kMaxPoolCount;
+  MapSettings& settings = *delta.settings;
+  auto& skipped_ids = settings.skipped_pool_ids;
+  const bool extends_range =
+      !skipped_ids.empty() && skipped_ids.rbegin()->second == settings.next_pool_id;
+  const PoolId first_id = extends_range ? skipped_ids.rbegin()->first : settings.next_pool_id;
+  settings.next_pool_id.value += kMaxPoolCount;
+  skipped_ids[first_id] = settings.next_pool_id;
   delta.stamp = {.epoch = {base_->get_epoch().value + epoch_count}};
   // Each monitor computes this hash when it applies the log, so it must not depend on the release.
   delta.stamp.hash = compute_hash(encode_version1(delta));

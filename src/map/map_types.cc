@@ -3,6 +3,8 @@
 #include <bit>
 #include <set>
 
+#include "map/find_by_id.h"
+
 namespace reckon {
 namespace {
 
@@ -64,6 +66,13 @@ Result<void> validate_monitors(const std::vector<MonitorInfo>& monitors) {
 }
 
 }  // namespace
+
+bool MapSettings::is_pool_deleted(PoolId id) const {
+  const auto next_range = skipped_pool_ids.upper_bound(id);
+  const bool is_skipped =
+      next_range != skipped_pool_ids.begin() && id < std::prev(next_range)->second;
+  return id < next_pool_id && !is_skipped && find_by_id(std::span(pools), id) == nullptr;
+}
 
 Result<void> validate_node(const NodeInfo& node) {
   RECKON_RETURN_IF_ERROR(check_range("node id", node.id.value, 0, kMaxNodeId.value));

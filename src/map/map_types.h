@@ -2,6 +2,7 @@
 
 // The parts of a cluster map. Their field order is part of the map's format.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -141,6 +142,13 @@ struct MapSettings {
   // Sorted by id.
   std::vector<PoolInfo> pools;
   PoolId next_pool_id{1};
+  // The ids that epoch jumps have skipped, as half-open ranges. Lost commits may have assigned
+  // them.
+  std::map<PoolId, PoolId> skipped_pool_ids;
+
+  // Returns whether the monitors have committed the deletion of pool `id`. A pool that is neither
+  // deleted nor in `pools` is unknown.
+  bool is_pool_deleted(PoolId id) const;
 
   friend bool operator==(const MapSettings&, const MapSettings&) = default;
 };

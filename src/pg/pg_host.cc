@@ -13,6 +13,13 @@ constexpr size_t kMaintenanceSliceSize = 256;
 constexpr Duration kMaintenanceSliceInterval = 50ms;
 constexpr Duration kUploadDirectoryIdleTimeout = 1h;
 
+// Returns whether the pg has ever had a write, committed or not.
+bool has_log_entries(const ReplicaState& state) {
+  return state.get_end() > 0 || std::ranges::any_of(state.stages, [](const auto& entry) {
+           return entry.second.get_end() > 0;
+         });
+}
+
 }  // namespace
 
 PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Messenger& messenger,
@@ -258,14 +265,36 @@ Task<void> PgHost::run_maintenance() {
 }
 
 void PgHost::maintain_pg(PgId id) {
-  Pg& pg = *pgs_.find_pg(id);
-  if (pg.is_member()) {
-    pg.run_maintenance();
-  } else if (context_.map->find_pool(id.pool) == nullptr ||
-             pg.get_membership().get_replica().is_released()) {
+  Pg* const pg = pgs_.find_pg(id);
+  if (pg == nullptr) return;
+  if (pg->is_member()) return pg->run_maintenance();
+  const bool is_deleted = context_.map->get_settings().is_pool_deleted(id.pool);
+  if (!is_deleted && context_.map->find_pool(id.pool) == nullptr) {
+    maintain_unknown_pool(id.pool);
+  } else if (is_deleted || pg->get_membership().get_replica().is_released()) {
     RECKON_COUNT_EVENT("pg_released");
     pgs_.drop_pg(id);
   }
+}
+
+// If one pg has had a write, the empty ones stay too, because a rebuild derives the pg count from
+// them.
+void PgHost::maintain_unknown_pool(PoolId pool) {
+  if (unknown_pools_.contains(pool)) return;
+  const auto pool_pgs = pgs_.list_pool_pgs(pool);
+  const std::vector<PgId> ids(pool_pgs.begin(), pool_pgs.end());
+  if (std::ranges::any_of(
+          ids, [&](PgId id) { return has_log_entries(find_replica(id)->get_state()); })) {
+    unknown_pools_.insert(pool);
+  } else {
+    for (const PgId id : ids) pgs_.drop_pg(id);
+  }
+}
+
+DamageReport PgHost::get_damage_report() const {
+  DamageReport report = scrub_service_.get_damage_report(DamageReport::kMaxExampleCount);
+  report.unknown_pools = unknown_pools_;
+  return report;
 }
 
 }  // namespace reckon

@@ -48,9 +48,7 @@ class PgHost {
     Pg* const pg = pgs_.find_pg(id);
     return pg == nullptr ? nullptr : &pg->get_membership().get_replica();
   }
-  DamageReport get_damage_report() const {
-    return scrub_service_.get_damage_report(DamageReport::kMaxExampleCount);
-  }
+  DamageReport get_damage_report() const;
   PgContext& get_context() { return context_; }
   const PgContext& get_context() const { return context_; }
 
@@ -66,6 +64,7 @@ class PgHost {
   tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
   Task<void> run_maintenance();
   void maintain_pg(PgId id);
+  void maintain_unknown_pool(PoolId pool);
 
   PgContext context_;
   AssignmentTracker assignments_;
@@ -74,6 +73,8 @@ class PgHost {
   ScrubService scrub_service_;
   // Of the pools whose uploads were listed recently.
   std::map<PoolId, std::shared_ptr<UploadDirectory>> upload_directories_;
+  // As in DamageReport.
+  std::set<PoolId> unknown_pools_;
   TaskScope maintenance_task_;
   Timer resume_timer_{context_.scheduler};
   TaskScope read_tasks_;

@@ -24,6 +24,7 @@ void DamageReport::merge_report(const DamageReport& other) {
   irreparable_objects.insert(other.irreparable_objects.begin(), other.irreparable_objects.end());
   differing_pgs.insert(other.differing_pgs.begin(), other.differing_pgs.end());
   disputed_objects.insert(other.disputed_objects.begin(), other.disputed_objects.end());
+  unknown_pools.insert(other.unknown_pools.begin(), other.unknown_pools.end());
 }
 
 std::optional<std::string> describe_irreparable_objects(const ClusterMap& map,
@@ -49,6 +50,14 @@ std::optional<std::string> describe_differing_pgs(const DamageReport& report) {
   return fmt::format("the replicas of pg {}{} differ and are being repaired",
                      *report.differing_pgs.begin(),
                      report.differing_pgs.size() > 1 ? " and others" : "");
+}
+
+std::optional<std::string> describe_unknown_pools(const DamageReport& report) {
+  if (report.unknown_pools.empty()) return std::nullopt;
+  return fmt::format(
+      "storage nodes keep data of pool ids [{}], whose creation the monitors have lost; run "
+      "`reckon monitor recover` to restore each pool",
+      fmt::join(report.unknown_pools, ", "));
 }
 
 }  // namespace reckon

@@ -28,6 +28,8 @@ struct DamageReport {
   std::set<PgId> differing_pgs;
   // See ObjectInfo::is_disputed.
   std::set<DamagedObject> disputed_objects;
+  // The store has data of these pools, which the map neither has nor shows as deleted.
+  std::set<PoolId> unknown_pools;
 
   void merge_report(const DamageReport& other);
 };
@@ -38,5 +40,6 @@ std::optional<std::string> describe_irreparable_objects(const ClusterMap& map,
 std::optional<std::string> describe_disputed_objects(const ClusterMap& map,
                                                      const DamageReport& report);
 std::optional<std::string> describe_differing_pgs(const DamageReport& report);
+std::optional<std::string> describe_unknown_pools(const DamageReport& report);
 
 }  // namespace reckon

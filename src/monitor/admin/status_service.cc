@@ -92,6 +92,7 @@ void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetec
     status.warnings.push_back(std::move(*warning));
   }
   if (auto warning = describe_differing_pgs(damage)) status.warnings.push_back(std::move(*warning));
+  if (auto warning = describe_unknown_pools(damage)) status.warnings.push_back(std::move(*warning));
 }
 
 // These leave the health ok, but do not end by themselves.
