@@ -17,6 +17,10 @@ struct AccessArguments : AdminArguments {
   bool selects_all = false;
 };
 
+struct ForgetArguments : AdminArguments {
+  std::string gateway_name;
+};
+
 struct SuspendedListing {
   std::vector<AccessKey> keys;
   // By name.
@@ -88,6 +92,11 @@ Result<void> run_resolution(AdminConnection& admin, const AccessArguments& argum
                                   request.key_names.size(), request.pools.size()));
 }
 
+Result<void> run_access_forget(AdminConnection& admin, const ForgetArguments& arguments) {
+  return print_change(arguments, admin.call_leader(ForgetGatewayRequest{arguments.gateway_name}),
+                      fmt::format("gateway {:?} now counts as stopped", arguments.gateway_name));
+}
+
 Result<ClientConfig> load_connection_config(const AccessArguments& arguments) {
   const std::string& path = arguments.connection.config_path;
   if (!arguments.uses_monitor_key) return load_client_config(path);
@@ -130,6 +139,13 @@ void add_access_commands(Command root) {
       access.add_subcommand("check", "Name the processes that lack the current keys and buckets",
                             "reckon access check"),
       print_access_propagation);
+  const Command forget =
+      access.add_subcommand("forget", "Declare that an unconfirmed gateway has stopped",
+                            "reckon access forget 0.0.0.0:9000@edge-1/5f3a09c2");
+  forget
+      .add_option("GATEWAY", set_admin_action(forget, run_access_forget).gateway_name,
+                  "The name that `reckon access check` prints")
+      .set_required();
   set_access_action<run_access_list>(access.add_subcommand(
       "list", "List the keys and bucket settings that are suspended", "reckon access list"));
   set_resolution_action<true>(access.add_subcommand(

@@ -11,6 +11,20 @@ Json make_process_json(const ProcessSet& processes) {
           {"gateways", processes.gateways}};
 }
 
+void print_inactive_processes(const PropagationReport& report) {
+  ProcessSet processes = report.inactive;
+  for (const NodeId id : report.lost_nodes) processes.nodes.erase(id);
+  if (!processes.is_empty()) {
+    fmt::print("not confirmed by {}; each serves no request until it has the change\n",
+               escape_control_characters(format_processes(processes)));
+  }
+  if (!report.lost_nodes.empty()) {
+    fmt::print(
+        "not confirmed by {}, declared lost; if one still runs, it grants the previous access\n",
+        format_node_ids(report.lost_nodes));
+  }
+}
+
 // With --json, prints the fields of `json` too.
 Result<void> print_report(const AdminArguments& arguments, const Result<PropagationReport>& report,
                           Json json) {
@@ -21,23 +35,27 @@ Result<void> print_report(const AdminArguments& arguments, const Result<Propagat
                       report.error().message);
   }
   if (report->version.keys == 0) {
-    fmt::print(stderr, "warning: the monitor leader runs release 0.2, which confirms nothing\n");
-  } else {
-    json["unconfirmed"] = make_process_json(report->unconfirmed);
-    json["inactive"] = make_process_json(report->inactive);
+    if (arguments.prints_json) print_json(json);
+    return make_error(ErrorCode::OutcomeUnknown,
+                      "the monitor leader runs release 0.2, which cannot tell which processes have "
+                      "the current keys and buckets; upgrade it, and run `reckon access check`");
   }
   if (arguments.prints_json) {
+    json["unconfirmed"] = make_process_json(report->unconfirmed);
+    json["inactive"] = make_process_json(report->inactive);
+    json["lost_nodes"] = make_id_array(report->lost_nodes);
     print_json(json);
-  } else if (!report->inactive.is_empty()) {
-    fmt::print("not confirmed by {}; each serves no request until it has the change\n",
-               escape_control_characters(format_processes(report->inactive)));
+  } else {
+    print_inactive_processes(*report);
   }
   if (report->unconfirmed.is_empty()) return {};
   std::fflush(stdout);
-  return make_error(ErrorCode::OutcomeUnknown,
-                    "not confirmed by {}; each may still grant the previous access, so reconnect "
-                    "or stop it, and run `reckon access check`",
-                    format_processes(report->unconfirmed));
+  return make_error(
+      ErrorCode::OutcomeUnknown,
+      "not confirmed by {}; each may still grant the previous access, so reconnect or restart it, "
+      "and run `reckon access check`; for one that you have stopped for good, use `reckon node "
+      "lost`, `reckon monitor remove` or `reckon access forget`",
+      format_processes(report->unconfirmed));
 }
 
 }  // namespace
@@ -53,7 +71,7 @@ Result<void> print_access_propagation(AdminConnection& admin, const AdminArgumen
   const Result<PropagationReport> report = admin.wait_for_propagation();
   RECKON_RETURN_IF_ERROR(report);
   RECKON_RETURN_IF_ERROR(print_report(arguments, report, Json::object()));
-  if (!arguments.prints_json && report->version.keys != 0) {
+  if (!arguments.prints_json) {
     fmt::print("every process that serves requests has the current keys and buckets\n");
   }
   return {};

@@ -12,11 +12,13 @@ namespace {
 
 constexpr size_t kAcceptBatchSize = 64;
 
-// Stays the same across a restart.
-std::string make_gateway_name(const GatewayOptions& options) {
+// `nonce` keeps a gateway from confirming a change for another with the same address and host name.
+std::string make_gateway_name(const GatewayOptions& options, uint64_t nonce) {
   utsname system{};
   uname(&system);
-  return fmt::format("{}@{}", options.listen_address, system.nodename).substr(0, kMaxLabelSize);
+  const std::string suffix = fmt::format("/{:08x}", static_cast<uint32_t>(nonce));
+  const std::string location = fmt::format("{}@{}", options.listen_address, system.nodename);
+  return location.substr(0, kMaxLabelSize - suffix.size()) + suffix;
 }
 
 // Idle HTTP connections must leave descriptors for the connections to the cluster.
@@ -125,7 +127,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
                           client_,
                           shared_.directory,
                           config_.monitor_addresses,
-                          make_gateway_name(options_),
+                          make_gateway_name(options_, loop_.generate_random()),
                           options_.cluster_timeout};
 
   std::deque<Worker> workers_;

@@ -44,7 +44,8 @@ void LeaderRouter::route_request(std::unique_ptr<AnyRequest> request,
   }
   if (key.role != Role::Monitor) {
     request->set_origin(
-        key.name, context_.messenger.get_transport().get_peer_host(responder.get_connection()));
+        key.name, context_.messenger.get_transport().get_peer_host(responder.get_connection()),
+        connection_offset_ + responder.get_connection().value);
   }
   const size_t max_count = context_.options.max_pending_request_count;
   if ((leadership_ ? leadership_->requests : forwarded_requests_).get_task_count() >= max_count) {

@@ -31,9 +31,10 @@ class LeaderRouter {
    public:
     virtual ~AnyRequest() = default;
     virtual MessageType get_type() const = 0;
-    // Records `key_name` as the origin, if this is a ChangeRequest, or `host` if it is a gateway's
-    // poll.
-    virtual void set_origin(const std::string& key_name, const std::string& host) = 0;
+    // Records `key_name` as the origin, if this is a ChangeRequest, or `host` and `connection` if
+    // it is a gateway's poll.
+    virtual void set_origin(const std::string& key_name, const std::string& host,
+                            uint64_t connection) = 0;
     virtual Task<Result<Bytes>> call_leader(Messenger& messenger, Address leader,
                                             Duration timeout) = 0;
     virtual Task<Result<ReplyEncoder>> execute_on(Leadership& leadership) = 0;
@@ -62,6 +63,8 @@ class LeaderRouter {
   void check_forwarding_leader();
 
   const MonitorContext& context_;
+  // Added to connection ids, so that they differ from those of every other monitor process.
+  const uint64_t connection_offset_ = context_.scheduler.generate_random();
   Address forwarding_leader_;
   Timer leader_check_timer_{context_.scheduler};
   TaskScope forwarded_requests_;

@@ -25,9 +25,13 @@ class LeaderRouter::TypedRequest final : public AnyRequest {
 
   MessageType get_type() const override { return Request::kType; }
 
-  void set_origin(const std::string& key_name, const std::string& host) override {
+  void set_origin(const std::string& key_name, const std::string& host,
+                  uint64_t connection) override {
     if constexpr (ChangeRequest<Request>) message_.body.origin.key_name = key_name;
-    if constexpr (std::is_same_v<Request, GetDirectoryRequest>) message_.body.sender_host = host;
+    if constexpr (std::is_same_v<Request, GetDirectoryRequest>) {
+      message_.body.sender_host = host;
+      message_.body.sender_connection = message_.body.has_unique_name ? 0 : connection;
+    }
   }
 
   Task<Result<Bytes>> call_leader(Messenger& messenger, Address leader, Duration timeout) override {
@@ -93,6 +97,7 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<ChangeMonitorsRequest>({Role::Admin}, &Leadership::membership);
 
   add_route<GetDirectoryRequest>({Role::Admin, Role::Gateway}, &Leadership::gateways);
+  add_route<ForgetGatewayRequest>({Role::Admin}, &Leadership::gateways);
   add_route<DeleteBucketRequest>({Role::Admin, Role::Gateway}, &Leadership::pool_deleter);
   add_route<UpdateBucketRequest>({Role::Admin, Role::Gateway}, &Leadership::gateways);
 }

@@ -85,7 +85,8 @@ void HeartbeatSender::record_leader_contact(const Address& address) {
 void HeartbeatSender::send_heartbeat() {
   const Address& address = get_monitor_address();
   const MonotonicTime send_time = scheduler_.get_time();
-  const HeartbeatRequest request = handler_.build_heartbeat();
+  HeartbeatRequest request = handler_.build_heartbeat();
+  request.report.lacks_leader_contact = maps_.get_max_map_age() >= kMaxLeaderContactAge;
   // It would arrive late. If only the replies are lost, it would keep up a node that gets no map.
   if (is_stalled(address)) return;
   connections_[address] = messenger_.get_transport().connect(address, Channel::Control);

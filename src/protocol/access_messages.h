@@ -32,6 +32,8 @@ struct PropagationReport {
   ProcessSet unconfirmed;
   // These are stopped or refuse all requests, and fetch `version` before they serve again.
   ProcessSet inactive;
+  // Those of `inactive.nodes` that count as stopped only because they were declared lost.
+  std::set<NodeId> lost_nodes;
 };
 
 // Changes nothing.
@@ -43,6 +45,16 @@ struct CheckPropagationRequest {
   std::optional<AccessVersion> version;
   // For a change of a bucket, which nodes and monitors do not enforce.
   bool is_for_gateways_only = false;
+};
+
+// The operator's statement that no gateway with this name runs without reaching the monitors. One
+// that polls again is tracked again. Fails with NotFound.
+struct ForgetGatewayRequest {
+  static constexpr MessageType kType{760};
+  using Reply = Epoch;
+
+  std::string name;
+  ChangeOrigin origin;
 };
 
 // What a bucket grants to requests that no key authorizes by itself.

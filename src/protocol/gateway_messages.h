@@ -63,6 +63,8 @@ struct GatewayDirectory {
 inline constexpr Duration kDirectoryLeaseDuration = 5s;
 // Storage nodes that have had no leader for this long extend that lease. See DirectoryLease.
 inline constexpr Duration kMinLeaderOutage = 1s;
+// A node's contact may have that age when it sends a heartbeat, and so may the heartbeat.
+static_assert(2 * kMaxLeaderContactAge <= kMinLeaderOutage);
 
 struct GetDirectoryRequest {
   static constexpr MessageType kType{480};
@@ -78,6 +80,10 @@ struct GetDirectoryRequest {
   bool has_lease = false;
   // Set by the monitor that first receives the request.
   std::string sender_host;
+  // No other process has `gateway_name`, or has had it. False up to release 0.3.
+  bool has_unique_name = false;
+  // Set with `sender_host`, unless `has_unique_name`. Tells apart the processes of one name.
+  uint64_t sender_connection = 0;
 
   bool is_valid() const { return gateway_name.size() <= kMaxLabelSize; }
 };

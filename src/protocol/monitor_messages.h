@@ -106,6 +106,8 @@ struct NodeLatencies {
   Duration estimate_append_latency() const { return round_trip_time + 2 * write_latency; }
 };
 
+inline constexpr Duration kMaxLeaderContactAge = 500ms;
+
 // What a node observes at the time of a heartbeat. Each replaces the previous one.
 struct NodeReport {
   // Keeps the cost of a heartbeat independent of the backlog that delays it.
@@ -124,6 +126,8 @@ struct NodeReport {
   std::vector<NodeId> failing_peers;
   // By peer, whether that is up or down.
   std::map<NodeId, LinkFault> link_faults;
+  // No leader has confirmed the node's map within kMaxLeaderContactAge.
+  bool lacks_leader_contact = false;
 };
 
 struct AccessKeySet {

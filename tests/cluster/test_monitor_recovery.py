@@ -60,7 +60,9 @@ def test_destroyed_majority_with_a_lagging_survivor(cluster):
     load = Load(cluster, rate=200)
     cluster.run_cli("key", "create", "revoked", "--read", "*")
     cluster.kill_daemons(cluster.monitors[:1])
-    cluster.run_cli("key", "revoke", "revoked")
+    revocation = cluster.run_cli("key", "revoke", "revoked",
+                                 expected_exit_code=ExitCode.UNAVAILABLE)
+    assert b"not confirmed by monitor 0;" in revocation.stderr
     late_admin_path = cluster.directory / "late-admin.toml"
     cluster.run_cli("key", "create", "late-admin", "--role=admin", "--output", late_admin_path)
     added_node = cluster.add_node("rack0")

@@ -4,7 +4,7 @@ import json
 import signal
 
 from harness.gateway import Gateway, create_credentials, expect_error, get_error_code
-from harness.processes import ExitCode, wait_until
+from harness.processes import ExitCode, start_process, wait_until
 
 OBJECT = {"Bucket": "default", "Key": "object"}
 
@@ -45,3 +45,18 @@ def test_revocation_ends_an_upload_to_a_gateway_that_is_stopping(cluster, gatewa
     assert get_error_code(response) == "AccessDenied"
     assert gateway.process.wait() == 0
     cluster.run_cli("stat", "default/object", expected_exit_code=ExitCode.NOT_FOUND)
+
+
+def test_gateway_does_not_confirm_for_another_process_with_its_address(cluster, gateway):
+    gateway.process.kill()
+    gateway.process.wait()
+    with gateway.log_path.open("w") as log:
+        gateway.process = cluster.enter_context(start_process(*gateway.process.args, stderr=log))
+    wait_until(gateway.find_metrics_address, "the second process to start")
+    [name] = cluster.query_json("key", "revoke", gateway.credentials.access_key)[
+        "inactive"]["gateways"]
+    assert name.startswith(gateway.address + "@")
+
+    cluster.run_cli("access", "forget", name)
+    assert cluster.query_json("access", "check")["inactive"]["gateways"] == []
+    cluster.run_cli("access", "forget", name, expected_exit_code=ExitCode.NOT_FOUND)

@@ -16,16 +16,20 @@ Task<Result<void>> DirectoryCache::refresh_directory(Scheduler& scheduler, Leade
                                                      Duration timeout, std::string gateway_name) {
   const uint64_t refresh_number = ++started_refresh_count_;
   const MonotonicTime send_time = scheduler.get_time();
-  auto reply = co_await leader.call_leader(
-      GetDirectoryRequest{get_directory()->version, std::move(gateway_name), /*has_stopped=*/false,
-                          /*has_lease=*/true},
-      {timeout});
+  const bool is_poll = !gateway_name.empty();
+  auto reply =
+      co_await leader.call_leader(GetDirectoryRequest{.known_version = get_directory()->version,
+                                                      .gateway_name = std::move(gateway_name),
+                                                      .has_lease = true,
+                                                      .has_unique_name = true},
+                                  {timeout});
   RECKON_CO_RETURN_IF_ERROR(reply);
   const std::lock_guard lock(mutex_);
   if (reply->body && reply->body->version > directory_->version) {
     directory_ = std::make_shared<GatewayDirectory>(std::move(*reply->body));
   }
-  lease_.record_confirmation(send_time);
+  // The leader knows of no lease from a request without a name.
+  if (is_poll) lease_.record_confirmation(send_time);
   finished_refresh_number_ = std::max(finished_refresh_number_.load(), refresh_number);
   co_return {};
 }

@@ -7,8 +7,9 @@ namespace reckon::gateway {
 // What the storage nodes that were asked at `send_time` know about the monitor leader.
 struct NodeAnswers {
   MonotonicTime send_time;
-  // The latest contact of any of them with a leader.
+  // The lower and the upper bound on the latest contact of any of them with a leader.
   MonotonicTime leader_time;
+  MonotonicTime max_leader_time;
   // More than half of the nodes that are in have answered.
   bool is_majority = false;
 };
@@ -30,6 +31,10 @@ class DirectoryLease {
     if (!answers.is_majority) return;
     const bool has_missed_leader = leader_time_ >= confirmation_time_ + kDirectoryLeaseDuration;
     if (has_missed_leader || leader_time_ > answers.send_time - kMinLeaderOutage) return;
+    // A leader that outlasted the lease may have reported this gateway as inactive.
+    if (!is_valid(answers.send_time) && !is_valid(answers.max_leader_time + kMinLeaderOutage)) {
+      return;
+    }
     expiry_time_ = std::max(expiry_time_, answers.send_time + kDirectoryLeaseDuration);
   }
 

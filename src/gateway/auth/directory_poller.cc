@@ -36,8 +36,11 @@ void DirectoryPoller::start_polling() {
 
 Task<Result<void>> DirectoryPoller::stop_polling() {
   tasks_.cancel_all();
-  const GetDirectoryRequest request{UINT64_MAX, gateway_name_, /*has_stopped=*/true,
-                                    /*has_lease=*/true};
+  const GetDirectoryRequest request{.known_version = UINT64_MAX,
+                                    .gateway_name = gateway_name_,
+                                    .has_stopped = true,
+                                    .has_lease = true,
+                                    .has_unique_name = true};
   RECKON_CO_RETURN_IF_ERROR(co_await leader_.call_leader(request, {kNodePollInterval}));
   co_return {};
 }
@@ -121,8 +124,13 @@ Task<void> DirectoryPoller::ask_nodes_for_leader(MapPointer map) {
     if (reply && reply->max_map_age) ages.push_back(*reply->max_map_age);
   }
   if (ages.empty()) co_return;
-  directory_.record_node_answers(
-      {send_time, send_time - std::ranges::min(ages), 2 * ages.size() > node_count});
+  const Duration max_age = std::ranges::min(ages);
+  // The node has added one drift margin, and its clock may be fast by another.
+  const Duration min_age = max_age - 2 * (add_drift_margin(max_age) - max_age);
+  directory_.record_node_answers({.send_time = send_time,
+                                  .leader_time = send_time - max_age,
+                                  .max_leader_time = scheduler_.get_time() - min_age,
+                                  .is_majority = 2 * ages.size() > node_count});
 }
 
 }  // namespace reckon::gateway

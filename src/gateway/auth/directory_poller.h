@@ -9,7 +9,8 @@ namespace reckon::gateway {
 // it takes from the map of the storage nodes. Not thread-safe.
 class DirectoryPoller {
  public:
-  // `gateway_name` identifies this gateway to the operator. `timeout` bounds each poll.
+  // `gateway_name` is unique to this process, and shown to the operator. `timeout` bounds each
+  // poll.
   DirectoryPoller(Scheduler& scheduler, Messenger& messenger, ClientCore& client,
                   DirectoryCache& directory, std::vector<Address> monitor_addresses,
                   std::string gateway_name, Duration timeout);

@@ -106,6 +106,12 @@ Task<Result<Epoch>> GatewayService::handle_request(UpdateBucketRequest request) 
   co_return epoch;
 }
 
+Task<Result<Epoch>> GatewayService::handle_request(ForgetGatewayRequest request) {
+  co_return co_await changes_.commit_edit(
+      request.origin, fmt::format("forget gateway {:?}", request.name),
+      [&](StateDraft& draft) { return propagation_.forget_gateway(draft, request.name); });
+}
+
 // A retry continues the wait, which may be longer than the timeout of one attempt.
 Task<void> GatewayService::wait_for_leases_before(Epoch epoch) {
   const MonotonicTime now = context_.scheduler.get_time();

@@ -14,6 +14,7 @@ class GatewayService {
 
   Task<Result<GetDirectoryRequest::Reply>> handle_request(GetDirectoryRequest request);
   Task<Result<Epoch>> handle_request(UpdateBucketRequest request);
+  Task<Result<Epoch>> handle_request(ForgetGatewayRequest request);
 
  private:
   // Waits until every lease that names an epoch before the committed `epoch` has expired.

@@ -40,7 +40,14 @@ Task<Result<void>> check_no_monitor_uses_key(const MonitorContext& context, std:
   }
   std::vector<std::string> users;
   for (const auto& [id, call] : calls) {
-    if (co_await call == key_name) users.push_back(fmt::format("monitor {}", id));
+    const Result<std::string> name = co_await call;
+    if (!name) {
+      co_return make_error(
+          ErrorCode::Unsafe,
+          "key {:?} may be in use by monitor {}; start or remove that monitor first: {}", key_name,
+          id, name.error().message);
+    }
+    if (*name == key_name) users.push_back(fmt::format("monitor {}", id));
   }
   if (users.empty()) co_return {};
   co_return make_in_use_error(key_name, fmt::to_string(fmt::join(users, ", ")));

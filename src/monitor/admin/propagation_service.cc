@@ -1,11 +1,9 @@
 #include "monitor/admin/propagation_service.h"
 
-#include "map/feature_level.h"
-
 namespace reckon {
 namespace {
 
-// A gateway that has not polled for this long is presumed to be gone for good.
+// A gateway is no longer named once its lease has been expired for this long.
 constexpr Duration kGatewayRemovalTimeout = 10min;
 
 struct GetKeyVersionRequest {
@@ -15,12 +13,15 @@ struct GetKeyVersionRequest {
   bool requires_leader = false;
 };
 
+// A refused connection is no evidence, since a firewall can refuse it for a running process.
 bool has_stopped(const ReplicatedState& state, NodeId id) {
   const NodeLiveness liveness = state.get_map()->get_liveness(id);
-  const NodeRecord record = state.get_node_record(id);
-  if (liveness.is_up) return false;
-  return liveness.is_lost || record.is_stopped ||
-         (record.last_down_event && record.last_down_event->reason == DownReason::ProcessExited);
+  return !liveness.is_up && (liveness.is_lost || state.get_node_record(id).is_stopped);
+}
+
+uint64_t count_in_nodes(const ClusterMap& map) {
+  return std::ranges::count_if(
+      map.get_nodes(), [&](const NodeInfo& node) { return map.get_liveness(node.id).is_in; });
 }
 
 }  // namespace
@@ -68,54 +69,74 @@ PropagationService::PropagationService(const MonitorContext& context, EditQueue&
 }
 
 void PropagationService::record_heartbeats(const RelayRequest& request) {
+  const ClusterMap& map = *context_.state.get_map();
   for (const auto& [id, heartbeat] : request.heartbeats) {
-    if (context_.state.get_map()->find_node(id) == nullptr) continue;
-    tracker_.record_heartbeat(id, heartbeat.boot_id, heartbeat.access_key_version,
-                              context_.scheduler.get_time());
+    if (map.find_node(id) == nullptr) continue;
+    // A node measures its contact by its read leases, and gets none while it is down.
+    const bool has_leader = map.get_liveness(id).is_up && !heartbeat.report.lacks_leader_contact;
+    tracker_.record_heartbeat(id, heartbeat, has_leader, context_.scheduler.get_time());
   }
 }
 
 Task<Result<void>> PropagationService::record_poll(GetDirectoryRequest request) {
   const std::string name = get_gateway_name(request);
   if (name.empty()) co_return {};
-  if (request.has_stopped) {
-    tracker_.remove_gateway(name);
-  } else {
-    tracker_.record_poll(request, context_.scheduler.get_time());
-    if (context_.state.get_cluster_record().gateway_names.contains(name)) co_return {};
-  }
-  co_return co_await save_gateway_names();
-}
-
-Task<Result<void>> PropagationService::save_gateway_names() {
-  if (context_.state.get_map()->get_feature_level() < kRelease03FeatureLevel ||
-      context_.state.get_cluster_record().gateway_names == tracker_.list_gateway_names()) {
+  tracker_.record_poll(request, context_.scheduler.get_time());
+  const ClusterRecord& record = context_.state.get_cluster_record();
+  if (!request.has_stopped && record.gateway_names.contains(name) &&
+      record.min_gateway_node_count <= count_in_nodes(*context_.state.get_map())) {
     co_return {};
   }
+  co_return co_await save_gateways();
+}
+
+Result<void> PropagationService::forget_gateway(StateDraft& draft, const std::string& name) {
+  if (!tracker_.remove_gateway(name)) {
+    return make_error(ErrorCode::NotFound,
+                      "no gateway is named {:?}; `reckon access check` prints the names", name);
+  }
+  draft.edit_cluster_record().gateway_names.erase(name);
+  return {};
+}
+
+Task<Result<void>> PropagationService::save_gateways() {
   RECKON_CO_RETURN_IF_ERROR(co_await edits_.commit_edit([this](StateDraft& draft) -> Result<void> {
-    draft.edit_cluster_record().gateway_names = tracker_.list_gateway_names();
+    const ClusterRecord& record = draft.get_cluster_record();
+    std::set<std::string> names = tracker_.list_gateway_names();
+    uint64_t node_count = count_in_nodes(*context_.state.get_map());
+    if (tracker_.has_extended_lease(context_.scheduler.get_time(), get_extension_time())) {
+      node_count = std::min(node_count, record.min_gateway_node_count);
+    }
+    if (names == record.gateway_names && node_count == record.min_gateway_node_count) return {};
+    draft.edit_cluster_record().gateway_names = std::move(names);
+    draft.edit_cluster_record().min_gateway_node_count = node_count;
     return {};
   }));
   co_return {};
 }
 
-// A pg whose members are all cut off from the monitors keeps serving (P5), and those nodes extend
-// the lease of a gateway on their side indefinitely.
-bool PropagationService::can_silent_nodes_serve() const {
-  PropagationReport report;
-  add_nodes(report, /*is_for_gateways_only=*/true);
-  const size_t silent_count = tracker_.count_silent_nodes(report, context_.scheduler.get_time());
-  return std::ranges::any_of(context_.state.get_map()->get_pools(), [&](const PoolInfo& pool) {
-    return silent_count >= pool.replica_count;
-  });
+// An extension needs more than half of the nodes that are in, in the gateway's map. Whether a node
+// has confirmed the keys is irrelevant.
+MonotonicTime PropagationService::get_extension_time() const {
+  const ClusterMap& map = *context_.state.get_map();
+  std::vector<MonotonicTime> outage_times;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (has_stopped(context_.state, node.id)) continue;
+    outage_times.push_back(tracker_.get_outage_time(node.id, context_.scheduler.get_time()));
+  }
+  std::ranges::sort(outage_times, std::greater());
+  const size_t index =
+      std::min(count_in_nodes(map), context_.state.get_cluster_record().min_gateway_node_count) / 2;
+  return index < outage_times.size() ? outage_times[index] : MonotonicTime::min();
 }
 
 Task<void> PropagationService::remove_silent_gateways() {
   while (true) {
     co_await sleep_for(context_.scheduler, kGatewayRemovalTimeout / 10);
-    if (can_silent_nodes_serve()) continue;
-    tracker_.remove_silent_gateways(context_.scheduler.get_time() - kGatewayRemovalTimeout);
-    std::ignore = co_await save_gateway_names();
+    tracker_.remove_expired_gateways(context_.scheduler.get_time() - kGatewayRemovalTimeout,
+                                     get_extension_time());
+    if (context_.state.get_cluster_record().gateway_names.empty()) continue;
+    std::ignore = co_await save_gateways();
   }
 }
 
@@ -125,23 +146,24 @@ Task<Result<PropagationReport>> PropagationService::handle_request(
   PropagationReport report{request.version.value_or(
       AccessVersion{context_.state.get_cluster_record().access_keys.version,
                     get_directory_version(context_.state)})};
-  if (!request.is_for_gateways_only) co_await add_monitors(report);
-  add_nodes(report, request.is_for_gateways_only);
-  tracker_.add_gateways(report, context_.scheduler.get_time());
-  if (request.is_for_gateways_only) report.unconfirmed.nodes = report.inactive.nodes = {};
+  if (!request.is_for_gateways_only) {
+    co_await add_monitors(report);
+    add_nodes(report);
+  }
+  tracker_.add_gateways(report, context_.scheduler.get_time(), get_extension_time());
   co_return report;
 }
 
-void PropagationService::add_nodes(PropagationReport& report, bool is_for_gateways_only) const {
+void PropagationService::add_nodes(PropagationReport& report) const {
   const ClusterMap& map = *context_.state.get_map();
-  // A change of a bucket leaves the key version as it was, so that version proves no contact.
-  const uint64_t key_version = is_for_gateways_only ? UINT64_MAX : report.version.keys;
   for (const NodeInfo& node : map.get_nodes()) {
-    if (tracker_.has_node_confirmed(node.id, map.get_liveness(node.id).boot_id, key_version)) {
-      continue;
-    }
+    const BootId boot_id = map.get_liveness(node.id).boot_id;
+    if (tracker_.has_node_confirmed(node.id, boot_id, report.version.keys)) continue;
     const bool is_inactive = has_stopped(context_.state, node.id);
     (is_inactive ? report.inactive : report.unconfirmed).nodes.insert(node.id);
+    if (is_inactive && !context_.state.get_node_record(node.id).is_stopped) {
+      report.lost_nodes.insert(node.id);
+    }
   }
 }
 
@@ -154,9 +176,7 @@ Task<void> PropagationService::add_monitors(PropagationReport& report) const {
   }
   for (const auto& [id, call] : calls) {
     const Result<uint64_t> version = co_await call;
-    if (version && *version >= report.version.keys) continue;
-    const bool is_inactive = has_error_code(version, ErrorCode::ConnectFailed);
-    (is_inactive ? report.inactive : report.unconfirmed).monitors.insert(id);
+    if (!version || *version < report.version.keys) report.unconfirmed.monitors.insert(id);
   }
 }
 

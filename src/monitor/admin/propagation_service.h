@@ -26,14 +26,17 @@ class PropagationService {
   void record_heartbeats(const RelayRequest& request);
   // Succeeds once every later leader knows of the sender.
   Task<Result<void>> record_poll(GetDirectoryRequest request);
+  // See ForgetGatewayRequest.
+  Result<void> forget_gateway(StateDraft& draft, const std::string& name);
 
   Task<Result<PropagationReport>> handle_request(CheckPropagationRequest request);
 
  private:
-  void add_nodes(PropagationReport& report, bool is_for_gateways_only) const;
+  void add_nodes(PropagationReport& report) const;
   Task<void> add_monitors(PropagationReport& report) const;
-  Task<Result<void>> save_gateway_names();
-  bool can_silent_nodes_serve() const;
+  Task<Result<void>> save_gateways();
+  // Returns the last time at which storage nodes can have extended a gateway's lease.
+  MonotonicTime get_extension_time() const;
   Task<void> remove_silent_gateways();
 
   const MonitorContext& context_;

@@ -5,8 +5,10 @@ namespace {
 
 constexpr std::string_view kRelease02Suffix = " (release 0.2)";
 
-std::string make_release_02_name(const std::string& host) {
-  return host + std::string(kRelease02Suffix);
+bool has_gateway_lease(const std::string& name) { return !name.ends_with(kRelease02Suffix); }
+
+bool has_lease_expired(const std::string& name, MonotonicTime start_time, MonotonicTime time) {
+  return has_gateway_lease(name) && time >= start_time + add_drift_margin(kDirectoryLeaseDuration);
 }
 
 }  // namespace
@@ -14,42 +16,47 @@ std::string make_release_02_name(const std::string& host) {
 std::string get_gateway_name(const GetDirectoryRequest& request) {
   if (request.has_lease) return request.gateway_name;
   // A monitor of release 0.2 forwards neither the name nor the host.
-  return request.sender_host.empty() ? "" : make_release_02_name(request.sender_host);
+  return request.sender_host.empty() ? "" : request.sender_host + std::string(kRelease02Suffix);
 }
 
 PropagationTracker::PropagationTracker(const std::set<std::string>& gateway_names,
-                                       MonotonicTime start_time)
-    : node_return_time_(start_time) {
-  for (const std::string& name : gateway_names) gateways_[name].poll_time = start_time;
+                                       MonotonicTime start_time) {
+  for (const std::string& name : gateway_names) gateways_[name][0].time = start_time;
 }
 
-void PropagationTracker::record_heartbeat(NodeId id, BootId boot_id, uint64_t key_version,
-                                          MonotonicTime time) {
+void PropagationTracker::record_heartbeat(NodeId id, const RelayedHeartbeat& heartbeat,
+                                          bool has_leader, MonotonicTime time) {
   NodeState& node = nodes_[id];
-  if (boot_id < node.boot_id) return;
-  if (boot_id != node.boot_id) node = {boot_id};
-  // Half, since the node's own measurement includes the delay of the replies.
-  if (node.key_version == 0 || time - node.heartbeat_time >= kMinLeaderOutage / 2) {
-    node_return_time_ = time;
-  }
-  node.key_version = std::max(node.key_version, key_version);
-  node.heartbeat_time = time;
+  if (heartbeat.boot_id < node.boot_id) return;
+  if (heartbeat.boot_id != node.boot_id) node = {heartbeat.boot_id};
+  node.key_version = std::max(node.key_version, heartbeat.access_key_version);
+  node.return_time = get_outage_time(id, time);
+  node.contact_time = has_leader ? std::optional(time) : std::nullopt;
 }
 
 void PropagationTracker::record_poll(const GetDirectoryRequest& request, MonotonicTime time) {
   const std::string name = get_gateway_name(request);
-  // A new gateway is the upgrade of the one on its host, unless that polls again.
-  if (!gateways_.contains(name)) gateways_.erase(make_release_02_name(request.sender_host));
-  gateways_[name] = {request.known_version, time};
+  std::map<uint64_t, Poll>& polls = gateways_[name];
+  if (request.has_stopped) {
+    polls.erase(request.sender_connection);
+  } else {
+    polls[request.sender_connection] = {request.known_version, time};
+  }
+  if (polls.empty()) gateways_.erase(name);
 }
 
-void PropagationTracker::remove_silent_gateways(MonotonicTime time) {
-  std::erase_if(gateways_, [&](const auto& entry) { return entry.second.poll_time < time; });
+void PropagationTracker::remove_expired_gateways(MonotonicTime time, MonotonicTime extension_time) {
+  for (auto& [name, polls] : gateways_) {
+    std::erase_if(polls, [&](const auto& entry) {
+      return has_lease_expired(name, std::max(entry.second.time, extension_time), time);
+    });
+  }
+  std::erase_if(gateways_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 std::set<std::string> PropagationTracker::list_gateway_names() const {
   std::set<std::string> names;
-  for (const auto& [name, gateway] : gateways_) names.insert(name);
+  for (const auto& [name, polls] : gateways_) names.insert(name);
   return names;
 }
 
@@ -59,23 +66,35 @@ bool PropagationTracker::has_node_confirmed(NodeId id, BootId boot_id, uint64_t 
          node->second.key_version >= key_version;
 }
 
-size_t PropagationTracker::count_silent_nodes(const PropagationReport& report,
-                                              MonotonicTime time) const {
-  return std::ranges::count_if(report.unconfirmed.nodes, [&](NodeId id) {
-    const auto node = nodes_.find(id);
-    return node == nodes_.end() || time - node->second.heartbeat_time >= kMinLeaderOutage / 2;
-  });
+MonotonicTime PropagationTracker::get_outage_time(NodeId id, MonotonicTime time) const {
+  const auto node = nodes_.find(id);
+  if (node == nodes_.end()) return time;
+  const std::optional<MonotonicTime>& contact_time = node->second.contact_time;
+  return contact_time && time - *contact_time < kMaxLeaderContactAge ? node->second.return_time
+                                                                     : time;
 }
 
-void PropagationTracker::add_gateways(PropagationReport& report, MonotonicTime time) const {
-  // A node without a leader extends the lease of a gateway that reaches it.
-  const bool has_silent_node = count_silent_nodes(report, time) > 0;
-  for (const auto& [name, gateway] : gateways_) {
-    if (gateway.directory_version >= report.version.directory) continue;
-    const MonotonicTime expiry_time =
-        std::max(gateway.poll_time, node_return_time_) + add_drift_margin(kDirectoryLeaseDuration);
-    const bool has_expired =
-        !name.ends_with(kRelease02Suffix) && !has_silent_node && time >= expiry_time;
+bool PropagationTracker::has_extended_lease(MonotonicTime time,
+                                            MonotonicTime extension_time) const {
+  for (const auto& [name, polls] : gateways_) {
+    if (has_lease_expired(name, extension_time, time)) continue;
+    for (const auto& [connection, poll] : polls) {
+      if (has_gateway_lease(name) && time - poll.time >= kMinLeaderOutage) return true;
+    }
+  }
+  return false;
+}
+
+void PropagationTracker::add_gateways(PropagationReport& report, MonotonicTime time,
+                                      MonotonicTime extension_time) const {
+  for (const auto& [name, polls] : gateways_) {
+    std::optional<MonotonicTime> start_time;
+    for (const auto& [connection, poll] : polls) {
+      if (poll.directory_version >= report.version.directory) continue;
+      start_time = std::max(start_time.value_or(extension_time), poll.time);
+    }
+    if (!start_time) continue;
+    const bool has_expired = has_lease_expired(name, *start_time, time);
     (has_expired ? report.inactive : report.unconfirmed).gateways.insert(name);
   }
 }

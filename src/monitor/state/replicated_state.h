@@ -41,7 +41,7 @@ struct ClusterRecord {
   // No map that a cold start could still recover has fewer witnesses. See CommitConfirmer.
   uint64_t min_witness_count = 0;
   std::map<Address, std::string> monitor_mount_points;
-  // The gateways that have polled recently. See PropagationService.
+  // The gateways that may be running. See PropagationService.
   std::set<std::string> gateway_names;
   // May have entries of deleted pools.
   SuspendedAccess suspended_access;
@@ -51,6 +51,11 @@ struct ClusterRecord {
   // Feature level 3. Those of the last removed nodes, oldest first. Each registers again as
   // drained.
   std::vector<StoreId> removed_stores;
+  // No gateway that may still serve has a map in which fewer nodes are in.
+  uint64_t min_gateway_node_count = 0;
+  // The highest count_required_reporters() of an earlier map that a cold start could still recover,
+  // or 0 if none exceeds that of the current map.
+  uint32_t former_reporter_count = 0;
 };
 
 // The new values of everything that a batch of edits has changed.

@@ -238,6 +238,8 @@ TEST_F(Revocation, NamesUnreachableAndStoppedNodesAndMonitors) {
   cluster.get_network().isolate_machine(follower.get_machine());
   cluster.get_network().isolate_machine(e.get_machine());
   cluster.run_for(3s);
+  f.get_process().defer([&] { f.get_storage_node()->hand_over([] {}); });
+  cluster.run_for(1s);
   f.crash();
   cluster.run_for(1s);
   call_admin(RevokeKeyRequest{user_key.name});
@@ -297,7 +299,7 @@ TEST_F(Revocation, GatewayServesThroughAMonitorOutageWithMostOfTheNodes) {
   }
 }
 
-TEST_F(Revocation, GatewayOfRelease02IsNamedUntilItConfirmsOrIsUpgraded) {
+TEST_F(Revocation, GatewayOfRelease02IsNamedUntilItConfirmsOrIsForgotten) {
   SimulatedProcess& process = cluster.add_machine("old").start_process(gateway_key);
   const auto send_poll = [&](const GetDirectoryRequest& request) {
     const auto reply = cluster.wait_for(process.get_messenger().call(
@@ -313,11 +315,93 @@ TEST_F(Revocation, GatewayOfRelease02IsNamedUntilItConfirmsOrIsUpgraded) {
 
   // It has no lease that could expire.
   call_admin(RevokeKeyRequest{user_key.name});
-  cluster.run_for(30s);
+  cluster.run_for(12min);
   const PropagationReport later_report = check_propagation();
   EXPECT_THAT(later_report.unconfirmed.gateways, ElementsAre("old (release 0.2)"));
   send_poll({later_report.version.directory, "new", /*has_stopped=*/false, /*has_lease=*/true});
+  EXPECT_THAT(check_propagation().unconfirmed.gateways, ElementsAre("old (release 0.2)"));
+  call_admin(ForgetGatewayRequest{"old (release 0.2)"});
   EXPECT_TRUE(check_propagation().unconfirmed.is_empty());
+}
+
+TEST_F(Revocation, GatewaysOfEarlierReleasesDoNotConfirmForOthersOfTheirName) {
+  Messenger& messenger = cluster.add_machine("old").start_process(gateway_key).get_messenger();
+  // The connection to each monitor stands for one process of each release.
+  const auto send_polls = [&](const SimulatedMonitor& monitor) {
+    const uint64_t version = call_admin(CheckPropagationRequest{}).version.directory;
+    for (const GetDirectoryRequest& request :
+         {GetDirectoryRequest{version},
+          {.known_version = version, .gateway_name = "equal", .has_lease = true}}) {
+      ASSERT_TRUE(cluster.wait_for(messenger.call(
+          monitor.get_destination(), LeaderRequest<GetDirectoryRequest>{request}, {})));
+    }
+  };
+  send_polls(monitors[0]);
+  send_polls(monitors[1]);
+  call_admin(RevokeKeyRequest{user_key.name});
+  send_polls(monitors[0]);
+  EXPECT_THAT(check_propagation(1s).unconfirmed.gateways,
+              ElementsAre("equal", "old (release 0.2)"));
+  send_polls(monitors[1]);
+  EXPECT_TRUE(check_propagation(1s).unconfirmed.is_empty());
+}
+
+TEST_F(Revocation, RefusedConnectionIsNoConfirmation) {
+  SimulatedMonitor& follower = find_follower();
+  follower.crash();
+  f.crash();
+  cluster.run_for(2s);
+  call_admin(RevokeKeyRequest{user_key.name});
+  const PropagationReport report = check_propagation(1s);
+  EXPECT_THAT(report.unconfirmed.nodes, ElementsAre(f.get_id()));
+  EXPECT_THAT(report.unconfirmed.monitors, ElementsAre(follower.get_options().id));
+
+  change_nodes(NodeAction::DeclareLost, {f});
+  const PropagationReport later_report = check_propagation(1s);
+  EXPECT_THAT(later_report.unconfirmed.nodes, IsEmpty());
+  EXPECT_THAT(later_report.lost_nodes, ElementsAre(f.get_id()));
+}
+
+TEST_F(Revocation, GatewayIsUnconfirmedIfNodesLoseTheLeaderAfterTheyHaveConfirmed) {
+  SimulatedGateway& gateway = gateways.back();
+  cut_from_monitors(gateway.get_machine());
+  call_admin(RevokeKeyRequest{user_key.name});
+  cluster.run_for(1s);
+  for (const SimulatedNode& node : cluster.get_nodes()) cut_from_monitors(node.get_machine());
+  cluster.run_for(20s);
+  EXPECT_EQ(get_object(gateway, user_key), "");
+  EXPECT_THAT(check_propagation().unconfirmed.gateways, ElementsAre("far"));
+}
+
+TEST_F(Revocation, SilentMinorityOfTheNodesExtendsNoLease) {
+  cut_from_monitors(gateways.back().get_machine());
+  crash_nodes({d, e, f});
+  cluster.run_for(10s);
+  EXPECT_EQ(make_bucket_private(gateways.front()).error_code, "");
+  EXPECT_EQ(get_object(gateways.back(), std::nullopt), "ServiceUnavailable");
+}
+
+TEST_F(Revocation, LongMonitorOutageDoesNotReviveAnInactiveGateway) {
+  SimulatedGateway& gateway = gateways.back();
+  cluster.get_network().isolate_machine(gateway.get_machine());
+  call_admin(RevokeKeyRequest{user_key.name});
+  ASSERT_THAT(check_propagation().inactive.gateways, ElementsAre("far"));
+  for (SimulatedMonitor& monitor : monitors) monitor.crash();
+  cluster.run_for(3min);
+  cluster.get_network().heal_partitions();
+  cluster.run_for(30s);
+  EXPECT_EQ(get_object(gateway, user_key), "ServiceUnavailable");
+}
+
+TEST_F(Revocation, KeyThatASilentMonitorMayUseIsNotRevoked) {
+  const AccessKey key = make_key("monitor-2", Role::Monitor);
+  call_admin(CreateKeyRequest{key});
+  cluster.get_network().isolate_machine(find_follower().get_machine());
+  EXPECT_TRUE(has_error_code(cluster.wait_for(cluster.call_admin(RevokeKeyRequest{key.name})),
+                             ErrorCode::Unsafe));
+  cluster.get_network().heal_partitions();
+  cluster.run_for(10s);
+  call_admin(RevokeKeyRequest{key.name});
 }
 
 TEST_F(Revocation, RecoveringMonitorDoesNotForwardForARevokedKey) {
