@@ -32,12 +32,12 @@ class AsyncClient(BaseClient):
     ) -> int:
         client = self._get_native_client()
         options = PutOptions(metadata, tag, if_absent, if_version, timeout, expires_in)
-        view = make_byte_view(data)
-        if len(view) <= CHUNK_SIZE:
-            return await await_call(client.put(pool, key, view, options))
-        async with AsyncObjectWriter(client.open_writer(pool, key, options)) as writer:
-            await writer.write(view)
-            return await writer.finish()
+        with make_byte_view(data) as view:
+            if len(view) <= CHUNK_SIZE:
+                return await await_call(client.put(pool, key, view, options))
+            async with AsyncObjectWriter(client.open_writer(pool, key, options)) as writer:
+                await writer.write(view)
+                return await writer.finish()
 
     async def get(
         self, pool: str, key: Key, offset: int = 0, length: int | None = None,

@@ -30,12 +30,12 @@ class Client(BaseClient):
     ) -> int:
         """Stores a bytes-like object durably and returns its version."""
         options = PutOptions(metadata, tag, if_absent, if_version, timeout, expires_in)
-        view = make_byte_view(data)
-        if len(view) <= CHUNK_SIZE:
-            return self._get_native_client().put(pool, key, view, options).run()
-        with ObjectWriter(self._get_native_client().open_writer(pool, key, options)) as writer:
-            writer.write(view)
-            return writer.finish()
+        with make_byte_view(data) as view:
+            if len(view) <= CHUNK_SIZE:
+                return self._get_native_client().put(pool, key, view, options).run()
+            with ObjectWriter(self._get_native_client().open_writer(pool, key, options)) as writer:
+                writer.write(view)
+                return writer.finish()
 
     def get(
         self, pool: str, key: Key, offset: int = 0, length: int | None = None,

@@ -34,7 +34,7 @@ class OutcomeUnknownError(Error):
 
 
 class NoSpaceError(Error):
-    """A storage node of the object is full."""
+    """A storage node of the object is full, or the pool has reached its quota."""
 
 
 class ObjectChangedError(Error):

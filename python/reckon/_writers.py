@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import io
 from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from . import _native
+from ._base_stream import BaseStream
 from ._errors import InvalidArgumentError
 from ._event_loop import await_call
 
@@ -19,20 +19,24 @@ CHUNK_SIZE = 1 << 20
 
 
 def make_byte_view(data: ReadableBuffer) -> memoryview:
-    """Returns the contents of any bytes-like object as a contiguous view of bytes."""
-    view = memoryview(data)
-    if view.nbytes > _native.MAX_PUT_SIZE:
-        raise InvalidArgumentError(
-            f"data has {view.nbytes} bytes; the limit of one put is {_native.MAX_PUT_SIZE}"
-        )
-    return view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
+    """Returns the contents of any bytes-like object as a contiguous view of bytes.
+
+    Use it in a `with` block, and keep no slice in a variable. A view in the frame of a traceback
+    would prevent the caller from closing or resizing `data`.
+    """
+    with memoryview(data) as view:
+        if view.nbytes > _native.MAX_PUT_SIZE:
+            raise InvalidArgumentError(
+                f"data has {view.nbytes} bytes; the limit of one put is {_native.MAX_PUT_SIZE}"
+            )
+        return view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
 
 
-class BaseWriter:
+class BaseWriter(BaseStream[_native.Writer]):
     """Collects writes into chunks, because each native call costs two thread switches."""
 
     def __init__(self, stream: _native.Writer) -> None:
-        self._stream: _native.Writer | None = stream
+        super().__init__(stream)
         self._buffer = bytearray()
         self._position = 0
         self._is_aborted = False
@@ -50,32 +54,28 @@ class BaseWriter:
     def _should_commit(self, exception_type: type[BaseException] | None) -> bool:
         return exception_type is None and self.version is None and not self._is_aborted
 
-    @contextmanager
-    def _borrow_stream(self) -> Iterator[_native.Writer]:
-        """An exception destroys the stream, so that an object with a gap cannot be committed."""
-        stream = self._take_stream()
-        yield stream
-        if not self._is_aborted:
-            self._stream = stream
-
     def _take_stream(self) -> _native.Writer:
-        stream, self._stream = self._stream, None
-        if stream is None:
-            raise InvalidArgumentError("the writer is closed, has failed or has a call in flight")
-        return stream
+        try:
+            self._begin_call()
+            return self._get_stream()
+        finally:
+            self._stream = None
 
-    def _split_into_chunks(self, view: memoryview) -> Iterator[memoryview | bytearray]:
-        """Yields each complete chunk, and buffers the remainder."""
+    def _split_into_chunks(self, view: memoryview) -> Iterator[slice]:
+        """Yields each range of `view` that completes a chunk, and buffers the remainder."""
         self._position += len(view)
-        while len(view) >= (missing_size := CHUNK_SIZE - len(self._buffer)):
-            if self._buffer:
-                self._buffer += view[:missing_size]
-                yield self._buffer
-                self._buffer.clear()
-            else:
-                yield view[:missing_size]
-            view = view[missing_size:]
-        self._buffer += view
+        start = 0
+        while (end := start + CHUNK_SIZE - len(self._buffer)) <= len(view):
+            yield slice(start, end)
+            start = end
+        self._buffer += view[start:]
+
+    def _bind_write(self, view: memoryview, chunk_range: slice) -> _native.Call[None]:
+        if not self._buffer:
+            return self._get_stream().write(view[chunk_range])
+        chunk, self._buffer = self._buffer, bytearray()
+        chunk += view[chunk_range]
+        return self._get_stream().write(chunk)
 
 
 class ObjectWriter(BaseWriter, io.RawIOBase):
@@ -91,11 +91,13 @@ class ObjectWriter(BaseWriter, io.RawIOBase):
 
     def write(self, data: ReadableBuffer, /) -> int:
         """Writes all of `data`, which the caller may then modify, and returns its size."""
-        with self._borrow_stream() as stream:
-            view = make_byte_view(data)
-            for chunk in self._split_into_chunks(view):
-                stream.write(chunk).run()
-        return len(view)
+        self._begin_call()
+        with make_byte_view(data) as view:
+            size = len(view)
+            for chunk_range in self._split_into_chunks(view):
+                self._bind_write(view, chunk_range).run()
+        self._is_ready = True
+        return size
 
     def finish(self) -> int:
         """Commits the object and returns its version."""
@@ -112,8 +114,10 @@ class ObjectWriter(BaseWriter, io.RawIOBase):
         unfinished writer discards the data and raises InvalidArgumentError.
         """
         super().close()
-        if self._stream is not None and not self._is_in_context:
-            self.abort()
+        if self._stream is None or self._is_in_context:
+            return
+        self.abort()
+        if self._is_ready:
             raise InvalidArgumentError(
                 "close() discarded the data; use the writer in a `with` block, or call finish()"
             )
@@ -138,11 +142,13 @@ class AsyncObjectWriter(BaseWriter):
 
     async def write(self, data: ReadableBuffer, /) -> int:
         """Writes all of `data`, which the caller may then modify, and returns its size."""
-        with self._borrow_stream() as stream:
-            view = make_byte_view(data)
-            for chunk in self._split_into_chunks(view):
-                await await_call(stream.write(chunk))
-        return len(view)
+        self._begin_call()
+        with make_byte_view(data) as view:
+            size = len(view)
+            for chunk_range in self._split_into_chunks(view):
+                await await_call(self._bind_write(view, chunk_range))
+        self._is_ready = True
+        return size
 
     async def finish(self) -> int:
         """Commits the object and returns its version."""

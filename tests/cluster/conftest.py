@@ -1,3 +1,4 @@
+import functools
 import importlib
 import shutil
 from contextlib import ExitStack
@@ -8,6 +9,7 @@ from harness.gateway import Gateway
 from harness.local_cluster import LocalCluster
 from harness.network import can_create_namespaces
 from harness.processes import BUILD_DIRECTORY
+from harness.python_script import run_python_script
 from harness.routed_cluster import RoutedCluster
 
 
@@ -63,6 +65,11 @@ def reckon(monkeypatch):
     monkeypatch.syspath_prepend(BUILD_DIRECTORY / "python")
     monkeypatch.setenv("PYTHONPATH", str(BUILD_DIRECTORY / "python"))
     return importlib.import_module("reckon")
+
+
+@pytest.fixture
+def run_script(reckon, cluster):
+    return functools.partial(run_python_script, cluster)
 
 
 @pytest.fixture

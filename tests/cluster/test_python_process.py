@@ -3,41 +3,7 @@
 A call with `timeout=3600` to a paused cluster fails the test unless something else ends it.
 """
 
-import sys
-import textwrap
-
 import pytest
-
-from harness.processes import run_command
-
-PROLOGUE = """
-import asyncio, os, signal, sys, threading
-import reckon
-
-client = reckon.Client(sys.argv[1])
-client.put("default", "key", b"original")
-
-def signal_cluster(signal_number):
-    for pid in sys.argv[2:]:
-        os.kill(int(pid), signal_number)
-
-def expect_error(error_type, function, *arguments, **options):
-    try:
-        function(*arguments, **options)
-    except error_type:
-        return
-    raise AssertionError(f"expected {error_type}")
-"""
-
-
-@pytest.fixture
-def run_script(reckon, cluster):
-    def run_script(script):
-        pids = map(cluster.get_pid, cluster.daemons)
-        source = PROLOGUE + textwrap.dedent(script)
-        assert run_command(sys.executable, "-c", source, cluster.config_path, *pids).stderr == b""
-
-    return run_script
 
 
 def test_sigint_interrupts_blocked_calls_and_the_client_stays_usable(run_script):
