@@ -6,6 +6,6 @@ target_include_directories(reckon_all_messages INTERFACE ${CMAKE_CURRENT_BINARY_
 
 reckon_add_unit_test(formats reckon_all_messages reckon_monitor reckon_store)
 target_compile_definitions(formats_test PRIVATE
-                           RELEASED_PATH="${CMAKE_CURRENT_SOURCE_DIR}/version-2.txt"
-                           EXPECTED_PATH="${CMAKE_CURRENT_SOURCE_DIR}/level-3.txt"
-                           ACTUAL_PATH="${CMAKE_CURRENT_BINARY_DIR}/level-3.txt")
+                           SOURCE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}"
+                           EXPECTED_PATH="${CMAKE_CURRENT_SOURCE_DIR}/level-4.txt"
+                           ACTUAL_PATH="${CMAKE_CURRENT_BINARY_DIR}/level-4.txt")

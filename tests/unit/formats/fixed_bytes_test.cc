@@ -1,6 +1,7 @@
 // Compares the field names, defaults and encoded bytes of every message and record with
-// version-2.txt, which release 0.2 fixed, and with level-3.txt, which has the structs that were
-// added or extended since. The fixtures in tests/cluster cover structs that no header declares.
+// version-2.txt and level-3.txt, which releases 0.2 and 0.3 fixed, and with level-4.txt, which has
+// the structs that were added or extended since. The fixtures in tests/cluster cover structs that
+// no header declares.
 
 #include <gtest/gtest.h>
 
@@ -37,7 +38,7 @@ std::string encode_as_hex(const T& value) {
   return format_hex(encode(value).view());
 }
 
-// A line of version-2.txt. A variant has only a name.
+// A line of a release's file. A variant has only a name.
 struct ReleasedType {
   // The message type, if any, and the field names, each after a space.
   std::string signature;
@@ -46,22 +47,25 @@ struct ReleasedType {
   std::string sample_hex;
 };
 
-const std::map<std::string, ReleasedType>& get_released_types() {
-  static const auto types = [] {
-    const std::regex pattern(R"((.*?)((?: type=\d+)?:((?: \w+)*)) default=(\w*) sample=(\w*))");
-    std::map<std::string, ReleasedType> result;
-    std::ifstream file(RELEASED_PATH);
-    for (std::string line; std::getline(file, line);) {
-      if (std::smatch match; std::regex_match(line, match, pattern)) {
-        const auto field_count = static_cast<size_t>(std::ranges::count(match.str(3), ' '));
-        result[match[1]] = {match[2], field_count, match[4], match[5]};
-      } else {
-        result[line] = {};
-      }
-    }
-    return result;
-  }();
+// The types of the release that load_release() has selected.
+std::map<std::string, ReleasedType>& get_released_types() {
+  static std::map<std::string, ReleasedType> types;
   return types;
+}
+
+void load_release(const std::string& file_name) {
+  const std::regex pattern(R"((.*?)((?: type=\d+)?:((?: \w+)*)) default=(\w*) sample=(\w*))");
+  std::map<std::string, ReleasedType>& types = get_released_types();
+  types.clear();
+  std::ifstream file(SOURCE_DIRECTORY "/" + file_name);
+  for (std::string line; std::getline(file, line);) {
+    if (std::smatch match; std::regex_match(line, match, pattern)) {
+      const auto field_count = static_cast<size_t>(std::ranges::count(match.str(3), ' '));
+      types[match[1]] = {match[2], field_count, match[4], match[5]};
+    } else {
+      types[line] = {};
+    }
+  }
 }
 
 template <typename T>
@@ -70,7 +74,7 @@ size_t count_released_fields() {
   return type == get_released_types().end() ? 0 : type->second.field_count;
 }
 
-// An output for the codec that omits the fields that were appended after release 0.2.
+// An output for the codec that omits the fields that were appended after the release.
 struct ReleasedWriter {
   static constexpr auto kLayout = codec_internal::Layout::Extensible;
   std::string encoding;
@@ -96,7 +100,7 @@ void write_value(ReleasedWriter& output, const T& value) {
   write_value(output, fields.encoding.substr(0, required_size));
 }
 
-// `value` has defaults in its appended fields, and release 0.2 encoded it as `released_hex`.
+// `value` has defaults in its appended fields, and the release encoded it as `released_hex`.
 template <typename T>
 void expect_released_bytes(const T& value, const std::string& released_hex) {
   using codec_internal::write_value;
@@ -229,7 +233,7 @@ class FormatCatalog {
     if (released != get_released_types().end()) {
       SCOPED_TRACE(name);
       EXPECT_TRUE((signature + ' ').starts_with(released->second.signature + ' '))
-          << "release 0.2 has" << released->second.signature << ", and this build" << signature;
+          << "the release has" << released->second.signature << ", and this build" << signature;
       SampleState released_state{.has_only_released_fields = true};
       expect_released_bytes(T{}, released->second.default_hex);
       expect_released_bytes(make_struct<T>(released_state), released->second.sample_hex);
@@ -240,16 +244,24 @@ class FormatCatalog {
   std::map<std::string, Description> types_;
 };
 
-TEST(Formats, MessagesAndRecordsHaveFixedBytes) {
+// Returns the additions since the release of `file_name`.
+std::string compare_with_release(const std::string& file_name) {
+  SCOPED_TRACE(file_name);
+  load_release(file_name);
   FormatCatalog catalog;
   catalog.add_types<RECKON_ALL_MESSAGES, Error, LeaderRequest<ReadMapRequest>, MapUpdateContent,
                     MonitorCommand, paxos::LogRecord, paxos::Snapshot, StoreIdentity, LocatedRecord,
                     Checkpoint, ObjectRow, Manifest, UploadMarker>();
-  ASSERT_FALSE(get_released_types().empty());
+  EXPECT_FALSE(get_released_types().empty());
   for (const auto& [name, type] : get_released_types()) {
-    EXPECT_TRUE(catalog.contains_type(name)) << name << " of release 0.2 is missing";
+    EXPECT_TRUE(catalog.contains_type(name)) << name << " of the release is missing";
   }
-  const std::string actual = catalog.format_additions();
+  return catalog.format_additions();
+}
+
+TEST(Formats, MessagesAndRecordsHaveFixedBytes) {
+  compare_with_release("version-2.txt");
+  const std::string actual = compare_with_release("level-3.txt");
   std::ofstream(ACTUAL_PATH) << actual;
   std::ifstream expected(EXPECTED_PATH);
   EXPECT_TRUE(actual == std::string(std::istreambuf_iterator(expected), {}))
