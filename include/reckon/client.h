@@ -77,7 +77,7 @@ class Client {
                                                  RequestOptions options = {});
   // Atomically makes `parts`, in ascending order, the content of the object, without copying them.
   // A missing part or a different tag gives InvalidArgument. `options.metadata` is added to the
-  // upload's. After an error the upload stays open.
+  // upload's. After any error but OutcomeUnknown and NotFound, the upload stays open.
   Result<Version> complete_upload(MultipartUpload upload, std::vector<SelectedPart> parts,
                                   PutOptions options = {});
   Result<void> abort_upload(MultipartUpload upload, RequestOptions options = {});

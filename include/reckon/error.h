@@ -27,7 +27,7 @@ enum class ErrorCode : uint8_t {
   // An admin command was refused because it would endanger data or availability.
   Unsafe = 13,
 
-  // The client library handles the following codes itself and never returns them.
+  // The client library handles the following codes itself, and returns only MapConflict.
   Timeout = 32,
   // No connection was established, so the peer did not receive the request.
   ConnectFailed = 33,

@@ -7,6 +7,7 @@
 #include "bench/bench_runner.h"
 #include "cli/command_groups.h"
 #include "cli/output.h"
+#include "client/pool_name.h"
 
 namespace reckon {
 namespace {
@@ -158,6 +159,7 @@ Result<BenchOptions> make_bench_options(const BenchArguments& arguments) {
 
   BenchOptions options = arguments.options;
   options.cluster = *cluster;
+  options.pool = quote_pool_name(options.pool);
   options.key_prefix = *key_prefix;
   options.workload = *workload;
   options.rate_changes = *rate_changes;

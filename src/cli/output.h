@@ -11,7 +11,11 @@ namespace reckon {
 // Keeps fields in insertion order. Include <nlohmann/json.hpp> to build a value.
 using Json = nlohmann::ordered_json;
 
-// Prints `value` to standard output. Bytes that are not UTF-8 become U+FFFD.
+// Replaces each byte that is not UTF-8 with \udcNN, as Python's surrogateescape handler does.
+std::string escape_invalid_utf8(std::string_view text);
+// Applies escape_invalid_utf8() to every string. A negative `indent` gives one line.
+std::string format_json(const Json& value, int indent = -1);
+// Prints format_json() of `value` to standard output.
 void print_json(const Json& value);
 
 using TableRow = std::vector<std::string>;

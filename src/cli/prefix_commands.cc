@@ -80,9 +80,6 @@ Result<void> run_list(const ListArguments& arguments) {
   constexpr std::string_view kOpening = "{\"objects\": [";
   uint64_t object_count = 0;
   Json common_prefixes = Json::array();
-  const auto format_json = [](const Json& value) {
-    return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-  };
   const auto next_start_after = visit_all_pages([&](const ListPage& page) {
     for (const auto& [key, stat] : page.objects) {
       fmt::print("{}\n  {}", object_count++ == 0 ? kOpening : ",",
@@ -92,6 +89,13 @@ Result<void> run_list(const ListArguments& arguments) {
     return Result<void>();
   });
   RECKON_RETURN_IF_ERROR(next_start_after);
+  // Parsers such as jq replace the escape, and the next page would then skip or repeat keys.
+  if (const auto& key = *next_start_after; key && escape_invalid_utf8(*key) != *key) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the page ends at {:?}, which is not UTF-8 and so cannot be "
+                      "next_start_after; change or omit --limit",
+                      *key);
+  }
   fmt::print("{}],\n \"common_prefixes\": {},\n \"next_start_after\": {}}}\n",
              object_count == 0 ? kOpening : "", format_json(common_prefixes),
              format_json(*next_start_after ? Json(**next_start_after) : Json()));

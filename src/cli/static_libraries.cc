@@ -1,8 +1,7 @@
-// Compiles fmt, spdlog and toml++ into the program from their installed headers, as each library's
+// Compiles spdlog and toml++ into the program from their installed headers, as each library's
 // own source file does. Debian has them only as shared libraries, which would also load the shared
 // C++ runtime (journal/process-footprint.md).
 
-#include <fmt/format-inl.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -26,19 +25,6 @@
 
 #define TOML_IMPLEMENTATION
 #include <toml++/toml.h>
-
-namespace fmt::detail {
-
-template void buffer<char>::append(const char*, const char*);
-template char decimal_point_impl(locale_ref);
-template dragonbox::decimal_fp<double> dragonbox::to_decimal(double) noexcept;
-template dragonbox::decimal_fp<float> dragonbox::to_decimal(float) noexcept;
-template locale_ref::locale_ref(const std::locale&);
-template std::locale locale_ref::get() const;
-template thousands_sep_result<char> thousands_sep_impl(locale_ref);
-template void vformat_to(buffer<char>&, string_view, format_args, locale_ref);
-
-}  // namespace fmt::detail
 
 namespace spdlog {
 

@@ -23,7 +23,7 @@ const PoolInfo* MapTracker::find_pool(std::string_view name) const {
 
 Error MapTracker::make_pool_not_found_error(std::string_view name) const {
   const std::string_view plain_name = unpin_pool_name(name);
-  if (find_pool(plain_name) != nullptr) {
+  if (routing_map_ && routing_map_->get_map()->find_pool(plain_name) != nullptr) {
     return {ErrorCode::Unavailable,
             fmt::format("pool {:?} was deleted and created again; repeat the request", plain_name)};
   }

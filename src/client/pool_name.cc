@@ -12,8 +12,13 @@ std::string pin_pool_name(std::string_view name, PoolId id) {
   return fmt::format("{}{}{}", name, kIdSeparator, id);
 }
 
+std::string quote_pool_name(std::string_view text) {
+  const bool has_separator = text.find(kIdSeparator) != std::string_view::npos;
+  return has_separator ? pin_pool_name(text, PoolId{}) : std::string(text);
+}
+
 std::string_view unpin_pool_name(std::string_view name) {
-  return name.substr(0, name.find(kIdSeparator));
+  return name.substr(0, name.rfind(kIdSeparator));
 }
 
 const PoolInfo* resolve_pool_name(const ClusterMap& map, std::string_view name) {

@@ -9,6 +9,9 @@
 namespace reckon {
 
 std::string pin_pool_name(std::string_view name, PoolId id);
+// Returns a name that denotes only a pool called exactly `text`, even if `text` has the form of a
+// pinned name. Apply it to every name from a user.
+std::string quote_pool_name(std::string_view text);
 // Returns `name` without its id, if it has one.
 std::string_view unpin_pool_name(std::string_view name);
 

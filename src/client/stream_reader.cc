@@ -17,8 +17,8 @@ constexpr int kMaxRestartCount = 3;
 // background threads copy them.
 class PieceAssembler {
  public:
-  PieceAssembler(Scheduler& scheduler, size_t size)
-      : scheduler_(scheduler), buffer_(std::make_shared_for_overwrite<char[]>(size)), size_(size) {
+  PieceAssembler(Scheduler& scheduler, std::shared_ptr<char[]> buffer, size_t size)
+      : scheduler_(scheduler), buffer_(std::move(buffer)), size_(size) {
     request_huge_pages({buffer_.get(), size});
   }
 
@@ -73,7 +73,14 @@ Task<Result<Object>> read_to_end(Scheduler& scheduler, Result<StreamReader> read
                          "the range has {} bytes; use open_reader for more than {} GiB",
                          reader->get_range_size(), kMaxPutSize / kGiB);
   }
-  PieceAssembler assembler(scheduler, reader->get_range_size());
+  // An exception in a coroutine would terminate the application.
+  std::shared_ptr<char[]> buffer(new (std::nothrow) char[reader->get_range_size()]);
+  if (!buffer) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "cannot allocate {} bytes for the range; use open_reader",
+                         reader->get_range_size());
+  }
+  PieceAssembler assembler(scheduler, std::move(buffer), reader->get_range_size());
   while (!assembler.is_complete()) {
     Result<Bytes> piece = co_await reader->read();
     RECKON_CO_RETURN_IF_ERROR(piece);

@@ -2,6 +2,7 @@
 
 #include "client/map_queries.h"
 #include "client/object_requests.h"
+#include "client/pool_name.h"
 
 namespace reckon {
 
@@ -15,6 +16,20 @@ StreamWriter::StreamWriter(RequestRouter& router, MultipartUpload upload, uint32
                            Duration timeout)
     : StreamWriter(router, {upload.pool, upload.key}, {.timeout = timeout}) {
   part_ = {std::move(upload.upload_id), part_number};
+}
+
+void StreamWriter::pin_pool() {
+  if (pinning_ && !part_) pinning_->spawn(resolve_pool());
+}
+
+Task<void> StreamWriter::resolve_pool() {
+  MapTracker& map_tracker = router_.get_session().map_tracker;
+  const RetrySchedule schedule(router_.get_context(), options_.timeout);
+  // The cached map may have a predecessor of the pool. Without a reply, it is the best evidence.
+  std::ignore = co_await map_tracker.refresh_map(schedule.get_start_time(), schedule);
+  if (const PoolInfo* const pool = map_tracker.find_pool(path_.pool)) {
+    path_.pool = pin_pool_name(pool->name, pool->id);
+  }
 }
 
 Task<Result<void>> StreamWriter::write(Bytes data) {
@@ -65,6 +80,7 @@ Bytes StreamWriter::take_buffer() {
 }
 
 Task<Result<void>> StreamWriter::open_upload() {
+  pinning_.reset();
   // Invalid arguments are reported before the transfer, not after it.
   RECKON_CO_RETURN_IF_ERROR(make_put_mutation(path_.key, options_));
   if (options_.expires_in) {
@@ -107,6 +123,7 @@ Task<Result<void>> StreamWriter::wait_for_chunks(size_t max_in_flight_count) {
 }
 
 Task<Result<Version>> StreamWriter::commit_data() {
+  pinning_.reset();
   Result<Mutation> mutation = make_put_mutation(path_.key, options_);
   RECKON_CO_RETURN_IF_ERROR(mutation);
   if (!upload_ && !part_) {

@@ -19,6 +19,10 @@ class StreamWriter {
   // Sets Manifest::is_private of a part.
   void mark_part_private() { part_->is_private = true; }
 
+  // Pins the pool's name in the background, unless the first request comes sooner. A writer that
+  // has sent nothing then fails after a re-creation of its pool, as one with an upload marker does.
+  void pin_pool();
+
   // Returns when the window of chunks in flight has room.
   Task<Result<void>> write(Bytes data);
   Task<Result<Version>> finish(FinishOptions options);
@@ -32,6 +36,7 @@ class StreamWriter {
     bool is_private = false;
   };
 
+  Task<void> resolve_pool();
   Task<Result<void>> append_data(Bytes data);
   Task<Result<Version>> commit_data();
   Task<Result<void>> open_upload();
@@ -53,6 +58,8 @@ class StreamWriter {
   Bytes last_piece_;
   std::deque<Future<Result<MutationResult>>> chunks_in_flight_;
   Result<void> status_;
+  // Runs resolve_pool(). Null from the first request on.
+  std::unique_ptr<TaskScope> pinning_ = std::make_unique<TaskScope>();
 };
 
 // Writes all of `data` through a StreamWriter.

@@ -143,7 +143,13 @@ StoredObject Upload::make_receipt(UploadReceipt receipt) const {
 
 Task<Result<void>> Upload::write_marker(ConditionKind condition) {
   Mutation mutation{.object = make_marker(), .conditions = {{.kind = condition}}};
-  co_return check_write(co_await router_->mutate_key(pool_, std::move(mutation), timeout_));
+  const Result<MutationResult> result =
+      co_await router_->mutate_key(pool_, std::move(mutation), timeout_);
+  // Listings show the marker of a multipart upload, so the outcome of its creation matters.
+  if (kind_ == Kind::Multipart && condition == ConditionKind::Absent) {
+    RECKON_CO_RETURN_IF_ERROR(result);
+  }
+  co_return check_write(result);
 }
 
 Future<Result<MutationResult>> Upload::write_chunk(ExtentId extent_id, uint64_t chunk_index,

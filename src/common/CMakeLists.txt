@@ -9,5 +9,6 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 reckon_add_module(common absl::any_invocable absl::btree absl::flat_hash_map absl::flat_hash_set
                   absl::strings Boost::headers fmt::fmt PkgConfig::xxhash
                   spdlog::spdlog tl::expected)
+set_source_files_properties(fmt_library.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 target_include_directories(reckon_common PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                 ${PROJECT_SOURCE_DIR}/include)

@@ -1,5 +1,6 @@
 #include "common/local_file.h"
 
+#include <absl/strings/numbers.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 #include <filesystem>
+#include <optional>
 
 namespace reckon {
 namespace {
@@ -16,7 +18,26 @@ tl::unexpected<Error> make_file_error(std::string_view action, const std::string
   return make_error(ErrorCode::IoError, "cannot {} {:?}: {}", action, path, std::strerror(errno));
 }
 
+// Returns the descriptor that a path such as /dev/stdout or /dev/fd/3 names. Opening that path
+// would ignore the descriptor's offset and O_APPEND.
+std::optional<int> find_named_descriptor(std::filesystem::path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  for (int count = 0; count < kMaxLinkCount && is_symlink(path, error); ++count) {
+    int descriptor = 0;
+    if (equivalent(path.parent_path(), "/proc/self/fd", error) &&
+        absl::SimpleAtoi(path.filename().native(), &descriptor)) {
+      return descriptor;
+    }
+    path = path.parent_path() / read_symlink(path, error);
+  }
+  return std::nullopt;
+}
+
 FilePointer open_file(const std::string& path, const char* mode, std::FILE* standard_stream) {
+  if (const std::optional<int> descriptor = find_named_descriptor(path)) {
+    return {::fdopen(::dup(*descriptor), mode), std::fclose};
+  }
   if (path != "-") return {std::fopen(path.c_str(), mode), std::fclose};
   // A standard stream stays open.
   return {standard_stream, std::fflush};
@@ -83,7 +104,9 @@ Result<void> OutputFile::open_in_place() {
 Result<void> OutputFile::open_for_replacement() {
   struct stat status = {};
   const bool exists = ::stat(path_.c_str(), &status) == 0;
-  if (path_ == "-" || (exists && !S_ISREG(status.st_mode))) return open_in_place();
+  if (path_ == "-" || find_named_descriptor(path_) || (exists && !S_ISREG(status.st_mode))) {
+    return open_in_place();
+  }
   if (exists) {
     if (::access(path_.c_str(), W_OK) != 0) return make_file_error("write", path_);
     // The target of a symbolic link is replaced, not the link.

@@ -1,6 +1,7 @@
 #pragma once
 
-// Files that a user names on the command line. "-" is the standard input or output.
+// Files that a user names on the command line. "-" is the standard input or output, and a path
+// such as /dev/stdout or /dev/fd/3 continues at the offset of that descriptor.
 
 #include <cstdio>
 #include <memory>

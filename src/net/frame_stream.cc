@@ -7,6 +7,7 @@
 #include "common/assertion.h"
 #include "common/result.h"
 #include "net/socket.h"
+#include "net/thread_object.h"
 
 namespace reckon::net {
 namespace {
@@ -27,10 +28,7 @@ struct ThreadBuffers {
   std::string sent_ciphertext;
 };
 
-ThreadBuffers& get_thread_buffers() {
-  thread_local const auto buffers = std::make_unique_for_overwrite<ThreadBuffers>();
-  return *buffers;
-}
+ThreadBuffers& get_thread_buffers() { return get_thread_object<ThreadBuffers>(); }
 
 }  // namespace
 

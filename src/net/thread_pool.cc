@@ -1,5 +1,7 @@
 #include "net/thread_pool.h"
 
+#include "common/event_counter.h"
+
 namespace reckon::net {
 
 ThreadPool::~ThreadPool() {
@@ -12,14 +14,21 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::submit(Callback<> work) {
-  {
-    const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(work));
-    ++unfinished_count_;
-    if (threads_.size() < std::min(unfinished_count_, max_thread_count_)) {
+  std::unique_lock lock(mutex_);
+  if (threads_.size() < std::min(unfinished_count_ + 1, max_thread_count_)) {
+    try {
       threads_.emplace_back([this] { run_worker(); });
+    } catch (const std::system_error&) {
+      RECKON_COUNT_EVENT("thread_limit_reached");
     }
   }
+  if (threads_.empty()) {
+    lock.unlock();
+    return work();
+  }
+  queue_.push_back(std::move(work));
+  ++unfinished_count_;
+  lock.unlock();
   work_available_.notify_one();
 }
 

@@ -18,6 +18,7 @@ class ThreadPool {
   // Waits for running work and discards queued work.
   ~ThreadPool();
 
+  // Runs `work` before it returns if the pool has no thread and the process cannot start one.
   void submit(Callback<> work);
   void wait_until_idle();
 

@@ -15,7 +15,8 @@ target_sources(reckon_shared PUBLIC
   FILE_SET HEADERS BASE_DIRS ${PROJECT_SOURCE_DIR}/include FILES ${public_headers})
 target_compile_features(reckon_shared PUBLIC cxx_std_20)
 target_link_libraries(reckon_shared PUBLIC tl::expected PRIVATE reckon_sdk)
+# The destructors of get_thread_object() may run after dlclose().
 target_link_options(reckon_shared PRIVATE
-  LINKER:--as-needed LINKER:--version-script=${version_script})
+  LINKER:--as-needed LINKER:-z,nodelete LINKER:--version-script=${version_script})
 # Nothing else in the library needs to refer to the public get_error_name().
 set_property(TARGET reckon_shared PROPERTY LINK_LIBRARY_OVERRIDE_reckon_common WHOLE_ARCHIVE)

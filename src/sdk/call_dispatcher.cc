@@ -6,6 +6,8 @@ namespace reckon {
 namespace {
 
 constexpr Duration kInterruptCheckInterval = 100ms;
+// Limits the delay of close() while the cluster is unreachable.
+constexpr Duration kDiscardTimeout = 1s;
 
 thread_local bool is_checking_interruption = false;
 
@@ -33,6 +35,11 @@ void CallDispatcher::wait_for_completions() {
   calls_finished_.wait(lock, [&] { return pending_call_count_ == 0; });
 }
 
+void CallDispatcher::wait_for_discarded_streams() {
+  Lock lock(mutex_);
+  calls_finished_.wait_for(lock, kDiscardTimeout, [&] { return discarded_stream_count_ == 0; });
+}
+
 void CallDispatcher::fail_calls() {
   const Lock lock(mutex_);
   is_closed_ = true;
@@ -46,8 +53,11 @@ void CallDispatcher::close() {
   Lock lock(mutex_);
   // A signal handler that `is_interrupted` runs would wait for its own thread's call.
   if (is_checking_interruption && caller_count_ > 0) return;
-  calls_finished_.wait(
-      lock, [&] { return caller_count_ + pending_call_count_ + detached_call_count_ == 0; });
+  calls_finished_.wait(lock, [&] {
+    // Without a background thread, an interrupted call never runs again.
+    return caller_count_ == 0 && pending_call_count_ == refused_call_count_ &&
+           (detached_call_count_ == 0 || background_threads_.empty());
+  });
 }
 
 bool CallDispatcher::try_create_loop() {
@@ -60,16 +70,47 @@ bool CallDispatcher::try_create_loop() {
   }
 }
 
+void CallDispatcher::require_background_thread() {
+  const Lock lock(mutex_);
+  if (background_threads_.empty()) start_background_thread();
+}
+
 RequestRouter& CallDispatcher::add_stream() {
+  require_background_thread();
   const Lock lock(mutex_);
   RequestRouter& router = get_loop().core.get_router();
   ++stream_count_;
   return router;
 }
 
-void CallDispatcher::remove_stream() {
+void CallDispatcher::discard_stream(Task<Result<void>> cleanup) {
+  {
+    const Lock lock(mutex_);
+    ++discarded_stream_count_;
+  }
+  start_pending_call([this, cleanup = std::move(cleanup)](ClientCore& core) mutable {
+    core.get_router().run_task(std::move(cleanup), [this](const Result<void>&) {
+      {
+        const Lock lock(mutex_);
+        --stream_count_;
+        if (--discarded_stream_count_ == 0) calls_finished_.notify_all();
+      }
+      finish_pending_call([] {});
+    });
+  });
+}
+
+tl::unexpected<Error> CallDispatcher::make_closed_error() {
+  return make_error(ErrorCode::Unavailable, "the client is closed");
+}
+
+void CallDispatcher::refuse_call(Callback<> completion) {
+  require_background_thread();
   const Lock lock(mutex_);
-  --stream_count_;
+  completions_.push_back({std::move(completion), /*is_refused=*/true});
+  ++pending_call_count_;
+  ++refused_call_count_;
+  wake_background_thread();
 }
 
 Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<ClientCore&> start) {
@@ -79,7 +120,9 @@ Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<Clie
   };
   Clock::time_point check_time = get_check_time();
   const bool may_run_loop = options_.max_direct_call_count > 0;
+  if (!may_run_loop) require_background_thread();
   Lock lock(mutex_);
+  if (is_closed_) return make_closed_error();
   ClientLoop& loop = get_loop();
   ++caller_count_;
   if (!may_run_loop) {
@@ -135,6 +178,8 @@ void CallDispatcher::finish_blocking_call(std::shared_ptr<BlockingCall> call) {
 }
 
 void CallDispatcher::start_pending_call(Callback<ClientCore&> start) {
+  // A call that throws must not have been posted.
+  require_background_thread();
   const Lock lock(mutex_);
   post_call(get_loop(), std::move(start));
   ++pending_call_count_;
@@ -146,7 +191,7 @@ void CallDispatcher::finish_pending_call(Callback<> completion) {
   const Lock lock(mutex_);
   shared_state_->publish_updates(*loop_);
   --detached_call_count_;
-  completions_.push_back(std::move(completion));
+  completions_.push_back({std::move(completion)});
   wake_background_thread();
 }
 
@@ -158,15 +203,16 @@ void CallDispatcher::run_background_thread() {
   Lock lock(mutex_);
   while (!is_stopping_) {
     if (!completions_.empty()) {
-      Callback<> completion = std::move(completions_.front());
+      QueuedCompletion completion = std::move(completions_.front());
       completions_.pop_front();
       if (!completions_.empty()) wake_background_thread();
       wake_successor();
       lock.unlock();
       // Destroying the completion may submit a call, so that precedes the decrement.
-      std::exchange(completion, nullptr)();
+      std::exchange(completion.function, nullptr)();
       lock.lock();
-      if (--pending_call_count_ == 0) calls_finished_.notify_all();
+      if (completion.is_refused) --refused_call_count_;
+      if (--pending_call_count_ == refused_call_count_) calls_finished_.notify_all();
     } else if (!is_loop_running_ && needs_background_thread()) {
       use_loop(lock, [&](ClientLoop& loop) { loop.event_loop.run_until(should_leave_loop); });
     } else {
@@ -259,14 +305,22 @@ void CallDispatcher::wake_successor() {
   if (!waiting_calls_.empty()) waiting_calls_.back().wakeup.notify_one();
 }
 
+void CallDispatcher::start_background_thread() {
+  background_threads_.emplace_back([this] { run_background_thread(); });
+}
+
 bool CallDispatcher::wake_background_thread() {
   if (idle_thread_count_ > 0) {
     background_wakeup_.notify_one();
     return true;
   }
   if (background_threads_.size() == options_.thread_count || is_stopping_) return false;
-  background_threads_.emplace_back([this] { run_background_thread(); });
-  return true;
+  try {
+    start_background_thread();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
 }
 
 ClientLoop& CallDispatcher::get_loop() {

@@ -28,12 +28,17 @@ class CallDispatcher {
 
   // See Client::close().
   void close();
+  // Waits briefly for the calls of discard_stream(), which fail_calls() would end.
+  void wait_for_discarded_streams();
   // Like close(), but does not wait.
   void fail_calls();
   // Waits until no asynchronous call is in flight.
   void wait_for_completions();
   // Returns false if the process lacks the descriptors for the loop.
   bool try_create_loop();
+  // Starts the first background thread, or throws. Later calls and streams need no further one.
+  void require_background_thread();
+  bool is_closed() const { return is_closed_; }
 
   template <typename T, typename Start>
   Result<T> run_call(Start start) {
@@ -65,6 +70,10 @@ class CallDispatcher {
 
   template <typename T, typename Start>
   void submit_call(Start start, Completion<T> on_done) {
+    if (is_closed_) {
+      return refuse_call(
+          [on_done = std::move(on_done)]() mutable { on_done(make_closed_error()); });
+    }
     start_pending_call([this, start = std::move(start),
                         on_done = std::move(on_done)](ClientCore& core) mutable {
       start(core, [this, on_done = std::move(on_done)](Result<T> result) mutable {
@@ -74,9 +83,12 @@ class CallDispatcher {
     });
   }
 
-  // Keeps the loop alive and running until remove_stream(), which only a call on the loop may use.
+  // Keeps the loop alive and running until discard_stream() has finished.
   RequestRouter& add_stream();
-  void remove_stream();
+  // Runs `function` on the loop. Needs a stream.
+  void post_to_loop(Callback<ClientCore&> function) { post_call(*loop_, std::move(function)); }
+  // Runs `cleanup` on the loop, even after close(), and then removes the stream.
+  void discard_stream(Task<Result<void>> cleanup);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -92,6 +104,14 @@ class CallDispatcher {
     bool is_detached = false;
   };
 
+  struct QueuedCompletion {
+    Callback<> function;
+    // Whether it counts in `refused_call_count_`.
+    bool is_refused = false;
+  };
+
+  static tl::unexpected<Error> make_closed_error();
+  void refuse_call(Callback<> completion);
   Result<void> run_blocking_call(BlockingCall& call, Callback<ClientCore&> start);
   void finish_blocking_call(std::shared_ptr<BlockingCall> call);
   void start_pending_call(Callback<ClientCore&> start);
@@ -115,7 +135,8 @@ class CallDispatcher {
     return detached_call_count_ + stream_count_ > 0 || !waiting_calls_.empty();
   }
   void wake_successor();
-  // Returns false if all background threads are busy.
+  void start_background_thread();
+  // Returns false if all background threads are busy, and no further one can start.
   bool wake_background_thread();
   ClientLoop& get_loop();
 
@@ -128,23 +149,27 @@ class CallDispatcher {
   // Created on first use.
   std::unique_ptr<ClientLoop> loop_;
   bool is_loop_running_ = false;
-  bool is_closed_ = false;
+  std::atomic<bool> is_closed_ = false;
 
   // Threads inside run_call().
   size_t caller_count_ = 0;
   // Asynchronous calls whose completions have not returned.
   std::atomic<size_t> pending_call_count_ = 0;
+  // Those of them that began after close(), which does not wait for them.
+  size_t refused_call_count_ = 0;
   // Unfinished calls for which no caller will run the loop.
   size_t detached_call_count_ = 0;
   size_t stream_count_ = 0;
-  // Notified when one of the first three counts becomes 0.
+  // Those of them whose discard_stream() has begun.
+  size_t discarded_stream_count_ = 0;
+  // Notified when the last call or discarded stream of one of these counts ends.
   std::condition_variable calls_finished_;
   boost::intrusive::list<BlockingCall, boost::intrusive::constant_time_size<false>> waiting_calls_;
   // Waking a thread costs about as much as a send, so the loop wakes only the caller of
   // `notifier_call_`, which wakes the callers whose calls have finished in the meantime.
   const BlockingCall* notifier_call_ = nullptr;
   std::vector<std::shared_ptr<BlockingCall>> unnotified_calls_;
-  std::deque<Callback<>> completions_;
+  std::deque<QueuedCompletion> completions_;
 
   std::vector<std::thread> background_threads_;
   size_t idle_thread_count_ = 0;

@@ -3,6 +3,7 @@
 #include "client/key_lister.h"
 #include "client/map_queries.h"
 #include "client/multipart.h"
+#include "client/pool_name.h"
 #include "sdk/dispatcher_pool.h"
 #include "sdk/stream_adapters.h"
 
@@ -19,19 +20,31 @@ auto own_argument(T& argument) {
   }
 }
 
+// Like own_argument(), for the first argument of a call, which names its pool if it has one.
+template <typename T>
+auto own_target(T target) {
+  if constexpr (std::is_same_v<T, std::string_view>) {
+    return quote_pool_name(target);
+  } else {
+    if constexpr (requires { target.pool; }) target.pool = quote_pool_name(target.pool);
+    return target;
+  }
+}
+
 // Makes a call for CallDispatcher from a method of ClientCore, or from a coroutine whose first
 // parameter is a RequestRouter.
-template <typename Function, typename... Arguments>
-auto bind_call(Function function, Arguments... arguments) {
-  return
-      [function, ... arguments = own_argument(arguments)](ClientCore& core, auto on_done) mutable {
-        if constexpr (std::is_member_function_pointer_v<Function>) {
-          (core.*function)(std::move(arguments)..., std::move(on_done));
-        } else {
-          RequestRouter& router = core.get_router();
-          router.run_task(function(router, std::move(arguments)...), std::move(on_done));
-        }
-      };
+template <typename Function, typename Target, typename... Arguments>
+auto bind_call(Function function, Target target, Arguments... arguments) {
+  return [function, target = own_target(std::move(target)),
+          ... arguments = own_argument(arguments)](ClientCore& core, auto on_done) mutable {
+    if constexpr (std::is_member_function_pointer_v<Function>) {
+      (core.*function)(std::move(target), std::move(arguments)..., std::move(on_done));
+    } else {
+      RequestRouter& router = core.get_router();
+      router.run_task(function(router, std::move(target), std::move(arguments)...),
+                      std::move(on_done));
+    }
+  };
 }
 
 template <typename T, typename... Arguments>
@@ -206,19 +219,22 @@ std::unique_ptr<ObjectWriter> Client::open_writer(std::string_view pool, std::st
                                                   PutOptions options) {
   CallDispatcher& dispatcher = dispatchers_->get_first_dispatcher();
   return adapt_stream(
-      dispatcher, StreamWriter(dispatcher.add_stream(), make_path(pool, key), std::move(options)));
+      dispatcher,
+      StreamWriter(dispatcher.add_stream(), own_target(make_path(pool, key)), std::move(options)));
 }
 
 std::unique_ptr<ObjectWriter> Client::open_part_writer(MultipartUpload upload, uint32_t part_number,
                                                        RequestOptions options) {
   CallDispatcher& dispatcher = dispatchers_->get_first_dispatcher();
-  return adapt_stream(dispatcher, StreamWriter(dispatcher.add_stream(), std::move(upload),
-                                               part_number, options.timeout));
+  return adapt_stream(
+      dispatcher, StreamWriter(dispatcher.add_stream(), own_target(std::move(upload)), part_number,
+                               options.timeout));
 }
 
 Result<std::unique_ptr<ObjectReader>> Client::open_reader(std::string_view pool,
                                                           std::string_view key,
                                                           GetOptions options) {
+  dispatchers_->get_first_dispatcher().require_background_thread();
   return run_call<std::unique_ptr<ObjectReader>>(*dispatchers_, open_adapted_reader,
                                                  &dispatchers_->get_first_dispatcher(),
                                                  make_path(pool, key), options);

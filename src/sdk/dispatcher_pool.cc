@@ -21,6 +21,7 @@ DispatcherPool::DispatcherPool(const ClientConfig& config, const ClientOptions& 
 DispatcherPool::~DispatcherPool() { get_first_dispatcher().wait_for_completions(); }
 
 void DispatcherPool::close() {
+  get_first_dispatcher().wait_for_discarded_streams();
   for (Slot& slot : slots_) slot.dispatcher.fail_calls();
   for (Slot& slot : slots_) slot.dispatcher.close();
 }

@@ -8,35 +8,34 @@ template <typename Stream>
 class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
  public:
   StreamHandle(CallDispatcher& dispatcher, Stream stream)
-      : dispatcher_(dispatcher), stream_(std::make_unique<Stream>(std::move(stream))) {}
-
-  ~StreamHandle() {
-    dispatcher_.submit_call<void>(
-        [&dispatcher = dispatcher_, stream = std::move(stream_)](
-            ClientCore& core, Callback<Result<void>> on_done) mutable {
-          core.get_router().run_task(discard_stream(dispatcher, std::move(stream)),
-                                     std::move(on_done));
-        },
-        [](const Result<void>&) {});
+      : dispatcher_(dispatcher), stream_(std::make_unique<Stream>(std::move(stream))) {
+    if constexpr (std::is_same_v<Stream, StreamWriter>) {
+      dispatcher.post_to_loop([writer = stream_.get()](ClientCore&) { writer->pin_pool(); });
+    }
   }
+
+  ~StreamHandle() { dispatcher_.discard_stream(destroy_stream(std::move(stream_))); }
 
   // These two run the coroutine `method` of the stream, which stays alive until it completes.
 
   template <typename T, typename... Arguments>
   void submit_call(Completion<T> on_done, Task<Result<T>> (Stream::*method)(Arguments...),
                    Arguments... arguments) {
-    if (is_busy_.exchange(true)) return on_done(make_busy_error());
+    if (!try_begin_call()) return on_done(make_busy_error());
     dispatcher_.submit_call<T>(bind_call((*stream_.*method)(std::move(arguments)...)),
                                std::move(on_done));
   }
 
   template <typename T, typename... Arguments>
   Result<T> run_call(Task<Result<T>> (Stream::*method)(Arguments...), Arguments... arguments) {
-    if (is_busy_.exchange(true)) return make_busy_error();
+    if (!try_begin_call()) return make_busy_error();
     return dispatcher_.run_call<T>(bind_call((*stream_.*method)(std::move(arguments)...)));
   }
 
  private:
+  // A closed dispatcher refuses the call, which leaves `is_busy_` set.
+  bool try_begin_call() { return !is_busy_.exchange(true) || dispatcher_.is_closed(); }
+
   static auto make_busy_error() {
     return make_error(ErrorCode::InvalidArgument, "the stream has a call in flight");
   }
@@ -55,11 +54,9 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
     };
   }
 
-  static Task<Result<void>> discard_stream(CallDispatcher& dispatcher,
-                                           std::unique_ptr<Stream> stream) {
+  static Task<Result<void>> destroy_stream(std::unique_ptr<Stream> stream) {
     if constexpr (std::is_same_v<Stream, StreamWriter>) co_await stream->abort();
     stream.reset();
-    dispatcher.remove_stream();
     co_return {};
   }
 

@@ -10,3 +10,6 @@ target_link_libraries(client_library_test PRIVATE reckon_sdk GTest::gtest_main)
 add_executable(client_threads_test client_threads_test.cc)
 target_include_directories(client_threads_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(client_threads_test PRIVATE reckon_sdk GTest::gtest_main)
+
+add_executable(exiting_client exiting_client.cc)
+target_link_libraries(exiting_client PRIVATE reckon_sdk)

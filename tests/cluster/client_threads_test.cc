@@ -208,6 +208,31 @@ TEST_P(ClientThreads, AnInterruptionLeavesOtherCallsRunning) {
   }).join();
 }
 
+TEST_P(ClientThreads, CloseDoesNotWaitForLaterCalls) {
+  std::atomic<bool> has_closed = false;
+  std::atomic<bool> has_timed_out = false;
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  std::function<void(const Result<ObjectStat>&)> repeat_call;
+  const auto owner = Client::open(get_config_path(), GetParam()).value();
+  Client& client = *owner;
+  const auto should_continue = [&] {
+    if (std::chrono::steady_clock::now() > deadline) has_timed_out = true;
+    return !has_closed && !has_timed_out;
+  };
+  repeat_call = [&, should_continue](const Result<ObjectStat>& /*result*/) {
+    if (should_continue()) client.stat_async(kPool, "absent", {}, repeat_call);
+  };
+  repeat_call({});
+  run_threads([&](size_t index) {
+    while (index > 0 && should_continue()) EXPECT_FALSE(client.stat(kPool, "absent"));
+    if (index > 0) return;
+    client.close();
+    has_closed = true;
+  });
+  EXPECT_FALSE(has_timed_out);
+  EXPECT_EQ(get_outcome(client.stat(kPool, "absent")), "unavailable");
+}
+
 TEST(ClientInterruption, CancelsTheOnlyCall) {
   CallDispatcher dispatcher(load_client_config(get_config_path()).value(),
                             {.is_interrupted = [] { return true; }});

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "common/event_counter.h"
+#include "net/thread_object.h"
 
 namespace reckon::net {
 namespace {
@@ -26,10 +27,7 @@ struct PathCache {
   MonotonicTime expiry_time;
 };
 
-PathCache& get_path_cache() {
-  thread_local PathCache cache;
-  return cache;
-}
+PathCache& get_path_cache() { return get_thread_object<PathCache>(); }
 
 // The arguments of recvmmsg() or sendmmsg().
 struct Batch {
@@ -169,7 +167,7 @@ Result<void> UdpSocket::bind(Endpoint endpoint) {
 
 void UdpSocket::receive_batch() {
   // The receiver may run another loop on this thread, which then allocates its own batch.
-  thread_local std::unique_ptr<ReceiveBatch> idle_batch;
+  auto& idle_batch = get_thread_object<std::unique_ptr<ReceiveBatch>>();
   std::unique_ptr<ReceiveBatch> batch =
       idle_batch ? std::move(idle_batch) : std::make_unique_for_overwrite<ReceiveBatch>();
   const int count =

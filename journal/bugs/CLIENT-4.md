@@ -1,0 +1,17 @@
+# CLIENT-4: `get KEY /dev/stdout >> file` replaced the file
+
+Found by the model tester of the clients. The command exited with 0.
+
+## Cause
+
+The link was resolved to the regular file, which was then replaced by a rename.
+
+## Fix
+
+A path that leads to `/proc/self/fd/N` means that descriptor, for input and output files alike.
+Opening the file again with `O_APPEND` would not do, because the shell's later writes would use
+their own offset.
+
+## Test
+
+`test_unusual_arguments.py::test_get_to_a_descriptor_continues_at_its_offset`

@@ -1,0 +1,61 @@
+"""The client library in a process that lacks threads or memory, or that is exiting."""
+
+import pytest
+
+from harness.processes import BUILD_DIRECTORY, run_command
+
+
+def test_calls_at_a_thread_limit_succeed_or_raise_without_effect(run_script):
+    run_script("""
+        import resource, time
+
+        def run_at_thread_limit(function):
+            limits = resource.getrlimit(resource.RLIMIT_NPROC)
+            user_ids = os.getresuid()
+            # RLIMIT_NPROC does not apply to root.
+            user_id = os.getuid() or 2_000_000 + os.getpid()
+            os.setresuid(user_id, user_id, user_ids[2])
+            resource.setrlimit(resource.RLIMIT_NPROC, (1, limits[1]))
+            try:
+                return function()
+            finally:
+                resource.setrlimit(resource.RLIMIT_NPROC, limits)
+                os.setresuid(*user_ids)
+
+        data = os.urandom(9 << 20)
+        with reckon.Client(sys.argv[1]) as limited:
+            run_at_thread_limit(lambda: limited.put("default", "large", data[:1 << 20], timeout=60))
+            client.put("default", "large", data, timeout=60)
+            assert run_at_thread_limit(lambda: limited.get("default", "large", timeout=60)) == data
+            for call in (lambda: limited.put("default", "key", data),
+                         lambda: limited.open_reader("default", "large")):
+                expect_error(OSError, run_at_thread_limit, call)
+            assert limited.open_reader("default", "large", timeout=60).read() == data
+
+        loop, limited = asyncio.new_event_loop(), reckon.AsyncClient(sys.argv[1])
+        expect_error(OSError, run_at_thread_limit,
+                     lambda: loop.run_until_complete(limited.put("default", "key", b"refused")))
+        loop.run_until_complete(limited.put("default", "other", b"", timeout=60))
+        time.sleep(0.5)
+        assert client.get("default", "key", timeout=60) == b"original"
+    """)
+
+
+def test_get_beyond_the_memory_limit_fails_and_the_client_stays_usable(run_script):
+    run_script("""
+        import resource
+
+        client.put("default", "film", bytes(100 << 20), timeout=60)
+        used_size = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+        limits = resource.getrlimit(resource.RLIMIT_AS)
+        resource.setrlimit(resource.RLIMIT_AS, (used_size + (50 << 20), limits[1]))
+        expect_error(reckon.UnavailableError, client.get, "default", "film", timeout=3600)
+        assert client.get("default", "key", timeout=60) == b"original"
+    """)
+
+
+@pytest.mark.parametrize("owner", ["global", "thread_local", "asynchronous"])
+def test_put_while_the_process_or_thread_exits(start_cluster, owner):
+    cluster = start_cluster(monitor_count=1, node_count=3)
+    run_command(BUILD_DIRECTORY / "tests/cluster/exiting_client", cluster.config_path, owner)
+    assert cluster.get_object("playlist") == b"#" * 20_000
