@@ -1,5 +1,7 @@
 #include "runtime/task.h"
 
+#include "common/assertion.h"
+
 namespace reckon {
 namespace task_internal {
 
@@ -20,6 +22,10 @@ void resume_task(Root& root, std::coroutine_handle<> handle) {
     root.scope->roots_.erase(root.position);
   }
   delete &root;
+}
+
+void check_no_waiter(std::coroutine_handle<> waiter) {
+  RECKON_ASSERT(!waiter, "a second task awaits a Future that already has a waiter");
 }
 
 }  // namespace task_internal

@@ -33,6 +33,9 @@ struct Root;
 // Resumes `handle`, then destroys `root` if it has finished or was cancelled while running.
 void resume_task(Root& root, std::coroutine_handle<> handle);
 
+// Aborts unless `waiter` is null. A replaced waiter would never resume.
+void check_no_waiter(std::coroutine_handle<> waiter);
+
 struct PromiseBase {
   struct FinalAwaiter : std::suspend_always {
     template <typename Promise>
@@ -98,7 +101,8 @@ class [[nodiscard]] Task {
   Handle handle_;
 };
 
-// The result of an operation that has already started. One task may await it, once.
+// The result of an operation that has already started. One task may await it, once. A second
+// concurrent waiter aborts the process.
 template <typename T = std::monostate>
 class [[nodiscard]] Future {
   struct State {
@@ -114,6 +118,7 @@ class [[nodiscard]] Future {
 
     template <typename Promise>
     void await_suspend(std::coroutine_handle<Promise> caller) {
+      task_internal::check_no_waiter(state->waiter);
       state->root = caller.promise().root;
       state->waiter = caller;
     }

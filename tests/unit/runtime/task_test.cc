@@ -33,6 +33,19 @@ TEST_F(TaskTest, ResumesWithTheFirstValue) {
   EXPECT_EQ(scope_.get_task_count(), 0);
 }
 
+TEST_F(TaskTest, RefusesASecondWaiter) {
+  scope_.spawn(store_doubled(input_, output_));
+  EXPECT_DEATH(scope_.spawn(store_doubled(input_, output_)), "already has a waiter");
+}
+
+TEST_F(TaskTest, AcceptsAWaiterAfterTheFirstIsCancelled) {
+  scope_.spawn(store_doubled(input_, output_));
+  scope_.cancel_all();
+  scope_.spawn(store_doubled(input_, output_));
+  input_.get_callback()(21);
+  EXPECT_EQ(*output_, 42);
+}
+
 TEST_F(TaskTest, DoesNotSuspendOnReadyFuture) {
   input_.get_callback()(4);
   scope_.spawn(store_doubled(input_, output_));
