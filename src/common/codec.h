@@ -32,6 +32,14 @@
 #include "reckon/bytes.h"
 
 namespace reckon {
+
+// The highest element counts of each container. They are checked before any element is decoded.
+struct DecodeLimits {
+  size_t max_integer_count = SIZE_MAX;
+  // For all other elements, where one byte of input can construct a whole struct.
+  size_t max_element_count = SIZE_MAX;
+};
+
 namespace codec_internal {
 
 template <typename T, template <typename...> typename Template>
@@ -185,8 +193,8 @@ template <Layout kLayout>
 class Reader {
  public:
   // If `owner` is not null, it holds `input` and decoded Bytes share its memory.
-  Reader(std::string_view input, const Bytes* owner, size_t offset = 0)
-      : input_(input), owner_(owner), offset_(offset), end_(input.size()) {}
+  Reader(std::string_view input, const Bytes* owner, size_t offset = 0, DecodeLimits limits = {})
+      : input_(input), owner_(owner), offset_(offset), end_(input.size()), limits_(limits) {}
 
   template <typename T>
   Result<T> read_all() {
@@ -224,7 +232,9 @@ class Reader {
   template <typename Element, typename T>
   bool read_elements(T& container) {
     uint64_t count = 0;
-    if (!read_length(count)) return false;
+    const size_t max_count =
+        Integer<Element> ? limits_.max_integer_count : limits_.max_element_count;
+    if (!read_length(count) || count > max_count) return false;
     for (; count > 0; --count) {
       Element element{};
       if (!read_value(element)) return false;
@@ -307,6 +317,7 @@ class Reader {
   size_t offset_;
   // The end of the innermost struct that has a size, or of the input.
   size_t end_;
+  DecodeLimits limits_;
 };
 
 }  // namespace codec_internal
@@ -333,8 +344,8 @@ Bytes encode(const T& value) {
 // Decodes all of `input`, or returns ErrorCode::ProtocolError. Fields of type Bytes share the
 // memory of `input`.
 template <typename T>
-Result<T> decode(const Bytes& input) {
-  return codec_internal::Reader<codec_internal::Layout::Extensible>(input.view(), &input)
+Result<T> decode(const Bytes& input, DecodeLimits limits = {}) {
+  return codec_internal::Reader<codec_internal::Layout::Extensible>(input.view(), &input, 0, limits)
       .read_all<T>();
 }
 

@@ -3,10 +3,15 @@
 #include <algorithm>
 
 #include "common/assertion.h"
+#include "map/map_types.h"
 #include "runtime/role_names.h"
 
 namespace reckon {
 namespace {
+
+// The longest lists in a client's request are the pg indexes of a listing, and a few conditions.
+constexpr DecodeLimits kClientDecodeLimits{.max_integer_count = kMaxPgCount,
+                                           .max_element_count = 64};
 
 Task<void> poll_route(Scheduler& scheduler, std::function<bool()> has_changed,
                       Callback<> on_change) {
@@ -30,6 +35,10 @@ Messenger::~Messenger() {
 
 void Messenger::add_disconnect_listener(Callback<ConnectionId> listener) {
   disconnect_listeners_.push_back(std::move(listener));
+}
+
+DecodeLimits Messenger::get_decode_limits(const PeerKey& peer_key) {
+  return peer_key && peer_key->role == Role::Client ? kClientDecodeLimits : DecodeLimits{};
 }
 
 void Messenger::add_route(MessageType type, Route route) {
@@ -77,14 +86,16 @@ ConnectionId Messenger::start_call(const Destination& destination, Frame request
       reverse_connection ? *reverse_connection : transport_.connect(next_hop, options.channel);
   const std::optional<NodeId> node_id = router_ ? next_hop.server_id.get_node_id() : std::nullopt;
   add_call(request.call_id, {connection, {}, options, node_id, std::move(on_reply)},
-           node_id ? std::min(options.timeout, CallRouter::kStallCheckDelay) : options.timeout);
+           node_id || options.waits_for_transfer
+               ? std::min(options.timeout, CallRouter::kStallCheckDelay)
+               : options.timeout);
   transport_.send(connection, std::move(request));
   return connection;
 }
 
 void Messenger::add_call(uint64_t call_id, PendingCall call, Duration timer_delay) {
   call.timer = scheduler_.start_timer(timer_delay, [this, call_id] { handle_timeout(call_id); });
-  call.options.timeout -= timer_delay;
+  call.remaining_time -= timer_delay;
   ++pending_call_counts_[call.connection];
   pending_calls_.emplace(call_id, std::move(call));
 }
@@ -113,13 +124,22 @@ void Messenger::handle_timeout(uint64_t call_id) {
     const Duration step =
         std::min(timeout_extension_ - call.extension, CallRouter::kStallCheckDelay);
     call.extension += step;
-    call.options.timeout += step;
+    call.remaining_time += step;
     return add_call(call_id, std::move(call), step);
   }
-  const Duration remaining_time = call.options.timeout;
+  const bool waits_for_transfer = call.options.waits_for_transfer;
+  if (waits_for_transfer && transport_.is_transferring(call.connection)) {
+    // The transfer may end just before the next check.
+    call.remaining_time = call.options.timeout + CallRouter::kStallCheckDelay;
+  }
+  const Duration remaining_time = call.remaining_time;
   const bool is_stalled = call.node_id && transport_.is_stalled(call.connection);
   if (is_stalled || remaining_time <= 0s) report_failure(call, is_stalled, /*is_overdue=*/true);
-  if (remaining_time > 0s) return add_call(call_id, std::move(call), remaining_time);
+  if (remaining_time > 0s) {
+    return add_call(call_id, std::move(call),
+                    waits_for_transfer ? std::min(remaining_time, CallRouter::kStallCheckDelay)
+                                       : remaining_time);
+  }
 
   call.on_reply(make_error(ErrorCode::Timeout, "no reply before the timeout"));
   const Duration timeout = call.options.late_reply_timeout;

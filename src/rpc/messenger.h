@@ -30,6 +30,9 @@ struct CallOptions {
   bool prefers_reverse_connection = false;
   // The call uses no relay, even if the direct link is known to be broken.
   bool is_direct = false;
+  // `timeout` restarts while Transport::is_transferring(). Set it for a large request or reply,
+  // whose repetition would queue behind the first copy on a slow link.
+  bool waits_for_transfer = false;
 };
 
 // Answers one request, now or later. If it is dropped unused, the caller times out. It must not be
@@ -136,7 +139,7 @@ class Messenger final : private TransportHandler {
               {std::move(allowed_roles), [this, handler = std::move(handler)](
                                              FrameSender& sender, ConnectionId connection,
                                              const PeerKey& peer_key, const Frame& frame) mutable {
-                 Result<Message> message = decode<Message>(frame.body);
+                 Result<Message> message = decode<Message>(frame.body, get_decode_limits(peer_key));
                  if (!message) return reject_frame(sender, connection, frame, message.error());
                  if constexpr (requires { typename Message::Reply; }) {
                    handler(std::move(*message),
@@ -191,14 +194,17 @@ class Messenger final : private TransportHandler {
   struct PendingCall {
     ConnectionId connection;
     TimerId timer;
-    // `timeout` is the time that remains after `timer` fires.
     CallOptions options;
     // The storage node at the other end of `connection`, if the router must learn of a failure.
     std::optional<NodeId> node_id;
     Callback<const Result<Bytes>&> on_reply;
     // The part of `timeout_extension_` that the call has used.
     Duration extension{};
+    // The part of the timeout that remains after `timer` fires.
+    Duration remaining_time = options.timeout;
   };
+
+  static DecodeLimits get_decode_limits(const PeerKey& peer_key);
 
   void handle_frame(ConnectionId connection, const PeerKey& peer_key, Frame frame) override;
   void handle_disconnect(ConnectionId connection, const Error& reason) override;

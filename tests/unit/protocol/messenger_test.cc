@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "map/map_types.h"
 #include "simulation/runtime/simulation.h"
 
 namespace reckon {
@@ -39,6 +40,13 @@ struct UnsupportedRequest {
 struct NumberNotice {
   static constexpr MessageType kType{4};
   int number = 0;
+};
+
+struct TwoListRequest {
+  static constexpr MessageType kType{5};
+  struct Reply {};
+  std::vector<uint32_t> integers;
+  std::vector<EchoReply> structs;
 };
 
 class MessengerTest : public testing::Test {
@@ -87,6 +95,39 @@ TEST_F(MessengerTest, MatchesRepliesSentOutOfOrder) {
   responders_.at(0).send_reply({"first"});
   EXPECT_EQ(simulation_.wait_for(first).value().text, "first");
   EXPECT_EQ(simulation_.wait_for(second).value().text, "second");
+}
+
+TEST_F(MessengerTest, RefusesOversizedListsOfAClient) {
+  server_.get_messenger().register_handler<TwoListRequest>(
+      {Role::Client, Role::Node},
+      [](const TwoListRequest&, auto responder) { responder.send_reply({}); });
+  SimulatedProcess& caller = start_process("caller", make_test_key(Role::Client));
+  EXPECT_TRUE(call_server(
+      caller, TwoListRequest{std::vector<uint32_t>(kMaxPgCount), std::vector<EchoReply>(64)}));
+  for (const TwoListRequest& request : {TwoListRequest{std::vector<uint32_t>(kMaxPgCount + 1)},
+                                        TwoListRequest{{}, std::vector<EchoReply>(65)}}) {
+    EXPECT_TRUE(has_error_code(call_server(caller, request), ErrorCode::ProtocolError));
+    EXPECT_TRUE(call_server(client_, request)) << "the key of a storage node has no limit";
+  }
+}
+
+TEST_F(MessengerTest, TimeoutCanExcludeTheTransferOfLargeFrames) {
+  simulation_.get_network().get_options().tcp.emplace();
+  server_.get_machine().set_link(
+      std::make_shared<SimulatedLink>(SimulatedLinkOptions{.bytes_per_second = 1e6}));
+  Messenger& messenger = client_.get_messenger();
+  const EchoRequest request{std::string(4 * kMiB, 'x')};
+  const CallOptions options{.timeout = 1s, .channel = Channel::Bulk, .waits_for_transfer = true};
+  EXPECT_TRUE(simulation_.wait_for(messenger.call(address_, request, options)));
+
+  const Duration start_time = simulation_.get_time();
+  EXPECT_TRUE(
+      has_error_code(simulation_.wait_for(messenger.call(address_, DeferredRequest{}, options)),
+                     ErrorCode::Timeout));
+  EXPECT_LT(simulation_.get_time() - start_time, 3s);
+  EXPECT_TRUE(
+      has_error_code(simulation_.wait_for(messenger.call(address_, request, {1s, Channel::Bulk})),
+                     ErrorCode::Timeout));
 }
 
 TEST_F(MessengerTest, ReturnsErrorOfPeer) {
