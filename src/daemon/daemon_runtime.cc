@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "daemon/data_directory.h"
 #include "daemon/signals.h"
 #include "protocol/metrics_messages.h"
 
@@ -17,6 +18,7 @@ Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(std::string_view role
   std::unique_ptr<DaemonRuntime> runtime(new DaemonRuntime(arguments));
   auto file_system = open_posix_file_system(runtime->loop_, arguments.directory, config.disk);
   RECKON_RETURN_IF_ERROR(file_system);
+  RECKON_RETURN_IF_ERROR(check_directory_contents(role, arguments.directory));
   runtime->file_system_ = std::move(*file_system);
   runtime->reserve_file_.emplace(runtime->loop_, *runtime->file_system_);
   const Result<DiskSpace> space = runtime->file_system_->get_space();

@@ -4,8 +4,12 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <fstream>
+#include <regex>
 
+#include "daemon/reserve_file.h"
 #include "disk/disk_descriptor.h"
+#include "store/quarantine_files.h"
 
 namespace reckon {
 namespace {
@@ -26,7 +30,64 @@ bool is_mount_root(const fs::path& path) {
          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
+// Returns the role of the daemon whose state `path` is, or nothing if the name does not show it.
+std::string_view identify_owner(const fs::path& path) {
+  static const std::regex node_pattern(
+      R"(store-identity(-copy|\.tmp)?|cluster-map|(segment|feature-level)-\d{12})");
+  static const std::regex monitor_pattern("paxos-(log|snapshot)");
+  const std::string name = path.filename();
+  // A crash may have interrupted the replacement of a store.
+  if (name == kQuarantineDirectoryName && is_directory(path)) {
+    for (const fs::path& store : fs::directory_iterator(path)) {
+      if (exists(store / "store-identity")) return "node";
+    }
+  }
+  if (std::regex_match(name, node_pattern)) return "node";
+  return std::regex_match(name, monitor_pattern) ? "monitor" : "";
+}
+
+bool is_reserve_file(const fs::path& path) {
+  if (!is_regular_file(path) || file_size(path) > ReserveFile::kFileSize) return false;
+  std::ifstream file(path);
+  return std::all_of(std::istreambuf_iterator(file), {}, [](char byte) { return byte == 0; });
+}
+
+// A daemon creates its reserve and status files before it has any state.
+bool is_conflicting_file(std::string_view role, const fs::path& path) {
+  constexpr uint64_t kMaxStatusFileSize = 300;
+  const std::string name = path.filename();
+  if (name == ReserveFile::kFileName) return !is_reserve_file(path);
+  if (name == "pid" || name == "metrics-address") {
+    return !is_regular_file(path) || file_size(path) > kMaxStatusFileSize;
+  }
+  return role == "node" &&
+         (is_store_file_name(name) || name == kQuarantineDirectoryName || name == "witness");
+}
+
 }  // namespace
+
+Result<void> check_directory_contents(std::string_view role, const std::string& directory) {
+  Result<void> result;
+  try {
+    for (const fs::path& path : fs::directory_iterator(directory)) {
+      if (identify_owner(path) == role) return {};
+    }
+    for (const fs::path& path : fs::directory_iterator(directory)) {
+      if (const std::string_view owner = identify_owner(path); !owner.empty()) {
+        return make_error(ErrorCode::InvalidArgument,
+                          "data directory {} belongs to a {}; give this {} a directory of its own",
+                          directory, owner, role);
+      }
+      if (!is_conflicting_file(role, path)) continue;
+      result = make_error(ErrorCode::InvalidArgument,
+                          "a new {} would overwrite {}; move that, or use an empty directory", role,
+                          path.native());
+    }
+  } catch (const fs::filesystem_error& error) {
+    return make_file_error(error.code().value(), "readdir", error.path1().native());
+  }
+  return result;
+}
 
 Result<MountPoint> find_mount_point(const DaemonArguments& arguments) {
   Result<fs::path> path = resolve_path(arguments.directory);

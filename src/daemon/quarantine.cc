@@ -26,26 +26,21 @@ Result<std::unique_ptr<Store>> open_or_replace_store(Scheduler& scheduler, FileS
 
 Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& node,
                                        std::filesystem::path directory) {
-  directory /= kQuarantineDirectoryName;
-  std::error_code error;
-  if (!exists(directory, error)) co_return;
+  const std::string path = directory / kQuarantineDirectoryName;
+  if (const auto entries = list_quarantine_entries(directory); !entries || entries->empty())
+    co_return;
   spdlog::warn(
       "{} stays until every pg of this node has all its copies; if some remain blocked, see "
       "`reckon node restore --help`",
-      directory.string());
+      path);
   while (node.get_pg_host() == nullptr) co_await sleep_for(scheduler, 1s);
   co_await wait_until_former_stores_are_redundant(node.get_pg_host()->get_context());
-  const Future<std::error_code> removal = compute_in_background(scheduler, [directory] {
-    std::error_code removal_error;
-    remove_all(directory, removal_error);
-    return removal_error;
-  });
-  error = co_await removal;
-  if (error) {
-    spdlog::warn("cannot remove {}: {}", directory.string(), error.message());
+  const Future<Result<void>> removal = compute_in_background(
+      scheduler, [directory] { return remove_quarantine_entries(directory); });
+  if (const Result<void> removed = co_await removal) {
+    spdlog::info("removed {}, because every pg of this node has all its copies", path);
   } else {
-    spdlog::info("removed {}, because every pg of this node has all its copies",
-                 directory.string());
+    spdlog::warn("cannot remove {}: {}", path, removed.error().message);
   }
 }
 

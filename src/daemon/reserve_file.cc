@@ -8,12 +8,11 @@
 namespace reckon {
 namespace {
 
-constexpr const char* kFileName = "reserve";
-// Less than the free space at which a store accepts puts, so that puts cannot use it up.
-constexpr uint64_t kFileSize = 4 * kMiB;
 constexpr Duration kUpdateInterval = 2s;
 
-Result<void> update_file(FileSystem& file_system) {
+}  // namespace
+
+Result<void> ReserveFile::update_file(FileSystem& file_system) {
   const Result<DiskSpace> space = file_system.get_space();
   RECKON_RETURN_IF_ERROR(space);
   if (space->available_bytes < kFileSize / 4) {
@@ -26,8 +25,6 @@ Result<void> update_file(FileSystem& file_system) {
   RECKON_RETURN_IF_ERROR(file);
   return (*file)->get_size() == kFileSize ? Result<void>() : (*file)->resize(kFileSize);
 }
-
-}  // namespace
 
 ReserveFile::ReserveFile(Scheduler& scheduler, FileSystem& file_system)
     : scheduler_(scheduler), file_system_(file_system), timer_(scheduler) {

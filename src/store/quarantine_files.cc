@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
+#include <regex>
 #include <set>
 
 #include "common/result.h"
@@ -17,8 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A store uses only files and directories with these prefixes: its identity, index and log.
-constexpr std::array<std::string_view, 3> kStoreFilePrefixes{"store-", "index", kSegmentFilePrefix};
 // These subdirectories of the quarantine exist while a store is split between two directories.
 constexpr std::string_view kIncomingName = "incoming";
 constexpr std::string_view kOutgoingName = "outgoing";
@@ -59,10 +57,7 @@ std::set<std::string> list_names(const fs::path& directory) {
 
 void move_store_files(const fs::path& source, const fs::path& destination) {
   for (const std::string& name : list_names(source)) {
-    const auto is_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
-    if (std::ranges::any_of(kStoreFilePrefixes, is_prefix)) {
-      rename(source / name, destination / name);
-    }
+    if (is_store_file_name(name)) rename(source / name, destination / name);
   }
   sync_directory(destination);
   sync_directory(source);
@@ -96,6 +91,36 @@ void move_outgoing_store(const fs::path& directory) {
 
 }  // namespace
 
+bool is_store_file_name(const std::string& name) {
+  static const std::regex pattern(
+      R"((store-(identity|identity-copy|last-sector|repair-\d+)|segment-\d+)"
+      R"(|index(-damaged|-rebuilt|-\d+)?)(\.tmp)?)");
+  return std::regex_match(name, pattern);
+}
+
+Result<std::vector<fs::path>> list_quarantine_entries(const fs::path& directory) {
+  return run_file_operations([&]() -> Result<std::vector<fs::path>> {
+    static const std::regex pattern(R"(\d{10,}|log-[0-9a-f]{16})");
+    const fs::path quarantine = directory / kQuarantineDirectoryName;
+    std::vector<fs::path> paths;
+    for (const std::string& name : list_names(quarantine)) {
+      if (std::regex_match(name, pattern)) paths.push_back(quarantine / name);
+    }
+    return paths;
+  });
+}
+
+Result<void> remove_quarantine_entries(const fs::path& directory) {
+  const Result<std::vector<fs::path>> paths = list_quarantine_entries(directory);
+  RECKON_RETURN_IF_ERROR(paths);
+  return run_file_operations([&]() -> Result<void> {
+    for (const fs::path& path : *paths) remove_all(path);
+    const fs::path quarantine = directory / kQuarantineDirectoryName;
+    if (list_names(quarantine).empty()) remove(quarantine);
+    return {};
+  });
+}
+
 Result<std::string> quarantine_store(const fs::path& directory) {
   return run_file_operations(
       [&]() -> Result<std::string> { return move_store_to_quarantine(directory); });
@@ -124,6 +149,9 @@ Result<void> restore_store(const fs::path& directory, const std::string& name) {
 Result<void> finish_store_moves(const fs::path& directory) {
   return run_file_operations([&]() -> Result<void> {
     const fs::path quarantine = directory / kQuarantineDirectoryName;
+    // Release 0.3 left the index of a quarantined store readable by all users.
+    std::error_code ignored_error;
+    permissions(quarantine, fs::perms::owner_all, ignored_error);
     if (exists(quarantine / kIncomingName)) move_store_to_quarantine(directory);
     if (exists(quarantine / kOutgoingName)) move_outgoing_store(directory);
     return {};

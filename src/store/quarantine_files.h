@@ -28,4 +28,12 @@ Result<void> finish_store_moves(const std::filesystem::path& directory);
 // outlast compaction. Has no effect if `directory` is empty.
 Result<void> retain_log(const std::filesystem::path& directory, uint64_t store_id);
 
+// Returns whether a store uses `name` for its identity, index or log.
+bool is_store_file_name(const std::string& name);
+
+// These two cover the quarantined stores and logs, and no file of another program.
+Result<std::vector<std::filesystem::path>> list_quarantine_entries(
+    const std::filesystem::path& directory);
+Result<void> remove_quarantine_entries(const std::filesystem::path& directory);
+
 }  // namespace reckon
