@@ -14,6 +14,8 @@
 namespace reckon {
 namespace {
 
+constexpr Duration kFileCheckInterval = 2s;
+
 void add_operation_metrics(MetricSet& metrics, const std::string& operation,
                            const OperationStatistics& statistics) {
   const MetricSet::Labels labels = {{"operation", operation}};
@@ -133,6 +135,13 @@ Result<NodeConfig> build_config(const NodeArguments& arguments) {
   return config;
 }
 
+Task<void> watch_store_files(Scheduler& scheduler, Store& store) {
+  while (true) {
+    co_await sleep_for(scheduler, kFileCheckInterval);
+    co_await store.check_files();
+  }
+}
+
 enum class NodeExit : uint8_t { Stopped, FoundIndexDamage };
 
 Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& config) {
@@ -148,6 +157,7 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
   RECKON_RETURN_IF_ERROR(node.start());
   TaskScope tasks;
   tasks.spawn(remove_redundant_quarantine(loop, node, config.store.directory));
+  tasks.spawn(watch_store_files(loop, **store));
   bool is_handing_over = false;
   loop.handle_termination_signals([&] {
     if (std::exchange(is_handing_over, true)) return loop.stop();
@@ -159,9 +169,11 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
   };
   const Result<void> result = (*runtime)->run_loop(
       node.get_messenger(), {collect_metrics, [&] { return node.check_health(); }});
-  if (!result && !is_handing_over && has_damage_marker(file_system)) {
-    return NodeExit::FoundIndexDamage;
-  }
+  // A full disk may have no room for the marker.
+  const bool has_damaged_index =
+      has_damage_marker(file_system) ||
+      (has_error_code(result, ErrorCode::Corrupt) && config.store.index_kind == IndexKind::RocksDb);
+  if (!result && !is_handing_over && has_damaged_index) return NodeExit::FoundIndexDamage;
   RECKON_RETURN_IF_ERROR(result);
   return NodeExit::Stopped;
 }
@@ -169,13 +181,14 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
 }  // namespace
 
 Result<void> run_node_daemon(const NodeArguments& arguments) {
-  const Result<NodeConfig> config = build_config(arguments);
+  Result<NodeConfig> config = build_config(arguments);
   RECKON_RETURN_IF_ERROR(config);
   while (true) {
     const Result<NodeExit> exit = run_node(arguments.daemon, *config);
     RECKON_RETURN_IF_ERROR(exit);
     if (*exit == NodeExit::Stopped) return {};
     spdlog::warn("restarting to rebuild the index");
+    config->store.is_index_damaged = true;
     // As during the first start-up, no loop handles these signals.
     for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, SIG_DFL);
   }

@@ -16,7 +16,10 @@ tl::unexpected<Error> make_file_error(int error_number, std::string_view operati
                                       std::string_view path) {
   ErrorCode code = ErrorCode::IoError;
   if (error_number == ENOENT) code = ErrorCode::NotFound;
-  if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::NoSpace;
+  // A lack of descriptors also changes nothing and can end, so writers wait for it in the same way.
+  for (const int shortage : {ENOSPC, EDQUOT, EMFILE, ENFILE}) {
+    if (error_number == shortage) code = ErrorCode::NoSpace;
+  }
   return make_error(code, "{} failed on {}: {} (errno {})", operation, path,
                     std::generic_category().message(error_number), error_number);
 }

@@ -55,6 +55,16 @@ class PosixFile final : public File {
     return make_file_error(error_number, "fadvise", descriptor_->get_path());
   }
 
+  uint64_t count_links() override {
+    struct stat named{};
+    struct stat opened{};
+    if (::stat(descriptor_->get_path().c_str(), &named) != 0 ||
+        ::fstat(descriptor_->get_number(), &opened) != 0) {
+      return errno == ENOENT ? 0 : 1;
+    }
+    return opened.st_dev == named.st_dev && opened.st_ino == named.st_ino ? opened.st_nlink : 0;
+  }
+
   void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
     if (size >= kMinLargeReadSize && descriptor_->has_uncached_pages(offset, size) &&
         !admission_.record_miss(absl::HashOf(descriptor_->get_path(), offset))) {

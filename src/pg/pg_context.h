@@ -7,6 +7,7 @@
 #include "pg/node_services.h"
 #include "pg/peering_pacer.h"
 #include "pg/recovery_throttle.h"
+#include "pg/reserve_budget.h"
 #include "protocol/peer_messages.h"
 #include "rpc/messenger.h"
 #include "store/store.h"
@@ -25,6 +26,7 @@ struct PgContext {
   // The peers whose last append reply reported a full store, and the time of that reply.
   absl::flat_hash_map<NodeId, MonotonicTime> full_peers;
   RecoveryThrottle recovery_throttle{scheduler, options};
+  ReserveBudget reserve_budget{store};
   PeeringPacer peering_pacer{scheduler, options};
   AppendPacer append_pacer{scheduler, options};
   // Bound the peering attempts for which a request waits, and all other work at the monitors.

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "map/placement.h"
+#include "pg/copy_count.h"
 #include "pg/holder_client.h"
 #include "pg/one_sided_versions.h"
 #include "runtime/backoff.h"
@@ -33,9 +34,19 @@ bool Recovery::has_placeholders() const {
 }
 
 std::optional<Recovery::CopyPlan> Recovery::plan_copy() const {
+  if (context_.has_whole_history() && !may_have_placeholders_) return std::nullopt;
+  const StoreUsage usage = node_.store.get_usage();
+  if (usage.is_out_of_space) return std::nullopt;
+  if (!node_.reserve_budget.is_exhausted()) {
+    if (const std::optional<CopyPlan> plan = plan_claim()) return plan;
+  }
+  return usage.is_full ? plan_replacement() : plan_placeholder_fill();
+}
+
+std::optional<Recovery::CopyPlan> Recovery::plan_claim() const {
   const RangeSet& claims = context_.replica.get_state().claims;
   const SequenceRange history{0, context_.activation.start_after};
-  if (claims.contains(history) || node_.store.get_usage().is_full) return std::nullopt;
+  if (claims.contains(history)) return std::nullopt;
 
   const RangeSet missing = claims.get_missing(history);
   if (claims.ranges.size() > node_.options.max_range_count) {
@@ -45,24 +56,37 @@ std::optional<Recovery::CopyPlan> Recovery::plan_copy() const {
   const size_t copy_count = count_fewest_copies(missing);
   const bool is_substitute = std::ranges::count(compute_target_set(*node_.map, context_.get_pg()),
                                                 node_.self.node_id) == 0;
-  if (is_substitute && copy_count > 1) return std::nullopt;
+  if (is_substitute && copy_count > 1 &&
+      !needs_substitute_copy(*node_.map, context_.get_pg(), context_.replica.get_record(),
+                             missing)) {
+    return std::nullopt;
+  }
   return CopyPlan{missing.ranges.back(), copy_count, false};
 }
 
+std::optional<Recovery::CopyPlan> Recovery::plan_replacement() const {
+  const RangeSet& claims = context_.replica.get_state().claims;
+  if (claims.is_empty()) return std::nullopt;
+  // A write below the lowest claim replaces no object of this store.
+  const RangeSet missing =
+      claims.get_missing({claims.ranges.front().after, next_replacement_sequence_});
+  if (missing.is_empty()) return std::nullopt;
+  return CopyPlan{.gap = missing.ranges.back(), .mode = CopyMode::ReplaceObjects};
+}
+
+std::optional<Recovery::CopyPlan> Recovery::plan_placeholder_fill() const {
+  if (!may_have_placeholders_) return std::nullopt;
+  const RangeSet remainder = node_.store.list_placeholders(context_.get_pg())
+                                 .get_intersection({{{0, next_fill_sequence_}}});
+  if (remainder.is_empty()) return std::nullopt;
+  return CopyPlan{.gap = {remainder.ranges.front().after, remainder.ranges.back().through},
+                  .copy_count = count_fewest_copies(remainder),
+                  .mode = CopyMode::FillPlaceholders};
+}
+
 size_t Recovery::count_fewest_copies(const RangeSet& ranges) const {
-  // Element n is the part of `ranges` that has at least n live holders.
-  std::vector<RangeSet> coverage{ranges};
-  for (const Holder& holder : context_.replica.get_record().holders) {
-    if (holder.store_id == node_.self.store_id ||
-        !is_store_up(*node_.map, holder.node_id, holder.store_id)) {
-      continue;
-    }
-    coverage.emplace_back();
-    for (size_t count = coverage.size() - 1; count > 0; --count) {
-      coverage[count].add(coverage[count - 1].get_intersection(holder.ranges));
-    }
-  }
-  return std::ranges::count(coverage, ranges) - 1;
+  return count_fewest_live_copies(*node_.map, context_.replica.get_record(), node_.self.store_id,
+                                  ranges);
 }
 
 bool Recovery::has_unreported_copies() const {
@@ -104,11 +128,11 @@ Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
   const RecoveryThrottle::Permit permit(node_.recovery_throttle, plan.copy_count);
   co_await permit.wait_for_grant();
   if (plan.is_urgent || !node_.recovery_throttle.has_client_traffic()) {
-    co_return co_await copy_idle_page(plan.gap);
+    co_return co_await copy_idle_page(plan);
   }
   // The permit stays unused for as long as the page took, so slower nodes get less recovery load.
   const MonotonicTime start_time = node_.scheduler.get_time();
-  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan.gap, node_.options.busy_copy_page_bytes));
+  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan, node_.options.busy_copy_page_bytes));
   co_await node_.sync_store();
   co_await sleep_for(node_.scheduler, node_.scheduler.get_time() - start_time);
   co_return {};
@@ -116,24 +140,24 @@ Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
 
 // While few pgs are copying, each uses the spare permits for larger pages, and to fetch one page
 // while another is being written.
-Task<Result<void>> Recovery::copy_idle_page(SequenceRange gap) {
+Task<Result<void>> Recovery::copy_idle_page(CopyPlan plan) {
   const size_t permit_count = node_.recovery_throttle.count_permits_per_grant();
   const size_t scale = std::clamp<size_t>(permit_count / 2, 1, kMaxPageScale);
-  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(gap, scale * node_.options.idle_copy_page_bytes));
+  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan, scale * node_.options.idle_copy_page_bytes));
   std::optional<Future<>> sync = node_.sync_store();
   if (permit_count > 1) sync.swap(pending_sync_);
   if (sync) co_await *sync;
   co_return {};
 }
 
-Task<Result<void>> Recovery::copy_page(SequenceRange gap, uint32_t max_bytes) {
-  Result<FetchedPage> fetched = co_await fetch_page(context_, gap, max_bytes);
+Task<Result<void>> Recovery::copy_page(CopyPlan plan, uint32_t max_bytes) {
+  Result<FetchedPage> fetched = co_await fetch_page(context_, plan.gap, max_bytes);
   RECKON_CO_RETURN_IF_ERROR(fetched);
   co_await fetch_intact_copies(fetched->page);
-  if (!fetched->one_sided_sequences.is_empty()) {
+  if (plan.mode == CopyMode::ClaimRange && !fetched->one_sided_sequences.is_empty()) {
     RECKON_CO_RETURN_IF_ERROR(co_await dispute_one_sided_versions(*fetched));
   }
-  co_await store_page(fetched->page, gap.through);
+  co_await store_page(fetched->page, plan);
   co_return {};
 }
 
@@ -185,7 +209,7 @@ Task<void> Recovery::fetch_intact_copies(CopyReply& page) {
   }
 }
 
-Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
+Task<void> Recovery::store_page(CopyReply& page, CopyPlan plan) {
   RECKON_COUNT_EVENT("pg_page_copied");
   const PgId pg = context_.get_pg();
   const Future<> prefetch;
@@ -193,13 +217,44 @@ Task<void> Recovery::store_page(CopyReply& page, Sequence through) {
   node_.store.prefetch_copies(pg, page.objects, prefetch.get_callback());
   co_await prefetch;
 
-  for (StoredObject& object : page.objects) node_.store.insert_copy(pg, std::move(object));
+  if (plan.mode == CopyMode::ReplaceObjects) next_replacement_sequence_ = page.after;
+  if (plan.mode == CopyMode::FillPlaceholders) next_fill_sequence_ = page.after;
+  for (StoredObject& object : page.objects) {
+    if (should_store_version(object, plan.mode)) store_version(std::move(object));
+  }
   for (StoredObject& corrupt : page.corrupt_objects) {
+    if (!should_store_version(corrupt, plan.mode)) continue;
     RECKON_COUNT_EVENT("pg_placeholder_copied");
     may_have_placeholders_ = true;
-    node_.store.insert_placeholder(pg, std::move(corrupt.key), std::move(corrupt.info));
+    node_.store.insert_placeholder(pg, std::move(corrupt.key), std::move(corrupt.info),
+                                   PlaceholderCause::Corruption);
   }
-  node_.store.add_claim(pg, {page.after, through});
+  if (plan.mode == CopyMode::ClaimRange) node_.store.add_claim(pg, {page.after, plan.gap.through});
+}
+
+bool Recovery::should_store_version(const StoredObject& object, CopyMode mode) const {
+  if (mode == CopyMode::ClaimRange) return true;
+  // These modes never add a key, whose later deletion this store may lack or have purged.
+  const ObjectInfo local = node_.store.find_object(context_.get_pg(), object.key);
+  return mode == CopyMode::ReplaceObjects ? local.exists() : local.sequence == object.info.sequence;
+}
+
+void Recovery::store_version(StoredObject object) {
+  const PgId pg = context_.get_pg();
+  if (!node_.store.get_usage().is_full) return node_.store.insert_copy(pg, std::move(object));
+  // A member reads its own copy of a manifest to confirm the collection of chunks.
+  const bool omits_data = object.info.kind == ObjectKind::Inline;
+  const ObjectInfo local = node_.store.find_object(pg, object.key);
+  if (local.sequence == 0 || object.info.kind == ObjectKind::Manifest) {
+    node_.reserve_budget.charge_version(
+        object.key, omits_data ? 0 : object.data.size() + object.metadata.size());
+  }
+  if (!omits_data) return node_.store.insert_copy(pg, std::move(object));
+  RECKON_COUNT_EVENT("pg_copy_deferred_when_full");
+  may_have_placeholders_ = true;
+  next_fill_sequence_ = std::max(next_fill_sequence_, object.info.sequence);
+  node_.store.insert_placeholder(pg, std::move(object.key), std::move(object.info),
+                                 PlaceholderCause::LackOfSpace);
 }
 
 Task<void> Recovery::report_claims() {

@@ -10,6 +10,10 @@ namespace reckon {
 // Copying goes strictly from new to old. A holder omits a version that it has replaced, so a range
 // can be claimed only by a store that already holds everything above it. A version that is
 // corrupt on every holder is stored as a placeholder, so that copying continues below it.
+//
+// A full store copies too, because it needs the missed deletions to free space, and the whole
+// history to confirm the collection of chunks. It stores objects as placeholders, and copies their
+// data once it has space.
 class Recovery {
  public:
   explicit Recovery(ActivationContext& context);
@@ -21,33 +25,51 @@ class Recovery {
   bool may_have_placeholders() const { return may_have_placeholders_; }
 
  private:
+  enum class CopyMode : uint8_t {
+    // Stores every version of a page, and claims its range.
+    ClaimRange,
+    // Without room for more keys: stores only the versions that replace an object.
+    ReplaceObjects,
+    // Stores only the versions that are placeholders.
+    FillPlaceholders,
+  };
+
   struct CopyPlan {
     SequenceRange gap;
     // The fewest live holders of any missing range.
     size_t copy_count = 0;
     // Urgent copying does not yield to client traffic.
     bool is_urgent = false;
+    CopyMode mode = CopyMode::ClaimRange;
   };
 
   bool has_placeholders() const;
   std::optional<CopyPlan> plan_copy() const;
+  std::optional<CopyPlan> plan_claim() const;
+  std::optional<CopyPlan> plan_replacement() const;
+  std::optional<CopyPlan> plan_placeholder_fill() const;
   size_t count_fewest_copies(const RangeSet& ranges) const;
   bool has_unreported_copies() const;
   bool is_report_due() const;
 
   Task<void> run_recovery();
   Task<Result<void>> copy_throttled_page(CopyPlan plan);
-  Task<Result<void>> copy_idle_page(SequenceRange gap);
-  Task<Result<void>> copy_page(SequenceRange gap, uint32_t max_bytes);
+  Task<Result<void>> copy_idle_page(CopyPlan plan);
+  Task<Result<void>> copy_page(CopyPlan plan, uint32_t max_bytes);
   Task<Result<void>> dispute_one_sided_versions(const FetchedPage& fetched);
   Task<void> fetch_intact_copies(CopyReply& page);
-  Task<void> store_page(CopyReply& page, Sequence through);
+  Task<void> store_page(CopyReply& page, CopyPlan plan);
+  bool should_store_version(const StoredObject& object, CopyMode mode) const;
+  void store_version(StoredObject object);
   Task<void> report_claims();
   void apply_record(const Result<PgRecord>& record);
 
   ActivationContext& context_;
   PgContext& node_;
   bool may_have_placeholders_;
+  // The modes that claim nothing continue at these sequence numbers.
+  Sequence next_replacement_sequence_ = context_.activation.start_after;
+  Sequence next_fill_sequence_ = context_.activation.start_after;
   MonotonicTime next_purge_report_time_;
   // Of the last page, if that was left to be written while the next one is fetched.
   std::optional<Future<>> pending_sync_;

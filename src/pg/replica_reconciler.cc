@@ -58,7 +58,7 @@ Task<SequenceRange> ReplicaReconciler::reconcile_page(const PgView& view, NodeId
   }
   for (const StoredObject& corrupt : page->corrupt_objects) {
     if (accept_version(view.pg, corrupt)) {
-      store.insert_placeholder(view.pg, corrupt.key, corrupt.info);
+      store.insert_placeholder(view.pg, corrupt.key, corrupt.info, PlaceholderCause::Corruption);
     }
   }
   Result<std::vector<StoredObject>> lost_objects = co_await resolve_one_sided_versions(
@@ -75,7 +75,7 @@ Task<SequenceRange> ReplicaReconciler::reconcile_page(const PgView& view, NodeId
 }
 
 bool ReplicaReconciler::can_store_page(PgId pg, const CopyReply& page, SequenceRange range) const {
-  return !context_.store.get_usage().is_full &&
+  return !context_.reserve_budget.is_exhausted() &&
          can_merge_page(context_.store.get_replica(pg), page, range);
 }
 
@@ -88,6 +88,7 @@ bool ReplicaReconciler::accept_version(PgId pg, const StoredObject& object) {
   RECKON_COUNT_EVENT("pg_version_reconciled");
   spdlog::warn("pg {}: key {:?} lacked version {}", pg, object.key, object.info.sequence);
   ++stored_version_count_;
+  context_.reserve_budget.charge_version(object.key, object.data.size() + object.metadata.size());
   return true;
 }
 

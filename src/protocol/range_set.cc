@@ -21,22 +21,32 @@ void RangeSet::add(const RangeSet& other) {
 
 void RangeSet::remove(SequenceRange range) {
   if (range.is_empty()) return;
+  const auto first = std::ranges::upper_bound(ranges, range.after, {}, &SequenceRange::through);
+  const auto last = std::ranges::lower_bound(ranges, range.through, {}, &SequenceRange::after);
+  if (first == last) return;
+  const SequenceRange lower{first->after, range.after};
+  const SequenceRange upper{range.through, std::prev(last)->through};
+  auto position = ranges.erase(first, last);
+  if (!upper.is_empty()) position = ranges.insert(position, upper);
+  if (!lower.is_empty()) ranges.insert(position, lower);
+}
+
+void RangeSet::remove(const RangeSet& other) {
   RangeSet remainder;
-  for (const SequenceRange held : ranges) {
-    remainder.add(SequenceRange{held.after, std::min(held.through, range.after)});
-    remainder.add(SequenceRange{std::max(held.after, range.through), held.through});
+  for (SequenceRange held : ranges) {
+    auto removed = std::ranges::upper_bound(other.ranges, held.after, {}, &SequenceRange::through);
+    for (; removed != other.ranges.end() && removed->after < held.through; ++removed) {
+      remainder.add(SequenceRange{held.after, removed->after});
+      held.after = removed->through;
+    }
+    remainder.add(held);
   }
   *this = std::move(remainder);
 }
 
-void RangeSet::remove(const RangeSet& other) {
-  for (const SequenceRange range : other.ranges) remove(range);
-}
-
 bool RangeSet::contains(SequenceRange range) const {
-  return range.is_empty() || std::ranges::any_of(ranges, [&](SequenceRange held) {
-           return held.after <= range.after && range.through <= held.through;
-         });
+  const auto held = std::ranges::lower_bound(ranges, range.through, {}, &SequenceRange::through);
+  return range.is_empty() || (held != ranges.end() && held->after <= range.after);
 }
 
 bool RangeSet::contains(const RangeSet& other) const {

@@ -27,6 +27,8 @@ class File {
   virtual Result<void> sync() = 0;
   // Drops the clean pages from the page cache, so that reads return what the disk holds.
   virtual Result<void> evict_cached_pages() = 0;
+  // Returns the number of hard links, or 0 if the name of the file no longer refers to it.
+  virtual uint64_t count_links() { return 1; }
 
   // If the data is cached, `on_done` may run before the call returns.
   virtual void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) = 0;

@@ -48,6 +48,7 @@ class IndexRebuild {
     for (const auto& [pg, expected] : checkpoint_.objects.pgs) {
       state_.objects.set_purge_floor(pg, expected.purge_floor);
     }
+    state_.objects.set_unlisted_corruption(checkpoint_.objects.has_unlisted_corruption);
     for (const auto& [pg, key] : checkpoint_.objects.corrupt_keys) {
       if (state_.objects.find_row(pg, key)) state_.objects.mark_corrupt(pg, key);
     }
@@ -95,7 +96,8 @@ class IndexRebuild {
     const ObjectRow row = decode_object_row(value);
     const auto pg = checkpoint_.objects.pgs.find(PgId{pool, row.pg_index});
     if (pg != checkpoint_.objects.pgs.end() && pg->second.generation == row.generation) {
-      state_.objects.insert_version(pg->first, {std::string(key), row.info}, row.location);
+      state_.objects.insert_version(pg->first, {std::string(key), row.info}, row.location,
+                                    row.lacks_space);
     }
   }
 
@@ -138,7 +140,7 @@ class IndexRebuild {
   Result<void> restore_missing_versions() {
     RECKON_RETURN_IF_ERROR(state_.segments.open_files());
     // Only these segments have live bytes for which no copied row accounts.
-    std::set<SegmentNumber> segments;
+    std::set<SegmentNumber>& segments = state_.rebuild_source_segments;
     for (const auto& [number, live_bytes] : checkpoint_.live_bytes) {
       if (state_.segments.get_live_bytes(number) < live_bytes) segments.insert(number);
     }
@@ -158,7 +160,7 @@ class IndexRebuild {
       if (replica.claims.contains(get_range(id))) replica.lost_versions.add(get_range(id));
       replica.claims.remove(get_range(id));
     }
-    // Without checkpoints, no segment is removed.
+    // Without checkpoints, none of `segments` is removed.
     if (missing_versions_.empty() || medium_ == IndexMedium::Memory) return {};
     return retain_log(state_.options.directory, state_.identity.store_id.value);
   }
@@ -217,17 +219,18 @@ Result<std::string> read_checkpoint_row(RocksDbDatabase& damaged, FileSystem& fi
                     segments->front());
 }
 
-Result<std::unique_ptr<Index>> build_new_index(Scheduler& scheduler, FileSystem& file_system,
-                                               const StoreOptions& options,
-                                               const StoreIdentity& identity, IndexMedium medium) {
+Result<RebuiltIndex> build_new_index(Scheduler& scheduler, FileSystem& file_system,
+                                     const StoreOptions& options, const StoreIdentity& identity,
+                                     IndexMedium medium) {
   const std::filesystem::path path = options.directory / kIndexDirectoryName;
   RocksDbDatabase damaged(file_system, path, options.rocksdb);
   const auto value = read_checkpoint_row(damaged, file_system, path);
   RECKON_RETURN_IF_ERROR(value);
   auto index = open_rocksdb_index(scheduler, file_system, options.directory / kNewDirectoryName,
                                   options.rocksdb);
+  RECKON_RETURN_IF_ERROR(index);
   // Without a checkpoint the new index is empty too, and replay starts at the first segment.
-  if (!index || value->empty()) return index;
+  if (value->empty()) return RebuiltIndex{std::move(*index)};
   Result<Checkpoint> checkpoint = decode_stored<Checkpoint>(*value);
   RECKON_RETURN_IF_ERROR(checkpoint);
 
@@ -236,7 +239,7 @@ Result<std::unique_ptr<Index>> build_new_index(Scheduler& scheduler, FileSystem&
   RECKON_RETURN_IF_ERROR(rebuild.copy_index());
   spdlog::warn("rebuilt the index with {} objects; other nodes must supply {} more",
                state.objects.get_state().object_count, rebuild.get_lost_count());
-  return std::move(state.index);
+  return RebuiltIndex{std::move(state.index), std::move(state.rebuild_source_segments)};
 }
 
 Result<void> check_error(const std::error_code& error, std::string_view operation,
@@ -278,10 +281,9 @@ Result<void> rebuild_index(Scheduler& scheduler, FileSystem& file_system,
   return remove_damage_marker(file_system);
 }
 
-Result<std::unique_ptr<Index>> rebuild_index_in_memory(Scheduler& scheduler,
-                                                       FileSystem& file_system,
-                                                       const StoreOptions& options,
-                                                       const StoreIdentity& identity) {
+Result<RebuiltIndex> rebuild_index_in_memory(Scheduler& scheduler, FileSystem& file_system,
+                                             const StoreOptions& options,
+                                             const StoreIdentity& identity) {
   RECKON_COUNT_EVENT("store_index_rebuilt_in_memory");
   return build_new_index(scheduler, file_system, options, identity, IndexMedium::Memory);
 }

@@ -1,9 +1,18 @@
 #pragma once
 
+#include <set>
+
 #include "store/index/index.h"
+#include "store/log/log_record.h"
 #include "store/store_identity.h"
 
 namespace reckon {
+
+struct RebuiltIndex {
+  std::unique_ptr<Index> index;
+  // See StoreState::rebuild_source_segments.
+  std::set<SegmentNumber> source_segments;
+};
 
 // Atomically replaces the damaged RocksDB index of a closed store, and removes the damage marker.
 //
@@ -18,9 +27,8 @@ Result<void> rebuild_index(Scheduler& scheduler, FileSystem& file_system,
                            const StoreOptions& options, const StoreIdentity& identity);
 
 // As above, but returns the new index, which is only in memory and must not be checkpointed.
-Result<std::unique_ptr<Index>> rebuild_index_in_memory(Scheduler& scheduler,
-                                                       FileSystem& file_system,
-                                                       const StoreOptions& options,
-                                                       const StoreIdentity& identity);
+Result<RebuiltIndex> rebuild_index_in_memory(Scheduler& scheduler, FileSystem& file_system,
+                                             const StoreOptions& options,
+                                             const StoreIdentity& identity);
 
 }  // namespace reckon

@@ -53,7 +53,8 @@ class LocalStore final : public Store {
     statistics.data_bytes = objects_.get_state().data_bytes;
     statistics.scrub_age = scrubber_.get_scrub_age();
     statistics.is_scrubbing = scrubber_.is_running();
-    statistics.corrupt_object_count = objects_.get_state().corrupt_keys.size();
+    statistics.corrupt_object_count =
+        std::max<uint64_t>(get_corrupt_keys().size(), scrubber_.has_unlisted_corruption());
     return statistics;
   }
 
@@ -122,17 +123,22 @@ class LocalStore final : public Store {
   void insert_copy(PgId pg, StoredObject object) override {
     RECKON_ASSERT(object.is_valid() && object.info.is_valid());
     state_->statistics.copied_bytes += object.data.size();
-    const Sequence current = find_object(pg, object.key).sequence;
-    if (current < object.info.sequence ||
-        (current == object.info.sequence && objects_.is_corrupt(pg, object.key))) {
+    const ObjectRow current = objects_.find_row(pg, object.key).value_or(ObjectRow());
+    if (current.info.sequence < object.info.sequence ||
+        (current.info.sequence == object.info.sequence &&
+         (current.is_placeholder() || objects_.is_corrupt(pg, object.key)))) {
       write_change(log_record::InsertCopy{pg, std::move(object)});
     }
   }
 
-  void insert_placeholder(PgId pg, std::string key, ObjectInfo info) override {
+  void insert_placeholder(PgId pg, std::string key, ObjectInfo info,
+                          PlaceholderCause cause) override {
     RECKON_ASSERT(info.is_valid() && info.exists());
-    if (find_object(pg, key).sequence < info.sequence) {
-      write_change(log_record::InsertPlaceholder{pg, std::move(key), std::move(info)});
+    const bool lacks_space = cause == PlaceholderCause::LackOfSpace;
+    const ObjectRow current = objects_.find_row(pg, key).value_or(ObjectRow());
+    if (current.info.sequence < info.sequence ||
+        (current.info.sequence == info.sequence && current.lacks_space && !lacks_space)) {
+      write_change(log_record::InsertPlaceholder{pg, std::move(key), std::move(info), lacks_space});
     }
   }
 
@@ -220,11 +226,14 @@ class LocalStore final : public Store {
 
   void start_scrub() override { scrubber_.request_scrub(); }
 
+  Task<void> check_files() override { return state_->segments.check_files(); }
+
   const std::set<std::pair<PgId, std::string>>& get_corrupt_keys() const override {
     return objects_.get_state().corrupt_keys;
   }
 
   std::vector<IndexedObject> list_corrupt_objects(size_t max_count) override {
+    scrubber_.track_corruption();
     return objects_.list_corrupt_objects(max_count);
   }
 

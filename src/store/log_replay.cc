@@ -44,6 +44,7 @@ class LogReplay {
     RECKON_RETURN_IF_ERROR(upgrade_identity(state_.file_system, state_.identity));
     if (end_.position.offset % File::kSectorSize != 0) RECKON_RETURN_IF_ERROR(pad_log());
     RECKON_RETURN_IF_ERROR(state_.segments.preallocate_last_segment(end_.position));
+    detect_missing_records();
     return end_;
   }
 
@@ -80,10 +81,7 @@ class LogReplay {
     }
     state_.replicas.restore_state(checkpoint->replicas);
     end_.position = summarized_end_ = checkpoint->position;
-    // The lost versions of an unsaved index are in segments that look unused.
-    if (!state_.rebuild_space_bytes) {
-      state_.first_replayed_segment = find_first_replayed_segment(state_, end_.position);
-    }
+    state_.first_replayed_segment = find_first_replayed_segment(state_, end_.position);
     return {};
   }
 
@@ -140,11 +138,15 @@ class LogReplay {
     }
     apply_repair(repair);
     if (repair.is_truncation || has_truncated_pg()) {
-      RECKON_RETURN_IF_ERROR(retain_log(state_.options.directory, state_.identity.store_id.value));
+      RECKON_RETURN_IF_ERROR(write_repair_files(
+          state_.file_system, state_.segments, repair.position,
+          [&] { return retain_log(state_.options.directory, state_.identity.store_id.value); }));
     }
     Result<void> written = write_checkpoint();
     if (has_error_code(written, ErrorCode::NoSpace)) {
-      RECKON_RETURN_IF_ERROR(save_log_repair(state_.file_system, repair));
+      RECKON_RETURN_IF_ERROR(
+          write_repair_files(state_.file_system, state_.segments, repair.position,
+                             [&] { return save_log_repair(state_.file_system, repair); }));
     }
     return written;
   }
@@ -172,6 +174,16 @@ class LogReplay {
     reader_.forget_corruption();
     end_.position = summarized_end_ = {repair.next_segment, 0};
     state_.has_unsaved_repairs = true;
+  }
+
+  // Only a scan of the index finds the keys of such records.
+  void detect_missing_records() {
+    for (const auto& [number, segment] : state_.segments.get_segments()) {
+      if (segment.size_bytes >= segment.live_bytes) continue;
+      spdlog::error("segment {} is missing or truncated: size_bytes={} live_bytes={}", number,
+                    segment.size_bytes, segment.live_bytes);
+      state_.objects.set_unlisted_corruption(true);
+    }
   }
 
   bool has_truncated_pg() const {

@@ -46,8 +46,9 @@ Result<std::unique_ptr<Store>> load_store_with_unsaved_index(Scheduler& schedule
   RECKON_RETURN_IF_ERROR(index);
   const Result<DiskSpace> space = file_system.get_space();
   RECKON_RETURN_IF_ERROR(space);
-  auto state =
-      std::make_unique<StoreState>(scheduler, file_system, options, identity, std::move(*index));
+  auto state = std::make_unique<StoreState>(scheduler, file_system, options, identity,
+                                            std::move(index->index));
+  state->rebuild_source_segments = std::move(index->source_segments);
   state->has_unsaved_repairs = true;
   state->rebuild_space_bytes =
       space->available_bytes + state->index->get_size().buffered_bytes + options.min_segment_bytes;
@@ -79,7 +80,7 @@ Result<std::unique_ptr<Store>> repair_store(Scheduler& scheduler, FileSystem& fi
 Result<std::unique_ptr<Store>> load_or_repair_store(Scheduler& scheduler, FileSystem& file_system,
                                                     const StoreOptions& options) {
   // A full disk may have no room for the marker, so Corrupt starts a repair without one too.
-  if (!has_damage_marker(file_system)) {
+  if (!options.is_index_damaged && !has_damage_marker(file_system)) {
     auto store = load_store(scheduler, file_system, options);
     if (!has_error_code(store, ErrorCode::Corrupt)) return store;
   }

@@ -66,6 +66,8 @@ struct PgContents {
   ObjectUsage usage;
   // Chunks that belong to no object: those of open uploads, and those that await collection.
   uint64_t upload_bytes = 0;
+  // The rest of the records of these versions: headers, keys, metadata, manifests and markers.
+  uint64_t overhead_bytes = 0;
 };
 
 struct StoreUsage {
@@ -102,7 +104,8 @@ struct StoreStatistics {
   Duration scrub_age{};
   uint64_t completed_scrub_count = 0;
   bool is_scrubbing = false;
-  // Current versions that are known to be corrupt.
+  // Current versions that are known to be corrupt. At least 1 while a scrub has yet to find some
+  // that get_corrupt_keys() lacks.
   uint64_t corrupt_object_count = 0;
 };
 
@@ -131,6 +134,14 @@ struct SequenceScan {
   std::vector<IndexedObject> objects;
   // The part of the range that the scan did not cover.
   SequenceRange remainder;
+};
+
+// Why a version is stored without its data.
+enum class PlaceholderCause : uint8_t {
+  // No holder could supply the data. The version counts as a corrupt object.
+  Corruption = 0,
+  // This store was full.
+  LackOfSpace = 1,
 };
 
 // The replicas on one storage node. Not thread-safe.
@@ -183,11 +194,12 @@ class Store {
   virtual void remove_stages(PgId pg, ActivationId through) = 0;
 
   // Stores a committed version from another holder. It replaces a lower version of the key, or the
-  // same version if that was found corrupt, and is otherwise ignored.
+  // same version if that is a placeholder or was found corrupt, and is otherwise ignored.
   virtual void insert_copy(PgId pg, StoredObject object) = 0;
-  // Replaces a lower version of `key` with the version `info`, whose data no holder could supply.
-  // It is a corrupt object until insert_copy() or a later version replaces it.
-  virtual void insert_placeholder(PgId pg, std::string key, ObjectInfo info) = 0;
+  // Replaces a lower version of `key`, or a placeholder for LackOfSpace, with the version `info`
+  // without its data. Reads fail until insert_copy() or a later version replaces it.
+  virtual void insert_placeholder(PgId pg, std::string key, ObjectInfo info,
+                                  PlaceholderCause cause) = 0;
   // Returns the sequence numbers of the current versions that are placeholders.
   virtual RangeSet list_placeholders(PgId pg) const = 0;
   virtual void add_claim(PgId pg, SequenceRange range) = 0;
@@ -241,10 +253,15 @@ class Store {
 
   // Starts a scrub now, or after the one that is running.
   virtual void start_scrub() = 0;
-  // Returns the keys whose current versions a read, compaction or scrub found corrupt.
+  // Stops the process if another program has removed or replaced a file of the log.
+  virtual Task<void> check_files() = 0;
+  // Returns the keys whose current versions a read, compaction or scrub found corrupt, up to
+  // StoreOptions::max_corrupt_key_count.
   virtual const std::set<std::pair<PgId, std::string>>& get_corrupt_keys() const = 0;
   // Returns up to `max_count` of those versions. The next call continues with the others, and later
-  // calls return any whose index rows were not yet in memory.
+  // calls return any whose index rows were not yet in memory. The caller attempts their repair
+  // before the next call. Calls must continue, because they pace and repeat a scrub that finds more
+  // corrupt keys than the store lists.
   virtual std::vector<IndexedObject> list_corrupt_objects(size_t max_count) = 0;
 
   // `listener` receives the key when a later version replaces a Manifest. It runs inside the

@@ -36,6 +36,8 @@ struct StoreOptions {
   // The path of the FileSystem. Only IndexKind::RocksDb uses it.
   std::filesystem::path directory;
   RocksDbOptions rocksdb;
+  // Has the effect of the damage marker, for which a full disk may have had no room.
+  bool is_index_damaged = false;
   // Limits the total size of the segments. With 0, the limit is the free space of the disk.
   uint64_t capacity_bytes = 0;
 
@@ -67,6 +69,8 @@ struct StoreOptions {
   size_t max_empty_range_count = 4096;
   // The time from the end of one scrub to the start of the next.
   Duration scrub_interval = 24h * 7;
+  // Further corrupt keys displace others, which a repetition of the scrub finds again.
+  size_t max_corrupt_key_count = 65536;
 };
 
 }  // namespace reckon

@@ -15,6 +15,10 @@ struct ScrubProgress {
   // Where the current scrub continues.
   PoolId pool;
   std::string key;
+  // A scrub has begun, and continues after a restart.
+  bool is_running = false;
+  // It has taken over ObjectIndex::State::has_unlisted_corruption.
+  bool has_unlisted_corruption = false;
 };
 
 // Everything that is recovered when a store is opened.
@@ -61,6 +65,8 @@ struct StoreState {
   // Set while the disk has no room for a rebuilt index, which is then only in memory. The store
   // writes no checkpoint, and stops once this many bytes are free, so that its next start saves it.
   std::optional<uint64_t> rebuild_space_bytes;
+  // The segments in which that next start searches for the rows that the damaged index lacks.
+  std::set<SegmentNumber> rebuild_source_segments;
 };
 
 }  // namespace reckon

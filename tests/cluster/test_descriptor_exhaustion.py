@@ -1,6 +1,7 @@
 """Every role with too few file descriptors: at start-up, under idle connections, and suddenly."""
 
 import os
+import re
 import resource
 import socket
 import subprocess
@@ -174,22 +175,23 @@ def test_server_without_descriptors_idles_and_recovers(server):
 
 
 @pytest.mark.parametrize("server", ["node"], indirect=True)
-def test_node_that_cannot_open_a_file_exits_with_the_cause_and_loses_nothing(server, python_client,
+def test_node_that_cannot_open_a_file_waits_with_the_cause_and_loses_nothing(server, python_client,
                                                                              reckon):
     server.kill_process()
     stored_keys = []
     with start_with_limit(1024, server.command, server.log_path) as process:
         python_client.put("default", "original", server.content, timeout=60)
-        resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (MIN_LIMIT, MIN_LIMIT))
 
         def put_and_poll():
             with suppress(reckon.Error):
                 python_client.put("default", str(len(stored_keys)), server.content, timeout=2)
                 stored_keys.append(str(len(stored_keys)))
-            return process.poll()
+            return re.search("segment.*Too many open files", server.log_path.read_text())
 
-        assert wait_until(put_and_poll, "the node to need a segment") == ExitCode.ERROR
-        assert "Too many open files" in server.log_path.read_text()
+        with exhaust_descriptors(process.pid):
+            wait_until(put_and_poll, "the node to need a segment")
+        python_client.put("default", "new", server.content * 20, timeout=60)
+        assert process.poll() is None
     with start_with_limit(1024, server.command, server.log_path):
         for key in ["original", *stored_keys]:
             assert python_client.get("default", key, timeout=60) == server.content

@@ -1,6 +1,13 @@
 #include "store/index/index_scanner.h"
 
 namespace reckon {
+namespace {
+
+// The block cache does not keep a block that is larger than one of its shards, so after this many
+// prefetches a step reads the disk itself.
+constexpr int kMaxPrefetchCount = 3;
+
+}  // namespace
 
 ScanStep::ScanStep(Scheduler& scheduler, const StoreOptions& options,
                    std::unique_ptr<IndexCursor> cursor)
@@ -32,8 +39,10 @@ std::optional<std::string_view> ScanStep::get_next_key() const {
 }
 
 Task<ScanStep> IndexScanner::open_step(std::string prefix, std::string start_key) {
-  while (true) {
-    std::unique_ptr<IndexCursor> cursor = index_.open_cursor(prefix, CursorMode::NonBlocking);
+  for (int prefetch_count = 0;; ++prefetch_count) {
+    std::unique_ptr<IndexCursor> cursor =
+        index_.open_cursor(prefix, prefetch_count < kMaxPrefetchCount ? CursorMode::NonBlocking
+                                                                      : CursorMode::Blocking);
     cursor->seek_key(start_key);
     if (!cursor->needs_prefetch()) co_return ScanStep(scheduler_, options_, std::move(cursor));
     cursor.reset();

@@ -10,9 +10,6 @@
 namespace reckon {
 namespace {
 
-// Further corrupt keys displace earlier ones, which the next scrub finds again.
-constexpr size_t kMaxCorruptKeyCount = 65536;
-
 // A failure stops the process, but the call that found it returns. This never completes then, so
 // that no caller acts on an incomplete scan.
 Future<> suspend_if_failed(const Index& index) {
@@ -21,11 +18,19 @@ Future<> suspend_if_failed(const Index& index) {
   return is_intact;
 }
 
-int64_t get_upload_bytes(std::string_view key, const ObjectInfo& info) {
-  const auto size_bytes = static_cast<int64_t>(info.size_bytes);
-  if (get_key_space(key) == KeySpace::Chunk && info.kind == ObjectKind::Inline) return size_bytes;
-  return get_key_space(key) == KeySpace::Object && info.kind == ObjectKind::Manifest ? -size_bytes
-                                                                                     : 0;
+// Unsigned arithmetic, because release 0.3 accepted manifests of any size.
+void count_upload_bytes(IndexedPg& pg, std::string_view key, const ObjectInfo& info, int64_t sign) {
+  const uint64_t change = sign * info.size_bytes;
+  const KeySpace space = get_key_space(key);
+  if (space == KeySpace::Chunk && info.kind == ObjectKind::Inline) pg.upload_bytes += change;
+  if (space == KeySpace::Object && info.kind == ObjectKind::Manifest) pg.upload_bytes -= change;
+}
+
+uint64_t get_overhead_bytes(std::string_view key, const ObjectRow& row) {
+  const KeySpace space = get_key_space(key);
+  const bool is_content = row.info.kind == ObjectKind::Inline &&
+                          (space == KeySpace::Object || space == KeySpace::Chunk);
+  return is_content ? row.location.header_size : row.location.get_size();
 }
 
 // `sign` is 1 to add the version and -1 to remove it.
@@ -36,7 +41,7 @@ void count_version(IndexedPg& pg, std::string_view key, const ObjectInfo& info, 
   if (!info.exists()) return;
   pg.object_count += change.version_count;
   pg.object_hash_sum += change.hash_sum;
-  pg.upload_bytes += sign * get_upload_bytes(key, info);
+  count_upload_bytes(pg, key, info, sign);
   if (info.get_lifetime()) pg.expiring_digests.apply_change(info.sequence, change);
   if (get_key_space(key) == KeySpace::Object) {
     pg.usage += {change.version_count, sign * info.size_bytes};
@@ -61,7 +66,10 @@ ObjectRow decode_object_row(std::string_view value) {
 
 void ObjectIndex::restore_state(State state) {
   state_ = std::move(state);
-  if (!state_.has_upload_bytes) migrate_rows();
+  if (state_.has_overhead_bytes) return;
+  // Earlier releases did not record that they had displaced keys.
+  state_.has_unlisted_corruption = state_.corrupt_keys.size() >= max_corrupt_key_count_;
+  migrate_rows();
 }
 
 void ObjectIndex::migrate_rows() {
@@ -81,11 +89,12 @@ void ObjectIndex::migrate_rows() {
     }
     if (!is_visible(pool, row)) continue;
     IndexedPg& pg_state = state_.pgs.at(PgId{pool, row.pg_index});
-    if (state_.has_digests) {
-      pg_state.upload_bytes += get_upload_bytes(key, row.info);
-    } else {
+    if (!state_.has_digests) {
       pg_state.add_version(key, row.info);
+    } else if (!state_.has_upload_bytes) {
+      count_upload_bytes(pg_state, key, row.info, 1);
     }
+    if (row.info.exists()) pg_state.overhead_bytes += get_overhead_bytes(key, row);
     if (row.info.exists()) ++object_count;
   }
   cursor.reset();
@@ -97,7 +106,7 @@ void ObjectIndex::migrate_rows() {
     index_.erase_value(IndexKey(IndexTable::Tombstones, generation, row.sequence));
     sequences_.put_row(generation, row.sequence, row.key, /*is_tombstone=*/true);
   }
-  state_.has_digests = state_.has_upload_bytes = has_migrated_ = true;
+  state_.has_digests = state_.has_upload_bytes = state_.has_overhead_bytes = has_migrated_ = true;
 }
 
 bool ObjectIndex::is_row_cached(PgId pg, std::string_view key) {
@@ -179,7 +188,8 @@ PgContents ObjectIndex::get_contents(PgId pg) const {
   const IndexedPg& pg_state = position->second;
   return {{pg_state.object_count, pg_state.object_hash_sum},
           pg_state.usage,
-          static_cast<uint64_t>(std::max<int64_t>(pg_state.upload_bytes, 0))};
+          static_cast<uint64_t>(std::max<int64_t>(pg_state.upload_bytes, 0)),
+          pg_state.overhead_bytes};
 }
 
 Generation ObjectIndex::get_generation(PgId pg) const {
@@ -194,7 +204,7 @@ IndexedPg& ObjectIndex::get_or_create_pg(PgId pg) {
 }
 
 void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
-                                 const RecordLocation& location) {
+                                 const RecordLocation& location, bool lacks_space) {
   const std::string& key = object.key;
   const std::optional<ObjectRow> old_row = find_any_row(pg.pool, key);
   const ObjectInfo* const old_info =
@@ -202,14 +212,14 @@ void ObjectIndex::insert_version(PgId pg, const StoredObject& object,
   if (old_info != nullptr && old_info->sequence > object.info.sequence) return;
 
   const ObjectRow row{pg.index, get_or_create_pg(pg).generation, object.info,
-                      object.info.exists() ? location : RecordLocation()};
+                      object.info.exists() ? location : RecordLocation(), lacks_space};
   if (old_row) {
     cache_.erase_object(pg, key);
-    if (is_corrupt(pg, key)) state_.corrupt_keys.erase({pg, key});
+    if (is_corrupt(pg, key)) remove_corruption_mark({pg, key});
   }
   if (old_info != nullptr && *old_info == object.info) {
-    unlink_location(pg.pool, *old_row);
-    link_location(pg, row);
+    unlink_location(pg.pool, key, *old_row);
+    link_location(pg, key, row);
   } else {
     const ObjectKind old_kind = old_info == nullptr ? ObjectKind::Tombstone : old_info->kind;
     if (old_kind == ObjectKind::Manifest && manifest_listener_) manifest_listener_(pg, key);
@@ -234,7 +244,7 @@ void ObjectIndex::link_row(PgId pg, std::string_view key, const ObjectRow& row) 
   IndexedPg& pg_state = state_.pgs.at(pg);
   sequences_.put_row(row.generation, sequence, key, !row.info.exists());
   pg_state.add_version(key, row.info);
-  link_location(pg, row);
+  link_location(pg, key, row);
   if (row.info.exists()) {
     ++state_.object_count;
     return;
@@ -246,22 +256,23 @@ void ObjectIndex::link_row(PgId pg, std::string_view key, const ObjectRow& row) 
 
 void ObjectIndex::unlink_row(PoolId pool, std::string_view key, const ObjectRow& row) {
   sequences_.erase_row(row.generation, row.info.sequence, key);
-  unlink_location(pool, row);
+  unlink_location(pool, key, row);
   if (!is_visible(pool, row)) return;
   state_.pgs.at(PgId{pool, row.pg_index}).remove_version(key, row.info);
   if (row.info.exists()) --state_.object_count;
 }
 
-void ObjectIndex::link_location(PgId pg, const ObjectRow& row) {
+void ObjectIndex::link_location(PgId pg, std::string_view key, const ObjectRow& row) {
   if (row.is_placeholder()) {
     state_.pgs.at(pg).placeholders.add(SequenceRange{row.info.sequence - 1, row.info.sequence});
   } else if (row.info.exists()) {
     segments_.add_live_bytes(row.location.position.segment, row.location.get_size());
     state_.data_bytes += row.location.data_size;
+    state_.pgs.at(pg).overhead_bytes += get_overhead_bytes(key, row);
   }
 }
 
-void ObjectIndex::unlink_location(PoolId pool, const ObjectRow& row) {
+void ObjectIndex::unlink_location(PoolId pool, std::string_view key, const ObjectRow& row) {
   if (row.is_placeholder()) {
     if (!is_visible(pool, row)) return;
     state_.pgs.at(PgId{pool, row.pg_index})
@@ -270,6 +281,8 @@ void ObjectIndex::unlink_location(PoolId pool, const ObjectRow& row) {
     segments_.add_live_bytes(row.location.position.segment,
                              -static_cast<int64_t>(row.location.get_size()));
     state_.data_bytes -= row.location.data_size;
+    if (!is_visible(pool, row)) return;
+    state_.pgs.at(PgId{pool, row.pg_index}).overhead_bytes -= get_overhead_bytes(key, row);
   }
 }
 
@@ -301,7 +314,9 @@ void ObjectIndex::drop_pg(PgId pg) {
   state_.object_count -= node.mapped().object_count;
   cache_.erase_pg(pg);
   state_.purgeable_pgs.erase(pg);
-  std::erase_if(state_.corrupt_keys, [pg](const auto& key) { return key.first == pg; });
+  for (auto* const keys : {&state_.corrupt_keys, &last_listed_keys_, &displaceable_keys_}) {
+    keys->erase(keys->lower_bound({pg, {}}), keys->lower_bound({{pg.pool, pg.index + 1}, {}}));
+  }
 }
 
 void ObjectIndex::set_purge_floor(PgId pg, Sequence floor) {
@@ -370,8 +385,24 @@ void ObjectIndex::mark_corrupt(PgId pg, std::string_view key) {
   RECKON_COUNT_EVENT("store_corrupt_object_found");
   spdlog::warn("the record of key {:?} in pg {} is corrupt", key, pg);
   auto& keys = state_.corrupt_keys;
-  if (keys.size() == kMaxCorruptKeyCount) keys.erase(std::prev(keys.end()));
+  if (keys.size() >= max_corrupt_key_count_) {
+    RECKON_COUNT_EVENT("store_corrupt_key_displaced");
+    const auto displaced_key = *(displaceable_keys_.empty() ? keys : displaceable_keys_).rbegin();
+    remove_corruption_mark(displaced_key);
+    state_.has_unlisted_corruption = true;
+  }
   keys.emplace(pg, key);
+  has_new_marks_ = true;
+}
+
+bool ObjectIndex::can_mark_corrupt() const {
+  return state_.corrupt_keys.size() < max_corrupt_key_count_ || !displaceable_keys_.empty();
+}
+
+void ObjectIndex::remove_corruption_mark(const std::pair<PgId, std::string>& key) {
+  for (auto* const keys : {&state_.corrupt_keys, &last_listed_keys_, &displaceable_keys_}) {
+    keys->erase(key);
+  }
 }
 
 bool ObjectIndex::is_corrupt(PgId pg, std::string_view key) const {
@@ -381,6 +412,7 @@ bool ObjectIndex::is_corrupt(PgId pg, std::string_view key) const {
 std::vector<IndexedObject> ObjectIndex::list_corrupt_objects(size_t max_count) {
   std::vector<IndexedObject> objects;
   const auto& keys = state_.corrupt_keys;
+  displaceable_keys_.merge(std::exchange(last_listed_keys_, {}));
   for (auto position = keys.lower_bound(std::exchange(next_corrupt_key_, {}));
        position != keys.end(); ++position) {
     if (max_count-- == 0) {
@@ -392,6 +424,7 @@ std::vector<IndexedObject> ObjectIndex::list_corrupt_objects(size_t max_count) {
       prefetch_row(pg, key, [] {});
     } else if (auto row = find_row(pg, key)) {
       objects.push_back({pg, key, std::move(row->info)});
+      last_listed_keys_.insert(*position);
     }
   }
   return objects;

@@ -17,6 +17,8 @@ struct ObjectRow {
   ObjectInfo info;
   // Empty for a tombstone or a placeholder, which exist only in the index.
   RecordLocation location;
+  // Of a placeholder. See PlaceholderCause::LackOfSpace.
+  bool lacks_space = false;
 
   bool is_placeholder() const { return info.exists() && location.header_size == 0; }
 };
@@ -40,6 +42,8 @@ struct IndexedPg {
   int64_t upload_bytes = 0;
   // Of the versions that have a lifetime. These ranges are never merged.
   RangeDigests expiring_digests;
+  // See PgContents.
+  uint64_t overhead_bytes = 0;
 
   // Each updates the counts and digests.
   void add_version(std::string_view key, const ObjectInfo& info);
@@ -67,6 +71,10 @@ class ObjectIndex {
     bool has_digests = false;
     // False in a checkpoint of release 0.1 or 0.2.
     bool has_upload_bytes = false;
+    // False in a checkpoint of release 0.3 or earlier.
+    bool has_overhead_bytes = false;
+    // Since the last scrub began, damage was found whose keys `corrupt_keys` lacks.
+    bool has_unlisted_corruption = false;
   };
 
   ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, ObjectCache& cache,
@@ -75,6 +83,7 @@ class ObjectIndex {
         sequences_(index, scanner),
         segments_(segments),
         cache_(cache),
+        max_corrupt_key_count_(options.max_corrupt_key_count),
         empty_ranges_(options) {}
 
   const State& get_state() const { return state_; }
@@ -96,7 +105,8 @@ class ObjectIndex {
 
   // Makes `object` current, unless its key has a higher version. An empty `location` makes it a
   // placeholder.
-  void insert_version(PgId pg, const StoredObject& object, const RecordLocation& location);
+  void insert_version(PgId pg, const StoredObject& object, const RecordLocation& location,
+                      bool lacks_space = false);
   // Returns whether the current version of `key` is at `location`. Removes an invisible row for
   // `key`, so a false result means that `location` does not count as live.
   bool check_liveness(PgId pg, std::string_view key, const RecordLocation& location);
@@ -110,8 +120,13 @@ class ObjectIndex {
   // Removes up to `max_count` keys of one pg.
   Task<void> remove_obsolete_rows(size_t max_count);
 
-  // Marks the current version of `key`, until it is replaced.
+  // Marks the current version of `key`, until it is replaced or a later mark displaces it.
   void mark_corrupt(PgId pg, std::string_view key);
+  // Returns whether mark_corrupt() would displace no key that awaits its first repair attempt.
+  bool can_mark_corrupt() const;
+  void set_unlisted_corruption(bool exists) { state_.has_unlisted_corruption = exists; }
+  // Returns whether a key was marked since the last call.
+  bool take_has_new_marks() { return std::exchange(has_new_marks_, false); }
   bool is_corrupt(PgId pg, std::string_view key) const;
   std::vector<IndexedObject> list_corrupt_objects(size_t max_count);
   RangeSet list_placeholders(PgId pg) const;
@@ -125,6 +140,7 @@ class ObjectIndex {
   };
 
   void migrate_rows();
+  void remove_corruption_mark(const std::pair<PgId, std::string>& key);
   IndexedPg& get_or_create_pg(PgId pg);
   // Returns 0 for a pg without rows.
   Generation get_generation(PgId pg) const;
@@ -133,8 +149,8 @@ class ObjectIndex {
   void link_row(PgId pg, std::string_view key, const ObjectRow& row);
   void unlink_row(PoolId pool, std::string_view key, const ObjectRow& row);
   // These two do so for its location alone.
-  void link_location(PgId pg, const ObjectRow& row);
-  void unlink_location(PoolId pool, const ObjectRow& row);
+  void link_location(PgId pg, std::string_view key, const ObjectRow& row);
+  void unlink_location(PoolId pool, std::string_view key, const ObjectRow& row);
   void erase_row(PoolId pool, std::string_view key, const ObjectRow& row);
   // Returns the object row of the version that `row` names, or reports damage to the index.
   std::optional<ObjectRow> resolve_row(const SequenceSelection& selection, const SequenceRow& row);
@@ -148,7 +164,8 @@ class ObjectIndex {
   SequenceTable sequences_;
   SegmentTable& segments_;
   ObjectCache& cache_;
-  State state_{.has_digests = true, .has_upload_bytes = true};
+  size_t max_corrupt_key_count_;
+  State state_{.has_digests = true, .has_upload_bytes = true, .has_overhead_bytes = true};
   bool has_migrated_ = false;
   EmptyRangeTable empty_ranges_;
   // Where the removal of dropped rows continues, so that it need not skip the erased rows.
@@ -156,6 +173,10 @@ class ObjectIndex {
   Purge purge_;
   // Where list_corrupt_objects() continues, so that irreparable objects do not hide the others.
   std::pair<PgId, std::string> next_corrupt_key_;
+  // The corrupt keys that its last call returned, and some of those that earlier calls returned.
+  std::set<std::pair<PgId, std::string>> last_listed_keys_;
+  std::set<std::pair<PgId, std::string>> displaceable_keys_;
+  bool has_new_marks_ = false;
   Callback<PgId, std::string_view> manifest_listener_;
   Callback<PgId, std::string_view, bool> marker_listener_;
 };

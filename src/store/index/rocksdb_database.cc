@@ -96,7 +96,11 @@ std::optional<int> find_damage_errno(const rocksdb::Status& status) {
 
 Result<void> convert_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
-  return make_error(status.IsNoSpace() ? ErrorCode::NoSpace : ErrorCode::IoError,
+  // As in make_file_error(). RocksDB has a code only for ENOSPC.
+  const bool is_shortage = std::ranges::any_of(std::array{EDQUOT, EMFILE, ENFILE}, [&](int number) {
+    return status.ToString().ends_with(std::generic_category().message(number));
+  });
+  return make_error(status.IsNoSpace() || is_shortage ? ErrorCode::NoSpace : ErrorCode::IoError,
                     "RocksDB index: {}", status.ToString());
 }
 
@@ -224,6 +228,9 @@ Result<void> RocksDbDatabase::open_read_only() {
 Result<void> RocksDbDatabase::open_writable(OpenMode mode) {
   // RocksDB would create it too, but only after it has logged an error.
   RECKON_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
+  // The files contain object keys, and RocksDB creates them with mode 0644.
+  std::error_code ignored_error;
+  permissions(directory_, std::filesystem::perms::owner_all, ignored_error);
   const auto error_listener = std::make_shared<ErrorListener>();
   rocksdb::Options options = make_database_options(options_);
   options.create_if_missing = mode == OpenMode::CreateIfAbsent;

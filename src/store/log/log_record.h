@@ -155,6 +155,8 @@ struct InsertPlaceholder {
   PgId pg;
   std::string key;
   ObjectInfo info;
+  // See PlaceholderCause::LackOfSpace. Release 0.3 ignores this, and repairs the object.
+  bool lacks_space = false;
 };
 
 }  // namespace log_record

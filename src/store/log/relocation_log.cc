@@ -31,6 +31,7 @@ bool RelocationLog::can_continue_segment(SegmentNumber source) const {
 }
 
 Task<bool> RelocationLog::create_segment() {
+  if (position_) state_.segments.trim_file(position_->segment);
   position_.reset();
   if (state_.feature_level < kRelease03FeatureLevel) {
     const Result<FeatureLevel> level = co_await compute_in_background(

@@ -222,7 +222,9 @@ Task<void> SegmentLog::write_next_batch() {
   summaries_.push_back(std::move(batches_.front().summary));
   last_write_time_ = scheduler_.get_time();
   recycle_buffer(std::move(*batches_.front().buffer));
+  const SegmentNumber segment = batches_.front().position.segment;
   batches_.pop_front();
+  if (get_active_segment() != segment) segments_.trim_file(segment);
   if (durable_record_count_ < requested_length_.record_count) writer_.request_run();
   segments_.request_space_measurement();
   notify_waiters();
@@ -256,6 +258,9 @@ Task<void> SegmentLog::write_batch(const Batch& batch) {
     const Result<void> written = co_await write;
     has_failed_write_ = !written;
     if (written) co_return;
+    // The next segment may have taken the last free blocks.
+    if (written.error().code == ErrorCode::NoSpace)
+      co_await segments_.free_preallocation(segment + 1);
     segments_.request_space_measurement();
     co_await wait_for_space_or_stop(scheduler_, written.error());
   }

@@ -60,6 +60,7 @@ Result<void> SegmentTable::open_files() {
     const auto size = (*file)->get_size();
     RECKON_RETURN_IF_ERROR(size);
     segments_[number].file = *file;
+    segments_[number].is_retained = (*file)->count_links() > 1;
     extend_segment(number, *size);
     if (is_relocation_segment(number)) {
       raise_relocation_segment_count(number - kFirstRelocationSegment + 1);
@@ -169,6 +170,46 @@ Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
   if (!removed) scheduler_.stop_with_error(removed.error());
   total_bytes_ -= byte_count;
   request_space_measurement();
+}
+
+// XFS doubles the allocation of a file that a write extends, until the file is truncated.
+void SegmentTable::trim_file(SegmentNumber number) {
+  if (find_file(number) == nullptr) return;
+  scheduler_.run_in_background(
+      [file = find_file(number)] {
+        // A failure costs only space.
+        if (const Result<uint64_t> size = file->get_size()) std::ignore = file->resize(*size);
+      },
+      [] {});
+}
+
+Task<void> SegmentTable::free_preallocation(SegmentNumber number) {
+  if (find_file(number) == nullptr) co_return;
+  const Future<Result<void>> truncation =
+      compute_in_background(scheduler_, [file = find_file(number)] { return file->resize(0); });
+  // After a failure, the write that needs the space fails again.
+  std::ignore = co_await truncation;
+}
+
+Task<void> SegmentTable::check_files() {
+  const auto link_counts = compute_in_background(scheduler_, [segments = segments_]() mutable {
+    std::map<SegmentNumber, uint64_t> counts;
+    for (const auto& [number, segment] : std::exchange(segments, {})) {
+      if (segment.file) counts[number] = segment.file->count_links();
+    }
+    return counts;
+  });
+  for (const auto& [number, link_count] : co_await link_counts) {
+    // remove_segments() may have run meanwhile.
+    if (find_file(number) == nullptr) continue;
+    segments_[number].is_retained = link_count > 1;
+    if (link_count > 0) continue;
+    co_return scheduler_.stop_with_error(
+        {ErrorCode::IoError,
+         fmt::format("{} was removed or replaced while in use; restore or mount the data "
+                     "directory, or start the node to copy its objects from the other nodes",
+                     (options_.directory / get_file_name(number)).string())});
+  }
 }
 
 void SegmentTable::add_live_bytes(SegmentNumber number, int64_t byte_count) {

@@ -24,6 +24,8 @@ struct Segment {
   uint64_t size_bytes = 0;
   // The total size of the records that the index refers to.
   uint64_t live_bytes = 0;
+  // The file has another link, as in the quarantine, so its removal frees no space.
+  bool is_retained = false;
 };
 
 // The segment files of the log and of the RelocationLog, and the accounting of disk space.
@@ -68,6 +70,12 @@ class SegmentTable {
   uint64_t get_relocation_segment_count() const { return relocation_segment_count_; }
   void raise_relocation_segment_count(uint64_t count);
   Task<void> remove_segments(std::vector<SegmentNumber> numbers);
+  // Frees what the file system has allocated beyond the end of a segment that gets no more writes.
+  void trim_file(SegmentNumber number);
+  // Empties the file of a segment that has had no write. Its writes then extend it.
+  Task<void> free_preallocation(SegmentNumber number);
+  // See Store::check_files().
+  Task<void> check_files();
 
   void add_live_bytes(SegmentNumber number, int64_t byte_count);
   // These two return 0 for a segment that was removed.

@@ -99,7 +99,8 @@ std::vector<SegmentNumber> Checkpointer::list_unused_segments() const {
 
 bool Checkpointer::is_removable_early(SegmentNumber number) const {
   if (captured_relocation_segments_.contains(number) ||
-      state_.unsaved_relocation_segments.contains(number)) {
+      state_.unsaved_relocation_segments.contains(number) ||
+      state_.rebuild_source_segments.contains(number)) {
     return false;
   }
   return is_relocation_segment(number) ? state_.first_replayed_segment > 0

@@ -104,11 +104,14 @@ Task<void> Compactor::merge_index() {
 Compactor::SegmentSurvey Compactor::survey_segments() {
   SegmentSurvey survey;
   double lowest_utilization = 1;
+  const bool has_room_for_second_log =
+      state_.segments.get_available_disk_bytes() > get_used_bytes();
   for (const auto& [number, segment] : checkpointer_.list_reclaimable_segments()) {
     if (segment.live_bytes == 0) {
       survey.unused_bytes += segment.size_bytes;
       damaged_segments_.erase(number);
-    } else if (exceeds_garbage_threshold(segment) && !damaged_segments_.contains(number)) {
+    } else if (exceeds_garbage_threshold(segment) && !damaged_segments_.contains(number) &&
+               (!segment.is_retained || has_room_for_second_log)) {
       survey.garbage_bytes += segment.size_bytes - segment.live_bytes;
       const double utilization = static_cast<double>(segment.live_bytes) / segment.size_bytes;
       if (utilization < lowest_utilization) {

@@ -12,6 +12,11 @@ constexpr Duration kDelayPerMebibyte = 15625us;
 constexpr size_t kObjectsPerStep = 16;
 // Verifying this many index rows counts as one object.
 constexpr size_t kRowsPerObject = 16;
+constexpr Duration kRepairPollInterval = 100ms;
+// Most corrupt objects are repaired within this time, and then need no checkpoint.
+constexpr Duration kMarkSaveDelay = 5s;
+// The pause between two scrubs for unlisted corruption while the listed keys are not repaired.
+constexpr Duration kMaxRepetitionDelay = 1min;
 
 }  // namespace
 
@@ -23,8 +28,34 @@ Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader
       key_scanner_(key_scanner),
       checkpointer_(checkpointer),
       timer_(scheduler),
-      task_(scheduler, [this] { return run_scrub(); }) {
+      task_(scheduler, [this] { return run_scrubs(); }) {
   schedule_scrub();
+  // Release 0.3 saved only the position.
+  state_.scrub.is_running |= state_.scrub.pool != PoolId() || !state_.scrub.key.empty();
+  if (state_.scrub.is_running) task_.request_run();
+}
+
+void Scrubber::request_scrub() {
+  is_scrub_requested_ = true;
+  task_.request_run();
+}
+
+void Scrubber::track_corruption() {
+  const ObjectIndex::State& objects = state_.objects.get_state();
+  if (!mark_save_timer_.is_running() && state_.objects.take_has_new_marks()) {
+    mark_save_timer_.start(kMarkSaveDelay, [this, &objects] {
+      if (!objects.corrupt_keys.empty()) checkpointer_.request_checkpoint();
+    });
+  }
+  if (objects.has_unlisted_corruption && !is_running() &&
+      (objects.corrupt_keys.size() <= state_.options.max_corrupt_key_count / 2 ||
+       get_scrub_age() >= kMaxRepetitionDelay)) {
+    request_scrub();
+  }
+}
+
+bool Scrubber::has_unlisted_corruption() const {
+  return state_.scrub.has_unlisted_corruption || state_.objects.get_state().has_unlisted_corruption;
 }
 
 Duration Scrubber::get_scrub_age() const {
@@ -33,10 +64,26 @@ Duration Scrubber::get_scrub_age() const {
 
 void Scrubber::schedule_scrub() {
   const Duration interval = state_.options.scrub_interval;
-  timer_.start(interval - std::min(interval, get_scrub_age()), [this] { request_scrub(); });
+  timer_.start(interval - std::min(interval, get_scrub_age()), [this] {
+    if (!is_running()) request_scrub();
+  });
 }
 
-Task<void> Scrubber::run_scrub() {
+Task<void> Scrubber::run_scrubs() {
+  if (state_.scrub.is_running) co_await finish_scrub();
+  if (!std::exchange(is_scrub_requested_, false)) co_return;
+  begin_scrub();
+  co_await finish_scrub();
+}
+
+void Scrubber::begin_scrub() {
+  state_.scrub.is_running = true;
+  state_.scrub.has_unlisted_corruption = has_unlisted_corruption();
+  state_.objects.set_unlisted_corruption(false);
+  checkpointer_.request_checkpoint();
+}
+
+Task<void> Scrubber::finish_scrub() {
   timer_.cancel();
   co_await scrub_objects();
   for (const PgId pg : state_.replicas.list_pgs()) co_await verify_rows(pg);
@@ -50,22 +97,37 @@ Task<void> Scrubber::run_scrub() {
 }
 
 Task<void> Scrubber::scrub_objects() {
+  ScrubProgress& progress = state_.scrub;
+  const auto& pgs = state_.objects.get_state().pgs;
   while (true) {
-    const std::vector<IndexedObject> objects = co_await take_next_objects();
-    if (objects.empty()) co_return;
-    uint64_t byte_count = 0;
-    for (const IndexedObject& object : objects) {
-      const Future<> prefetch;
-      state_.objects.prefetch_row(object.pg, object.key, prefetch.get_callback());
-      co_await prefetch;
-      const Future<Result<StoredObject>> read;
-      reader_.read_from_log(object.pg, object.key, {}, ReadSource::Disk, read.get_callback());
-      if (const auto stored = co_await read) byte_count += stored->data.size();
-    }
+    const auto next_pg = pgs.lower_bound(PgId{progress.pool, 0});
+    if (next_pg == pgs.end()) co_return;
+    const PoolId pool = next_pg->first.pool;
+    const KeyRange range{.start_key = pool == progress.pool ? progress.key : ""};
+    KeyScan scan = co_await key_scanner_.scan_keys({pool, range, kObjectsPerStep});
+    const size_t object_count = scan.objects.empty() ? kObjectsPerStep : scan.objects.size();
+    const uint64_t byte_count = co_await read_objects(std::move(scan.objects));
     state_.statistics.scrubbed_bytes += byte_count;
-    co_await sleep_for(scheduler_, std::max<Duration>(kDelayPerObject * objects.size(),
+    // A checkpoint must not save a position after objects that are still unread.
+    progress.pool = scan.next_key ? pool : PoolId{pool.value + 1};
+    progress.key = scan.next_key.value_or("");
+    co_await sleep_for(scheduler_, std::max<Duration>(kDelayPerObject * object_count,
                                                       kDelayPerMebibyte * byte_count / kMiB));
   }
+}
+
+Task<uint64_t> Scrubber::read_objects(std::vector<IndexedObject> objects) {
+  uint64_t byte_count = 0;
+  for (const IndexedObject& object : objects) {
+    while (!state_.objects.can_mark_corrupt()) co_await sleep_for(scheduler_, kRepairPollInterval);
+    const Future<> prefetch;
+    state_.objects.prefetch_row(object.pg, object.key, prefetch.get_callback());
+    co_await prefetch;
+    const Future<Result<StoredObject>> read;
+    reader_.read_from_log(object.pg, object.key, {}, ReadSource::Disk, read.get_callback());
+    if (const auto stored = co_await read) byte_count += stored->data.size();
+  }
+  co_return byte_count;
 }
 
 Task<void> Scrubber::verify_rows(PgId pg) {
@@ -90,22 +152,6 @@ Task<void> Scrubber::scrub_other_files() {
       });
   if (!scrubbed && !has_error_code(scrubbed, ErrorCode::NoSpace)) {
     scheduler_.stop_with_error(scrubbed.error());
-  }
-}
-
-Task<std::vector<IndexedObject>> Scrubber::take_next_objects() {
-  ScrubProgress& progress = state_.scrub;
-  const auto& pgs = state_.objects.get_state().pgs;
-  while (true) {
-    const auto next_pg = pgs.lower_bound(PgId{progress.pool, 0});
-    if (next_pg == pgs.end()) co_return {};
-    const PoolId pool = next_pg->first.pool;
-    const KeyRange range{.start_key = pool == progress.pool ? progress.key : ""};
-    KeyScan scan = co_await key_scanner_.scan_keys({pool, range, kObjectsPerStep});
-    progress.pool = scan.next_key ? pool : PoolId{pool.value + 1};
-    progress.key = scan.next_key.value_or("");
-    if (!scan.objects.empty()) co_return std::move(scan.objects);
-    co_await sleep_for(scheduler_, kDelayPerObject * kObjectsPerStep);
   }
 }
 

@@ -8,31 +8,42 @@ namespace reckon {
 
 // Reads every object and the index once per scrub interval, at a limited rate, so that corruption
 // is found while other holders still have intact copies. Checkpoints save its progress.
+//
+// While the list of corrupt keys is full, a scrub advances only as fast as repairs are attempted.
+// If a key was displaced from the list, the scrub is repeated.
 class Scrubber {
  public:
   Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader, KeyScanner& key_scanner,
            Checkpointer& checkpointer);
 
-  void request_scrub() { task_.request_run(); }
+  // Starts a whole scrub now, or after the one that is running.
+  void request_scrub();
+  // Saves new corruption marks, and starts a scrub for unlisted corruption if one is due.
+  void track_corruption();
+  bool has_unlisted_corruption() const;
   bool is_running() const { return task_.is_running(); }
   Duration get_scrub_age() const;
 
  private:
   void schedule_scrub();
-  Task<void> run_scrub();
+  Task<void> run_scrubs();
+  void begin_scrub();
+  Task<void> finish_scrub();
   Task<void> scrub_objects();
+  // Returns the size of the intact ones.
+  Task<uint64_t> read_objects(std::vector<IndexedObject> objects);
   // Checks the sequence rows against the digests, and the object rows against the sequence rows.
   Task<void> verify_rows(PgId pg);
   Task<void> scrub_other_files();
-  // Returns the next keys and advances the progress past them. Empty at the end of the store.
-  Task<std::vector<IndexedObject>> take_next_objects();
 
   Scheduler& scheduler_;
   StoreState& state_;
   ObjectReader& reader_;
   KeyScanner& key_scanner_;
   Checkpointer& checkpointer_;
+  bool is_scrub_requested_ = false;
   Timer timer_;
+  Timer mark_save_timer_{scheduler_};
   OnDemandTask task_;
 };
 

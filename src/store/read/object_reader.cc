@@ -54,6 +54,10 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
   ObjectRow row = state_.objects.find_row(pg, key).value_or(ObjectRow());
   if (!row.info.exists()) return on_done(StoredObject{std::string(key), std::move(row.info)});
   if (row.info.is_disputed) state_.objects.mark_corrupt(pg, key);
+  if (row.lacks_space) {
+    return on_done(make_error(ErrorCode::Corrupt, "this node had no space for version {} of pg {}",
+                              row.info.sequence, pg));
+  }
   if (row.is_placeholder()) {
     state_.objects.mark_corrupt(pg, key);
     return on_done(make_error(ErrorCode::Corrupt,

@@ -74,8 +74,9 @@ void ReplicaTable::apply_change(Replica& /*replica*/, log_record::InsertCopy& ch
 }
 
 void ReplicaTable::apply_change(Replica& /*replica*/, const log_record::InsertPlaceholder& change) {
-  objects_.insert_version(change.pg, {change.key, change.info}, RecordLocation());
-  objects_.mark_corrupt(change.pg, change.key);
+  objects_.insert_version(change.pg, {change.key, change.info}, RecordLocation(),
+                          change.lacks_space);
+  if (!change.lacks_space) objects_.mark_corrupt(change.pg, change.key);
 }
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::CommitEntries& change) {

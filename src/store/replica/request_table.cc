@@ -8,6 +8,8 @@ namespace reckon {
 namespace {
 
 constexpr Sequence kMaxSequence = std::numeric_limits<Sequence>::max();
+// About 80 KiB. A scan also loads the block after its last row, which must fit in the block cache.
+constexpr size_t kMaxChunkRowCount = 4096;
 
 IndexKey make_chunk_key(PgId pg, Sequence end) {
   return IndexKey(IndexTable::Requests, pg.pool.value, pg.index, end);
@@ -67,8 +69,10 @@ void RequestTable::save_rows(Index& index, PgId pg) {
     if (is_obsolete) index.erase_value(make_chunk_key(pg, end));
     return is_obsolete;
   });
-  const Sequence saved_end = chunk_ends_.empty() ? 0 : chunk_ends_.back();
-  if (const auto rows = list_rows({saved_end, kMaxSequence}, rows_.size()); !rows.empty()) {
+  while (true) {
+    const Sequence saved_end = chunk_ends_.empty() ? 0 : chunk_ends_.back();
+    const std::vector<RequestRow> rows = list_rows({saved_end, kMaxSequence}, kMaxChunkRowCount);
+    if (rows.empty()) break;
     chunk_ends_.push_back(rows.back().sequence);
     index.put_value(make_chunk_key(pg, chunk_ends_.back()), encode_stored(rows).view());
   }

@@ -30,7 +30,7 @@ class RequestTable {
   // Removes the lowest rows for as long as their creation time is below `floor`.
   void expire_rows(ClusterTime floor);
 
-  // Updates the copy of this table in `index`: adds one chunk with the new rows, and erases the
+  // Updates the copy of this table in `index`: adds chunks with the new rows, and erases the
   // chunks whose rows were removed.
   void save_rows(Index& index, PgId pg);
   void load_rows(Index& index, PgId pg);

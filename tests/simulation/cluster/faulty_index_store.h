@@ -49,8 +49,9 @@ class FaultyIndexStore final : public Store {
     store_.install_stage(pg, activation);
   }
   void remove_stages(PgId pg, ActivationId through) override { store_.remove_stages(pg, through); }
-  void insert_placeholder(PgId pg, std::string key, ObjectInfo info) override {
-    store_.insert_placeholder(pg, std::move(key), std::move(info));
+  void insert_placeholder(PgId pg, std::string key, ObjectInfo info,
+                          PlaceholderCause cause) override {
+    store_.insert_placeholder(pg, std::move(key), std::move(info), cause);
   }
   RangeSet list_placeholders(PgId pg) const override { return store_.list_placeholders(pg); }
   void add_claim(PgId pg, SequenceRange range) override { store_.add_claim(pg, range); }
@@ -78,6 +79,7 @@ class FaultyIndexStore final : public Store {
     store_.prefetch_copies(pg, copies, std::move(on_ready));
   }
   void start_scrub() override { store_.start_scrub(); }
+  Task<void> check_files() override { return store_.check_files(); }
   const std::set<std::pair<PgId, std::string>>& get_corrupt_keys() const override {
     return store_.get_corrupt_keys();
   }

@@ -189,7 +189,8 @@ TEST_F(StoreMaintenanceTest, PlaceholdersAreListedForRepairInTurnUntilTheyAreRep
   std::vector<StoredObject> objects;
   for (Sequence sequence = 1; sequence <= 3; ++sequence) {
     objects.push_back(make_test_object(std::to_string(sequence), sequence, 100));
-    get_store().insert_placeholder(kTestPg, objects.back().key, objects.back().info);
+    get_store().insert_placeholder(kTestPg, objects.back().key, objects.back().info,
+                                   PlaceholderCause::Corruption);
   }
   force_checkpoint();
   ASSERT_TRUE(restart_store());

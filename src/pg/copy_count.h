@@ -1,0 +1,18 @@
+#pragma once
+
+// Counts the copies of a pg's history from the holders in its record.
+
+#include "protocol/pg_record.h"
+
+namespace reckon {
+
+// Returns the fewest holders, other than `self`, that are up and have any one part of `ranges`.
+size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, StoreId self,
+                                const RangeSet& ranges);
+
+// Returns whether a substitute must copy `missing` although two live holders have it: the return of
+// the absent nodes would not restore every copy, or a former member awaits its release.
+bool needs_substitute_copy(const ClusterMap& map, PgId pg, const PgRecord& record,
+                           const RangeSet& missing);
+
+}  // namespace reckon

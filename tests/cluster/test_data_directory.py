@@ -1,0 +1,93 @@
+"""Data directories that other programs or users have used, change or read."""
+
+import os
+import shutil
+import stat
+from pathlib import Path
+
+import pytest
+
+from harness.processes import ExitCode, run_command, wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster("--set=store.checkpoint_interval=1MiB", monitor_count=1, node_count=3)
+
+
+def read_command_line(cluster, daemon, directory):
+    """Returns the command line of `daemon`, with `directory` as its data directory."""
+    command = Path(f"/proc/{cluster.get_pid(daemon)}/cmdline").read_text().split("\0")[:-1]
+    return [word.replace(str(cluster.get_data_directory(daemon)), str(directory))
+            for word in command]
+
+
+def test_new_node_refuses_a_directory_with_files_that_it_would_overwrite(cluster, tmp_path):
+    for index, name in enumerate(["quarantine/2026/film", "index/000001.log", "reserve", "pid"]):
+        path = tmp_path / f"disk-{index}" / name
+        path.parent.mkdir(parents=True)
+        path.write_bytes(contents := os.urandom(1000))
+        command = read_command_line(cluster, cluster.nodes[0], tmp_path / f"disk-{index}")
+        assert b"would overwrite" in run_command(*command, expected_exit_code=ExitCode.USAGE).stderr
+        assert path.read_bytes() == contents
+
+
+def test_daemon_refuses_a_directory_of_the_other_role(cluster, tmp_path):
+    node, monitor = cluster.nodes[0], cluster.monitors[0]
+    commands = {owner: read_command_line(cluster, daemon, cluster.get_data_directory(owner))
+                for daemon, owner in [(node, monitor), (monitor, node)]}
+    cluster.kill_daemons([node, monitor])
+    for owner, command in commands.items():
+        result = run_command(*command, expected_exit_code=ExitCode.USAGE)
+        assert f"belongs to a {owner.role}" in result.stderr.decode()
+
+
+def test_removal_of_the_quarantine_keeps_files_of_other_programs(cluster):
+    node = cluster.nodes[0]
+    directory = cluster.get_data_directory(node)
+    cluster.kill_daemons([node])
+    paths = [directory / name for name in ["index.html", "store-list", "quarantine/2026/film"]]
+    for path in [*paths, *directory.glob("store-identity*")]:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(b"other contents")
+    cluster.start_daemons([node])
+    wait_until(lambda: "because every pg" in cluster.get_log_path(node).read_text(), "the removal")
+    assert all(path.exists() for path in paths)
+
+
+def test_only_the_owner_can_read_the_index(cluster, python_client):
+    node = cluster.nodes[0]
+    index_path = cluster.get_data_directory(node) / "index"
+    python_client.put("default", "key", os.urandom(3 << 20))
+    wait_until(lambda: cluster.read_metric(node, "store_checkpoints"), "a checkpoint")
+    assert stat.S_IMODE(index_path.stat().st_mode) == 0o700
+
+    cluster.kill_daemons([node])
+    index_path.chmod(0o755)
+    cluster.start_daemons([node])
+    cluster.wait_until_joined([node])
+    assert stat.S_IMODE(index_path.stat().st_mode) == 0o700
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_node_exits_without_its_segment_and_is_repaired(cluster, python_client, is_replaced):
+    objects = {f"key-{index}": os.urandom(100_000) for index in range(60)}
+    for key, data in objects.items():
+        python_client.put("default", key, data)
+    node, *other_nodes = cluster.nodes
+    wait_until(lambda: cluster.read_metric(node, "store_checkpoints"), "a checkpoint")
+    path = min(cluster.get_data_directory(node).glob("segment-*"))
+    if is_replaced:
+        os.replace(shutil.copy(path, cluster.directory), path)
+    else:
+        path.unlink()
+    wait_until(lambda: "was removed or replaced" in cluster.get_log_path(node).read_text(),
+               "the node to exit")
+
+    cluster.start_daemons([node])
+    cluster.wait_until_healthy()
+    wait_until(lambda: cluster.read_metric(node, "store_corrupt_objects") == 0, "the repair")
+    cluster.wait_until_healthy()
+    cluster.kill_daemons(other_nodes)
+    for key, data in objects.items():
+        assert python_client.get("default", key, timeout=60) == data

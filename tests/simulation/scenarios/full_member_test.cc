@@ -1,0 +1,133 @@
+// A member that is full, or becomes full, while it lacks a part of the history.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+class FullMember : public Scenario {
+ protected:
+  static constexpr size_t kValueSize = 16 * kKiB;
+
+  FullMember()
+      : Scenario([](ClusterOptions& options) {
+          options.store.max_segment_bytes = 128 * kKiB;
+          options.client.chunk_size = kValueSize;
+          options.node.pg.chunk_grace_period = 1s;
+          options.node.pg.upload_scan_interval = 3s;
+          options.node.pg.idle_copy_page_bytes = 32 * kKiB;
+        }) {}
+
+  void SetUp() override {
+    c.crash();
+    c.get_disk().get_options().capacity_bytes = 4 * kMiB;
+    start_member();
+  }
+
+  void stop_member() {
+    c.crash();
+    wait_for_activation({a, b, d});
+  }
+
+  void start_member() {
+    c.start();
+    wait_for_activation({a, b, c});
+  }
+
+  bool is_member_full() const { return c.get_store()->get_usage().is_full; }
+
+  // Returns the number of objects.
+  int fill_member() {
+    int object_count = 0;
+    // Compaction frees a little space after the first refusals.
+    for (; !is_member_full(); cluster.run_for(5s)) {
+      while (run_mutation(a, make_put(fmt::format("old{}", object_count), value)) == "applied") {
+        ++object_count;
+      }
+    }
+    return object_count;
+  }
+
+  void put_objects(std::string_view prefix, int object_count, const std::string& contents) {
+    for (int index = 0; index < object_count; ++index) {
+      put_value(a, fmt::format("{}{}", prefix, index), contents);
+    }
+  }
+
+  void delete_objects(std::string_view prefix, int object_count) {
+    for (int index = 0; index < object_count; ++index) {
+      ASSERT_EQ(run_mutation(a, make_delete(fmt::format("{}{}", prefix, index))), "applied");
+    }
+  }
+
+  void expect_recovery() {
+    wait_for_convergence();
+    wait_until([&] { return !is_member_full(); });
+    cluster.run_for(5s);
+    put_value(a, "key", "value");
+    EXPECT_EQ(count_events("store_corrupt_object_found"), 0);
+  }
+
+  const std::string value = std::string(kValueSize, 'x');
+};
+
+TEST_F(FullMember, AppliesMissedDeletions) {
+  const int object_count = fill_member();
+  stop_member();
+  delete_objects("old", object_count);
+  start_member();
+  expect_recovery();
+}
+
+TEST_F(FullMember, ReachesDeletionsBelowObjectsThatFillIt) {
+  put_objects("old", 150, value);
+  stop_member();
+  delete_objects("old", 150);
+  put_objects("new", 150, value);
+  start_member();
+  expect_recovery();
+}
+
+TEST_F(FullMember, AppliesMissedOverwrites) {
+  const int object_count = fill_member();
+  stop_member();
+  put_objects("old", object_count, value.substr(kValueSize / 2));
+  start_member();
+  expect_recovery();
+}
+
+TEST_F(FullMember, ReachesDeletionsBelowMoreKeysThanItsReserveHolds) {
+  const int object_count = fill_member();
+  stop_member();
+  delete_objects("old", object_count);
+  put_objects(std::string(500, 'k'), 500, "value");
+  start_member();
+  expect_recovery();
+}
+
+TEST_F(FullMember, ServesObjectsThatDoNotFitAndKeepsTheirHolder) {
+  fill_member();
+  stop_member();
+  put_objects("new", 100, value);
+  start_member();
+  cluster.run_for(30s);
+  EXPECT_EQ(read_value(c, "new0"), value);
+  EXPECT_NE(get_record().find_holder(d.get_store()->get_store_id()), nullptr);
+  EXPECT_EQ(c.get_store()->get_statistics().corrupt_object_count, 0);
+  delete_objects("old", 150);
+  expect_recovery();
+}
+
+TEST_F(FullMember, ConfirmsTheCollectionOfChunks) {
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_TRUE(
+      cluster.wait_for(cluster.get_history().put_object(client, {"large"}, 150 * kValueSize)));
+  stop_member();
+  ASSERT_EQ(run_mutation(a, make_delete("large")), "applied");
+  put_objects("new", 150, value);
+  start_member();
+  expect_recovery();
+}
+
+}  // namespace
+}  // namespace reckon::simulation
