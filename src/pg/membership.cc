@@ -166,7 +166,10 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
   if (!request.activation.is_writable(context_.map->find_pool(request.pg.pool)->replica_count)) {
     RECKON_COUNT_EVENT("pg_read_only_staged");
     staged_->undecided_keys.emplace();
-    for (const LogEntry& entry : request.tail) staged_->undecided_keys->insert(entry.object.key);
+    for (const LogEntry& entry : request.tail) {
+      if (entry.outcome != MutationOutcome::Applied) continue;
+      staged_->undecided_keys->insert(entry.object.key);
+    }
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "pg/holder_client.h"
 #include "pg/member_listing.h"
+#include "pg/undecided_keys.h"
 #include "protocol/monitor_messages.h"
 
 namespace reckon {
@@ -32,9 +33,6 @@ PgHost::PgHost(Member self, const PgOptions& options, Scheduler& scheduler, Mess
   for (const PgId id : store.list_pgs()) pgs_.get_or_create_pg(id);
   messenger.register_handler<FindObjectRequest>({Role::Monitor},
                                                 std::bind_front(&PgHost::handle_find_object, this));
-  messenger.register_handler<SampleUsageRequest>(
-      {Role::Monitor},
-      [this](SampleUsageRequest, const auto& responder) { responder.send_reply(sample_usage()); });
   maintenance_task_.spawn(run_maintenance());
   store.set_marker_listener([this](PgId pg, std::string_view key, bool exists) {
     const auto directory = upload_directories_.find(pg.pool);
@@ -145,21 +143,6 @@ void PgHost::handle_find_object(FindObjectRequest request, Responder<ListResult>
             });
 }
 
-SampleUsageRequest::Reply PgHost::sample_usage() const {
-  SampleUsageRequest::Reply samples;
-  for (const PoolInfo& pool : context_.map->get_pools()) {
-    if (pool.quota_bytes == 0) continue;
-    for (const PgId id : pgs_.list_pool_pgs(pool.id)) {
-      const ActiveMember* const member = pgs_.find_pg(id)->get_membership().get_active_member();
-      if (member != nullptr && member->get_context().has_whole_history()) {
-        const PgContents contents = context_.store.get_contents(id);
-        samples[id.pool] += {1, contents.usage.size_bytes + contents.upload_bytes};
-      }
-    }
-  }
-  return samples;
-}
-
 bool PgHost::is_quiescent(PgId id) const {
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_primary() || !pg->is_active()) return false;
@@ -171,15 +154,32 @@ bool PgHost::is_quiescent(PgId id) const {
 
 Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
   std::vector<Future<Result<PgView>>> barriers;
+  const auto undecided_keys = std::make_shared<KeySet>();
   for (const uint32_t index : request.pg_indexes) {
     const PgId id{request.pool, index};
     if (pgs_.find_pg(id) == nullptr) continue;
-    pass_read_barrier(id, std::string(kAllKeys), barriers.emplace_back().get_callback());
+    pass_read_barrier(
+        id, std::string(kAllKeys),
+        [this, id, undecided_keys, barrier = barriers.emplace_back()](Result<PgView> view) {
+          if (view) {
+            ActiveMember& member = *pgs_.find_pg(id)->get_membership().get_active_member();
+            undecided_keys->merge(
+                member.get_read_barrier().get_undecided_keys().value_or(KeySet()));
+          }
+          barrier.get_callback()(std::move(view));
+        });
   }
   std::vector<PgView> views;
   for (const auto& barrier : barriers) {
     if (Result<PgView> view = co_await barrier) views.push_back(std::move(*view));
   }
+  Result<ListResult> result = co_await list_from_views(request, std::move(views));
+  RECKON_CO_RETURN_IF_ERROR(result);
+  co_return truncate_at_undecided_key(request, *undecided_keys, std::move(*result));
+}
+
+Task<Result<ListResult>> PgHost::list_from_views(const ListRequest& request,
+                                                 std::vector<PgView> views) {
   if (request.lists_uploads) {
     std::shared_ptr<UploadDirectory> directory = upload_directories_[request.pool];
     if (!directory) {
@@ -188,7 +188,7 @@ Task<Result<ListResult>> PgHost::list_after_barriers(ListRequest request) {
     }
     co_return co_await directory->list_keys(request, std::move(views));
   }
-  co_return co_await list_member_keys(context_, std::move(request), std::move(views));
+  co_return co_await list_member_keys(context_, request, std::move(views));
 }
 
 void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done) {

@@ -4,8 +4,8 @@
 #include "pg/peer_dispatcher.h"
 #include "pg/scrub_service.h"
 #include "pg/upload_directory.h"
+#include "pg/usage_sampler.h"
 #include "protocol/list_messages.h"
-#include "protocol/quota_messages.h"
 
 namespace reckon {
 
@@ -59,8 +59,8 @@ class PgHost {
   // Returns whether this node is the primary of `id`, and no write that it has accepted can still
   // commit.
   bool is_quiescent(PgId id) const;
-  SampleUsageRequest::Reply sample_usage() const;
   Task<Result<ListResult>> list_after_barriers(ListRequest request);
+  Task<Result<ListResult>> list_from_views(const ListRequest& request, std::vector<PgView> views);
   tl::unexpected<Error> make_ownership_error(PgId id, std::string_view role) const;
   Task<void> run_maintenance();
   void maintain_pg(PgId id);
@@ -71,6 +71,7 @@ class PgHost {
   PgTable pgs_;
   PeerDispatcher dispatcher_;
   ScrubService scrub_service_;
+  UsageSampler usage_sampler_{context_, pgs_};
   // Of the pools whose uploads were listed recently.
   std::map<PoolId, std::shared_ptr<UploadDirectory>> upload_directories_;
   // As in DamageReport.

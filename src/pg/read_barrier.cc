@@ -9,9 +9,7 @@ ReadBarrier::ReadBarrier(ActivationContext& context, std::optional<KeySet> undec
 
 bool ReadBarrier::is_open(std::string_view key) const {
   if (!context_.node.services.has_read_lease()) return false;
-  if (undecided_keys_) {
-    return key == kAllKeys ? undecided_keys_->empty() : !undecided_keys_->contains(key);
-  }
+  if (undecided_keys_) return !undecided_keys_->contains(key);
   if (context_.is_primary()) return true;
   // The primary may already have acknowledged an entry that is pending here.
   return key == kAllKeys ? context_.replica.get_state().pending.empty()

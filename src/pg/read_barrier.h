@@ -6,7 +6,7 @@
 
 namespace reckon {
 
-// Stands for every key of a pg. No stored key is empty.
+// Stands for every key of a pg, except the undecided ones. No stored key is empty.
 inline constexpr std::string_view kAllKeys;
 
 using KeySet = std::set<std::string, std::less<>>;
@@ -22,8 +22,11 @@ class ReadBarrier {
   // Returns whether a read of `key` can pass without a message.
   bool is_open(std::string_view key) const;
 
-  // For a read that cannot. Unless a late lease covers it, the primary has every member confirm the
-  // activation. Another member asks only the primary, on the connection of its appends
+  // Set in a read-only activation.
+  const std::optional<KeySet>& get_undecided_keys() const { return undecided_keys_; }
+
+  // For a read that is_open() refuses. Unless a late lease covers it, the primary has every member
+  // confirm the activation. Another member asks only the primary, on the connection of its appends
   // (journal/read-paths.md). Concurrent reads share a round.
   void confirm_activation(Callback<Result<void>> on_done);
 

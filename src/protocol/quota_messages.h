@@ -19,11 +19,25 @@ struct UsageSample {
   }
 };
 
-// From the monitor leader to a storage node. The reply has only the pools with a quota, and nothing
-// per pg, so that the leader's work does not grow with the pg count.
+// From the monitor leader to a storage node, below feature level 4. The reply has only the pools
+// with a quota.
 struct SampleUsageRequest {
   static constexpr MessageType kType{316};
   using Reply = std::map<PoolId, UsageSample>;
+};
+
+struct PgUsage {
+  // What counts toward the quota.
+  uint64_t size_bytes = 0;
+  // See PgContents.
+  uint64_t overhead_bytes = 0;
+};
+
+// Replaces SampleUsageRequest at feature level 4. A pg is in the reply of its primary or, while
+// that lacks a part of the history, in those of the members that have all of it.
+struct SamplePgUsageRequest {
+  static constexpr MessageType kType{730};
+  using Reply = std::vector<std::pair<PgId, PgUsage>>;
 };
 
 }  // namespace reckon

@@ -1,5 +1,6 @@
 #include "monitor/pools/quota_enforcer.h"
 
+#include "map/feature_level.h"
 #include "monitor/admin/names.h"
 #include "monitor/node_caller.h"
 
@@ -8,15 +9,19 @@ namespace {
 
 // A node that has failed is marked down before it misses this many samples.
 constexpr size_t kStaleSampleCount = 2;
-
-// Scaling the mean replica to the pg count is exact if every pg has equally many in `sample`.
-bool has_reached_quota(const PoolInfo& pool, UsageSample sample) {
-  return pool.quota_bytes > 0 &&
-         static_cast<double>(sample.size_bytes) * pool.pg_count >=
-             static_cast<double>(pool.quota_bytes) * static_cast<double>(sample.replica_count);
-}
+// Keys, metadata and manifests may take as much as the quota, and at least this.
+constexpr uint64_t kMinOverheadLimitBytes = 16 * kMiB;
 
 }  // namespace
+
+bool QuotaEnforcer::PoolUsage::has_reached_quota(const PoolInfo& pool) const {
+  // Pgs without a sample can keep a pool full, but cannot make it full.
+  const double share = pool.has_reached_quota ? coverage : 1;
+  return pool.quota_bytes > 0 &&
+         (size_bytes >= share * static_cast<double>(pool.quota_bytes) ||
+          overhead_bytes >=
+              share * static_cast<double>(std::max(pool.quota_bytes, kMinOverheadLimitBytes)));
+}
 
 QuotaEnforcer::QuotaEnforcer(const MonitorContext& context, ChangeExecutor& changes)
     : context_(context), changes_(changes) {
@@ -37,55 +42,97 @@ Task<void> QuotaEnforcer::enforce_quotas() {
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.quota_interval);
     const MapPointer map = context_.state.get_map();
+    std::erase_if(pg_usage_, [&](const auto& entry) {
+      const PoolInfo* const pool = map->find_pool(entry.first);
+      return pool == nullptr || pool->quota_bytes == 0;
+    });
     if (std::ranges::none_of(map->get_pools(), &PoolInfo::quota_bytes)) {
       missed_sample_counts_.clear();
       continue;
     }
-    const SampleUsageRequest::Reply samples = co_await collect_samples(map);
-    for (const auto& [id, sample] : samples) {
+    Task<std::map<PoolId, PoolUsage>> measurement =
+        map->get_feature_level() < kRelease04FeatureLevel ? estimate_usage(map)
+                                                          : measure_usage(map);
+    const std::map<PoolId, PoolUsage> usage_by_pool = co_await measurement;
+    for (const auto& [id, usage] : usage_by_pool) {
       const PoolInfo* const pool = context_.state.get_map()->find_pool(id);
-      if (pool != nullptr && pool->has_reached_quota != has_reached_quota(*pool, sample)) {
-        co_await update_pool(*pool, sample);
+      if (pool != nullptr && pool->has_reached_quota != usage.has_reached_quota(*pool)) {
+        co_await update_pool(*pool, usage);
       }
     }
   }
 }
 
-Task<void> QuotaEnforcer::update_pool(PoolInfo pool, UsageSample sample) {
+Task<void> QuotaEnforcer::update_pool(PoolInfo pool, PoolUsage usage) {
   std::string description =
       fmt::format("pool {} {} its quota", describe_pool(*context_.state.get_map(), pool.id),
                   pool.has_reached_quota ? "is below" : "has reached");
   const auto edit = [&](StateDraft& draft) -> Result<void> {
     Result<PoolInfo> current_pool = draft.get_map().get_pool(pool.id);
     RECKON_RETURN_IF_ERROR(current_pool);
-    current_pool->has_reached_quota = has_reached_quota(*current_pool, sample);
+    current_pool->has_reached_quota = usage.has_reached_quota(*current_pool);
     return draft.edit_map().update_pool(*current_pool);
   };
   std::ignore =
       co_await changes_.commit_edit({changes_.generate_change_id()}, std::move(description), edit);
 }
 
-Task<SampleUsageRequest::Reply> QuotaEnforcer::collect_samples(MapPointer map) {
+Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(MapPointer map) {
+  const auto replies = co_await collect_samples<SamplePgUsageRequest>(map);
+  for (const SamplePgUsageRequest::Reply& samples : replies) {
+    for (const auto& [pg, usage] : samples) pg_usage_[pg.pool][pg.index] = usage;
+  }
+  std::map<PoolId, PoolUsage> totals;
+  for (const PoolInfo& pool : map->get_pools()) {
+    if (!pg_usage_.contains(pool.id)) continue;
+    PoolUsage& total = totals[pool.id];
+    total.coverage = static_cast<double>(pg_usage_.at(pool.id).size()) / pool.pg_count;
+    for (const auto& [index, usage] : pg_usage_.at(pool.id)) {
+      total.size_bytes += static_cast<double>(usage.size_bytes);
+      total.overhead_bytes += static_cast<double>(usage.overhead_bytes);
+    }
+  }
+  co_return totals;
+}
+
+// Scaling the mean replica to the pg count is exact if every pg has equally many in the samples.
+Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::estimate_usage(MapPointer map) {
+  const auto replies = co_await collect_samples<SampleUsageRequest>(map);
+  SampleUsageRequest::Reply sums;
+  for (const SampleUsageRequest::Reply& samples : replies) {
+    for (const auto& [id, sample] : samples) sums[id] += sample;
+  }
+  std::map<PoolId, PoolUsage> estimates;
+  for (const PoolInfo& pool : map->get_pools()) {
+    const UsageSample& sum = sums[pool.id];
+    if (sum.replica_count == 0) continue;
+    estimates[pool.id].size_bytes = static_cast<double>(sum.size_bytes) * pool.pg_count /
+                                    static_cast<double>(sum.replica_count);
+  }
+  co_return estimates;
+}
+
+template <typename Request>
+Task<std::vector<typename Request::Reply>> QuotaEnforcer::collect_samples(MapPointer map) {
   TaskScope scope;
-  std::map<NodeId, Future<Result<SampleUsageRequest::Reply>>> calls;
+  std::map<NodeId, Future<Result<typename Request::Reply>>> calls;
   for (const NodeInfo& node : map->get_nodes()) {
     if (!map->get_liveness(node.id).is_up) continue;
-    calls[node.id] =
-        start_task(scope, call_node(context_, {node.id, node.address}, SampleUsageRequest{},
-                                    {context_.options.quota_interval}));
+    calls[node.id] = start_task(scope, call_node(context_, {node.id, node.address}, Request{},
+                                                 {context_.options.quota_interval}));
   }
-  SampleUsageRequest::Reply totals;
+  std::vector<typename Request::Reply> replies;
   std::map<NodeId, size_t> missed_counts;
   for (const auto& [node_id, call] : calls) {
-    const Result<SampleUsageRequest::Reply> samples = co_await call;
+    Result<typename Request::Reply> samples = co_await call;
     if (!samples) {
       missed_counts[node_id] = missed_sample_counts_[node_id] + 1;
       continue;
     }
-    for (const auto& [id, sample] : *samples) totals[id] += sample;
+    replies.push_back(std::move(*samples));
   }
   missed_sample_counts_ = std::move(missed_counts);
-  co_return totals;
+  co_return replies;
 }
 
 }  // namespace reckon

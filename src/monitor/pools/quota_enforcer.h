@@ -15,14 +15,31 @@ class QuotaEnforcer {
   std::vector<std::string> list_warnings() const;
 
  private:
+  // Floating point, so that no sum overflows.
+  struct PoolUsage {
+    double size_bytes = 0;
+    double overhead_bytes = 0;
+    // The fraction of the pool's pgs that the sums cover.
+    double coverage = 1;
+
+    bool has_reached_quota(const PoolInfo& pool) const;
+  };
+
   Task<void> enforce_quotas();
-  Task<void> update_pool(PoolInfo pool, UsageSample sample);
-  Task<SampleUsageRequest::Reply> collect_samples(MapPointer map);
+  Task<void> update_pool(PoolInfo pool, PoolUsage usage);
+  Task<std::map<PoolId, PoolUsage>> measure_usage(MapPointer map);
+  // For nodes of release 0.3.
+  Task<std::map<PoolId, PoolUsage>> estimate_usage(MapPointer map);
+  // Returns the replies of the nodes that are up and answer in time.
+  template <typename Request>
+  Task<std::vector<typename Request::Reply>> collect_samples(MapPointer map);
 
   const MonitorContext& context_;
   ChangeExecutor& changes_;
   // For each node that is up, how many of the latest samples it has missed, if any.
   std::map<NodeId, size_t> missed_sample_counts_;
+  // The last sample of each pg, by pool and pg index.
+  std::map<PoolId, std::map<uint32_t, PgUsage>> pg_usage_;
   TaskScope tasks_;
 };
 

@@ -1,0 +1,16 @@
+# REC-5: a drain never ended while a rack was down
+
+**Found by.** The model tester of replication.
+
+**Cause.** A former holder is released once every member has the history, and a substitute never copied it.
+
+**Fix.** A substitute copies the history while a running former member awaits its release. That also frees space
+after `node reweight`, `map balance` and the addition of a server.
+
+**Rejected.** Counting the absent node in the release needs no copy, but gives up a running copy for one on a disk
+that may never return. It also changes the replicated state machine, so it would wait for `cluster finalize`.
+
+**Cost.** During an outage, each pg that moves and also has a substitute is copied twice. The absent node is
+released from those pgs, and copies what it missed when it returns.
+
+**Test.** `SubstituteCopy.LetsADrainEnd`.

@@ -1,0 +1,126 @@
+#include "pg/usage_sampler.h"
+
+#include "protocol/large_object.h"
+
+namespace reckon {
+namespace {
+
+bool has_recorded_history(const PgRecord& record, const Member& member) {
+  const Holder* const holder = record.find_holder(member.store_id);
+  return record.writable.find_member(member.store_id) != nullptr && holder != nullptr &&
+         holder->ranges.get_prefix_end() >= record.writable.start_after;
+}
+
+}  // namespace
+
+UsageSampler::UsageSampler(PgContext& context, PgTable& pgs) : context_(context), pgs_(pgs) {
+  context.messenger.register_handler<SampleUsageRequest>(
+      {Role::Monitor},
+      [this](SampleUsageRequest, const auto& responder) { responder.send_reply(sample_pools()); });
+  context.messenger.register_handler<SamplePgUsageRequest>(
+      {Role::Monitor},
+      [this](SamplePgUsageRequest, const auto& responder) { responder.send_reply(sample_pgs()); });
+}
+
+std::vector<const ActivationContext*> UsageSampler::list_complete_activations() const {
+  std::vector<const ActivationContext*> activations;
+  for (const PoolInfo& pool : context_.map->get_pools()) {
+    if (pool.quota_bytes == 0) continue;
+    for (const PgId id : pgs_.list_pool_pgs(pool.id)) {
+      const ActiveMember* const member = pgs_.find_pg(id)->get_membership().get_active_member();
+      if (member != nullptr && member->get_context().has_whole_history()) {
+        activations.push_back(&member->get_context());
+      }
+    }
+  }
+  return activations;
+}
+
+SampleUsageRequest::Reply UsageSampler::sample_pools() const {
+  SampleUsageRequest::Reply samples;
+  for (const ActivationContext* const active : list_complete_activations()) {
+    const PgContents contents = context_.store.get_contents(active->get_pg());
+    samples[active->get_pg().pool] += {1, contents.usage.size_bytes + contents.upload_bytes};
+  }
+  return samples;
+}
+
+SamplePgUsageRequest::Reply UsageSampler::sample_pgs() {
+  const MonotonicTime now = context_.scheduler.get_time();
+  std::erase_if(collection_deadlines_, [&](const auto& entry) { return entry.second < now; });
+  SamplePgUsageRequest::Reply samples;
+  std::map<PgId, uint64_t> delayed_upload_bytes;
+  for (const ActivationContext* const active : list_complete_activations()) {
+    const PgId pg = active->get_pg();
+    if (!active->is_primary() &&
+        has_recorded_history(active->replica.get_record(), active->activation.members.front())) {
+      continue;
+    }
+    PgContents contents = context_.store.get_contents(pg);
+    if (track_collection_delay(*active) && contents.upload_bytes > 0) {
+      delayed_upload_bytes[pg] = contents.upload_bytes;
+      // Until the first measurement, the leader keeps the pg's last sample.
+      if (!uncollected_bytes_.contains(pg)) continue;
+      contents.upload_bytes -= std::min(contents.upload_bytes, uncollected_bytes_.at(pg));
+    }
+    samples.emplace_back(
+        pg, PgUsage{contents.usage.size_bytes + contents.upload_bytes, contents.overhead_bytes});
+  }
+  if (measurement_task_.get_task_count() == 0) {
+    measurement_task_.spawn(measure_uncollected_bytes(std::move(delayed_upload_bytes)));
+  }
+  return samples;
+}
+
+bool UsageSampler::track_collection_delay(const ActivationContext& active) {
+  const PgRecord& record = active.replica.get_record();
+  const MonotonicTime now = context_.scheduler.get_time();
+  const Duration catch_up_duration = context_.options.upload_scan_interval;
+  if (record.read_only ||
+      !std::ranges::all_of(active.activation.members,
+                           std::bind_front(has_recorded_history, std::cref(record)))) {
+    collection_deadlines_[active.get_pg()] = now + catch_up_duration;
+  }
+  // This node may have been absent while the collection waited.
+  return collection_deadlines_.contains(active.get_pg()) ||
+         (active.activation.start_after > 0 && now < active.start_time + catch_up_duration);
+}
+
+Task<void> UsageSampler::measure_uncollected_bytes(std::map<PgId, uint64_t> upload_bytes) {
+  std::set<PoolId> pools;
+  for (const auto& [pg, byte_count] : upload_bytes) pools.insert(pg.pool);
+  std::vector<std::pair<PgId, UploadKeys>> open_uploads;
+  const auto add_upload = [&](const IndexedObject& marker) {
+    const std::optional<UploadKeys> keys = UploadKeys::parse_key(marker.key);
+    if (keys && upload_bytes.contains(marker.pg)) open_uploads.emplace_back(marker.pg, *keys);
+  };
+  for (const PoolId pool : pools) {
+    co_await visit_keys(pool, std::string(1, static_cast<char>(KeySpace::Upload)), add_upload);
+  }
+  std::map<PgId, uint64_t> open_bytes;
+  const auto add_chunk = [&](const IndexedObject& chunk) {
+    if (chunk.info.kind == ObjectKind::Inline) open_bytes[chunk.pg] += chunk.info.size_bytes;
+  };
+  for (const auto& [pg, keys] : open_uploads) {
+    co_await visit_keys(pg.pool, keys.make_chunk_prefix(), add_chunk);
+  }
+  for (auto& [pg, byte_count] : upload_bytes) {
+    // Uploads may have grown or completed during the scan.
+    byte_count = std::min(byte_count, context_.store.get_contents(pg).upload_bytes);
+    byte_count -= std::min(byte_count, open_bytes[pg]);
+  }
+  uncollected_bytes_ = std::move(upload_bytes);
+}
+
+Task<void> UsageSampler::visit_keys(PoolId pool, std::string prefix,
+                                    Callback<IndexedObject> visit_key) {
+  for (std::optional<std::string> start_key = prefix; start_key;) {
+    co_await sleep_for(context_.scheduler, 0s);
+    const KeyScanRequest request{pool, {prefix, *start_key}};
+    KeyScan scan = co_await context_.store.scan_keys(request);
+    for (IndexedObject& object : scan.objects) visit_key(std::move(object));
+    start_key = std::move(scan.next_key);
+  }
+}
+
+}  // namespace reckon

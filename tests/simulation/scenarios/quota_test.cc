@@ -1,0 +1,103 @@
+#include "client/multipart.h"
+#include "client/stream_writer.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace reckon::simulation {
+namespace {
+
+constexpr size_t kQuotaChunkSize = 10 * kKiB;
+
+bool is_pool_full(SimulatedCluster& cluster) {
+  return cluster.get_latest_map()->get_pools().front().has_reached_quota;
+}
+
+void set_pool_quota(SimulatedCluster& cluster, uint64_t quota_bytes) {
+  const UpdatePoolRequest request{.pool = cluster.get_latest_map()->get_pools().front().id,
+                                  .quota_bytes = quota_bytes};
+  ASSERT_TRUE(cluster.wait_for(cluster.call_admin(request)));
+  cluster.run_for(5s);
+}
+
+class DegradedQuota : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int index = 0; index < 100; ++index) ASSERT_TRUE(put_object(std::to_string(index), 20));
+  }
+
+  bool put_object(const std::string& key, size_t size) {
+    return cluster.wait_for(cluster.get_history().put_object(client, {key}, size)).has_value();
+  }
+
+  // Crashes a node that is, or is not, a member of the pg of "large".
+  SimulatedNode& crash_node(bool is_member) {
+    const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("large"));
+    NodeId id = members.front();
+    while (!is_member && std::ranges::count(members, id) > 0) id.value = (id.value + 1) % 4;
+    cluster.get_node(id).crash();
+    cluster.run_for(10s);
+    return cluster.get_node(id);
+  }
+
+  CheckedCluster cluster{1,
+                         {.node_count = 4,
+                          .rack_count = 4,
+                          .pool = {.name = "default", .pg_count = 16},
+                          .client = {.chunk_size = kQuotaChunkSize}}};
+  SimulatedClient& client = cluster.add_client();
+};
+
+TEST_F(DegradedQuota, PoolBelowItsQuotaTakesPuts) {
+  ASSERT_TRUE(put_object("large", 90 * kQuotaChunkSize));
+  set_pool_quota(cluster, 100 * kQuotaChunkSize);
+  crash_node(/*is_member=*/false);
+  EXPECT_TRUE(put_object("key", 20));
+}
+
+TEST_F(DegradedQuota, PoolAboveItsQuotaStaysFull) {
+  ASSERT_TRUE(put_object("large", 102 * kQuotaChunkSize));
+  set_pool_quota(cluster, 100 * kQuotaChunkSize);
+  crash_node(/*is_member=*/true);
+  EXPECT_TRUE(is_pool_full(cluster));
+}
+
+TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsDoNotCount) {
+  set_pool_quota(cluster, 20 * kQuotaChunkSize);
+  SimulatedNode& primary = crash_node(/*is_member=*/true);
+  for (int count = 0; count < 60; ++count) {
+    ASSERT_TRUE(put_object("large", 2 * kQuotaChunkSize)) << count;
+    if (count == 30) primary.start();
+    cluster.run_for(1s);
+  }
+}
+
+TEST_F(DegradedQuota, OpenUploadCounts) {
+  set_pool_quota(cluster, 20 * kQuotaChunkSize);
+  crash_node(/*is_member=*/true);
+  RequestRouter& router = client.get_core().get_router();
+  StreamWriter writer(
+      router, cluster.wait_for(create_upload(router, {"default", "large"}, {})).value(), 1, 30s);
+  ASSERT_TRUE(
+      cluster.wait_for(writer.write(Bytes::from_string(std::string(20 * kQuotaChunkSize, 'x')))));
+  std::ignore = cluster.wait_for(writer.finish({}));
+  cluster.run_for(10s);
+  EXPECT_TRUE(is_pool_full(cluster));
+}
+
+using QuotaOverhead = Scenario;
+
+TEST_F(QuotaOverhead, ManifestsThatDeclareNoContentCount) {
+  set_pool_quota(cluster, kMiB);
+  int object_count = 0;
+  for (; !is_pool_full(cluster); ++object_count) {
+    ASSERT_LT(object_count, 20);
+    Mutation mutation = make_put(std::to_string(object_count), std::string(kMiB, 'x'));
+    mutation.object.info = {.kind = ObjectKind::Manifest};
+    run_mutation(a, mutation);
+    cluster.run_for(2s);
+  }
+  ASSERT_EQ(run_mutation(a, make_delete("0")), "applied");
+  wait_until([&] { return !is_pool_full(cluster); });
+}
+
+}  // namespace
+}  // namespace reckon::simulation
