@@ -56,13 +56,18 @@ def fill_disk(directory, free_bytes=0):
     """Takes the reserve of the stopped node and all but `free_bytes` of the free space."""
     (directory / "reserve").unlink(missing_ok=True)
     run_command("sync", "--file-system", directory)
-    with (directory / "filler").open("wb") as file:
+    (directory / "filler").mkdir()
+    with (directory / "filler/large").open("wb") as file:
         size = 0
         for step_size in (MIB, SECTOR_SIZE):
             with suppress(OSError):
                 while True:
                     os.posix_fallocate(file.fileno(), size, step_size)
                     size += step_size
+        # XFS keeps blocks for new files after it has refused to extend one.
+        with suppress(OSError):
+            for index in range(2000):
+                (directory / "filler" / str(index)).write_bytes(bytes(SECTOR_SIZE))
         if free_bytes:
             file.truncate(size - free_bytes)
 
@@ -95,7 +100,7 @@ def wait_for_log_text(cluster, text):
 def wait_for_index_rebuild(cluster):
     def scrub_and_poll():
         cluster.run_cli("scrub", "start", "--timeout=1s", expected_exit_code=None)
-        return "rebuilt index in memory" in cluster.get_log_path(cluster.nodes[0]).read_text()
+        return "rebuilt the index" in cluster.get_log_path(cluster.nodes[0]).read_text()
 
     wait_until(scrub_and_poll, "the rebuild of the index")
 
