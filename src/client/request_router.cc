@@ -66,6 +66,7 @@ class ReadOperation final : public Operation {
     const bool is_data_omitted =
         (was_pipelined_ || was_datagram_) && result.data.empty() && length > 0;
     add_version_floor(result.info, pool_.version_floor);
+    add_version_floor(result.purge_floor, pool_.version_floor);
     if (!is_data_omitted) {
       router_.get_context().datagrams.record_read_size(length);
       return std::exchange(on_done_, nullptr)(std::move(result));
@@ -133,6 +134,11 @@ class MutateOperation final : public Operation {
 
   void report_success(MutationResult result) {
     result.sequence += pool_.version_floor;
+    if (std::optional<FenceConflict>& conflict = result.conflict) {
+      add_version_floor(conflict->sequence, pool_.version_floor);
+      add_version_floor(conflict->original_version, pool_.version_floor);
+      add_version_floor(conflict->overwrite_sequence, pool_.version_floor);
+    }
     report_result(result);
   }
 
@@ -217,10 +223,11 @@ void RequestRouter::retry_with_pool(std::string_view pool, Duration timeout,
                                     Callback<Result<T>> on_done, Function retry) {
   const RetrySchedule schedule(get_context(), timeout);
   run_task(session_->map_tracker.wait_for_pool(std::string(pool), schedule),
-           [schedule, on_done = std::move(on_done),
+           [schedule, pool = std::string(pool), on_done = std::move(on_done),
             retry = std::move(retry)](const Result<PoolInfo>& found_pool) mutable {
              if (!found_pool) return on_done(forward_error(found_pool));
-             retry(found_pool->name, schedule.get_remaining_time(), std::move(on_done));
+             // Unlike `found_pool->name`, `pool` may be pinned to an id.
+             retry(pool, schedule.get_remaining_time(), std::move(on_done));
            });
 }
 
@@ -239,13 +246,17 @@ void RequestRouter::send_read(std::string_view pool, ReadRequest request, CallOp
   // uses every member and each chunk is cached once.
   uint64_t member_selector =
       get_key_space(request.key) == KeySpace::Chunk ? hash_object_name(request.key) : key_hash;
-  if (get_context().hot_keys.record_read(member_selector)) {
-    member_selector = get_context().scheduler.generate_random();
-  }
   const PgId pg = get_pg(*pool_info, key_hash);
+  // Only the stamps of one member are comparable.
+  if (!request.is_for_fence) {
+    if (get_context().hot_keys.record_read(member_selector)) {
+      member_selector = get_context().scheduler.generate_random();
+    }
+    member_selector = avoid_long_queue(*session_, pg, member_selector);
+  }
   start_operation(*new ReadOperation(*this, {std::string(pool), pool_info->version_floor}, pg,
-                                     avoid_long_queue(*session_, pg, member_selector),
-                                     std::move(request), options, std::move(on_done)));
+                                     member_selector, std::move(request), options,
+                                     std::move(on_done)));
 }
 
 void RequestRouter::send_mutation(std::string_view pool, MutateRequest request, Duration timeout,

@@ -45,8 +45,6 @@ Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
     const Result<Version> version = get_mutation_version(
         co_await commit_mutation(router, path.pool, std::move(mutation), timeout, commit));
     if (version) co_return {};
-    if (version.error().code == ErrorCode::NoSpace && metadata == object->stat.metadata)
-      co_return {};
     if (version.error().code != ErrorCode::ConditionFailed) co_return forward_error(version);
   }
   co_return make_error(ErrorCode::Unavailable, "key {:?} keeps changing; retry later", path.key);

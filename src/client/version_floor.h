@@ -7,9 +7,14 @@
 
 namespace reckon {
 
+// 0 means no version, and stays 0.
+inline void add_version_floor(Sequence& sequence, uint64_t version_floor) {
+  if (sequence != 0) sequence += version_floor;
+}
+
 inline void add_version_floor(ObjectInfo& info, uint64_t version_floor) {
-  if (info.sequence != 0) info.sequence += version_floor;
-  if (info.original_version != 0) info.original_version += version_floor;
+  add_version_floor(info.sequence, version_floor);
+  add_version_floor(info.original_version, version_floor);
 }
 
 }  // namespace reckon

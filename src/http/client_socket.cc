@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "common/assertion.h"
@@ -16,6 +17,23 @@ namespace {
 
 constexpr uint64_t kMinSizePerTimeout = 64 * kKiB;
 
+// Returns the time of an event for which TCP_INFO has the age `age_ms`.
+MonotonicTime get_tcp_event_time(const EventLoop& loop, const FileDescriptor& socket,
+                                 uint32_t tcp_info::* age_ms) {
+  const MonotonicTime time = loop.get_time();
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return time - std::chrono::milliseconds(info.*age_ms);
+}
+
+// `queue` is FIONREAD for the unread input, or TIOCOUTQ for the unacknowledged output.
+int get_queue_size(const FileDescriptor& socket, uint32_t queue) {
+  int size_bytes = 0;
+  ::ioctl(socket.get(), queue, &size_bytes);
+  return size_bytes;
+}
+
 }  // namespace
 
 Result<TlsContext> load_tls_context(const std::string& certificate_path,
@@ -24,6 +42,11 @@ Result<TlsContext> load_tls_context(const std::string& certificate_path,
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
   SSL_CTX_set_read_ahead(context.get(), 1);
+  // A client that only writes leaves a TLS 1.3 ticket unread. Its close then resets the connection,
+  // which discards the end of its request.
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  // The default callback would wait for a passphrase on the terminal or standard input.
+  SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
   if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_path.c_str()) == 1 &&
       SSL_CTX_use_PrivateKey_file(context.get(), private_key_path.c_str(), SSL_FILETYPE_PEM) == 1 &&
       SSL_CTX_check_private_key(context.get()) == 1) {
@@ -37,8 +60,14 @@ Result<TlsContext> load_tls_context(const std::string& certificate_path,
 }
 
 ClientSocket::ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_context,
-                           Duration timeout)
-    : loop_(loop), socket_(std::move(socket)), timeout_(timeout), remaining_time_(timeout) {
+                           Duration timeout, const PollClock* poll_clock)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      poll_clock_(poll_clock),
+      // Until the first send, this age counts from the start of the connection.
+      empty_time_(get_tcp_event_time(loop_, socket_, &tcp_info::tcpi_last_data_sent)),
+      timeout_(timeout),
+      remaining_time_(timeout) {
   if (tls_context != nullptr) {
     tls_.reset(SSL_new(tls_context));
     SSL_set_fd(tls_.get(), socket_.get());
@@ -55,10 +84,7 @@ Task<Result<size_t>> ClientSocket::read_some(std::span<char> buffer) {
   }
   while (true) {
     const Progress progress = try_read(buffer);
-    if (progress.size_bytes > 0) {
-      expects_message_ = false;
-      co_return progress.size_bytes;
-    }
+    if (progress.size_bytes > 0) co_return progress.size_bytes;
     RECKON_CO_RETURN_IF_ERROR(co_await wait_for_event(progress.awaited_event));
   }
 }
@@ -109,11 +135,22 @@ bool ClientSocket::is_closed_by_peer() const {
 }
 
 MonotonicTime ClientSocket::get_last_input_time() const {
-  const MonotonicTime time = loop_.get_time();
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return time - std::chrono::milliseconds(info.tcpi_last_data_recv);
+  return get_tcp_event_time(loop_, socket_, &tcp_info::tcpi_last_data_recv);
+}
+
+bool ClientSocket::has_unread_input() const {
+  return (tls_ && SSL_has_pending(tls_.get()) != 0) || get_queue_size(socket_, FIONREAD) > 0;
+}
+
+void ClientSocket::record_empty_input(MonotonicTime time) {
+  empty_time_ = time;
+  is_input_empty_ = true;
+}
+
+void ClientSocket::record_new_input() {
+  if (std::exchange(is_input_empty_, false) && poll_clock_ != nullptr) {
+    empty_time_ = std::max(empty_time_, poll_clock_->get_poll_time());
+  }
 }
 
 void ClientSocket::restart_timeout() {
@@ -123,16 +160,33 @@ void ClientSocket::restart_timeout() {
 
 ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
   if ((ready_events_ & (EPOLLIN | EPOLLRDHUP)) == 0) return {.awaited_event = EPOLLIN};
-  if (expects_message_) message_time_ = get_last_input_time();
-  if (tls_) return record_progress(SSL_read(tls_.get(), buffer.data(), buffer.size()), EPOLLIN);
+  const MonotonicTime time = loop_.get_time();
   const Progress progress =
-      record_progress(::recv(socket_.get(), buffer.data(), buffer.size(), 0), EPOLLIN);
-  // A short read has emptied the socket (epoll(7)), which saves a system call for each request.
-  if (progress.size_bytes < buffer.size()) ready_events_ &= ~EPOLLIN;
+      record_progress(tls_ ? SSL_read(tls_.get(), buffer.data(), buffer.size())
+                           : ::recv(socket_.get(), buffer.data(), buffer.size(), 0),
+                      EPOLLIN);
+  if (progress.size_bytes > 0) {
+    record_new_input();
+    min_arrival_time_ = empty_time_;
+  }
+  if (tls_) {
+    if (progress.awaited_event == EPOLLIN && SSL_has_pending(tls_.get()) == 0) {
+      record_empty_input(time);
+    }
+  } else if (progress.size_bytes < buffer.size()) {
+    // A short read has emptied the socket (epoll(7)), which saves a system call for each request.
+    ready_events_ &= ~EPOLLIN;
+    record_empty_input(time);
+  }
   return progress;
 }
 
 ClientSocket::Progress ClientSocket::try_write(std::string_view data) {
+  // Otherwise the client's answer to this data could seem as old as its previous request.
+  if (!is_input_empty_) {
+    const MonotonicTime time = loop_.get_time();
+    if (!has_unread_input()) record_empty_input(time);
+  }
   return record_progress(tls_ ? SSL_write(tls_.get(), data.data(), data.size())
                               : ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL),
                          EPOLLOUT);
@@ -162,10 +216,17 @@ Task<Result<void>> ClientSocket::wait_for_event(uint32_t event) {
   Timer timer(loop_);
   timer.start(remaining_time_, [this] { std::exchange(on_wait_done_, nullptr)(false); });
   const MonotonicTime start_time = loop_.get_time();
+  const int output_size = event == EPOLLOUT ? get_queue_size(socket_, TIOCOUTQ) : 0;
   const bool has_event = co_await is_ready;
   const Duration wait_time = loop_.get_time() - start_time;
   total_wait_time_ += wait_time;
   if (!has_event) {
+    // EPOLLOUT needs a third of the send buffer to be free, which a slow client takes longer for.
+    size_since_restart_ += std::max(0, output_size - get_queue_size(socket_, TIOCOUTQ));
+    if (size_since_restart_ >= kMinSizePerTimeout) {
+      restart_timeout();
+      co_return {};
+    }
     RECKON_COUNT_EVENT("http_client_timeout");
     co_return make_error(ErrorCode::Timeout, "the client transferred less than {} bytes in {} ms",
                          kMinSizePerTimeout, timeout_ / 1ms);
@@ -177,6 +238,7 @@ Task<Result<void>> ClientSocket::wait_for_event(uint32_t event) {
 void ClientSocket::handle_events(uint32_t events) {
   if ((events & (EPOLLERR | EPOLLHUP)) != 0) events |= EPOLLIN | EPOLLOUT | EPOLLRDHUP;
   ready_events_ |= events;
+  if ((events & EPOLLIN) != 0) record_new_input();
   // The resumed task may destroy this socket.
   if (on_wait_done_ && (events & awaited_event_) != 0) std::exchange(on_wait_done_, nullptr)(true);
 }

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "http/openssl_pointer.h"
-#include "net/event_loop.h"
+#include "http/poll_clock.h"
 #include "runtime/task.h"
 
 namespace reckon {
@@ -23,8 +23,9 @@ Result<TlsContext> load_tls_context(const std::string& certificate_path,
 // 64 KiB, so a client cannot hold a connection by sending single bytes.
 class ClientSocket {
  public:
-  // `tls_context` is null for plain TCP.
-  ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_context, Duration timeout);
+  // `tls_context` is null for plain TCP. `poll_clock` makes get_min_arrival_time() precise.
+  ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_context, Duration timeout,
+               const PollClock* poll_clock = nullptr);
   ClientSocket(const ClientSocket&) = delete;
   ~ClientSocket() { loop_.unwatch_descriptor(socket_.get()); }
 
@@ -39,9 +40,10 @@ class ClientSocket {
   bool is_closed_by_peer() const;
   // Returns when the kernel last received data, which may still be unread.
   MonotonicTime get_last_input_time() const;
-  // Makes the next read from the kernel save that time first, since reading lets more data arrive.
-  void expect_message() { expects_message_ = !tls_ || SSL_has_pending(tls_.get()) == 0; }
-  MonotonicTime get_message_time() const { return message_time_; }
+  // The data of the last read_some() reached this host no earlier, apart from one kernel tick.
+  MonotonicTime get_min_arrival_time() const { return min_arrival_time_; }
+  // Asks the kernel and OpenSSL.
+  bool has_unread_input() const;
 
   void restart_timeout();
   // Returns for how long, in total, calls have waited for the client.
@@ -62,6 +64,9 @@ class ClientSocket {
   Progress record_progress(ssize_t result, uint32_t event);
   Task<Result<void>> wait_for_event(uint32_t event);
   void handle_events(uint32_t events);
+  // No input was unread at `time`.
+  void record_empty_input(MonotonicTime time);
+  void record_new_input();
 
   EventLoop& loop_;
   FileDescriptor socket_;
@@ -72,8 +77,12 @@ class ClientSocket {
   uint32_t awaited_event_ = 0;
   Callback<bool> on_wait_done_;
 
-  bool expects_message_ = false;
-  MonotonicTime message_time_;
+  const PollClock* const poll_clock_;
+  // All unread input arrived after this time.
+  MonotonicTime empty_time_;
+  // Neither an event nor a read has shown input since `empty_time_`.
+  bool is_input_empty_ = false;
+  MonotonicTime min_arrival_time_;
 
   const Duration timeout_;
   Duration remaining_time_;

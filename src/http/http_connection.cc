@@ -119,7 +119,6 @@ Task<HttpResult<void>> HttpConnection::skip_empty_lines() {
 
 Task<bool> HttpConnection::wait_for_request() {
   socket_.restart_timeout();
-  if (parser_->input.size() == 0) socket_.expect_message();
   co_return is_reusable_ && (co_await skip_empty_lines()).has_value();
 }
 
@@ -130,6 +129,8 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   body_bytes_ = 0;
   transfer_gate_ = nullptr;
   ungated_input_bytes_ = 0;
+  // Input is read only when the parser needs it, so the last read had the start of this request.
+  const MonotonicTime arrival_time = socket_.get_min_arrival_time();
   auto& parser = parser_->request.emplace();
   parser.header_limit(kMaxHeadSize);
   // Each operation has its own limit.
@@ -142,7 +143,7 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
 
   request->is_connection_closed = [this] { return socket_.is_closed_by_peer(); };
   request->connection_id = id_;
-  request->arrival_time = socket_.get_message_time();
+  request->arrival_time = arrival_time;
   request->get_last_input_time = [this] { return socket_.get_last_input_time(); };
   request->set_transfer_gate = [this](TransferGate gate) { transfer_gate_ = std::move(gate); };
   request->body_size = parser.content_length().value_or(0);
@@ -193,7 +194,8 @@ std::string HttpConnection::format_head(const HttpResponse& response) const {
 
 Task<HttpResult<void>> HttpConnection::write_response(HttpResponse response) {
   socket_.restart_timeout();
-  if (!parser_->request->is_done()) is_reusable_ = false;
+  // After an unanswered Expect, botocore 1.29 misreads the next response on the connection.
+  if (!parser_->request->is_done() || expects_continue_) is_reusable_ = false;
   std::string output = format_head(response);
   if (is_head_request_) response = {};
   output += response.text;

@@ -68,7 +68,7 @@ struct HttpRequest {
   std::function<bool()> is_connection_closed = [] { return false; };
   // Unique in this process.
   uint64_t connection_id = 0;
-  // When this host had received the start of the request, even if the process was paused then.
+  // This host received the start of the request no earlier, even if the process was paused then.
   MonotonicTime arrival_time;
   // Returns when it last received data on the connection.
   std::function<MonotonicTime()> get_last_input_time = [] { return MonotonicTime(); };

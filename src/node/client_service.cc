@@ -61,6 +61,7 @@ void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, 
                                             std::move(object->data)};
                           if (is_for_fence) {
                             add_version_age(result, pg_host_->find_replica(pg), options_.pg);
+                            result.stamp = {maps_.get_boot_id(), scheduler_.get_time()};
                           }
                           on_done(std::move(result));
                         });

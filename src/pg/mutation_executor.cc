@@ -9,6 +9,17 @@
 namespace reckon {
 namespace {
 
+// Covers the commit of the failed attempt, and the round trips before the next.
+constexpr Duration kKeyReservationTimeout = 250ms;
+// For each pg. Bounds the part of a full store's reserve that deletes of absent keys take.
+constexpr size_t kMaxReserveTombstoneCount = 64;
+// A modification time that is further in the future does not affect the key's next version.
+constexpr Duration kMaxWallClockLead = 24h;
+
+bool is_object_write(const Mutation& mutation) {
+  return get_key_space(mutation.object.key) == KeySpace::Object;
+}
+
 const std::string& get_condition_key(const Mutation& mutation, const Condition& condition) {
   return condition.key.empty() ? mutation.object.key : condition.key;
 }
@@ -60,13 +71,19 @@ MutationExecutor::MutationExecutor(ActivationContext& context)
 void MutationExecutor::submit_mutation(Mutation mutation, Completion on_done) {
   std::vector<std::string> keys = list_input_keys(mutation);
   Submission submission{std::move(mutation), std::move(on_done)};
-  if (keys.empty()) return execute_or_queue(std::move(submission));
+  if (keys.empty() && !is_object_write(submission.mutation)) {
+    return execute_or_queue(std::move(submission));
+  }
   tasks_.spawn(
       load_versions(loading_.insert(loading_.end(), std::move(submission)), std::move(keys)));
 }
 
 Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submission,
                                            std::vector<std::string> keys) {
+  // For choose_modified_time(). An unconditional put must not wait for the holders.
+  if (keys.empty()) {
+    co_await node_.prefetch_object(context_.get_pg(), submission->mutation.object.key);
+  }
   Result<StoredObject> object;
   for (const std::string& key : keys) {
     if (context_.has_whole_history()) {
@@ -74,6 +91,13 @@ Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submi
       continue;
     }
     object = co_await read_through_holders(node_, context_.get_view(), key, {.length = 0});
+    // Any later write of a corrupt object is in the local log, which is all that a fence needs.
+    if (const Mutation& mutation = submission->mutation;
+        has_error_code(object, ErrorCode::Corrupt) && key == mutation.object.key &&
+        mutation.fence && mutation.fence->is_unconditional) {
+      object = StoredObject();
+      continue;
+    }
     if (!object) break;
     submission->loaded_versions[key] = object->info;
   }
@@ -121,6 +145,9 @@ void MutationExecutor::execute_submission(Submission submission) {
     commit_waiters_.emplace(row->sequence, CommitWaiter{result, 0, std::move(submission.on_done)});
     return;
   }
+  if (KeyReservation* const reservation = find_reservation(mutation)) {
+    return reservation->waiting.push_back(std::move(submission));
+  }
   if (const Result<void> admission = check_admission(mutation); !admission) {
     return submission.on_done(forward_error(admission));
   }
@@ -132,13 +159,27 @@ void MutationExecutor::execute_submission(Submission submission) {
     return tasks_.spawn(detect_restriction(loading_.insert(loading_.end(), std::move(submission))));
   }
 
-  if (mutation.lifetime) {
-    ObjectInfo& info = mutation.object.info;
-    info.modified_time = node_.scheduler.get_wall_time();
-    info.expiry_time = info.modified_time + *mutation.lifetime;
+  ObjectInfo& info = mutation.object.info;
+  if (mutation.lifetime || info.modified_time == WallTime()) {
+    info.modified_time = choose_modified_time(submission);
   }
-  const MutationResult result{decide_outcome(submission),
-                              context_.replica.get_state().get_end() + 1};
+  if (mutation.lifetime) info.expiry_time = info.modified_time + *mutation.lifetime;
+  MutationResult result{decide_outcome(submission), context_.replica.get_state().get_end() + 1};
+  const std::string key = mutation.object.key;
+  const bool ends_reservation = reservations_.contains(key);
+  if (result.outcome == MutationOutcome::Applied) {
+    if (const Result<void> admission = admit_tombstone(submission, result.sequence); !admission) {
+      return submission.on_done(forward_error(admission));
+    }
+    recent_writes_.record_write(mutation, result.sequence, node_.scheduler.get_time());
+  } else if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
+    const ObjectInfo latest = get_latest_version(submission, key);
+    result.conflict = describe_conflict(latest);
+    if (mutation.fence->reserves_key && !ends_reservation &&
+        !mutation.conditions.back().is_met(latest)) {
+      reserve_key(key, mutation.request_id.client_id);
+    }
+  }
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
   if (result.outcome != MutationOutcome::Applied) {
     entry.object = {.key = std::move(entry.object.key)};
@@ -153,6 +194,57 @@ void MutationExecutor::execute_submission(Submission submission) {
   pending_bytes_ += entry_bytes;
   commit_waiters_.emplace_hint(commit_waiters_.end(), result.sequence,
                                CommitWaiter{result, entry_bytes, std::move(submission.on_done)});
+  if (ends_reservation) release_key(key);
+}
+
+MutationExecutor::KeyReservation* MutationExecutor::find_reservation(const Mutation& mutation) {
+  auto entry = reservations_.find(mutation.object.key);
+  for (const StoredObject& companion : mutation.companions) {
+    if (entry == reservations_.end()) entry = reservations_.find(companion.key);
+  }
+  if (entry == reservations_.end()) return nullptr;
+  const bool is_next_attempt = mutation.fence && entry->first == mutation.object.key &&
+                               entry->second.client_id == mutation.request_id.client_id;
+  return is_next_attempt ? nullptr : &entry->second;
+}
+
+void MutationExecutor::reserve_key(const std::string& key, uint64_t client_id) {
+  RECKON_COUNT_EVENT("pg_key_reserved");
+  KeyReservation& reservation =
+      reservations_.try_emplace(key, node_.scheduler, client_id).first->second;
+  reservation.timer.start(kKeyReservationTimeout, [this, key = key] { release_key(key); });
+}
+
+void MutationExecutor::release_key(const std::string& key) {
+  queued_.splice(queued_.begin(), reservations_.extract(key).mapped().waiting);
+  execute_queued_submissions();
+}
+
+FenceConflict MutationExecutor::describe_conflict(const ObjectInfo& latest) const {
+  FenceConflict conflict{latest.sequence, latest.kind, latest.original_version,
+                         context_.replica.get_min_age(latest.sequence),
+                         latest.sequence <= initial_end_};
+  if (const RecentWrites::Entry* const write = recent_writes_.find_entry(latest.sequence)) {
+    conflict.min_age = node_.scheduler.get_time() - write->start_time;
+    conflict.overwrite_sequence = write->overwrite_sequence;
+    conflict.overwrite_stamp = write->overwrite_stamp;
+  }
+  return conflict;
+}
+
+// Conditional reads and backups need an object's time to increase, although the previous primary's
+// clock may have been ahead. It increases by at most the elapsed time, so that lead does not grow.
+WallTime MutationExecutor::choose_modified_time(const Submission& submission) {
+  const WallTime time = node_.scheduler.get_wall_time();
+  if (!is_object_write(submission.mutation)) return time;
+  const ObjectInfo previous = get_latest_version(submission, submission.mutation.object.key);
+  if (previous.modified_time > time + kMaxWallClockLead) return time;
+  // The resolution of HTTP dates.
+  constexpr Duration kMaxIncrement = 1s;
+  const bool is_age_unknown = previous.sequence <= initial_end_ && previous.modified_time > time;
+  const Duration age =
+      is_age_unknown ? kMaxIncrement : context_.replica.get_min_age(previous.sequence);
+  return std::max(time, previous.modified_time + std::min(age, kMaxIncrement));
 }
 
 size_t MutationExecutor::append_entry(LogEntry entry) {
@@ -211,6 +303,26 @@ Result<void> MutationExecutor::check_space(const Mutation& mutation) {
   return {};
 }
 
+// The tombstone of an absent key fences puts that are in flight, and space may return before they
+// arrive. So a full store takes it too, up to a limit.
+Result<void> MutationExecutor::admit_tombstone(const Submission& submission, Sequence sequence) {
+  const StoredObject& object = submission.mutation.object;
+  if (object.info.exists()) return {};
+  const std::optional<NodeId> full_member = replicator_.find_full_member();
+  if (!full_member || get_latest_version(submission, object.key).sequence != 0) return {};
+  std::erase_if(reserve_tombstones_, [&](Sequence tombstone) {
+    return tombstone <= context_.replica.get_max_purge_floor();
+  });
+  if (reserve_tombstones_.size() == kMaxReserveTombstoneCount) {
+    return make_error(ErrorCode::NoSpace,
+                      "the key is absent, and the full disk of storage node {} cannot record its "
+                      "deletion; delete objects or add nodes",
+                      *full_member);
+  }
+  reserve_tombstones_.push_back(sequence);
+  return {};
+}
+
 MutationOutcome MutationExecutor::decide_outcome(const Submission& submission) {
   const Mutation& mutation = submission.mutation;
   for (const Condition& condition : mutation.conditions) {
@@ -221,10 +333,9 @@ MutationOutcome MutationExecutor::decide_outcome(const Submission& submission) {
   }
   if (!mutation.object.info.exists() &&
       !get_latest_version(submission, mutation.object.key).exists()) {
-    // A full store takes no tombstone for a new key, and no put that the tombstone would fence.
     const bool is_fence =
         std::ranges::count(mutation.conditions, ConditionKind::AbsentSince, &Condition::kind) > 0;
-    if (!is_fence || replicator_.find_full_member()) return MutationOutcome::NotFound;
+    if (!is_fence) return MutationOutcome::NotFound;
   }
   return MutationOutcome::Applied;
 }
@@ -250,6 +361,10 @@ void MutationExecutor::handle_commit(Sequence watermark) {
     pending_bytes_ -= waiter.entry_bytes;
     waiter.on_done(waiter.result);
   }
+  execute_queued_submissions();
+}
+
+void MutationExecutor::execute_queued_submissions() {
   while (!queued_.empty() && is_window_open()) {
     Submission submission = std::move(queued_.front());
     queued_.pop_front();

@@ -24,6 +24,12 @@ bool is_abort(const Mutation& mutation) {
 
 }  // namespace
 
+bool Mutation::has_condition_on_object() const {
+  return std::ranges::any_of(conditions, [&](const Condition& condition) {
+    return condition.key.empty() || condition.key == object.key;
+  });
+}
+
 bool Mutation::has_put() const {
   return object.info.exists() ||
          (std::ranges::any_of(companions, &ObjectInfo::exists, &StoredObject::info) &&

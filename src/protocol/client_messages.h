@@ -68,16 +68,27 @@ struct GetMapRequest {
   bool needs_every_epoch = false;
 };
 
+// Orders the reads that one process has answered.
+struct ReadStamp {
+  BootId boot_id;
+  MonotonicTime time;
+
+  bool is_after(const ReadStamp& other) const {
+    return boot_id == other.boot_id && time > other.time;
+  }
+};
+
 // An absent key has `info.kind` Tombstone.
 struct ReadResult {
   ObjectInfo info;
   Bytes metadata;
   Bytes data;
-  // These two are set only for ReadRequest::is_for_fence. If `info.sequence` is 0, a tombstone up
+  // These three are set only for ReadRequest::is_for_fence. If `info.sequence` is 0, a tombstone up
   // to `purge_floor` may have been purged.
   Sequence purge_floor = 0;
   // `info.sequence`, or else `purge_floor`, was committed at least this long before the reply.
   Duration min_age{};
+  std::optional<ReadStamp> stamp;
 };
 
 // Served by any member. A stat is a read of zero bytes.
@@ -121,6 +132,39 @@ struct Condition {
   }
 };
 
+// Describes the S3 request behind a mutation that a gateway has made conditional on the version of
+// its key; see gateway/payload/fenced_commit.h. Nodes of 0.3 ignore it.
+struct WriteFence {
+  static constexpr Duration kMaxRequestAge = 24h;
+
+  // The request began at least this long before the mutation was sent.
+  Duration request_age{};
+  // Of the request's first read, if the client had not abandoned the request by then.
+  std::optional<ReadStamp> read_stamp;
+  // The request itself has no condition on the key.
+  bool is_unconditional = false;
+  // After a conflict, other mutations of the key wait briefly for the sender's next attempt.
+  bool reserves_key = false;
+
+  bool is_valid() const { return request_age >= 0s && request_age <= kMaxRequestAge; }
+};
+
+// The latest version of a key when a mutation with a WriteFence failed its condition.
+struct FenceConflict {
+  // These three are as in ObjectInfo.
+  Sequence sequence = 0;
+  ObjectKind kind = ObjectKind::Tombstone;
+  Sequence original_version = 0;
+  // Its write began at least this long before the reply.
+  Duration min_age{};
+  // It was written before the pg last peered, so `min_age` may be far too low.
+  bool precedes_activation = false;
+  // Of a recent put of the key without a condition or a fence, or 0.
+  Sequence overwrite_sequence = 0;
+  // WriteFence::read_stamp of a recent unconditional write of the key.
+  std::optional<ReadStamp> overwrite_stamp;
+};
+
 // A put, or a delete if `object.info.kind` is Tombstone.
 struct Mutation {
   static constexpr size_t kMaxConditionCount = 4;
@@ -140,7 +184,9 @@ struct Mutation {
   // Not 0 in a deletion by a lifecycle rule. It is executed only under a monitor lease, and only if
   // this is the pool's PoolLifecycle::version.
   uint64_t lifecycle_version = 0;
+  std::optional<WriteFence> fence;
 
+  bool has_condition_on_object() const;
   // Returns whether any of the keys is written rather than deleted.
   bool has_put() const;
   bool is_valid() const;
@@ -149,6 +195,8 @@ struct Mutation {
 struct MutationResult {
   MutationOutcome outcome = MutationOutcome::Applied;
   Sequence sequence = 0;
+  // Absent in the result of a duplicate request.
+  std::optional<FenceConflict> conflict;
 };
 
 // Served by the primary.

@@ -31,11 +31,15 @@ void mark_object_private(Metadata& metadata) {
 }
 
 bool is_access_restriction(const StoredObject& current, const StoredObject& next) {
-  Result<Metadata> metadata =
-      current.metadata.empty() ? Metadata() : decode<Metadata>(current.metadata);
-  if (!current.info.exists() || !metadata || is_private_object(*metadata)) return false;
-  mark_object_private(*metadata);
-  return next.metadata == encode(*metadata) && next.data == current.data &&
+  const auto decode_entries = [](const Bytes& encoded) {
+    return encoded.empty() ? Metadata() : decode<Metadata>(encoded);
+  };
+  Result<Metadata> allowed = decode_entries(current.metadata);
+  const Result<Metadata> entries = decode_entries(next.metadata);
+  if (!current.info.exists() || !allowed || !entries) return false;
+  mark_object_private(*allowed);
+  return std::ranges::includes(*allowed, *entries) &&
+         next.metadata.size() <= get_encoded_size(*allowed) && next.data == current.data &&
          next.info.kind == current.info.kind && next.info.size_bytes == current.info.size_bytes &&
          next.info.tag == current.info.tag;
 }

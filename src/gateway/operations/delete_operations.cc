@@ -10,9 +10,13 @@ namespace {
 
 constexpr size_t kMaxConcurrentDeleteCount = 128;
 
-// Without `etags`, deleting an absent key succeeds.
+// Without `etags`, deleting an absent key succeeds. Only the fence begins before `turn` completes.
 Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
-                                   std::optional<std::string_view> etags) {
+                                   std::optional<std::string_view> etags,
+                                   std::optional<Future<>> turn = std::nullopt) {
+  RECKON_CO_RETURN_IF_ERROR(validate_key(path.key));
+  FencedCommit commit(request, make_object_key(path.key));
+  if (turn) co_await *turn;
   RemoveOptions options;
   if (etags) {
     const S3Result<Version> version = co_await find_matching_version(request, path, *etags);
@@ -22,7 +26,8 @@ Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
   Result<Mutation> mutation = make_remove_mutation(path.key, options);
   RECKON_CO_RETURN_IF_ERROR(mutation);
   Result<Version> result =
-      get_mutation_version(co_await make_fenced_commit(request)(std::move(*mutation)));
+      get_mutation_version(co_await commit.commit_mutation(std::move(*mutation)));
+  if (commit.was_overwritten()) co_return {};
   if (!etags && has_error_code(result, ErrorCode::NotFound)) co_return {};
   co_return co_await check_mutation(request, path, etags, std::move(result));
 }
@@ -43,12 +48,16 @@ ResponseTask handle_delete_objects(const S3Request& request) {
 
   XmlWriter xml("DeleteResult");
   TaskScope tasks;
+  const std::vector<Future<>> turns(entries.size());
   std::vector<Future<S3Result<void>>> deletions;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    while (deletions.size() < std::min(entries.size(), index + kMaxConcurrentDeleteCount)) {
-      const auto& [key, etag, has_version_id] = entries[deletions.size()];
-      deletions.push_back(
-          start_task(tasks, delete_object(request, {request.path.pool, key}, etag)));
+  deletions.reserve(entries.size());
+  for (const auto& [key, etag, has_version_id] : entries) {
+    deletions.push_back(start_task(
+        tasks, delete_object(request, {request.path.pool, key}, etag, turns[deletions.size()])));
+  }
+  for (size_t index = 0, started_count = 0; index < entries.size(); ++index) {
+    while (started_count < std::min(entries.size(), index + kMaxConcurrentDeleteCount)) {
+      turns[started_count++].get_callback()();
     }
     const S3Result<void> result = co_await deletions[index];
     if (result && document->is_quiet) continue;

@@ -43,21 +43,23 @@ Task<Result<UploadState>> read_stored_upload(const S3Request& request) {
   return read_upload_state(request.router, get_upload(request), request.services.get_timeout());
 }
 
-Task<S3Result<void>> require_upload_checksum(const S3Request& request, PayloadReader& payload) {
-  const Result<Upload> upload =
-      co_await Upload::open(request.router, get_upload(request), request.services.get_timeout());
-  RECKON_CO_RETURN_IF_ERROR(check_upload_result(upload));
-  const Result<Metadata> metadata = decode_metadata(upload->get_metadata());
-  RECKON_CO_RETURN_IF_ERROR(metadata);
+S3Result<void> require_upload_checksum(const Upload& upload, PayloadReader& payload) {
+  const Result<Metadata> metadata = decode_metadata(upload.get_metadata());
+  RECKON_RETURN_IF_ERROR(metadata);
   const std::optional<UploadChecksum> checksum = UploadChecksum::find_in_metadata(*metadata);
-  co_return checksum ? payload.require_checksum(checksum->header_name) : S3Result<void>();
+  return checksum ? payload.require_checksum(checksum->header_name) : S3Result<void>();
 }
 
 Task<S3Result<void>> store_part(const S3Request& request, PayloadReader& payload, bool is_private) {
   const S3Result<uint32_t> number = request.parse_part_number();
   RECKON_CO_RETURN_IF_ERROR(number);
-  RECKON_CO_RETURN_IF_ERROR(co_await require_upload_checksum(request, payload));
+  const Result<Upload> upload =
+      co_await Upload::open(request.router, get_upload(request), request.services.get_timeout());
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(upload));
+  RECKON_CO_RETURN_IF_ERROR(require_upload_checksum(*upload, payload));
+  FencedCommit commit(request, upload->get_keys().make_part_key(*number));
   StreamWriter writer(request.router, get_upload(request), *number, request.services.get_timeout());
+  writer.set_commit_function(commit.get_commit_function());
   if (is_private) writer.mark_part_private();
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await write_payload(request, payload, writer)));
   const auto& [md5_hex, checksum] = payload.get_digests();
@@ -133,11 +135,12 @@ Task<S3Result<CompletionPlan>> plan_completion(const S3Request& request,
 Task<S3Result<UploadReceipt>> attempt_completion(const S3Request& request,
                                                  const CompletionRequest& completion,
                                                  uint64_t digest) {
+  FencedCommit commit(request);
   S3Result<CompletionPlan> plan = co_await plan_completion(request, completion);
   RECKON_CO_RETURN_IF_ERROR(plan);
   const Result<UploadReceipt> receipt =
       co_await complete_upload_once(request.router, get_upload(request), std::move(plan->parts),
-                                    plan->options, digest, make_fenced_commit(request));
+                                    plan->options, digest, commit.get_commit_function());
   if (has_error_code(receipt, ErrorCode::InvalidArgument)) {
     co_return make_http_error(kInvalidPart, "{}", receipt.error().message);
   }
@@ -167,6 +170,11 @@ Task<S3Result<UploadReceipt>> execute_completion(const S3Request& request,
       co_await Upload::read_receipt(router, get_upload(request), digest, timeout);
   RECKON_CO_RETURN_IF_ERROR(check_upload_result(receipt));
   co_return *receipt;
+}
+
+Task<Result<MutationResult>> commit_abort(const S3Request& request, Mutation mutation) {
+  FencedCommit commit(request, mutation.object.key);
+  co_return co_await commit.commit_mutation(std::move(mutation));
 }
 
 std::string format_object_url(const S3Request& request) {
@@ -271,9 +279,9 @@ ResponseTask handle_complete_upload(const S3Request& request) {
 }
 
 ResponseTask handle_abort_upload(const S3Request& request) {
-  RECKON_CO_RETURN_IF_ERROR(check_upload_result(
-      co_await commit_upload_abort(request.router, get_upload(request),
-                                   request.services.get_timeout(), make_fenced_commit(request))));
+  RECKON_CO_RETURN_IF_ERROR(check_upload_result(co_await commit_upload_abort(
+      request.router, get_upload(request), request.services.get_timeout(),
+      std::bind_front(commit_abort, std::cref(request)))));
   co_return HttpResponse{.status = 204};
 }
 

@@ -10,14 +10,17 @@ namespace reckon::gateway {
 namespace {
 
 // `etags` is what `options.if_version` was derived from.
-Task<S3Result<void>> store_object(const S3Request& request, PayloadReader& payload,
-                                  PutOptions options, std::optional<std::string_view> etags) {
+Task<S3Result<void>> store_object(const S3Request& request, FencedCommit& commit,
+                                  PayloadReader& payload, PutOptions options,
+                                  std::optional<std::string_view> etags) {
   Metadata metadata = std::exchange(options.metadata, {});
   StreamWriter writer(request.router, request.path, std::move(options));
+  writer.set_commit_function(commit.get_commit_function());
   RECKON_CO_RETURN_IF_ERROR(co_await write_payload(request, payload, writer));
   const PayloadDigests& digests = payload.get_digests();
   if (digests.checksum) metadata.insert(*digests.checksum);
   Result<Version> version = co_await writer.finish({std::move(metadata), digests.md5_hex});
+  if (commit.was_overwritten()) co_return {};
   co_return co_await check_mutation(request, request.path, etags, std::move(version));
 }
 
@@ -67,11 +70,13 @@ S3Result<void> select_copy_checksum(const S3Request& request, CopySource& source
 }
 
 // Reads the content of `source` unless it has the digests that a copy needs.
-Task<S3Result<PayloadDigests>> resolve_digests(const S3Request& request, CopySource& source) {
+Task<S3Result<PayloadDigests>> resolve_digests(const S3Request& request, FencedCommit& commit,
+                                               CopySource& source) {
   const ObjectStat& stat = source.object.stat;
   if (has_content_md5(stat) && !request.http.headers.contains("x-amz-checksum-algorithm")) {
     co_return PayloadDigests{stat.tag, find_checksum(stat.metadata)};
   }
+  commit.end_turn();
   while (true) {
     const HttpResult<Bytes> piece = co_await source.payload.read_piece();
     RECKON_CO_RETURN_IF_ERROR(piece);
@@ -91,21 +96,22 @@ Task<HttpResponse> describe_copy(const S3Request& request, PayloadDigests digest
 }
 
 // Keeps the chunks of the object.
-ResponseTask copy_onto_itself(const S3Request& request, CopySource& source, PutOptions options) {
+ResponseTask copy_onto_itself(const S3Request& request, FencedCommit& commit, CopySource& source,
+                              PutOptions options) {
   if (request.get_header("x-amz-metadata-directive") != "REPLACE" &&
       !request.http.headers.contains("x-amz-checksum-algorithm")) {
     co_return make_http_error(kInvalidRequest,
                               "a copy onto itself needs x-amz-metadata-directive: REPLACE");
   }
   if (options.if_absent) co_return make_http_error(kPreconditionFailed, "the object exists");
-  const S3Result<PayloadDigests> digests = co_await resolve_digests(request, source);
+  const S3Result<PayloadDigests> digests = co_await resolve_digests(request, commit, source);
   RECKON_CO_RETURN_IF_ERROR(digests);
   if (digests->checksum) options.metadata.insert(*digests->checksum);
   options.tag = digests->md5_hex;
   // The digests and the copied settings describe only this version.
   options.if_version = options.if_version.value_or(source.object.stat.version);
   Result<Version> version = co_await rewrite_object(
-      request.router, request.path, std::move(options), make_fenced_commit(request));
+      request.router, request.path, std::move(options), commit.get_commit_function());
   const std::string_view etags = request.http.headers.find_value("if-match").value_or("*");
   RECKON_CO_RETURN_IF_ERROR(
       co_await check_mutation(request, request.path, etags, std::move(version)));
@@ -117,9 +123,10 @@ ResponseTask copy_onto_itself(const S3Request& request, CopySource& source, PutO
 ResponseTask handle_put_object(const S3Request& request) {
   S3Result<PayloadReader> payload = open_upload_payload(request);
   RECKON_CO_RETURN_IF_ERROR(payload);
+  FencedCommit commit(request);
   S3Result<PutOptions> options = co_await prepare_put(request);
   RECKON_CO_RETURN_IF_ERROR(options);
-  RECKON_CO_RETURN_IF_ERROR(co_await store_object(request, *payload, std::move(*options),
+  RECKON_CO_RETURN_IF_ERROR(co_await store_object(request, commit, *payload, std::move(*options),
                                                   request.http.headers.find_value("if-match")));
   HttpResponse response = make_upload_response(payload->get_digests());
   if (payload->get_digests().checksum) response.headers.add_field(kChecksumTypeName, "FULL_OBJECT");
@@ -127,6 +134,8 @@ ResponseTask handle_put_object(const S3Request& request) {
 }
 
 ResponseTask handle_copy_object(const S3Request& request) {
+  FencedCommit commit(request);
+  if (is_copy_onto_itself(request)) RECKON_CO_RETURN_IF_ERROR(co_await commit.wait_for_turn());
   S3Result<PutOptions> options = co_await prepare_put(request);
   RECKON_CO_RETURN_IF_ERROR(options);
   S3Result<CopySource> source = co_await open_copy_source(request);
@@ -138,11 +147,11 @@ ResponseTask handle_copy_object(const S3Request& request) {
   options->metadata = std::move(*metadata);
 
   if (source->path.pool == request.path.pool && source->path.key == request.path.key) {
-    co_return co_await copy_onto_itself(request, *source, std::move(*options));
+    co_return co_await copy_onto_itself(request, commit, *source, std::move(*options));
   }
   const std::optional<std::string_view> etags = request.http.headers.find_value("if-match");
   RECKON_CO_RETURN_IF_ERROR(
-      co_await store_object(request, source->payload, std::move(*options), etags));
+      co_await store_object(request, commit, source->payload, std::move(*options), etags));
   co_return co_await describe_copy(request, source->payload.get_digests());
 }
 

@@ -1,8 +1,7 @@
 #include "gateway/payload/fenced_commit.h"
 
+#include "client/stored_object.h"
 #include "common/event_counter.h"
-#include "gateway/payload/streaming_upload.h"
-#include "map/feature_level.h"
 
 namespace reckon::gateway {
 namespace {
@@ -13,115 +12,31 @@ tl::unexpected<Error> cancel_request() {
                     "the request was cancelled, because the client closed its connection");
 }
 
+tl::unexpected<Error> make_later_write_error() {
+  RECKON_COUNT_EVENT("gateway_later_write_kept");
+  return make_error(ErrorCode::Unavailable,
+                    "the write was not applied, because its key has a version that may be from a "
+                    "later request; send it again to replace that version");
+}
+
 bool has_version_condition(const Mutation& mutation) {
   return std::ranges::any_of(mutation.conditions, [](const Condition& condition) {
     return condition.key.empty() && condition.kind == ConditionKind::HasVersion;
   });
 }
 
-class FencedCommit {
- public:
-  // `upload` is null unless the mutation is a streaming upload.
-  FencedCommit(const S3Request& request, const StreamingUpload* upload, Mutation mutation)
-      : request_(request),
-        upload_(upload),
-        mutation_(std::move(mutation)),
-        deadline_(request.services.loop.get_time() + request.services.get_timeout()) {}
+// Returns whether `mutation` is an unconditional put or delete. A completion is not, because it
+// also writes a receipt.
+bool is_plain_write(const Mutation& mutation) {
+  return get_key_space(mutation.object.key) == KeySpace::Object &&
+         !mutation.has_condition_on_object() &&
+         std::ranges::none_of(mutation.companions, &ObjectInfo::exists, &StoredObject::info);
+}
 
-  Task<Result<MutationResult>> commit_mutation() {
-    if (has_version_condition(mutation_)) co_return co_await send_mutation(std::nullopt);
-    while (true) {
-      const Result<ReadResult> current = co_await read_version(mutation_.object.key);
-      // A corrupt object has no readable version, and only an overwrite repairs it.
-      if (has_error_code(current, ErrorCode::Corrupt))
-        co_return co_await send_mutation(std::nullopt);
-      RECKON_CO_RETURN_IF_ERROR(current);
-      const Result<MutationResult> result = co_await send_mutation(*current);
-      if (!result || result->outcome != MutationOutcome::ConditionFailed) co_return result;
-
-      for (const Condition& condition : mutation_.conditions) {
-        const Result<ReadResult> version =
-            co_await read_version(condition.key.empty() ? mutation_.object.key : condition.key);
-        RECKON_CO_RETURN_IF_ERROR(version);
-        if (!condition.is_met(version->info)) co_return result;
-      }
-      RECKON_COUNT_EVENT("gateway_fence_conflict");
-      conflict_sequence_ = result->sequence;
-    }
-  }
-
- private:
-  Result<Duration> get_remaining_time() const {
-    const Duration remaining_time = deadline_ - request_.services.loop.get_time();
-    if (remaining_time > 0s) return remaining_time;
-    return make_error(ErrorCode::Unavailable,
-                      "the write was not applied within {} ms, because of other writes to its key",
-                      request_.services.get_timeout() / 1ms);
-  }
-
-  Task<Result<ReadResult>> read_version(std::string key) const {
-    const Result<Duration> timeout = get_remaining_time();
-    RECKON_CO_RETURN_IF_ERROR(timeout);
-    co_return co_await read_fenced_version(request_, std::move(key), *timeout);
-  }
-
-  Condition make_fence(const ReadResult& current) const {
-    const ObjectInfo& info = current.info;
-    if (info.exists()) return {.kind = ConditionKind::HasVersion, .version = info.get_version()};
-    const MapPointer map = request_.services.client.get_map();
-    const PoolInfo* const pool = map->find_pool(request_.bucket.pool);
-    if (pool == nullptr || map->get_feature_level() < kRelease03FeatureLevel ||
-        get_key_space(mutation_.object.key) != KeySpace::Object) {
-      return {.kind = ConditionKind::Absent};
-    }
-    // Replicas purge a tombstone at different times, so this can fail without a conflict.
-    return {.kind = ConditionKind::AbsentSince,
-            .version = std::max(
-                {info.sequence, conflict_sequence_, pool->version_floor + current.purge_floor})};
-  }
-
-  // Fences the mutation with `current`, if that is present.
-  Task<Result<MutationResult>> send_mutation(std::optional<ReadResult> current) const {
-    if (request_.http.is_connection_closed()) {
-      if (upload_ == nullptr || !current) co_return cancel_request();
-      if (const bool is_safe = co_await upload_->can_replace_version(*current); !is_safe) {
-        co_return cancel_request();
-      }
-    }
-    const Result<Duration> timeout = get_remaining_time();
-    RECKON_CO_RETURN_IF_ERROR(timeout);
-    Mutation mutation = mutation_;
-    if (current) mutation.conditions.push_back(make_fence(*current));
-    const Result<MutationResult> result =
-        co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
-    if (upload_ != nullptr && result && result->outcome == MutationOutcome::Applied) {
-      upload_->record_commit(result->sequence);
-    }
-    co_return result;
-  }
-
-  const S3Request& request_;
-  const StreamingUpload* const upload_;
-  const Mutation mutation_;
-  const MonotonicTime deadline_;
-  // Of the last attempt whose fence failed, or 0.
-  Sequence conflict_sequence_ = 0;
-};
-
-// Without the queue, N concurrent writes to one key would need about N * N / 2 attempts. Earlier
-// entries have earlier deadlines, which bounds the wait.
-Task<Result<MutationResult>> commit_in_order(const S3Request& request,
-                                             std::shared_ptr<StreamingUpload> upload,
-                                             Mutation mutation) {
-  Services& services = request.services;
-  const Future<> turn;
-  const CommitQueue::Entry entry(
-      services.shared.commits, request.path.pool + "/" + mutation.object.key,
-      [&services, on_turn = turn.get_callback()] { services.post_callback(on_turn); });
-  if (upload && upload->get_key() != mutation.object.key) upload = nullptr;
-  FencedCommit commit(request, upload.get(), std::move(mutation));
-  if (!entry.is_first()) co_await turn;
-  co_return co_await commit.commit_mutation();
+bool are_object_conditions_met(const Mutation& mutation, const ObjectInfo& info) {
+  return std::ranges::all_of(mutation.conditions, [&](const Condition& condition) {
+    return !condition.key.empty() || condition.is_met(info);
+  });
 }
 
 }  // namespace
@@ -131,10 +46,156 @@ Result<void> check_client_connected(const HttpRequest& http) {
   return {};
 }
 
-CommitFunction make_fenced_commit(const S3Request& request) {
-  return [&request, upload = StreamingUpload::start_upload(request)](Mutation mutation) {
-    return commit_in_order(request, upload, std::move(mutation));
-  };
+Task<Result<MutationResult>> FencedCommit::commit_mutation(Mutation mutation) {
+  RECKON_CO_RETURN_IF_ERROR(co_await wait_for_turn());
+  const Result<MutationResult> result =
+      co_await run_attempts(/*is_edit=*/false, std::move(mutation));
+  end_turn();
+  co_return result;
+}
+
+Task<Result<void>> FencedCommit::edit_metadata(std::function<void(Metadata&)> edit) {
+  RECKON_CO_RETURN_IF_ERROR(co_await wait_for_turn());
+  const Result<Duration> timeout = get_remaining_time();
+  RECKON_CO_RETURN_IF_ERROR(timeout);
+  co_return co_await update_metadata(
+      request_.router, request_.path, std::move(edit), *timeout,
+      std::bind_front(&FencedCommit::run_attempts, this, /*is_edit=*/true));
+}
+
+// Without the queue, N concurrent writes to one key would need about N * N / 2 attempts. Earlier
+// entries have earlier deadlines, which bounds the wait.
+Task<Result<void>> FencedCommit::wait_for_turn() {
+  if (queue_entry_) co_return {};
+  Services& services = request_.services;
+  deadline_ = services.loop.get_time() + services.get_timeout();
+  const Future<> turn;
+  queue_entry_.emplace(
+      services.shared.commits, request_.path.pool + "/" + order_.get_key(),
+      [&services, on_turn = turn.get_callback()] { services.post_callback(on_turn); });
+  if (!std::exchange(has_used_first_read_, true)) {
+    // A read that failed while the body was still arriving is repeated.
+    const bool was_pending = !order_.get_first_read().is_ready();
+    Result<ObservedVersion> initial = co_await order_.get_first_read();
+    if (was_pending) RECKON_CO_RETURN_IF_ERROR(initial);
+    if (initial) current_ = std::move(*initial);
+  }
+  if (queue_entry_->is_first()) co_return {};
+  co_await turn;
+  current_.reset();
+  co_return {};
+}
+
+Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation mutation) {
+  // The conditions may be newer than that version.
+  if (current_ && !are_object_conditions_met(mutation, current_->info)) current_.reset();
+  bool has_probed = false;
+  while (true) {
+    if (!current_) {
+      Result<ObservedVersion> version = co_await read_version(order_.get_key());
+      RECKON_CO_RETURN_IF_ERROR(version);
+      current_ = std::move(*version);
+    }
+    const bool is_closed = request_.http.is_connection_closed();
+    if (is_closed && !order_.is_streaming_upload()) co_return cancel_request();
+    if (!are_object_conditions_met(mutation, current_->info)) {
+      if (is_edit) RECKON_CO_RETURN_IF_ERROR(co_await probe_version(/*reserves_key=*/true));
+      co_return MutationResult{MutationOutcome::ConditionFailed};
+    }
+    const bool can_replace = order_.can_replace_version(*current_, is_closed);
+    // Streaming uploads are in the order of their arrivals, and other writes in that of their first
+    // reads.
+    was_overwritten_ = !(can_replace && order_.is_streaming_upload()) && is_plain_write(mutation) &&
+                       order_.is_overwritten(*current_);
+    if (was_overwritten_) {
+      RECKON_COUNT_EVENT("gateway_write_overwritten");
+      co_return make_error(ErrorCode::Unavailable, "a later write has replaced the key");
+    }
+    if (!can_replace) {
+      // A read shows only when the version was committed; the primary knows when its write began.
+      if (!current_->conflict && !std::exchange(has_probed, true)) {
+        RECKON_CO_RETURN_IF_ERROR(co_await probe_version(/*reserves_key=*/false));
+        continue;
+      }
+      co_return is_closed ? cancel_request() : make_later_write_error();
+    }
+
+    const Result<MutationResult> result = co_await send_mutation(mutation, is_edit);
+    RECKON_CO_RETURN_IF_ERROR(result);
+    if (result->outcome == MutationOutcome::Applied) order_.record_commit(result->sequence);
+    if (result->outcome != MutationOutcome::ConditionFailed) co_return result;
+    record_conflict(*result);
+    if (has_version_condition(mutation)) co_return result;
+    const Result<bool> are_others_met = co_await check_other_keys(mutation);
+    RECKON_CO_RETURN_IF_ERROR(are_others_met);
+    if (!*are_others_met) co_return result;
+    RECKON_COUNT_EVENT("gateway_fence_conflict");
+  }
+}
+
+Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation, bool is_edit) {
+  const Result<Duration> timeout = get_remaining_time();
+  RECKON_CO_RETURN_IF_ERROR(timeout);
+  const bool is_unconditional = !mutation.has_condition_on_object();
+  mutation.fence = order_.make_fence(is_unconditional, /*will_retry=*/is_unconditional || is_edit);
+  if (!has_version_condition(mutation)) mutation.conditions.push_back(make_condition(*current_));
+  co_return co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
+}
+
+Task<Result<ObservedVersion>> FencedCommit::read_version(std::string key) const {
+  const Result<Duration> timeout = get_remaining_time();
+  RECKON_CO_RETURN_IF_ERROR(timeout);
+  co_return co_await observe_version(request_, std::move(key), *timeout);
+}
+
+// Returns whether the conditions of `mutation` on other keys hold.
+Task<Result<bool>> FencedCommit::check_other_keys(const Mutation& mutation) const {
+  for (const Condition& condition : mutation.conditions) {
+    if (condition.key.empty()) continue;
+    const Result<ObservedVersion> version = co_await read_version(condition.key);
+    RECKON_CO_RETURN_IF_ERROR(version);
+    if (!condition.is_met(version->info)) co_return false;
+  }
+  co_return true;
+}
+
+Task<Result<void>> FencedCommit::probe_version(bool reserves_key) {
+  const Result<Duration> timeout = get_remaining_time();
+  RECKON_CO_RETURN_IF_ERROR(timeout);
+  const Result<MutationResult> result =
+      co_await probe_primary(request_, order_.get_key(), reserves_key, *timeout);
+  RECKON_CO_RETURN_IF_ERROR(result);
+  record_conflict(*result);
+  co_return {};
+}
+
+void FencedCommit::record_conflict(const MutationResult& result) {
+  conflict_sequence_ = result.sequence;
+  current_.reset();
+  // For a key without a row, only a read gives the purge floor.
+  if (result.conflict && result.conflict->sequence != 0) {
+    current_ = ObservedVersion::from_conflict(*result.conflict, request_.services.loop.get_time());
+  }
+}
+
+Condition FencedCommit::make_condition(const ObservedVersion& current) const {
+  const ObjectInfo& info = current.info;
+  if (info.exists()) return {.kind = ConditionKind::HasVersion, .version = info.get_version()};
+  const MapPointer map = request_.services.client.get_map();
+  const PoolInfo* const pool = map->find_pool(request_.bucket.pool);
+  if (pool == nullptr || !order_.has_fence_for_absent_key()) return {.kind = ConditionKind::Absent};
+  // Replicas purge a tombstone at different times, so this can fail without a conflict.
+  return {
+      .kind = ConditionKind::AbsentSince,
+      .version = std::max({current.get_max_sequence(), conflict_sequence_, pool->version_floor})};
+}
+
+Result<Duration> FencedCommit::get_remaining_time() const {
+  const Duration remaining_time = deadline_ - request_.services.loop.get_time();
+  if (remaining_time > 0s) return remaining_time;
+  return make_error(ErrorCode::Unavailable,
+                    "the write was not applied within {} ms, because of other writes to its key",
+                    request_.services.get_timeout() / 1ms);
 }
 
 }  // namespace reckon::gateway

@@ -1,10 +1,8 @@
 #include "gateway/payload/object_writing.h"
 
-#include "client/stored_object.h"
 #include "gateway/auth/bucket_access.h"
 #include "gateway/auth/public_access.h"
 #include "gateway/operations/object_headers.h"
-#include "gateway/payload/fenced_commit.h"
 #include "gateway/s3/xml_requests.h"
 
 namespace reckon::gateway {
@@ -13,7 +11,10 @@ namespace {
 constexpr PayloadLimit kObjectLimit{kMaxPutSize, kEntityTooLarge};
 
 S3Result<ObjectPath> parse_copy_path(std::string_view header) {
-  const S3Result<RequestTarget> target = parse_request_target(header);
+  // As in S3, "+" is a space here. Clients send a plus sign as "%2B".
+  std::string text(header);
+  std::ranges::replace(text, '+', ' ');
+  const S3Result<RequestTarget> target = parse_request_target(text);
   RECKON_RETURN_IF_ERROR(target);
   const std::optional<std::string_view> version_id = target->query.find_value("versionId");
   RECKON_RETURN_IF_ERROR(validate_version_id(version_id));
@@ -53,8 +54,8 @@ S3Result<Metadata> parse_object_settings(const S3Request& request) {
 }
 
 Task<Result<void>> edit_metadata(const S3Request& request, std::function<void(Metadata&)> edit) {
-  return update_metadata(request.router, request.path, std::move(edit),
-                         request.services.get_timeout(), make_fenced_commit(request));
+  FencedCommit commit(request);
+  co_return co_await commit.edit_metadata(std::move(edit));
 }
 
 Task<Result<void>> set_metadata_entry(const S3Request& request, std::string name,
@@ -117,7 +118,6 @@ S3Result<PayloadReader> open_upload_payload(const S3Request& request) {
 
 Task<S3Result<void>> write_payload(const S3Request& request, PayloadReader& payload,
                                    StreamWriter& writer) {
-  writer.set_commit_function(make_fenced_commit(request));
   const bool is_copy = request.http.headers.contains("x-amz-copy-source");
   while (true) {
     HttpResult<Bytes> piece = co_await payload.read_piece();
@@ -141,6 +141,11 @@ HttpResponse make_upload_response(const PayloadDigests& digests) {
     response.headers.add_field(digests.checksum->first, digests.checksum->second);
   }
   return response;
+}
+
+bool is_copy_onto_itself(const S3Request& request) {
+  const S3Result<ObjectPath> path = parse_copy_path(request.get_header("x-amz-copy-source"));
+  return path && path->pool == request.bucket_name && path->key == request.path.key;
 }
 
 Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {

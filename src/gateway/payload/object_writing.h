@@ -3,6 +3,7 @@
 // The steps that puts, copies, deletes and multipart uploads share.
 
 #include "client/stream_writer.h"
+#include "gateway/payload/fenced_commit.h"
 #include "gateway/payload/object_stream.h"
 #include "gateway/s3/s3_request.h"
 
@@ -31,8 +32,7 @@ Task<S3Result<void>> check_mutation(const S3Request& request, const ObjectPath& 
 
 S3Result<PayloadReader> open_upload_payload(const S3Request& request);
 
-// Writes all of `payload`, without finishing `writer`, whose commit it fences. Aborts `writer` on
-// failure.
+// Writes all of `payload`, without finishing `writer`. Aborts `writer` on failure.
 Task<S3Result<void>> write_payload(const S3Request& request, PayloadReader& payload,
                                    StreamWriter& writer);
 
@@ -46,6 +46,8 @@ struct CopySource {
   // Reads `object`.
   PayloadReader payload;
 };
+
+bool is_copy_onto_itself(const S3Request& request);
 
 // Checks the right to read the source, its conditions and its range. Its metadata has only what the
 // sender may read.

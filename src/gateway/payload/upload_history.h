@@ -11,7 +11,7 @@
 
 namespace reckon::gateway {
 
-// The requests that wrote the latest versions of streaming uploads. Thread-safe.
+// The requests that wrote the latest versions through this gateway. Thread-safe.
 class UploadHistory {
  public:
   // A hash of the pool and key, and a sequence number.
@@ -19,8 +19,9 @@ class UploadHistory {
 
   struct Writer {
     uint64_t connection_id = 0;
+    // The request had arrived by this time.
     MonotonicTime arrival_time;
-    // The client had closed the connection before the response.
+    // It was a streaming upload, and the client had closed the connection before the response.
     bool was_closed = false;
   };
 

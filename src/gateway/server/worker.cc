@@ -93,7 +93,8 @@ Task<void> Worker::stop_when_idle(Duration timeout) {
 
 Task<void> Worker::serve_connection(FileDescriptor descriptor, uint64_t id, Address peer_address) {
   ClientSocket socket(loop_, std::move(descriptor), certificates_.get_context().get(),
-                      services_.shared.options.client_timeout);
+                      services_.shared.options.client_timeout, &poll_clock_);
+  poll_clock_.start_sampling();
   HttpConnection connection(socket, id);
   const auto state =
       connections_.insert(connections_.end(), {&socket, loop_.get_time(), {peer_address}});
@@ -108,6 +109,7 @@ Task<void> Worker::serve_connection(FileDescriptor descriptor, uint64_t id, Addr
   }
   co_await connection.drain_input();
   connections_.erase(state);
+  if (connections_.empty()) poll_clock_.stop_sampling();
   --services_.shared.connection_count;
 }
 

@@ -23,8 +23,9 @@ class TextSource final : public ByteSource {
   Bytes data_;
 };
 
-HttpRequest make_signed_request(S3Call call, WallTime time) {
-  std::string timestamp = format_iso_date(time).substr(0, 19) + "Z";
+HttpRequest make_signed_request(S3Call call, const Scheduler& scheduler) {
+  const MonotonicTime arrival_time = scheduler.get_time();
+  std::string timestamp = format_iso_date(scheduler.get_wall_time()).substr(0, 19) + "Z";
   std::erase_if(timestamp, [](char character) { return character == '-' || character == ':'; });
   call.headers.insert({{"host", "s3"},
                        {"content-length", std::to_string(call.body.size())},
@@ -33,7 +34,9 @@ HttpRequest make_signed_request(S3Call call, WallTime time) {
   HttpRequest request{.method = call.method,
                       .target = {call.path},
                       .body_size = call.body.size(),
-                      .is_connection_closed = call.is_connection_closed};
+                      .is_connection_closed = call.is_connection_closed,
+                      .arrival_time = arrival_time,
+                      .get_last_input_time = [arrival_time] { return arrival_time; }};
   std::vector<std::string> parameters;
   for (const auto& [name, value] : call.query) {
     request.target.query.add_field(name, value);
@@ -78,6 +81,7 @@ HttpRequest make_streaming_request(const S3Call& call, const Scheduler& schedule
                       .connection_id = connection_id,
                       .arrival_time = scheduler.get_time() - start_delay,
                       .get_last_input_time = [end_time] { return end_time; }};
+  for (const auto& [name, value] : call.headers) request.headers.add_field(name, value);
   const gateway::ScopedToken token{
       key.name, {"default", true, true}, "", scheduler.get_wall_time() + 1h};
   request.headers.add_field("authorization",
@@ -118,9 +122,8 @@ class SimulatedGateway::Server {
     // A real gateway would not accept the connection yet.
     if (shared_.directory.get_directory()->version == 0) co_return S3Reply{"ServiceUnavailable"};
     TextSource body(process_, call);
-    HttpRequest request = call.stream
-                              ? make_streaming_request(call, process_)
-                              : make_signed_request(std::move(call), process_.get_wall_time());
+    HttpRequest request = call.stream ? make_streaming_request(call, process_)
+                                      : make_signed_request(std::move(call), process_);
     gateway::RequestContext context;
     const auto response = co_await gateway::handle_request(services_, request, body, context);
     if (!response) co_return make_error_reply(response.error());

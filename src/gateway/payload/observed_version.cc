@@ -1,0 +1,51 @@
+#include "gateway/payload/observed_version.h"
+
+namespace reckon::gateway {
+
+ObservedVersion ObservedVersion::from_conflict(const FenceConflict& conflict,
+                                               MonotonicTime reply_time) {
+  return {.info = {.sequence = conflict.sequence,
+                   .kind = conflict.kind,
+                   .original_version = conflict.original_version},
+          .min_age = conflict.min_age,
+          .reply_time = reply_time,
+          .conflict = conflict};
+}
+
+bool ObservedVersion::is_older_than(MonotonicTime time) const {
+  return min_age > add_drift_margin(reply_time - time + kInputTimeError);
+}
+
+Task<Result<ObservedVersion>> observe_version(const S3Request& request, std::string key,
+                                              Duration timeout) {
+  const Scheduler& loop = request.services.loop;
+  const ReadRequest read{.key = key, .range = {.length = 0}, .is_for_fence = true};
+  Result<ReadResult> stored = co_await request.router.read_key(request.path.pool, read, {timeout});
+  if (has_error_code(stored, ErrorCode::Corrupt)) {
+    const Result<MutationResult> probe =
+        co_await probe_primary(request, std::move(key), /*reserves_key=*/false, timeout);
+    RECKON_CO_RETURN_IF_ERROR(probe);
+    if (probe->conflict) {
+      co_return ObservedVersion::from_conflict(*probe->conflict, loop.get_time());
+    }
+  }
+  RECKON_CO_RETURN_IF_ERROR(stored);
+  co_return ObservedVersion{std::move(stored->info), stored->purge_floor, stored->min_age,
+                            loop.get_time(), stored->stamp};
+}
+
+Task<Result<MutationResult>> probe_primary(const S3Request& request, std::string key,
+                                           bool reserves_key, Duration timeout) {
+  // No object has version 0.
+  Mutation probe{.object = {.key = std::move(key)},
+                 .conditions = {{.kind = ConditionKind::HasVersion, .version = 0}},
+                 .fence = WriteFence{.is_unconditional = true, .reserves_key = reserves_key}};
+  Result<MutationResult> result =
+      co_await request.router.mutate_key(request.path.pool, std::move(probe), timeout);
+  if (has_error_code(result, ErrorCode::OutcomeUnknown)) {
+    result.error().code = ErrorCode::Unavailable;
+  }
+  co_return result;
+}
+
+}  // namespace reckon::gateway

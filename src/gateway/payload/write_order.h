@@ -1,0 +1,64 @@
+#pragma once
+
+// Decides which versions of its key an S3 write may replace. See journal/abandoned-requests.md.
+//
+// A proxy can hide that the client has closed its connection. So even on an open connection, a
+// write replaces only those that began before its arrival, or shortly after.
+//
+// ffmpeg closes the connection after a request without waiting for the response, so for its kind of
+// request, a streaming upload, a close cancels nothing by itself. The write may then replace only
+// those that began before its arrival.
+
+#include "gateway/payload/observed_version.h"
+
+namespace reckon::gateway {
+
+class WriteOrder {
+ public:
+  // Starts to read the stored key `key`. `request` must outlive this object.
+  WriteOrder(const S3Request& request, std::string key);
+
+  const std::string& get_key() const { return key_; }
+  // Whether the request writes one object, is chunked, and has neither a signature header nor
+  // Expect.
+  bool is_streaming_upload() const { return is_streaming_upload_; }
+
+  // Whether a condition can tell the key's tombstones apart.
+  bool has_fence_for_absent_key() const;
+
+  // Returns the result of the first read. Await it at most once.
+  const Future<Result<ObservedVersion>>& get_first_read() const { return first_read_; }
+
+  bool can_replace_version(const ObservedVersion& current, bool is_closed) const;
+  // Returns whether an unconditional write can be ordered directly before another that has
+  // committed since the first read, so that it needs no effect.
+  bool is_overwritten(const ObservedVersion& current) const;
+
+  // `will_retry` is whether a conflict leads to another attempt.
+  WriteFence make_fence(bool is_unconditional, bool will_retry) const;
+  void record_commit(Sequence sequence) const;
+
+ private:
+  Task<Result<ObservedVersion>> read_initial_version();
+  // Reads the key so often that no tombstone is written and purged between two reads.
+  Task<void> poll_version();
+  // The read of `version` began no earlier than `time`.
+  void verify_version(const ObservedVersion& version, MonotonicTime time);
+  // Returns whether a key without a row may have had a tombstone from after `time`.
+  bool may_have_missed_deletion(const ObservedVersion& current, MonotonicTime time) const;
+  UploadHistory::VersionId make_version_id(Sequence sequence) const;
+
+  const S3Request& request_;
+  const std::string key_;
+  const bool is_streaming_upload_;
+  // The request arrived between HttpRequest::arrival_time and this time.
+  const MonotonicTime max_arrival_time_;
+  std::optional<ObservedVersion> initial_version_;
+  Future<Result<ObservedVersion>> first_read_;
+  // The write may replace the version that the key had at this time, and at this sequence number.
+  MonotonicTime verified_time_ = request_.http.arrival_time;
+  Sequence verified_sequence_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace reckon::gateway

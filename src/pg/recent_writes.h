@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/client_messages.h"
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+// What a primary knows about the requests behind the last writes of its activation, for a
+// FenceConflict. Forgetting a key is safe: a gateway then refuses a write that it cannot order.
+class RecentWrites {
+ public:
+  struct Entry {
+    uint64_t key_hash = 0;
+    // Of the key's latest write.
+    Sequence sequence = 0;
+    // No recorded write of the key began later.
+    MonotonicTime start_time;
+    // See FenceConflict.
+    Sequence overwrite_sequence = 0;
+    std::optional<ReadStamp> overwrite_stamp;
+  };
+
+  // `mutation` is applied as `sequence` at `time`.
+  void record_write(const Mutation& mutation, Sequence sequence, MonotonicTime time);
+  // Returns null unless `sequence` is the latest recorded write of its key.
+  const Entry* find_entry(Sequence sequence) const;
+
+ private:
+  // By ascending `sequence`.
+  std::vector<Entry> entries_;
+};
+
+}  // namespace reckon

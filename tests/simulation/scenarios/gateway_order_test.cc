@@ -1,0 +1,275 @@
+// The order of overlapping writes of one key, where the gateway may never see a client's close.
+
+#include "client/pool_name.h"
+#include "protocol/link_messages.h"
+#include "simulation/scenarios/gateway_scenario.h"
+
+namespace reckon::simulation::gateway_tests {
+namespace {
+
+class OverlappingWrites : public StreamingUploads {
+ protected:
+  // Returns once the first gateway has read the key's version and sent a mutation, which is held.
+  Future<S3Reply> start_stalled_call(const S3Call& call) {
+    network.set_frame_filter([this](const SentFrame& sent) {
+      return sent.source == &gateways.front().get_machine() &&
+                     sent.frame.type == MutateRequest::kType
+                 ? FrameAction::Hold
+                 : FrameAction::Deliver;
+    });
+    const Future<S3Reply> reply = gateways.front().send_call(call);
+    wait_until([&] { return network.get_held_frame_count() > 0; });
+    return reply;
+  }
+
+  // Returns the S3 error code, or no text.
+  std::string finish_stalled_call(const Future<S3Reply>& reply) {
+    network.set_frame_filter(nullptr);
+    network.release_held_frames();
+    return cluster.wait_for(reply).error_code;
+  }
+
+  // Sends each put without waiting for the previous one, so the key always has a pending version.
+  Task<void> overwrite_continuously(SimulatedClient& client) {
+    while (true) {
+      client.get_core().put("default", "object", Bytes::copy_from("library"), {},
+                            [](const Result<Version>& version) { EXPECT_TRUE(version); });
+      co_await sleep_for(client.get_process(), 200us);
+    }
+  }
+
+  void set_capacity(uint64_t capacity_bytes) {
+    b.crash();
+    b.get_store_options().capacity_bytes = capacity_bytes;
+    b.start();
+    wait_for_activation({a, b, c});
+  }
+
+  void fill_store() {
+    set_capacity(kMiB);
+    const std::string value(16 * kKiB, 'x');
+    // Compaction frees the padding of the puts, so the store is refilled until it stays full.
+    for (int index = 0; !b.get_store()->get_usage().is_full; cluster.run_for(3s)) {
+      while (run_mutation(a, make_put(std::to_string(index), value)) == "applied") ++index;
+    }
+    // The first put renews the report of the full store at the primary.
+    run_mutation(a, make_put("report", value));
+    ASSERT_EQ(run_mutation(a, make_put("report", value)), "no_space");
+  }
+
+  const S3Call earlier_put{.method = "PUT", .path = kPath, .body = "earlier"};
+  const S3Call earlier_large_put{.method = "PUT", .path = kPath, .body = kLargeContent};
+};
+
+TEST_F(OverlappingWrites, EarlierWriteSucceedsWithoutReplacingALaterOne) {
+  for (const S3Call& earlier : {earlier_put, earlier_large_put, kDelete}) {
+    for (const S3Call& later : {kPut, kDelete}) {
+      const Future<S3Reply> reply = start_stalled_call(earlier);
+      expect_success(later);
+      const std::string expected = read_object();
+      EXPECT_EQ(finish_stalled_call(reply), "");
+      EXPECT_EQ(read_object(), expected);
+    }
+  }
+}
+
+TEST_F(OverlappingWrites, LaterPutReplacesAnEarlierOneThatCommitsDuringIt) {
+  const Future<S3Reply> earlier_reply = start_stalled_call(earlier_put);
+  // Its chunks take longer than the commit of the earlier put.
+  const Future<S3Reply> later_reply =
+      gateways.back().send_call({"PUT", kPath, {}, {}, kLargeContent});
+  const Sequence initial_end = get_replica(a).get_end();
+  wait_until([&] { return get_replica(a).get_end() > initial_end + 1; });
+  EXPECT_EQ(finish_stalled_call(earlier_reply), "");
+  EXPECT_EQ(cluster.wait_for(later_reply).error_code, "");
+  EXPECT_EQ(count_events("gateway_fence_conflict"), 1);
+  EXPECT_EQ(count_events("gateway_write_overwritten"), 0);
+  EXPECT_EQ(read_object(), kLargeContent);
+}
+
+TEST_F(OverlappingWrites, PutIsNotOrderedBeforeAConditionalOne) {
+  const std::string etag = expect_success({"PUT", kPath, {}, {}, "initial"}).etag;
+  const Future<S3Reply> reply = start_stalled_call(earlier_put);
+  expect_success({"PUT", kPath, {}, {{"if-match", etag}}, "conditional"});
+  EXPECT_EQ(finish_stalled_call(reply), "");
+  EXPECT_EQ(read_object(), "earlier");
+}
+
+TEST_F(OverlappingWrites, SlowPutIsRefusedAfterALaterChangeOfTheAcl) {
+  expect_success(kPut);
+  const Future<S3Reply> reply =
+      gateways.front().send_call({.method = "PUT",
+                                  .path = kPath,
+                                  .body = "earlier",
+                                  .stream = {{.connection_id = 1, .body_duration = 5s}}});
+  cluster.run_for(1s);
+  expect_success({"PUT", kPath, kAclQuery, kPrivate});
+  EXPECT_EQ(cluster.wait_for(reply).error_code, "ServiceUnavailable");
+  EXPECT_EQ(read_anonymously(kPath), "AccessDenied");
+}
+
+TEST_F(OverlappingWrites, PutThatWaitedInAPausedGatewayReplacesOnlyAnOlderVersion) {
+  expect_success(kPut);
+  cluster.run_for(2s);
+  S3Call call = earlier_put;
+  call.stream = {1, 3s, 3s};
+  EXPECT_EQ(send_upload(call), "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "later");
+  call.stream = {2, 2s, 2s};
+  EXPECT_EQ(send_upload(call), "");
+  EXPECT_EQ(read_object(), "earlier");
+}
+
+TEST_F(OverlappingWrites, ClosedStreamingUploadObeysItsCondition) {
+  const std::string etag = expect_success(kPut).etag;
+  for (const uint64_t connection_id : {1, 2}) {
+    cluster.run_for(1s);
+    S3Call call = make_upload(std::to_string(connection_id), {connection_id});
+    call.headers["if-match"] = etag;
+    EXPECT_EQ(send_upload(call), connection_id == 1 ? "" : "PreconditionFailed");
+    EXPECT_EQ(read_object(), "1");
+  }
+}
+
+TEST_F(OverlappingWrites, NoneStarvesBesideALibraryClient) {
+  const std::string upload_id = create_upload();
+  const S3Call completion =
+      make_completion(upload_id, expect_success(make_part(upload_id, "part")).etag);
+  SimulatedClient& client = cluster.add_client();
+  client.get_tasks().spawn(overwrite_continuously(client));
+  for (const S3Call& call :
+       {kPut, earlier_large_put, kDelete, completion, S3Call{"PUT", kPath, kAclQuery, kPrivate}}) {
+    cluster.run_for(20ms);
+    expect_success(call);
+  }
+  client.get_tasks().cancel_all();
+  cluster.run_for(1s);
+}
+
+TEST_F(OverlappingWrites, EditDoesNotStarveInTheQueueOfItsKey) {
+  expect_success(kPut);
+  const auto repeat_put = [this]() -> Task<void> {
+    while (true) std::ignore = co_await gateways.back().send_call(kPut);
+  };
+  TaskScope writers;
+  for (int index = 0; index < 4; ++index) writers.spawn(repeat_put());
+  cluster.run_for(20ms);
+  expect_success({"PUT", kPath, kAclQuery, kPrivate});
+  expect_success({"DELETE", kPath, {{"tagging", ""}}});
+  expect_success(
+      {"PUT", kPath, {}, {{"x-amz-copy-source", kPath}, {"x-amz-metadata-directive", "REPLACE"}}});
+  writers.cancel_all();
+  cluster.run_for(1s);
+}
+
+TEST_F(OverlappingWrites, FullStoreRecordsTheWritesThatChangeNothing) {
+  expect_success({"PUT", kPath, {}, kPrivate, "data"});
+  fill_store();
+  for (const auto& [key, call] : {std::pair("absent", S3Call{"DELETE", "/default/absent"}),
+                                  {"object", {"PUT", kPath, kAclQuery, kPrivate}},
+                                  {"object", {"DELETE", kPath, {{"tagging", ""}}}}}) {
+    const Sequence initial_version = get_stored_version(a, key);
+    expect_success(call);
+    EXPECT_GT(get_stored_version(a, key), initial_version) << call.method << " " << key;
+  }
+  set_capacity(0);
+}
+
+TEST_F(OverlappingWrites, FullStoreLimitsTheTombstonesOfAbsentKeys) {
+  expect_success(kPut);
+  fill_store();
+  std::vector<Future<S3Reply>> replies;
+  while (replies.size() < 100) {
+    replies.push_back(
+        gateways.back().send_call({"DELETE", fmt::format("/default/absent{}", replies.size())}));
+  }
+  std::map<std::string, int> counts;
+  for (const Future<S3Reply>& reply : replies) ++counts[cluster.wait_for(reply).error_code];
+  EXPECT_EQ(counts, (std::map<std::string, int>{{"", 64}, {"InsufficientCapacity", 36}}));
+  expect_success(kDelete);
+  set_capacity(0);
+}
+
+TEST_F(OverlappingWrites, AbandonedRepairOfACorruptObjectIsFenced) {
+  const std::string title = "the metadata that is corrupt";
+  expect_success({"PUT", kPath, {}, {{"x-amz-meta-title", title}}, "data"});
+  put_value(a, "newer", "intact");
+  cluster.run_for(3s);
+  crash_nodes({a, b, c});
+  for (SimulatedNode& node : Nodes{a, b, c}) {
+    for (const auto& [name, contents] : node.get_disk().take_snapshot()) {
+      if (const size_t offset = contents.find(title); offset != std::string::npos) {
+        node.corrupt_disk(name, offset);
+      }
+    }
+  }
+  start_nodes({a, b, c});
+  wait_for_activation({a, b, c});
+  cluster.run_for(5s);
+  ASSERT_EQ(read_object(), "InternalError");
+
+  // The put stalls directly after the gateway has found its connection open.
+  bool is_closed = false;
+  S3Call call = earlier_put;
+  call.is_connection_closed = [&] {
+    if (!is_closed) hold_requests_after(0);
+    return is_closed;
+  };
+  const Future<S3Reply> reply = gateways.front().send_call(call);
+  wait_until([&] { return network.get_held_frame_count() > 0; });
+  is_closed = true;
+  expect_success(kPut);
+  finish_stalled_call(reply);
+  cluster.run_for(1s);
+  EXPECT_EQ(read_object(), "later");
+}
+
+using PinnedNames = Scenario;
+
+TEST_F(PinnedNames, StayPinnedWhileTheClientFetchesItsFirstMap) {
+  SimulatedClient& client = cluster.add_client();
+  cluster.get_network().set_frame_filter([&](const SentFrame& sent) {
+    const bool is_read =
+        sent.frame.type == ReadRequest::kType || sent.frame.type == ForwardRequest::kType;
+    return is_read && sent.source == &client.get_machine() ? FrameAction::Drop
+                                                           : FrameAction::Deliver;
+  });
+  const Future<Result<ReadResult>> read = client.get_core().get_router().read_key(
+      pin_pool_name("default", pg.pool), {.key = make_object_key("key")}, {40s});
+  wait_until([&] { return client.get_core().get_map() != nullptr; });
+  client.get_process().pause();
+
+  History& history = cluster.get_history();
+  const PoolInfo pool = *cluster.get_latest_map()->find_pool("default");
+  ASSERT_TRUE(cluster.wait_for(history.delete_pool(cluster, pool, /*deletes_objects=*/true)));
+  ASSERT_TRUE(cluster.wait_for(history.create_pool(cluster, cluster.get_options().pool)));
+  cluster.get_network().set_frame_filter(nullptr);
+  client.get_process().resume();
+  EXPECT_FALSE(cluster.wait_for(read));
+}
+
+using ObjectTimes = Scenario;
+
+TEST_F(ObjectTimes, IncreaseAfterAPrimaryWithAFastClockStops) {
+  const auto get_modified_time = [&] {
+    cluster.run_for(3s);
+    return b.get_store()->find_object(pg, make_object_key("key")).modified_time;
+  };
+  a.get_machine().get_clock().step_wall_time(2min);
+  put_value(a, "key", "first");
+  const WallTime first_time = get_modified_time();
+  a.crash();
+  wait_for_activation({b, c, d});
+  put_value(b, "key", "second");
+  const WallTime second_time = get_modified_time();
+  EXPECT_GE(second_time, first_time + 1s);
+
+  const Duration start_time = cluster.get_time();
+  for (int index = 0; index < 100; ++index) put_value(b, "key", std::to_string(index));
+  const Duration increase = get_modified_time() - second_time;
+  EXPECT_GE(increase, 1s);
+  EXPECT_LE(increase, cluster.get_time() - start_time);
+}
+
+}  // namespace
+}  // namespace reckon::simulation::gateway_tests
