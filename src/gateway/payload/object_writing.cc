@@ -37,6 +37,18 @@ S3Result<RequestedRange> parse_copy_range(std::string_view header) {
                          "x-amz-copy-source-range is {:?}; expected bytes=FIRST-LAST", header);
 }
 
+// A read ignores an invalid date (RFC 9110, section 13.1), but a copy would replace its target.
+S3Result<void> validate_copy_dates(const FieldList& headers) {
+  for (const char* name :
+       {"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since"}) {
+    if (const auto date = headers.find_value(name); date && !parse_http_date(*date)) {
+      return make_http_error(kInvalidArgument, "{} is {:?}; expected a date such as {:?}", name,
+                             *date, format_http_date({}));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 S3Result<Metadata> parse_object_settings(const S3Request& request) {
@@ -154,6 +166,7 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
   const S3Result<RequestedRange> range =
       parse_copy_range(request.get_header("x-amz-copy-source-range"));
   RECKON_CO_RETURN_IF_ERROR(range);
+  RECKON_CO_RETURN_IF_ERROR(validate_copy_dates(request.http.headers));
   const std::string bucket_name = path->pool;
   RECKON_CO_RETURN_IF_ERROR(co_await open_bucket(request, Permission::Read, path->pool, path->key));
 

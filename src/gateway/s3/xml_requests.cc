@@ -10,6 +10,33 @@ namespace reckon::gateway {
 namespace {
 
 constexpr size_t kMaxDeleteCount = 1000;
+constexpr std::string_view kTextElementNames[] = {"AllowedHeader",
+                                                  "AllowedMethod",
+                                                  "AllowedOrigin",
+                                                  "Days",
+                                                  "DaysAfterInitiation",
+                                                  "ETag",
+                                                  "ExposeHeader",
+                                                  "ID",
+                                                  "Key",
+                                                  "MaxAgeSeconds",
+                                                  "PartNumber",
+                                                  "Permission",
+                                                  "Prefix",
+                                                  "Quiet",
+                                                  "Status",
+                                                  "URI",
+                                                  "Value",
+                                                  "VersionId"};
+constexpr std::string_view kRepeatableElementNames[] = {
+    "AllowedHeader", "AllowedMethod", "AllowedOrigin", "CORSRule", "ExposeHeader",
+    "Grant",         "Object",        "Part",          "Rule",     "Tag"};
+
+bool is_element(pugi::xml_node node) { return node.type() == pugi::node_element; }
+
+bool is_text(pugi::xml_node node) {
+  return node.type() == pugi::node_pcdata || node.type() == pugi::node_cdata;
+}
 
 // pugixml ends a string at U+0000, so the key "a&#0;b" would become the key "a".
 bool has_only_valid_characters(std::string_view text) {
@@ -24,32 +51,61 @@ bool has_only_valid_characters(std::string_view text) {
   return true;
 }
 
+// Returns whether ignoring `node`, or a part of it, could change the meaning of the document.
+bool is_unexpected_markup(pugi::xml_node node) {
+  if (!is_text(node) && std::ranges::count(kTextElementNames, node.parent().name()) > 0)
+    return true;
+  if (node.type() != pugi::node_element) return node.type() == pugi::node_doctype;
+  return !node.find_attribute([](pugi::xml_attribute attribute) {
+                const std::string_view name = attribute.name();
+                return !name.starts_with("xmlns") && !name.ends_with(":type");
+              })
+              .empty();
+}
+
 S3Result<pugi::xml_document> load_document(std::string_view text, std::string_view root_name) {
   pugi::xml_document document;
-  if (has_only_valid_characters(text) &&
-      document.load_buffer(text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata,
-                           pugi::encoding_utf8) &&
-      document.document_element().name() == root_name) {
-    return document;
+  if (!has_only_valid_characters(text) ||
+      !document.load_buffer(text.data(), text.size(), pugi::parse_full | pugi::parse_ws_pcdata,
+                            pugi::encoding_utf8) ||
+      document.document_element().name() != root_name ||
+      std::count_if(document.begin(), document.end(), is_element) != 1) {
+    return make_http_error(kMalformedXml, "the body is not a well-formed {} document", root_name);
   }
-  return make_http_error(kMalformedXml, "the body is not a well-formed {} document", root_name);
+  if (const pugi::xml_node node = document.find_node(is_unexpected_markup)) {
+    return make_http_error(
+        kMalformedXml,
+        "the {} document has an attribute, a document type or unescaped markup at offset {}",
+        root_name, node.offset_debug());
+  }
+  return document;
 }
 
 std::string get_text(pugi::xml_node element) {
   std::string text;
-  for (const pugi::xml_node child : element) text += child.value();
+  for (const pugi::xml_node child : element) {
+    if (is_text(child)) text += child.value();
+  }
   return text;
 }
 
+// An ignored part of a request could change what it deletes, so this also refuses a repeated child,
+// and text between the children.
 S3Result<void> check_child_names(pugi::xml_node parent,
                                  std::initializer_list<std::string_view> supported_names) {
   for (const pugi::xml_node child : parent) {
+    if (!is_element(child)) continue;
     const std::string_view name = child.name();
-    if (child.type() == pugi::node_element && std::ranges::count(supported_names, name) == 0) {
+    if (std::ranges::count(supported_names, name) == 0) {
       return make_http_error(kNotImplemented, "the element {:?} is not supported", name);
     }
+    if (std::ranges::count(kRepeatableElementNames, name) == 0 &&
+        child.next_sibling(child.name())) {
+      return make_http_error(kMalformedXml, "{} has more than one {}", parent.name(), name);
+    }
   }
-  return {};
+  if (trim_whitespace(get_text(parent)).empty()) return {};
+  return make_http_error(kMalformedXml, "{} must contain only elements", parent.name());
 }
 
 S3Result<CompletedPart> parse_part(pugi::xml_node element) {
@@ -93,24 +149,10 @@ S3Result<CorsRule> parse_cors_rule(pugi::xml_node element) {
   return rule;
 }
 
-// An ignored part of a lifecycle rule could widen what it deletes, so this also refuses a repeated
-// child, and text between the children.
-S3Result<void> check_unique_children(pugi::xml_node parent,
-                                     std::initializer_list<std::string_view> supported_names) {
-  RECKON_RETURN_IF_ERROR(check_child_names(parent, supported_names));
-  for (const pugi::xml_node child : parent) {
-    if (child.type() == pugi::node_element && child.next_sibling(child.name())) {
-      return make_http_error(kMalformedXml, "{} has more than one {}", parent.name(), child.name());
-    }
-  }
-  if (get_text(parent).find_first_not_of(" \t\r\n") == std::string::npos) return {};
-  return make_http_error(kMalformedXml, "{} must contain only elements", parent.name());
-}
-
 // Returns 0 if `action` is absent.
 S3Result<uint32_t> parse_lifecycle_days(pugi::xml_node action, const char* days_name) {
   if (!action) return 0;
-  RECKON_RETURN_IF_ERROR(check_unique_children(action, {days_name}));
+  RECKON_RETURN_IF_ERROR(check_child_names(action, {days_name}));
   const uint64_t day_count =
       parse_integer(trim_whitespace(get_text(action.child(days_name)))).value_or(0);
   if (day_count >= 1 && day_count <= kMaxLifecycleDays) return day_count;
@@ -122,10 +164,9 @@ S3Result<LifecycleRule> parse_lifecycle_rule(pugi::xml_node element) {
   constexpr const char* kAbortName = "AbortIncompleteMultipartUpload";
   const pugi::xml_node filter = element.child("Filter");
   const pugi::xml_node prefix = (filter ? filter : element).child("Prefix");
-  RECKON_RETURN_IF_ERROR(check_unique_children(
-      element, {"ID", "Status", "Filter", "Prefix", "Expiration", kAbortName}));
-  RECKON_RETURN_IF_ERROR(check_unique_children(filter, {"Prefix"}));
-  RECKON_RETURN_IF_ERROR(check_child_names(prefix, {}));
+  RECKON_RETURN_IF_ERROR(
+      check_child_names(element, {"ID", "Status", "Filter", "Prefix", "Expiration", kAbortName}));
+  RECKON_RETURN_IF_ERROR(check_child_names(filter, {"Prefix"}));
   if (filter.empty() == element.child("Prefix").empty()) {
     return make_http_error(kMalformedXml, "a Rule needs either a Filter or a Prefix");
   }
@@ -210,6 +251,7 @@ S3Result<TagList> parse_tagging_document(std::string_view text) {
   RECKON_RETURN_IF_ERROR(document);
   const pugi::xml_node tag_set = document->document_element().child("TagSet");
   if (!tag_set) return make_http_error(kMalformedXml, "Tagging has no TagSet");
+  RECKON_RETURN_IF_ERROR(check_child_names(document->document_element(), {"TagSet"}));
   RECKON_RETURN_IF_ERROR(check_child_names(tag_set, {"Tag"}));
   TagList tags;
   for (const pugi::xml_node tag : tag_set.children("Tag")) {
@@ -222,9 +264,12 @@ S3Result<TagList> parse_tagging_document(std::string_view text) {
 S3Result<bool> parse_acl_document(std::string_view text, std::string_view owner_name) {
   const S3Result<pugi::xml_document> document = load_document(text, "AccessControlPolicy");
   RECKON_RETURN_IF_ERROR(document);
+  const pugi::xml_node root = document->document_element();
+  RECKON_RETURN_IF_ERROR(check_child_names(root, {"AccessControlList", "Owner"}));
+  RECKON_RETURN_IF_ERROR(check_child_names(root.child("AccessControlList"), {"Grant"}));
   bool is_public = false;
-  for (const pugi::xml_node grant :
-       document->document_element().child("AccessControlList").children("Grant")) {
+  for (const pugi::xml_node grant : root.child("AccessControlList").children("Grant")) {
+    RECKON_RETURN_IF_ERROR(check_child_names(grant, {"Grantee", "Permission"}));
     const pugi::xml_node grantee = grant.child("Grantee");
     const std::string permission = get_text(grant.child("Permission"));
     if (get_text(grantee.child("ID")) == owner_name && permission == "FULL_CONTROL") continue;

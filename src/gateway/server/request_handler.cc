@@ -14,13 +14,17 @@ constexpr std::string_view kSignatureParameters[] = {"X-Amz-Algorithm", "X-Amz-C
                                                      "X-Amz-Date",      "X-Amz-Expires",
                                                      "X-Amz-Signature", "X-Amz-SignedHeaders"};
 
+// An absolute name, which ends in a period, denotes the same host.
+std::string normalize_host_name(std::string_view name) {
+  return to_lower_case(name.substr(0, name.find_last_not_of('.') + 1));
+}
+
 // Returns the bucket of a virtual-hosted request, or no text.
 std::string parse_host_bucket(std::string_view host_and_port, const std::string& domain) {
   if (domain.empty()) return {};
-  const std::string host = to_lower_case(take_field(host_and_port, ':'));
-  return host.ends_with("." + to_lower_case(domain))
-             ? host.substr(0, host.size() - domain.size() - 1)
-             : "";
+  const std::string host = normalize_host_name(take_field(host_and_port, ':'));
+  const std::string suffix = "." + normalize_host_name(domain);
+  return host.ends_with(suffix) ? host.substr(0, host.size() - suffix.size()) : "";
 }
 
 S3Result<ObjectPath> parse_object_path(const HttpRequest& http, const std::string& domain) {
