@@ -35,6 +35,7 @@ Task<Result<void>> change_bucket(const S3Request& request, Change change) {
   const auto id =
       co_await services.leader.call_leader(BeginChangeRequest{}, {services.get_timeout()});
   RECKON_CO_RETURN_IF_ERROR(id);
+  RECKON_CO_RETURN_IF_ERROR(co_await request.grant.confirm_access());
   RECKON_CO_RETURN_IF_ERROR(check_client_connected(request.http));
   change.origin.id = id->body;
   RECKON_CO_RETURN_IF_ERROR(co_await services.leader.call_leader(change, {services.get_timeout()}));

@@ -96,6 +96,7 @@ Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation m
       RECKON_CO_RETURN_IF_ERROR(version);
       current_ = std::move(*version);
     }
+    RECKON_CO_RETURN_IF_ERROR(co_await request_.grant.confirm_access());
     const bool is_closed = request_.http.is_connection_closed();
     if (is_closed && !order_.is_streaming_upload()) co_return cancel_request();
     if (!are_object_conditions_met(mutation, current_->info)) {

@@ -1,5 +1,6 @@
 #include "gateway/payload/object_writing.h"
 
+#include "gateway/auth/authorized_body.h"
 #include "gateway/auth/bucket_access.h"
 #include "gateway/auth/public_access.h"
 #include "gateway/operations/object_headers.h"
@@ -136,7 +137,8 @@ Task<S3Result<void>> write_payload(const S3Request& request, PayloadReader& payl
     if (piece && piece->empty()) co_return {};
     if (piece) {
       Result<void> written = co_await writer.write(std::move(*piece));
-      // An upload ends with its connection anyway.
+      // An upload's body ends with its grant or its connection anyway.
+      if (written && is_copy) written = co_await request.grant.confirm_access();
       if (written && is_copy) written = check_client_connected(request.http);
       if (written) continue;
       piece = tl::unexpected<HttpError>(S3Error(written.error()));
@@ -186,6 +188,10 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
     co_return make_http_error(kInvalidRange, "the range ends after the source's {} bytes",
                               size_bytes);
   }
+  object->content = std::make_unique<AuthorizedBody>(
+      std::move(object->content),
+      AccessGrant(request.services.loop, request.services.shared.directory, request.identity,
+                  Permission::Read, bucket_name, path->key));
   S3Result<PayloadReader> payload =
       PayloadReader::open({*object->content, range->resolve(size_bytes).length, {}, {}},
                           kObjectLimit, request.create_memory_reservation(), request.services.loop);

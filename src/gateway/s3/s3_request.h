@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/upload.h"
-#include "gateway/auth/identity.h"
+#include "gateway/auth/access_grant.h"
 #include "gateway/payload/payload_reader.h"
 #include "gateway/services.h"
 
@@ -32,6 +32,8 @@ struct S3Request {
   ObjectPath path;
   Identity identity;
   Account account;
+  // Not for ListBuckets.
+  const AccessGrant& grant;
   // Not set for ListBuckets and CreateBucket.
   BucketInfo bucket;
   // As the user wrote it.

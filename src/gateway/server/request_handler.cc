@@ -108,27 +108,40 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
   context.admission.emplace(std::move(admission));
   schedule_bodies(services, http, *identity);
 
-  AuthorizedBody authorized_body(body, services.loop, services.shared.directory,
-                                 {identity->access_key, route.permission, path.pool});
+  // Only the listings accept the parameter.
+  const std::string key_prefix(
+      route.resource == Resource::Object ? path.key : http.target.query.get_value("prefix"));
+  const AccessGrant grant(services.loop, services.shared.directory, *identity, route.permission,
+                          path.pool, key_prefix);
+  AuthorizedBody authorized_body(body, grant);
   S3Request request{services, http, authorized_body, std::move(path), std::move(*identity),
-                    account};
+                    account,  grant};
   if (route.handle_request == handle_create_bucket) {
     RECKON_CO_RETURN_IF_ERROR(check_permission(request, route.permission, request.path));
   } else if (route.resource != Resource::Service) {
-    // Only the listings accept the parameter.
-    const std::string key_prefix =
-        route.resource == Resource::Object ? request.path.key : request.get_parameter("prefix");
     const S3Result<BucketInfo> bucket =
         co_await open_bucket(request, route.permission, request.path.pool, key_prefix);
     RECKON_CO_RETURN_IF_ERROR(bucket);
     request.bucket = *bucket;
   }
   RECKON_CO_RETURN_IF_ERROR(validate_version_id(http.target.query.find_value("versionId")));
-  if (!creates_object(route)) co_return co_await route.handle_request(request);
-  // The write is later, so the header never promises too much.
   const WallTime start_time = services.loop.get_wall_time();
   S3Result<HttpResponse> response = co_await route.handle_request(request);
-  if (response) add_expiration_header(response->headers, request, {.modified_time = start_time});
+  if (!response) {
+    // S3Error cannot tell the user's AccessDenied from that of the gateway's own key.
+    HttpErrorCode& code = response.error().code;
+    if (code == kServiceUnavailable && route.resource != Resource::Service && !grant.is_valid()) {
+      code = kAccessDenied;
+    }
+    co_return response;
+  }
+  if (response->stream) {
+    response->stream = std::make_unique<AuthorizedBody>(std::move(response->stream), grant);
+  }
+  // The write is later, so the header never promises too much.
+  if (creates_object(route)) {
+    add_expiration_header(response->headers, request, {.modified_time = start_time});
+  }
   co_return response;
 }
 

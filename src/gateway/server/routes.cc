@@ -77,7 +77,7 @@ const std::vector<Route> kRoutes{
     {"ListObjectsV2", "GET", Bucket, {"list-type"}, handle_list_objects_v2, Read,
      {"prefix", "delimiter", "encoding-type", "max-keys", "start-after", "continuation-token",
       "fetch-owner"}, {kListHeaders}},
-    {"ListMultipartUploads", "GET", Bucket, {"uploads"}, handle_list_uploads, Write,
+    {"ListMultipartUploads", "GET", Bucket, {"uploads"}, handle_list_uploads, ReadWrite,
      {"prefix", "delimiter", "encoding-type", "max-uploads", "key-marker", "upload-id-marker"}},
     {"ListObjectVersions", "GET", Bucket, {"versions"}, handle_list_object_versions, Read,
      {"prefix", "delimiter", "encoding-type", "max-keys", "key-marker", "version-id-marker"},

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "gateway/auth/identity.h"
+
+namespace reckon::gateway {
+
+// What authorized a request on one bucket. A client can make a request last for days, so each piece
+// of a transfer and each commit checks it again.
+class AccessGrant {
+ public:
+  // If `identity` lacks `permission` on `key_prefix`, the grant lasts while the bucket is public.
+  AccessGrant(Scheduler& scheduler, const DirectoryCache& directory, const Identity& identity,
+              Permission permission, std::string bucket_name, std::string_view key_prefix)
+      : scheduler_(scheduler),
+        directory_(directory),
+        access_key_(identity.access_key),
+        permission_(permission),
+        bucket_name_(std::move(bucket_name)),
+        needs_public_bucket_(!identity.has_permission(permission, bucket_name_, key_prefix)) {}
+
+  // Fails with AccessDenied if the grant has ended, or with Unavailable if that is unknown.
+  Task<Result<void>> confirm_access() const;
+  // By the current directory, which may have no lease.
+  bool is_valid() const;
+
+ private:
+  Scheduler& scheduler_;
+  const DirectoryCache& directory_;
+  // Null for an anonymous request.
+  std::shared_ptr<const AccessKey> access_key_;
+  Permission permission_;
+  std::string bucket_name_;
+  bool needs_public_bucket_;
+};
+
+}  // namespace reckon::gateway
