@@ -54,12 +54,14 @@ S3Result<void> FairBudget::add_charge(const Account& account, uint64_t held_amou
 void FairBudget::remove_charge(const Account& account, uint64_t amount) {
   const std::lock_guard lock(mutex_);
   used_amount_ -= amount;
-  for (const std::optional<size_t> id : {std::optional(account.user), account.client}) {
-    if (!id) continue;
-    const auto entry = charges_.find(*id);
-    entry->second -= amount;
-    if (entry->second == 0) charges_.erase(entry);
-  }
+  reduce_charge(account.user, amount);
+  if (account.client) reduce_charge(*account.client, amount);
+}
+
+void FairBudget::reduce_charge(size_t id, uint64_t amount) {
+  const auto entry = charges_.find(id);
+  entry->second -= amount;
+  if (entry->second == 0) charges_.erase(entry);
 }
 
 Reservation::~Reservation() {
@@ -71,6 +73,26 @@ S3Result<void> Reservation::grow_to(uint64_t amount) {
   RECKON_RETURN_IF_ERROR(budget_->add_charge(account_, amount_, amount - amount_));
   amount_ = amount;
   return {};
+}
+
+SharedUse::SharedUse(const Reservation& reservation, const Account& account)
+    : reservation_(reservation), user_(account.user) {
+  if (reservation_.amount_ == 0) return;
+  FairBudget& budget = *reservation_.budget_;
+  const std::lock_guard lock(budget.mutex_);
+  if (++budget.use_counts_[{&reservation_, user_}] == 1) {
+    budget.charges_[user_] += reservation_.amount_;
+  }
+}
+
+SharedUse::~SharedUse() {
+  if (reservation_.amount_ == 0) return;
+  FairBudget& budget = *reservation_.budget_;
+  const std::lock_guard lock(budget.mutex_);
+  const auto entry = budget.use_counts_.find({&reservation_, user_});
+  if (--entry->second > 0) return;
+  budget.use_counts_.erase(entry);
+  budget.reduce_charge(user_, reservation_.amount_);
 }
 
 }  // namespace reckon::gateway

@@ -36,9 +36,12 @@ class FairBudget {
 
  private:
   friend class Reservation;
+  friend class SharedUse;
 
   S3Result<void> add_charge(const Account& account, uint64_t held_amount, uint64_t increase);
   void remove_charge(const Account& account, uint64_t amount);
+  // These two require `mutex_`.
+  void reduce_charge(size_t id, uint64_t amount);
   uint64_t get_charge(size_t id) const;
 
   const std::string_view setting_name_;
@@ -48,6 +51,8 @@ class FairBudget {
   uint64_t used_amount_ = 0;
   // By Account::user and Account::client. No value is 0.
   absl::flat_hash_map<size_t, uint64_t> charges_;
+  // The number of SharedUse objects, by reservation and Account::user.
+  absl::flat_hash_map<std::pair<const void*, size_t>, size_t> use_counts_;
 };
 
 // A part of a FairBudget, which is returned on destruction.
@@ -64,9 +69,25 @@ class Reservation {
   S3Result<void> grow_to(uint64_t amount);
 
  private:
+  friend class SharedUse;
+
   FairBudget* budget_;
   Account account_;
   uint64_t amount_ = 0;
+};
+
+// Counts a reservation that several users keep alive toward the share of one of them, once for any
+// number of that user's requests. It takes no more of the budget.
+class SharedUse {
+ public:
+  // `reservation` must outlive this object, and must not grow or move.
+  SharedUse(const Reservation& reservation, const Account& account);
+  SharedUse(const SharedUse&) = delete;
+  ~SharedUse();
+
+ private:
+  const Reservation& reservation_;
+  const size_t user_;
 };
 
 }  // namespace reckon::gateway

@@ -127,6 +127,7 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   is_reusable_ = false;
   is_head_request_ = false;
   body_bytes_ = 0;
+  piece_size_ = kPieceSize;
   transfer_gate_ = nullptr;
   ungated_input_bytes_ = 0;
   // Input is read only when the parser needs it, so the last read had the start of this request.
@@ -168,7 +169,7 @@ Task<HttpResult<Bytes>> HttpConnection::read_piece() {
   if (parser.is_done()) co_return Bytes();
 
   const size_t capacity =
-      std::min(parser.content_length_remaining().value_or(kPieceSize), kPieceSize);
+      std::min(parser.content_length_remaining().value_or(piece_size_), piece_size_);
   const auto buffer = std::make_shared_for_overwrite<char[]>(capacity);
   auto& free_space = parser.get().body();
   free_space = {buffer.get(), capacity};

@@ -19,6 +19,9 @@ class HttpConnection final : public ByteSource {
   Task<HttpResult<HttpRequest>> read_request();
   // The first call answers "Expect: 100-continue".
   Task<HttpResult<Bytes>> read_piece() override;
+  void limit_piece_size(uint64_t size_bytes) override {
+    piece_size_ = std::min(piece_size_, size_bytes);
+  }
 
   // Fails if `response.stream` fails. The client then sees a body shorter than Content-Length.
   Task<HttpResult<void>> write_response(HttpResponse response);
@@ -48,6 +51,7 @@ class HttpConnection final : public ByteSource {
   const uint64_t id_;
   std::unique_ptr<Parser> parser_;
   uint64_t body_bytes_ = 0;
+  uint64_t piece_size_ = 0;
   // Of the current request. May be empty.
   TransferGate transfer_gate_;
   // Received since `transfer_gate_` was last passed.

@@ -42,6 +42,8 @@ class ByteSource {
   // Returns about 1 MiB at most, or no bytes at the end. Must not be called after the end or an
   // error.
   virtual Task<HttpResult<Bytes>> read_piece() = 0;
+  // Asks the source to buffer at most `size_bytes` for each further piece.
+  virtual void limit_piece_size(uint64_t /*size_bytes*/) {}
 };
 
 // Without percent-encoding. Dot segments in `path` are ordinary text.

@@ -13,6 +13,7 @@ class AuthorizedBody final : public ByteSource {
       : body_(*body), owned_body_(std::move(body)), grant_(std::move(grant)) {}
 
   Task<HttpResult<Bytes>> read_piece() override;
+  void limit_piece_size(uint64_t size_bytes) override { body_.limit_piece_size(size_bytes); }
 
  private:
   ByteSource& body_;

@@ -13,7 +13,8 @@ constexpr std::string_view kSharingUserName = "(shared objects)";
 
 class SharedSource final : public ByteSource {
  public:
-  explicit SharedSource(SharedObjectPointer object) : object_(std::move(object)) {}
+  SharedSource(SharedObjectPointer object, const Account& account)
+      : object_(std::move(object)), use_(object_->reservation, account) {}
 
   Task<HttpResult<Bytes>> read_piece() override {
     co_return piece_index_ < object_->pieces.size() ? object_->pieces[piece_index_++] : Bytes();
@@ -21,6 +22,7 @@ class SharedSource final : public ByteSource {
 
  private:
   SharedObjectPointer object_;
+  SharedUse use_;
   size_t piece_index_ = 0;
 };
 
@@ -48,8 +50,8 @@ class ClusterSource final : public ByteSource {
   Reservation reservation_;
 };
 
-ObjectStream make_shared_stream(const SharedObjectPointer& object) {
-  return {object->stat, std::make_unique<SharedSource>(object)};
+ObjectStream make_shared_stream(const S3Request& request, const SharedObjectPointer& object) {
+  return {object->stat, std::make_unique<SharedSource>(object, request.account)};
 }
 
 S3Result<ObjectStream> make_cluster_stream(const S3Request& request, StreamReader reader,
@@ -97,13 +99,16 @@ Task<Result<SharedObjectPointer>> load_object(const S3Request& request,
   Services& services = request.services;
   RECKON_CO_RETURN_IF_ERROR(reader);
   const uint64_t size_bytes = reader->get_range_size();
-  // Any reader can keep the object in memory, so it must not count against this one's streams.
+  // Any reader can keep the object in memory, so it counts toward this one's share only while
+  // this one uses it.
   Reservation reservation(services.shared.memory, Account::create(kSharingUserName, "all"));
   if (size_bytes > services.shared.options.max_shared_size_bytes ||
+      !request.create_memory_reservation().grow_to(size_bytes) ||
       !reservation.grow_to(size_bytes)) {
     co_return nullptr;
   }
   auto object = std::make_shared<SharedObject>(reader->get_stat(), std::move(reservation));
+  const SharedUse use(object->reservation, request.account);
   for (uint64_t offset = 0; offset < size_bytes; offset += object->pieces.back().size()) {
     Result<Bytes> piece = co_await reader->read();
     RECKON_CO_RETURN_IF_ERROR(piece);
@@ -120,7 +125,7 @@ Task<S3Result<ObjectStream>> run_transfer(const S3Request& request, const Object
   const Result<SharedObjectPointer> object = co_await load_object(request, reader);
   services.shared.transfers.finish_transfer(name, object.value_or(nullptr));
   RECKON_CO_RETURN_IF_ERROR(object);
-  if (*object) co_return make_shared_stream(*object);
+  if (*object) co_return make_shared_stream(request, *object);
   co_return make_cluster_stream(request, std::move(*reader), 0);
 }
 
@@ -146,7 +151,7 @@ Task<S3Result<ObjectStream>> open_whole_object(const S3Request& request, const O
     if (object->stat.version == stat->version &&
         object->stat.modified_time == stat->modified_time) {
       RECKON_COUNT_EVENT("gateway_transfer_shared");
-      co_return make_shared_stream(object);
+      co_return make_shared_stream(request, object);
     }
   }
   co_return co_await open_range(request, path, {});

@@ -29,6 +29,8 @@ S3Result<void> PayloadReader::select_decoder(const Input& input) {
   }
   const auto length = input.headers.find_value("x-amz-decoded-content-length");
   declared_size_ = parse_integer(length.value_or(""));
+  // The reservation covers only the declared size, although the encoded body may be far longer.
+  if (declared_size_) source_->limit_piece_size(std::max(*declared_size_, 4 * kKiB));
   if (!length || declared_size_) return {};
   return make_http_error(kInvalidArgument, "x-amz-decoded-content-length {:?} is not a number",
                          *length);
@@ -76,6 +78,10 @@ HttpResult<Bytes> PayloadReader::decode_piece(Bytes piece) {
   }
   decoded_size_ += piece.size();
   RECKON_RETURN_IF_ERROR(check_size_limit(decoded_size_));
+  if (declared_size_ && decoded_size_ > *declared_size_) {
+    return make_http_error(kIncompleteBody, "the content exceeds the declared {} bytes",
+                           *declared_size_);
+  }
   return piece;
 }
 

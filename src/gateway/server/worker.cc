@@ -8,8 +8,10 @@
 namespace reckon::gateway {
 namespace {
 
-// A client has this long to send a request before its connection can be evicted.
+// A client has this long to send a request before its connection can be evicted, unless its user
+// has more than 1/kProtectedShareDivisor of the connections.
 constexpr Duration kMinEvictionAge = 1s;
+constexpr size_t kProtectedShareDivisor = 8;
 // A request may take a further `slow_request_threshold` for each such part of its bodies.
 constexpr uint64_t kBytesPerSlowThreshold = 16 * kMiB;
 
@@ -56,17 +58,34 @@ void Worker::add_connection(FileDescriptor socket, uint64_t id, Address peer_add
   });
 }
 
-// Covers every connection that no user is charged for: one that is idle, is sending its headers or
-// has been refused.
-bool Worker::evict_idle_connection() {
-  const auto oldest = std::ranges::find_if(connections_, [](const ConnectionState& state) {
-    return state.socket != nullptr && !state.request.admission;
-  });
-  if (oldest == connections_.end() || loop_.get_time() - oldest->last_use_time < kMinEvictionAge) {
-    return false;
+// Returns null if the new connection is to be refused.
+Worker::ConnectionState* Worker::select_connection_to_evict() {
+  struct UserConnections {
+    size_t count = 0;
+    ConnectionState* oldest_evictable = nullptr;
+  };
+  // By the key of the last request. Connections without an authenticated one count as one user.
+  absl::flat_hash_map<std::string_view, UserConnections> users;
+  UserConnections largest;
+  for (ConnectionState& state : connections_) {
+    if (state.socket == nullptr) continue;
+    UserConnections& user = users[state.request.key_name];
+    ++user.count;
+    if (user.oldest_evictable == nullptr && state.is_evictable()) {
+      if (loop_.get_time() - state.last_use_time >= kMinEvictionAge) return &state;
+      user.oldest_evictable = &state;
+    }
+    if (user.oldest_evictable != nullptr && user.count > largest.count) largest = user;
   }
+  const size_t protected_count = std::max<size_t>(1, connections_.size() / kProtectedShareDivisor);
+  return largest.count > protected_count ? largest.oldest_evictable : nullptr;
+}
+
+bool Worker::evict_idle_connection() {
+  ConnectionState* const state = select_connection_to_evict();
+  if (state == nullptr) return false;
   RECKON_COUNT_EVENT("gateway_connection_evicted");
-  std::exchange(oldest->socket, nullptr)->abort_connection();
+  std::exchange(state->socket, nullptr)->abort_connection();
   return true;
 }
 

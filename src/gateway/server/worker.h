@@ -29,6 +29,9 @@ class Worker {
 
  private:
   struct ConnectionState {
+    // It is idle, is sending its headers or has been refused.
+    bool is_evictable() const { return socket != nullptr && !request.admission; }
+
     // Null once the connection is evicted.
     ClientSocket* socket;
     // When it was accepted or last finished an admitted request.
@@ -36,6 +39,7 @@ class Worker {
     RequestContext request;
   };
 
+  ConnectionState* select_connection_to_evict();
   bool evict_idle_connection();
   void refuse_connection(const FileDescriptor& socket) const;
   Task<void> serve_connection(FileDescriptor descriptor, uint64_t id, Address peer_address);
