@@ -17,8 +17,15 @@ playlist_path=$directory/${playlist_url##*/}
 trap 'jobs -pr | xargs --no-run-if-empty kill; wait; rm -r "$directory"' EXIT
 
 upload_file() { # PATH URL CONTENT_TYPE
-    curl --silent --show-error --fail --globoff --max-time 60 --retry 5 --retry-connrefused \
-        --header @- --header "Content-Type: $3" --upload-file "$1" "$2" <<<"$authorization"
+    local status
+    status=$(curl --silent --show-error --fail --globoff --max-time 60 --retry 5 \
+        --retry-connrefused --write-out '\n%{http_code}' --header @- --header "Content-Type: $3" \
+        --upload-file "$1" "$2" <<<"$authorization" | tail --lines 1)
+    # For curl, a redirect is no failure.
+    if [[ $status != 200 ]]; then
+        echo "the upload to $2 got HTTP status $status; expected 200" >&2
+        exit 1
+    fi
 }
 
 # A segment gets its final name before a playlist names it, so the playlist is copied first.

@@ -101,17 +101,21 @@ std::string format_http_date(HttpTime time) {
 }
 
 std::optional<HttpTime> parse_http_date(std::string_view text) {
-  // A recipient also accepts the two obsolete formats (RFC 9110, section 5.6.7).
-  for (const char* format :
-       {"%a, %d %b %E4Y %H:%M:%S GMT", "%A, %d-%b-%y %H:%M:%S GMT", "%a %b %e %H:%M:%S %E4Y"}) {
+  // A recipient also accepts the two obsolete formats (RFC 9110, section 5.6.7). botocore
+  // writes a numeric zone.
+  for (const char* format : {"%a, %d %b %E4Y %H:%M:%S GMT", "%A, %d-%b-%y %H:%M:%S GMT",
+                             "%a %b %e %H:%M:%S %E4Y", "%a, %d %b %E4Y %H:%M:%S %z"}) {
     if (const std::optional<HttpTime> time = parse_time(format, text)) return time;
   }
   return std::nullopt;
 }
 
 std::string format_iso_date(WallTime time) {
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", to_calendar_time(to_http_time(time)),
-                     (time - to_http_time(time)) / 1ms);
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.000Z", to_calendar_time(to_http_time(time)));
+}
+
+std::string format_amz_date(HttpTime time) {
+  return fmt::format("{:%Y%m%dT%H%M%S}Z", to_calendar_time(time));
 }
 
 std::optional<HttpTime> parse_amz_date(std::string_view text) {

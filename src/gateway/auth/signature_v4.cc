@@ -42,13 +42,20 @@ std::optional<HttpTime> validate_claim(const SignatureClaim& claim) {
   return parse_amz_date(claim.timestamp);
 }
 
+std::string get_request_timestamp(const FieldList& headers) {
+  if (const auto timestamp = headers.find_value("x-amz-date")) return std::string(*timestamp);
+  const std::string_view date = headers.get_value("date");
+  const std::optional<HttpTime> time = parse_http_date(date);
+  return time ? format_amz_date(*time) : std::string(date);
+}
+
 S3Result<SignatureClaim> parse_header_signature(const FieldList& headers, HttpTime current_time) {
   std::string_view fields = headers.get_value("authorization");
   if (take_field(fields, ' ') != kAlgorithm) {
     return make_http_error(kInvalidRequest, "the authorization scheme is not supported; use {}",
                            kAlgorithm);
   }
-  SignatureClaim claim{.timestamp = headers.get_value("x-amz-date")};
+  SignatureClaim claim{.timestamp = get_request_timestamp(headers)};
   while (!fields.empty()) {
     std::string_view value = trim_whitespace(take_field(fields, ','));
     const std::string_view name = take_field(value, '=');
@@ -62,7 +69,7 @@ S3Result<SignatureClaim> parse_header_signature(const FieldList& headers, HttpTi
   if (!time) {
     return make_http_error(kAuthorizationHeaderMalformed,
                            "expected Credential=KEY/DATE/REGION/s3/aws4_request, SignedHeaders, "
-                           "Signature and a matching x-amz-date header");
+                           "Signature and a matching x-amz-date or Date header");
   }
   if (!headers.contains("x-amz-content-sha256")) {
     return make_http_error(kInvalidRequest, "the header x-amz-content-sha256 is required");
@@ -76,7 +83,7 @@ S3Result<SignatureClaim> parse_header_signature(const FieldList& headers, HttpTi
 
 S3Result<SignatureClaim> parse_query_signature(const FieldList& query, HttpTime current_time) {
   SignatureClaim claim{.scope = query.get_value("X-Amz-Credential"),
-                       .timestamp = query.get_value("X-Amz-Date"),
+                       .timestamp = std::string(query.get_value("X-Amz-Date")),
                        .signed_headers = query.get_value("X-Amz-SignedHeaders"),
                        .signature = query.get_value("X-Amz-Signature")};
   claim.access_key_id = take_field(claim.scope, '/');

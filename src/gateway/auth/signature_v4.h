@@ -15,7 +15,7 @@ struct SignatureClaim {
   std::string_view access_key_id;
   // "DATE/REGION/s3/aws4_request".
   std::string_view scope;
-  std::string_view timestamp;
+  std::string timestamp;
   std::string_view signed_headers;
   std::string_view signature;
 };

@@ -97,16 +97,20 @@ void Worker::refuse_connection(const FileDescriptor& socket) const {
   --services_.shared.connection_count;
 }
 
-void Worker::request_stop(Duration timeout) {
-  loop_.post([this, timeout] { tasks_.spawn(stop_when_idle(timeout)); });
+void Worker::request_stop(Duration /*timeout*/) {
+  loop_.post([this] { tasks_.spawn(stop_when_idle()); });
 }
 
-Task<void> Worker::stop_when_idle(Duration timeout) {
+// A request that makes no progress ends by `gateway.client_timeout`.
+Task<void> Worker::stop_when_idle() {
   is_stopping_ = true;
-  const MonotonicTime deadline = loop_.get_time() + timeout;
   do {
     co_await sleep_for(loop_, 20ms);
-  } while (active_request_count_ > 0 && loop_.get_time() < deadline);
+  } while (active_request_count_ > 0);
+  // Other threads can keep the process running, and no request on these would be answered.
+  for (const ConnectionState& state : connections_) {
+    if (state.socket != nullptr) state.socket->abort_connection();
+  }
   loop_.stop();
 }
 

@@ -20,8 +20,8 @@ class Worker {
   // connection replaces an idle one or is refused.
   void add_connection(FileDescriptor socket, uint64_t id, Address peer_address, bool exceeds_limit);
 
-  // Ends the thread once it has no request in progress, or after `timeout`.
-  void request_stop(Duration timeout);
+  // Ends the thread once it has no request in progress.
+  void request_stop(Duration /*timeout*/);
   // Must precede the destruction of any worker, because workers post to each other's loops.
   void join_thread() { thread_.join(); }
 
@@ -45,7 +45,7 @@ class Worker {
   Task<void> serve_connection(FileDescriptor descriptor, uint64_t id, Address peer_address);
   Task<void> serve_request(const ClientSocket& socket, HttpConnection& connection,
                            RequestContext& context);
-  Task<void> stop_when_idle(Duration timeout);
+  Task<void> stop_when_idle();
 
   ClientLoop client_;
   EventLoop& loop_ = client_.event_loop;
