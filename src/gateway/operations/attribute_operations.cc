@@ -66,7 +66,8 @@ ResponseTask handle_get_object_attributes(const S3Request& request) {
 
   XmlWriter xml("GetObjectAttributesResponse");
   if (names->contains("ETag")) xml.add_text("ETag", unquote_etag(format_etag(stat)));
-  if (const auto checksum = find_checksum(stat.metadata); checksum && names->contains("Checksum")) {
+  if (const auto checksum = find_checksum(stat.metadata, stat.tag);
+      checksum && names->contains("Checksum")) {
     xml.open_element("Checksum");
     add_checksum_element(xml, *checksum);
     xml.add_text("ChecksumType", get_checksum_type(*checksum));

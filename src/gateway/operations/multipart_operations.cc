@@ -1,6 +1,7 @@
 #include "client/multipart.h"
 #include "client/object_requests.h"
 #include "gateway/auth/public_access.h"
+#include "gateway/operations/md5_metadata.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
 #include "gateway/operations/part_selection.h"
@@ -128,7 +129,10 @@ Task<S3Result<CompletionPlan>> plan_completion(const S3Request& request,
   S3Result<PutOptions> options = co_await resolve_write_conditions(request);
   RECKON_CO_RETURN_IF_ERROR(options);
   options->tag = selection->object_tag;
-  if (checksum) options->metadata[checksum->header_name] = selection->object_checksum;
+  if (checksum) {
+    store_checksum(options->metadata, {checksum->header_name, selection->object_checksum},
+                   options->tag);
+  }
   co_return CompletionPlan{std::move(selection->parts), std::move(*options)};
 }
 
@@ -190,6 +194,7 @@ ResponseTask handle_create_upload(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(metadata);
   const auto checksum = UploadChecksum::parse_headers(request.http.headers);
   RECKON_CO_RETURN_IF_ERROR(checksum);
+  RECKON_CO_RETURN_IF_ERROR(co_await remove_previous_md5(request, *metadata));
   if (*checksum) (*checksum)->add_to_metadata(*metadata);
   const Result<MultipartUpload> upload = co_await create_upload_with_acl(
       request.router, request.path, {std::move(*metadata), request.services.get_timeout()},
@@ -271,7 +276,7 @@ ResponseTask handle_complete_upload(const S3Request& request) {
   xml.add_text("Location", format_object_url(request));
   if (!receipt->tag.empty()) xml.add_text("ETag", quote_etag(receipt->tag));
   if (const auto checksum =
-          find_checksum(decode_metadata(receipt->metadata).value_or(Metadata()))) {
+          find_checksum(decode_metadata(receipt->metadata).value_or(Metadata()), receipt->tag)) {
     add_checksum_element(xml, *checksum);
     xml.add_text("ChecksumType", get_checksum_type(*checksum));
   }

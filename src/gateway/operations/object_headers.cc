@@ -40,6 +40,14 @@ std::string encode_header_value(std::string_view value, bool allows_non_ascii) {
   return is_plain ? std::string(value) : fmt::format("=?UTF-8?B?{}?=", encode_base64(value));
 }
 
+// The inverse of encode_header_value(). Any other encoded word is returned as it was sent.
+std::string decode_header_value(std::string_view value, bool allows_non_ascii) {
+  std::string_view fields = value;
+  for (int index = 0; index < 3; ++index) take_field(fields, '?');
+  const std::string decoded = decode_base64(take_field(fields, '?')).value_or("");
+  return encode_header_value(decoded, allows_non_ascii) == value ? decoded : std::string(value);
+}
+
 // aws-chunked describes the request, not the object.
 std::string remove_aws_chunked(std::string_view encodings) {
   std::string remaining;
@@ -104,9 +112,10 @@ S3Result<Metadata> parse_metadata(const FieldList& headers) {
       const std::string short_name = name.substr(kUserPrefix.size());
       const bool is_ambiguous =
           short_name.empty() || is_standard_header(short_name) || short_name.starts_with("x-amz-");
-      metadata[is_ambiguous ? name : short_name] = value;
+      metadata[is_ambiguous ? name : short_name] = decode_header_value(value, false);
     } else if (is_standard_header(name)) {
-      std::string stored_value = name == "content-encoding" ? remove_aws_chunked(value) : value;
+      std::string stored_value =
+          name == "content-encoding" ? remove_aws_chunked(value) : decode_header_value(value, true);
       if (!stored_value.empty()) metadata[name] = std::move(stored_value);
     }
   }
@@ -138,7 +147,20 @@ void add_metadata_headers(FieldList& headers, const Metadata& metadata,
   }
 }
 
-std::optional<FieldList::Field> find_checksum(const Metadata& metadata) {
+void store_checksum(Metadata& metadata, const FieldList::Field& checksum, std::string_view tag) {
+  metadata[checksum.first] = checksum.second;
+  // Gateways of every release omit this entry from responses and copies.
+  metadata[kChecksumTypeName] = fmt::format("{};{:.16}", get_checksum_type(checksum), tag);
+}
+
+std::optional<FieldList::Field> find_checksum(const Metadata& metadata, std::string_view tag) {
+  // Empty for an object that release 0.3 or earlier wrote.
+  std::string_view tag_prefix;
+  if (const auto type = metadata.find(kChecksumTypeName); type != metadata.end()) {
+    tag_prefix = type->second;
+    take_field(tag_prefix, ';');
+  }
+  if (!is_md5_tag(tag) || !tag.starts_with(tag_prefix)) return std::nullopt;
   for (const auto& [name, value] : metadata) {
     if (is_checksum_header(name) && !value.empty()) return FieldList::Field(name, value);
   }
@@ -153,8 +175,8 @@ void add_checksum_element(XmlWriter& xml, const FieldList::Field& checksum) {
   xml.add_text("Checksum" + format_checksum_algorithm(checksum.first), checksum.second);
 }
 
-void add_checksum_headers(FieldList& headers, const Metadata& metadata) {
-  const std::optional<FieldList::Field> checksum = find_checksum(metadata);
+void add_checksum_headers(FieldList& headers, const ObjectStat& stat) {
+  const std::optional<FieldList::Field> checksum = find_checksum(stat.metadata, stat.tag);
   if (!checksum) return;
   headers.add_field(checksum->first, encode_header_value(checksum->second, false));
   headers.add_field(kChecksumTypeName, get_checksum_type(*checksum));

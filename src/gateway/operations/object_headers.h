@@ -22,10 +22,12 @@ S3Result<Metadata> parse_metadata(const FieldList& headers);
 // Parameters such as response-content-type in `overrides` replace the stored values.
 void add_metadata_headers(FieldList& headers, const Metadata& metadata, const FieldList& overrides);
 
-// Returns the x-amz-checksum-* header of an object.
-std::optional<FieldList::Field> find_checksum(const Metadata& metadata);
+// Stores an x-amz-checksum-* header for the content whose tag is `tag`.
+void store_checksum(Metadata& metadata, const FieldList::Field& checksum, std::string_view tag);
+// Returns that header, unless a library client has copied the metadata to other content.
+std::optional<FieldList::Field> find_checksum(const Metadata& metadata, std::string_view tag);
 std::string get_checksum_type(const FieldList::Field& checksum);
 void add_checksum_element(XmlWriter& xml, const FieldList::Field& checksum);
-void add_checksum_headers(FieldList& headers, const Metadata& metadata);
+void add_checksum_headers(FieldList& headers, const ObjectStat& stat);
 
 }  // namespace reckon::gateway

@@ -2,17 +2,13 @@
 
 #include "client/stored_object.h"
 #include "gateway/auth/public_access.h"
+#include "gateway/operations/md5_metadata.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/operations/operations.h"
 #include "gateway/payload/object_stream.h"
 
 namespace reckon::gateway {
 namespace {
-
-// The metadata entry in which rclone looks for an MD5 that the ETag lacks.
-constexpr const char* kRcloneMd5Name = "md5chksum";
-// From this size, the AWS SDKs upload in parts.
-constexpr uint64_t kMaxComputedMd5Size = 8 * kMiB;
 
 bool has_field_with_prefix(const FieldList& fields, std::string_view prefix) {
   return std::ranges::any_of(fields,
@@ -52,10 +48,10 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
   response.headers.add_field("Last-Modified", format_http_date(to_http_time(stat.modified_time)));
   response.headers.add_field("Accept-Ranges", "bytes");
   add_expiration_header(response.headers, request, stat);
-  add_metadata_headers(
-      response.headers,
-      get_visible_metadata(request.identity, request.bucket_name, request.path.key, stat.metadata),
-      request.http.target.query);
+  add_metadata_headers(response.headers,
+                       get_visible_metadata(request.identity, request.bucket_name, request.path.key,
+                                            correct_md5_metadata(stat)),
+                       request.http.target.query);
   if (condition == ReadCondition::NotModified) {
     response.status = 304;
   } else if (range.is_present() && is_range_applicable(request, stat)) {
@@ -73,37 +69,10 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const ObjectSta
   } else {
     response.stream_size = stat.size_bytes;
     if (headers.contains("x-amz-checksum-mode")) {
-      add_checksum_headers(response.headers, stat.metadata);
+      add_checksum_headers(response.headers, stat);
     }
   }
   return response;
-}
-
-// Without an MD5, `rclone sync --checksum` compares only sizes, and misses an overwrite.
-// A multipart object has none in S3 either.
-bool needs_computed_md5(const S3Request& request, const ObjectStat& stat) {
-  return request.http.method == "HEAD" && stat.size_bytes < kMaxComputedMd5Size &&
-         !has_content_md5(stat) && !is_multipart_object(stat, /*part_count=*/1) &&
-         !stat.metadata.contains(kRcloneMd5Name) &&
-         request.identity.has_permission(Permission::Read, request.bucket_name, request.path.key);
-}
-
-Task<S3Result<ObjectStat>> stat_with_computed_md5(const S3Request& request) {
-  S3Result<ObjectStream> object = co_await open_object(request, request.path, {});
-  RECKON_CO_RETURN_IF_ERROR(object);
-  const uint64_t size_bytes = object->stat.size_bytes;
-  S3Result<PayloadReader> payload =
-      PayloadReader::open({*object->content, size_bytes, {}, {}}, {size_bytes, kInternalError},
-                          request.create_memory_reservation(), request.services.loop);
-  RECKON_CO_RETURN_IF_ERROR(payload);
-  while (true) {
-    const HttpResult<Bytes> piece = co_await payload->read_piece();
-    RECKON_CO_RETURN_IF_ERROR(piece);
-    if (piece->empty()) break;
-  }
-  object->stat.metadata[kRcloneMd5Name] =
-      encode_base64(decode_hex(payload->get_digests().md5_hex).value_or(""));
-  co_return std::move(object->stat);
 }
 
 // Returns nothing if the object changed after its layout was read.
@@ -148,12 +117,10 @@ Task<S3Result<std::optional<HttpResponse>>> read_object_part(const S3Request& re
 ResponseTask handle_head_object(const S3Request& request) {
   const S3Result<RequestedRange> range = parse_read_request(request);
   RECKON_CO_RETURN_IF_ERROR(range);
-  const Result<ObjectStat> stat = co_await stat_object(request, request.path);
+  const S3Result<ObjectStat> stat =
+      co_await stat_with_md5(request, /*may_read_content=*/request.http.method == "HEAD");
   RECKON_CO_RETURN_IF_ERROR(stat);
-  if (!needs_computed_md5(request, *stat)) co_return describe_object(request, *stat, *range);
-  const S3Result<ObjectStat> hashed_stat = co_await stat_with_computed_md5(request);
-  RECKON_CO_RETURN_IF_ERROR(hashed_stat);
-  co_return describe_object(request, *hashed_stat, *range);
+  co_return describe_object(request, *stat, *range);
 }
 
 ResponseTask handle_get_object(const S3Request& request) {

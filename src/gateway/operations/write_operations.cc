@@ -18,7 +18,7 @@ Task<S3Result<void>> store_object(const S3Request& request, FencedCommit& commit
   writer.set_commit_function(commit.get_commit_function());
   RECKON_CO_RETURN_IF_ERROR(co_await write_payload(request, payload, writer));
   const PayloadDigests& digests = payload.get_digests();
-  if (digests.checksum) metadata.insert(*digests.checksum);
+  if (digests.checksum) store_checksum(metadata, *digests.checksum, digests.md5_hex);
   Result<Version> version = co_await writer.finish({std::move(metadata), digests.md5_hex});
   if (commit.was_overwritten()) co_return {};
   co_return co_await check_mutation(request, request.path, etags, std::move(version));
@@ -65,7 +65,8 @@ S3Result<void> select_copy_checksum(const S3Request& request, CopySource& source
   const S3Result<std::string> header_name = parse_checksum_algorithm(request.http.headers);
   RECKON_RETURN_IF_ERROR(header_name);
   if (!header_name->empty()) return source.payload.require_checksum(*header_name);
-  const std::optional<FieldList::Field> checksum = find_checksum(source.object.stat.metadata);
+  const std::optional<FieldList::Field> checksum =
+      find_checksum(source.object.stat.metadata, source.object.stat.tag);
   return checksum ? source.payload.require_checksum(checksum->first) : S3Result<void>();
 }
 
@@ -74,7 +75,7 @@ Task<S3Result<PayloadDigests>> resolve_digests(const S3Request& request, FencedC
                                                CopySource& source) {
   const ObjectStat& stat = source.object.stat;
   if (has_content_md5(stat) && !request.http.headers.contains("x-amz-checksum-algorithm")) {
-    co_return PayloadDigests{stat.tag, find_checksum(stat.metadata)};
+    co_return PayloadDigests{stat.tag, find_checksum(stat.metadata, stat.tag)};
   }
   commit.end_turn();
   while (true) {
@@ -106,7 +107,7 @@ ResponseTask copy_onto_itself(const S3Request& request, FencedCommit& commit, Co
   if (options.if_absent) co_return make_http_error(kPreconditionFailed, "the object exists");
   const S3Result<PayloadDigests> digests = co_await resolve_digests(request, commit, source);
   RECKON_CO_RETURN_IF_ERROR(digests);
-  if (digests->checksum) options.metadata.insert(*digests->checksum);
+  if (digests->checksum) store_checksum(options.metadata, *digests->checksum, digests->md5_hex);
   options.tag = digests->md5_hex;
   // The digests and the copied settings describe only this version.
   options.if_version = options.if_version.value_or(source.object.stat.version);
