@@ -111,7 +111,8 @@ std::optional<HttpTime> parse_http_date(std::string_view text) {
 }
 
 std::string format_iso_date(WallTime time) {
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.000Z", to_calendar_time(to_http_time(time)));
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", to_calendar_time(to_http_time(time)),
+                     (time - to_http_time(time)) / 1ms);
 }
 
 std::string format_amz_date(HttpTime time) {

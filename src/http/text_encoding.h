@@ -35,7 +35,7 @@ std::optional<std::string> decode_percent(std::string_view text);
 // "Fri, 24 May 2013 00:00:00 GMT".
 std::string format_http_date(HttpTime time);
 std::optional<HttpTime> parse_http_date(std::string_view text);
-// "2013-05-24T00:00:00.000Z". As in S3, the fraction is 0, so that it equals the HTTP date.
+// "2013-05-24T00:00:00.000Z".
 std::string format_iso_date(WallTime time);
 // "20130524T000000Z".
 std::string format_amz_date(HttpTime time);

@@ -140,9 +140,14 @@ void MutationExecutor::execute_submission(Submission submission) {
   Mutation& mutation = submission.mutation;
   if (const auto row = node_.store.find_request(context_.get_pg(), mutation.request_id)) {
     RECKON_COUNT_EVENT("pg_duplicate_request");
-    const MutationResult result{row->outcome, row->sequence};
-    if (row->sequence <= context_.get_committed()) return submission.on_done(result);
-    commit_waiters_.emplace(row->sequence, CommitWaiter{result, 0, std::move(submission.on_done)});
+    MutationResult result{row->outcome, row->sequence};
+    Sequence last_sequence = row->sequence;
+    if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
+      result.conflict = describe_conflict(get_latest_version(submission, mutation.object.key));
+      last_sequence = std::max(last_sequence, result.conflict->sequence);
+    }
+    if (last_sequence <= context_.get_committed()) return submission.on_done(result);
+    commit_waiters_.emplace(last_sequence, CommitWaiter{result, 0, std::move(submission.on_done)});
     return;
   }
   if (KeyReservation* const reservation = find_reservation(mutation)) {

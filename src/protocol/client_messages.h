@@ -195,7 +195,6 @@ struct Mutation {
 struct MutationResult {
   MutationOutcome outcome = MutationOutcome::Applied;
   Sequence sequence = 0;
-  // Absent in the result of a duplicate request.
   std::optional<FenceConflict> conflict;
 };
 

@@ -41,7 +41,7 @@ bool is_access_restriction(const StoredObject& current, const StoredObject& next
   return std::ranges::includes(*allowed, *entries) &&
          next.metadata.size() <= get_encoded_size(*allowed) && next.data == current.data &&
          next.info.kind == current.info.kind && next.info.size_bytes == current.info.size_bytes &&
-         next.info.tag == current.info.tag;
+         next.info.tag == current.info.tag && next.info.modified_time == current.info.modified_time;
 }
 
 }  // namespace reckon

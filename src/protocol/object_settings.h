@@ -21,8 +21,8 @@ void erase_setting(Metadata& metadata, std::string_view setting_name);
 bool is_private_object(const Metadata& metadata);
 void mark_object_private(Metadata& metadata);
 
-// Returns whether `next` has the content of `current`, and no metadata entry that `current` lacks
-// apart from the one that makes it private.
+// Returns whether `next` has the content and the time of `current`, and no metadata entry that
+// `current` lacks apart from the one that makes it private.
 bool is_access_restriction(const StoredObject& current, const StoredObject& next);
 
 }  // namespace reckon

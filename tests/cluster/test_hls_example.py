@@ -1,4 +1,7 @@
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from threading import Thread
+from types import SimpleNamespace
 
 import pytest
 
@@ -42,3 +45,20 @@ def test_publisher_stores_everything(cluster, gateway, options):
 def test_publisher_fails_with_a_refused_segment_or_ffmpeg(cluster, gateway, token_prefix, options):
     exit_code, keys = publish_stream(cluster, gateway, token_prefix, *options)
     assert exit_code != 0 and not keys
+
+
+class RedirectHandler(BaseHTTPRequestHandler):
+    def do_PUT(self):
+        self.send_response_only(301)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+        self.rfile.read()
+
+
+def test_publisher_fails_with_a_redirect(cluster):
+    with HTTPServer(("127.0.0.1", 0), RedirectHandler) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        proxy = SimpleNamespace(url=f"http://127.0.0.1:{server.server_port}")
+        exit_code, _ = publish_stream(cluster, proxy, "default/")
+        server.shutdown()
+    assert exit_code == 1

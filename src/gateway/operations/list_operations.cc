@@ -96,7 +96,7 @@ Task<Result<ListPage>> add_object_page(const S3Request& request, Listing& listin
       listing.add_value("IsLatest", true);
     }
     if (lists_owners) listing.add_user("Owner", request.identity.access_key->name);
-    listing.add_text("LastModified", format_iso_date(stat.modified_time));
+    listing.add_text("LastModified", format_iso_date(to_http_time(stat.modified_time)));
     listing.add_text("ETag", format_etag(stat));
     listing.add_value("Size", stat.size_bytes);
     listing.add_text("StorageClass", "STANDARD");

@@ -50,6 +50,7 @@ Task<Result<MutationResult>> FencedCommit::commit_mutation(Mutation mutation) {
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_turn());
   const Result<MutationResult> result =
       co_await run_attempts(/*is_edit=*/false, std::move(mutation));
+  co_await release_key();
   end_turn();
   co_return result;
 }
@@ -58,9 +59,11 @@ Task<Result<void>> FencedCommit::edit_metadata(std::function<void(Metadata&)> ed
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_turn());
   const Result<Duration> timeout = get_remaining_time();
   RECKON_CO_RETURN_IF_ERROR(timeout);
-  co_return co_await update_metadata(
+  const Result<void> result = co_await update_metadata(
       request_.router, request_.path, std::move(edit), *timeout,
       std::bind_front(&FencedCommit::run_attempts, this, /*is_edit=*/true));
+  co_await release_key();
+  co_return result;
 }
 
 // Without the queue, N concurrent writes to one key would need about N * N / 2 attempts. Earlier
@@ -122,6 +125,7 @@ Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation m
     }
 
     const Result<MutationResult> result = co_await send_mutation(mutation, is_edit);
+    may_hold_reservation_ &= result && result->conflict;
     RECKON_CO_RETURN_IF_ERROR(result);
     if (result->outcome == MutationOutcome::Applied) order_.record_commit(result->sequence);
     if (result->outcome != MutationOutcome::ConditionFailed) co_return result;
@@ -138,7 +142,11 @@ Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation, bool
   const Result<Duration> timeout = get_remaining_time();
   RECKON_CO_RETURN_IF_ERROR(timeout);
   const bool is_unconditional = !mutation.has_condition_on_object();
-  mutation.fence = order_.make_fence(is_unconditional, /*will_retry=*/is_unconditional || is_edit);
+  // The first conflict of a plain write usually shows that it is overwritten.
+  const bool will_retry =
+      is_edit || (is_unconditional && (conflict_sequence_ != 0 || !is_plain_write(mutation)));
+  mutation.fence = order_.make_fence(is_unconditional, will_retry);
+  may_hold_reservation_ = mutation.fence->reserves_key;
   if (!has_version_condition(mutation)) mutation.conditions.push_back(make_condition(*current_));
   co_return co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
 }
@@ -165,9 +173,15 @@ Task<Result<void>> FencedCommit::probe_version(bool reserves_key) {
   RECKON_CO_RETURN_IF_ERROR(timeout);
   const Result<MutationResult> result =
       co_await probe_primary(request_, order_.get_key(), reserves_key, *timeout);
+  may_hold_reservation_ = reserves_key && result;
   RECKON_CO_RETURN_IF_ERROR(result);
   record_conflict(*result);
   co_return {};
+}
+
+Task<void> FencedCommit::release_key() {
+  // The reservation also expires, so a failure costs only time.
+  if (may_hold_reservation_) std::ignore = co_await probe_version(/*reserves_key=*/false);
 }
 
 void FencedCommit::record_conflict(const MutationResult& result) {

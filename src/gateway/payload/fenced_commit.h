@@ -48,6 +48,7 @@ class FencedCommit {
   Task<Result<ObservedVersion>> read_version(std::string key) const;
   Task<Result<bool>> check_other_keys(const Mutation& mutation) const;
   Task<Result<void>> probe_version(bool reserves_key);
+  Task<void> release_key();
   void record_conflict(const MutationResult& result);
   Condition make_condition(const ObservedVersion& current) const;
   Result<Duration> get_remaining_time() const;
@@ -61,6 +62,8 @@ class FencedCommit {
   std::optional<ObservedVersion> current_;
   // Of the last attempt whose condition failed, or 0.
   Sequence conflict_sequence_ = 0;
+  // The primary may be delaying other writes of the key for another attempt.
+  bool may_hold_reservation_ = false;
   bool was_overwritten_ = false;
 };
 

@@ -203,7 +203,7 @@ HttpResponse make_copy_response(const S3Request& request, const char* root_name,
                                 const PayloadDigests& digests, WallTime modified_time) {
   XmlWriter xml(root_name);
   xml.add_text("ETag", quote_etag(digests.md5_hex));
-  xml.add_text("LastModified", format_iso_date(modified_time));
+  xml.add_text("LastModified", format_iso_date(to_http_time(modified_time)));
   if (digests.checksum) add_checksum_element(xml, *digests.checksum);
   if (digests.checksum && !request.http.target.query.contains("uploadId")) {
     xml.add_text("ChecksumType", get_checksum_type(*digests.checksum));

@@ -22,7 +22,6 @@ constexpr std::string_view kTextElementNames[] = {"AllowedHeader",
                                                   "MaxAgeSeconds",
                                                   "PartNumber",
                                                   "Permission",
-                                                  "Prefix",
                                                   "Quiet",
                                                   "Status",
                                                   "URI",
@@ -66,8 +65,10 @@ bool is_unexpected_markup(pugi::xml_node node) {
 S3Result<pugi::xml_document> load_document(std::string_view text, std::string_view root_name) {
   pugi::xml_document document;
   if (!has_only_valid_characters(text) ||
-      !document.load_buffer(text.data(), text.size(), pugi::parse_full | pugi::parse_ws_pcdata,
-                            pugi::encoding_utf8) ||
+      !document.load_buffer(
+          text.data(), text.size(),
+          pugi::parse_default | pugi::parse_ws_pcdata | pugi::parse_pi | pugi::parse_doctype,
+          pugi::encoding_utf8) ||
       document.document_element().name() != root_name ||
       std::count_if(document.begin(), document.end(), is_element) != 1) {
     return make_http_error(kMalformedXml, "the body is not a well-formed {} document", root_name);
@@ -167,6 +168,9 @@ S3Result<LifecycleRule> parse_lifecycle_rule(pugi::xml_node element) {
   RECKON_RETURN_IF_ERROR(
       check_child_names(element, {"ID", "Status", "Filter", "Prefix", "Expiration", kAbortName}));
   RECKON_RETURN_IF_ERROR(check_child_names(filter, {"Prefix"}));
+  if (prefix.find_child(std::not_fn(is_text))) {
+    return make_http_error(kNotImplemented, "a Prefix can contain only text");
+  }
   if (filter.empty() == element.child("Prefix").empty()) {
     return make_http_error(kMalformedXml, "a Rule needs either a Filter or a Prefix");
   }

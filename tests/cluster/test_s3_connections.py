@@ -1,0 +1,196 @@
+"""Connections and transfers that outlast a pause, a revocation, a limit or the gateway."""
+
+import os
+import signal
+import socket
+import ssl
+import subprocess
+import time
+from contextlib import ExitStack, contextmanager, suppress
+from http.client import HTTPResponse, IncompleteRead
+
+import pytest
+
+from harness.gateway import Gateway, get_error_code
+from harness.processes import RECKON, TIMEOUT_S, run_command, wait_until
+from test_s3_http import MIB, TARGET, connect_to, format_head, read_response, start_put
+
+KIB = 1 << 10
+
+
+@contextmanager
+def pause_gateway(gateway):
+    gateway.process.send_signal(signal.SIGSTOP)
+    os.waitpid(gateway.process.pid, os.WUNTRACED)
+    try:
+        yield
+    finally:
+        gateway.process.send_signal(signal.SIGCONT)
+
+
+def create_certificate(directory, *key_options):
+    """Returns the gateway's settings."""
+    run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", *key_options, "-subj",
+                "/CN=gateway", "-addext", "subjectAltName=IP:127.0.0.1",
+                "-out", directory / "chain.pem", "-keyout", directory / "key.pem")
+    return f"tls.certificate={directory}/chain.pem", f"tls.private_key={directory}/key.pem"
+
+
+def start_download(gateway, head):
+    """Returns the response, of which the client's kernel buffers little."""
+    with socket.socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * KIB)
+        connection.settimeout(TIMEOUT_S)
+        connection.connect(("127.0.0.1", gateway.port))
+        connection.sendall(head)
+        response = HTTPResponse(connection)
+        response.begin()
+        return response
+
+
+def test_pipelined_upload_does_not_date_from_the_data_behind_it(cluster, gateway, s3):
+    token = cluster.run_cli("gateway", "token", "default/", "--write").stdout.decode().strip()
+
+    def format_upload(key):
+        return (f"PUT /default/{key} HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer {token}\r\n"
+                "Transfer-Encoding: chunked\r\n\r\n6\r\nupload\r\n0\r\n\r\n").encode()
+
+    with connect_to(gateway) as connection:
+        connection.sendall(format_upload("first"))
+        assert read_response(connection).status == 200
+        cluster.run_cli("put", "default/replaced", "-", stdin=b"earlier")
+        # The margin for clock drift is 5% of the pause.
+        time.sleep(2)
+        with pause_gateway(gateway):
+            connection.sendall(format_upload("kept"))
+            cluster.run_cli("put", "default/kept", "-", stdin=b"later")
+            time.sleep(1)
+            connection.sendall(format_upload("replaced"))
+            connection.close()
+    wait_until(lambda: cluster.get_object("replaced") == b"upload", "the last upload")
+    assert cluster.get_object("kept") == b"later"
+
+
+def test_write_on_an_open_connection_does_not_replace_a_later_one(cluster, gateway):
+    """A proxy keeps its connection open after the client has closed its own."""
+    with start_put(gateway, 3 * MIB) as connection:
+        connection.sendall(bytes(3 * MIB - 1))
+        wait_until(lambda: gateway.read_metric("gateway_reserved_bytes") == 3 * MIB, "two pieces")
+        time.sleep(1)
+        cluster.run_cli("put", "default/object", "-", stdin=b"later")
+        connection.sendall(b"x")
+        assert read_response(connection).status == 200
+    assert cluster.get_object("object") == b"later"
+
+    with pause_gateway(gateway):
+        connection = start_put(gateway, 0)
+        time.sleep(1)
+        cluster.run_cli("put", "default/object", "-", stdin=b"latest")
+    with connection:
+        assert get_error_code(read_response(connection)) == "ServiceUnavailable"
+    assert cluster.get_object("object") == b"latest"
+
+
+def test_tls_handshake_leaves_nothing_for_the_client_to_read(cluster, tmp_path):
+    """Unread input would turn the close of a streaming upload into a reset."""
+    gateway = Gateway(cluster, *create_certificate(tmp_path, "-nodes"))
+    context = ssl.create_default_context(cafile=tmp_path / "chain.pem")
+    with context.wrap_socket(connect_to(gateway), server_hostname="127.0.0.1") as connection:
+        connection.sendall(format_head(gateway, "GET", TARGET, {}))
+        assert read_response(connection).status == 404
+        assert connection.version() == "TLSv1.3" and not connection.session.has_ticket
+
+
+def test_encrypted_private_key_is_an_error_and_no_prompt(cluster, tmp_path):
+    settings = create_certificate(tmp_path, "-passout", "pass:passphrase")
+    command = [RECKON, "gateway", "run", "--config", cluster.config_path, "--listen=127.0.0.1:1",
+               *(f"--set={setting}" for setting in settings)]
+    # The gateway loads the key before it listens.
+    result = subprocess.run(command, input="wrong\n", capture_output=True, text=True,
+                            start_new_session=True, timeout=TIMEOUT_S)
+    assert "cannot load the certificate" in result.stderr and "Enter PEM" not in result.stderr
+
+
+def test_refusal_without_100_continue_closes_the_connection(gateway):
+    headers = {"Expect": "100-continue"}
+    for target, expected in ((TARGET, "keep-alive"), ("/absent/object", "close")):
+        response = gateway.send_signed_request("PUT", target, b"", headers)
+        assert response.headers["Connection"] == expected
+
+
+def test_steady_slow_download_is_complete(cluster):
+    gateway = Gateway(cluster, "gateway.client_timeout=3s")
+    content = bytes(16 * MIB)
+    cluster.run_cli("put", "default/object", "-", stdin=content)
+    with start_download(gateway, format_head(gateway, "GET", TARGET, {})) as response:
+        size = len(response.read(8 * MIB))
+        for _ in range(40):
+            time.sleep(0.1)
+            size += len(response.read(20 * KIB))
+        assert size + len(response.read()) == len(content)
+
+
+def test_sigterm_closes_idle_connections_and_waits_for_a_slow_upload(cluster):
+    gateway = Gateway(cluster, "gateway.client_timeout=3s", "gateway.thread_count=2")
+    piece_count = 40
+    with start_put(gateway, piece_count * 64 * KIB) as upload, connect_to(gateway) as idle:
+        idle.sendall(format_head(gateway, "GET", TARGET, {}))
+        assert read_response(idle).status == 404
+        wait_until(lambda: gateway.read_metric("gateway_reserved_bytes"), "the put to start")
+        gateway.process.terminate()
+        for _ in range(piece_count - 1):
+            upload.sendall(bytes(64 * KIB))
+            time.sleep(0.1)
+        idle.setblocking(False)
+        assert idle.recv(1) == b""
+        upload.sendall(bytes(64 * KIB))
+        assert read_response(upload).status == 200
+    assert gateway.process.wait(TIMEOUT_S) == 0
+
+
+def test_downloads_end_with_their_access(cluster, gateway, s3):
+    s3.put_object(Bucket="default", Key="object", Body=bytes(24 * MIB))
+    gateway.publish_bucket(cluster, "default")
+    anonymous = start_download(gateway, f"GET {TARGET} HTTP/1.1\r\nHost: s3\r\n\r\n".encode())
+    signed = start_download(gateway, format_head(gateway, "GET", TARGET, {}))
+    assert anonymous.status == signed.status == 200
+    s3.put_bucket_acl(Bucket="default", ACL="private")
+    with anonymous, pytest.raises(IncompleteRead):
+        anonymous.read()
+    assert len(signed.read(8 * MIB)) == 8 * MIB
+    cluster.run_cli("key", "revoke", gateway.credentials.access_key)
+    with signed, pytest.raises(IncompleteRead):
+        signed.read()
+
+
+def test_busy_keep_alive_connections_lock_out_no_other_user(cluster):
+    gateway = Gateway(cluster, "gateway.max_connection_count=20", "gateway.thread_count=2")
+    with ExitStack() as stack:
+        for _ in range(20):
+            connection = stack.enter_context(connect_to(gateway))
+            connection.sendall(f"GET {TARGET} HTTP/1.1\r\nHost: s3\r\n\r\n".encode())
+            assert read_response(connection).status == 403
+        assert gateway.send_signed_request("PUT", TARGET, b"data").status == 200
+
+
+def test_body_is_not_buffered_beyond_its_declared_size(gateway):
+    headers = {"x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+               "x-amz-decoded-content-length": "1", "Content-Length": str(8 * MIB)}
+    with connect_to(gateway) as connection:
+        with suppress(ConnectionError):
+            connection.sendall(
+                format_head(gateway, "PUT", TARGET, headers) + b"700000\r\n" + bytes(64 * KIB))
+        assert get_error_code(read_response(connection)) == "IncompleteBody"
+
+
+def test_shared_objects_count_toward_the_share_of_their_reader(cluster):
+    gateway = Gateway(cluster, "gateway.memory_limit=64MiB", "gateway.cache_size=0")
+    for index in range(5):
+        assert gateway.send_signed_request("PUT", f"/default/{index}", bytes(7 * MIB)).status == 200
+    with ExitStack() as stack:
+        for index in range(10):
+            headers = {"Range": "bytes=1-"} if index >= 5 else {}
+            head = format_head(gateway, "GET", f"/default/{index % 5}", headers)
+            response = stack.enter_context(start_download(gateway, head))
+        assert response.status == 503
+        assert gateway.read_metric("gateway_reserved_bytes") <= 48 * MIB
