@@ -35,7 +35,8 @@ These were compared by their interleavings; only the last was built.
 - **Purged tombstones.** `AbsentSince` held again once the later tombstone was purged. A key without a row
   now has the version of the purge floor.
 
-The gateway learns of the close from TCP. A proxy that keeps its own connection open hides it.
+The gateway learns of the close from TCP. A proxy that keeps its own connection open hides it, so release 0.4 also
+orders the writes of open connections: see [bugs/S3-4.md](bugs/S3-4.md) and [bugs/S3-2.md](bugs/S3-2.md).
 
 ## Clients that close and still expect the write
 
