@@ -40,7 +40,7 @@ class ThreadedGateway final : public Gateway, private net::Listener::Handler {
   ~ThreadedGateway() override {
     listener_.reset();
     if (workers_.empty()) return;
-    for (Worker& worker : workers_) worker.request_stop(options_.client_timeout);
+    for (Worker& worker : workers_) worker.request_stop();
     // The requests in progress still need the poller, which runs on `loop_`.
     const auto have_finished = std::make_shared<bool>(false);
     const std::jthread joiner([this, have_finished] {

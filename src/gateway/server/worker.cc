@@ -97,7 +97,7 @@ void Worker::refuse_connection(const FileDescriptor& socket) const {
   --services_.shared.connection_count;
 }
 
-void Worker::request_stop(Duration /*timeout*/) {
+void Worker::request_stop() {
   loop_.post([this] { tasks_.spawn(stop_when_idle()); });
 }
 

@@ -21,7 +21,7 @@ class Worker {
   void add_connection(FileDescriptor socket, uint64_t id, Address peer_address, bool exceeds_limit);
 
   // Ends the thread once it has no request in progress.
-  void request_stop(Duration /*timeout*/);
+  void request_stop();
   // Must precede the destruction of any worker, because workers post to each other's loops.
   void join_thread() { thread_.join(); }
 
