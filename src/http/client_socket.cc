@@ -128,10 +128,18 @@ void ClientSocket::close_output() {
 
 void ClientSocket::abort_connection() { ::shutdown(socket_.get(), SHUT_RDWR); }
 
-bool ClientSocket::is_closed_by_peer() const {
+bool ClientSocket::is_closed_by_peer() {
   pollfd descriptor{.fd = socket_.get(), .events = POLLRDHUP};
   ::poll(&descriptor, 1, 0);
-  return descriptor.revents != 0;
+  if (descriptor.revents != 0) return true;
+  // Python's asyncio withholds its FIN until its close_notify is answered. A waiting read finds
+  // that alert by itself, and would miss the event for any input that is taken from the kernel
+  // here.
+  if (!tls_ || on_wait_done_ || !has_unread_input()) return false;
+  handle_events(EPOLLIN);
+  char byte = 0;
+  const int result = SSL_peek(tls_.get(), &byte, 1);
+  return result <= 0 && record_progress(result, EPOLLIN).awaited_event == 0;
 }
 
 MonotonicTime ClientSocket::get_last_input_time() const {

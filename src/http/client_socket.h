@@ -36,14 +36,13 @@ class ClientSocket {
   // Ends the stream in both directions. Another task may call it.
   void abort_connection();
 
-  // Asks the kernel whether the client has ended its side of the stream, even if input is unread.
-  bool is_closed_by_peer() const;
+  // Returns whether the client has ended its side of the stream. Unread input hides only a TLS
+  // close_notify that no FIN has followed.
+  bool is_closed_by_peer();
   // Returns when the kernel last received data, which may still be unread.
   MonotonicTime get_last_input_time() const;
   // The data of the last read_some() reached this host no earlier, apart from one kernel tick.
   MonotonicTime get_min_arrival_time() const { return min_arrival_time_; }
-  // Asks the kernel and OpenSSL.
-  bool has_unread_input() const;
 
   void restart_timeout();
   // Returns for how long, in total, calls have waited for the client.
@@ -64,6 +63,8 @@ class ClientSocket {
   Progress record_progress(ssize_t result, uint32_t event);
   Task<Result<void>> wait_for_event(uint32_t event);
   void handle_events(uint32_t events);
+  // Asks the kernel and OpenSSL.
+  bool has_unread_input() const;
   // No input was unread at `time`.
   void record_empty_input(MonotonicTime time);
   void record_new_input();

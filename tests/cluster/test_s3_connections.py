@@ -101,6 +101,19 @@ def test_tls_handshake_leaves_nothing_for_the_client_to_read(cluster, tmp_path):
         assert connection.version() == "TLSv1.3" and not connection.session.has_ticket
 
 
+def test_close_notify_without_a_fin_abandons_a_write(cluster, tmp_path):
+    gateway = Gateway(cluster, *create_certificate(tmp_path, "-nodes"))
+    context = ssl.create_default_context(cafile=tmp_path / "chain.pem")
+    with context.wrap_socket(connect_to(gateway), server_hostname="127.0.0.1") as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with pause_gateway(gateway), pytest.raises(ssl.SSLWantReadError):
+            connection.sendall(format_head(gateway, "PUT", TARGET, {"Content-Length": "0"}))
+            connection.setblocking(False)
+            connection.unwrap()
+        wait_until(lambda: gateway.read_metric("gateway_request_abandoned"), "the cancellation")
+    assert cluster.query_json("list", "default")["objects"] == []
+
+
 def test_encrypted_private_key_is_an_error_and_no_prompt(cluster, tmp_path):
     settings = create_certificate(tmp_path, "-passout", "pass:passphrase")
     command = [RECKON, "gateway", "run", "--config", cluster.config_path, "--listen=127.0.0.1:1",
