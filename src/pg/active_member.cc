@@ -19,8 +19,12 @@ bool ActiveMember::can_read_locally(std::string_view key) const {
          read_barrier_.is_open(key);
 }
 
-void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completion on_done) {
-  if (executor_) return executor_->submit_mutation(std::move(mutation), std::move(on_done));
+void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completion on_done,
+                                   AccessCheck check_access) {
+  if (executor_) {
+    return executor_->submit_mutation(std::move(mutation), std::move(on_done),
+                                      std::move(check_access));
+  }
   if (context_.activation.lacks_space) {
     return on_done(make_error(
         ErrorCode::Unavailable,

@@ -26,7 +26,8 @@ class ActiveMember {
   bool can_read_locally(std::string_view key) const;
 
   // Requires that this member is the primary.
-  void submit_mutation(Mutation mutation, MutationExecutor::Completion on_done);
+  void submit_mutation(Mutation mutation, MutationExecutor::Completion on_done,
+                       AccessCheck check_access = {});
 
   void handle_append(AppendRequest request, Responder<AppendReply> responder);
   void handle_confirm(const ConfirmRequest& request, const Responder<ConfirmReply>& responder);

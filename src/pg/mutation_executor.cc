@@ -68,9 +68,10 @@ MutationExecutor::MutationExecutor(ActivationContext& context)
       node_(context.node),
       replicator_(context, [this](Sequence watermark) { handle_commit(watermark); }) {}
 
-void MutationExecutor::submit_mutation(Mutation mutation, Completion on_done) {
+void MutationExecutor::submit_mutation(Mutation mutation, Completion on_done,
+                                       AccessCheck check_access) {
   std::vector<std::string> keys = list_input_keys(mutation);
-  Submission submission{std::move(mutation), std::move(on_done)};
+  Submission submission{std::move(mutation), std::move(on_done), std::move(check_access)};
   if (keys.empty() && !is_object_write(submission.mutation)) {
     return execute_or_queue(std::move(submission));
   }
@@ -152,6 +153,11 @@ void MutationExecutor::execute_submission(Submission submission) {
   }
   if (KeyReservation* const reservation = find_reservation(mutation)) {
     return reservation->waiting.push_back(std::move(submission));
+  }
+  if (submission.check_access) {
+    if (const Result<void> access = submission.check_access(); !access) {
+      return submission.on_done(forward_error(access));
+    }
   }
   if (const Result<void> admission = check_admission(mutation); !admission) {
     return submission.on_done(forward_error(admission));
@@ -290,7 +296,9 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
 }
 
 Result<void> MutationExecutor::check_space(const Mutation& mutation) {
-  if (!mutation.has_put()) return {};
+  // Only DisputeService sets original_version. Its rewrite adds no object, and reads are wrong
+  // until it commits.
+  if (!mutation.has_put() || mutation.object.info.original_version != 0) return {};
   if (const PoolInfo& pool = *node_.map->find_pool(context_.get_pg().pool);
       pool.has_reached_quota && !is_completion(mutation)) {
     return make_error(ErrorCode::NoSpace,

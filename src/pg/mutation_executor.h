@@ -1,10 +1,15 @@
 #pragma once
 
+#include <functional>
+
 #include "pg/recent_writes.h"
 #include "pg/replicator.h"
 #include "protocol/client_messages.h"
 
 namespace reckon {
+
+// Fails if the sender of a waiting mutation has lost its right to write. Empty for a node's own.
+using AccessCheck = std::function<Result<void>()>;
 
 // Turns mutations into log entries on the primary: at most once, and only if their conditions hold.
 // Every result, a failed condition included, commits as an entry before it is returned.
@@ -14,7 +19,7 @@ class MutationExecutor {
 
   explicit MutationExecutor(ActivationContext& context);
 
-  void submit_mutation(Mutation mutation, Completion on_done);
+  void submit_mutation(Mutation mutation, Completion on_done, AccessCheck check_access);
 
   // Whether every submitted mutation has its result.
   bool is_idle() const {
@@ -31,6 +36,7 @@ class MutationExecutor {
   struct Submission {
     Mutation mutation;
     Completion on_done;
+    AccessCheck check_access;
     // The committed versions of the keys that the result depends on, as read in this activation.
     std::map<std::string, ObjectInfo> loaded_versions;
     // Whether the mutation only makes an object private or removes metadata, which neither a quota
