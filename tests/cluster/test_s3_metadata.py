@@ -38,7 +38,8 @@ def test_computed_md5_does_not_outlive_its_content(python_client, s3):
     upload_in_parts(s3, b"parts", old_metadata)
     assert read_metadata() == {}
     s3.put_object(**OBJECT, Body=b"put", Metadata=old_metadata)
-    assert read_metadata() == s3.get_object(**OBJECT)["Metadata"] == {"md5chksum": encode_md5(b"put")}
+    assert read_metadata() == {"md5chksum": encode_md5(b"put")}
+    assert read_metadata() == s3.get_object(**OBJECT)["Metadata"]
     python_client.put("default", "object", b"library", metadata=old_metadata)
     assert read_metadata() == {"md5chksum": encode_md5(b"library")}
     for _ in range(2):

@@ -68,7 +68,8 @@ def test_signature_can_take_its_time_from_the_date_header(gateway):
 def test_listing_has_the_time_of_head_object(s3):
     for key in "abc":
         s3.put_object(Bucket="default", Key=key, Body=b"data")
-    assert [entry["LastModified"] for entry in s3.list_objects_v2(Bucket="default")["Contents"]] == [
+    entries = s3.list_objects_v2(Bucket="default")["Contents"]
+    assert [entry["LastModified"] for entry in entries] == [
         s3.head_object(Bucket="default", Key=key)["LastModified"] for key in "abc"]
 
 
