@@ -27,13 +27,19 @@ reckon_add_rule_tests(monitor_recovery "${two_elections}" LEARNER_PHASE PROMISE_
 
 reckon_add_model_test(monitor_membership from_three holds FIRST_MEMBERS=3 ENTRIES=4)
 reckon_add_model_test(monitor_membership from_five holds FIRST_MEMBERS=5 ENTRIES=3)
-reckon_add_rule_tests(monitor_membership "FIRST_MEMBERS=3;ENTRIES=3" SINGLE_CHANGE CHANGE_WITNESSES)
+reckon_add_rule_tests(monitor_membership "FIRST_MEMBERS=3;ENTRIES=3" SINGLE_CHANGE CHANGE_WITNESSES
+                      EVERY_WITNESS)
+
+reckon_add_model_test(cold_start_history current_rules holds ENTRIES=6)
+reckon_add_rule_tests(cold_start_history ENTRIES=6 HISTORY_CHECK CLUSTER_ID ADDRESS_CHECK
+                      WITNESSES_AFTER_LOSS)
 
 reckon_add_model_test(witness_quorum current_rules holds)
 reckon_add_model_test(witness_quorum absent_rack violated WITH_ABSENT_RACK)
 reckon_add_model_test(witness_quorum absent_rack_and_two_rack_activations holds WITH_ABSENT_RACK
                       WITH_TWO_RACK_ACTIVATIONS)
-reckon_add_rule_tests(witness_quorum "" MEMBER_WITNESSES RETURN_CONFIRMATION)
+reckon_add_rule_tests(witness_quorum "" MEMBER_WITNESSES RETURN_CONFIRMATION UNAPPLIED_MAPS
+                      ACTIVATION_CONFIRMATION)
 
 set(two_replicas NODES=3 FAULTY_NODES=3 REPLICAS=2 MAP_CHANGES=2 ATTEMPTS=2 WRITES=1 RESTARTS=1
                  DISK_FAULTS=1 BACKUPS=0)

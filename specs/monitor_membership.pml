@@ -19,7 +19,9 @@ byte prefix[ENTRIES];
 byte members[ENTRIES];
 byte entry_count = 1;
 byte log[MONITORS];
+/* What half of the storage nodes have witnessed, and what every node has. */
 byte witness_stamp;
+byte lowest_stamp;
 
 /* History, for the properties and the fault bounds only. */
 byte committed = 1;
@@ -40,6 +42,15 @@ hidden byte i, latest;
 #else
 #define IS_WITNESSED (witness_stamp == LAST)
 #endif
+#ifdef WITHOUT_EVERY_WITNESS
+#define MAY_HAVE_MEMBERS(monitors) (COUNT(monitors) >= 3)
+#else
+#define MAY_HAVE_MEMBERS(monitors) \
+  (COUNT(monitors) >= 3 && (COUNT(monitors) < MONITORS || lowest_stamp == LAST))
+#endif
+/* Without an intact disk, the recovered map may be so old that most of its nodes are in the other half. */
+#define REPORTED_STAMP(monitors) \
+  (IS_SUBSET(monitors, damaged_monitors) -> lowest_stamp : witness_stamp)
 #define IS_CONFIRMED(monitors) (HAS(committed, LAST) && ARE_CURRENT(monitors) && IS_WITNESSED)
 
 inline append_entry(parent, changed_monitors) {
@@ -83,7 +94,7 @@ end:
 #ifndef WITHOUT_SINGLE_CHANGE
       COUNT(monitors) == 1 &&
 #endif
-      entry_count < ENTRIES && COUNT(members[LAST] ^ monitors) >= 3 &&
+      entry_count < ENTRIES && MAY_HAVE_MEMBERS(members[LAST] ^ monitors) &&
       IS_CONFIRMED(members[LAST] & ~monitors) ->
       latest = LAST;
       append_entry(latest, monitors);
@@ -99,7 +110,7 @@ end:
         :: !(monitors & damaged_monitors) || monitors == members[latest] -> start_ballot(committed)
         :: else ->
           if
-          :: witness_stamp <= latest -> start_ballot(confirmed)
+          :: REPORTED_STAMP(monitors) <= latest -> start_ballot(confirmed)
           :: else
           fi
         fi
@@ -134,5 +145,7 @@ init {
 end:
   do
   :: d_step { HAS(committed, LAST) -> witness_stamp = LAST; confirmed = committed }
+  :: d_step { COUNT(members[LAST]) == MONITORS - 1 -> lowest_stamp = witness_stamp }
+  :: d_step { IS_CONFIRMED(members[LAST]) -> max_damaged_count = MINORITY(members[LAST]) }
   od
 }

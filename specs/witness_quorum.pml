@@ -1,7 +1,7 @@
 /*
  * Which storage nodes must report to a cold start, so that it loses no activation that may have
  * acknowledged a write. monitor_recovery.pml assumes the result, as its single witness. Follows
- * src/paxos/cold_start.cc and src/monitor/state/{witness_set,commit_confirmer,return_confirmer}.cc.
+ * src/paxos/cold_start.cc and src/monitor/state/{witness_set,*_confirmer}.cc.
  *
  * One of three monitors stops receiving commits at some moment, the fork. A second later restarts
  * on its disk of that moment while the third is absent, which the first two cannot tell from an
@@ -20,6 +20,10 @@
 byte up_nodes = ALL_NODES;
 /* Marked up by a commit that is not yet confirmed. */
 byte returned_nodes;
+/* Marked up by the last entry, which a monitor can have on disk without its commit index. */
+byte unapplied_nodes;
+/* A second pool, with one replica, exists. */
+bool has_small_pool;
 
 bool has_forked;
 /* The nodes that will not report to the cold start. Any other witness would make it wait. */
@@ -42,9 +46,21 @@ byte absent_nodes = ALL_NODES;
 
 #ifdef WITH_ABSENT_RACK
 #define MAY_BE_ABSENT(nodes) (SIZE(nodes) < REPLICAS || SHARE_A_RACK(nodes))
+#elif defined(WITHOUT_ACTIVATION_CONFIRMATION)
+#define MAY_BE_ABSENT(nodes) (SIZE(nodes) < (has_small_pool -> 1 : REPLICAS))
 #else
 #define MAY_BE_ABSENT(nodes) (SIZE(nodes) < REPLICAS)
 #endif
+
+#ifdef WITHOUT_UNAPPLIED_MAPS
+#define CONSULTED_NODES (up_nodes & ~unapplied_nodes)
+#else
+#define CONSULTED_NODES up_nodes
+#endif
+
+/* Half of all nodes confirm a commit, and so do R whose own return is confirmed. */
+#define CAN_CONFIRM(nodes) \
+  (2 * SIZE(nodes) == NODES || SIZE(nodes) == REPLICAS && CAN_ACTIVATE(nodes))
 
 /* The steps that concern one set of nodes, in the runs whose cold start succeeds. */
 proctype run_subset(byte nodes) {
@@ -53,13 +69,21 @@ end:
   :: d_step {
       SIZE(nodes) == 1 ->
       up_nodes = up_nodes ^ nodes;
-      returned_nodes = (returned_nodes | nodes) & up_nodes
+      returned_nodes = (returned_nodes | nodes) & up_nodes;
+      unapplied_nodes = (has_forked -> 0 : nodes & up_nodes)
     }
-  /* Returns are witnessed by half of all nodes, or by R whose own return is confirmed. */
+  :: d_step { ARE_ABSENT(nodes) && CAN_CONFIRM(nodes) -> returned_nodes = 0 }
+#ifndef WITH_ABSENT_RACK
+  :: d_step { nodes == 0 -> has_small_pool = !has_small_pool }
+#endif
+  /* An activation of the second pool commits, and the leader has it confirmed. */
   :: d_step {
-      ARE_ABSENT(nodes) &&
-      (2 * SIZE(nodes) == NODES || SIZE(nodes) == REPLICAS && CAN_ACTIVATE(nodes)) ->
-      returned_nodes = 0
+#ifdef WITHOUT_ACTIVATION_CONFIRMATION
+      SIZE(nodes) == 1 && CAN_ACTIVATE(nodes) &&
+#else
+      CAN_CONFIRM(nodes) &&
+#endif
+      has_small_pool && ARE_ABSENT(nodes) -> assert(!has_forked)
     }
   /* An activation commits, and its members witness it. */
   :: d_step {
@@ -70,8 +94,9 @@ end:
     }
   /* The cold start will recover the current map, and tolerate the absence of `nodes`. */
   :: d_step {
-      !has_forked && 2 * SIZE(nodes) < NODES && MAY_BE_ABSENT(nodes & up_nodes) ->
+      !has_forked && 2 * SIZE(nodes) < NODES && MAY_BE_ABSENT(nodes & CONSULTED_NODES) ->
       has_forked = true;
+      unapplied_nodes = 0;
       absent_nodes = nodes
     }
   od
