@@ -101,14 +101,19 @@ Json list_changes(const Json& before, const Json& after) {
   return changes;
 }
 
+// A label need not be valid UTF-8.
+std::string format_field(const Json& value) {
+  return value.dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+}
+
 std::string describe_change(const Json& before, const Json& after) {
   if (after.is_null()) return "removed";
   std::vector<std::string> fields;
   for (const auto& [name, value] : after.items()) {
     if (name == "id") continue;
-    fields.push_back(before.is_null()
-                         ? fmt::format("{} {}", name, value.dump())
-                         : fmt::format("{} {} -> {}", name, before[name].dump(), value.dump()));
+    fields.push_back(before.is_null() ? fmt::format("{} {}", name, format_field(value))
+                                      : fmt::format("{} {} -> {}", name, format_field(before[name]),
+                                                    format_field(value)));
   }
   return fmt::format("{}{}", before.is_null() ? "added: " : "", fmt::join(fields, ", "));
 }

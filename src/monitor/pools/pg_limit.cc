@@ -4,38 +4,68 @@
 #include <map>
 
 namespace reckon {
+namespace {
+
+// The weights of the nodes of one rack or host.
+struct DomainWeights {
+  double total = 0;
+  double maximum = 0;
+
+  void add_node(double weight) {
+    total += weight;
+    maximum = std::max(maximum, weight);
+  }
+};
+
+// By rack and host label.
+using DomainTable = std::map<std::pair<std::string_view, std::string_view>, DomainWeights>;
+
+// Returns the fraction of the pgs on the busiest node, if each pg takes `replica_count` of
+// `domains`. Placement is a weighted draw without replacement, which takes a domain of weight w
+// with a probability of about 1 - exp(-w t), for the t at which the probabilities sum to
+// `replica_count`.
+double estimate_max_share(const DomainTable& domains, uint32_t replica_count) {
+  constexpr int kIterationCount = 64;
+  double low = 0;
+  // Every weight is at least 1, so each probability rounds to 1 at this bound.
+  double high = 64;
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const double middle = (low + high) / 2;
+    double sum = 0;
+    for (const auto& [labels, domain] : domains) sum -= std::expm1(-domain.total * middle);
+    (sum > replica_count ? high : low) = middle;
+  }
+  double max_share = domains.empty() ? 1 : 0;
+  for (const auto& [labels, domain] : domains) {
+    max_share =
+        std::max(max_share, -std::expm1(-domain.total * high) * domain.maximum / domain.total);
+  }
+  return max_share;
+}
+
+}  // namespace
 
 uint64_t estimate_pgs_per_node(const ClusterMap& map, std::span<const PoolInfo> pools) {
-  struct Weights {
-    double total = 0;
-    double maximum = 0;
-
-    void add_node(double weight) {
-      total += weight;
-      maximum = std::max(maximum, weight);
-    }
-    double get_max_share() const { return total > 0 ? maximum / total : 1; }
-  };
-  Weights cluster;
-  std::map<std::string_view, Weights> racks;
+  DomainTable racks;
+  DomainTable hosts;
   for (const NodeInfo& node : map.get_nodes()) {
     if (node.weight == 0 || !map.is_eligible(node.id, Eligibility::In)) continue;
-    cluster.add_node(node.weight);
-    racks[node.rack].add_node(node.weight);
+    racks[{node.rack, {}}].add_node(node.weight);
+    hosts[{node.rack, node.host}].add_node(node.weight);
   }
-  double max_rack_share = 0;
-  for (const auto& [name, rack] : racks) {
-    max_rack_share = std::max(max_rack_share, rack.get_max_share());
-  }
+  std::map<std::pair<FailureDomain, uint32_t>, double> pg_counts;
+  for (const PoolInfo& pool : pools)
+    pg_counts[{pool.failure_domain, pool.replica_count}] += pool.pg_count;
 
-  double pg_count = 0;
-  for (const PoolInfo& pool : pools) {
-    const bool uses_every_rack =
-        pool.failure_domain == FailureDomain::Rack && racks.size() <= pool.replica_count;
-    pg_count += pool.pg_count * std::clamp(pool.replica_count * cluster.get_max_share(),
-                                           uses_every_rack ? max_rack_share : 0.0, 1.0);
+  double total_count = 0;
+  for (const auto& [placement, pg_count] : pg_counts) {
+    const auto [failure_domain, replica_count] = placement;
+    const bool uses_racks = failure_domain == FailureDomain::Rack;
+    const bool uses_hosts = !uses_racks || racks.size() < replica_count;
+    total_count += pg_count * std::max(uses_racks ? estimate_max_share(racks, replica_count) : 0,
+                                       uses_hosts ? estimate_max_share(hosts, replica_count) : 0);
   }
-  return std::llround(pg_count);
+  return std::llround(total_count);
 }
 
 }  // namespace reckon
