@@ -216,11 +216,12 @@ bool FailureDetector::detect_silence(const ClusterMap& map) {
   if (is_overloaded) {
     // Overload delays heartbeats, while a fault stops them. Without enough other hosts, marking the
     // silent nodes down would gain nothing.
+    const auto is_responsive = [&](NodeId id) {
+      return find_heartbeat(id) != nullptr && !is_late(observations_.at(id));
+    };
     const bool is_fault_likely =
         !is_widespread(map, delayed_nodes, /*percent=*/0) &&
-        has_enough_hosts_among(map, [&](NodeId id) {
-          return find_heartbeat(id) != nullptr && !is_late(observations_.at(id));
-        });
+        (map.get_pools().empty() || count_writable_pools_among(map, is_responsive) > 0);
     timeout_factor = is_fault_likely ? kSilenceTimeoutFactor : kOverloadTimeoutFactor;
   }
   for (auto& [id, observation] : observations_) {
@@ -345,7 +346,24 @@ bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
     if (now_ >= reports_suppressed_until_) RECKON_COUNT_EVENT("monitor_reports_suppressed");
     reports_suppressed_until_ = now_ + options_.overload_duration;
   }
-  return now_ >= reports_suppressed_until_ && has_enough_hosts(map, excluded_nodes);
+  if (now_ < reports_suppressed_until_) return false;
+  if (has_enough_hosts(map, excluded_nodes)) return true;
+  // A pool that needs a slow node keeps it up. One that needs a stalled node has nothing to lose.
+  const size_t pool_count = count_writable_pools(map, excluded_nodes);
+  return pool_count > 0 && pool_count >= count_writable_pools(map, list_stalled_nodes());
+}
+
+std::set<NodeId> FailureDetector::list_stalled_nodes() const {
+  std::set<NodeId> node_ids;
+  for (const auto& [id, observation] : observations_) {
+    if (!observation.heartbeat || is_late(observation)) continue;
+    const NodeReport& report = observation.heartbeat->report;
+    if (report.is_disk_stalled) node_ids.insert(id);
+    for (const auto& [peer, fault] : report.link_faults) {
+      if (fault == LinkFault::PeerSilent || fault == LinkFault::PeerIsolated) node_ids.insert(peer);
+    }
+  }
+  return node_ids;
 }
 
 void FailureDetector::record_suspected_fault(const FaultyNode& node) {

@@ -107,6 +107,8 @@ class FailureDetector {
   std::map<NodeId, FaultyNode> find_suspected_nodes(const ClusterMap& map) const;
   // Returns whether the cluster is better off with the `suspected` nodes down.
   bool can_exclude_nodes(const ClusterMap& map, const std::map<NodeId, FaultyNode>& suspected);
+  // Returns the nodes that complete no write, as opposed to completing them slowly.
+  std::set<NodeId> list_stalled_nodes() const;
   void record_suspected_fault(const FaultyNode& node);
 
   FailureDetectorOptions options_;

@@ -126,23 +126,25 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
 }
 
 bool has_enough_hosts(const ClusterMap& map, const std::set<NodeId>& excluded_nodes) {
-  return has_enough_hosts_among(map, [&](NodeId id) {
+  return count_writable_pools(map, excluded_nodes) == map.get_pools().size();
+}
+
+size_t count_writable_pools(const ClusterMap& map, const std::set<NodeId>& excluded_nodes) {
+  return count_writable_pools_among(map, [&](NodeId id) {
     const NodeLiveness liveness = map.get_liveness(id);
     return liveness.is_up && liveness.is_in && !excluded_nodes.contains(id);
   });
 }
 
-bool has_enough_hosts_among(const ClusterMap& map, absl::FunctionRef<bool(NodeId)> is_usable) {
-  uint32_t max_replica_count = 0;
-  for (const PoolInfo& pool : map.get_pools()) {
-    max_replica_count = std::max(max_replica_count, pool.replica_count);
-  }
+size_t count_writable_pools_among(const ClusterMap& map,
+                                  absl::FunctionRef<bool(NodeId)> is_usable) {
   std::set<std::pair<std::string_view, std::string_view>> hosts;
   for (const NodeInfo& node : map.get_nodes()) {
     if (node.weight > 0 && is_usable(node.id)) hosts.emplace(node.rack, node.host);
-    if (hosts.size() >= max_replica_count) return true;
+    if (hosts.size() == kMaxReplicaCount) break;
   }
-  return max_replica_count == 0;
+  return std::ranges::count_if(
+      map.get_pools(), [&](const PoolInfo& pool) { return pool.replica_count <= hosts.size(); });
 }
 
 bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const Holder& holder) {

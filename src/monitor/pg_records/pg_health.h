@@ -40,9 +40,10 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
 
 // Returns whether every pool would be writable if `excluded_nodes` were down.
 bool has_enough_hosts(const ClusterMap& map, const std::set<NodeId>& excluded_nodes = {});
-// Returns whether every pool would be writable if the nodes that satisfy `is_usable` were up and
-// in.
-bool has_enough_hosts_among(const ClusterMap& map, absl::FunctionRef<bool(NodeId)> is_usable);
+// Returns how many pools would be writable if `excluded_nodes` were down.
+size_t count_writable_pools(const ClusterMap& map, const std::set<NodeId>& excluded_nodes);
+// Returns how many pools would be writable if the nodes that satisfy `is_usable` were up and in.
+size_t count_writable_pools_among(const ClusterMap& map, absl::FunctionRef<bool(NodeId)> is_usable);
 
 // Returns whether `holder` has data that no store that is up has.
 bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const Holder& holder);
