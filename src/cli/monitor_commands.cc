@@ -16,6 +16,7 @@ namespace {
 struct MonitorArguments : AdminArguments {
   uint32_t id = 0;
   std::string address;
+  bool accepts_data_loss = false;
 };
 
 Result<void> run_monitor_list(AdminConnection& admin, const AdminArguments& arguments) {
@@ -52,10 +53,11 @@ Result<Epoch> change_monitors(AdminConnection& admin, ChangeMonitorsRequest requ
   RECKON_RETURN_IF_ERROR(change_id);
   request.origin.id = *change_id;
   while (true) {
+    request.is_last_attempt = std::chrono::steady_clock::now() >= deadline;
     Result<Epoch> epoch = admin.call_leader(request);
     const bool is_pending = has_error_code(epoch, ErrorCode::Unavailable) ||
                             has_error_code(epoch, ErrorCode::OutcomeUnknown);
-    if (!is_pending || std::chrono::steady_clock::now() >= deadline) return epoch;
+    if (!is_pending || request.is_last_attempt) return epoch;
     std::this_thread::sleep_for(100ms);
   }
 }
@@ -75,7 +77,7 @@ Result<void> run_monitor_remove(AdminConnection& admin, const MonitorArguments& 
 }
 
 Result<void> run_monitor_replace(AdminConnection& admin, const MonitorArguments& arguments) {
-  RECKON_RETURN_IF_ERROR(parse_address(arguments.address));
+  RECKON_RETURN_IF_ERROR(validate_advertised_address(arguments.address));
   return print_change(
       arguments,
       admin.call_leader(ReplaceMonitorRequest{{MonitorId{arguments.id}, arguments.address}}),
@@ -83,7 +85,35 @@ Result<void> run_monitor_replace(AdminConnection& admin, const MonitorArguments&
                   arguments.address));
 }
 
-Result<void> run_monitor_lost(AdminConnection& admin, const MonitorArguments& arguments) {
+// Repeats `request` for as long as a running node can take to report to a monitor that has just
+// started.
+Result<void> declare_monitor_lost(AdminConnection& admin, const Address& address,
+                                  const DeclareMonitorLostRequest& request, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() +
+                        std::min(timeout, paxos::Options().witness_report_lifetime);
+  while (true) {
+    const auto reply = admin.call_monitors({address}, request).front();
+    if (reply) return {};
+    if (reply.error().code != ErrorCode::Unavailable) return forward_error(reply);
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(
+          ErrorCode::Unsafe,
+          "continuing without monitor {} could lose acknowledged writes; the monitors are {}",
+          request.id, reply.error().message);
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+Result<void> run_monitor_lost(const MonitorArguments& arguments) {
+  const std::string& path = arguments.connection.config_path;
+  const Result<ClientConfig> config =
+      arguments.accepts_data_loss
+          ? load_monitor_config(path, {}).map(
+                [](const MonitorConfig& loaded) { return loaded.daemon.connection; })
+          : load_client_config(path);
+  RECKON_RETURN_IF_ERROR(config);
+  AdminConnection admin(*config, arguments.connection.timeout);
   const Result<MonitorSurvey> survey = survey_monitors(admin);
   RECKON_RETURN_IF_ERROR(survey);
   const MonitorId id{arguments.id};
@@ -93,10 +123,13 @@ Result<void> run_monitor_lost(AdminConnection& admin, const MonitorArguments& ar
       return make_error(ErrorCode::Unsafe, "monitor {} is running with its state at {}", id,
                         monitor.address);
     }
-    if (status) addresses.push_back(monitor.address);
+    // Only a monitor with state can refuse, so those are asked first.
+    if (status)
+      addresses.insert(epoch == Epoch{} ? addresses.end() : addresses.begin(), monitor.address);
   }
-  for (const auto& reply : admin.call_monitors(addresses, DeclareMonitorLostRequest{id})) {
-    RECKON_RETURN_IF_ERROR(reply);
+  for (const Address& address : addresses) {
+    RECKON_RETURN_IF_ERROR(declare_monitor_lost(admin, address, {id, arguments.accepts_data_loss},
+                                                arguments.connection.timeout));
   }
   return print_change(arguments, survey->map ? survey->map->get_epoch() : Epoch{},
                       fmt::format("the monitors no longer wait for the state of monitor {}", id));
@@ -135,7 +168,13 @@ void add_monitor_commands(Command root) {
   const Command lost = monitor.add_subcommand(
       "lost", "Let monitors without a quorum recover although one's disk is gone for good",
       "reckon monitor lost 2");
-  lost.add_option("ID", set_admin_action(lost, run_monitor_lost).id, "Monitor id").set_required();
+  MonitorArguments& arguments = lost.set_action<MonitorArguments>(run_monitor_lost);
+  lost.add_option("ID", arguments.id, "Monitor id").set_required();
+  lost.add_connection_options(arguments.connection);
+  lost.add_flag(
+      "--accept-data-loss", arguments.accepts_data_loss,
+      "Give up the writes that only absent storage nodes know of; --config is a monitor's file");
+  lost.add_json_flag(arguments.prints_json);
 }
 
 }  // namespace reckon

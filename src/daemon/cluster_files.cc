@@ -53,7 +53,7 @@ Result<void> create_cluster_files(const fs::path& directory,
   }
   for (const AccessKey& key : seed.access_keys) {
     ConfigWriter writer;
-    if (key.role == Role::Node) writer.add_integer("cluster_id", seed.cluster_id.value);
+    if (key.role != Role::Admin) writer.add_integer("cluster_id", seed.cluster_id.value);
     add_client_config(writer, {monitor_addresses, key});
     RECKON_RETURN_IF_ERROR(writer.write_file(get_config_path(directory, key)));
   }

@@ -162,6 +162,7 @@ Result<MonitorConfig> load_monitor_config(const std::string& path,
   RECKON_RETURN_IF_ERROR(reader);
   MonitorConfig config{.daemon = read_daemon_config(*reader, Role::Monitor)};
   MonitorOptions& options = config.monitor;
+  reader->read("cluster_id", options.cluster_id.value);
   read_failure_detector_options(*reader, options.lease_duration, options.failure_detector);
   RECKON_RETURN_IF_ERROR(reader->finish());
 

@@ -8,7 +8,7 @@ namespace {
 
 Result<void> check_monitor_health(const Monitor& monitor) {
   const paxos::Status status = monitor.get_paxos_status();
-  if (monitor.get_statistics().is_voting && status.leader) return {};
+  if (monitor.get_statistics().is_voting && status.leader && !status.is_disk_stalled) return {};
   return make_error(ErrorCode::Unavailable, "not in a quorum: {}", status.waiting_for);
 }
 

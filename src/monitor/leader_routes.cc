@@ -72,6 +72,7 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<ReadPgRecordRequest>({Role::Node}, &Leadership::pg_records);
   add_route<ActivatePgRequest>({Role::Node}, &Leadership::pg_records);
   add_route<UpdateHolderRequest>({Role::Node}, &Leadership::pg_records);
+  add_route<CheckCommitRequest>({Role::Node}, &Leadership::commits);
 
   add_route<GetStatusRequest>({Role::Admin}, &Leadership::status);
   add_route<ReadMapRequest>({Role::Admin}, &Leadership::status);

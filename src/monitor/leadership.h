@@ -19,6 +19,7 @@ struct Leadership {
       : edits(context),
         confirmer(context, edits),
         returns(context, edits, confirmer),
+        commits(context),
         leases(context.options.lease_duration, context.scheduler.get_time()),
         liveness(context, edits, leases),
         registration(context, edits, leases, liveness),
@@ -26,7 +27,7 @@ struct Leadership {
         changes(context, edits, confirmer),
         pool_admin(context, changes),
         pool_deleter(context, edits, confirmer, changes, leases, liveness),
-        status(context, liveness, returns, pool_deleter, pool_admin.get_quotas()),
+        status(context, liveness, returns, commits, pool_deleter, pool_admin.get_quotas()),
         node_admin(context, changes, liveness),
         cluster_admin(context, changes),
         feature_levels(context, changes),
@@ -37,6 +38,7 @@ struct Leadership {
   EditQueue edits;
   CommitConfirmer confirmer;
   ReturnConfirmer returns;
+  CommitChecker commits;
   LeaseTable leases;
   LivenessService liveness;
   RegistrationService registration;

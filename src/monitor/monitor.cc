@@ -44,15 +44,14 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
           responder.send_reply(kMaxFeatureLevel);
         });
     messenger_.register_handler<GetMonitorStatusRequest>(
-        {Role::Admin}, [this](GetMonitorStatusRequest /*request*/, const auto& responder) {
+        {Role::Admin, Role::Monitor},
+        [this](GetMonitorStatusRequest /*request*/, const auto& responder) {
           responder.send_reply(get_monitor_status());
         });
     messenger_.register_handler<DeclareMonitorLostRequest>(
-        {Role::Admin}, [this](DeclareMonitorLostRequest request, const auto& responder) {
-          responder.send_result(
-              check_key_not_suspended(state_.get_cluster_record(), responder.get_peer_key().name)
-                  .and_then([&] { return replica_.declare_member_lost(request.id); })
-                  .map([] { return DeclareMonitorLostRequest::Reply{}; }));
+        {Role::Admin, Role::Monitor},
+        [this](DeclareMonitorLostRequest request, const auto& responder) {
+          responder.send_result(declare_monitor_lost(request, responder.get_peer_key()));
         });
   }
 
@@ -111,8 +110,11 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   Bytes save_snapshot() const override { return state_.save_snapshot(); }
 
   Result<void> load_snapshot(const Bytes& snapshot) override {
-    if (Result<void> loaded = state_.load_snapshot(snapshot); !loaded) {
-      // The snapshot is from a later release, so fetching it again would not help.
+    if (Result<void> loaded =
+            state_.load_snapshot(snapshot).and_then([this] { return check_configured_cluster(); });
+        !loaded) {
+      // The snapshot is from a later release or another cluster, so fetching it again would not
+      // help.
       context_.scheduler.stop_with_error(loaded.error());
       return loaded;
     }
@@ -121,7 +123,29 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     return {};
   }
 
+  Result<void> check_configured_cluster() const {
+    if (options_.cluster_id == ClusterId{} || options_.cluster_id == get_cluster_id()) return {};
+    return make_error(ErrorCode::InvalidArgument,
+                      "the state of monitor {} belongs to cluster {:016x}, but `cluster_id` is "
+                      "{:016x}; check --dir and `monitors`",
+                      options_.id, get_cluster_id(), options_.cluster_id);
+  }
+
   paxos::WitnessSet get_witnesses() const override { return select_witnesses(*state_.get_map()); }
+
+  std::vector<paxos::WitnessSet> predict_witnesses(std::span<const Bytes> commands) const override {
+    std::vector<MapDelta> deltas;
+    for (const Bytes& encoded : commands) {
+      const Result<MonitorCommand> command = decode_stored<MonitorCommand>(encoded);
+      const auto* const change = command ? std::get_if<StateChange>(&*command) : nullptr;
+      if (change != nullptr && change->map_delta) deltas.push_back(*change->map_delta);
+    }
+    return select_later_witnesses(state_.get_map(), std::move(deltas));
+  }
+
+  ClusterId get_cluster_id() const override {
+    return state_.get_map() ? state_.get_map()->get_cluster_id() : ClusterId{};
+  }
 
   void start_leading() override { router_.start_leadership(); }
   void stop_leading() override { router_.end_leadership(); }
@@ -137,6 +161,23 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     if (suspended == nullptr && !context_.check_recovered()) return get_undecided_key();
     return suspended && suspended->role == Role::Admin ? std::make_shared<AccessKey>(*suspended)
                                                        : nullptr;
+  }
+
+  // Without a quorum, `key` may be an admin key whose revocation this monitor lacks. The witnesses
+  // would expose that revocation, so only a monitor key can waive them.
+  Result<DeclareMonitorLostRequest::Reply> declare_monitor_lost(
+      const DeclareMonitorLostRequest& request, const AccessKey& key) {
+    if (key.role != Role::Monitor) {
+      RECKON_RETURN_IF_ERROR(check_key_not_suspended(state_.get_cluster_record(), key.name));
+      if (request.accepts_data_loss) {
+        return make_error(ErrorCode::AccessDenied,
+                          "--accept-data-loss needs a key of role monitor, not key {:?}; pass a "
+                          "monitor's file as --config",
+                          key.name);
+      }
+    }
+    RECKON_RETURN_IF_ERROR(replica_.declare_member_lost(request.id, request.accepts_data_loss));
+    return DeclareMonitorLostRequest::Reply{};
   }
 
   MonitorStatus get_monitor_status() const {

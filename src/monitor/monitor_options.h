@@ -39,6 +39,8 @@ struct FailureDetectorOptions {
 
 struct MonitorOptions {
   MonitorId id;
+  // If not 0, the monitor refuses the state of any other cluster.
+  ClusterId cluster_id;
   Address listen_address;
   // Not registered if its path is empty.
   MountPoint mount_point;

@@ -18,6 +18,17 @@ class AccessKeyTable {
     return true;
   }
 
+  // Returns false, and changes nothing, unless `delta` leads from the table to a newer version.
+  bool apply_delta(const AccessKeyDelta& delta) {
+    if (delta.base_version > version_ || delta.version <= version_) return false;
+    version_ = delta.version;
+    for (const auto& [name, key] : delta.keys) {
+      keys_.erase(name);
+      if (key) keys_[name] = std::make_shared<AccessKey>(*key);
+    }
+    return true;
+  }
+
   // Returns null for an unknown key.
   std::shared_ptr<const AccessKey> find_key(std::string_view name) const {
     const auto entry = keys_.find(name);

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "map/map_update.h"
+#include "protocol/rebuild.h"
 
 namespace reckon {
 
@@ -25,6 +26,23 @@ MonitorClient::MonitorClient(const NodeOptions& options, StoreId store_id, Sched
             forward_result(persist_commit_stamp(request.stamp),
                            [responder](bool is_admitted) { responder.send_reply({is_admitted}); }));
       });
+  witness_.set_lineage_listener([this](const CommitStamp& stamp) {
+    if (verification_task_.get_task_count() == 0) verification_task_.spawn(verify_lineage(stamp));
+  });
+}
+
+Task<void> MonitorClient::verify_lineage(CommitStamp stamp) {
+  const CheckCommitRequest request{options_.node_id, witness_.get_state().highest_commit};
+  const auto reply = co_await leader_.call_leader(request, {options_.leader_timeout});
+  // Monitors of release 0.3 do not know the request.
+  if (reply || reply.error().code == ErrorCode::ProtocolError) {
+    std::ignore = witness_.admit_verified_stamp(reply ? reply->commit_stamp : stamp);
+  } else if (reply.error().code == ErrorCode::Unsafe &&
+             !follows_rebuild(request.highest_commit.ballot, stamp.ballot)) {
+    // Monitors from before a rebuild are only ignored, because the rebuilt ones will replace them.
+    RECKON_COUNT_EVENT("node_has_commit_that_monitors_lack");
+    scheduler_.stop_with_error(reply.error());
+  }
 }
 
 Result<void> MonitorClient::add_report_addresses(const MapUpdate& saved_map) {

@@ -9,7 +9,8 @@ namespace reckon {
 
 // The node's requests to the monitors, other than heartbeats. It enforces the witness rules: the
 // commit stamp of a reply is durable, here or on every monitor, before the node acts on it, and a
-// reply from a monitor that a cold start has superseded is discarded.
+// reply from a monitor that a cold start has superseded is discarded. It stops the process if the
+// monitors have lost a commit that this node has seen, and do not account for that loss.
 class MonitorClient {
  public:
   MonitorClient(const NodeOptions& options, StoreId store_id, Scheduler& scheduler,
@@ -46,7 +47,7 @@ class MonitorClient {
     RECKON_CO_RETURN_IF_ERROR(reply);
     if (!witness_.admit_stamp(reply->commit_stamp)) {
       co_return make_error(ErrorCode::Unavailable,
-                           "the monitor leader of generation {} has been superseded",
+                           "the monitor leader of generation {} is superseded or not yet verified",
                            reply->commit_stamp.ballot.generation);
     }
     if (!reply->is_fully_replicated) co_await witness_.sync_state();
@@ -57,6 +58,9 @@ class MonitorClient {
   Task<Result<void>> replicate_commit_stamp(MapPointer map, std::vector<Member> members);
   // Returns true once `stamp` is durable, or false if a cold start has superseded it.
   Task<bool> persist_commit_stamp(CommitStamp stamp);
+  // Moves to the leader's lineage if it accounts for the highest commit. A monitor has sent
+  // `stamp`.
+  Task<void> verify_lineage(CommitStamp stamp);
   Task<void> report_witness_state();
   void handle_witness_reply(const WitnessReply& reply);
 
@@ -72,6 +76,7 @@ class MonitorClient {
   Timer report_timer_;
   TaskScope report_task_;
   TaskScope persist_tasks_;
+  TaskScope verification_task_;
 };
 
 }  // namespace reckon

@@ -109,7 +109,8 @@ HeartbeatRequest StorageNode::build_heartbeat() {
           .map_stamp = get_map() ? get_map()->get_stamp() : maps_.get_history().get_stamp(),
           .cluster_time = clock_.get_time(),
           .access_key_version = keys_.get_version(),
-          .report = std::move(report)};
+          .report = std::move(report),
+          .accepts_access_key_delta = true};
 }
 
 void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time) {
@@ -123,6 +124,9 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   maps_.apply_update(reply.map_update);
   if (!maps_.verify_stamp(reply.map_stamp)) return;
   if (reply.access_keys) replace_access_keys(*reply.access_keys);
+  if (reply.access_key_delta && keys_.apply_delta(*reply.access_key_delta)) {
+    messenger_.get_transport().close_revoked_connections();
+  }
   for (const NodeId peer : reply.absent_peers) links_.remove_link(peer);
   if (reply.has_reached_leader) clients_.set_slow_nodes(reply.slow_nodes);
   if (reply.lease) {

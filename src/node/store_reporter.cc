@@ -131,7 +131,7 @@ Task<Result<void>> StoreReporter::persist_fence(CommitStamp fence) {
                          rebuild_number);
   }
   RECKON_CO_RETURN_IF_ERROR(map_file_.save_rebuild_number(rebuild_number));
-  if (!witness_.admit_stamp(fence)) {
+  if (!witness_.admit_verified_stamp(fence)) {
     co_return make_error(ErrorCode::AlreadyExists, "a cold start has superseded rebuild {}",
                          rebuild_number);
   }

@@ -76,6 +76,15 @@ Result<void> WitnessFile::load_state(FileSystem& file_system) {
 }
 
 bool WitnessFile::admit_stamp(const CommitStamp& stamp) {
+  const CommitStamp& highest_commit = state_.highest_commit;
+  if (highest_commit.index == 0 || have_same_lineage(stamp.ballot, highest_commit.ballot)) {
+    return admit_verified_stamp(stamp);
+  }
+  lineage_listener_(stamp);
+  return false;
+}
+
+bool WitnessFile::admit_verified_stamp(const CommitStamp& stamp) {
   if (!state_.admit_stamp(stamp)) {
     RECKON_COUNT_EVENT("node_superseded_monitor_reply");
     return false;

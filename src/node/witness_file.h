@@ -23,8 +23,14 @@ class WitnessFile {
   const WitnessState& get_state() const { return state_; }
   const WitnessState& get_durable_state() const { return durable_state_; }
 
-  // As WitnessState::admit_stamp().
+  // As WitnessState::admit_stamp(), but it also refuses a stamp of another lineage than the highest
+  // commit, whose sender may lack that commit. It passes such a stamp to the lineage listener.
   [[nodiscard]] bool admit_stamp(const CommitStamp& stamp);
+  void set_lineage_listener(Callback<const CommitStamp&> listener) {
+    lineage_listener_ = std::move(listener);
+  }
+  // As WitnessState::admit_stamp(). The sender of `stamp` has accounted for the highest commit.
+  [[nodiscard]] bool admit_verified_stamp(const CommitStamp& stamp);
   void raise_min_generation(uint64_t generation);
 
   // Returns once the state at the time of the call is durable. Concurrent calls share writes.
@@ -52,6 +58,7 @@ class WitnessFile {
   MonotonicTime write_start_time_;
   Duration last_write_latency_{};
   std::vector<Callback<>> write_waiters_;
+  Callback<const CommitStamp&> lineage_listener_ = [](const CommitStamp&) {};
   Timer write_timer_;
   TaskScope tasks_;
 };

@@ -7,6 +7,11 @@
 #include "protocol/rebuild.h"
 
 namespace reckon::paxos {
+namespace {
+
+constexpr uint64_t kFindLeaderIntervalTicks = 20;
+
+}  // namespace
 
 Acceptor::Acceptor(Context& context, Callback<> on_promise)
     : context_(context),
@@ -16,9 +21,29 @@ Acceptor::Acceptor(Context& context, Callback<> on_promise)
 
 template <typename Request>
 Result<void> Acceptor::check_sender(const Request& request) {
+  if (context_.is_other_cluster(request.cluster_id)) {
+    const auto error = make_error(
+        ErrorCode::InvalidArgument,
+        "the directory of monitor {} belongs to cluster {:016x}, but the other monitors serve "
+        "cluster {:016x}; start it on its own directory, or on an empty one",
+        context_.options.id, context_.state_machine.get_cluster_id(), request.cluster_id);
+    // Only a leader speaks for a majority.
+    if (std::is_same_v<Request, AcceptRequest> && !is_voter()) {
+      context_.scheduler.stop_with_error(error.value());
+    }
+    return error;
+  }
   if constexpr (std::is_same_v<Request, AcceptRequest>) {
     return return_paths_.check_return_path(request.ballot.proposer, request.leader_address);
   } else if constexpr (std::is_same_v<Request, PreVoteRequest>) {
+    if (context_.is_disk_stalled()) {
+      RECKON_COUNT_EVENT("paxos_disk_stalled");
+      return make_error(ErrorCode::Unavailable, "the disk of monitor {} is full or stalled",
+                        context_.options.id);
+    }
+    context_.messenger.call({request.sender, request.sender_address},
+                            ConfirmAddressRequest{request.sender_address},
+                            {context_.options.probe_timeout, Channel::Control}, [](const auto&) {});
     return return_paths_.check_return_path(request.sender, request.sender_address);
   }
   return {};
@@ -42,6 +67,11 @@ void Acceptor::register_handlers() {
   register_handler<PrepareRequest>();
   register_handler<RecoverRequest>();
   register_handler<AcceptRequest>();
+  context_.messenger.register_handler<ConfirmAddressRequest>(
+      {Role::Monitor}, [this](const ConfirmAddressRequest& request, const auto& responder) {
+        own_addresses_.insert(request.address);
+        responder.send_reply({});
+      });
   context_.messenger.register_handler<FetchRequest>(
       {Role::Monitor}, [this](const FetchRequest& request, Responder<FetchReply> responder) {
         const Result<FetchReply> reply = make_fetch_reply(context_, request);
@@ -54,8 +84,34 @@ void Acceptor::handle_tick() {
   // A candidate that waits for this monitor's disk is not silent.
   if (unsynced_promise_count_ == 0) ++silent_tick_count_;
   finish_cold_start_if_committed();
-  // A removed monitor gets no further commits, so it must stop publishing its state.
-  if (!context_.is_member(context_.options.id)) incarnation_.reset();
+  // A removed or replaced monitor gets no further commits, so it must stop publishing its state.
+  if (voting_address_.empty() || context_.get_member_address() != voting_address_) {
+    incarnation_.reset();
+  }
+  if (!is_voter() && unsynced_promise_count_ == 0 &&
+      silent_tick_count_ % kFindLeaderIntervalTicks == 0) {
+    find_leader();
+  }
+}
+
+void Acceptor::find_leader() {
+  const FindLeaderRequest request{context_.options.id, context_.state_machine.get_cluster_id()};
+  for (const auto& [id, address] : context_.applier.get_members()) {
+    if (id == request.sender) continue;
+    context_.messenger.call(
+        {id, address}, request, {context_.options.probe_timeout, Channel::Control},
+        guard_.bind([this, leader_address = address](const Result<Ballot>& ballot) {
+          if (!ballot || *ballot < context_.get_promised_ballot()) return;
+          raise_promise(*ballot);
+          if (catch_up_scope_.get_task_count() > 0) return;
+          catch_up_scope_.spawn(catch_up(leader_address, *ballot));
+        }));
+  }
+}
+
+void Acceptor::declare_member_lost(MonitorId id, bool waives_witnesses) {
+  lost_members_.insert(id);
+  waives_witnesses_ |= waives_witnesses;
 }
 
 void Acceptor::handle_request(const PreVoteRequest& request, Callback<StateReply> on_reply) {
@@ -89,6 +145,9 @@ void Acceptor::handle_request(const RecoverRequest& request, Callback<StateReply
 
 void Acceptor::handle_request(AcceptRequest request, Callback<AcceptReply> on_reply) {
   if (request.ballot < context_.get_promised_ballot()) return on_reply(make_accept_reply());
+  if (const Result<void> checked = check_leader_history(request); !checked) {
+    return context_.scheduler.stop_with_error(checked.error());
+  }
   raise_promise(request.ballot);
   record_leader_contact();
   // A fetch must be the only writer of the log: its snapshot would discard accepted entries.
@@ -108,6 +167,21 @@ void Acceptor::handle_request(AcceptRequest request, Callback<AcceptReply> on_re
       [this, on_reply = std::move(on_reply)]() mutable { on_reply(make_accept_reply()); });
 }
 
+Result<void> Acceptor::check_leader_history(const AcceptRequest& request) const {
+  const PaxosPosition commit =
+      context_.get_log().get_position(context_.storage.get_state().commit_index);
+  if (request.lineage_ends.empty() || have_same_lineage(request.ballot, commit.ballot) ||
+      CommitHistory{request.lineage_ends}.accounts_for_commit(commit)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::Unsafe,
+      "the directory of monitor {} has commit {}, which the leader lacks, so one side has run on "
+      "outdated copies; if the other monitors have, stop them before starting all on their current "
+      "directories; otherwise start this one on an empty directory",
+      context_.options.id, commit.index);
+}
+
 Task<void> Acceptor::catch_up(Address leader_address, Ballot ballot) {
   RECKON_COUNT_EVENT("paxos_catch_up");
   const Destination source{ballot.proposer, leader_address};
@@ -118,7 +192,8 @@ Task<void> Acceptor::catch_up(Address leader_address, Ballot ballot) {
 }
 
 AcceptReply Acceptor::make_accept_reply() const {
-  AcceptReply reply{make_vote(), context_.storage.get_durable_position()};
+  AcceptReply reply{make_vote(), context_.storage.get_durable_position(),
+                    context_.is_disk_stalled()};
   if (cold_start_ballot_ == context_.get_promised_ballot()) {
     reply.vote.incarnation = Incarnation{cold_start_ballot_->generation};
   }
@@ -131,12 +206,17 @@ Vote Acceptor::make_vote() const {
 }
 
 StateReply Acceptor::make_state_reply(bool is_granted) const {
+  const uint64_t commit_index = context_.storage.get_state().commit_index;
   return {.vote = make_vote(),
           .is_granted = is_granted,
           .last_position = context_.get_log().get_last_position(),
-          .commit_index = context_.storage.get_state().commit_index,
+          .commit_index = commit_index,
           .run_id = run_id_,
-          .lost_members = lost_members_};
+          .lost_members = lost_members_,
+          .waives_witnesses = waives_witnesses_,
+          .commit_position = context_.get_log().get_position(commit_index),
+          .confirms_address = true,
+          .lineage_ends = context_.applier.build_history().lineage_ends};
 }
 
 bool Acceptor::is_countable(const Vote& vote) const {
@@ -153,6 +233,7 @@ void Acceptor::start_voting(const Incarnation& incarnation) {
   spdlog::info("monitor {} has recovered and votes as incarnation {}.{}", context_.options.id,
                incarnation.generation, incarnation.number);
   incarnation_ = incarnation;
+  voting_address_ = context_.get_member_address();
   cold_start_ballot_.reset();
 }
 
@@ -178,6 +259,7 @@ void Acceptor::record_leader_contact() {
   is_proposer_leading_ = true;
   silent_tick_count_ = 0;
   lost_members_.clear();
+  waives_witnesses_ = false;
 }
 
 // Ends one tick before the election timeout, because the monitors' ticks are not aligned.

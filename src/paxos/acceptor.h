@@ -34,35 +34,47 @@ class Acceptor {
   uint64_t get_silent_tick_count() const { return silent_tick_count_; }
 
   uint64_t get_run_id() const { return run_id_; }
-  void declare_member_lost(MonitorId id) { lost_members_.insert(id); }
+  void declare_member_lost(MonitorId id, bool waives_witnesses);
+  // Returns whether another monitor has reached this process at `address`.
+  bool is_own_address(const Address& address) const { return own_addresses_.contains(address); }
 
  private:
   template <typename Request>
   void register_handler();
 
-  // Fails if the sender of `request` leads or campaigns, and this monitor cannot call it.
+  // Fails if the sender of `request` is in another cluster, if it leads or campaigns and this
+  // monitor cannot call it, or if it campaigns and this monitor cannot write a promise.
   template <typename Request>
   Result<void> check_sender(const Request& request);
+
+  // Fails if following the sender of `request` would discard a commit that it does not account for.
+  Result<void> check_leader_history(const AcceptRequest& request) const;
 
   bool is_current(MonitorId id, const std::optional<Incarnation>& incarnation) const;
   bool is_proposer_active() const;
   Vote make_vote() const;
   StateReply make_state_reply(bool is_granted) const;
   void finish_cold_start_if_committed();
+  void find_leader();
   Task<void> catch_up(Address leader_address, Ballot ballot);
 
   Context& context_;
   Callback<> on_promise_;
   const uint64_t run_id_;
   std::optional<Incarnation> incarnation_;
+  // The member address at which `incarnation_` began.
+  Address voting_address_;
+  std::set<Address> own_addresses_;
   // The cold start that this process joined as a learner. It votes in phase 2 of that ballot only,
   // until the ballot's first entry is committed and on its disk.
   std::optional<Ballot> cold_start_ballot_;
   std::set<MonitorId> lost_members_;
+  bool waives_witnesses_ = false;
   bool is_proposer_leading_ = false;
   uint64_t silent_tick_count_;
   uint32_t unsynced_promise_count_ = 0;
   ReturnPathChecker return_paths_{context_};
+  LifetimeGuard guard_;
   TaskScope catch_up_scope_;
 };
 

@@ -19,6 +19,7 @@ void Applier::commit(uint64_t commit_index, const CommitStamp& stamp, ResultHand
   while (applied_index_ < commit_index) {
     const Entry& entry = storage_.get_log().get_entry(++applied_index_);
     bytes_since_snapshot_ += get_encoded_size(entry);
+    history_.record_entry(applied_index_, entry);
     on_applied(applied_index_, apply_entry(entry));
   }
   save_snapshot_if_due();
@@ -43,7 +44,32 @@ const Members& Applier::get_members() const {
   return uncommitted != nullptr ? *uncommitted : members_;
 }
 
+CommitHistory Applier::build_history() const {
+  const Log& log = storage_.get_log();
+  CommitHistory history = history_;
+  for (uint64_t index = applied_index_ + 1; index <= log.get_last_index(); ++index) {
+    history.record_entry(index, log.get_entry(index));
+  }
+  return history;
+}
+
+std::vector<WitnessSet> Applier::list_witness_sets() const {
+  const Log& log = storage_.get_log();
+  if (log.get_last_index() == 0) return {};
+  std::vector<Bytes> commands;
+  for (uint64_t index = applied_index_ + 1; index <= log.get_last_index(); ++index) {
+    if (const auto* command = std::get_if<Bytes>(&log.get_entry(index).payload)) {
+      commands.push_back(*command);
+    }
+  }
+  std::vector<WitnessSet> sets = state_machine_.predict_witnesses(commands);
+  sets.push_back(state_machine_.get_witnesses());
+  return sets;
+}
+
 Result<void> Applier::load_snapshot(const Snapshot& snapshot) {
+  history_ = {snapshot.lineage_ends};
+  if (history_.lineage_ends.empty()) history_.lineage_ends.push_back(snapshot.position);
   members_ = snapshot.members;
   skipped_generation_ = snapshot.skipped_generation;
   applied_index_ = snapshot.position.index;
@@ -78,7 +104,8 @@ void Applier::save_snapshot_if_due() {
   storage_.save_snapshot(
       applied_index_,
       encode_stored(Snapshot{storage_.get_log().get_position(applied_index_), members_,
-                             skipped_generation_, state_machine_.save_snapshot()}));
+                             skipped_generation_, state_machine_.save_snapshot(),
+                             history_.lineage_ends}));
 }
 
 }  // namespace reckon::paxos

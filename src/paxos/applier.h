@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "paxos/commit_history.h"
 #include "paxos/state_machine.h"
 #include "paxos/storage.h"
 
@@ -37,6 +38,12 @@ class Applier {
   const Members& get_members() const;
   size_t get_majority_size() const { return get_members().size() / 2 + 1; }
 
+  // These two include the entries that are not known to be committed.
+  CommitHistory build_history() const;
+  // Returns the witnesses of the applied state and of each later one. The commit index reaches the
+  // disk after the entries, so any of these states can be the last that was committed.
+  std::vector<WitnessSet> list_witness_sets() const;
+
  private:
   Result<void> load_snapshot(const Snapshot& snapshot);
   Bytes apply_entry(const Entry& entry);
@@ -46,6 +53,7 @@ class Applier {
   Storage& storage_;
   StateMachine& state_machine_;
   Members members_;
+  CommitHistory history_;
   uint64_t skipped_generation_ = 0;
   uint64_t applied_index_ = 0;
   size_t bytes_since_snapshot_ = 0;

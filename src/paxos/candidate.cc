@@ -27,6 +27,13 @@ const StateReply& find_most_recent(std::span<const StateReply> replies) {
   });
 }
 
+// Returns the first round of a new lineage above `round`.
+uint64_t draw_lineage_round(Scheduler& scheduler, uint64_t round) {
+  // Failed elections repeat the smaller step, which must not exhaust the rounds.
+  const uint64_t max_step = round == 0 ? uint64_t{1} << 31 : 4096;
+  return ((round >> kLineageShift) + 1 + scheduler.generate_random() % max_step) << kLineageShift;
+}
+
 }  // namespace
 
 Candidate::Candidate(Context& context, Acceptor& acceptor, Callback<LeaderStart> on_elected)
@@ -48,7 +55,7 @@ Future<Candidate::Replies> Candidate::broadcast(const Request& request, Duration
   for (const auto& [id, address] : members_) {
     auto on_reply = guard_.bind([this, id, round](Result<StateReply> reply) {
       if (reply && reply->vote.id == id) {
-        context_.storage.merge_incarnations(reply->vote.incarnations);
+        if (context_.has_state()) context_.storage.merge_incarnations(reply->vote.incarnations);
         round->replies.push_back(std::move(*reply));
       }
       if (--round->pending_count == 0 || round->is_complete(round->replies)) {
@@ -70,6 +77,8 @@ void Candidate::handle_tick() {
   if (scope_.get_task_count() > 0 || context_.scheduler.get_time() < next_attempt_time_) return;
   if (!context_.is_member(context_.options.id)) {
     waiting_reason_ = "not a member; stop this process, or run `reckon monitor add`";
+  } else if (context_.is_disk_stalled()) {
+    waiting_reason_.clear();
   } else if (acceptor_.is_voter() &&
              acceptor_.get_silent_tick_count() < context_.options.election_timeout_ticks) {
     remaining_delay_ticks_ = draw_delay_ticks();
@@ -110,28 +119,34 @@ Task<Result<void>> Candidate::campaign() {
       });
   if (acceptor_.get_leader()) co_return {};
   const Ballot highest_ballot = find_highest_promise(pre_votes);
-  if (follows_rebuild(highest_ballot, context_.get_promised_ballot())) {
+  if (context_.has_state() && follows_rebuild(highest_ballot, context_.get_promised_ballot())) {
     acceptor_.raise_promise(highest_ballot);
   }
   if (!has_voter_majority(pre_votes)) co_return co_await run_cold_start(pre_votes);
   if (!acceptor_.is_voter() || !has_granting_majority(pre_votes)) {
     co_return make_error(ErrorCode::Unavailable, "waiting for a message from the leader");
   }
-  co_return co_await run_election(
-      {highest_ballot.generation, highest_ballot.round + 1, context_.options.id});
+  // The highest promise can be that of a learner whose log no voter continues.
+  const uint64_t round =
+      have_same_lineage(highest_ballot, context_.get_log().get_last_position().ballot)
+          ? highest_ballot.round + 1
+          : draw_lineage_round(context_.scheduler, highest_ballot.round);
+  co_return co_await run_election({highest_ballot.generation, round, context_.options.id});
 }
 
 Task<Result<void>> Candidate::run_election(Ballot ballot) {
-  const Replies promises =
-      select_granted(co_await broadcast(PrepareRequest{ballot}, context_.options.call_timeout,
-                                        [this, ballot](const Replies& replies) {
-                                          return has_granting_majority(replies) ||
-                                                 find_highest_promise(replies) > ballot;
-                                        }));
+  const PrepareRequest request{.ballot = ballot,
+                               .cluster_id = context_.state_machine.get_cluster_id()};
+  Replies promises = select_granted(co_await broadcast(
+      request, context_.options.call_timeout, [this, ballot](const Replies& replies) {
+        return has_granting_majority(replies) || find_highest_promise(replies) > ballot;
+      }));
   if (!has_granting_majority(promises)) {
     co_return make_error(ErrorCode::Unavailable, "waiting for a majority to elect a leader");
   }
-  // The most recent log of a majority contains every entry that can have been chosen.
+  // The most recent log of a majority of voters contains every entry that can have been chosen.
+  std::erase_if(promises,
+                [this](const StateReply& reply) { return !acceptor_.is_countable(reply.vote); });
   RECKON_CO_RETURN_IF_ERROR(co_await adopt_log(find_most_recent(promises), ballot));
   co_return start_leading(ballot, {});
 }
@@ -159,8 +174,11 @@ Task<Result<void>> Candidate::run_recovery() {
   const auto no_majority = make_error(ErrorCode::Unavailable,
                                       "waiting for a majority of voting monitors to recover from");
 
+  if (!context_.has_state())
+    co_return make_error(ErrorCode::Unavailable, "waiting for the leader's log");
   Replies replies = co_await broadcast(make_pre_vote(), options.probe_timeout, is_complete);
   if (!is_complete(replies)) co_return no_majority;
+  RECKON_CO_RETURN_IF_ERROR(check_own_address(replies));
   const Incarnation previous =
       IncarnationTable(context_.storage.get_state().incarnations)[options.id];
   const Incarnation incarnation{
@@ -170,8 +188,9 @@ Task<Result<void>> Candidate::run_recovery() {
   // Take any quorum that includes a vote of an earlier incarnation. One of its other members is in
   // this majority. Either that member voted before it replied, and its reply covers the vote, or
   // its vote carries the new incarnation and invalidates the earlier one's.
-  replies = co_await broadcast(RecoverRequest{options.id, incarnation}, options.call_timeout,
-                               is_complete);
+  replies = co_await broadcast(
+      RecoverRequest{options.id, incarnation, context_.state_machine.get_cluster_id()},
+      options.call_timeout, is_complete);
   if (!is_complete(replies)) co_return no_majority;
   acceptor_.raise_promise(find_highest_promise(replies));
 
@@ -198,6 +217,8 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
       std::exchange(cold_start_possible_time_, std::nullopt).value_or(now);
   const MonotonicTime wait_start_time =
       std::exchange(coordinator_wait_time_, std::nullopt).value_or(now);
+  const StateReply& coordinator = find_most_recent(pre_votes);
+  latest_position_ = coordinator.last_position;
   const Result<ColdStartPlan> plan = plan_cold_start(members_, pre_votes);
   RECKON_RETURN_IF_ERROR(plan);
   if (!std::ranges::all_of(pre_votes, &StateReply::is_granted)) {
@@ -209,11 +230,9 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
     return make_error(ErrorCode::Unavailable, "waiting for more monitors and witness reports");
   }
   // Every monitor makes these checks, so that each can tell the operator what is awaited.
-  const StateReply& coordinator = find_most_recent(pre_votes);
+  RECKON_RETURN_IF_ERROR(check_common_history(coordinator, pre_votes));
   RECKON_RETURN_IF_ERROR(witnesses_.check_no_later_commit(coordinator.last_position));
-  if (plan->needs_witnesses && context_.get_log().get_last_index() > 0) {
-    RECKON_RETURN_IF_ERROR(witnesses_.check_enough_reports());
-  }
+  if (plan->needs_witnesses) RECKON_RETURN_IF_ERROR(witnesses_.check_enough_reports());
   // A coordinator that is no member by its own log never leads, so another monitor takes that
   // log. One without state must not, or a later cold start would count its disk as intact.
   const PaxosPosition last_position = context_.get_log().get_last_position();
@@ -225,7 +244,30 @@ Result<ColdStartPlan> Candidate::check_cold_start(const Replies& pre_votes) {
     return make_error(ErrorCode::Unavailable, "waiting for monitor {} to lead the cold start",
                       coordinator.vote.id);
   }
+  RECKON_RETURN_IF_ERROR(check_own_address(pre_votes));
+  if (!plan->is_complete && last_position >= coordinator.last_position) {
+    RECKON_RETURN_IF_ERROR(witnesses_.check_commits_accounted_for());
+  }
   return *plan;
+}
+
+Result<void> Candidate::check_witnesses() const {
+  RECKON_RETURN_IF_ERROR(witnesses_.check_no_later_commit(
+      std::max(latest_position_, context_.get_log().get_last_position())));
+  return witnesses_.check_enough_reports();
+}
+
+Result<void> Candidate::check_own_address(const Replies& pre_votes) const {
+  const MonitorId id = context_.options.id;
+  const bool can_be_confirmed = std::ranges::any_of(pre_votes, [&](const StateReply& reply) {
+    return reply.vote.id != id && reply.confirms_address;
+  });
+  if (!can_be_confirmed || acceptor_.is_own_address(members_.at(id))) return {};
+  return make_error(
+      ErrorCode::Unavailable,
+      "waiting for another monitor to reach this process at {}, the address of monitor {}; if that "
+      "monitor was replaced, stop this process and delete its directory",
+      members_.at(id), id);
 }
 
 Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
@@ -235,7 +277,9 @@ Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
   const uint64_t generation = choose_generation(
       context_.options.id,
       std::max(find_highest_promise(pre_votes).generation, witnesses_.get_highest_generation()));
-  PrepareRequest request{{generation, 0, context_.options.id}};
+  const uint64_t round = draw_lineage_round(context_.scheduler, 0);
+  PrepareRequest request{.ballot = {generation, round, context_.options.id},
+                         .cluster_id = context_.state_machine.get_cluster_id()};
   for (const StateReply& reply : pre_votes) request.cold_start_run_ids.insert(reply.run_id);
   const auto is_complete = [count = pre_votes.size()](const Replies& replies) {
     return select_granted(replies).size() == count;
@@ -256,8 +300,11 @@ Task<Result<void>> Candidate::run_cold_start(Replies pre_votes) {
     RECKON_COUNT_EVENT("paxos_witnesses_fenced");
   }
   RECKON_CO_RETURN_IF_ERROR(witnesses_.check_no_later_commit(last_position));
+  // A complete cold start accounts for no loss, so the leader still refuses a node that has seen
+  // one.
+  if (!plan->is_complete) RECKON_CO_RETURN_IF_ERROR(witnesses_.check_commits_accounted_for());
   RECKON_COUNT_EVENT("paxos_cold_start");
-  co_return start_leading(request.ballot, {plan->may_have_lost_commits});
+  co_return start_leading(request.ballot, {plan->may_have_lost_commits, plan->is_complete});
 }
 
 // A report is final only once its node refuses earlier generations: until then the node can still
@@ -292,7 +339,8 @@ Result<void> Candidate::check_members_unchanged() const {
 }
 
 PreVoteRequest Candidate::make_pre_vote() const {
-  return {context_.options.id, members_.at(context_.options.id)};
+  return {context_.options.id, members_.at(context_.options.id),
+          context_.state_machine.get_cluster_id()};
 }
 
 bool Candidate::has_voter_majority(const Replies& replies) const {

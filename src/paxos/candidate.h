@@ -23,6 +23,8 @@ class Candidate {
 
   // Returns why the last attempt failed, or an empty string if none is needed.
   const std::string& get_waiting_reason() const { return waiting_reason_; }
+  // Fails unless the storage nodes show that the reachable monitors have every confirmed commit.
+  Result<void> check_witnesses() const;
 
  private:
   using Replies = std::vector<StateReply>;
@@ -41,6 +43,9 @@ class Candidate {
   // A majority of `members_` proves nothing about a log that has other members.
   Result<void> check_members_unchanged() const;
 
+  // Fails unless this process is the one at its id's address. A replaced process has the same id.
+  Result<void> check_own_address(const Replies& pre_votes) const;
+
   // Sends `request` to every monitor, including this one. Returns the replies once `is_complete`
   // accepts them or every call has ended.
   template <typename Request>
@@ -57,6 +62,8 @@ class Candidate {
   WitnessRegistry witnesses_;
   // As they were when the current attempt began.
   Members members_;
+  // The end of the most recent log among the last pre-votes of a cold start.
+  PaxosPosition latest_position_;
   MonotonicTime next_attempt_time_ = MonotonicTime::min();
   uint32_t remaining_delay_ticks_ = 0;
   // Since when enough monitors for a cold start have been present.

@@ -60,14 +60,34 @@ Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const St
                       "waiting for a monitor with state: every reachable monitor's directory is "
                       "empty; a new cluster is created by `reckon cluster init`");
   }
-  if (state_count < majority_size && !(absent_ids.empty() && empty_ids.empty()) &&
-      std::ranges::none_of(replies, is_newly_rebuilt)) {
+  const bool has_enough_state =
+      state_count >= majority_size || std::ranges::any_of(replies, is_newly_rebuilt);
+  if (!has_enough_state && !(absent_ids.empty() && empty_ids.empty())) {
     return make_error(ErrorCode::Unavailable,
                       "waiting for {} monitors with state: monitors {} are unreachable and {} are "
                       "empty; run `reckon monitor lost` for each whose state is gone for good",
                       majority_size, format_ids(absent_ids), format_ids(empty_ids));
   }
-  return ColdStartPlan{state_count < members.size(), !absent_ids.empty()};
+  const bool is_complete = has_enough_state && replies.size() == members.size();
+  const bool is_waived =
+      absent_ids.empty() && std::ranges::any_of(replies, &StateReply::waives_witnesses);
+  return ColdStartPlan{state_count < members.size(), !is_complete && !is_waived, is_complete};
+}
+
+Result<void> check_common_history(const StateReply& source, std::span<const StateReply> replies) {
+  // Release 0.3 sends no history.
+  if (source.lineage_ends.empty()) return {};
+  const CommitHistory history{source.lineage_ends};
+  for (const StateReply& reply : replies) {
+    if (history.accounts_for_commit(reply.commit_position)) continue;
+    return make_error(
+        ErrorCode::Unavailable,
+        "waiting for the operator: monitor {} has commit {}, which monitor {} lacks although its "
+        "ballot is higher, so one of them has run on an outdated copy; start that one on an empty "
+        "directory",
+        reply.vote.id, reply.commit_index, source.vote.id);
+  }
+  return {};
 }
 
 uint64_t choose_generation(MonitorId id, uint64_t highest_generation) {
@@ -101,21 +121,40 @@ uint64_t WitnessRegistry::get_highest_generation() const {
 }
 
 Result<void> WitnessRegistry::check_no_later_commit(const PaxosPosition& last_position) const {
+  return check_commits([&](const CommitStamp& stamp) { return stamp <= last_position; },
+                       last_position.index);
+}
+
+Result<void> WitnessRegistry::check_commits_accounted_for() const {
+  const CommitHistory history = context_.applier.build_history();
+  return check_commits([&](const CommitStamp& stamp) { return history.accounts_for_commit(stamp); },
+                       context_.get_log().get_last_index());
+}
+
+Result<void> WitnessRegistry::check_commits(absl::FunctionRef<bool(const CommitStamp&)> is_known,
+                                            uint64_t last_index) const {
   for (const auto& [id, received] : reports_) {
     const CommitStamp& stamp = received.report.state.highest_commit;
-    if (stamp <= last_position) continue;
+    if (is_known(stamp)) continue;
     RECKON_COUNT_EVENT("paxos_witness_has_later_commit");
     return make_error(ErrorCode::Unavailable,
                       "waiting for a monitor with current state: storage node {} has seen commit "
                       "{}, which the reachable monitors lack (their log ends at {}); if no such "
                       "monitor exists, run `reckon monitor recover`",
-                      id, stamp.index, last_position.index);
+                      id, stamp.index, last_index);
   }
   return {};
 }
 
 Result<void> WitnessRegistry::check_enough_reports(std::optional<uint64_t> min_generation) const {
-  const WitnessSet witnesses = context_.state_machine.get_witnesses();
+  for (const WitnessSet& witnesses : context_.applier.list_witness_sets()) {
+    RECKON_RETURN_IF_ERROR(check_witness_set(witnesses, min_generation));
+  }
+  return {};
+}
+
+Result<void> WitnessRegistry::check_witness_set(const WitnessSet& witnesses,
+                                                std::optional<uint64_t> min_generation) const {
   std::vector<NodeId> absent_ids;
   size_t absent_up_count = 0;
   for (const Witness& witness : witnesses.nodes) {
@@ -131,8 +170,9 @@ Result<void> WitnessRegistry::check_enough_reports(std::optional<uint64_t> min_g
   if (has_majority && absent_up_count <= witnesses.max_absent_count) return {};
   return make_error(ErrorCode::Unavailable,
                     "waiting for every monitor, or for storage nodes {} ({} of {} have not "
-                    "reported) to witness that the reachable monitors are current; run `reckon "
-                    "monitor lost` for each monitor that is gone for good",
+                    "reported) to witness that the reachable monitors are current; if neither can "
+                    "return, run `reckon "
+                    "monitor lost --accept-data-loss` for each monitor that is gone for good",
                     format_ids(absent_ids), absent_ids.size(), witnesses.nodes.size());
 }
 

@@ -13,12 +13,18 @@ namespace reckon::paxos {
 struct ColdStartPlan {
   // Some monitor's state cannot be read, so a rolled-back disk could hide a commit.
   bool may_have_lost_commits = false;
-  // A monitor that is not declared lost is absent.
+  // The cold start is not complete, and the operator has not waived the witnesses.
   bool needs_witnesses = false;
+  // As in LeaderStart.
+  bool is_complete = false;
 };
 
 // Decides whether the senders of `replies` suffice for a cold start.
 Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const StateReply> replies);
+
+// Fails if the sender of one of `replies` has a commit that the log of `source` does not account
+// for.
+Result<void> check_common_history(const StateReply& source, std::span<const StateReply> replies);
 
 // Returns the lowest generation above `highest_generation` that belongs to monitor `id`. No two
 // monitors share one, because a rolled-back monitor can join two concurrent cold starts.
@@ -39,8 +45,10 @@ class WitnessRegistry {
 
   // Fails if any node has seen a commit that a log ending at `last_position` lacks.
   Result<void> check_no_later_commit(const PaxosPosition& last_position) const;
-  // Fails unless enough nodes of the applied map have reported, with exactly `min_generation` if
-  // that is given.
+  // Fails if any node has seen a commit that this monitor's log does not account for.
+  Result<void> check_commits_accounted_for() const;
+  // Fails unless enough nodes of each map from the applied one to the end of the log have reported,
+  // with exactly `min_generation` if that is given.
   Result<void> check_enough_reports(std::optional<uint64_t> min_generation = std::nullopt) const;
 
  private:
@@ -48,6 +56,11 @@ class WitnessRegistry {
     WitnessReport report;
     MonotonicTime time;
   };
+
+  Result<void> check_witness_set(const WitnessSet& witnesses,
+                                 std::optional<uint64_t> min_generation) const;
+  Result<void> check_commits(absl::FunctionRef<bool(const CommitStamp&)> is_known,
+                             uint64_t last_index) const;
 
   Context& context_;
   uint64_t min_generation_ = 0;

@@ -16,6 +16,21 @@ struct Context {
   Applier applier{options, storage, state_machine};
 
   bool is_member(MonitorId id) const { return applier.get_members().contains(id); }
+  // Returns the address of this monitor's id among the members, or an empty one.
+  Address get_member_address() const {
+    return is_member(options.id) ? applier.get_members().at(options.id) : Address();
+  }
+  // Without state, a monitor cannot tell whether a reply is from its own cluster.
+  bool has_state() const { return get_log().get_last_index() > 0; }
+  // The disk is full or does not complete a write.
+  bool is_disk_stalled() const {
+    return storage.get_waiting_tick_count() >= options.disk_stall_ticks;
+  }
+  // Returns whether `id` and this monitor's state identify two different clusters.
+  bool is_other_cluster(ClusterId id) const {
+    const ClusterId own_id = state_machine.get_cluster_id();
+    return id != own_id && id != ClusterId{} && own_id != ClusterId{};
+  }
   const Log& get_log() const { return storage.get_log(); }
   const Ballot& get_promised_ballot() const { return storage.get_state().promised_ballot; }
 };

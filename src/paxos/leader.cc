@@ -19,16 +19,36 @@ Leader::Leader(Context& context, Acceptor& acceptor, const Ballot& ballot, Leade
   schedule_flush();
 }
 
-std::vector<MonitorId> Leader::get_quorum() const {
+bool Leader::is_responsive_member(MonitorId id) const {
+  return context_.is_member(id) &&
+         peers_.at(id).silent_tick_count <= context_.options.election_timeout_ticks;
+}
+
+std::vector<MonitorId> Leader::list_voters() const {
   std::vector<MonitorId> ids;
   for (const auto& [id, peer] : peers_) {
-    if (context_.is_member(id) &&
-        peer.silent_tick_count <= context_.options.election_timeout_ticks &&
-        acceptor_.is_countable(peer.acknowledged.vote)) {
+    if (is_responsive_member(id) && acceptor_.is_countable(peer.acknowledged.vote)) {
       ids.push_back(id);
     }
   }
   return ids;
+}
+
+std::vector<MonitorId> Leader::get_quorum() const {
+  std::vector<MonitorId> ids = list_voters();
+  std::erase_if(ids, [this](MonitorId id) { return peers_.at(id).is_disk_stalled; });
+  return ids;
+}
+
+// A voter that cannot write still confirms leases, but no learner can recover through it. If the
+// learners complete a majority that can write, the leader makes way for their cold start.
+bool Leader::can_keep_leading() const {
+  const size_t majority_size = context_.applier.get_majority_size();
+  const size_t writable_count = std::ranges::count_if(peers_, [this](const auto& entry) {
+    return is_responsive_member(entry.first) && !entry.second.is_disk_stalled;
+  });
+  if (writable_count < majority_size) return list_voters().size() >= majority_size;
+  return get_quorum().size() >= majority_size && !context_.is_disk_stalled();
 }
 
 std::vector<MonitorId> Leader::list_lagging_members(uint64_t index) const {
@@ -85,8 +105,7 @@ void Leader::wait_for_full_replication(Callback<bool> on_done) {
 
 void Leader::handle_tick() {
   if (has_resigned()) return;
-  const bool has_quorum = get_quorum().size() >= context_.applier.get_majority_size();
-  tick_count_without_quorum_ = has_quorum ? 0 : tick_count_without_quorum_ + 1;
+  tick_count_without_quorum_ = can_keep_leading() ? 0 : tick_count_without_quorum_ + 1;
   if (tick_count_without_quorum_ > context_.options.election_timeout_ticks) {
     RECKON_COUNT_EVENT("paxos_quorum_lost");
     return resign();
@@ -163,9 +182,15 @@ void Leader::send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries) {
   if (!peer.is_reachable || peer.sent_index < log.get_base_index()) {
     peer.sent_index = log.get_last_index();
   }
-  const AcceptRequest request{ballot_, members.at(context_.options.id),
-                              log.get_position(peer.sent_index), std::move(entries),
-                              state.commit_stamp};
+  AcceptRequest request{ballot_,
+                        members.at(context_.options.id),
+                        log.get_position(peer.sent_index),
+                        std::move(entries),
+                        state.commit_stamp,
+                        context_.state_machine.get_cluster_id()};
+  if (!acceptor_.is_countable(peer.acknowledged.vote) || !peer.is_reachable) {
+    request.lineage_ends = context_.applier.build_history().lineage_ends;
+  }
   peer.sent_index += request.entries.size();
   peer.sent_round = round_;
   peer.sent_commit_index = state.commit_index;
@@ -190,6 +215,7 @@ void Leader::handle_reply(const AcceptReply& reply, uint64_t round) {
   }
   Peer& peer = peers_.at(reply.vote.id);
   peer.silent_tick_count = 0;
+  peer.is_disk_stalled = reply.is_disk_stalled;
   Acknowledgement& acknowledged = peer.acknowledged;
   if (acknowledged.vote.incarnation != reply.vote.incarnation) acknowledged = {reply.vote};
   acknowledged.round = std::max(acknowledged.round, round);

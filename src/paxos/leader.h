@@ -17,7 +17,13 @@ class Leader {
   bool is_ready() const { return phase_ == Phase::Ready; }
   bool has_resigned() const { return phase_ == Phase::Resigned; }
   // Returns the voting monitors that have answered recently.
+  std::vector<MonitorId> list_voters() const;
+  // Returns those of list_voters() that can write.
   std::vector<MonitorId> get_quorum() const;
+  // Returns whether the last call to monitor `id`, a member or the observer, has failed.
+  bool is_unreachable(MonitorId id) const {
+    return find_address(id) != nullptr && !peers_.at(id).is_reachable;
+  }
   // Returns the monitors that have not acknowledged entry `index` as durable in this ballot.
   std::vector<MonitorId> list_lagging_members(uint64_t index) const;
   // Returns those of get_quorum() that have the last Membership entry on disk.
@@ -56,6 +62,7 @@ class Leader {
     uint64_t silent_tick_count = 0;
     // After a failed call, the peer gets only one heartbeat per tick until it answers.
     bool is_reachable = true;
+    bool is_disk_stalled = false;
   };
 
   struct Observer {
@@ -77,6 +84,8 @@ class Leader {
 
   // Returns null unless monitor `id` is a member or the observer.
   const Address* find_address(MonitorId id) const;
+  bool is_responsive_member(MonitorId id) const;
+  bool can_keep_leading() const;
   void schedule_flush();
   void flush();
   void send_updates(MonitorId id, Peer& peer);

@@ -16,6 +16,9 @@ struct LeaderStart {
   static constexpr size_t kVersion1FieldCount = 1;
   // The ballot was won by a cold start that could not read every monitor's state.
   bool may_have_lost_commits = false;
+  // Every monitor took part, and a majority had state. A commit that the log lacks was then lost
+  // outside the fault model.
+  bool is_complete = false;
 };
 
 // Only release 0.1 wrote this.
@@ -47,6 +50,8 @@ struct Snapshot {
   // The generation of the last LeaderStart with `may_have_lost_commits`.
   uint64_t skipped_generation = 0;
   Bytes state;
+  // See CommitHistory. Empty in a first snapshot, and in one that release 0.3 wrote.
+  std::vector<PaxosPosition> lineage_ends;
 };
 
 // One period in which a monitor votes. A restart ends it.
@@ -82,7 +87,18 @@ struct StateReply {
   uint64_t run_id = 0;
   // The monitors that the operator has declared lost to the sender.
   std::set<MonitorId> lost_members;
+  // The operator has accepted the loss of what only those monitors and absent witnesses have.
+  bool waives_witnesses = false;
+  // The position of entry `commit_index`.
+  PaxosPosition commit_position;
+  // The sender answers a pre-vote with a ConfirmAddressRequest too. Release 0.3 does not.
+  bool confirms_address = false;
+  // The CommitHistory of the sender's log.
+  std::vector<PaxosPosition> lineage_ends;
 };
+
+// A request's `cluster_id` is that of its sender's state, and 0 without state or from release 0.3.
+// A receiver with another cluster's state refuses the request.
 
 // The pre-vote. Changes nothing. Granted unless the receiver follows a monitor other than `sender`.
 struct PreVoteRequest {
@@ -92,6 +108,26 @@ struct PreVoteRequest {
   MonitorId sender;
   // The members of the receiver may be outdated.
   Address sender_address;
+  ClusterId cluster_id;
+};
+
+// Sent to `address`. Tells the receiver that it is the process which other monitors reach there.
+struct ConfirmAddressRequest {
+  static constexpr MessageType kType{711};
+  struct Reply {};
+
+  Address address;
+};
+
+// From a learner that hears no leader. Only a leader whose calls to `sender` fail answers, with its
+// ballot. The sender then fetches the log, which may have a key that it needs to accept those
+// calls.
+struct FindLeaderRequest {
+  static constexpr MessageType kType{712};
+  using Reply = Ballot;
+
+  MonitorId sender;
+  ClusterId cluster_id;
 };
 
 // Phase 1. Granted if the receiver has durably promised `ballot`.
@@ -102,6 +138,7 @@ struct PrepareRequest {
   Ballot ballot;
   // Not empty in a cold start: the processes that take part in it.
   std::set<uint64_t> cold_start_run_ids;
+  ClusterId cluster_id;
 };
 
 // Has the receiver durably record a new incarnation of `sender`.
@@ -111,11 +148,14 @@ struct RecoverRequest {
 
   MonitorId sender;
   Incarnation incarnation;
+  ClusterId cluster_id;
 };
 
 struct AcceptReply {
   Vote vote;
   PaxosPosition durable_position;
+  // See Context::is_disk_stalled().
+  bool is_disk_stalled = false;
 };
 
 // Phase 2. Without entries it is a heartbeat, which is answered without waiting for the disk.
@@ -130,6 +170,9 @@ struct AcceptRequest {
   PaxosPosition previous;
   std::vector<Entry> entries;
   CommitStamp commit_stamp;
+  ClusterId cluster_id;
+  // The CommitHistory of the leader's log. Empty for a receiver that votes.
+  std::vector<PaxosPosition> lineage_ends;
 };
 
 struct LogBatch {

@@ -27,6 +27,9 @@ struct Options {
   // A follower campaigns after 1 to 1.5 times this many ticks without a message from a leader. A
   // leader resigns after twice this many ticks without replies from a majority.
   uint32_t election_timeout_ticks = 7;
+  // A monitor whose write has waited for this many ticks counts as absent from elections,
+  // recoveries and cold starts.
+  uint32_t disk_stall_ticks = 40;
   // For calls that are answered from memory.
   Duration probe_timeout = 500ms;
   // For calls that wait for a disk or transfer entries.

@@ -49,12 +49,23 @@ Result<void> Replica::start() {
   RECKON_RETURN_IF_ERROR(context_->applier.load());
   acceptor_->register_handlers();
   candidate_->register_handlers();
+  context_->messenger.register_handler<FindLeaderRequest>(
+      {Role::Monitor}, [this](const FindLeaderRequest& request, const auto& responder) {
+        if (is_leader() && leader_->is_unreachable(request.sender) &&
+            !context_->is_other_cluster(request.cluster_id)) {
+          return responder.send_reply(context_->get_promised_ballot());
+        }
+        responder.send_result(make_error(ErrorCode::NotLeader,
+                                         "monitor {} offers no log to monitor {}",
+                                         context_->options.id, request.sender));
+      });
   tick_timer_.start(0ms, [this] { handle_tick(); });
   return {};
 }
 
 void Replica::handle_tick() {
   tick_timer_.start(context_->options.tick_interval, [this] { handle_tick(); });
+  context_->storage.handle_tick();
   acceptor_->handle_tick();
   if (leader_) leader_->handle_tick();
   if (!leader_ || leader_->has_resigned()) candidate_->handle_tick();
@@ -137,7 +148,7 @@ void Replica::propose_members(Members members, Callback<Result<void>> on_done) {
                    });
 }
 
-Result<void> Replica::declare_member_lost(MonitorId id) {
+Result<void> Replica::declare_member_lost(MonitorId id, bool waives_witnesses) {
   RECKON_RETURN_IF_ERROR(check_member(id));
   if (const std::optional<MonitorId> leader = get_leader_hint()) {
     return make_error(ErrorCode::InvalidArgument,
@@ -145,8 +156,13 @@ Result<void> Replica::declare_member_lost(MonitorId id) {
                       "{}; use `reckon monitor replace`",
                       *leader, id);
   }
-  acceptor_->declare_member_lost(id);
+  if (!waives_witnesses) RECKON_RETURN_IF_ERROR(candidate_->check_witnesses());
+  acceptor_->declare_member_lost(id, waives_witnesses);
   return {};
+}
+
+bool Replica::accounts_for_commit(const CommitStamp& commit) const {
+  return context_->applier.build_history().accounts_for_commit(commit);
 }
 
 Result<void> Replica::check_leader() const {
@@ -182,7 +198,7 @@ Result<void> Replica::check_replacement(MonitorId id, const Address& address) co
     return make_error(ErrorCode::InvalidArgument, "{} is the address of monitor {}", address,
                       other_id);
   }
-  if (std::ranges::count(leader_->get_quorum(), id) > 0) {
+  if (std::ranges::count(leader_->list_voters(), id) > 0) {
     return make_error(ErrorCode::Unsafe, "monitor {} still votes; stop it before replacing it", id);
   }
   return {};
@@ -208,7 +224,9 @@ Status Replica::get_status() const {
                 .leader = get_leader_hint(),
                 .promised_ballot = context_->get_promised_ballot(),
                 .applied_index = context_->storage.get_state().commit_index,
-                .waiting_for = candidate_->get_waiting_reason()};
+                .waiting_for = candidate_->get_waiting_reason(),
+                .is_disk_stalled = context_->is_disk_stalled()};
+  if (status.is_disk_stalled) status.waiting_for = "waiting for its disk, which is full or stalled";
   if (is_leader()) {
     status.role = ReplicaRole::Leader;
     status.quorum = leader_->get_quorum();

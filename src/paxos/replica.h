@@ -69,8 +69,11 @@ class Replica {
 
   // Records the operator's statement that the state of monitor `id` is gone for good, so that the
   // current cold start stops waiting for it. Any running monitor may be told; it needs no quorum.
-  // Fails with NotFound, or with InvalidArgument if a leader exists.
-  Result<void> declare_member_lost(MonitorId id);
+  // Fails with NotFound, or with InvalidArgument if a leader exists. Without `waives_witnesses`, it
+  // fails with Unavailable until the storage nodes show that no confirmed commit is lost.
+  Result<void> declare_member_lost(MonitorId id, bool waives_witnesses = false);
+  // As in CommitHistory.
+  bool accounts_for_commit(const CommitStamp& commit) const;
 
   // True between StateMachine::start_leading() and stop_leading().
   bool is_leader() const;

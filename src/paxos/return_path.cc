@@ -5,7 +5,7 @@
 namespace reckon::paxos {
 
 Result<void> ReturnPathChecker::check_return_path(MonitorId id, const Address& address) {
-  Path& path = paths_[id];
+  Path& path = paths_[{id, address}];
   // A leader that its followers cannot call gets no heartbeats either. They must refuse it before
   // its heartbeat timeout, or it marks working nodes down.
   const Duration interval = context_.options.tick_interval;

@@ -24,7 +24,8 @@ class ReturnPathChecker {
   };
 
   Context& context_;
-  std::map<MonitorId, Path> paths_;
+  // A replaced process shares its id with a member.
+  std::map<std::pair<MonitorId, Address>, Path> paths_;
   LifetimeGuard guard_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "common/ids.h"
@@ -18,7 +19,7 @@ struct Witness {
 struct WitnessSet {
   // Every node that is up or in, and not lost.
   std::vector<Witness> nodes;
-  // How many nodes that are up may fail to report: the lowest replica count of any pool, less 1.
+  // How many nodes that are up may fail to report.
   uint32_t max_absent_count = 0;
 };
 
@@ -43,6 +44,12 @@ class StateMachine {
   virtual Result<void> load_snapshot(const Bytes& snapshot) = 0;
 
   virtual WitnessSet get_witnesses() const = 0;
+  // Returns the witnesses of each further state that applying `commands` would pass through.
+  virtual std::vector<WitnessSet> predict_witnesses(std::span<const Bytes> /*commands*/) const {
+    return {};
+  }
+  // 0 without state.
+  virtual ClusterId get_cluster_id() const { return {}; }
 
   // This monitor leads, and has applied the entries of all earlier ballots.
   virtual void start_leading() = 0;

@@ -16,10 +16,12 @@ struct Status {
   std::optional<MonitorId> leader;
   Ballot promised_ballot;
   uint64_t applied_index = 0;
-  // On the leader, the voting monitors that answer it, including itself. Otherwise empty.
+  // On the leader, the voting monitors that answer it and can write, including itself. Otherwise
+  // empty.
   std::vector<MonitorId> quorum;
   // What a recovery or an election waits for, as a sentence for the operator; otherwise empty.
   std::string waiting_for;
+  bool is_disk_stalled = false;
 };
 
 }  // namespace reckon::paxos

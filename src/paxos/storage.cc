@@ -194,6 +194,7 @@ Task<void> Storage::replace_log_file() {
 }
 
 void Storage::finish_log_write() {
+  waiting_tick_count_ = 0;
   is_writing_log_ = false;
   log_file_index_ = durable_index_ = submitted_index_;
   for (Callback<>& waiter : std::exchange(current_write_waiters_, {})) waiter();

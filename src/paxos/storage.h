@@ -26,6 +26,9 @@ class Storage {
   // Returns the end of the part of the log that is on disk, or a zero position.
   PaxosPosition get_durable_position() const;
   bool is_writing_snapshot() const { return is_writing_snapshot_; }
+  // Returns for how many calls of handle_tick() the log has been waiting for one write.
+  uint64_t get_waiting_tick_count() const { return waiting_tick_count_; }
+  void handle_tick() { waiting_tick_count_ += is_write_scheduled_ || is_writing_log_; }
 
   void set_promised_ballot(const Ballot& ballot);
   void merge_incarnations(const IncarnationTable& incarnations);
@@ -77,6 +80,7 @@ class Storage {
   bool has_changes_ = false;
   bool is_write_scheduled_ = false;
   bool is_writing_log_ = false;
+  uint64_t waiting_tick_count_ = 0;
   std::vector<Callback<>> next_write_waiters_;
   std::vector<Callback<>> current_write_waiters_;
 

@@ -201,6 +201,9 @@ struct DeclareMonitorLostRequest {
   struct Reply {};
 
   MonitorId id;
+  // The cold start does not wait for witnesses. Needs a monitor key. Without it, the request fails
+  // with Unavailable while the cold start would wait for them.
+  bool accepts_data_loss = false;
 };
 
 }  // namespace reckon

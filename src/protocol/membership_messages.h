@@ -15,6 +15,8 @@ struct ChangeMonitorsRequest {
   MonitorId id;
   std::optional<Address> address;
   ChangeOrigin origin;
+  // Makes Unavailable the final result of `origin`, so that no delayed copy executes the change.
+  bool is_last_attempt = false;
 
   bool is_valid() const {
     return !address || (!address->empty() && address->size() <= kMaxLabelSize);

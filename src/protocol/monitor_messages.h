@@ -138,6 +138,14 @@ struct AccessKeySet {
   std::vector<AccessKey> keys;
 };
 
+// Brings an AccessKeySet of any version from `base_version` on to `version`.
+struct AccessKeyDelta {
+  uint64_t base_version = 0;
+  uint64_t version = 0;
+  // By name. An absent key was removed.
+  std::map<std::string, std::optional<AccessKey>> keys;
+};
+
 // Returns an upper bound, on any other clock, of an interval that one clock measured as `duration`.
 constexpr Duration add_drift_margin(Duration duration) {
   constexpr int kMaxClockDriftPercent = 5;
@@ -159,7 +167,7 @@ struct HeartbeatReply {
   ClusterTime cluster_time;
   // Absent without a quorum, and for a node that is down or suspected.
   std::optional<ReadLease> lease;
-  // Present if newer than the request's `access_key_version`.
+  // Present if newer than the request's `access_key_version`, unless `access_key_delta` is.
   std::optional<AccessKeySet> access_keys;
   // A leader with a quorum has received the heartbeat.
   bool has_reached_leader = false;
@@ -169,6 +177,7 @@ struct HeartbeatReply {
   Duration max_link_delay{};
   // For ReplyHeader::slow_nodes.
   std::vector<SlowNode> slow_nodes;
+  std::optional<AccessKeyDelta> access_key_delta;
 };
 
 // Any monitor answers, within a lease duration, with or without a quorum. A node should change
@@ -188,6 +197,8 @@ struct HeartbeatRequest {
   ClusterTime cluster_time;
   uint64_t access_key_version = 0;
   NodeReport report;
+  // Release 0.3 does not.
+  bool accepts_access_key_delta = false;
 };
 
 // Delivers a new epoch to a node without waiting for its next heartbeat. Any monitor replies as

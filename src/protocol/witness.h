@@ -15,11 +15,22 @@ struct Ballot {
   static constexpr size_t kVersion1FieldCount = 3;
   // Increases with each cold start, so that the new ballot exceeds ballots that no disk remembers.
   uint64_t generation = 0;
+  // The bits from kLineageShift up are random for each lineage, and each election within it adds 1.
   uint64_t round = 0;
   MonitorId proposer;
 
   friend auto operator<=>(const Ballot&, const Ballot&) = default;
 };
+
+inline constexpr int kLineageShift = 32;
+
+// Returns whether both ballots descend from one first leader, usually that of a cold start. Their
+// commits then lie on one log. Monitors that all start on old disks can repeat a generation, but
+// not a lineage.
+inline bool have_same_lineage(const Ballot& left, const Ballot& right) {
+  return left.generation == right.generation &&
+         left.round >> kLineageShift == right.round >> kLineageShift;
+}
 
 // Identifies one entry of the monitors' log, and thereby every entry before it.
 struct PaxosPosition {
@@ -67,6 +78,16 @@ struct WitnessReport {
   StoreId store_id;
   // `state.min_generation` is durable.
   WitnessState state;
+};
+
+// From a storage node to the leader, before the node admits a stamp of another lineage. Fails with
+// Unsafe if the monitors lack `highest_commit`, and no cold start or rebuild accounts for its loss.
+struct CheckCommitRequest {
+  static constexpr MessageType kType{710};
+  struct Reply {};
+
+  NodeId node_id;
+  CommitStamp highest_commit;
 };
 
 // From a primary to the other members of an activation that has just been committed, or from the

@@ -1,11 +1,26 @@
 #include "monitor/admin/membership_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace reckon {
+namespace {
+
+std::vector<MonitorInfo> make_monitor_list(const paxos::Members& members) {
+  std::vector<MonitorInfo> monitors;
+  for (const auto& [id, address] : members) monitors.push_back({id, address});
+  return monitors;
+}
+
+// Returns whether the sender takes `result` to mean that the change will never take effect.
+bool is_final_refusal(const Result<void>& result) {
+  return has_error_code(result, ErrorCode::InvalidArgument) ||
+         has_error_code(result, ErrorCode::NotFound) || has_error_code(result, ErrorCode::Unsafe);
+}
+
+}  // namespace
 
 std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica) {
-  std::vector<MonitorInfo> monitors;
-  for (const auto& [id, address] : replica.get_members()) monitors.push_back({id, address});
-  return monitors;
+  return make_monitor_list(replica.get_members());
 }
 
 MembershipService::MembershipService(const MonitorContext& context, EditQueue& edits,
@@ -18,6 +33,9 @@ MembershipService::MembershipService(const MonitorContext& context, EditQueue& e
 }
 
 Task<Result<Epoch>> MembershipService::handle_request(ChangeMonitorsRequest request) {
+  const std::string description =
+      request.address ? fmt::format("add monitor {} at {:?}", request.id, *request.address)
+                      : fmt::format("remove monitor {}", request.id);
   const Result<const AdminChange*> original =
       context_.state.get_change_log().find_change(request.origin.id);
   RECKON_CO_RETURN_IF_ERROR(original);
@@ -25,17 +43,25 @@ Task<Result<Epoch>> MembershipService::handle_request(ChangeMonitorsRequest requ
     if (std::exchange(is_changing_, true)) {
       co_return make_error(ErrorCode::OutcomeUnknown, "a change of the monitors is in progress");
     }
+    const absl::Cleanup end_change = [this] { is_changing_ = false; };
     const paxos::MemberChange change{request.id, request.address};
     const Result<void> result = co_await advance_change(change);
-    is_changing_ = false;
+    if (is_final_refusal(result) ||
+        (request.is_last_attempt && has_error_code(result, ErrorCode::Unavailable))) {
+      co_return co_await log_change(request.origin, description, result);
+    }
     RECKON_CO_RETURN_IF_ERROR(result);
   }
-  std::string description =
-      request.address ? fmt::format("add monitor {} at {:?}", request.id, *request.address)
-                      : fmt::format("remove monitor {}", request.id);
+  co_return co_await log_change(request.origin, description, {});
+}
+
+Task<Result<Epoch>> MembershipService::log_change(ChangeOrigin origin, std::string description,
+                                                  Result<void> result,
+                                                  std::optional<MonitorId> replaced_monitor) {
   co_return co_await changes_.commit_edit(
-      request.origin, std::move(description),
-      std::bind_front(&MembershipService::copy_paxos_members, this));
+      std::move(origin), std::move(description),
+      [&](StateDraft& draft) { return result ? copy_paxos_members(draft) : result; },
+      replaced_monitor);
 }
 
 Task<Result<void>> MembershipService::advance_change(paxos::MemberChange change) {
@@ -43,9 +69,13 @@ Task<Result<void>> MembershipService::advance_change(paxos::MemberChange change)
   const Result<paxos::Members> members = paxos::apply_member_change(replica.get_members(), change);
   RECKON_CO_RETURN_IF_ERROR(members);
   if (*members != replica.get_members()) {
+    RECKON_CO_RETURN_IF_ERROR(validate_members(*members));
     RECKON_CO_RETURN_IF_ERROR(replica.prepare_member_change(change));
     // The sender of the previous change may have given up before it was witnessed.
     RECKON_CO_RETURN_IF_ERROR(co_await confirm_by_witnesses());
+    if (members->size() == paxos::kMaxMemberCount) {
+      RECKON_CO_RETURN_IF_ERROR(co_await confirm_by_every_node());
+    }
     const Future<Result<void>> commit;
     replica.change_members(change, commit.get_callback());
     RECKON_CO_RETURN_IF_ERROR(co_await commit);
@@ -68,15 +98,39 @@ Task<Result<void>> MembershipService::confirm_by_witnesses() {
                        "must be up to witness a change of the monitors");
 }
 
+// Those two disks can have any earlier map, and half of the current nodes need not include one of a
+// majority of its nodes.
+Task<Result<void>> MembershipService::confirm_by_every_node() {
+  const ConfirmationRule rule{.needs_witnesses = true, .needs_every_node = true};
+  const Result<void> result = co_await confirmer_.confirm_commits(rule);
+  if (result) co_return {};
+  co_return make_error(ErrorCode::Unavailable,
+                       "every storage node must witness the addition of a fifth monitor, but {}; "
+                       "start each, or run `reckon node lost`",
+                       result.error().message);
+}
+
+Result<void> MembershipService::validate_members(const paxos::Members& members) const {
+  return MapEditor(context_.state.get_map()).set_monitors(make_monitor_list(members));
+}
+
 Task<Result<Epoch>> MembershipService::handle_request(ReplaceMonitorRequest request) {
   const MonitorInfo& monitor = request.monitor;
+  const std::string description =
+      fmt::format("move monitor {} to {:?}", monitor.id, monitor.address);
+  while (is_changing_) co_await sleep_for(context_.scheduler, context_.options.paxos.tick_interval);
   const Result<const AdminChange*> original =
       context_.state.get_change_log().find_change(request.origin.id);
   RECKON_CO_RETURN_IF_ERROR(original);
-  if (*original == nullptr) RECKON_CO_RETURN_IF_ERROR(co_await replace_paxos_member(monitor));
-  co_return co_await changes_.commit_edit(
-      request.origin, fmt::format("move monitor {} to {:?}", monitor.id, monitor.address),
-      [this](StateDraft& draft) { return copy_paxos_members(draft); }, monitor.id);
+  if (*original == nullptr) {
+    is_changing_ = true;
+    const absl::Cleanup end_change = [this] { is_changing_ = false; };
+    const Result<void> result = co_await replace_paxos_member(monitor);
+    if (is_final_refusal(result))
+      co_return co_await log_change(request.origin, description, result);
+    RECKON_CO_RETURN_IF_ERROR(result);
+  }
+  co_return co_await log_change(request.origin, description, {}, monitor.id);
 }
 
 Task<Result<void>> MembershipService::replace_paxos_member(MonitorInfo monitor) {
@@ -86,6 +140,9 @@ Task<Result<void>> MembershipService::replace_paxos_member(MonitorInfo monitor) 
     co_return make_error(ErrorCode::InvalidArgument, "another monitor has the address {}",
                          monitor.address);
   }
+  paxos::Members members = context_.replica.get_members();
+  members[monitor.id] = monitor.address;
+  RECKON_CO_RETURN_IF_ERROR(validate_members(members));
   const Future<Result<void>> replacement;
   context_.replica.replace_member(monitor.id, monitor.address, replacement.get_callback());
   co_return co_await replacement;

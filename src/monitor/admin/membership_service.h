@@ -18,6 +18,12 @@ class MembershipService {
  private:
   Task<Result<void>> advance_change(paxos::MemberChange change);
   Task<Result<void>> confirm_by_witnesses();
+  Task<Result<void>> confirm_by_every_node();
+  // Fails unless the map could hold `members`.
+  Result<void> validate_members(const paxos::Members& members) const;
+  // Logs `result` as that of `origin` unless it has one, and returns the logged result.
+  Task<Result<Epoch>> log_change(ChangeOrigin origin, std::string description, Result<void> result,
+                                 std::optional<MonitorId> replaced_monitor = std::nullopt);
   Task<Result<void>> replace_paxos_member(MonitorInfo monitor);
   // Copies the Paxos membership into the map.
   Result<void> copy_paxos_members(StateDraft& draft) const;
@@ -26,7 +32,8 @@ class MembershipService {
   EditQueue& edits_;
   CommitConfirmer& confirmer_;
   ChangeExecutor& changes_;
-  // Keeps one change from being proposed between the confirmation and the proposal of another.
+  // Keeps one change from being proposed between the confirmation and the proposal of another, or
+  // between its own refusal and the commit of that refusal.
   bool is_changing_ = false;
 };
 

@@ -121,11 +121,12 @@ std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const
 }  // namespace
 
 StatusService::StatusService(const MonitorContext& context, const LivenessService& liveness,
-                             const ReturnConfirmer& returns, const PoolDeleter& pool_deleter,
-                             const QuotaEnforcer& quotas)
+                             const ReturnConfirmer& returns, const CommitChecker& commits,
+                             const PoolDeleter& pool_deleter, const QuotaEnforcer& quotas)
     : context_(context),
       liveness_(liveness),
       returns_(returns),
+      commits_(commits),
       pool_deleter_(pool_deleter),
       quotas_(quotas),
       status_scans_(context,
@@ -173,6 +174,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
   if (auto warning = describe_suspended_access(context_.state)) {
     status.warnings.push_back(std::move(*warning));
   }
+  std::ranges::copy(commits_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(returns_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(pool_deleter_.list_warnings(), std::back_inserter(status.warnings));

@@ -5,6 +5,7 @@
 #include "monitor/pg_records/pg_health.h"
 #include "monitor/pools/pool_deleter.h"
 #include "monitor/pools/quota_enforcer.h"
+#include "monitor/state/commit_checker.h"
 #include "monitor/state/return_confirmer.h"
 #include "protocol/admin_messages.h"
 
@@ -15,8 +16,8 @@ namespace reckon {
 class StatusService {
  public:
   StatusService(const MonitorContext& context, const LivenessService& liveness,
-                const ReturnConfirmer& returns, const PoolDeleter& pool_deleter,
-                const QuotaEnforcer& quotas);
+                const ReturnConfirmer& returns, const CommitChecker& commits,
+                const PoolDeleter& pool_deleter, const QuotaEnforcer& quotas);
 
   Task<Result<ClusterStatus>> handle_request(GetStatusRequest request);
   Task<Result<MapUpdate>> handle_request(ReadMapRequest request);
@@ -49,6 +50,7 @@ class StatusService {
   const MonitorContext& context_;
   const LivenessService& liveness_;
   const ReturnConfirmer& returns_;
+  const CommitChecker& commits_;
   const PoolDeleter& pool_deleter_;
   const QuotaEnforcer& quotas_;
   std::optional<ClusterStatus> recent_status_;

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kMaxLinkDelay = 3s;
 constexpr Duration kLinkDelayLifetime = 500ms;
+// Limits the key sets for starting nodes to 25 MB/s. Idle time, up to the credit, permits a burst.
+constexpr Duration kPausePerKeySetByte = 40ns;
+constexpr Duration kMaxKeySetCredit = 200ms;
 
 }  // namespace
 
@@ -141,16 +144,31 @@ Future<Result<RelayRequest::Reply>> HeartbeatService::send_to_leader(RelayReques
   return reply;
 }
 
-HeartbeatReply HeartbeatService::make_reply(const HeartbeatRequest& request) const {
+HeartbeatReply HeartbeatService::make_reply(const HeartbeatRequest& request) {
   const MapHistory& history = context_.state.get_history();
   HeartbeatReply reply{.commit_stamp = context_.replica.get_commit_stamp(),
                        .map_stamp = history.get_stamp(),
                        .map_update = history.make_node_update(request.map_stamp.epoch),
                        .cluster_time = clock_.get_time(),
                        .max_link_delay = max_link_delay_};
-  const AccessKeySet& access_keys = context_.state.get_cluster_record().access_keys;
-  if (access_keys.version > request.access_key_version) reply.access_keys = access_keys;
+  add_access_keys(request, reply);
   return reply;
+}
+
+void HeartbeatService::add_access_keys(const HeartbeatRequest& request, HeartbeatReply& reply) {
+  const AccessKeySet& keys = context_.state.get_cluster_record().access_keys;
+  if (keys.version <= request.access_key_version) return;
+  if (request.access_key_version == 0) {
+    // Only a node without keys can wait, because it serves nobody.
+    const MonotonicTime now = context_.scheduler.get_time();
+    if (now < next_key_set_time_) return;
+    next_key_set_time_ = std::max(next_key_set_time_, now - kMaxKeySetCredit) +
+                         static_cast<int64_t>(get_encoded_size(keys)) * kPausePerKeySetByte;
+  } else if (request.accepts_access_key_delta) {
+    reply.access_key_delta =
+        context_.state.get_key_changes().make_delta(request.access_key_version, keys);
+  }
+  if (!reply.access_key_delta) reply.access_keys = keys;
 }
 
 }  // namespace reckon

@@ -36,7 +36,8 @@ class HeartbeatService {
   void schedule_batch();
   Task<void> relay_batch(RelayRequest request, std::vector<PendingHeartbeat> heartbeats);
   Future<Result<RelayRequest::Reply>> send_to_leader(RelayRequest request);
-  HeartbeatReply make_reply(const HeartbeatRequest& request) const;
+  HeartbeatReply make_reply(const HeartbeatRequest& request);
+  void add_access_keys(const HeartbeatRequest& request, HeartbeatReply& reply);
 
   const MonitorContext& context_;
   LocalLeader local_leader_;
@@ -47,6 +48,8 @@ class HeartbeatService {
   absl::flat_hash_map<ConnectionId, std::pair<NodeId, BootId>> senders_;
   Duration max_link_delay_{};
   MonotonicTime max_link_delay_expiry_time_ = MonotonicTime::min();
+  // Until then, nodes that have just started wait for their first set of keys.
+  MonotonicTime next_key_set_time_ = MonotonicTime::min();
   SlowNodeDetector slow_nodes_;
   Timer batch_timer_;
   TaskScope tasks_;

@@ -9,6 +9,17 @@ Task<Result<PgRecord>> PgRecordService::handle_request(ReadPgRecordRequest reque
 }
 
 Task<Result<PgRecord>> PgRecordService::handle_request(ActivatePgRequest request) {
+  const ActivationId id = request.activation.id;
+  Result<PgRecord> record = co_await commit_activation(std::move(request));
+  // After an error the primary repeats the request, which then finds its activation in the record.
+  if (record && record->writable.id == id) {
+    RECKON_CO_RETURN_IF_ERROR(
+        co_await activations_.confirm_activation(record->writable.members.size()));
+  }
+  co_return record;
+}
+
+Task<Result<PgRecord>> PgRecordService::commit_activation(ActivatePgRequest request) {
   const PgId pg = request.pg;
   if (!context_.state.get_pg_records().can_activate_pg(request, *context_.state.get_map())) {
     RECKON_COUNT_EVENT("monitor_activation_refused");

@@ -3,7 +3,7 @@
 #include "monitor/liveness/lease_table.h"
 #include "monitor/monitor_context.h"
 #include "monitor/pg_records/purge_floor_queue.h"
-#include "monitor/state/return_confirmer.h"
+#include "monitor/state/activation_confirmer.h"
 
 namespace reckon {
 
@@ -12,13 +12,18 @@ class PgRecordService {
  public:
   PgRecordService(const MonitorContext& context, const LeaseTable& leases,
                   CommitConfirmer& confirmer, ReturnConfirmer& returns)
-      : context_(context), leases_(leases), returns_(returns), purge_floors_(context, confirmer) {}
+      : context_(context),
+        leases_(leases),
+        returns_(returns),
+        activations_(confirmer, returns),
+        purge_floors_(context, confirmer) {}
 
   Task<Result<PgRecord>> handle_request(ReadPgRecordRequest request);
   Task<Result<PgRecord>> handle_request(ActivatePgRequest request);
   Task<Result<PgRecord>> handle_request(UpdateHolderRequest request);
 
  private:
+  Task<Result<PgRecord>> commit_activation(ActivatePgRequest request);
   Result<PgRecord> read_record(PgId pg) const;
 
   // Returns when no unsealed member can still serve reads in the activation that `request` ends.
@@ -27,6 +32,7 @@ class PgRecordService {
   const MonitorContext& context_;
   const LeaseTable& leases_;
   ReturnConfirmer& returns_;
+  ActivationConfirmer activations_;
   PurgeFloorQueue purge_floors_;
 };
 

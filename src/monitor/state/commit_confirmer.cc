@@ -29,26 +29,17 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
     const Duration elapsed = context_.scheduler.get_time() - start_time;
     if (rule.needs_witnesses || elapsed >= options.lagging_monitor_timeout) {
       const ClusterMap& map = *context_.state.get_map();
-      const ClusterRecord& record = context_.state.get_cluster_record();
-      const std::set<NodeId> witnesses = list_witnesses(index);
-      if (is_commit_witnessed(
-              map, {record.min_witness_count, record.changed_witnesses, rule.required_reporters},
-              witnesses)) {
+      const Result<void> witnessed = check_witnesses(rule, index, lagging_ids);
+      if (witnessed) {
         RECKON_COUNT_EVENT("monitor_commit_confirmed_by_witnesses");
         co_return {};
       }
       if (elapsed >= options.confirmation_timeout) {
         RECKON_COUNT_EVENT("monitor_commit_unconfirmed");
-        co_return make_error(
-            ErrorCode::OutcomeUnknown,
-            "the change is in effect, but a monitor restart from an old disk could undo it: "
-            "monitors [{}] lack it, and only {} of the required {} storage nodes have witnessed "
-            "it; repeat the command once those monitors or more nodes are up",
-            fmt::join(lagging_ids, ", "), witnesses.size(),
-            count_required_witnesses(map, record.min_witness_count));
+        co_return witnessed;
       }
       // R reporters cost far fewer writes than half of the nodes, so they are tried first.
-      const size_t reporter_count = select_witnesses(map).max_absent_count + 1;
+      const size_t reporter_count = count_sufficient_reporters();
       if (rule.required_reporters.size() >= reporter_count &&
           elapsed < options.confirmation_timeout / 3) {
         poll_witnesses(rule.required_reporters, index, reporter_count);
@@ -58,6 +49,38 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
     }
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
   }
+}
+
+uint32_t CommitConfirmer::count_sufficient_reporters() const {
+  return std::max(count_required_reporters(*context_.state.get_map()),
+                  context_.state.get_cluster_record().former_reporter_count);
+}
+
+Result<void> CommitConfirmer::check_witnesses(const ConfirmationRule& rule, uint64_t index,
+                                              std::span<const MonitorId> lagging_ids) const {
+  const ClusterMap& map = *context_.state.get_map();
+  const ClusterRecord& record = context_.state.get_cluster_record();
+  const std::set<NodeId> witnesses = list_witnesses(index);
+  if (rule.needs_every_node) {
+    std::set<NodeId> missing_ids;
+    for (const NodeInfo& node : map.get_nodes()) {
+      if (!map.get_liveness(node.id).is_lost && !witnesses.contains(node.id)) {
+        missing_ids.insert(node.id);
+      }
+    }
+    if (missing_ids.empty()) return {};
+    return make_error(ErrorCode::OutcomeUnknown, "{} did not answer", format_node_ids(missing_ids));
+  }
+  const RecoverableMaps recoverable{record.min_witness_count, record.changed_witnesses,
+                                    rule.required_reporters, record.former_reporter_count};
+  if (is_commit_witnessed(map, recoverable, witnesses)) return {};
+  return make_error(
+      ErrorCode::OutcomeUnknown,
+      "the change is in effect, but a monitor restart from an old disk could undo it: "
+      "monitors [{}] lack it, and only {} of the required {} storage nodes have witnessed "
+      "it; repeat the command once those monitors or more nodes are up",
+      fmt::join(lagging_ids, ", "), witnesses.size(),
+      count_required_witnesses(map, record.min_witness_count));
 }
 
 std::set<NodeId> CommitConfirmer::list_witnesses(uint64_t index) const {
@@ -101,7 +124,8 @@ Task<void> CommitConfirmer::confirm_changed_witnesses() {
     std::optional<std::set<NodeId>> changed_witnesses;
     if (map->get_feature_level() >= kRelease03FeatureLevel) changed_witnesses.emplace();
     if (witness_count == state.get_cluster_record().min_witness_count &&
-        changed_witnesses == state.get_cluster_record().changed_witnesses) {
+        changed_witnesses == state.get_cluster_record().changed_witnesses &&
+        state.get_cluster_record().former_reporter_count == 0) {
       continue;
     }
     if (!co_await confirm_commits()) continue;
@@ -110,6 +134,7 @@ Task<void> CommitConfirmer::confirm_changed_witnesses() {
       if (state.get_map() != map) return {};
       draft.edit_cluster_record().min_witness_count = witness_count;
       draft.edit_cluster_record().changed_witnesses = changed_witnesses;
+      draft.edit_cluster_record().former_reporter_count = 0;
       return {};
     });
   }

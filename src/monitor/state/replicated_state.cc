@@ -45,7 +45,10 @@ Result<void> ReplicatedState::apply_command(const MonitorCommand& command) {
 
 Result<void> ReplicatedState::apply_change(const StateChange& change) {
   for (const auto& [id, record] : change.node_records) node_records_[id] = record;
-  if (change.cluster_record) cluster_record_ = *change.cluster_record;
+  if (change.cluster_record) {
+    key_changes_.record_change(cluster_record_.access_keys, change.cluster_record->access_keys);
+    cluster_record_ = *change.cluster_record;
+  }
   for (AdminChange entry : change.admin_changes) {
     entry.epoch = change.map_delta ? change.map_delta->stamp.epoch : get_map()->get_epoch();
     change_log_.append_change(std::move(entry));
@@ -53,8 +56,13 @@ Result<void> ReplicatedState::apply_change(const StateChange& change) {
   if (!change.map_delta) return {};
 
   const MapDelta& delta = *change.map_delta;
+  const uint32_t reporter_count = get_map() ? count_required_reporters(*get_map()) : 0;
   RECKON_RETURN_IF_ERROR(history_.append_delta(delta));
   archive_.append_delta(delta);
+  if (reporter_count > count_required_reporters(*get_map())) {
+    cluster_record_.former_reporter_count =
+        std::max(cluster_record_.former_reporter_count, reporter_count);
+  }
   cluster_record_.min_witness_count =
       std::min(cluster_record_.min_witness_count, select_witnesses(*get_map()).nodes.size());
   if (delta.settings) {
@@ -80,6 +88,8 @@ void ReplicatedState::skip_identifiers(uint64_t count) {
       apply_change({.map_delta = MapEditor(get_map()).build_epoch_jump(count),
                     .cluster_record = std::move(record)});
   RECKON_ASSERT(result, "{}", result.error().message);
+  // A node may have one of the skipped versions, which no delta corrects.
+  key_changes_ = {};
   change_log_.next_number += count;
   pg_records_.skip_versions(count);
   pg_records_.restore_purge_floors(get_map()->get_feature_level());

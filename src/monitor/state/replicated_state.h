@@ -3,6 +3,7 @@
 #include "map/map_history.h"
 #include "monitor/pg_records/pg_record_table.h"
 #include "monitor/state/change_log.h"
+#include "monitor/state/key_change_index.h"
 #include "monitor/state/map_archive.h"
 #include "protocol/access_messages.h"
 #include "protocol/cluster_status.h"
@@ -98,6 +99,7 @@ class ReplicatedState {
   const PgRecordTable& get_pg_records() const { return pg_records_; }
   const ClusterRecord& get_cluster_record() const { return cluster_record_; }
   const ChangeLog& get_change_log() const { return change_log_; }
+  const KeyChangeIndex& get_key_changes() const { return key_changes_; }
   ClusterSettings get_settings() const;
   // Returns the default record for an unknown node.
   NodeRecord get_node_record(NodeId id) const;
@@ -112,6 +114,7 @@ class ReplicatedState {
   std::map<NodeId, NodeRecord> node_records_;
   ClusterRecord cluster_record_;
   ChangeLog change_log_;
+  KeyChangeIndex key_changes_;
 };
 
 }  // namespace reckon

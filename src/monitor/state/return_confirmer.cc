@@ -24,6 +24,15 @@ Task<bool> ReturnConfirmer::confirm_members(std::span<const Member> members) {
   co_return false;
 }
 
+std::set<NodeId> ReturnConfirmer::list_confirmed_nodes() const {
+  const ClusterMap& map = *context_.state.get_map();
+  std::set<NodeId> node_ids;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (map.get_liveness(node.id).is_up && is_confirmed(node.id)) node_ids.insert(node.id);
+  }
+  return node_ids;
+}
+
 std::vector<std::string> ReturnConfirmer::list_warnings() const {
   if (blocked_nodes_.empty()) return {};
   return {fmt::format("writes to the pgs of {} wait until every monitor or more nodes are up",
@@ -40,11 +49,10 @@ void ReturnConfirmer::start_confirmation() {
 
 Task<void> ReturnConfirmer::confirm_returns() {
   const MapPointer map = context_.state.get_map();
-  ConfirmationRule rule;
+  ConfirmationRule rule{.required_reporters = list_confirmed_nodes()};
   std::set<NodeId> returned_nodes;
   for (const NodeInfo& node : map->get_nodes()) {
-    if (!map->get_liveness(node.id).is_up) continue;
-    (is_confirmed(node.id) ? rule.required_reporters : returned_nodes).insert(node.id);
+    if (map->get_liveness(node.id).is_up && !is_confirmed(node.id)) returned_nodes.insert(node.id);
   }
   bool has_succeeded = true;
   if (!returned_nodes.empty()) {

@@ -16,6 +16,9 @@ class ReturnConfirmer {
   // Waits for the confirmation of a recent return, unless an attempt at it fails.
   Task<bool> confirm_members(std::span<const Member> members);
 
+  // Returns the nodes that are up, now and in every map that a cold start can recover.
+  std::set<NodeId> list_confirmed_nodes() const;
+
   // For `reckon status`.
   std::vector<std::string> list_warnings() const;
 

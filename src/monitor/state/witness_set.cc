@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "map/feature_level.h"
+
 namespace reckon {
 namespace {
 
@@ -30,15 +32,38 @@ bool covers_half_of_each_map(const ClusterMap& map, const std::set<NodeId>& chan
 
 }  // namespace
 
+uint32_t count_required_reporters(const ClusterMap& map) {
+  if (map.get_pools().empty()) return kMaxReplicaCount;
+  const auto [fewest, most] =
+      std::ranges::minmax_element(map.get_pools(), {}, &PoolInfo::replica_count);
+  // Under a leader of release 0.3, only its members witness an activation.
+  if (map.get_feature_level() < kRelease04FeatureLevel) return fewest->replica_count;
+  return std::clamp(PoolInfo().replica_count, fewest->replica_count, most->replica_count);
+}
+
 paxos::WitnessSet select_witnesses(const ClusterMap& map) {
-  const uint32_t replica_count = find_min_replica_count(map).value_or(kMaxReplicaCount);
-  paxos::WitnessSet witnesses{.max_absent_count = replica_count - 1};
+  paxos::WitnessSet witnesses{.max_absent_count = count_required_reporters(map) - 1};
   for (const NodeInfo& node : map.get_nodes()) {
     const NodeLiveness liveness = map.get_liveness(node.id);
     if (!is_witness(liveness)) continue;
     witnesses.nodes.push_back({node.id, node.store_id, liveness.is_up});
   }
   return witnesses;
+}
+
+std::vector<paxos::WitnessSet> select_later_witnesses(MapPointer map,
+                                                      std::vector<MapDelta> deltas) {
+  std::vector<paxos::WitnessSet> sets;
+  for (MapDelta& delta : deltas) {
+    // An epoch jump, which changes no witness, may lie between two deltas.
+    delta.base = map->get_stamp();
+    const Result<MapPointer> next_map = apply_delta(map, delta);
+    // No reports satisfy an empty set.
+    if (!next_map) return {paxos::WitnessSet{}};
+    map = *next_map;
+    sets.push_back(select_witnesses(*map));
+  }
+  return sets;
 }
 
 std::set<NodeId> list_changed_witnesses(const ClusterMap& map, const MapDelta& delta) {
@@ -67,7 +92,8 @@ size_t count_required_witnesses(const ClusterMap& map, size_t min_witness_count)
 
 bool is_commit_witnessed(const ClusterMap& map, const RecoverableMaps& recoverable,
                          const std::set<NodeId>& witnesses) {
-  const auto& [min_witness_count, changed_witnesses, required_reporters] = recoverable;
+  const auto& [min_witness_count, changed_witnesses, required_reporters, former_reporter_count] =
+      recoverable;
   size_t witness_count = 0;
   size_t reporter_count = 0;
   for (const NodeId id : witnesses) {
@@ -75,7 +101,7 @@ bool is_commit_witnessed(const ClusterMap& map, const RecoverableMaps& recoverab
     ++witness_count;
     reporter_count += required_reporters.count(id);
   }
-  if (reporter_count > select_witnesses(map).max_absent_count) return true;
+  if (reporter_count >= std::max(count_required_reporters(map), former_reporter_count)) return true;
   // The counts alone treat every node that is out as if it could report.
   if (witness_count >= count_required_witnesses(map, min_witness_count)) return true;
   return changed_witnesses && witness_count >= find_min_replica_count(map).value_or(1) &&

@@ -8,8 +8,15 @@
 
 namespace reckon {
 
+// Returns n such that a cold start that recovers `map` hears from one of any n nodes that are up in
+// it. From feature level 4, a pool with fewer than three replicas does not lower n for the others.
+uint32_t count_required_reporters(const ClusterMap& map);
+
 // Returns the storage nodes that a cold start consults if it recovers `map`.
 paxos::WitnessSet select_witnesses(const ClusterMap& map);
+
+// Returns the witnesses of each map that `deltas`, which follow `map` in the log, lead to.
+std::vector<paxos::WitnessSet> select_later_witnesses(MapPointer map, std::vector<MapDelta> deltas);
 
 // Returns the nodes that `delta` adds to select_witnesses(`map`), or removes from it.
 std::set<NodeId> list_changed_witnesses(const ClusterMap& map, const MapDelta& delta);
@@ -25,11 +32,14 @@ struct RecoverableMaps {
   std::optional<std::set<NodeId>> changed_witnesses;
   // Nodes that are up in each of the maps.
   std::set<NodeId> required_reporters;
+  // As in ClusterRecord.
+  uint32_t former_reporter_count = 0;
 };
 
 // Returns whether every cold start gets a report from one of `witnesses`, the nodes that have
-// persisted a commit's stamp. `map` is the current one. R required reporters suffice, because at
-// most R - 1 may be absent. So do R nodes that are at least half of the witnesses of each map.
+// persisted a commit's stamp. `map` is the current one. As many required reporters suffice as
+// count_required_reporters() returns for any of the maps. So do R nodes that are at least half of
+// the witnesses of each map.
 bool is_commit_witnessed(const ClusterMap& map, const RecoverableMaps& recoverable,
                          const std::set<NodeId>& witnesses);
 

@@ -134,11 +134,13 @@ Task<void> replace_monitor(FaultContext& context) {
   monitor.crash(context.draw_crash_mode());
   monitor.wipe_disk();
   const MonitorInfo info{monitor.get_options().id, monitor.get_name() + ":7001"};
+  SimulatedProcess& command =
+      context.cluster.add_machine("operator").start_process(make_test_key(Role::Monitor));
   while (!co_await context.cluster.call_admin(ReplaceMonitorRequest{info})) {
     // The other monitors may have restarted, and wait for this one because witnesses are missing.
     const Address address = context.draw_monitor().get_options().listen_address;
-    std::ignore = co_await context.cluster.get_admin_process().get_messenger().call(
-        address, DeclareMonitorLostRequest{info.id}, {});
+    std::ignore = co_await command.get_messenger().call(
+        address, DeclareMonitorLostRequest{info.id, /*accepts_data_loss=*/true}, {});
     co_await context.sleep_for(500ms);
   }
   update_configured_monitor(context.cluster, info);

@@ -80,9 +80,11 @@ class ColdStart : public Scenario {
     holds.hold_messages<WitnessReport>();
     purge_and_roll_back(/*keeps_holder_update=*/false);
     cluster.run_for(1s);
-    const DeclareMonitorLostRequest request{leader.get_options().id};
-    ASSERT_TRUE(cluster.wait_for(cluster.get_admin_process().get_messenger().call(
-        stopped_follower.get_options().listen_address, request, {})));
+    const DeclareMonitorLostRequest request{leader.get_options().id, /*accepts_data_loss=*/true};
+    SimulatedProcess& command =
+        cluster.add_machine("operator").start_process(make_test_key(Role::Monitor));
+    ASSERT_TRUE(cluster.wait_for(
+        command.get_messenger().call(stopped_follower.get_options().listen_address, request, {})));
     wait_for_activation({b, c, d});
     ASSERT_EQ(get_record().purge_floor, 0);
   }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "simulation/cluster/simulated_rebuild.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace reckon::simulation {
@@ -64,14 +65,64 @@ class LostCommits : public testing::Test {
         command.get_messenger().call(monitors[2].get_destination(), request, {}));
   }
 
+  // Returns the directory that `cluster init` writes for each monitor of cluster `cluster_id`.
+  DiskSnapshot make_initial_disk(ClusterId cluster_id) {
+    ClusterSeed seed{cluster_id, monitors[0].get_options().monitors};
+    for (const Role role : {Role::Client, Role::Node, Role::Monitor, Role::Admin}) {
+      seed.access_keys.push_back(make_test_key(role));
+    }
+    SimulatedMachine& machine = cluster.add_machine("operator");
+    EXPECT_TRUE(create_monitor_state(machine.start_process().get_file_system(), {}, seed));
+    return machine.get_disk().take_snapshot();
+  }
+
+  // Starts every monitor on `disk`, `start_count` times in all. Each start raises their generation.
+  void run_monitors_on(const DiskSnapshot& disk, int start_count) {
+    for (SimulatedMonitor& monitor : monitors) monitor.restore_disk(disk);
+    for (int count = 0; count < start_count; ++count) restart_monitors({0, 1, 2});
+  }
+
+  void restart_monitors(const std::vector<uint32_t>& running_ids) {
+    for (SimulatedMonitor& monitor : monitors) monitor.crash();
+    for (const uint32_t id : running_ids) monitors[id].start();
+    cluster.run_for(10s);
+  }
+
+  void expect_nodes_stopped() {
+    cluster.run_for(10s);
+    for (const SimulatedNode& node : cluster.get_nodes()) {
+      ASSERT_FALSE(node.is_running()) << node.get_name();
+      EXPECT_THAT(node.get_process().get_stop_error().value().message,
+                  HasSubstr("reckon monitor recover"));
+    }
+  }
+
+  bool can_read_object() {
+    return cluster.wait_for(history.get_object(cluster.add_client(), {"key", "new"})).has_value();
+  }
+
   SimulatedCluster cluster{1, {}};
   History history{cluster};
   std::deque<SimulatedMonitor>& monitors = cluster.get_monitors();
 };
 
+TEST_F(LostCommits, DeclaringMonitorsLostNeedsWitnessesOrTheConsentOfAMonitorKey) {
+  destroy_current_monitors();
+  EXPECT_THAT(declare_lost(Role::Admin, {{0}}).error().message,
+              HasSubstr("storage nodes [0, 1, 2, 3, 4, 5]"));
+  EXPECT_TRUE(has_error_code(declare_lost(Role::Admin, {{0}, /*accepts_data_loss=*/true}),
+                             ErrorCode::AccessDenied));
+  start_nodes();
+  cluster.run_for(3s);
+  EXPECT_THAT(declare_lost(Role::Admin, {{0}}).error().message,
+              HasSubstr("reckon monitor recover"));
+}
+
 TEST_F(LostCommits, NodesKeepAPoolWhoseCreationWasGivenUp) {
   const PgId pg = destroy_current_monitors();
-  for (const uint32_t id : {0, 1}) ASSERT_TRUE(declare_lost(Role::Admin, {{id}}));
+  for (const uint32_t id : {0, 1}) {
+    ASSERT_TRUE(declare_lost(Role::Monitor, {{id}, /*accepts_data_loss=*/true}));
+  }
   cluster.run_for(5s);
   start_nodes();
   cluster.run_for(30s);
@@ -95,6 +146,104 @@ TEST_F(LostCommits, NodeFreesAPoolThatWasDeletedBeforeAnEpochJump) {
   node.start();
   cluster.run_for(10s);
   EXPECT_EQ(count_copies(pg), 0);
+}
+
+// The parameter is the number of starts on the outdated directories before the nodes return.
+class OutdatedMonitors : public LostCommits, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(StartCounts, OutdatedMonitors, testing::Values(1, 2, 4));
+
+TEST_P(OutdatedMonitors, NodesRefuseInitialDirectoriesUntilARebuild) {
+  restart_monitors({0, 1, 2});
+  create_written_pool();
+  const DiskSnapshot initial_disk = make_initial_disk(cluster.get_latest_map()->get_cluster_id());
+  stop_servers();
+  run_monitors_on(initial_disk, GetParam());
+  start_nodes();
+  ASSERT_NO_FATAL_FAILURE(expect_nodes_stopped());
+  EXPECT_NE(get_status().health, Health::Ok);
+  EXPECT_THAT(get_status().warnings, Contains(HasSubstr("reckon monitor recover")));
+
+  stop_servers();
+  start_nodes();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {})));
+  restart_monitors({0, 1, 2});
+  EXPECT_TRUE(can_read_object());
+}
+
+TEST_P(OutdatedMonitors, RunningNodesRefuseABackupUntilTheCurrentDirectoriesReturn) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  create_written_pool();
+  const DiskSnapshot current_disk = monitors[0].get_disk().take_snapshot();
+  for (SimulatedNode& node : cluster.get_nodes()) node.get_process().pause();
+  run_monitors_on(backup, GetParam());
+  for (SimulatedNode& node : cluster.get_nodes()) node.get_process().resume();
+  ASSERT_NO_FATAL_FAILURE(expect_nodes_stopped());
+
+  run_monitors_on(current_disk, 1);
+  start_nodes();
+  EXPECT_TRUE(can_read_object());
+}
+
+TEST_P(OutdatedMonitors, MonitorThatReturnsToItsCurrentDirectoryKeepsIt) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  for (int count = 0; count < 2; ++count) restart_monitors({0, 1, 2});
+  create_written_pool();
+  const DiskSnapshot current_disk = monitors[0].get_disk().take_snapshot();
+  stop_servers();
+  run_monitors_on(backup, GetParam());
+  monitors[2].restore_disk(current_disk);
+  monitors[2].start();
+  cluster.run_for(10s);
+  ASSERT_FALSE(monitors[2].is_running());
+  start_nodes();
+  ASSERT_NO_FATAL_FAILURE(expect_nodes_stopped());
+
+  run_monitors_on(monitors[2].get_disk().take_snapshot(), 1);
+  start_nodes();
+  EXPECT_TRUE(can_read_object());
+}
+
+TEST_F(LostCommits, WitnessesExposeABackupWhoseBallotHasOvertakenThem) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  create_written_pool();
+  stop_servers();
+  run_monitors_on(backup, 3);
+  restart_monitors({0, 1});
+  start_nodes();
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.find_leader(), nullptr);
+}
+
+TEST_F(LostCommits, BackupWithAHigherBallotReplacesNoCurrentDirectory) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  create_written_pool();
+  const DiskSnapshot current_disk = monitors[0].get_disk().take_snapshot();
+  stop_servers();
+  run_monitors_on(backup, 3);
+  for (const uint32_t id : {0, 1}) monitors[id].restore_disk(current_disk);
+  restart_monitors({0, 1, 2});
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.find_leader(), nullptr);
+  for (const uint32_t id : {0, 1}) ASSERT_NE(monitors[id].get_map()->find_pool("new"), nullptr);
+
+  monitors[2].wipe_disk();
+  restart_monitors({0, 1, 2});
+  start_nodes();
+  EXPECT_TRUE(can_read_object());
+}
+
+TEST_F(LostCommits, MonitorOnAnotherClustersDirectoryExits) {
+  create_written_pool();
+  const DiskSnapshot current_disk = monitors[0].get_disk().take_snapshot();
+  stop_servers();
+  run_monitors_on(make_initial_disk(ClusterId{7}), 3);
+  for (const uint32_t id : {0, 1}) monitors[id].restore_disk(current_disk);
+  restart_monitors({0, 1, 2});
+  start_nodes();
+  EXPECT_TRUE(can_read_object());
+  ASSERT_FALSE(monitors[2].is_running());
+  EXPECT_THAT(monitors[2].get_process().get_stop_error().value().message,
+              HasSubstr("belongs to cluster 0000000000000007"));
 }
 
 }  // namespace

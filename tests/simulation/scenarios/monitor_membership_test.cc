@@ -121,6 +121,48 @@ TEST_F(MonitorMembership, TwoOldDisksDoNotFormAMajorityOfTheFormerThree) {
   EXPECT_EQ(count_members(), 5);
 }
 
+// `e` and `f` may be a majority of the nodes in the map of two old disks.
+TEST_F(MonitorMembership, FifthMonitorNeedsEveryNodeThatIsNotLost) {
+  crash_nodes({e, f});
+  ASSERT_TRUE(add_monitor(3));
+  const Result<Epoch> addition = add_monitor(4);
+  ASSERT_TRUE(has_error_code(addition, ErrorCode::Unavailable));
+  EXPECT_THAT(addition.error().message, HasSubstr(format_node_ids({e.get_id(), f.get_id()})));
+  EXPECT_EQ(count_members(), 4);
+  e.start();
+  change_nodes(NodeAction::DeclareLost, {f});
+  EXPECT_TRUE(add_monitor(4));
+}
+
+TEST_F(MonitorMembership, RefusedAddressLeavesTheMembersUnchanged) {
+  monitors[2].crash();
+  cluster.run_for(3s);
+  const ReplaceMonitorRequest request{{{2}, std::string(300, 'a') + ":7000"}};
+  EXPECT_TRUE(
+      has_error_code(cluster.wait_for(cluster.call_admin(request)), ErrorCode::InvalidArgument));
+  monitors[2].start();
+  EXPECT_TRUE(cluster.run_until([&] { return monitors[2].is_voting(); }, 10s));
+}
+
+TEST_F(MonitorMembership, DelayedCopyOfARefusedReplacementIsRefused) {
+  ReplaceMonitorRequest request{{{2}, "moved:7000"}};
+  request.origin.id = cluster.wait_for(cluster.call_admin(BeginChangeRequest{})).value();
+  ASSERT_TRUE(has_error_code(cluster.wait_for(cluster.call_admin(request)), ErrorCode::Unsafe));
+  monitors[2].crash();
+  cluster.run_for(3s);
+  EXPECT_TRUE(has_error_code(cluster.wait_for(cluster.call_admin(request)), ErrorCode::Unsafe));
+}
+
+TEST_F(MonitorMembership, EmptyMonitorWithANewKeyRejoins) {
+  AccessKey key = make_test_key(Role::Monitor);
+  key.name = "rotated";
+  ASSERT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{key})));
+  monitors[2].wipe_disk();
+  monitors[2].get_options().monitor_key = key;
+  monitors[2].start();
+  EXPECT_TRUE(cluster.run_until([&] { return monitors[2].is_voting(); }, 10s));
+}
+
 TEST_F(MonitorMembership, RestartedNodesWitnessAColdStartLedByAnAddedMonitor) {
   grow_to_five();
   monitors[0].crash();

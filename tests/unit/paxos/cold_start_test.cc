@@ -65,7 +65,9 @@ TEST_F(PaxosColdStart, WitnessOfALaterCommitBlocksRolledBackMonitors) {
   ASSERT_TRUE(cluster_.get_witness(4).state.admit_stamp(stamp));
   cluster_.start_witnesses();
   expect_waiting_for("storage node 4 has seen commit");
-  ASSERT_TRUE(cluster_.get_replica(ids_[2]).declare_member_lost(MonitorId{ids_[0]}));
+  Replica& survivor = cluster_.get_replica(ids_[2]);
+  EXPECT_FALSE(survivor.declare_member_lost(MonitorId{ids_[0]}));
+  ASSERT_TRUE(survivor.declare_member_lost(MonitorId{ids_[0]}, /*waives_witnesses=*/true));
   expect_waiting_for("storage node 4 has seen commit");
   restart_old_leader();
   EXPECT_EQ(cluster_.get_monitor(ids_[1]).get_map(), map);
@@ -94,7 +96,10 @@ TEST_F(PaxosColdStart, DeclaringTheAbsentMonitorLostReplacesTheWitnesses) {
   cluster_.get_machine(ids_[0]).crash();
   cluster_.restart_monitor(ids_[1]);
   expect_waiting_for("reckon monitor lost");
-  ASSERT_TRUE(survivor.declare_member_lost(MonitorId{ids_[0]}));
+  EXPECT_THAT(survivor.declare_member_lost(MonitorId{ids_[0]}).error().message,
+              HasSubstr("storage nodes [0, 1, 2, 3, 4]"));
+  expect_waiting_for("reckon monitor lost");
+  ASSERT_TRUE(survivor.declare_member_lost(MonitorId{ids_[0]}, /*waives_witnesses=*/true));
   EXPECT_TRUE(cluster_.collect_hashes(cluster_.wait_for_convergence()[0]).contains(map.hash));
 }
 
