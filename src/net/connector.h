@@ -13,8 +13,9 @@ class Connector {
             Duration dead_peer_timeout, Callback<Result<FileDescriptor>> on_done);
   ~Connector() { release_socket(); }
 
-  // Asks the kernel, because a busy loop may not have seen the end of the attempt yet.
-  bool is_waiting_for_peer() const { return is_connecting(socket_); }
+  // Returns whether the name server or the peer has yet to answer. Asks the kernel, because a busy
+  // loop may not have seen the end of the attempt yet.
+  bool is_waiting_for_peer() const { return endpoints_.empty() || is_connecting(socket_); }
 
  private:
   void handle_resolution(Result<std::vector<Endpoint>> endpoints);

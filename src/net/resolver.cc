@@ -1,29 +1,47 @@
 #include "net/resolver.h"
 
+#include <system_error>
+#include <thread>
+
+#include "common/result.h"
+
 namespace reckon::net {
-namespace {
 
-constexpr size_t kThreadCount = 2;
-
-}  // namespace
+Resolver::Resolver(EventLoop& loop, LookupFunction look_up_address)
+    : look_up_address_(look_up_address) {
+  recipient_->loop = &loop;
+}
 
 Resolver::~Resolver() {
   const std::lock_guard lock(recipient_->mutex);
   recipient_->loop = nullptr;
-  const bool has_unfinished_lookup = recipient_.use_count() > 1;
-  if (has_unfinished_lookup) std::thread([threads = std::move(threads_)] {}).detach();
 }
 
-void Resolver::resolve_name(Address address, const LifetimeGuard& guard,
-                            Callback<Result<std::vector<Endpoint>>> on_done) {
-  if (!threads_) threads_ = std::make_unique<ThreadPool>(kThreadCount);
-  threads_->submit(guard.bind([recipient = recipient_, address = std::move(address),
-                               on_done = guard.bind(std::move(on_done))]() mutable {
-    auto endpoints = resolve_address(address, ResolveMode::Blocking);
+void Resolver::resolve_name(const Address& address, const LifetimeGuard& guard,
+                            Callback<Endpoints> on_done) {
+  const auto [entry, is_new] = waiters_.try_emplace(address);
+  entry->second.emplace_back(guard.bind(std::move(on_done)));
+  if (!is_new) return;
+  const auto post_result = [recipient = recipient_,
+                            finish = guard_.bind(std::bind_front(&Resolver::finish_lookup, this,
+                                                                 address))](Endpoints endpoints) {
     const std::lock_guard lock(recipient->mutex);
     if (recipient->loop == nullptr) return;
-    recipient->loop->post(std::bind_front(std::move(on_done), std::move(endpoints)));
-  }));
+    recipient->loop->post(std::bind_front(finish, std::move(endpoints)));
+  };
+  try {
+    std::thread([post_result, address, look_up_address = look_up_address_] {
+      post_result(look_up_address(address, ResolveMode::Blocking));
+    }).detach();
+  } catch (const std::system_error& error) {
+    post_result(make_error(ErrorCode::IoError, "cannot start a thread to resolve {:?}: {}", address,
+                           error.what()));
+  }
+}
+
+void Resolver::finish_lookup(const Address& address, const Endpoints& endpoints) {
+  auto entry = waiters_.extract(address);
+  for (Callback<Endpoints>& on_done : entry.mapped()) on_done(endpoints);
 }
 
 }  // namespace reckon::net

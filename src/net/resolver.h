@@ -1,20 +1,26 @@
 #pragma once
 
+#include <map>
+
 #include "net/event_loop.h"
 #include "net/socket.h"
 
 namespace reckon::net {
 
-// Resolves host names on its own threads, so that an unreachable name server cannot delay disk I/O.
+// Resolves host names without blocking the loop. Each address has at most one lookup in progress,
+// on a thread of its own, so a name that gets no answer delays neither other names nor disk I/O.
 class Resolver {
  public:
-  explicit Resolver(EventLoop& loop) { recipient_->loop = &loop; }
+  using Endpoints = Result<std::vector<Endpoint>>;
+  using LookupFunction = Endpoints (*)(const Address&, ResolveMode);
+
+  explicit Resolver(EventLoop& loop, LookupFunction look_up_address = resolve_address);
   // Does not wait for getaddrinfo(), which cannot be cancelled.
   ~Resolver();
 
   // Calls `on_done` on the loop, unless `guard` or the resolver is destroyed first.
-  void resolve_name(Address address, const LifetimeGuard& guard,
-                    Callback<Result<std::vector<Endpoint>>> on_done);
+  void resolve_name(const Address& address, const LifetimeGuard& guard,
+                    Callback<Endpoints> on_done);
 
  private:
   struct Recipient {
@@ -23,9 +29,13 @@ class Resolver {
     EventLoop* loop = nullptr;
   };
 
+  void finish_lookup(const Address& address, const Endpoints& endpoints);
+
+  const LookupFunction look_up_address_;
   std::shared_ptr<Recipient> recipient_ = std::make_shared<Recipient>();
-  // Null until the first lookup.
-  std::unique_ptr<ThreadPool> threads_;
+  // The callers of each lookup in progress.
+  std::map<Address, std::vector<Callback<Endpoints>>> waiters_;
+  LifetimeGuard guard_;
 };
 
 }  // namespace reckon::net
