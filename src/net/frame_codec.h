@@ -59,6 +59,8 @@ class FrameDecoder {
   // Returns the part of the current body that has not arrived. The caller may write the next `size`
   // bytes of input there and call advance_body(), which saves a copy.
   std::span<char> get_missing_body() const;
+  // Requires that the header of the current frame is complete.
+  size_t get_body_size() const { return header_.body_size; }
   void advance_body(size_t size) { body_offset_ += size; }
   // Whether advance_body() has completed a frame, which decode_next() returns without any input.
   bool has_complete_frame() const { return body_ && get_missing_body().empty(); }

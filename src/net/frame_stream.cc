@@ -36,6 +36,7 @@ struct FrameStream::Transfer {
   // Held while the transfer runs.
   std::mutex mutex;
   bool has_ended = false;
+  bool is_receiving_paused = false;
   FrameEncoder encoder;
   // Changes to the transport's counters, in modular arithmetic.
   StreamCounters counters;
@@ -138,7 +139,7 @@ Result<void> FrameStream::receive(absl::FunctionRef<bool(Frame&&)> deliver) {
 }
 
 bool FrameStream::is_congested() const {
-  return get_queued_size() > backpressure_threshold_bytes_ ||
+  return is_receiving_paused_ || get_queued_size() > backpressure_threshold_bytes_ ||
          unanswered_call_ids_.size() >= kMaxUnansweredCount;
 }
 
@@ -151,7 +152,8 @@ bool FrameStream::may_have_large_reply(const Frame& frame) const {
 
 bool FrameStream::should_transfer(bool are_other_streams_waiting) const {
   const bool can_send = encoder_.get_front_size() > 2 * kBatchSize && unsent_ciphertext_.empty();
-  const bool can_read = last_read_size_ == kBatchSize && undelivered_plaintext_.empty() &&
+  const bool can_read = !is_receiving_paused_ && last_read_size_ == kBatchSize &&
+                        undelivered_plaintext_.empty() &&
                         decoder_.get_missing_body().size() > 2 * kBatchSize;
   const bool has_other_work = are_other_streams_waiting ||
                               counters_.queued_bytes >= encoder_.get_front_size() + kMinBulkSize;
@@ -160,6 +162,7 @@ bool FrameStream::should_transfer(bool are_other_streams_waiting) const {
 
 Callback<> FrameStream::begin_transfer() {
   transfer_ = std::make_shared<Transfer>();
+  transfer_->is_receiving_paused = is_receiving_paused_;
   transfer_queued_size_ = encoder_.get_queued_size();
   transfer_->encoder = std::exchange(encoder_, {});
   return [this, transfer = transfer_] {
@@ -173,7 +176,7 @@ Result<void> FrameStream::run_transfer(Transfer& transfer) {
   for (int count = 0; has_progressed && count < kMaxTransferBatchCount; ++count) {
     has_progressed = unsent_ciphertext_.empty() && transfer.encoder.get_queued_size() > 0;
     if (has_progressed) RECKON_RETURN_IF_ERROR(write_frames(transfer.encoder, transfer.counters));
-    if (has_undelivered_input() || decoder_.get_missing_body().empty()) continue;
+    if (transfer.is_receiving_paused || has_undelivered_input() || !has_partial_frame()) continue;
     const Result<std::string_view> remainder = read_plaintext(transfer.counters);
     RECKON_RETURN_IF_ERROR(remainder);
     undelivered_plaintext_ = Bytes::copy_from(*remainder);

@@ -68,7 +68,12 @@ class FrameStream {
   size_t get_queued_size() const { return encoder_.get_queued_size() + transfer_queued_size_; }
   bool is_transferring() const { return transfer_ != nullptr; }
   // Returns whether only a part of a frame has arrived. Requires !is_transferring().
-  bool has_partial_frame() const { return !decoder_.get_missing_body().empty(); }
+  bool has_partial_frame() const { return get_missing_size() > 0; }
+  // The size of that frame's body, and of the part that has not arrived.
+  size_t get_partial_frame_size() const { return decoder_.get_body_size(); }
+  size_t get_missing_size() const { return decoder_.get_missing_body().size(); }
+  // While `is_paused`, can_receive() is false and no transfer reads the socket.
+  void set_receiving_paused(bool is_paused) { is_receiving_paused_ = is_paused; }
 
  private:
   struct Transfer;
@@ -95,6 +100,7 @@ class FrameStream {
   std::string unsent_ciphertext_;
   Bytes undelivered_plaintext_;
   size_t last_read_size_ = 0;
+  bool is_receiving_paused_ = false;
   // The delivered requests for which may_have_large_reply(), until their replies are queued.
   std::vector<uint64_t> unanswered_call_ids_;
   std::shared_ptr<Transfer> transfer_;

@@ -18,6 +18,9 @@ constexpr int kKeepaliveIdleSeconds = 300;
 constexpr int kKeepaliveIntervalSeconds = 10;
 // The kernel lowers this to net.core.somaxconn.
 constexpr int kListenBacklog = 4096;
+// Replaces a longer retransmission timeout as the sign of packet loss. A handshake that spans a
+// partition gives TCP a round-trip sample of seconds, and so a timeout of 15 s or more.
+constexpr Duration kMaxAcknowledgementDelay = 1s;
 
 bool set_option(const FileDescriptor& socket, int level, int name, int value) {
   return ::setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
@@ -29,6 +32,15 @@ tcp_info get_tcp_info(const FileDescriptor& socket) {
   socklen_t size = sizeof info;
   ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
+}
+
+// TCP does not report the age of the oldest unacknowledged segment. The age of the newest one and
+// `reply_wait` stand in for it, since the last acknowledgement on an idle connection is old too.
+bool is_acknowledgement_overdue(const tcp_info& info, Duration reply_wait) {
+  const Duration wait = std::max<Duration>(info.tcpi_last_data_sent * 1ms, reply_wait);
+  return info.tcpi_unacked > 0 &&
+         std::min<Duration>({wait, info.tcpi_last_ack_recv * 1ms, info.tcpi_rto * 1us}) >
+             kMaxAcknowledgementDelay;
 }
 
 // Each message of a handshake then acknowledges the previous one, which saves a packet for each.
@@ -167,19 +179,21 @@ bool is_connecting(const FileDescriptor& socket) {
   return get_tcp_info(socket).tcpi_state == TCP_SYN_SENT;
 }
 
-bool is_retransmitting(const FileDescriptor& socket) {
-  return get_tcp_info(socket).tcpi_retransmits > 0;
+bool is_losing_packets(const FileDescriptor& socket, Duration reply_wait) {
+  const tcp_info info = get_tcp_info(socket);
+  return info.tcpi_retransmits > 0 || is_acknowledgement_overdue(info, reply_wait);
 }
 
 bool is_receiving(const FileDescriptor& socket) {
   const tcp_info info = get_tcp_info(socket);
   return std::chrono::milliseconds(info.tcpi_last_data_recv) <
-         2 * std::chrono::microseconds(info.tcpi_rto);
+         2 * std::min<Duration>(std::chrono::microseconds(info.tcpi_rto), kMaxAcknowledgementDelay);
 }
 
 bool is_sending(const FileDescriptor& socket) {
   const tcp_info info = get_tcp_info(socket);
-  return info.tcpi_unacked > 0 && info.tcpi_retransmits == 0;
+  return info.tcpi_unacked > 0 && info.tcpi_retransmits == 0 &&
+         !is_acknowledgement_overdue(info, 0s);
 }
 
 }  // namespace reckon::net

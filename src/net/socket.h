@@ -41,8 +41,9 @@ Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_p
 Result<void> get_connect_result(const FileDescriptor& socket);
 // Returns whether a SYN is unanswered.
 bool is_connecting(const FileDescriptor& socket);
-// Returns whether the retransmission timer has expired since the peer last acknowledged data.
-bool is_retransmitting(const FileDescriptor& socket);
+// Returns whether data is unacknowledged after the retransmission timeout, or after 1 s if that is
+// less. `reply_wait` is the time for which requests on `socket` have been pending without a reply.
+bool is_losing_packets(const FileDescriptor& socket, Duration reply_wait);
 // The first six retransmissions do not back off, which shortens the stall after a brief outage.
 void enable_fast_retransmission(const FileDescriptor& socket, Duration dead_peer_timeout);
 // Returns whether data has arrived within about two retransmission timeouts.

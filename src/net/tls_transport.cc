@@ -178,7 +178,9 @@ bool TlsTransport::is_stalled(ConnectionId id) const {
   const Connection* connection = connections_.find(id);
   if (connection == nullptr) return false;
   if (connection->connector) return connection->connector->is_waiting_for_peer();
-  return net::is_retransmitting(connection->stream.get_socket());
+  const Duration reply_wait =
+      connection->unanswered_count > 0 ? loop_.get_time() - connection->progress_time : 0s;
+  return net::is_losing_packets(connection->stream.get_socket(), reply_wait);
 }
 
 bool TlsTransport::is_transferring(ConnectionId id) const {
@@ -322,11 +324,12 @@ void TlsTransport::handle_events(Connection& connection, uint32_t events) {
 }
 
 void TlsTransport::receive_frames(Connection& connection) {
-  const Result<void> result = connection.stream.receive([&](Frame&& frame) {
+  Result<void> result = connection.stream.receive([&](Frame&& frame) {
     deliver_frame(connection, std::move(frame));
     // Each request on a Bulk connection may read or append 1 MiB, so it gets a step of its own.
     return connection.state != State::Closed && !(connection.is_bulk() && connection.is_inbound());
   });
+  if (result) result = charge_partial_frame(connection);
   if (result) return;
   if (result.error().code == ErrorCode::AccessDenied && !connection.is_inbound() &&
       connection.stream.get_session().uses_ticket()) {
@@ -335,7 +338,30 @@ void TlsTransport::receive_frames(Connection& connection) {
   close_connection(connection, result.error());
 }
 
+Result<void> TlsTransport::charge_partial_frame(Connection& connection) {
+  net::FrameStream& stream = connection.stream;
+  if (connection.state == State::Closed || !stream.has_partial_frame()) return {};
+  const auto& key = stream.get_session().get_peer_key();
+  if (!key || key->role != Role::Client) return {};
+  const Result<bool> is_admitted = receive_budget_.record_frame(
+      connection.id, key->name, stream.get_partial_frame_size(), stream.get_missing_size());
+  RECKON_RETURN_IF_ERROR(is_admitted);
+  stream.set_receiving_paused(!*is_admitted);
+  return {};
+}
+
+void TlsTransport::resume_receiving(ConnectionId id) {
+  Connection& connection = *connections_.find(id);
+  connection.stream.set_receiving_paused(false);
+  schedule_bulk_step(connection);
+}
+
+void TlsTransport::close_for_stalled_frame(ConnectionId id) {
+  close_connection(*connections_.find(id), {ErrorCode::Timeout, "an incomplete frame timed out"});
+}
+
 void TlsTransport::deliver_frame(Connection& connection, Frame&& frame) {
+  receive_budget_.remove_frame(connection.id);
   // The ticket must precede the first reply, after which a client may close the connection.
   if (connection.state == State::Opening) finish_handshake(connection);
   if (frame.kind == FrameKind::Notice) {
@@ -479,6 +505,7 @@ void TlsTransport::close_connection(Connection& connection, const Error& cause) 
   const FileDescriptor& socket = connection.stream.get_socket();
   if (socket.is_open()) loop_.unwatch_descriptor(socket.get());
   connection.stream.close();
+  receive_budget_.remove_frame(connection.id);
   connection.connector.reset();
   connection.handshake_timer.cancel();
   // The callback owns the connection, because a caller of this method may still refer to it.

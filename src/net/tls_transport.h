@@ -72,6 +72,9 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
 
   void handle_events(Connection& connection, uint32_t events);
   void receive_frames(Connection& connection);
+  Result<void> charge_partial_frame(Connection& connection);
+  void resume_receiving(ConnectionId id);
+  void close_for_stalled_frame(ConnectionId id);
   void deliver_frame(Connection& connection, Frame&& frame);
   void flush_connection(Connection& connection);
   void flush_small_frames(Connection& connection);
@@ -107,6 +110,9 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
                                [this](const Frame& frame) { broadcast_control_frame(frame); }};
   MonotonicTime next_refusal_log_time_;
   net::ConnectionTable connections_;
+  net::ReceiveBudget receive_budget_{loop_, options_.receive_budget,
+                                     [this](ConnectionId id) { resume_receiving(id); },
+                                     [this](ConnectionId id) { close_for_stalled_frame(id); }};
   net::UdpHost udp_host_{loop_, resolver_, tickets_.get_keys(), connections_};
   // Declared after `connections_`, which its threads use.
   net::ThreadPool transfer_threads_{options_.max_transfer_thread_count};

@@ -2,6 +2,7 @@
 
 #include "common/units.h"
 #include "net/descriptor_limit.h"
+#include "net/receive_budget.h"
 
 namespace reckon {
 
@@ -16,6 +17,8 @@ struct TlsTransportOptions {
   size_t backpressure_threshold_bytes = 4 * kMiB;
   // Above this total over all connections, the one with the longest queue is closed.
   size_t max_queued_bytes = 1 * kGiB;
+  // Applies to the inbound connections of keys with Role::Client.
+  net::ReceiveBudgetOptions receive_budget;
   // These threads encrypt, send, receive and decrypt large frames. They start on demand.
   size_t max_transfer_thread_count = 3;
 

@@ -7,6 +7,7 @@ using testing::HasSubstr;
 using TlsTransportTest = TransportFixture;
 
 TEST_F(TlsTransportTest, DeliversFramesOfEverySizeInOrder) {
+  options_.receive_budget.max_frame_bytes = kMaxFrameBodySize;
   const RecordingPeer& server = add_server();
   RecordingPeer& client = add_client();
   const std::vector<size_t> sizes{0, 1, 16367, 16368, 16369, kMaxFrameBodySize, 0, 131072, 4096};
