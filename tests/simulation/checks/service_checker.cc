@@ -1,5 +1,7 @@
 #include "simulation/checks/service_checker.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/event_counter.h"
 #include "simulation/checks/state_dump.h"
 
@@ -51,7 +53,9 @@ Task<void> ServiceChecker::check_pg(PgId pg, std::vector<ObjectName> names, Dura
       if (!result) log_cluster_state(cluster_);
       RECKON_ASSERT(result, "P9: pg {} did not serve within {} ms from {:.3f} s: {}", pg,
                     max_stall_ / 1ms, start_time / 1.0s, result.error().message);
-      longest_stall_ = std::max(longest_stall_, cluster_.get_time() - start_time);
+      const Duration stall = cluster_.get_time() - start_time;
+      if (stall > max_stall_ / 2) spdlog::info("pg {} stalled for {} ms", pg, stall / 1ms);
+      longest_stall_ = std::max(longest_stall_, stall);
     }
     co_await sleep_for(scheduler, cluster_.get_random().draw_log_uniform_duration(50ms, 1s));
   }
