@@ -28,7 +28,8 @@ continuously comes from the simulated process that sent its boot id.
 | P9 | `continuous-member-is-no-seal-quorum` |
 | Final health | `sufficient-racks-are-reported` |
 
-A mutation that lets a removed monitor count toward the majority survived `MonitorMajority.*`, and was not kept.
+A mutation that lets a removed monitor count toward the majority survived `MonitorMajority.*`. `PaxosRemovedProcess`
+now detects it ([TEST-6](bugs/TEST-6.md)).
 
 ## Six configurations in each seed
 

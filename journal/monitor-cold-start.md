@@ -50,9 +50,9 @@ to one monitor (by remainder), and a witness counts only for exactly the generat
 ## Remaining assumptions
 
 - At most a minority of monitor disks is old or empty at one time. Beyond that, a cold start with all
-  monitors present is refused only if a node's report of a later commit arrives first.
+  monitors present may succeed, but no node with a later commit follows it ([MON-1](bugs/MON-1.md)).
 - With an old disk and an absent monitor together, commits that no reporting node saw are lost. None
   of them was acknowledged ([admin-change-durability.md](admin-change-durability.md)).
 - A lost history is shorter than 1,000,000 epochs.
-- `reckon monitor lost` waives absent monitors and absent witnesses, but never a witness that has
-  seen a later commit.
+- `reckon monitor lost --accept-data-loss` waives absent witnesses, but never a witness that has
+  seen a later commit ([MON-7](bugs/MON-7.md)).

@@ -47,8 +47,8 @@ given one generation to two monitors. It now belongs to the id.
 
 ## Remaining assumption
 
-Two disks from before a growth are exposed by the storage nodes of the map on those disks. That fails
-only if most of those nodes have been stopped ever since, and no later node reaches the two monitors.
+Two disks from before a growth are exposed by the storage nodes of the map on those disks. Every node
+that is not lost therefore witnesses the growth to five ([MON-6](bugs/MON-6.md)).
 
 ## A coordinator that has removed itself
 

@@ -1,0 +1,21 @@
+# MON-3: a replaced process leads a cold start
+
+**Found.** By the model tester of the monitors. The old process of a replaced monitor ran again. It counted itself as
+its absent successor, so the cold start seemed complete, needed no witness, and lost a pool or reused an epoch.
+
+**Cause.** A process took its id as proof that it was the member.
+
+**Fix.** A monitor that gets a pre-vote also calls the address that the sender claims (message 711). A process recovers
+or leads a cold start only once it has received such a call for its id's address in its log. A voter stops voting when
+that address changes. The check of return paths is now per id and address, so that the old process cannot get its
+successor refused.
+
+**Rejected.** Comparing the configured address with the log's would stop a monitor whose file spells the address
+differently, and would accept the old process once it gets the new file and listens on a wildcard.
+
+**Elsewhere.** An id that was removed and added at another address takes the same path.
+
+**Cost.** A first attempt can precede the call, and is then repeated within 200 ms. If only monitors of 0.3 answer,
+there is no check.
+
+**Tests.** `PaxosReplacedProcess.*`, and `cold_start_history.pml` without `ADDRESS_CHECK`.
