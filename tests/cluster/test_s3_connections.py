@@ -71,6 +71,14 @@ def test_pipelined_upload_does_not_date_from_the_data_behind_it(cluster, gateway
     assert cluster.get_object("kept") == b"later"
 
 
+def test_chunked_delete_keeps_its_connection(gateway):
+    with connect_to(gateway) as connection:
+        head = format_head(gateway, "DELETE", TARGET, {"Transfer-Encoding": "chunked"})
+        connection.sendall(head + b"0\r\n\r\n")
+        response = read_response(connection)
+    assert (response.status, response.headers["Connection"]) == (204, "keep-alive")
+
+
 def test_write_on_an_open_connection_does_not_replace_a_later_one(cluster, gateway):
     """A proxy keeps its connection open after the client has closed its own."""
     with start_put(gateway, 3 * MIB) as connection:

@@ -78,3 +78,14 @@ def test_listing_uploads_needs_the_right_to_read(cluster, gateway, s3):
     writer = gateway.create_client(create_credentials(cluster, "writer", "--write=default"))
     with expect_error("AccessDenied"):
         writer.list_multipart_uploads(Bucket="default")
+
+
+def test_annotation_is_not_taken_for_the_object(gateway, s3):
+    s3.put_object(Bucket="default", Key="object", Body=b"data")
+    assert gateway.send_signed_request("GET", f"{TARGET}?annotation=").status == 501
+
+
+def test_query_checksum_is_verified_unless_it_is_that_of_no_content(gateway):
+    for checksum, status in (("AAAAAA", 200), ("AAAAAQ", 400)):
+        query = f"x-amz-checksum-crc32={checksum}%3D%3D&x-amz-sdk-checksum-algorithm=CRC32"
+        assert gateway.send_signed_request("PUT", f"{TARGET}?{query}", b"data").status == status

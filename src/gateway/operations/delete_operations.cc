@@ -35,8 +35,14 @@ Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
 }  // namespace
 
 ResponseTask handle_delete_object(const S3Request& request) {
-  RECKON_CO_RETURN_IF_ERROR(
-      co_await delete_object(request, request.path, request.http.headers.find_value("if-match")));
+  const S3Result<void> result =
+      co_await delete_object(request, request.path, request.http.headers.find_value("if-match"));
+  // An unread last chunk would end the connection, and with it the uploads pipelined behind it.
+  if (!request.http.body_size) {
+    request.body.limit_piece_size(kKiB);
+    std::ignore = co_await request.body.read_piece();
+  }
+  RECKON_CO_RETURN_IF_ERROR(result);
   co_return HttpResponse{.status = 204};
 }
 

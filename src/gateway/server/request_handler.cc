@@ -47,7 +47,13 @@ Resource get_resource(const ObjectPath& path) {
 
 // Some SDKs move the x-amz-* headers into the query of a presigned URL.
 void copy_parameters_to_headers(HttpRequest& http) {
+  // The AWS SDK for JavaScript presigns every upload with the checksum of an empty body.
+  const bool has_placeholder = http.target.query.get_value("x-amz-checksum-crc32") == "AAAAAA==";
   for (const auto& [name, value] : http.target.query) {
+    if (has_placeholder &&
+        (name == "x-amz-checksum-crc32" || name == "x-amz-sdk-checksum-algorithm")) {
+      continue;
+    }
     std::string header_name = to_lower_case(name);
     if (header_name.starts_with("x-amz-") && std::ranges::count(kSignatureParameters, name) == 0 &&
         !http.headers.contains(header_name)) {

@@ -20,9 +20,9 @@ const Patterns kResponseHeaders{"x-amz-tagging-count", "x-amz-missing-meta", "x-
 const Patterns kCommonParameters{"x-id", "X-Amz-*", "x-amz-*"};
 
 // A read accepts any other parameter, because CDNs and players add their own.
-const Patterns kUnsupportedReadParameters{"acl",       "attributes", "legal-hold", "restore",
-                                          "retention", "select",     "tagging",    "torrent",
-                                          "uploadId",  "uploads"};
+const Patterns kUnsupportedReadParameters{"acl",     "annotation", "attributes", "legal-hold",
+                                          "restore", "retention",  "select",     "tagging",
+                                          "torrent", "uploadId",   "uploads"};
 
 const Patterns kReadHeaders{"if-*", "x-amz-checksum-mode"};
 const Patterns kWriteConditions{"if-match", "if-none-match"};
