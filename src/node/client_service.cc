@@ -49,7 +49,8 @@ void add_version_age(ReadResult& result, const Replica* replica, const PgOptions
 
 }  // namespace
 
-void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done) {
+void ClientService::execute_request(const PoolInfo& pool, const AccessKey& /*key*/,
+                                    ReadRequest& request, auto on_done) {
   const PgId pg = get_pg(pool, get_key_hash(request.key));
   pg_host_->read_object(pg, std::move(request.key), request.range,
                         [this, pg, is_for_fence = request.is_for_fence,
@@ -61,19 +62,30 @@ void ClientService::execute_request(const PoolInfo& pool, ReadRequest& request, 
                                             std::move(object->data)};
                           if (is_for_fence) {
                             add_version_age(result, pg_host_->find_replica(pg), options_.pg);
-                            result.stamp = {maps_.get_boot_id(), scheduler_.get_time()};
+                            if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
+                            result.stamp = {*clock_id_, scheduler_.get_time()};
                           }
                           on_done(std::move(result));
                         });
 }
 
-void ClientService::execute_request(const PoolInfo& pool, MutateRequest& request, auto on_done) {
+void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
+                                    MutateRequest& request, auto on_done) {
   const PgId pg = get_pg(pool, get_key_hash(request.mutation.object.key));
   statistics_.mutations.data_bytes += request.mutation.object.data.size();
+  // The responder in `on_done` owns `key`. Only a fenced mutation makes an S3 write visible.
+  auto check_access = [this, &key, pool_name = pool.name,
+                       user_name = request.mutation.fence ? request.header.user_name
+                                                          : ""]() -> Result<void> {
+    RECKON_RETURN_IF_ERROR(check_key_rights(key, pool_name, PoolAccess::Write));
+    return check_gateway_user(user_name, pool_name);
+  };
+  if (const Result<void> access = check_access(); !access) return on_done(forward_error(access));
   pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done));
 }
 
-void ClientService::execute_request(const PoolInfo& /*pool*/, ListRequest& request, auto on_done) {
+void ClientService::execute_request(const PoolInfo& /*pool*/, const AccessKey& /*key*/,
+                                    ListRequest& request, auto on_done) {
   pg_host_->list_keys(std::move(request), std::move(on_done));
 }
 
@@ -133,7 +145,7 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
       &request_class == &bulk_mutations_) {
     return schedule_request(request_class, std::move(request), key, trace, std::move(on_done));
   }
-  execute_request(**pool, request, std::move(on_done));
+  execute_request(**pool, key, request, std::move(on_done));
 }
 
 template <typename Request, typename Function>
@@ -167,7 +179,7 @@ void ClientService::schedule_request(RequestClass& request_class, Request reques
     const Result<const PoolInfo*> pool =
         authorize_request(request.header.map_stamp, request.pool, key, request_class.access);
     if (!pool) return finish(forward_error(pool));
-    execute_request(**pool, request, std::move(finish));
+    execute_request(**pool, key, request, std::move(finish));
   };
   request_class.scheduler.submit_request(key_name, size_bytes, deadline, std::move(start));
 }
@@ -211,10 +223,11 @@ void ClientService::register_request(Messenger& messenger) {
 
 ClientService::ClientService(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
                              MapFollower& maps, const ClusterClock& clock,
-                             RequestTracker::IpLookup find_ip)
+                             const AccessKeyTable& keys, RequestTracker::IpLookup find_ip)
     : options_(options),
       scheduler_(scheduler),
       maps_(maps),
+      keys_(keys),
       headers_(options.map_resend_interval, scheduler, maps, clock),
       tracker_(options, scheduler, messenger, maps, std::move(find_ip)),
       reads_{PoolAccess::Read, AdmissionCounter(options.read_limits), statistics_.reads,
@@ -268,11 +281,29 @@ Result<const PoolInfo*> ClientService::authorize_request(MapStamp stamp, PoolId 
     return make_error(ErrorCode::PoolNotFound, "pool id {} does not exist at epoch {}", pool_id,
                       maps_.get_epoch());
   }
-  if (!key.has_pool_access(pool->name, access)) {
-    return make_error(ErrorCode::AccessDenied, "key {:?} may not {} pool {:?}", key.name,
-                      access == PoolAccess::Read ? "read" : "write", pool->name);
-  }
+  RECKON_RETURN_IF_ERROR(check_key_rights(key, pool->name, access));
   return pool;
+}
+
+Result<void> ClientService::check_key_rights(const AccessKey& key, const std::string& pool_name,
+                                             PoolAccess access) const {
+  const std::shared_ptr<const AccessKey> current = keys_.find_key(key.name);
+  if (current && current->secret == key.secret && current->has_pool_access(pool_name, access)) {
+    return {};
+  }
+  return make_error(ErrorCode::AccessDenied, "key {:?} may not {} pool {:?}", key.name,
+                    access == PoolAccess::Read ? "read" : "write", pool_name);
+}
+
+// The error is not AccessDenied, because a gateway can learn of a new key before this node.
+Result<void> ClientService::check_gateway_user(const std::string& user_name,
+                                               const std::string& pool_name) const {
+  if (user_name.empty()) return {};
+  const std::shared_ptr<const AccessKey> user = keys_.find_key(user_name);
+  if (user && user->has_pool_access(pool_name, PoolAccess::Write)) return {};
+  return make_error(ErrorCode::Unavailable,
+                    "storage node {} has no key {:?} that may write pool {:?}", options_.node_id,
+                    user_name, pool_name);
 }
 
 tl::unexpected<Error> ClientService::make_overload_error(const AdmissionCounter& admission) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/access_key_table.h"
 #include "node/client_statistics.h"
 #include "node/reply_header_builder.h"
 #include "node/request_tracker.h"
@@ -15,7 +16,8 @@ namespace reckon {
 class ClientService {
  public:
   ClientService(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
-                MapFollower& maps, const ClusterClock& clock, RequestTracker::IpLookup find_ip);
+                MapFollower& maps, const ClusterClock& clock, const AccessKeyTable& keys,
+                RequestTracker::IpLookup find_ip);
 
   // Call this when the first map is applied. `pg_host` is destroyed before this object.
   void attach_pg_host(PgHost& pg_host) { pg_host_ = &pg_host; }
@@ -60,14 +62,21 @@ class ClientService {
                         RequestTracker::TraceHandle trace, Function on_done);
 
   // Each consumes `request` and calls `on_done` once, with the Result of the reply's body.
-  void execute_request(const PoolInfo& pool, ReadRequest& request, auto on_done);
-  void execute_request(const PoolInfo& pool, MutateRequest& request, auto on_done);
-  void execute_request(const PoolInfo& pool, ListRequest& request, auto on_done);
+  void execute_request(const PoolInfo& pool, const AccessKey& key, ReadRequest& request,
+                       auto on_done);
+  void execute_request(const PoolInfo& pool, const AccessKey& key, MutateRequest& request,
+                       auto on_done);
+  void execute_request(const PoolInfo& pool, const AccessKey& key, ListRequest& request,
+                       auto on_done);
 
   void handle_get_map(const GetMapRequest& request, const Responder<ReplyHeader>& responder);
   Result<void> check_client_stamp(MapStamp stamp) const;
   Result<const PoolInfo*> authorize_request(MapStamp stamp, PoolId pool_id, const AccessKey& key,
                                             PoolAccess access) const;
+  // `key` authenticated the request, and may have been changed or revoked since.
+  Result<void> check_key_rights(const AccessKey& key, const std::string& pool_name,
+                                PoolAccess access) const;
+  Result<void> check_gateway_user(const std::string& user_name, const std::string& pool_name) const;
   tl::unexpected<Error> make_overload_error(const AdmissionCounter& admission) const;
   tl::unexpected<Error> make_expiry_error(Duration queue_delay) const;
   tl::unexpected<Error> make_behind_error(Epoch request_epoch) const;
@@ -76,7 +85,10 @@ class ClientService {
   const NodeOptions& options_;
   Scheduler& scheduler_;
   MapFollower& maps_;
+  const AccessKeyTable& keys_;
   PgHost* pg_host_ = nullptr;
+  // For ReadStamp. It is random, because the boot ids of the monitors recur on other nodes.
+  std::optional<BootId> clock_id_;
   ReplyHeaderBuilder headers_;
   ClientStatistics statistics_;
   RequestTracker tracker_;

@@ -23,7 +23,7 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
       monitors_(options_, store.get_store_id(), scheduler, messenger_, witness_),
       maps_(options_, scheduler, messenger_),
       heartbeats_(options_, scheduler, messenger_, monitors_, maps_, *this),
-      clients_(options_, scheduler, messenger_, maps_, clock_,
+      clients_(options_, scheduler, messenger_, maps_, clock_, keys_,
                [this](ConnectionId connection) { return datagrams_.find_peer_ip(connection); }) {
   clock_.advance_time(store.get_request_floor() + kRequestLifetime);
   maps_.add_listener([this](const MapPointer& map) { handle_map(map); });

@@ -3,6 +3,7 @@
 #include "client/pool_name.h"
 #include "protocol/link_messages.h"
 #include "simulation/scenarios/gateway_scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation::gateway_tests {
 namespace {
@@ -19,6 +20,8 @@ class OverlappingWrites : public StreamingUploads {
     });
     const Future<S3Reply> reply = gateways.front().send_call(call);
     wait_until([&] { return network.get_held_frame_count() > 0; });
+    // A large put sends its marker before that read is answered.
+    cluster.run_for(10ms);
     return reply;
   }
 
@@ -95,6 +98,25 @@ TEST_F(OverlappingWrites, PutIsNotOrderedBeforeAConditionalOne) {
   EXPECT_EQ(read_object(), "earlier");
 }
 
+TEST_F(OverlappingWrites, ReadsOfTwoMembersAreNotOrdered) {
+  SimulatedProcess& client =
+      cluster.add_machine("reader").start_process(make_test_key(Role::Client));
+  const auto read_stamp = [&](const SimulatedNode& node) {
+    const ReadRequest request{{cluster.get_latest_map()->get_stamp()},
+                              pg.pool,
+                              make_object_key("object"),
+                              {},
+                              /*is_for_fence=*/true};
+    return cluster.wait_for(client.get_messenger().call(node.get_destination(), request, {30s}))
+        .value()
+        .body.stamp.value();
+  };
+  const ReadStamp first = read_stamp(a);
+  const ReadStamp other = read_stamp(b);
+  EXPECT_FALSE(first.is_after(other) || other.is_after(first));
+  EXPECT_TRUE(read_stamp(a).is_after(first));
+}
+
 TEST_F(OverlappingWrites, SlowPutIsRefusedAfterALaterChangeOfTheAcl) {
   expect_success(kPut);
   const Future<S3Reply> reply =
@@ -118,6 +140,14 @@ TEST_F(OverlappingWrites, PutThatWaitedInAPausedGatewayReplacesOnlyAnOlderVersio
   call.stream = {2, 2s, 2s};
   EXPECT_EQ(send_upload(call), "");
   EXPECT_EQ(read_object(), "earlier");
+}
+
+TEST_F(OverlappingWrites, PutThatWaitedOnlyBrieflyDoesNotReplaceALaterOne) {
+  expect_success(kPut);
+  S3Call call = earlier_put;
+  call.stream = {1, 200ms, 200ms};
+  send_upload(call);
+  expect_known_bug("S3-4", [&] { EXPECT_EQ(read_object(), "later"); });
 }
 
 TEST_F(OverlappingWrites, ClosedStreamingUploadObeysItsCondition) {
@@ -248,13 +278,15 @@ TEST_F(PinnedNames, StayPinnedWhileTheClientFetchesItsFirstMap) {
   EXPECT_FALSE(cluster.wait_for(read));
 }
 
-using ObjectTimes = Scenario;
-
-TEST_F(ObjectTimes, IncreaseAfterAPrimaryWithAFastClockStops) {
-  const auto get_modified_time = [&] {
+class ObjectTimes : public Scenario {
+ protected:
+  WallTime get_modified_time() {
     cluster.run_for(3s);
     return b.get_store()->find_object(pg, make_object_key("key")).modified_time;
-  };
+  }
+};
+
+TEST_F(ObjectTimes, IncreaseAfterAPrimaryWithAFastClockStops) {
   a.get_machine().get_clock().step_wall_time(2min);
   put_value(a, "key", "first");
   const WallTime first_time = get_modified_time();
@@ -269,6 +301,21 @@ TEST_F(ObjectTimes, IncreaseAfterAPrimaryWithAFastClockStops) {
   const Duration increase = get_modified_time() - second_time;
   EXPECT_GE(increase, 1s);
   EXPECT_LE(increase, cluster.get_time() - start_time);
+}
+
+TEST_F(ObjectTimes, IncreaseOnAPrimaryThatLacksThePreviousVersion) {
+  a.crash();
+  wait_for_activation({b, c, d});
+  b.get_machine().get_clock().step_wall_time(2min);
+  put_value(b, "key", "first");
+  const WallTime first_time = get_modified_time();
+  holds.hold_messages<CopyRequest>();
+  a.start();
+  wait_for_activation({a, b, c});
+  put_value(a, "key", "second");
+  const WallTime second_time = get_modified_time();
+  ASSERT_NE(second_time, first_time);
+  expect_known_bug("S3-6", [&] { EXPECT_GT(second_time, first_time); });
 }
 
 }  // namespace
