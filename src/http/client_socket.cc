@@ -1,7 +1,7 @@
 #include "http/client_socket.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -16,15 +16,20 @@ namespace reckon {
 namespace {
 
 constexpr uint64_t kMinSizePerTimeout = 64 * kKiB;
+constexpr Duration kMinPauseDuration = 20ms;
+
+tcp_info read_tcp_info(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
 
 // Returns the time of an event for which TCP_INFO has the age `age_ms`.
 MonotonicTime get_tcp_event_time(const EventLoop& loop, const FileDescriptor& socket,
                                  uint32_t tcp_info::* age_ms) {
   const MonotonicTime time = loop.get_time();
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return time - std::chrono::milliseconds(info.*age_ms);
+  return time - std::chrono::milliseconds(read_tcp_info(socket).*age_ms);
 }
 
 // `queue` is FIONREAD for the unread input, or TIOCOUTQ for the unacknowledged output.
@@ -159,6 +164,13 @@ void ClientSocket::record_new_input() {
   if (std::exchange(is_input_empty_, false) && poll_clock_ != nullptr) {
     empty_time_ = std::max(empty_time_, poll_clock_->get_poll_time());
   }
+  // After a pause that bound is old. The kernel has the time of only the last segment.
+  const std::optional<uint32_t> segment_count = std::exchange(empty_segment_count_, std::nullopt);
+  const MonotonicTime time = loop_.get_time();
+  if (!segment_count || time - empty_time_ < kMinPauseDuration) return;
+  if (const tcp_info info = read_tcp_info(socket_); info.tcpi_data_segs_in == *segment_count + 1) {
+    empty_time_ = time - std::chrono::milliseconds(info.tcpi_last_data_recv);
+  }
 }
 
 void ClientSocket::restart_timeout() {
@@ -191,9 +203,13 @@ ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
 
 ClientSocket::Progress ClientSocket::try_write(std::string_view data) {
   // Otherwise the client's answer to this data could seem as old as its previous request.
-  if (!is_input_empty_) {
+  if (!empty_segment_count_) {
     const MonotonicTime time = loop_.get_time();
-    if (!has_unread_input()) record_empty_input(time);
+    const uint32_t segment_count = read_tcp_info(socket_).tcpi_data_segs_in;
+    if (!has_unread_input()) {
+      record_empty_input(time);
+      empty_segment_count_ = segment_count;
+    }
   }
   return record_progress(tls_ ? SSL_write(tls_.get(), data.data(), data.size())
                               : ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL),

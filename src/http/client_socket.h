@@ -83,6 +83,8 @@ class ClientSocket {
   MonotonicTime empty_time_;
   // Neither an event nor a read has shown input since `empty_time_`.
   bool is_input_empty_ = false;
+  // The number of data segments that had arrived before the unread input, if it is known.
+  std::optional<uint32_t> empty_segment_count_;
   MonotonicTime min_arrival_time_;
 
   const Duration timeout_;

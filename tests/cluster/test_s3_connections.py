@@ -12,6 +12,7 @@ from http.client import HTTPResponse, IncompleteRead
 import pytest
 
 from harness.gateway import Gateway, get_error_code
+from harness.known_bugs import check_promise, mark_known_bug
 from harness.processes import RECKON, TIMEOUT_S, run_command, wait_until
 from test_s3_http import MIB, TARGET, connect_to, format_head, read_response, start_put
 
@@ -48,13 +49,35 @@ def start_download(gateway, head):
         return response
 
 
-def test_pipelined_upload_does_not_date_from_the_data_behind_it(cluster, gateway, s3):
+@pytest.fixture
+def format_upload(cluster):
+    """Returns a function that formats a streaming upload of a key."""
     token = cluster.run_cli("gateway", "token", "default/", "--write").stdout.decode().strip()
+    return lambda key: (
+        f"PUT /default/{key} HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer {token}\r\n"
+        "Transfer-Encoding: chunked\r\n\r\n6\r\nupload\r\n0\r\n\r\n").encode()
 
-    def format_upload(key):
-        return (f"PUT /default/{key} HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer {token}\r\n"
-                "Transfer-Encoding: chunked\r\n\r\n6\r\nupload\r\n0\r\n\r\n").encode()
 
+@pytest.mark.parametrize("split_index", [0, pytest.param(1, marks=mark_known_bug("S3-2"))])
+def test_pause_cancels_no_upload_of_an_unchanged_key(cluster, gateway, format_upload, split_index):
+    upload = format_upload("object")
+    with connect_to(gateway) as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.sendall(upload)
+        assert read_response(connection).status == 200
+        with pause_gateway(gateway):
+            cluster.run_cli("put", "default/object", "-", stdin=b"earlier")
+            time.sleep(1)
+            connection.sendall(upload[:split_index])
+            connection.sendall(upload[split_index:])
+            connection.close()
+    count_name = 'request_duration_seconds_count{operation="PutObject"}'
+    wait_until(lambda: gateway.read_metric(count_name) == 2, "the second upload")
+    with check_promise():
+        assert cluster.get_object("object") == b"upload"
+
+
+def test_pipelined_upload_does_not_date_from_the_data_behind_it(cluster, gateway, format_upload):
     with connect_to(gateway) as connection:
         connection.sendall(format_upload("first"))
         assert read_response(connection).status == 200

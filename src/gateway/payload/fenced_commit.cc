@@ -125,9 +125,7 @@ Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation m
     }
 
     const Result<MutationResult> result = co_await send_mutation(mutation, is_edit);
-    may_hold_reservation_ &= result && result->conflict;
     RECKON_CO_RETURN_IF_ERROR(result);
-    if (result->outcome == MutationOutcome::Applied) order_.record_commit(result->sequence);
     if (result->outcome != MutationOutcome::ConditionFailed) co_return result;
     record_conflict(*result);
     if (has_version_condition(mutation)) co_return result;
@@ -145,10 +143,17 @@ Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation, bool
   // The first conflict of a plain write usually shows that it is overwritten.
   const bool will_retry =
       is_edit || (is_unconditional && (conflict_sequence_ != 0 || !is_plain_write(mutation)));
-  mutation.fence = order_.make_fence(is_unconditional, will_retry);
+  const UploadHistory::Writer writer = order_.describe_writer(*current_, is_unconditional);
+  mutation.fence = order_.make_fence(writer, is_unconditional, will_retry);
   may_hold_reservation_ = mutation.fence->reserves_key;
   if (!has_version_condition(mutation)) mutation.conditions.push_back(make_condition(*current_));
-  co_return co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
+  const Result<MutationResult> result =
+      co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
+  may_hold_reservation_ &= result && result->conflict;
+  if (result && result->outcome == MutationOutcome::Applied) {
+    order_.record_commit(result->sequence, writer);
+  }
+  co_return result;
 }
 
 Task<Result<ObservedVersion>> FencedCommit::read_version(std::string key) const {

@@ -18,8 +18,9 @@ class UploadHistory {
   using VersionId = std::pair<size_t, Sequence>;
 
   struct Writer {
-    uint64_t connection_id = 0;
-    // The request had arrived by this time.
+    // Absent if the version may keep data of a later request.
+    std::optional<uint64_t> connection_id;
+    // The request, and any whose data the version keeps, had arrived by this time.
     MonotonicTime arrival_time;
     // It was a streaming upload, and the client had closed the connection before the response.
     bool was_closed = false;

@@ -15,6 +15,10 @@ constexpr Duration kArrivalTolerance = 500ms;
 // Applies instead if the pg has peered since that write, because its age is then unknown.
 constexpr Duration kArrivalToleranceAfterPeering = 10s;
 
+Duration subtract_drift_margin(Duration duration) {
+  return duration - (add_drift_margin(duration) - duration);
+}
+
 bool is_streaming_request(const S3Request& request) {
   const FieldList& headers = request.http.headers;
   return !request.http.body_size && !headers.contains("expect") &&
@@ -87,7 +91,7 @@ bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_clo
 
   if (const auto writer = request_.services.shared.uploads.find_writer(make_version_id(sequence))) {
     // ffmpeg can send a playlist before its previous one has committed.
-    if (is_streaming_upload_ && writer->connection_id == http.connection_id) return true;
+    if (writer->connection_id == http.connection_id) return true;
     const Duration interval = max_start_time - writer->arrival_time;
     if (interval > kInputTimeError) return true;
     // The ids are in the order in which the connections were accepted.
@@ -110,11 +114,26 @@ bool WriteOrder::is_overwritten(const ObservedVersion& current) const {
          (conflict.overwrite_stamp && conflict.overwrite_stamp->is_after(*initial_version_->stamp));
 }
 
-WriteFence WriteOrder::make_fence(bool is_unconditional, bool will_retry) const {
+UploadHistory::Writer WriteOrder::describe_writer(const ObservedVersion& current,
+                                                  bool is_unconditional) const {
+  if (is_unconditional || can_replace_version(current, /*is_closed=*/true)) {
+    return {request_.http.connection_id, max_arrival_time_};
+  }
+  // A change of tags, for example, keeps the content of a write that may have begun after it.
+  const auto previous =
+      request_.services.shared.uploads.find_writer(make_version_id(current.info.sequence));
+  const MonotonicTime start_time =
+      previous ? previous->arrival_time
+               : current.reply_time - subtract_drift_margin(current.min_age);
+  return {std::nullopt, std::max(max_arrival_time_, start_time)};
+}
+
+WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_unconditional,
+                                  bool will_retry) const {
   const MonotonicTime time = request_.services.loop.get_time();
   const MonotonicTime max_start_time = request_.http.arrival_time + kArrivalTolerance;
-  const Duration age = std::min(time - max_arrival_time_, WriteFence::kMaxRequestAge);
-  WriteFence fence{.request_age = age - (add_drift_margin(age) - age),
+  const Duration age = std::min(time - writer.arrival_time, WriteFence::kMaxRequestAge);
+  WriteFence fence{.request_age = subtract_drift_margin(age),
                    .is_unconditional = is_unconditional,
                    .reserves_key = will_retry && time < max_start_time};
   if (!is_streaming_upload_ && initial_version_ && initial_version_->reply_time < max_start_time) {
@@ -123,11 +142,10 @@ WriteFence WriteOrder::make_fence(bool is_unconditional, bool will_retry) const 
   return fence;
 }
 
-void WriteOrder::record_commit(Sequence sequence) const {
-  const HttpRequest& http = request_.http;
-  request_.services.shared.uploads.add_writer(
-      make_version_id(sequence),
-      {http.connection_id, max_arrival_time_, is_streaming_upload_ && http.is_connection_closed()});
+void WriteOrder::record_commit(Sequence sequence, UploadHistory::Writer writer) const {
+  writer.was_closed =
+      writer.connection_id && is_streaming_upload_ && request_.http.is_connection_closed();
+  request_.services.shared.uploads.add_writer(make_version_id(sequence), writer);
 }
 
 UploadHistory::VersionId WriteOrder::make_version_id(Sequence sequence) const {

@@ -34,9 +34,13 @@ class WriteOrder {
   // committed since the first read, so that it needs no effect.
   bool is_overwritten(const ObservedVersion& current) const;
 
+  // Describes a commit that replaces `current`.
+  UploadHistory::Writer describe_writer(const ObservedVersion& current,
+                                        bool is_unconditional) const;
   // `will_retry` is whether a conflict leads to another attempt.
-  WriteFence make_fence(bool is_unconditional, bool will_retry) const;
-  void record_commit(Sequence sequence) const;
+  WriteFence make_fence(const UploadHistory::Writer& writer, bool is_unconditional,
+                        bool will_retry) const;
+  void record_commit(Sequence sequence, UploadHistory::Writer writer) const;
 
  private:
   Task<Result<ObservedVersion>> read_initial_version();

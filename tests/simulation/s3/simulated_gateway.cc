@@ -82,6 +82,7 @@ HttpRequest make_streaming_request(const S3Call& call, const Scheduler& schedule
                       .arrival_time = scheduler.get_time() - start_delay,
                       .get_last_input_time = [end_time] { return end_time; }};
   for (const auto& [name, value] : call.headers) request.headers.add_field(name, value);
+  for (const auto& [name, value] : call.query) request.target.query.add_field(name, value);
   const gateway::ScopedToken token{
       key.name, {"default", true, true}, "", scheduler.get_wall_time() + 1h};
   request.headers.add_field("authorization",
@@ -124,6 +125,7 @@ class SimulatedGateway::Server {
     TextSource body(process_, call);
     HttpRequest request = call.stream ? make_streaming_request(call, process_)
                                       : make_signed_request(std::move(call), process_);
+    if (request.body_size) request.connection_id = --last_connection_id_;
     gateway::RequestContext context;
     const auto response = co_await gateway::handle_request(services_, request, body, context);
     if (!response) co_return make_error_reply(response.error());
@@ -144,6 +146,8 @@ class SimulatedGateway::Server {
   gateway::DirectoryPoller poller_;
   gateway::Services services_{shared_, process_, client_, leader_,
                               [this](Callback<> callback) { process_.defer(std::move(callback)); }};
+  // Each signed call has its own connection, whose id no streaming call uses.
+  uint64_t last_connection_id_ = std::numeric_limits<uint64_t>::max();
   TaskScope tasks_;
 };
 

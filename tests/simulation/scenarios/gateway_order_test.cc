@@ -150,6 +150,28 @@ TEST_F(OverlappingWrites, PutThatWaitedOnlyBrieflyDoesNotReplaceALaterOne) {
   expect_known_bug("S3-4", [&] { EXPECT_EQ(read_object(), "later"); });
 }
 
+TEST_F(OverlappingWrites, EditDoesNotHideALaterPutFromAClosedUpload) {
+  for (const uint64_t connection_id : {1, 2}) {
+    expect_success(kPut);
+    EXPECT_EQ(send_upload({.method = "DELETE",
+                           .path = kPath,
+                           .query = {{"tagging", ""}},
+                           .stream = {{1, 300ms, 300ms}}}),
+              "");
+    EXPECT_EQ(send_upload(make_upload("abandoned", {connection_id, 150ms, 150ms})),
+              "ServiceUnavailable");
+    EXPECT_EQ(read_object(), "later");
+  }
+}
+
+TEST_F(OverlappingWrites, PipelinedPutReplacesItsPredecessor) {
+  S3Call call = earlier_put;
+  call.headers["expect"] = "100-continue";
+  // The backlog of the connection is old, and its last input is new.
+  call.stream = {1, 2s};
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(send_upload(call), "");
+}
+
 TEST_F(OverlappingWrites, ClosedStreamingUploadObeysItsCondition) {
   const std::string etag = expect_success(kPut).etag;
   for (const uint64_t connection_id : {1, 2}) {
