@@ -27,6 +27,10 @@ std::vector<std::string> list_warnings(const RebuildSummary& summary) {
         "any lifecycle rules of these buckets are disabled until they are put again: {}",
         format_list(summary.lifecycle_pools)));
   }
+  for (const PoolInfo& pool : summary.inferred_pools) {
+    warnings.push_back(fmt::format("no map has the settings of pool {:?}; it now has {} replicas",
+                                   pool.name, pool.replica_count));
+  }
   if (!summary.incomplete_pgs.empty()) {
     warnings.push_back(fmt::format("{} pgs have lost writes, and refuse the reads that need them",
                                    summary.incomplete_pgs.size()));
@@ -109,7 +113,7 @@ void add_monitor_recover_commands(Command root) {
                   "Keep or restore the admin key of this file; other keys are suspended")
       .set_value_name("FILE");
   command.add_flag("--accept-data-loss", arguments.options.accepts_data_loss,
-                   "Continue although some writes were only on the lost nodes");
+                   "Continue although some writes may be only on lost nodes or in quarantines");
   command.add_flag("--dry-run", arguments.options.is_dry_run, "Report without changing anything");
   command.add_duration_option("--timeout", arguments.options.timeout,
                               "How long to wait for the storage nodes");

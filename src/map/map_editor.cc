@@ -165,7 +165,7 @@ MapDelta MapEditor::build_delta() const {
   return delta;
 }
 
-MapDelta MapEditor::build_epoch_jump(uint64_t epoch_count) const {
+MapDelta MapEditor::build_epoch_jump(uint64_t epoch_count, uint32_t pool_id_count) const {
   MapDelta delta = make_full_delta(*build_map());
   // The skipped epochs may have assigned pool ids.
   MapSettings& settings = *delta.settings;
@@ -173,7 +173,7 @@ MapDelta MapEditor::build_epoch_jump(uint64_t epoch_count) const {
   const bool extends_range =
       !skipped_ids.empty() && skipped_ids.rbegin()->second == settings.next_pool_id;
   const PoolId first_id = extends_range ? skipped_ids.rbegin()->first : settings.next_pool_id;
-  settings.next_pool_id.value += kMaxPoolCount;
+  settings.next_pool_id.value += pool_id_count;
   skipped_ids[first_id] = settings.next_pool_id;
   delta.stamp = {.epoch = {base_->get_epoch().value + epoch_count}};
   // Each monitor computes this hash when it applies the log, so it must not depend on the release.

@@ -44,8 +44,9 @@ class MapEditor {
   MapDelta build_delta() const;
 
   // As build_delta(), but the result is a full map whose epoch is `epoch_count` above the base's.
-  // It also replaces any map in between, which monitors that lost state may have published.
-  MapDelta build_epoch_jump(uint64_t epoch_count) const;
+  // It also replaces any map in between, which monitors that lost state may have published, and
+  // skips `pool_id_count` pool ids.
+  MapDelta build_epoch_jump(uint64_t epoch_count, uint32_t pool_id_count = kMaxPoolCount) const;
 
   // Returns the map that build_delta() leads to, for a preview.
   MapPointer build_map() const;

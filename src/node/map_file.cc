@@ -14,7 +14,9 @@ namespace reckon {
 namespace {
 
 constexpr const char* kFileName = "cluster-map";
+constexpr const char* kSpareFileName = "cluster-map-spare";
 constexpr uint32_t kFormatVersion = 2;
+constexpr Duration kWriteRetryInterval = 1s;
 
 struct FileContents {
   uint64_t rebuild_number = 0;
@@ -29,9 +31,9 @@ uint64_t compute_fingerprint(const ClusterMap& map) {
                               XXH3_64bits(settings.data(), settings.size()));
 }
 
-Result<FileContents> read_contents(FileSystem& file_system) {
-  const Result<Bytes> body = salvage_file(file_system, kFileName).and_then([](Bytes record) {
-    return take_checksummed_record(record, kFormatVersion, kFileName);
+Result<FileContents> read_map_file(FileSystem& file_system, const char* name) {
+  const Result<Bytes> body = salvage_file(file_system, name).and_then([&](Bytes record) {
+    return take_checksummed_record(record, kFormatVersion, name);
   });
   if (has_error_code(body, ErrorCode::NotFound) || has_error_code(body, ErrorCode::Corrupt)) {
     return FileContents{};
@@ -40,10 +42,40 @@ Result<FileContents> read_contents(FileSystem& file_system) {
   return decode_stored<FileContents>(*body);
 }
 
+// Returns the newer of the two files.
+Result<FileContents> read_contents(FileSystem& file_system) {
+  FileContents newest;
+  std::pair<Epoch, uint64_t> newest_version;
+  for (const char* const name : {kSpareFileName, kFileName}) {
+    Result<FileContents> contents = read_map_file(file_system, name);
+    RECKON_RETURN_IF_ERROR(contents);
+    const Result<MapPointer> map = apply_map_update(nullptr, contents->map);
+    RECKON_RETURN_IF_ERROR(map);
+    const std::pair version(*map ? (*map)->get_epoch() : Epoch{}, contents->rebuild_number);
+    if (version < newest_version) continue;
+    newest_version = version;
+    newest = std::move(*contents);
+  }
+  return newest;
+}
+
 Result<void> write_contents(FileSystem& file_system, const FileContents& contents) {
-  return replace_file(
-      file_system, kFileName,
-      make_checksummed_record(kFormatVersion, encode_stored(contents).view()).view());
+  const Bytes record = make_checksummed_record(kFormatVersion, encode_stored(contents).view());
+  Result<void> result = replace_file(file_system, kFileName, record.view());
+  if (!result && result.error().code != ErrorCode::NoSpace) return result;
+
+  const auto spare = file_system.open_file(kSpareFileName, OpenMode::CreateIfAbsent);
+  RECKON_RETURN_IF_ERROR(spare);
+  if (result) {
+    // A map can double before it needs another block.
+    const uint64_t min_size = round_up_to_sector(2 * record.size()) + File::kSectorSize;
+    const Result<uint64_t> size = (*spare)->get_size();
+    RECKON_RETURN_IF_ERROR(size);
+    return *size < min_size ? (*spare)->resize(min_size) : result;
+  }
+  RECKON_RETURN_IF_ERROR((*spare)->write(0, record.view()));
+  RECKON_RETURN_IF_ERROR((*spare)->sync());
+  return file_system.sync_directory();
 }
 
 }  // namespace
@@ -98,7 +130,10 @@ Task<void> MapFile::write_changed_maps() {
       RECKON_COUNT_EVENT("node_map_saved");
       saved_fingerprint_ = contents.fingerprint;
     } else if (written.error().code == ErrorCode::NoSpace) {
-      spdlog::warn("cannot write file \"{}\": {}", kFileName, written.error().message);
+      if (written_change_count_ < change_count) {
+        spdlog::warn("cannot write file \"{}\": {}", kFileName, written.error().message);
+      }
+      retry_timer_.start(kWriteRetryInterval, [this] { save_map(MapPointer(map_)); });
     } else {
       co_return scheduler_.stop_with_error(written.error());
     }

@@ -9,7 +9,8 @@ namespace reckon {
 // The file "cluster-map", from which a rebuild learns of pools and nodes that no surviving monitor
 // knows. It is replaced when the map's settings or topology change, but not when liveness does.
 //
-// A full disk postpones a write until the next epoch. Any other failure stops the process.
+// On a full disk the map goes into the preallocated file "cluster-map-spare". If it does not fit,
+// the write is repeated periodically. Any other failure stops the process.
 class MapFile {
  public:
   MapFile(Scheduler& scheduler, FileSystem& file_system)
@@ -44,6 +45,7 @@ class MapFile {
   uint64_t written_change_count_ = 0;
   std::vector<Callback<>> write_waiters_;
   TaskScope write_task_;
+  Timer retry_timer_{scheduler_};
 };
 
 }  // namespace reckon

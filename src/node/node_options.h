@@ -20,6 +20,8 @@ struct NodeOptions {
   // The name of the access key that the transport presents.
   std::string key_name;
   MountPoint mount_point;
+  // See StoreReport.
+  bool has_quarantine = false;
   // 16.16 fixed point. It applies only when the node first joins the cluster.
   uint32_t weight = kUnitWeight;
   // Used until the node has joined; the map then supplies them.

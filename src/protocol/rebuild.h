@@ -45,6 +45,16 @@ struct ReplicaSummary {
   ActivationEnds former_ends;
 
   bool is_valid() const { return pending.after <= pending.through; }
+
+  const StageSummary* find_stage(ActivationId id) const {
+    const auto stage = std::ranges::find(stages, id, &StageSummary::activation);
+    return stage == stages.end() ? nullptr : &*stage;
+  }
+  bool has_activation(ActivationId id) const {
+    return activation == id || find_stage(id) != nullptr;
+  }
+  // Returns whether the store would answer a seal of activation `id` with its state.
+  bool has_whole_log(ActivationId id) const { return has_activation(id) && truncated_through < id; }
 };
 
 struct InventoryPage {
@@ -77,6 +87,8 @@ struct StoreReport {
   // The last rebuild that accounted for the store's contents. Absent if it has no contents.
   std::optional<uint64_t> rebuild_number;
   std::optional<InventoryPage> page;
+  // The directory has a quarantined store or log, which the report does not describe.
+  bool has_quarantine = false;
 };
 
 }  // namespace reckon

@@ -10,16 +10,30 @@ namespace {
 constexpr size_t kMaxListedPgCount = 10;
 constexpr const char* kRefusalMessage = "`reckon monitor recover` is running";
 
+// A rebuild keeps the numbers of its source's changes, and gives higher ones to later changes.
+uint64_t get_last_change_number(const Survivor& survivor) {
+  const std::deque<AdminChange>& entries = survivor.state.get_change_log().entries;
+  return entries.empty() ? 0 : entries.back().number;
+}
+
 Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
                                            std::span<FileSystem* const> directories) {
-  Survivor most_recent;
+  std::map<uint64_t, Survivor> survivors_by_rebuild;
+  Ballot promise;
   for (FileSystem* const directory : directories) {
     Result<Survivor> survivor = load_survivor(scheduler, *directory);
     RECKON_RETURN_IF_ERROR(survivor);
-    const Ballot promise = std::max(survivor->promised_ballot, most_recent.promised_ballot);
-    if (survivor->last_position > most_recent.last_position) most_recent = std::move(*survivor);
-    most_recent.promised_ballot = promise;
+    promise = std::max(promise, survivor->promised_ballot);
+    Survivor& entry = survivors_by_rebuild[get_rebuild_number(survivor->last_position.ballot)];
+    if (survivor->last_position > entry.last_position) entry = std::move(*survivor);
   }
+  // The position of a rebuilt state is the highest, however old its source was.
+  Survivor most_recent;
+  for (auto& [rebuild_number, survivor] : survivors_by_rebuild) {
+    if (get_last_change_number(survivor) < get_last_change_number(most_recent)) continue;
+    most_recent = std::move(survivor);
+  }
+  most_recent.promised_ballot = promise;
   if (most_recent.committed_map) return most_recent;
   return make_error(ErrorCode::NotFound,
                     "no directory has a monitor's state; pass that of a surviving monitor, or a "
@@ -33,6 +47,34 @@ KeyLookup make_key_lookup(const ClusterRecord& record) {
     const auto key = std::ranges::find(keys, name, &AccessKey::name);
     return key == keys.end() ? nullptr : std::make_shared<const AccessKey>(*key);
   };
+}
+
+std::string describe_pgs(std::span<const PgId> pgs) {
+  return fmt::format("{} pgs, such as {}", pgs.size(),
+                     fmt::join(pgs.first(std::min(pgs.size(), kMaxListedPgCount)), ", "));
+}
+
+Result<void> check_no_data_loss(const RebuildSummary& summary) {
+  if (!summary.quarantine_node_ids.empty()) {
+    return make_error(ErrorCode::Unsafe,
+                      "the quarantine on {} may have the last copy of some writes, which no store "
+                      "can bring back after this command; run `reckon node restore` where it "
+                      "works, copy the quarantines elsewhere, and then pass --accept-data-loss",
+                      format_node_ids(summary.quarantine_node_ids));
+  }
+  if (!summary.incomplete_pgs.empty()) {
+    return make_error(ErrorCode::Unsafe,
+                      "no node that has reported holds all the writes of {}; start the nodes in "
+                      "--lost and those added recently, or pass --accept-data-loss to leave those "
+                      "writes unavailable for good",
+                      describe_pgs(summary.incomplete_pgs));
+  }
+  if (summary.undecided_pgs.empty()) return {};
+  return make_error(ErrorCode::Unsafe,
+                    "a node that failed under release 0.2 would discard its copy of the last "
+                    "writes of {}, and the others may be corrupt; copy that node's directory for "
+                    "`reckon node extract`, and then pass --accept-data-loss",
+                    describe_pgs(summary.undecided_pgs));
 }
 
 class MonitorRebuild {
@@ -97,14 +139,8 @@ class MonitorRebuild {
   Result<RebuiltState> build_state(uint64_t rebuild_number) const {
     Result<RebuiltState> built = rebuild_state(options_, survivor_, survey_, rebuild_number);
     RECKON_RETURN_IF_ERROR(built);
-    const std::span<const PgId> pgs = built->summary.incomplete_pgs;
-    if (pgs.empty() || options_.accepts_data_loss) return built;
-    return make_error(ErrorCode::Unsafe,
-                      "no node that has reported holds all the writes of {} pgs, such as {}; start "
-                      "the nodes in --lost, or pass --accept-data-loss to leave those writes "
-                      "unavailable for good",
-                      pgs.size(),
-                      fmt::join(pgs.first(std::min(pgs.size(), kMaxListedPgCount)), ", "));
+    if (!options_.accepts_data_loss) RECKON_RETURN_IF_ERROR(check_no_data_loss(built->summary));
+    return built;
   }
 
   const RebuildOptions& options_;

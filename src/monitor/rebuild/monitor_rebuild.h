@@ -17,9 +17,9 @@ struct RebuildOptions {
   // The storage nodes whose disks are gone for good.
   std::set<NodeId> lost_node_ids;
   // Keys that the operator presents as valid, and that the survivors may predate. All others are
-  // suspended, except the monitor's key and those with which the storage nodes report.
+  // suspended, except the monitor's key and one with which all storage nodes report.
   std::vector<AccessKey> restored_keys;
-  // Continues although RebuildSummary::incomplete_pgs is not empty.
+  // Continues although the summary has `incomplete_pgs`, `undecided_pgs` or `quarantine_node_ids`.
   bool accepts_data_loss = false;
   // Stops before it changes anything.
   bool is_dry_run = false;
@@ -40,8 +40,14 @@ struct RebuildSummary {
   std::vector<std::string> added_pools;
   std::vector<std::string> deleted_pools;
   std::set<NodeId> added_node_ids;
+  // No map has these, so their settings were inferred from the stores.
+  std::vector<PoolInfo> inferred_pools;
   // Part of their history is on no store that has reported.
   std::vector<PgId> incomplete_pgs;
+  // See discards_undecided_copies().
+  std::vector<PgId> undecided_pgs;
+  // The nodes whose quarantines may have the last copy of some write.
+  std::set<NodeId> quarantine_node_ids;
   // The pools that have had lifecycle rules. All rules are now disabled.
   std::vector<std::string> lifecycle_pools;
 };

@@ -9,18 +9,9 @@ namespace {
 
 using Replicas = std::span<const ReportedReplica>;
 
-const StageSummary* find_stage(const ReplicaSummary& replica, ActivationId id) {
-  const auto stage = std::ranges::find(replica.stages, id, &StageSummary::activation);
-  return stage == replica.stages.end() ? nullptr : &*stage;
-}
-
-bool has_activation(const ReplicaSummary& replica, ActivationId id) {
-  return replica.activation == id || find_stage(replica, id) != nullptr;
-}
-
-// Returns whether `replica` would answer a seal of activation `id` with its state.
-bool has_whole_log(const ReplicaSummary& replica, ActivationId id) {
-  return has_activation(replica, id) && replica.truncated_through < id;
+const ActivationEnds& get_former_ends(const ReplicaSummary& replica, ActivationId id) {
+  const StageSummary* const stage = replica.find_stage(id);
+  return stage ? stage->former_ends : replica.former_ends;
 }
 
 // Returns the latest activation that is known to have won its compare-and-swap.
@@ -35,6 +26,23 @@ ActivationId find_latest_winner(Replicas replicas) {
   return winner;
 }
 
+Sequence find_log_end(Replicas replicas, ActivationId id) {
+  Sequence end = 0;
+  for (const ReportedReplica& replica : replicas) {
+    if (replica.summary->activation == id) end = std::max(end, replica.summary->pending.through);
+    if (const StageSummary* stage = replica.summary->find_stage(id)) {
+      end = std::max(end, stage->tail.through);
+    }
+  }
+  return end;
+}
+
+// Returns whether `stage` is from release 0.1, which recorded no predecessor, and may have
+// committed entries after `end`, the end of the log of activation `id`.
+bool may_extend_log(const StageSummary& stage, ActivationId id, Sequence end) {
+  return stage.predecessor == ActivationId{} && stage.activation > id && stage.tail.through > end;
+}
+
 // A staged successor of the latest winner may have won too, and served its tail. All such tails are
 // prefixes of one log, so the longest covers whichever won. A stage of another predecessor has
 // lost, and may conflict with acknowledged writes.
@@ -43,7 +51,7 @@ ActivationId choose_activation(Replicas replicas) {
   // The end of the longest log of each candidate, and the number of stores that have it.
   std::map<ActivationId, std::pair<Sequence, size_t>> candidates;
   const auto add_log = [&](const ReplicaSummary& replica, ActivationId id, Sequence end) {
-    if (id == ActivationId{} || !has_whole_log(replica, id)) return;
+    if (id == ActivationId{} || !replica.has_whole_log(id)) return;
     auto& [longest_end, store_count] = candidates[id];
     if (end > longest_end) candidates[id] = {end, 0};
     store_count += end == longest_end;
@@ -57,6 +65,15 @@ ActivationId choose_activation(Replicas replicas) {
       }
     }
   }
+  // Whichever activation such a stage continues, it conflicts with no entry of the winner.
+  const Sequence winner_end = find_log_end(replicas, winner);
+  for (const ReportedReplica& replica : replicas) {
+    for (const StageSummary& stage : replica.summary->stages) {
+      if (may_extend_log(stage, winner, winner_end) && stage.tail.after >= winner_end) {
+        add_log(*replica.summary, stage.activation, stage.tail.through);
+      }
+    }
+  }
   if (candidates.empty()) return winner;
   return std::ranges::max_element(candidates, {}, [](const auto& entry) { return entry.second; })
       ->first;
@@ -67,7 +84,7 @@ RangeSet list_newly_committed(const ReplicaSummary& replica, const Holder& holde
   RangeSet ranges;
   ranges.add(SequenceRange{replica.pending.after,
                            std::min(replica.pending.through, holder.last_activation_end)});
-  if (const StageSummary* stage = find_stage(replica, holder.last_activation)) {
+  if (const StageSummary* stage = replica.find_stage(holder.last_activation)) {
     ranges.add(stage->tail);
   }
   return ranges;
@@ -85,7 +102,7 @@ class RecordBuilder {
   RecordBuilder(Replicas replicas, ActivationId id) {
     record_.writable.id = id;
     for (const ReportedReplica& replica : replicas) {
-      if (!has_activation(*replica.summary, id)) continue;
+      if (!replica.summary->has_activation(id)) continue;
       // Another store's floor may be one that a cold start lost, and would empty the members.
       record_.purge_floor = std::max(record_.purge_floor, replica.summary->purge_floor);
     }
@@ -93,7 +110,7 @@ class RecordBuilder {
     for (const ReportedReplica& replica : replicas) {
       if (is_emptied_by_purge_floor(*replica.summary)) continue;
       held_ranges_.add(replica.summary->claims);
-      if (has_activation(*replica.summary, id)) {
+      if (replica.summary->has_activation(id)) {
         add_member(replica);
       } else {
         former_members.push_back(replica);
@@ -135,13 +152,13 @@ class RecordBuilder {
 
   void add_member(const ReportedReplica& replica) {
     Activation& activation = record_.writable;
-    const StageSummary* const stage = find_stage(*replica.summary, activation.id);
+    const StageSummary* const stage = replica.summary->find_stage(activation.id);
     const Sequence watermark = stage ? stage->tail.through : replica.summary->pending.after;
     activation.start_after = std::max(activation.start_after, watermark);
     activation.members.push_back({replica.node_id, replica.store_id});
-    has_seal_state_ |= has_whole_log(*replica.summary, activation.id);
+    has_seal_state_ |= replica.summary->has_whole_log(activation.id);
     add_holder(replica, activation.id, watermark);
-    const ActivationEnds& ends = stage ? stage->former_ends : replica.summary->former_ends;
+    const ActivationEnds& ends = get_former_ends(*replica.summary, activation.id);
     recorded_ends_.insert(ends.begin(), ends.end());
   }
 
@@ -211,7 +228,33 @@ class RecordBuilder {
 
 RebuiltPgRecord rebuild_pg_record(std::span<const ReportedReplica> replicas) {
   const ActivationId id = choose_activation(replicas);
-  return id == ActivationId{} ? RebuiltPgRecord{} : RecordBuilder(replicas, id).take_result();
+  if (id == ActivationId{}) return {};
+  RebuiltPgRecord result = RecordBuilder(replicas, id).take_result();
+  const Sequence end = find_log_end(replicas, id);
+  for (const ReportedReplica& replica : replicas) {
+    for (const StageSummary& stage : replica.summary->stages) {
+      if (may_extend_log(stage, id, end)) result.is_complete = false;
+    }
+  }
+  return result;
+}
+
+bool discards_undecided_copies(std::span<const ReportedReplica> replicas, const PgRecord& record) {
+  const Activation& activation = record.writable;
+  bool is_recovering = false;
+  bool discards_entries = false;
+  for (const auto& [node_id, store_id, summary] : replicas) {
+    const Holder* const holder = record.find_holder(store_id);
+    if (holder == nullptr) continue;
+    if (holder->last_activation == activation.id) {
+      if (!get_former_ends(*summary, activation.id).empty()) return false;
+      is_recovering |= holder->ranges.get_prefix_end() < activation.start_after;
+    } else {
+      discards_entries |=
+          holder->last_activation_end < std::min(summary->pending.through, activation.start_after);
+    }
+  }
+  return is_recovering && discards_entries;
 }
 
 }  // namespace reckon

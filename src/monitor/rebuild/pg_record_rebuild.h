@@ -23,4 +23,8 @@ struct RebuiltPgRecord {
 // Returns the default record if no store has installed or staged an activation.
 RebuiltPgRecord rebuild_pg_record(std::span<const ReportedReplica> replicas);
 
+// Returns whether the rebuilt `record` makes a former member discard pending entries that may be
+// one of the R copies of committed writes. Release 0.2 did not record which they are.
+bool discards_undecided_copies(std::span<const ReportedReplica> replicas, const PgRecord& record);
+
 }  // namespace reckon

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "map/feature_level.h"
 #include "map/map_editor.h"
 #include "map/placement.h"
 #include "monitor/rebuild/pg_record_rebuild.h"
@@ -10,6 +11,10 @@
 
 namespace reckon {
 namespace {
+
+// No node may have seen the lost history's last epoch jumps, each of which skipped kMaxPoolCount
+// ids. This exceeds 32 of them, and lies halfway between the ids that follow any more.
+constexpr uint32_t kSkippedPoolIdCount = 32 * kMaxPoolCount + kMaxPoolCount / 2;
 
 using ReplicasByPg = std::map<PgId, std::vector<ReportedReplica>>;
 
@@ -24,8 +29,10 @@ ReplicasByPg group_replicas(const StoreSurvey& survey) {
 }
 
 // Adds the pools that are newer than every saved map, as when release 0.1 wrote the stores. Each pg
-// is activated when its pool is created, so the stores show the pg count and the replica count.
-void add_undefined_pools(MapSettings& settings, const ReplicasByPg& replicas_by_pg) {
+// is activated when its pool is created, so the stores show the pg count, and the replica count but
+// for the lost nodes.
+void add_undefined_pools(MapSettings& settings, const ReplicasByPg& replicas_by_pg,
+                         size_t lost_node_count) {
   const PoolId first_undefined_id = settings.next_pool_id;
   for (const auto& [pg, replicas] : replicas_by_pg) {
     if (pg.pool < first_undefined_id) continue;
@@ -36,9 +43,59 @@ void add_undefined_pools(MapSettings& settings, const ReplicasByPg& replicas_by_
     }
     PoolInfo& pool = settings.pools.back();
     pool.pg_count = std::bit_ceil(pg.index + 1);
-    pool.replica_count = std::max<uint32_t>(
-        pool.replica_count, rebuild_pg_record(replicas).record.writable.members.size());
+    const size_t member_count = rebuild_pg_record(replicas).record.writable.members.size();
+    pool.replica_count = std::max<size_t>(
+        {pool.replica_count, member_count,
+         std::min<size_t>(member_count + lost_node_count, PoolInfo{}.replica_count)});
   }
+}
+
+// Applies the change of `field` from `before` to `after`, if any.
+template <typename T, typename Field>
+void apply_field_change(T& target, const T& before, const T& after, Field T::* field) {
+  if (before.*field != after.*field) target.*field = after.*field;
+}
+
+// The last entries of the survivor's log may have been acknowledged, or may never have committed.
+// This applies those of their changes that give up no data in either case.
+void apply_logged_changes(MapDelta& map, const Survivor& survivor) {
+  const ClusterMap& before = *survivor.committed_map;
+  const ClusterMap& after = *survivor.state.get_map();
+  if (after.get_epoch() <= map.stamp.epoch) return;
+  MapSettings& settings = *map.settings;
+  apply_field_change(settings, before.get_settings(), after.get_settings(),
+                     &MapSettings::is_in_maintenance);
+  settings.feature_level = std::max(settings.feature_level, after.get_feature_level());
+  for (PoolInfo& pool : settings.pools) {
+    const PoolInfo* const old_pool = before.find_pool(pool.id);
+    const PoolInfo* const new_pool = after.find_pool(pool.id);
+    if (old_pool == nullptr || new_pool == nullptr) continue;
+    apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::is_protected);
+    apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::quota_bytes);
+    apply_field_change(pool, *old_pool, *new_pool, &PoolInfo::has_reached_quota);
+  }
+  for (const PoolInfo& pool : after.get_pools()) {
+    if (pool.id != settings.next_pool_id ||
+        std::ranges::count(settings.pools, pool.name, &PoolInfo::name) > 0) {
+      continue;
+    }
+    settings.pools.push_back(pool);
+    ++settings.next_pool_id.value;
+  }
+  for (NodeInfo& node : map.nodes) {
+    const NodeInfo* const old_node = before.find_node(node.id);
+    const NodeInfo* const new_node = after.find_node(node.id);
+    if (old_node == nullptr || new_node == nullptr) continue;
+    apply_field_change(node, *old_node, *new_node, &NodeInfo::weight);
+    apply_field_change(node, *old_node, *new_node, &NodeInfo::correction);
+  }
+}
+
+// A node saves only maps that list it, so a newer map without it follows its removal.
+bool is_node_removed(const StoreSurvey& survey, NodeId id) {
+  const auto store = survey.get_stores().find(id);
+  return store != survey.get_stores().end() && store->second.has_saved_map &&
+         survey.is_outside_cluster(store->second);
 }
 
 // A configuration file keeps the entries of removed monitors, so it supplies only the addresses.
@@ -75,7 +132,8 @@ Result<std::vector<MonitorInfo>> select_monitors(const MonitorOptions& options,
 Result<MapDelta> rebuild_map(const RebuildOptions& options, const Survivor& survivor,
                              const StoreSurvey& survey, const ReplicasByPg& replicas, Epoch epoch) {
   MapDelta newest_map = make_full_delta(*survey.get_newest_map());
-  add_undefined_pools(*newest_map.settings, replicas);
+  add_undefined_pools(*newest_map.settings, replicas, survey.get_lost_node_ids().size());
+  apply_logged_changes(newest_map, survivor);
   const Result<MapPointer> base = apply_delta(nullptr, newest_map);
   RECKON_RETURN_IF_ERROR(base);
 
@@ -98,14 +156,16 @@ Result<MapDelta> rebuild_map(const RebuildOptions& options, const Survivor& surv
     }
     RECKON_RETURN_IF_ERROR(editor.set_node(node));
     RECKON_RETURN_IF_ERROR(editor.set_liveness(
-        id, {.boot_id = boot_id, .is_in = !known_node || (*base)->get_liveness(id).is_in}));
+        id,
+        {.boot_id = boot_id,
+         .is_in = known_node ? (*base)->get_liveness(id).is_in : !is_node_removed(survey, id)}));
   }
   for (const NodeId id : survey.get_lost_node_ids()) {
     // Only lost nodes may have known of a lost node.
     if (editor.find_node(id) == nullptr) continue;
     RECKON_RETURN_IF_ERROR(editor.set_liveness(id, {.boot_id = boot_id, .is_lost = true}));
   }
-  return editor.build_epoch_jump(epoch.value - (*base)->get_epoch().value);
+  return editor.build_epoch_jump(epoch.value - (*base)->get_epoch().value, kSkippedPoolIdCount);
 }
 
 Result<void> restore_key(ClusterRecord& record, const AccessKey& key) {
@@ -124,10 +184,26 @@ Result<void> restore_key(ClusterRecord& record, const AccessKey& key) {
   return {};
 }
 
-std::set<std::string> list_trusted_keys(const RebuildOptions& options, const StoreSurvey& survey) {
+// A node that was stopped during a key rotation still presents the revoked key, so the nodes vouch
+// for a key only if all of them use it.
+Result<std::set<std::string>> list_trusted_keys(const RebuildOptions& options,
+                                                const StoreSurvey& survey) {
   std::set<std::string> names{options.monitor.monitor_key.name};
   for (const AccessKey& key : options.restored_keys) names.insert(key.name);
-  for (const auto& [id, store] : survey.get_stores()) names.insert(store.key_name);
+  std::set<std::string> member_keys;
+  std::set<std::string> other_keys;
+  for (const auto& [id, store] : survey.get_stores()) {
+    (survey.is_outside_cluster(store) ? other_keys : member_keys).insert(store.key_name);
+  }
+  const std::set<std::string>& node_keys = member_keys.empty() ? other_keys : member_keys;
+  if (node_keys.size() <= 1) {
+    names.insert(node_keys.begin(), node_keys.end());
+  } else if (std::ranges::find_first_of(node_keys, names) == node_keys.end()) {
+    return make_error(ErrorCode::Unsafe,
+                      "the storage nodes use the keys {}, and one may have been revoked; pass "
+                      "--node-config with the file of each that is valid",
+                      fmt::join(node_keys, ", "));
+  }
   return names;
 }
 
@@ -137,8 +213,10 @@ Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Sur
   Result<ClusterRecord> merged = merge_access_keys(options, survivor);
   RECKON_RETURN_IF_ERROR(merged);
   ClusterRecord& cluster = *merged;
+  const Result<std::set<std::string>> trusted_keys = list_trusted_keys(options, survey);
+  RECKON_RETURN_IF_ERROR(trusted_keys);
   // Nothing proves that the survivor has the last revocation: every directory may be a backup.
-  suspend_access(cluster, list_trusted_keys(options, survey));
+  suspend_access(cluster, *trusted_keys);
   disable_lifecycle_rules(cluster.buckets, *map.settings);
   cluster.access_keys.version = first_value;
   cluster.buckets.version = first_value;
@@ -149,8 +227,9 @@ Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Sur
   StateChange change{.cluster_record = std::move(cluster)};
   for (const NodeInfo& node : map.nodes) {
     const NodeRecord record = survivor.state.get_node_record(node.id);
-    change.node_records[node.id] = {.is_drained = record.is_drained,
-                                    .mount_point = record.mount_point};
+    change.node_records[node.id] = {
+        .is_drained = record.is_drained || is_node_removed(survey, node.id),
+        .mount_point = record.mount_point};
   }
   change.map_delta = std::move(map);
   return change;
@@ -164,22 +243,38 @@ ChangeLog rebuild_change_log(const Survivor& survivor, Epoch epoch) {
   return log;
 }
 
-// Returns an activation of `pg` that is later than `rebuilt` and whose members are all lost, if
+// Returns whether all copies of some write of `pool` may be lost or quarantined, and at least one
+// of them quarantined.
+bool may_need_quarantine(const StoreSurvey& survey, const PoolInfo& pool) {
+  std::set<NodeId> node_ids = survey.get_quarantine_node_ids();
+  if (node_ids.empty() || pool.phase == PoolPhase::Fencing) return false;
+  node_ids.insert(survey.get_lost_node_ids().begin(), survey.get_lost_node_ids().end());
+  return node_ids.size() >= pool.replica_count;
+}
+
+// Returns an activation of `pg` that is later than `rebuilt` and that none of `replicas` has, if
 // there is evidence of one. Its writes are on no store that has reported.
 std::optional<Activation> find_lost_activation(const Survivor& survivor, const StoreSurvey& survey,
-                                               PgId pg, const Activation& rebuilt) {
-  const ClusterMap& map = *survey.get_newest_map();
+                                               PgId pg, std::span<const ReportedReplica> replicas,
+                                               const Activation& rebuilt) {
   const PgRecord* const record = survivor.state.get_pg_records().find_record(pg);
-  Activation activation = record ? record->writable : Activation{};
-  if (activation.members.empty() && rebuilt.members.empty()) {
-    activation = {{map.get_epoch(), 1}, get_members(map, compute_target_set(map, pg))};
+  if (record != nullptr && !record->writable.members.empty()) {
+    // Each member stages an activation before it is proposed, and drops it only for a later one.
+    const bool is_reported = std::ranges::any_of(replicas, [&](const ReportedReplica& replica) {
+      return replica.summary->has_activation(record->writable.id);
+    });
+    if (is_reported || record->writable.id <= rebuilt.id) return std::nullopt;
+    return record->writable;
   }
+  const ClusterMap& map = *survey.get_newest_map();
+  const Activation activation{{map.get_epoch(), 1}, get_members(map, compute_target_set(map, pg))};
+  if (!rebuilt.members.empty() || activation.members.empty()) return std::nullopt;
   const bool is_lost = std::ranges::none_of(activation.members, [&](const Member& member) {
     const auto store = survey.get_stores().find(member.node_id);
     return store != survey.get_stores().end() &&
            store->second.report.node.store_id == member.store_id;
   });
-  if (is_lost && !activation.members.empty() && activation.id > rebuilt.id) return activation;
+  if (is_lost || may_need_quarantine(survey, *map.find_pool(pg.pool))) return activation;
   return std::nullopt;
 }
 
@@ -226,15 +321,27 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
                          .suspension_warning = describe_suspended_access(state)};
   summarize_changes(summary, *survivor.committed_map, *state.get_map());
   for (const PoolInfo& pool : state.get_map()->get_pools()) {
+    if (!survey.get_newest_map()->find_pool(pool.name) &&
+        !survivor.state.get_map()->find_pool(pool.name)) {
+      summary.inferred_pools.push_back(pool);
+    }
+    if (may_need_quarantine(survey, pool)) {
+      summary.quarantine_node_ids = survey.get_quarantine_node_ids();
+    }
     for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
       auto [record, is_complete] = rebuild_pg_record(replicas[pg]);
-      if (auto lost = find_lost_activation(survivor, survey, pg, record.writable)) {
+      if (auto lost = find_lost_activation(survivor, survey, pg, replicas[pg], record.writable)) {
         // No seal quorum exists, so the pg refuses operations instead of serving older versions.
         record.writable = std::move(*lost);
         for (const Member& member : record.writable.members) {
+          if (record.find_holder(member.store_id) != nullptr) continue;
           record.holders.push_back({member.node_id, member.store_id, {}, record.writable.id});
         }
         is_complete = false;
+      }
+      if (state.get_map()->get_feature_level() < kRelease03FeatureLevel &&
+          discards_undecided_copies(replicas[pg], record)) {
+        summary.undecided_pgs.push_back(pg);
       }
       record.version = epoch.value;
       state.set_pg_record(pg, std::move(record));

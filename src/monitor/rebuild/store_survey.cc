@@ -9,6 +9,8 @@ Result<StoreReport::Reply> StoreSurvey::handle_report(StoreReport report, std::s
   const NodeId id = report.node.id;
   RECKON_RETURN_IF_ERROR(check_cluster_id(*newest_map_, id, report.cluster_id));
   RECKON_RETURN_IF_ERROR(validate_node(report.node));
+  quarantine_node_ids_.erase(id);
+  if (report.has_quarantine) quarantine_node_ids_.insert(id);
   if (lost_node_ids_.contains(id)) {
     if (report.rebuild_number) running_lost_node_ids_.insert(id);
     return StoreReport::Reply{};
@@ -30,17 +32,26 @@ Result<void> StoreSurvey::add_page(SurveyedStore& store, InventoryPage page) {
   const Result<MapPointer> map = apply_map_update(nullptr, page.saved_map);
   RECKON_RETURN_IF_ERROR(map);
   if (*map && (*map)->get_epoch() > newest_map_->get_epoch()) newest_map_ = *map;
+  store.has_saved_map |= *map != nullptr;
   std::ranges::move(page.replicas, std::back_inserter(store.replicas));
   store.is_complete = page.is_last;
   return {};
 }
 
+// Release 0.1 saved no maps, so none of them may list a node that it added.
+bool StoreSurvey::is_outside_cluster(const SurveyedStore& store) const {
+  return newest_map_->find_node(store.report.node.id) == nullptr &&
+         (store.has_saved_map || !store.report.rebuild_number);
+}
+
 Result<void> StoreSurvey::check_store(const StoreReport& report) const {
   const NodeInfo* const known_node = newest_map_->find_node(report.node.id);
-  if (!report.rebuild_number && known_node && known_node->store_id != report.node.store_id) {
+  // `reckon node restore` moves the known store to the quarantine.
+  const bool may_be_restored = report.rebuild_number && report.has_quarantine;
+  if (known_node && known_node->store_id != report.node.store_id && !may_be_restored) {
     return make_error(ErrorCode::Unsafe,
-                      "node {0} runs on a new directory; start it on its own disk, or pass "
-                      "`--lost {0}` if that is gone for good",
+                      "node {0} runs on a new directory or a former disk; start it on its current "
+                      "disk, or stop it and pass `--lost {0}` if that is gone for good",
                       report.node.id);
   }
   if (report.rebuild_number &&

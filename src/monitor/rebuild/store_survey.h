@@ -15,6 +15,7 @@ struct SurveyedStore {
   std::string key_name;
   std::vector<ReplicaSummary> replicas;
   bool is_complete = false;
+  bool has_saved_map = false;
 };
 
 // Collects the reports of a rebuild, and decides whether they suffice. Performs no I/O.
@@ -38,6 +39,10 @@ class StoreSurvey {
 
   const MapPointer& get_newest_map() const { return newest_map_; }
   const std::set<NodeId>& get_lost_node_ids() const { return lost_node_ids_; }
+  // Includes the lost nodes that run.
+  const std::set<NodeId>& get_quarantine_node_ids() const { return quarantine_node_ids_; }
+  // Returns whether a reporting node was removed, or has never stored a pg. Its key proves nothing.
+  bool is_outside_cluster(const SurveyedStore& store) const;
   // Excludes the lost nodes.
   const std::map<NodeId, SurveyedStore>& get_stores() const { return stores_; }
 
@@ -49,6 +54,7 @@ class StoreSurvey {
   std::set<NodeId> lost_node_ids_;
   // The lost nodes that nevertheless report a store with contents.
   std::set<NodeId> running_lost_node_ids_;
+  std::set<NodeId> quarantine_node_ids_;
   std::map<NodeId, SurveyedStore> stores_;
   std::optional<CommitStamp> fence_;
 };

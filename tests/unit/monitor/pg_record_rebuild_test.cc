@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "unit/known_bug.h"
+
 namespace reckon {
 namespace {
 
@@ -46,6 +48,29 @@ TEST(PgRecordRebuild, ChoosesTheLongestStageOfTheLatestWinner) {
        make_replica(0, {}, 0, {{make_id(3), make_id(1), {5, 6}}})});
   EXPECT_EQ(record.writable, (Activation{make_id(2), {{NodeId{1}, StoreId{1}}}, 7}));
   EXPECT_TRUE(is_complete);
+}
+
+TEST(PgRecordRebuild, FindsPendingCopiesWhoseOutcomeRelease02DidNotRecord) {
+  std::vector summaries{make_replica(1, {0, 4}, 5), make_replica(2, {0, 9}, 9),
+                        make_replica(2, {5, 9}, 9)};
+  std::vector<ReportedReplica> replicas(summaries.size());
+  for (uint32_t index = 0; index < summaries.size(); ++index) {
+    replicas[index] = {NodeId{index}, StoreId{index}, &summaries[index]};
+  }
+  EXPECT_TRUE(discards_undecided_copies(replicas, rebuild_from(summaries).record));
+  expect_known_bug("OPS-3", [&] {
+    EXPECT_EQ(rebuild_from(summaries).record.find_holder(StoreId{0})->last_activation_end, 5);
+  });
+  summaries[1].former_ends = {{make_id(1), 5}};
+  EXPECT_FALSE(discards_undecided_copies(replicas, rebuild_from(summaries).record));
+}
+
+TEST(PgRecordRebuild, StageOfRelease01IsChosenOrReportedIfItExtendsTheLog) {
+  const ReplicaSummary substitute = make_replica(0, {}, 0, {{make_id(2), {}, {5, 7}}});
+  const auto [record, is_complete] = rebuild_from({make_replica(1, {0, 5}, 5), substitute});
+  EXPECT_EQ(record.writable.id, make_id(2));
+  EXPECT_TRUE(is_complete);
+  EXPECT_FALSE(rebuild_from({make_replica(1, {0, 5}, 6), substitute}).is_complete);
 }
 
 TEST(PgRecordRebuild, StageProvesThatItsPredecessorWon) {
