@@ -168,7 +168,7 @@ Result<void> run_map_balance(AdminConnection& admin, const PlacementArguments& a
   return change_placement(
       arguments, *listing, *editor.build_map(),
       fmt::format("correct the weights of {} nodes", request.corrections.size()),
-      [&] { return admin.call_leader(request); });
+      bind_placement_request(admin, request));
 }
 
 }  // namespace
@@ -189,7 +189,9 @@ void add_map_commands(Command root) {
   const Command balance =
       map.add_subcommand("balance", "Bring each node's pg count close to its share by weight",
                          "reckon map balance --dry-run");
-  add_placement_options(balance, set_admin_action(balance, run_map_balance));
+  add_placement_options(
+      balance,
+      set_admin_action(balance, repeat_after_conflict<run_map_balance, PlacementArguments>));
 }
 
 }  // namespace reckon

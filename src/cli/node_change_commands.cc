@@ -27,6 +27,7 @@ struct ReweightArguments : PlacementArguments {
 struct RetireArguments : AdminArguments {
   NodeSelection nodes;
   NodeAction action = NodeAction::Remove;
+  bool accepts_data_loss = false;
 };
 
 // Returns how many pg replicas the selected nodes still hold. Fails if the drain was cancelled.
@@ -36,6 +37,13 @@ Result<uint64_t> count_undrained_replicas(const NodeListing& listing) {
     const NodeStatus& status = listing.statuses.at(id);
     if (!status.is_drained) {
       return make_error(ErrorCode::ConditionFailed, "the drain of node {} was cancelled", id);
+    }
+    if (status.former_store_pg_count > 0) {
+      return make_error(
+          ErrorCode::Unsafe,
+          "the drain of node {} cannot finish: its former store may have the last copy of {} pgs; "
+          "keep its disk, and see `reckon status` and `reckon node restore --help`",
+          id, status.former_store_pg_count);
     }
     replica_count += status.held_pg_count;
   }
@@ -50,7 +58,8 @@ std::optional<std::string> describe_irreparable_objects(const NodeListing& listi
   return describe_irreparable_objects(*listing.map, damage);
 }
 
-Result<void> wait_until_drained(AdminConnection& admin, const NodeSelection& nodes) {
+// Returns the drained nodes.
+Result<std::set<NodeId>> wait_until_drained(AdminConnection& admin, const NodeSelection& nodes) {
   ProgressLine progress;
   uint64_t total_count = 0;
   std::optional<std::string> printed_damage;
@@ -58,7 +67,7 @@ Result<void> wait_until_drained(AdminConnection& admin, const NodeSelection& nod
     const Result<NodeListing> listing = fetch_selected_nodes(admin, nodes);
     const Result<uint64_t> remaining_count = listing.and_then(count_undrained_replicas);
     RECKON_RETURN_IF_ERROR(remaining_count);
-    if (*remaining_count == 0) return {};
+    if (*remaining_count == 0) return listing->selected_ids;
     if (auto damage = describe_irreparable_objects(*listing); damage && damage != printed_damage) {
       progress.erase_line();
       fmt::print(stderr, "warning: a pg with a corrupt object does not finish draining: {}\n",
@@ -71,7 +80,7 @@ Result<void> wait_until_drained(AdminConnection& admin, const NodeSelection& nod
   }
 }
 
-Result<void> run_node_drain(AdminConnection& admin, const DrainArguments& arguments) {
+Result<void> change_drain(AdminConnection& admin, const DrainArguments& arguments) {
   const Result<NodeListing> listing = fetch_selected_nodes(admin, arguments.nodes);
   RECKON_RETURN_IF_ERROR(listing);
   MapEditor editor(listing->map);
@@ -85,15 +94,19 @@ Result<void> run_node_drain(AdminConnection& admin, const DrainArguments& argume
   const ChangeNodesRequest request{
       arguments.is_cancellation ? NodeAction::CancelDrain : NodeAction::Drain,
       listing->selected_ids};
-  RECKON_RETURN_IF_ERROR(
-      change_placement(arguments, *listing, *editor.build_map(),
-                       (arguments.is_cancellation ? "cancel the drain of " : "drain ") + nodes,
-                       [&] { return admin.call_leader(request); }));
+  return change_placement(arguments, *listing, *editor.build_map(),
+                          (arguments.is_cancellation ? "cancel the drain of " : "drain ") + nodes,
+                          bind_placement_request(admin, request));
+}
+
+Result<void> run_node_drain(AdminConnection& admin, const DrainArguments& arguments) {
+  RECKON_RETURN_IF_ERROR(repeat_after_conflict<change_drain>(admin, arguments));
   if (arguments.is_cancellation || arguments.is_dry_run || arguments.skips_wait) return {};
 
   std::fflush(stdout);
-  RECKON_RETURN_IF_ERROR(wait_until_drained(admin, arguments.nodes));
-  if (!arguments.prints_json) fmt::print("no data is left on {}\n", nodes);
+  const Result<std::set<NodeId>> node_ids = wait_until_drained(admin, arguments.nodes);
+  RECKON_RETURN_IF_ERROR(node_ids);
+  if (!arguments.prints_json) fmt::print("no data is left on {}\n", format_node_ids(*node_ids));
   return {};
 }
 
@@ -110,7 +123,7 @@ Result<void> run_node_reweight(AdminConnection& admin, const ReweightArguments& 
   return change_placement(arguments, *listing, *editor.build_map(),
                           fmt::format("set the weight of {} to {}",
                                       format_node_ids(listing->selected_ids), arguments.weight),
-                          [&] { return admin.call_leader(request); });
+                          bind_placement_request(admin, request));
 }
 
 std::string describe_retirement(NodeAction action, const std::string& nodes) {
@@ -124,7 +137,10 @@ Result<void> run_node_retirement(AdminConnection& admin, const RetireArguments& 
   const Result<NodeListing> listing = fetch_selected_nodes(admin, arguments.nodes);
   RECKON_RETURN_IF_ERROR(listing);
   return print_change(
-      arguments, admin.call_leader(ChangeNodesRequest{arguments.action, listing->selected_ids}),
+      arguments,
+      admin.call_leader(ChangeNodesRequest{.action = arguments.action,
+                                           .node_ids = listing->selected_ids,
+                                           .accepts_data_loss = arguments.accepts_data_loss}),
       describe_retirement(arguments.action, format_node_ids(listing->selected_ids)));
 }
 
@@ -143,7 +159,8 @@ void add_drain_command(Command node) {
 void add_reweight_command(Command node) {
   const Command reweight = node.add_subcommand("reweight", "Change the nodes' share of the data",
                                                "reckon node reweight 17 18 --weight 0.5");
-  ReweightArguments& arguments = set_admin_action(reweight, run_node_reweight);
+  ReweightArguments& arguments =
+      set_admin_action(reweight, repeat_after_conflict<run_node_reweight, ReweightArguments>);
   add_node_selection_options(reweight, arguments.nodes);
   add_placement_options(reweight, arguments);
   reweight.add_option("--weight", arguments.weight, "Relative to the other nodes' weights")
@@ -155,6 +172,8 @@ void set_retirement_action(Command command, NodeAction action) {
   RetireArguments& arguments = set_admin_action(command, run_node_retirement);
   arguments.action = action;
   add_node_selection_options(command, arguments.nodes);
+  command.add_flag("--accept-data-loss", arguments.accepts_data_loss,
+                   "Proceed although a disk may have the last intact copy of some data");
 }
 
 }  // namespace

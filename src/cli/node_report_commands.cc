@@ -4,6 +4,7 @@
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
 #include "cli/node_listing.h"
+#include "map/feature_level.h"
 
 namespace reckon {
 namespace {
@@ -144,13 +145,54 @@ Result<void> run_node_show(AdminConnection& admin, const NodeReportArguments& ar
   return {};
 }
 
+// A leader of release 0.3 counts corrupt copies and full substitutes, and one of 0.2 also accepts a
+// single copy.
+Result<void> check_unverified_preview(const NodeListing& listing, const PgSummary& pgs) {
+  if (!pgs.min_copy_count) return {};
+  for (const auto& [id, status] : listing.statuses) {
+    if (listing.selected_ids.contains(id) || !listing.map->get_liveness(id).is_up) continue;
+    if (!status.report.has_corrupt_objects && !status.report.usage.is_full) continue;
+    return make_error(ErrorCode::Unsafe,
+                      "node {} is full or has corrupt objects, and the monitor leader runs a "
+                      "release that cannot tell whether that matters",
+                      id);
+  }
+  const auto needs_two_copies = [](const PoolInfo& pool) { return pool.replica_count > 2; };
+  if (listing.map->get_feature_level() >= kRelease03FeatureLevel || pgs.min_copy_count > 1U ||
+      std::ranges::none_of(listing.map->get_pools(), needs_two_copies)) {
+    return {};
+  }
+  return make_error(ErrorCode::Unsafe, "stopping {} would leave one copy of some data",
+                    format_node_ids(listing.selected_ids));
+}
+
+Result<void> check_stop_preview(const NodeListing& listing, const PgSummary& pgs) {
+  const std::string nodes = format_node_ids(listing.selected_ids);
+  const std::string cause =
+      !pgs.unverified_nodes || pgs.unverified_nodes->empty()
+          ? ""
+          : fmt::format("; copies on {} are corrupt, incomplete or unreachable",
+                        format_node_ids(*pgs.unverified_nodes));
+  if (pgs.get_unavailable_count() > 0) {
+    return make_error(ErrorCode::Unsafe,
+                      "stopping {} would leave {} pgs blocked and {} read-only{}", nodes,
+                      pgs.get_count(PgState::Blocked), pgs.get_count(PgState::ReadOnly), cause);
+  }
+  if (!pgs.needed_nodes.empty()) {
+    return make_error(ErrorCode::Unsafe, "stopping {} would leave one copy of some data{}", nodes,
+                      cause);
+  }
+  return pgs.unverified_nodes ? Result<void>() : check_unverified_preview(listing, pgs);
+}
+
 Result<void> run_node_ok_to_stop(AdminConnection& admin, const NodeReportArguments& arguments) {
   const Result<NodeListing> listing = fetch_selected_nodes(admin, arguments.nodes);
   RECKON_RETURN_IF_ERROR(listing);
   const Result<PgSummary> pgs = admin.call_leader(PreviewStopRequest{listing->selected_ids});
   RECKON_RETURN_IF_ERROR(pgs);
 
-  const bool is_safe = pgs->get_unavailable_count() == 0 && pgs->needed_nodes.empty();
+  Result<void> result = check_stop_preview(*listing, *pgs);
+  const bool is_safe = result.has_value();
   const std::string nodes = format_node_ids(listing->selected_ids);
   if (arguments.prints_json) {
     print_json({{"ok_to_stop", is_safe}, {"pgs", make_pg_summary_json(*pgs)}});
@@ -160,12 +202,7 @@ Result<void> run_node_ok_to_stop(AdminConnection& admin, const NodeReportArgumen
     fmt::print("{} can stop: all {} affected pgs keep serving; fewest copies left: {}\n", nodes,
                pgs->get_total_count(), *pgs->min_copy_count);
   }
-  if (is_safe) return {};
-  if (pgs->get_unavailable_count() == 0) {
-    return make_error(ErrorCode::Unsafe, "stopping {} would leave one copy of some data", nodes);
-  }
-  return make_error(ErrorCode::Unsafe, "stopping {} would leave {} pgs blocked and {} read-only",
-                    nodes, pgs->get_count(PgState::Blocked), pgs->get_count(PgState::ReadOnly));
+  return result;
 }
 
 }  // namespace

@@ -20,15 +20,21 @@ struct MovementPreview {
   std::vector<std::string> warnings;
 };
 
-double compute_mean_replica_bytes(const NodeListing& listing) {
+// `target_count` is the number of pg replicas once all data has moved.
+double compute_mean_replica_bytes(const NodeListing& listing, uint64_t target_count) {
   double live_bytes = 0;
-  uint64_t replica_count = 0;
+  uint64_t reported_count = 0;
+  uint64_t held_count = 0;
   for (const auto& [id, status] : listing.statuses) {
+    held_count += status.held_pg_count;
     if (status.applied_epoch == Epoch{}) continue;
     live_bytes += status.report.usage.live_bytes;
-    replica_count += status.held_pg_count;
+    reported_count += status.held_pg_count;
   }
-  return live_bytes / std::max<uint64_t>(replica_count, 1);
+  // A replica that is moving has two holders, of which one may still be empty.
+  const double holders_per_replica =
+      std::max(1.0, static_cast<double>(held_count) / std::max<uint64_t>(target_count, 1));
+  return live_bytes / std::max<uint64_t>(reported_count, 1) * holders_per_replica;
 }
 
 MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& planned_map) {
@@ -36,11 +42,14 @@ MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& p
                           .max_load_before = compute_max_load(*listing.map),
                           .max_load_after = compute_max_load(planned_map),
                           .warnings = list_placement_warnings(planned_map, Eligibility::In)};
-  const double replica_bytes = compute_mean_replica_bytes(listing);
+  const double replica_bytes = compute_mean_replica_bytes(listing, preview.estimate.replica_count);
   preview.moved_bytes = replica_bytes * preview.estimate.moved_replica_count;
   for (const auto& [id, movement] : preview.estimate.nodes) {
     const NodeUsage& usage = listing.statuses.at(id).report.usage;
-    const double peak_bytes = usage.used_bytes + replica_bytes * movement.received_count;
+    // The second term includes the data of earlier changes that has yet to arrive.
+    const double peak_bytes =
+        usage.used_bytes + std::max(replica_bytes * movement.received_count,
+                                    replica_bytes * movement.count_after - usage.live_bytes);
     if (movement.received_count > 0 && usage.capacity_bytes > 0 &&
         100 * peak_bytes / usage.capacity_bytes > kMaxFillPercent) {
       preview.overfull_nodes.insert(id);
@@ -49,15 +58,7 @@ MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& p
   return preview;
 }
 
-Result<void> check_preview(const PlacementArguments& arguments, const ClusterMap& current_map,
-                           const MovementPreview& preview) {
-  const MovementEstimate& estimate = preview.estimate;
-  if (estimate.undersized_pg_count > 0 &&
-      estimate.replica_count < estimate_movement(current_map, current_map).replica_count) {
-    return make_error(ErrorCode::Unsafe,
-                      "{} pgs would have fewer hosts than replicas; add nodes first",
-                      estimate.undersized_pg_count);
-  }
+Result<void> check_capacity(const PlacementArguments& arguments, const MovementPreview& preview) {
   if (!preview.overfull_nodes.empty() && !arguments.ignores_capacity) {
     return make_error(ErrorCode::Unsafe,
                       "moving about {} would make {} more than {}% full; add nodes first, or pass "
@@ -102,10 +103,12 @@ void add_placement_options(Command command, PlacementArguments& arguments) {
 
 Result<void> change_placement(const PlacementArguments& arguments, const NodeListing& listing,
                               const ClusterMap& planned_map, std::string_view description,
-                              const std::function<Result<Epoch>()>& commit_change) {
+                              const std::function<Result<Epoch>(uint64_t)>& commit_change) {
   const MovementPreview preview = preview_movement(listing, planned_map);
-  RECKON_RETURN_IF_ERROR(check_preview(arguments, *listing.map, preview));
-  const Result<Epoch> epoch = arguments.is_dry_run ? listing.map->get_epoch() : commit_change();
+  RECKON_RETURN_IF_ERROR(check_host_count(*listing.map, planned_map));
+  RECKON_RETURN_IF_ERROR(check_capacity(arguments, preview));
+  const Result<Epoch> epoch =
+      arguments.is_dry_run ? listing.map->get_epoch() : commit_change(hash_placement(*listing.map));
   RECKON_RETURN_IF_ERROR(epoch);
   print_preview(arguments, preview, description, *epoch);
   return {};

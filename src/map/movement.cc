@@ -1,10 +1,23 @@
 #include "map/movement.h"
 
 #include <absl/algorithm/container.h>
+#include <xxhash.h>
 
 #include "map/placement.h"
 
 namespace reckon {
+namespace {
+
+size_t count_eligible_hosts(const ClusterMap& map, Eligibility eligibility) {
+  std::set<std::pair<std::string_view, std::string_view>> hosts;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (node.weight > 0 && map.is_eligible(node.id, eligibility))
+      hosts.emplace(node.rack, node.host);
+  }
+  return hosts.size();
+}
+
+}  // namespace
 
 MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& after) {
   MovementEstimate estimate;
@@ -25,6 +38,29 @@ MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& a
     }
   }
   return estimate;
+}
+
+Result<void> check_host_count(const ClusterMap& before, const ClusterMap& after) {
+  for (const Eligibility eligibility : {Eligibility::In, Eligibility::UpAndIn}) {
+    const size_t host_count = count_eligible_hosts(after, eligibility);
+    if (host_count >= count_eligible_hosts(before, eligibility)) continue;
+    for (const PoolInfo& pool : after.get_pools()) {
+      if (host_count >= pool.replica_count || pool.phase == PoolPhase::Fencing) continue;
+      return make_error(
+          ErrorCode::Unsafe, "pool {:?} would have fewer hosts than replicas; {} first", pool.name,
+          eligibility == Eligibility::In ? "add nodes" : "start the nodes that are down");
+    }
+  }
+  return {};
+}
+
+uint64_t hash_placement(const ClusterMap& map) {
+  std::string text;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (!map.get_liveness(node.id).is_in) continue;
+    text += fmt::format("{} {} {};", node.id, node.weight, node.correction);
+  }
+  return XXH3_64bits(text.data(), text.size()) | 1;
 }
 
 }  // namespace reckon

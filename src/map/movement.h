@@ -24,4 +24,11 @@ struct MovementEstimate {
 // Compares the target sets of every pg that is in both maps.
 MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& after);
 
+// Fails with Unsafe if the hosts that are in, or those that are also up, decrease to fewer than a
+// pool's replicas.
+Result<void> check_host_count(const ClusterMap& before, const ClusterMap& after);
+
+// Returns a hash of the nodes that are in and of their weights, which is never 0.
+uint64_t hash_placement(const ClusterMap& map);
+
 }  // namespace reckon

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "pg/replica.h"
+#include "protocol/replica_messages.h"
 
 namespace reckon {
 namespace {
@@ -26,6 +27,22 @@ ReplicaSummary summarize_replica(Store& store, PgId pg) {
   return summary;
 }
 
+SummarizeReplicasRequest::Reply summarize_replicas(Store& store, std::span<const PgId> pgs) {
+  SummarizeReplicasRequest::Reply reply{store.get_store_id()};
+  const auto& corrupt_keys = store.get_corrupt_keys();
+  // The list is bounded, so a long one may omit any pg.
+  constexpr size_t kMaxCompleteKeyCount = 1024;
+  const bool has_unlisted_keys = store.get_statistics().corrupt_object_count >
+                                 std::min(corrupt_keys.size(), kMaxCompleteKeyCount);
+  for (const PgId pg : pgs) {
+    reply.replicas.push_back(summarize_replica(store, pg));
+    const auto key = corrupt_keys.lower_bound({pg, ""});
+    if (has_unlisted_keys || (key != corrupt_keys.end() && key->first == pg))
+      reply.corrupt_pgs.insert(pg);
+  }
+  return reply;
+}
+
 }  // namespace
 
 StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, Messenger& messenger,
@@ -36,7 +53,12 @@ StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, M
       store_(store),
       witness_(witness),
       map_file_(map_file),
-      process_nonce_(scheduler.generate_random()) {}
+      process_nonce_(scheduler.generate_random()) {
+  messenger.register_handler<SummarizeReplicasRequest>(
+      {Role::Monitor}, [&store](const SummarizeReplicasRequest& request, const auto& responder) {
+        responder.send_reply(summarize_replicas(store, request.pgs));
+      });
+}
 
 void StoreReporter::start_reports() {
   for (const Address& address : options_.monitor_addresses) tasks_.spawn(send_reports(address));
@@ -85,6 +107,7 @@ Task<void> StoreReporter::send_reports(Address address) {
 Task<Result<void>> StoreReporter::exchange_reports(Address address) {
   StoreReport report{options_.cluster_id, make_node_info(options_, store_.get_store_id()),
                      process_nonce_};
+  report.has_quarantine = options_.has_quarantine;
   while (true) {
     report.highest_commit = witness_.get_durable_state().highest_commit;
     report.rebuild_number = find_rebuild_number();

@@ -99,7 +99,7 @@ enum class NodeAction : uint8_t {
 };
 
 // Applies `action` to all the nodes or to none. Fails with Unsafe if it would discard data that no
-// other node that is up holds.
+// other node that is up holds intact, or would leave a pool too few hosts.
 struct ChangeNodesRequest {
   static constexpr MessageType kType{421};
   using Reply = Epoch;
@@ -107,6 +107,10 @@ struct ChangeNodesRequest {
   NodeAction action = NodeAction::Drain;
   std::set<NodeId> node_ids;
   ChangeOrigin origin;
+  // Unless it is 0, the request fails with ConditionFailed if hash_placement() of the map differs.
+  uint64_t expected_placement = 0;
+  // Gives up the nodes' stores even if they may have the last copy of some data.
+  bool accepts_data_loss = false;
 
   bool is_valid() const { return action <= NodeAction::Remove; }
 
@@ -121,6 +125,8 @@ struct SetWeightsRequest {
   std::map<NodeId, uint32_t> weights;
   std::map<NodeId, uint32_t> corrections;
   ChangeOrigin origin;
+  // See ChangeNodesRequest.
+  uint64_t expected_placement = 0;
 };
 
 // Predicts the state, directly after the nodes stop, of the pgs that they hold. Changes nothing.

@@ -71,6 +71,9 @@ struct PgSummary {
   std::map<PgState, std::vector<PgId>> examples;
   // The nodes for which blocked pgs wait.
   std::set<NodeId> needed_nodes;
+  // In the reply to a PreviewStopRequest: the other nodes of which some copy was not counted.
+  // Absent from a leader of release 0.3, which asks no node.
+  std::optional<std::set<NodeId>> unverified_nodes;
 
   uint64_t get_count(PgState state) const;
   uint64_t get_total_count() const;
@@ -110,6 +113,8 @@ struct NodeStatus {
   NodeReport report;
   // The pgs whose record lists the node as a holder.
   uint64_t held_pg_count = 0;
+  // Those for which a former store of the node may have the last copy of some data.
+  uint64_t former_store_pg_count = 0;
 };
 
 }  // namespace reckon

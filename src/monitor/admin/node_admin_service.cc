@@ -1,6 +1,7 @@
 #include "monitor/admin/node_admin_service.h"
 
-#include "map/feature_level.h"
+#include "map/movement.h"
+#include "monitor/admin/copy_survey.h"
 #include "monitor/pg_records/pg_health.h"
 
 namespace reckon {
@@ -26,8 +27,7 @@ void invalidate_registrations(StateDraft& draft, NodeLiveness liveness) {
 void record_removed_store(StateDraft& draft, NodeId id) {
   constexpr size_t kMaxStoreCount = 1024;
   const NodeInfo* const node = draft.get_map().find_node(id);
-  if (node == nullptr || draft.get_map().get_settings().feature_level < kRelease03FeatureLevel)
-    return;
+  if (node == nullptr) return;
   std::vector<StoreId>& stores = draft.edit_cluster_record().removed_stores;
   if (stores.size() == kMaxStoreCount) stores.erase(stores.begin());
   stores.push_back(node->store_id);
@@ -62,11 +62,33 @@ Result<void> set_node_field(MapEditor& map, uint32_t NodeInfo::* field,
   return {};
 }
 
+// The sender has checked the capacity for `expected_placement`, which takes too long for a monitor.
+Result<void> check_placement_change(const MapEditor& before, const MapEditor& after,
+                                    uint64_t expected_placement) {
+  const MapPointer map = before.build_map();
+  if (expected_placement != 0 && expected_placement != hash_placement(*map)) {
+    return make_error(ErrorCode::ConditionFailed,
+                      "the placement has changed meanwhile; repeat the command");
+  }
+  return check_host_count(*map, *after.build_map());
+}
+
+Result<void> check_drain(const MapEditor& map, const ChangeNodesRequest& request) {
+  MapEditor planned_map = map;
+  for (const NodeId id : request.node_ids) {
+    NodeLiveness liveness = map.get_liveness(id);
+    liveness.is_in = request.action == NodeAction::CancelDrain;
+    RECKON_RETURN_IF_ERROR(planned_map.set_liveness(id, liveness));
+  }
+  return check_placement_change(map, planned_map, request.expected_placement);
+}
+
 std::string describe_request(const ChangeNodesRequest& request) {
   constexpr std::array kActionNames = {"drain", "cancel the drain of", "replace", "declare lost",
                                        "remove"};
-  return fmt::format("{} {}", kActionNames.at(static_cast<size_t>(request.action)),
-                     format_node_ids(request.node_ids));
+  return fmt::format("{} {}{}", kActionNames.at(static_cast<size_t>(request.action)),
+                     format_node_ids(request.node_ids),
+                     request.accepts_data_loss ? ", accepting data loss" : "");
 }
 
 std::string describe_request(const SetWeightsRequest& request) {
@@ -89,14 +111,31 @@ NodeAdminService::NodeAdminService(const MonitorContext& context, ChangeExecutor
       }) {}
 
 Task<Result<Epoch>> NodeAdminService::handle_request(ChangeNodesRequest request) {
-  Result<void> allowed = check_node_states(MapEditor(context_.state.get_map()), request);
-  if (allowed && (request.action == NodeAction::Remove || declares_store_lost(request.action))) {
-    allowed = co_await stored_data_scans_.wait_for_scan({request.action, request.node_ids});
+  const bool gives_up_stores =
+      request.action == NodeAction::Remove || declares_store_lost(request.action);
+  Result<NodeStates> surveyed_states =
+      check_node_states(MapEditor(context_.state.get_map()), request).map([] {
+        return NodeStates();
+      });
+  if (surveyed_states && gives_up_stores) {
+    surveyed_states =
+        co_await stored_data_scans_.wait_for_scan({.action = request.action,
+                                                   .node_ids = request.node_ids,
+                                                   .accepts_data_loss = request.accepts_data_loss});
   }
   co_return co_await changes_.commit_edit(
       request.origin, describe_request(request), [&](StateDraft& draft) -> Result<void> {
-        RECKON_RETURN_IF_ERROR(allowed);
+        RECKON_RETURN_IF_ERROR(surveyed_states);
         RECKON_RETURN_IF_ERROR(check_node_states(draft.get_map(), request));
+        for (const auto& [id, surveyed] : *surveyed_states) {
+          const NodeLiveness liveness = draft.get_map().get_liveness(id);
+          if (liveness.boot_id == surveyed.boot_id && !liveness.is_lost) continue;
+          return make_error(
+              ErrorCode::Unsafe,
+              "node {} restarted or was lost during the check of its copies; repeat the command",
+              id);
+        }
+        if (!gives_up_stores) RECKON_RETURN_IF_ERROR(check_drain(draft.get_map(), request));
         for (const NodeId id : request.node_ids) apply_action(draft, request.action, id);
         return {};
       });
@@ -108,6 +147,8 @@ Task<Result<Epoch>> NodeAdminService::handle_request(SetWeightsRequest request) 
         MapEditor map = draft.get_map();
         RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::weight, request.weights));
         RECKON_RETURN_IF_ERROR(set_node_field(map, &NodeInfo::correction, request.corrections));
+        RECKON_RETURN_IF_ERROR(
+            check_placement_change(draft.get_map(), map, request.expected_placement));
         draft.edit_map() = std::move(map);
         return {};
       });
@@ -134,15 +175,20 @@ Result<void> NodeAdminService::check_node_states(const MapEditor& map,
   return {};
 }
 
-Task<Result<void>> NodeAdminService::check_stored_data(const ChangeNodesRequest& request) const {
+Task<Result<NodeAdminService::NodeStates>> NodeAdminService::check_stored_data(
+    const ChangeNodesRequest& request) const {
   const bool is_removal = request.action == NodeAction::Remove;
   std::set<NodeId> undrained_nodes;
   std::set<NodeId> sole_holders;
-  co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId pg, const PgRecord& record) {
-    const ClusterMap& map = *context_.state.get_map();
+  const CopySurvey survey =
+      co_await survey_copies(context_, liveness_.get_detector(), request.node_ids);
+  const ClusterMap& map = *survey.map;
+  // A node that is up in `map` would count as a copy of its own data.
+  RECKON_CO_RETURN_IF_ERROR(check_node_states(MapEditor(survey.map), request));
+  co_await visit_surveyed_records(context_, survey, [&](PgId pg, const PgRecord& record) {
     for (const Holder& holder : record.holders) {
-      if (!is_holder_among(map, holder, request.node_ids)) continue;
-      if (is_removal && !map.get_liveness(holder.node_id).is_lost) {
+      if (!request.node_ids.contains(holder.node_id) || !map.find_node(holder.node_id)) continue;
+      if (is_removal && !is_store_lost(map, holder.node_id, holder.store_id)) {
         undrained_nodes.insert(holder.node_id);
       } else if (map.find_pool(pg.pool)->phase != PoolPhase::Fencing &&
                  holds_unreachable_data(map, record, holder)) {
@@ -151,18 +197,25 @@ Task<Result<void>> NodeAdminService::check_stored_data(const ChangeNodesRequest&
     }
   });
 
-  if (!sole_holders.empty()) {
-    co_return make_error(ErrorCode::Unsafe,
-                         "the last copy of some data may be on {}: no node that is up holds it; "
-                         "`reckon status` names the nodes to bring back",
-                         format_node_ids(sole_holders));
+  if (!sole_holders.empty() && !request.accepts_data_loss) {
+    co_return make_error(
+        ErrorCode::Unsafe,
+        "the last copy of some data may be on {}: {}; `reckon status` names the nodes to bring "
+        "back; pass --accept-data-loss only if the disk is unreadable",
+        format_node_ids(sole_holders),
+        survey.unverified_nodes.empty()
+            ? "no node that is up holds it"
+            : fmt::format("the copies on {} are corrupt, incomplete or unreachable",
+                          format_node_ids(survey.unverified_nodes)));
   }
   if (!undrained_nodes.empty()) {
     co_return make_error(ErrorCode::Unsafe,
                          "some pgs have not yet moved off {}; wait for `reckon node drain`",
                          format_node_ids(undrained_nodes));
   }
-  co_return {};
+  NodeStates states;
+  for (const NodeId id : survey.asked_nodes) states[id] = map.get_liveness(id);
+  co_return states;
 }
 
 }  // namespace reckon

@@ -17,14 +17,17 @@ class NodeAdminService {
   Task<Result<Epoch>> handle_request(SetWeightsRequest request);
 
  private:
+  using NodeStates = std::map<NodeId, NodeLiveness>;
+
   // These fail with Unsafe unless the action is allowed.
   Result<void> check_node_states(const MapEditor& map, const ChangeNodesRequest& request) const;
-  Task<Result<void>> check_stored_data(const ChangeNodesRequest& request) const;
+  // Returns the processes on whose state the decision depends.
+  Task<Result<NodeStates>> check_stored_data(const ChangeNodesRequest& request) const;
 
   const MonitorContext& context_;
   ChangeExecutor& changes_;
   const LivenessService& liveness_;
-  ScanQueue<ChangeNodesRequest, void> stored_data_scans_;
+  ScanQueue<ChangeNodesRequest, NodeStates> stored_data_scans_;
 };
 
 }  // namespace reckon

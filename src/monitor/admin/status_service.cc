@@ -2,6 +2,7 @@
 
 #include "map/placement.h"
 #include "map/placement_warnings.h"
+#include "monitor/admin/copy_survey.h"
 #include "monitor/state/suspended_access.h"
 
 namespace reckon {
@@ -206,8 +207,17 @@ Task<Result<ListNodesRequest::Reply>> StatusService::handle_request(ListNodesReq
 Task<Result<ListNodesRequest::Reply>> StatusService::list_nodes(MonotonicTime arrival_time) {
   co_await wait_for_reports(arrival_time);
   absl::flat_hash_map<StoreId, uint64_t> held_pg_counts;
+  absl::flat_hash_map<NodeId, uint64_t> former_store_pg_counts;
   co_await context_.scan_pg_records(context_.state.get_map(), [&](PgId, const PgRecord& record) {
-    for (const Holder& holder : record.holders) ++held_pg_counts[holder.store_id];
+    const ClusterMap& current_map = *context_.state.get_map();
+    for (const Holder& holder : record.holders) {
+      ++held_pg_counts[holder.store_id];
+      const NodeInfo* const node = current_map.find_node(holder.node_id);
+      if (node != nullptr && node->store_id != holder.store_id &&
+          holds_unreachable_data(current_map, record, holder)) {
+        ++former_store_pg_counts[node->id];
+      }
+    }
   });
 
   const ClusterMap& map = *context_.state.get_map();
@@ -218,7 +228,8 @@ Task<Result<ListNodesRequest::Reply>> StatusService::list_nodes(MonotonicTime ar
     status = {.is_drained = record.is_drained,
               .is_held_down = liveness_.get_held_down_nodes().contains(node.id),
               .last_down_event = record.last_down_event,
-              .held_pg_count = held_pg_counts[node.store_id]};
+              .held_pg_count = held_pg_counts[node.store_id] + former_store_pg_counts[node.id],
+              .former_store_pg_count = former_store_pg_counts[node.id]};
     if (const auto* heartbeat = liveness_.get_detector().find_heartbeat(node.id)) {
       status.applied_epoch = heartbeat->applied_epoch;
       status.report = heartbeat->report;
@@ -232,17 +243,27 @@ Task<Result<PgSummary>> StatusService::handle_request(PreviewStopRequest request
 }
 
 Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& request) {
-  MapEditor editor(context_.state.get_map());
+  RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
+  const FailureDetector& detector = liveness_.get_detector();
+  const CopySurvey survey = co_await survey_copies(context_, detector, request.node_ids);
+  MapEditor editor(survey.map);
   for (const NodeId id : request.node_ids) {
     NodeLiveness liveness = editor.get_liveness(id);
     liveness.is_up = false;
     RECKON_CO_RETURN_IF_ERROR(editor.set_liveness(id, liveness));
   }
   const MapPointer map = editor.build_map();
-  PgSummary summary;
-  co_await context_.scan_pg_records(map, [&](PgId pg, const PgRecord& record) {
-    if (!has_holder_among(*map, record, request.node_ids)) return;
-    add_pg_to_summary(summary, *map, pg, record, {});
+  const auto has_full_member = [&](const ClusterMap& placement, PgId pg) {
+    return std::ranges::any_of(compute_replica_set(placement, pg), [&](NodeId id) {
+      const FailureDetector::Heartbeat* const heartbeat = detector.find_heartbeat(id);
+      return heartbeat != nullptr && heartbeat->report.usage.is_full;
+    });
+  };
+  PgSummary summary{.unverified_nodes = survey.unverified_nodes};
+  co_await visit_surveyed_records(context_, survey, [&](PgId pg, const PgRecord& record) {
+    add_pg_to_summary(
+        summary, *map, pg, record,
+        {.gets_full_member = has_full_member(*map, pg) && !has_full_member(*survey.map, pg)});
     // A pool with two replicas has one copy during any restart.
     if (map->find_pool(pg.pool)->replica_count > 2 &&
         assess_availability(*map, record).copy_count == 1) {
@@ -277,7 +298,14 @@ PgObservation StatusService::observe_pg(const ClusterMap& map, PgId pg,
     const auto* const heartbeat = liveness_.get_detector().find_heartbeat(id);
     return heartbeat == nullptr ? nullptr : &heartbeat->report;
   };
-  return {is_pg_peering(pg, record, members), list_unresponsive_members(members, find_report)};
+  const auto has_irreparable_object = [&](const Member& member) {
+    const NodeReport* const report = find_report(member.node_id);
+    return report != nullptr &&
+           std::ranges::count(report->damage.irreparable_objects, pg, &DamagedObject::pg) > 0;
+  };
+  return {.is_peering = is_pg_peering(pg, record, members),
+          .unresponsive_members = list_unresponsive_members(members, find_report),
+          .has_irreparable_object = std::ranges::any_of(members, has_irreparable_object)};
 }
 
 bool StatusService::is_pg_peering(PgId pg, const PgRecord& record,
@@ -322,10 +350,11 @@ std::vector<std::string> StatusService::list_node_warnings(const ClusterMap& map
     };
     if (const NodeLiveness liveness = map.get_liveness(node.id); !liveness.is_up) {
       const auto event = context_.state.get_node_record(node.id).last_down_event;
-      if (!liveness.is_in || !event) continue;
+      if (!liveness.is_in) continue;
       const bool is_held_down = liveness_.get_held_down_nodes().contains(node.id);
-      add_condition(fmt::format("{} in {} ({})", is_held_down ? "held down" : "down", node.rack,
-                                describe_down_reason(event->reason)));
+      add_condition(fmt::format(
+          "{} in {} ({})", is_held_down ? "held down" : "down", node.rack,
+          event ? describe_down_reason(event->reason) : "not registered since the rebuild"));
     } else if (const std::optional<DownReason> reason = detector.get_suspicion(node.id)) {
       add_condition(fmt::format("about to be marked down ({})", describe_down_reason(*reason)));
     } else if (lagging_nodes.contains(node.id)) {

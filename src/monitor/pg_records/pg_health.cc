@@ -112,9 +112,10 @@ void add_pg_to_summary(PgSummary& summary, const ClusterMap& map, PgId pg, const
   const PgState state = [&] {
     const size_t member_count = compute_replica_set(map, pg).size();
     if (availability.is_blocked || member_count == 0) return PgState::Blocked;
-    if (member_count < replica_count || lacks_space) return PgState::ReadOnly;
+    if (member_count < replica_count || lacks_space || observation.gets_full_member)
+      return PgState::ReadOnly;
     if (observation.is_peering) return PgState::Peering;
-    if (copy_count < replica_count) return PgState::Degraded;
+    if (copy_count < replica_count || observation.has_irreparable_object) return PgState::Degraded;
     return is_recovery_complete(record) ? PgState::Healthy : PgState::Recovering;
   }();
 
@@ -161,6 +162,12 @@ bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const
   if (holder.ranges.ranges.size() == kMaxHolderRangeCount) {
     unreachable.add({0, holder.ranges.ranges[1].after});
   }
+  // A log that its node has retained may have the history that no holder claims.
+  RangeSet unclaimed;
+  unclaimed.add({0, record.writable.find_member(holder.store_id) ? record.writable.start_after
+                                                                 : holder.last_activation_end});
+  for (const Holder& other : record.holders) unclaimed.remove(other.ranges);
+  unreachable.add(unclaimed);
   for (const Holder& other : record.holders) {
     if (is_store_up(map, other.node_id, other.store_id)) unreachable.remove(get_ranges(other));
   }

@@ -27,6 +27,9 @@ struct PgObservation {
   // The replica set does not serve yet.
   bool is_peering = false;
   std::set<NodeId> unresponsive_members;
+  // For a preview: the change adds the first full member.
+  bool gets_full_member = false;
+  bool has_irreparable_object = false;
 };
 
 // Returns the `members` that are up but block every write: one whose disk is stalled, or from which
@@ -45,7 +48,7 @@ size_t count_writable_pools(const ClusterMap& map, const std::set<NodeId>& exclu
 // Returns how many pools would be writable if the nodes that satisfy `is_usable` were up and in.
 size_t count_writable_pools_among(const ClusterMap& map, absl::FunctionRef<bool(NodeId)> is_usable);
 
-// Returns whether `holder` has data that no store that is up has.
+// Returns whether `holder` may have data that no store that is up has.
 bool holds_unreachable_data(const ClusterMap& map, const PgRecord& record, const Holder& holder);
 
 // Returns whether `holder` is the current store of one of `node_ids`.

@@ -46,6 +46,14 @@ class Rebuild : public Scenario {
     for (SimulatedNode* node : running_nodes) node->start();
   }
 
+  // As after release 0.1.
+  static void restart_without_saved_map(SimulatedNode& node) {
+    DiskSnapshot files = node.get_disk().take_snapshot();
+    ASSERT_EQ(files.erase("cluster-map"), 1);
+    node.restore_disk(files);
+    node.start();
+  }
+
   Result<RebuildSummary> run_rebuild(RebuildOptions options = {}) {
     options.timeout = 5s;
     Result<RebuildSummary> summary = cluster.wait_for(start_rebuild(survivor, std::move(options)));
@@ -168,12 +176,7 @@ TEST_F(Rebuild, DerivesAPoolThatNoNodeHasSaved) {
   create_pool_with_objects(cluster.add_client());
   const PoolInfo pool = *cluster.get_latest_map()->find_pool("new");
   destroy_majority();
-  for (SimulatedNode& node : cluster.get_nodes()) {
-    DiskSnapshot files = node.get_disk().take_snapshot();
-    ASSERT_EQ(files.erase("cluster-map"), 1);
-    node.restore_disk(files);
-    node.start();
-  }
+  for (SimulatedNode& node : cluster.get_nodes()) restart_without_saved_map(node);
 
   destroy_and_rebuild();
   const PoolInfo* const derived = cluster.get_latest_map()->find_pool("recovered-2");
@@ -185,6 +188,18 @@ TEST_F(Rebuild, DerivesAPoolThatNoNodeHasSaved) {
     Store& store = *cluster.get_node(cluster.get_replica_set(id).front()).get_store();
     EXPECT_TRUE(store.find_object(id, make_object_key(name.key)).exists()) << name.key;
   }
+}
+
+TEST_F(Rebuild, DerivedPoolCountsTheLostNodesAmongItsReplicas) {
+  const CreatePoolRequest request{.name = "new", .pg_count = 1};
+  const PgId id{cluster.wait_for(cluster.call_admin(request, 30s)).value().id, 0};
+  cluster.run_for(3s);
+  const auto members = cluster.get_replica_set(id);
+  destroy_majority();
+  for (SimulatedNode& node : cluster.get_nodes()) restart_without_saved_map(node);
+  destroy_and_rebuild({cluster.get_node(members[0]), cluster.get_node(members[1])});
+  ASSERT_EQ(summary.inferred_pools.size(), 1);
+  EXPECT_EQ(summary.inferred_pools[0].replica_count, 3);
 }
 
 TEST_F(Rebuild, CommitsAnEntryThatOnlyAFormerMemberHasPending) {
@@ -300,6 +315,94 @@ TEST_F(Rebuild, RefusesToLoseAllMembersOfAPg) {
   start_nodes({a, b, c});
   EXPECT_EQ(read_value(destroy_and_rebuild(), "key"), "value");
   EXPECT_EQ(summary.epoch.value, kEpochsPerRebuild);
+}
+
+TEST_F(Rebuild, WaitsForANodeThatJoinedWhileTheOthersHadNoFreeBlock) {
+  for (SimulatedNode& node : cluster.get_nodes()) node.get_disk().get_options().capacity_bytes = 0;
+  SimulatedNode& added = cluster.add_node();
+  cluster.run_for(3s);
+  added.crash();
+  stop_monitors();
+  for (SimulatedNode& node : cluster.get_nodes()) node.get_disk().get_options() = {};
+  restart_running_nodes();
+  const Result<RebuildSummary> result = run_rebuild();
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("no report from node 6;"));
+}
+
+TEST_F(Rebuild, RefusesAPgThatHasMovedToNodesThatNoMapLists) {
+  put_value(a, "key", "value");
+  const Nodes old_nodes{a, b, c, d, e, f};
+  const Nodes added_nodes{cluster.add_node(), cluster.add_node(), cluster.add_node()};
+  cluster.run_for(3s);
+  change_nodes(NodeAction::Drain, old_nodes);
+  for (const SimulatedNode& node : old_nodes) {
+    wait_until([&] { return node.get_store()->list_pgs().empty(); });
+  }
+  cluster.run_for(3s);
+  destroy_majority();
+  crash_nodes(added_nodes);
+  for (SimulatedNode& node : old_nodes) restart_without_saved_map(node);
+  ASSERT_TRUE(has_error_code(run_rebuild(), ErrorCode::Unsafe));
+  start_nodes(added_nodes);
+  EXPECT_EQ(read_value(destroy_and_rebuild(), "key"), "value");
+}
+
+TEST_F(Rebuild, RefusesANodeOnItsFormerDisk) {
+  put_value(a, "key", "value");
+  const DiskSnapshot former_disk = a.get_disk().take_snapshot();
+  a.wipe_disk();
+  a.start();
+  wait_for_activation({a, b, c});
+  destroy_majority();
+  a.restore_disk(former_disk);
+  a.start();
+  restart_running_nodes();
+  ASSERT_TRUE(has_error_code(run_rebuild(), ErrorCode::Unsafe));
+  EXPECT_EQ(read_value(destroy_and_rebuild({a}), "key"), "value");
+}
+
+TEST_F(Rebuild, ReusesNoPoolIdOfLostEpochJumps) {
+  const DiskSnapshot backup = survivor.get_disk().take_snapshot();
+  survivor.start();
+  wait_for_convergence();
+  crash_nodes({a, b, c, d, e, f});
+  for (int count = 0; count < 2; ++count) {
+    stop_monitors();
+    third.wipe_disk();
+    start_monitors();
+    wait_until([&] { return cluster.find_leader() != nullptr && third.is_voting(); });
+    cluster.run_for(1s);
+  }
+  const PoolId lost_id = cluster.find_leader()->get_map()->get_settings().next_pool_id;
+  ASSERT_GT(lost_id.value, 2 * kMaxPoolCount);
+  stop_monitors();
+  survivor.restore_disk(backup);
+  start_nodes({a, b, c, d, e, f});
+  destroy_and_rebuild();
+  EXPECT_GT(cluster.get_latest_map()->get_settings().next_pool_id, lost_id);
+}
+
+TEST_F(Rebuild, StatusNamesANodeThatHasNotRegisteredSince) {
+  destroy_majority();
+  restart_running_nodes();
+  ASSERT_TRUE(run_rebuild());
+  f.crash();
+  start_monitors();
+  cluster.run_for(10s);
+  const auto status = cluster.wait_for(cluster.call_admin(GetStatusRequest{}));
+  EXPECT_THAT(status.value().warnings,
+              testing::Contains(HasSubstr(fmt::format("node {} is down", f.get_id()))));
+}
+
+TEST_F(Rebuild, RemovedNodeStaysDrained) {
+  change_nodes(NodeAction::Drain, {f});
+  f.crash();
+  change_nodes(NodeAction::Remove, {f});
+  stop_monitors();
+  f.start();
+  destroy_and_rebuild();
+  EXPECT_FALSE(cluster.get_latest_map()->get_liveness(f.get_id()).is_in);
 }
 
 TEST_F(Rebuild, RestartedNodeOutlastsTheKeyDenialsOfEmptyMonitors) {

@@ -1,0 +1,31 @@
+#pragma once
+
+// The evidence for every command that stops or gives up a node: the copies that the other nodes
+// have now. A pg record only says what they had.
+
+#include "monitor/liveness/failure_detector.h"
+#include "monitor/monitor_context.h"
+
+namespace reckon {
+
+struct CopySurvey {
+  // In effect when the survey began.
+  MapPointer map;
+  // The record of each pg that has a holder on a selected node, without the holders on other nodes
+  // that are up in `map`, but are silent, lack part of their recorded data or have corrupt objects.
+  std::map<PgId, PgRecord> records;
+  // The nodes of those holders.
+  std::set<NodeId> unverified_nodes;
+  // The nodes that were asked.
+  std::set<NodeId> asked_nodes;
+};
+
+// A holder on `node_ids` may also be a former store, which can be in the node's quarantine.
+Task<CopySurvey> survey_copies(const MonitorContext& context, const FailureDetector& detector,
+                               std::set<NodeId> node_ids);
+
+// Calls `visit` for each of `survey.records`, and yields often.
+Task<void> visit_surveyed_records(const MonitorContext& context, const CopySurvey& survey,
+                                  std::function<void(PgId, const PgRecord&)> visit);
+
+}  // namespace reckon
