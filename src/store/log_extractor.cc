@@ -3,52 +3,201 @@
 #include <absl/hash/hash.h>
 
 #include "common/result.h"
+#include "common/stored_value.h"
 #include "runtime/numbered_files.h"
 #include "store/store_identity.h"
 
 namespace reckon {
+namespace {
 
-Result<void> LogExtractor::add_log(FileSystem& file_system) {
+// `expected` follows the last readable record, and `position` is that of the next.
+bool is_record_missing(LogPosition expected, LogPosition position) {
+  if (is_relocation_segment(position.segment)) {
+    return position != expected && position.offset != round_up_to_sector(expected.offset);
+  }
+  return position != expected && (position.offset != 0 || expected.offset != 0);
+}
+
+}  // namespace
+
+// Follows the pending entries and stages of one log until they commit or are discarded.
+class LogExtractor::EntryReplayer {
+ public:
+  EntryReplayer(LogExtractor& extractor, Log& log) : extractor_(extractor), log_(log) {}
+
+  void apply_record(LocatedRecord& located) {
+    LogRecord& record = located.record;
+    const std::optional<PgId> pg = find_record_pg(record);
+    if (!pg || pg->pool != extractor_.pool_) return;
+    Entries& entries = entries_[*pg];
+    if (std::optional<Write> write = make_write(located)) {
+      if (std::holds_alternative<log_record::AppendEntry>(record)) {
+        entries.pending.push_back(std::move(*write));
+      } else if (std::holds_alternative<log_record::StageEntry>(record)) {
+        entries.next_tail.push_back(std::move(*write));
+      } else {
+        commit_write(std::move(*write));
+      }
+    } else if (const auto* commit = std::get_if<log_record::CommitEntries>(&record)) {
+      commit_writes(entries.pending, commit->through);
+    } else if (std::holds_alternative<log_record::DiscardPending>(record)) {
+      entries.pending.clear();
+    } else if (const auto* stage = std::get_if<log_record::AddStage>(&record)) {
+      entries.stages[stage->activation] = {stage->committed + stage->entry_count,
+                                           std::exchange(entries.next_tail, {})};
+    } else if (const auto* installation = std::get_if<log_record::InstallStage>(&record)) {
+      install_stage(entries, installation->activation);
+    } else if (const auto* removal = std::get_if<log_record::RemoveStages>(&record)) {
+      entries.stages.erase(entries.stages.begin(), entries.stages.upper_bound(removal->through));
+    } else if (std::holds_alternative<log_record::DropPg>(record)) {
+      mark_undecided(entries);
+    }
+  }
+
+  // Adds the versions of a damaged batch, so that no older one is taken for current.
+  void apply_summary(const log_record::BatchSummary& summary) {
+    auto changes = decode_stored<std::vector<LocatedRecord>>(summary.changes);
+    if (!changes) return;
+    for (LocatedRecord& change : *changes) {
+      std::optional<Write> write = make_write(change);
+      if (write && write->pg.pool == extractor_.pool_) {
+        extractor_.undecided_writes_.push_back(std::move(*write));
+      }
+    }
+  }
+
+  // For the end of the log, and for records that are unreadable or that compaction has removed.
+  void mark_all_undecided() {
+    for (auto& [pg, entries] : std::exchange(entries_, {})) mark_undecided(entries);
+  }
+
+ private:
+  using Writes = std::vector<Write>;
+
+  struct Entries {
+    Writes pending;
+    Writes next_tail;
+    // The end and the tail of each.
+    std::map<ActivationId, std::pair<Sequence, Writes>> stages;
+  };
+
+  std::optional<Write> make_write(LocatedRecord& located) const {
+    const StoredObject* const object = find_record_object(located.record);
+    const auto* const placeholder = std::get_if<log_record::InsertPlaceholder>(&located.record);
+    if (object == nullptr && placeholder == nullptr) return std::nullopt;
+    const ObjectInfo& info = object ? object->info : placeholder->info;
+    const size_t info_hash =
+        absl::HashOf(info.size_bytes, info.modified_time.time_since_epoch().count(), info.tag);
+    Write write{*find_record_pg(located.record),
+                object ? object->key : placeholder->key,
+                {info.sequence, info_hash, info.exists(), {{&log_, located.location.position}}}};
+    const LogEntry* const entry = find_record_entry(located.record);
+    if (entry != nullptr && entry->outcome != MutationOutcome::Applied) write.key.clear();
+    return write;
+  }
+
+  void commit_write(Write write) {
+    const Sequence sequence = write.version.sequence;
+    extractor_.committed_sequences_[write.pg].add(SequenceRange{sequence - 1, sequence});
+    extractor_.add_version(std::move(write));
+  }
+
+  void commit_writes(Writes& writes, Sequence through) {
+    auto write = writes.begin();
+    for (; write != writes.end() && write->version.sequence <= through; ++write) {
+      commit_write(std::move(*write));
+    }
+    writes.erase(writes.begin(), write);
+  }
+
+  void install_stage(Entries& entries, ActivationId id) {
+    const auto stage = entries.stages.find(id);
+    if (stage == entries.stages.end()) return mark_undecided(entries);
+    auto& [end, tail] = stage->second;
+    commit_writes(entries.pending, end);
+    commit_writes(tail, end);
+    entries.pending.clear();
+    entries.stages.erase(entries.stages.begin(), std::next(stage));
+  }
+
+  void mark_undecided(Entries& entries) {
+    const auto output = std::back_inserter(extractor_.undecided_writes_);
+    std::ranges::move(entries.pending, output);
+    std::ranges::move(entries.next_tail, output);
+    for (auto& [id, stage] : entries.stages) std::ranges::move(stage.second, output);
+    entries = {};
+  }
+
+  LogExtractor& extractor_;
+  Log& log_;
+  std::map<PgId, Entries> entries_;
+};
+
+Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
   const Result<StoreIdentity> identity = read_any_identity(file_system);
   RECKON_RETURN_IF_ERROR(identity);
   const auto numbers = list_file_numbers(file_system, kSegmentFilePrefix);
   RECKON_RETURN_IF_ERROR(numbers);
   Log& log = logs_.emplace_back(file_system, identity->checksum_salt);
+  EntryReplayer replayer(*this, log);
+  std::vector<LogPosition> gaps;
+  LogPosition expected;
+  LogPosition gap_end{0, 0};
+  const auto visit_record = [&](LocatedRecord& located) {
+    const LogPosition position = located.location.position;
+    if (position != expected) replayer.mark_all_undecided();
+    if (is_record_missing(expected, position)) {
+      gaps.push_back(expected);
+      gap_end = position;
+    }
+    expected = located.get_next_position();
+    const auto* const summary = std::get_if<log_record::BatchSummary>(&located.record);
+    if (summary != nullptr && summary->start < gap_end) replayer.apply_summary(*summary);
+    replayer.apply_record(located);
+  };
   for (const SegmentNumber number : *numbers) {
     auto file =
         file_system.open_file(make_numbered_name(kSegmentFilePrefix, number), OpenMode::Existing);
     RECKON_RETURN_IF_ERROR(file);
+    const Result<uint64_t> size = (*file)->get_size();
+    RECKON_RETURN_IF_ERROR(size);
     log.segments[number].file = std::move(*file);
-    RECKON_RETURN_IF_ERROR(log.reader.scan_segment(
-        {number, 0}, [&](LocatedRecord& located) { add_record(log, located); }));
+    if (is_relocation_segment(number)) expected = {number, 0};
+    RECKON_RETURN_IF_ERROR(log.reader.scan_segment({number, 0}, visit_record));
+    if (is_relocation_segment(number) && is_record_missing(expected, {number, *size})) {
+      gaps.push_back(expected);
+    }
   }
-  return {};
+  replayer.mark_all_undecided();
+  return gaps;
 }
 
-void LogExtractor::add_record(Log& log, LocatedRecord& located) {
-  const StoredObject* const object = find_record_object(located.record);
-  if (object == nullptr || find_record_pg(located.record)->pool != pool_) return;
-  const LogEntry* const entry = find_record_entry(located.record);
-  if (entry != nullptr && entry->outcome != MutationOutcome::Applied) return;
-
-  Version& version = versions_[object->key];
-  if (object->info.sequence < version.sequence) return;
-  if (object->info.sequence > version.sequence) version = {object->info.sequence};
-  const ObjectInfo& info = object->info;
-  const Record record{
-      &log, located.location.position,
-      absl::HashOf(info.size_bytes, info.modified_time.time_since_epoch().count(), info.tag)};
-  // Within one log, a later record replaces a discarded entry with the same sequence number. A
-  // crash may have torn a copy, so its original remains as a fallback.
-  std::erase_if(version.records, [&](const Record& earlier) {
-    return earlier.log == &log && (entry != nullptr || earlier.info_hash != record.info_hash);
-  });
-  version.records.insert(entry != nullptr ? version.records.end() : version.records.begin(),
-                         record);
-  version.exists = object->info.exists();
+void LogExtractor::add_version(Write write) {
+  if (write.key.empty()) return;
+  Version& version = versions_[std::move(write.key)];
+  if (write.version.sequence == version.sequence && write.version.info_hash == version.info_hash) {
+    version.records.push_back(write.version.records.front());
+  } else if (write.version.sequence >= version.sequence) {
+    version = std::move(write.version);
+  }
 }
 
-std::vector<std::string> LogExtractor::list_keys() const {
+// An undecided put may have been acknowledged, unless another write has committed with its sequence
+// number. An undecided deletion may never have committed, so it hides no object.
+void LogExtractor::resolve_undecided_writes() {
+  for (Write& write : std::exchange(undecided_writes_, {})) {
+    const Sequence sequence = write.version.sequence;
+    const auto known = versions_.find(write.key);
+    const bool is_duplicate = known != versions_.end() && known->second.sequence == sequence &&
+                              known->second.info_hash == write.version.info_hash;
+    const bool is_superseded =
+        committed_sequences_[write.pg].contains(SequenceRange{sequence - 1, sequence});
+    if (write.version.exists && (is_duplicate || !is_superseded)) add_version(std::move(write));
+  }
+}
+
+std::vector<std::string> LogExtractor::list_keys() {
+  resolve_undecided_writes();
   std::vector<std::string> keys;
   for (const auto& [key, version] : versions_) {
     if (version.exists) keys.push_back(key);
@@ -58,6 +207,7 @@ std::vector<std::string> LogExtractor::list_keys() const {
 }
 
 Result<StoredObject> LogExtractor::read_object(const std::string& key) {
+  resolve_undecided_writes();
   if (const auto version = versions_.find(key); version != versions_.end()) {
     for (const Record& candidate : version->second.records) {
       auto record = candidate.log->reader.read_record(candidate.position);

@@ -7,19 +7,21 @@
 namespace reckon {
 
 // Reads the objects of one pool from the logs of stores whose indexes are unusable, and changes no
-// file. Only an index knows which entries committed and which tombstones compaction has removed, so
-// the result can include deleted objects and writes that were never acknowledged. All methods
-// block.
+// file. Compaction removes tombstones, and the last entries of a log are undecided, so the result
+// can include deleted objects and writes that were never acknowledged. All methods block.
 class LogExtractor {
  public:
   explicit LogExtractor(PoolId pool) : pool_(pool) {}
 
-  // Scans the log in `file_system`, which must outlive this object.
-  Result<void> add_log(FileSystem& file_system);
+  // Scans the log in `file_system`, which must outlive this object. Returns where records are
+  // unreadable.
+  Result<std::vector<LogPosition>> add_log(FileSystem& file_system);
+
+  // These two follow the last add_log().
 
   // Returns the stored keys whose highest version is not a tombstone, in the order of their
   // records.
-  std::vector<std::string> list_keys() const;
+  std::vector<std::string> list_keys();
   // Returns the highest version of `key`. Fails with Corrupt if no log has an intact copy of it.
   Result<StoredObject> read_object(const std::string& key);
 
@@ -36,24 +38,37 @@ class LogExtractor {
   struct Record {
     Log* log;
     LogPosition position;
-    // Distinguishes a discarded entry from the committed one with its sequence number.
-    size_t info_hash;
 
     friend auto operator<=>(const Record&, const Record&) = default;
   };
 
   struct Version {
     Sequence sequence = 0;
+    // Distinguishes a discarded entry from the committed one with its sequence number.
+    size_t info_hash = 0;
     bool exists = false;
-    // Copies, which are always of a committed version, then at most one entry for each log.
+    // A crash may have torn a copy, so its original remains as a fallback.
     std::vector<Record> records;
   };
 
-  void add_record(Log& log, LocatedRecord& located);
+  struct Write {
+    PgId pg;
+    // Empty for an entry that changed no object.
+    std::string key;
+    Version version;
+  };
+
+  class EntryReplayer;
+
+  void add_version(Write write);
+  void resolve_undecided_writes();
 
   PoolId pool_;
   std::deque<Log> logs_;
   std::map<std::string, Version> versions_;
+  std::map<PgId, RangeSet> committed_sequences_;
+  // The entries whose log shows neither their commit nor their removal.
+  std::vector<Write> undecided_writes_;
 };
 
 }  // namespace reckon

@@ -146,6 +146,11 @@ Result<void> restore_store(const fs::path& directory, const std::string& name) {
   });
 }
 
+bool has_interrupted_restore(const fs::path& directory) {
+  std::error_code error;
+  return exists(directory / kQuarantineDirectoryName / kOutgoingName, error);
+}
+
 Result<void> finish_store_moves(const fs::path& directory) {
   return run_file_operations([&]() -> Result<void> {
     const fs::path quarantine = directory / kQuarantineDirectoryName;

@@ -21,6 +21,9 @@ Result<std::vector<std::string>> list_quarantined_stores(const std::filesystem::
 // Moves the quarantined store `name` back. The present store takes its place in the quarantine.
 Result<void> restore_store(const std::filesystem::path& directory, const std::string& name);
 
+// Returns whether finish_store_moves() would complete a restore_store().
+bool has_interrupted_restore(const std::filesystem::path& directory);
+
 // Completes a quarantine_store() or restore_store() that a crash or an error has interrupted.
 Result<void> finish_store_moves(const std::filesystem::path& directory);
 

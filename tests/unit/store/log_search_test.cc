@@ -115,6 +115,31 @@ TEST_F(LogSearchTest, NeverExtractsADiscardedEntryInsteadOfACorruptCopy) {
   EXPECT_TRUE(has_error_code(extract_object(object.key), ErrorCode::Corrupt));
 }
 
+TEST_F(LogSearchTest, DiscardedOrUndecidedDeletionHidesNoObject) {
+  const StoredObject object = put_object("key", 100);
+  const LogEntry deletion = make_test_entry({object.key, {object.info.sequence + 1}});
+  get_store().append_entry(kTestPg, deletion);
+  get_store().discard_pending(kTestPg);
+  get_store().append_entry(kTestPg, deletion);
+  stop_store();
+  EXPECT_TRUE(extract_object(object.key) == object);
+}
+
+TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
+  const StoredObject object = put_object("overwritten", 100);
+  sync_changes();
+  const StoredObject overwrite = put_object("overwritten", 200);
+  for (int count = 0; count < 2; ++count) {
+    sync_changes();
+    put_object("other", 10);
+  }
+  stop_store();
+  const std::string name = get_segment_name(1);
+  disk.corrupt_byte(name, disk.take_snapshot().at(name).rfind(overwrite.data.view()) - 1);
+  EXPECT_TRUE(has_error_code(extract_object(object.key), ErrorCode::Corrupt));
+  EXPECT_EQ(LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size(), 1);
+}
+
 // Nothing orders the two records, and the copy may be of a pg that was dropped before the entry.
 TEST_F(LogSearchTest, RestoresNoRowIfARelocatedCopyContradictsTheLog) {
   const StoredObject object = put_object("key", 100);
