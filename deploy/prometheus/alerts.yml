@@ -1,18 +1,22 @@
 # Alert rules for one cluster. docs/monitoring.md describes the metrics.
 # Only the monitor leader exports reckon_cluster_*. The rules aggregate away the instance, so that a
-# change of leader does not restart an alert.
+# change of leader does not restart an alert, and keep the last value until the new one is scraped.
 groups:
   - name: reckon
     rules:
       - alert: ReckonPgsUnavailable
-        expr: max(reckon_cluster_unavailable_pgs) > 0
+        expr: >
+          (max(reckon_cluster_unavailable_pgs)
+          or max(last_over_time(reckon_cluster_unavailable_pgs[2m]))) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} pgs are unavailable. `reckon status` names the nodes that they need."
 
       - alert: ReckonLastCopy
-        expr: min(reckon_cluster_fewest_copies) < 2
+        expr: >
+          (min(reckon_cluster_fewest_copies)
+          or min(last_over_time(reckon_cluster_fewest_copies[2m]))) < 2
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -26,21 +30,29 @@ groups:
           summary: "No monitor is the leader, so the map cannot change. Run `reckon status`."
 
       - alert: ReckonDegraded
-        expr: min(reckon_cluster_healthy) == 0
+        expr: >
+          (min(reckon_cluster_healthy)
+          or min(last_over_time(reckon_cluster_healthy[2m]))) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The health is not ok. `reckon status` names the causes."
 
       - alert: ReckonWarnings
-        expr: max(reckon_cluster_warnings) > 0 and min(reckon_cluster_healthy) == 1
+        expr: >
+          (max(reckon_cluster_warnings)
+          or max(last_over_time(reckon_cluster_warnings[2m]))) > 0
+          and (min(reckon_cluster_healthy)
+          or min(last_over_time(reckon_cluster_healthy[2m]))) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A node is dead and out, or a pool is at its quota. Run `reckon status`."
+          summary: "The health is ok, but a warning needs action, such as a dead node. Run `reckon status`."
 
       - alert: ReckonNoQuorumMargin
-        expr: min(reckon_cluster_quorum_margin) < 1
+        expr: >
+          (min(reckon_cluster_quorum_margin)
+          or min(last_over_time(reckon_cluster_quorum_margin[2m]))) < 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "config/quantity.h"
+#include "daemon/logging.h"
 #include "net/descriptor_limit.h"
 
 namespace reckon {
@@ -238,6 +239,7 @@ void Command::set_callback(std::function<Result<void>()> callback) const {
       result = make_error(ErrorCode::IoError, "cannot write to standard output: {}",
                           std::strerror(errno));
     }
+    limit_log_flush_at_exit(result ? 0 : get_exit_code(result.error().code));
     if (result) return;
     fmt::print(stderr, "error: {}: {}\n", get_command_path(*app), result.error().message);
     throw CLI::RuntimeError(get_exit_code(result.error().code));

@@ -92,7 +92,12 @@ Result<LocalLayout> start_local_cluster(const fs::path& directory, const LocalCl
   Result<LocalLayout> layout = LocalLayout::load(*path);
   if (has_error_code(layout, ErrorCode::NotFound)) layout = create_cluster(*path, shape);
   RECKON_RETURN_IF_ERROR(layout);
+  const Result<IndexKind> index_kind = layout->read_index_kind();
   RECKON_RETURN_IF_ERROR(layout->add_overrides(overrides));
+  if (layout->has_created_pool && index_kind && layout->read_index_kind() != *index_kind) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "store.index cannot change once the stores exist");
+  }
   if (!overrides.empty()) RECKON_RETURN_IF_ERROR(layout->save());
 
   Launcher launcher(*layout, timeout);

@@ -87,6 +87,11 @@ Result<void> LocalLayout::add_overrides(const std::vector<std::string>& new_over
   return {};
 }
 
+Result<IndexKind> LocalLayout::read_index_kind() const {
+  return load_node_config(directory / "node.toml", select_overrides(overrides, Role::Node))
+      .map([](const NodeConfig& config) { return config.store.index_kind; });
+}
+
 CommandLine LocalLayout::build_arguments(LocalDaemon daemon) const {
   CommandLine arguments = {daemon.get_role_name(), "run"};
   const auto add_option = [&](const std::string& name, const std::string& value) {
@@ -108,13 +113,23 @@ CommandLine LocalLayout::build_arguments(LocalDaemon daemon) const {
 
 // A pid file is not enough: its pid may have been reused, and its directory may have been deleted
 // or restored while the process ran.
-std::optional<std::string> LocalLayout::identify_daemon(const CommandLine& command_line) const {
+std::optional<std::string> LocalLayout::identify_daemon(pid_t pid,
+                                                        const CommandLine& command_line) const {
   // PROGRAM ROLE run --dir DIRECTORY/NAME ...
   if (command_line.size() < 5 || command_line[2] != "run" || command_line[3] != "--dir") return {};
   const std::filesystem::path path = command_line[4];
   std::string name = path.filename();
-  if (path.parent_path() != directory || !name.starts_with(command_line[1] + "-")) return {};
-  return name;
+  if (!name.starts_with(command_line[1] + "-")) return {};
+  // In another mount namespace, an equal path names another directory. After a rename of the
+  // directory, only the open log shows where the process belongs.
+  const std::filesystem::path process_directory = fmt::format("/proc/{}", pid);
+  std::error_code error;
+  if (equivalent(process_directory / "root" / path.parent_path().relative_path(), directory,
+                 error) ||
+      equivalent(process_directory / "fd/2", directory / "logs" / (name + ".log"), error)) {
+    return name;
+  }
+  return {};
 }
 
 }  // namespace reckon

@@ -4,6 +4,7 @@
 
 #include "cli/process.h"
 #include "runtime/transport.h"
+#include "store/store_options.h"
 
 namespace reckon {
 
@@ -45,10 +46,11 @@ struct LocalLayout {
 
   // Replaces older overrides of the same keys. Fails if a daemon would reject its configuration.
   Result<void> add_overrides(const std::vector<std::string>& new_overrides);
+  Result<IndexKind> read_index_kind() const;
   // Returns the arguments of `reckon` that run `daemon`.
   CommandLine build_arguments(LocalDaemon daemon) const;
-  // Returns the name of the daemon of this cluster that `command_line` runs, if any.
-  std::optional<std::string> identify_daemon(const CommandLine& command_line) const;
+  // Returns the name of the daemon of this cluster that process `pid` runs, if any.
+  std::optional<std::string> identify_daemon(pid_t pid, const CommandLine& command_line) const;
 };
 
 }  // namespace reckon

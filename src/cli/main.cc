@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command_groups.h"
+#include "daemon/signals.h"
 
 // jemalloc reads this variable. Without a background thread, it releases freed pages only during
 // further allocations, so an idle daemon would keep them (journal/process-footprint.md).
@@ -49,6 +50,11 @@ void add_all_commands(Command root) {
 }  // namespace reckon
 
 int main(int argument_count, char** arguments) {
+  // reckon node|monitor|gateway run
+  if (argument_count > 2 && std::string_view(arguments[2]) == "run") {
+    reckon::ignore_disconnection_signals();
+    reckon::exit_on_termination_signals();
+  }
   // Freeing OpenSSL's tables at exit would only lengthen each command.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   // The default logger would mix its lines into the result on standard output.

@@ -8,18 +8,24 @@ namespace reckon {
 std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map) {
   const auto replies = admin.call_up_nodes(map, ListReplicaUsageRequest{});
   std::map<PgId, ReplicaUsage> best_replicas;
+  std::set<PgId> complete_pgs;
   for (const auto& [node_id, reply] : replies) {
     if (!reply) continue;
     for (const auto& [pg, replica] : *reply) {
+      if (!replica.may_be_incomplete) complete_pgs.insert(pg);
       if (replica.claimed_count > best_replicas[pg].claimed_count) best_replicas[pg] = replica;
     }
   }
 
   const auto has_answered = [&](NodeId node_id) { return replies.at(node_id).has_value(); };
+  const bool has_silent_node = std::ranges::any_of(map.get_nodes(), [&](const NodeInfo& node) {
+    return !replies.contains(node.id) || !has_answered(node.id);
+  });
   std::map<PoolId, PoolUsage> usage_by_pool;
   for (const PoolInfo& pool : map.get_pools()) {
     for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
-      if (std::ranges::none_of(compute_replica_set(map, pg), has_answered)) {
+      if (std::ranges::none_of(compute_replica_set(map, pg), has_answered) ||
+          (has_silent_node && !complete_pgs.contains(pg))) {
         usage_by_pool.erase(pool.id);
         break;
       }

@@ -56,16 +56,16 @@ Result<Process> Process::spawn_daemon(const CommandLine& arguments,
 }
 
 std::multimap<std::string, Process> Process::find_processes(
-    const std::function<std::optional<std::string>(const CommandLine&)>& get_name) {
+    const std::function<std::optional<std::string>(pid_t, const CommandLine&)>& get_name) {
   std::multimap<std::string, Process> processes;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     pid_t pid = 0;
     if (!absl::SimpleAtoi(entry.path().filename().string(), &pid)) continue;
-    const std::optional<std::string> name = get_name(read_command_line(pid));
+    const std::optional<std::string> name = get_name(pid, read_command_line(pid));
     if (!name) continue;
     // The second read shows that the pid was not reused before the handle was opened.
     Process process(pid);
-    if (get_name(read_command_line(pid)) == name) processes.emplace(*name, std::move(process));
+    if (get_name(pid, read_command_line(pid)) == name) processes.emplace(*name, std::move(process));
   }
   return processes;
 }

@@ -20,9 +20,9 @@ class Process {
   static Result<Process> spawn_daemon(const CommandLine& arguments,
                                       const std::filesystem::path& log_path);
 
-  // Returns the running processes for whose command line `get_name` returns a name.
+  // Returns the running processes for whose pid and command line `get_name` returns a name.
   static std::multimap<std::string, Process> find_processes(
-      const std::function<std::optional<std::string>(const CommandLine&)>& get_name);
+      const std::function<std::optional<std::string>(pid_t, const CommandLine&)>& get_name);
 
   pid_t get_pid() const { return pid_; }
   // Has no effect after the process has exited.

@@ -93,6 +93,9 @@ void read_failure_detector_options(ConfigReader& reader, Duration lease_duration
     reader.reject("monitor.heartbeat_timeout",
                   fmt::format("must be at least the lease duration, {}ms", lease_duration / 1ms));
   }
+  // The failure detector multiplies it.
+  if (options.heartbeat_timeout > 365 * 24h)
+    reader.reject("monitor.heartbeat_timeout", "must be at most 365d");
   read_positive(reader, "monitor.out_timeout", options.out_timeout);
   read_positive(reader, "monitor.rack_timeout", options.rack_timeout);
   read_positive(reader, "monitor.initial_hold_down", options.initial_hold_down);

@@ -16,4 +16,8 @@ struct LogOptions {
 // blocks the caller; it loses the oldest unwritten records instead.
 void configure_logging(const LogOptions& options, const std::string& process_name);
 
+// After configure_logging(), ends the process with `exit_code` in 2 s, even if a write to standard
+// error still blocks.
+void limit_log_flush_at_exit(int exit_code);
+
 }  // namespace reckon

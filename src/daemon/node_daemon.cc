@@ -4,12 +4,15 @@
 #include <cmath>
 #include <csignal>
 
+#include "daemon/contact_checker.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/data_directory.h"
 #include "daemon/quarantine.h"
+#include "daemon/signals.h"
 #include "node/storage_node.h"
 #include "runtime/address.h"
 #include "store/index/damage_marker.h"
+#include "store/quarantine_files.h"
 
 namespace reckon {
 namespace {
@@ -88,9 +91,9 @@ void add_store_metrics(MetricSet& metrics, const Store& store) {
                     statistics.corrupt_object_count);
 }
 
-void add_node_metrics(MetricSet& metrics, const StorageNode& node) {
+void add_node_metrics(MetricSet& metrics, const StorageNode& node, bool is_serving) {
   metrics.add_gauge("reckon_node_serving", "1 if the node is up and its disk responds.",
-                    node.check_health().has_value());
+                    is_serving);
   metrics.add_gauge("reckon_node_has_lease", "1 if the node holds a read lease.",
                     node.has_read_lease());
   if (const PgHost* const pg_host = node.get_pg_host()) {
@@ -153,7 +156,12 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
   const auto store = open_or_replace_store(loop, file_system, config.store);
   RECKON_RETURN_IF_ERROR(store);
 
-  StorageNode node(config.node, loop, (*runtime)->get_transport(), file_system, **store);
+  const auto quarantine_entries = list_quarantine_entries(config.store.directory);
+  RECKON_RETURN_IF_ERROR(quarantine_entries);
+  NodeOptions options = config.node;
+  options.has_quarantine = !quarantine_entries->empty();
+
+  StorageNode node(std::move(options), loop, (*runtime)->get_transport(), file_system, **store);
   RECKON_RETURN_IF_ERROR(node.start());
   TaskScope tasks;
   tasks.spawn(remove_redundant_quarantine(loop, node, config.store.directory));
@@ -163,12 +171,16 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
     if (std::exchange(is_handing_over, true)) return loop.stop();
     node.hand_over([&] { loop.stop(); });
   });
+  ContactChecker contact(loop, node, config.node.node_id);
+  const auto check_health = [&] {
+    return node.check_health().and_then([&] { return contact.check_contact(); });
+  };
   const auto collect_metrics = [&](MetricSet& metrics) {
-    add_node_metrics(metrics, node);
+    add_node_metrics(metrics, node, check_health().has_value());
     add_store_metrics(metrics, **store);
   };
-  const Result<void> result = (*runtime)->run_loop(
-      node.get_messenger(), {collect_metrics, [&] { return node.check_health(); }});
+  const Result<void> result =
+      (*runtime)->run_loop(node.get_messenger(), {collect_metrics, check_health});
   // A full disk may have no room for the marker.
   const bool has_damaged_index =
       has_damage_marker(file_system) ||
@@ -190,7 +202,7 @@ Result<void> run_node_daemon(const NodeArguments& arguments) {
     spdlog::warn("restarting to rebuild the index");
     config->store.is_index_damaged = true;
     // As during the first start-up, no loop handles these signals.
-    for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, SIG_DFL);
+    exit_on_termination_signals();
   }
 }
 

@@ -15,8 +15,9 @@ FeatureLevelFile::FeatureLevelFile(Scheduler& scheduler, Messenger& messenger,
                                    FileSystem& file_system)
     : scheduler_(scheduler), file_system_(file_system) {
   messenger.register_handler<GetMaxFeatureLevelRequest>(
-      {Role::Monitor}, [](GetMaxFeatureLevelRequest, const auto& responder) {
-        responder.send_reply(kMaxFeatureLevel);
+      {Role::Monitor}, [this](GetMaxFeatureLevelRequest, const auto& responder) {
+        tasks_.spawn(forward_result(
+            find_max_level(), [responder](const auto& result) { responder.send_result(result); }));
       });
   messenger.register_handler<RequireFeatureLevelRequest>(
       {Role::Monitor}, [this](RequireFeatureLevelRequest request, const auto& responder) {
@@ -24,6 +25,19 @@ FeatureLevelFile::FeatureLevelFile(Scheduler& scheduler, Messenger& messenger,
           responder.send_result(result);
         }));
       });
+}
+
+// A node that cannot create its file must say so before any other has given up the downgrade.
+Task<Result<FeatureLevel>> FeatureLevelFile::find_max_level() {
+  const auto probe_directory = [&file_system = file_system_]() -> Result<void> {
+    constexpr const char* kProbeFileName = "finalize-probe";
+    RECKON_RETURN_IF_ERROR(file_system.open_file(kProbeFileName, OpenMode::CreateIfAbsent));
+    // A concurrent probe may have removed it.
+    std::ignore = file_system.remove_file(kProbeFileName);
+    return {};
+  };
+  RECKON_CO_RETURN_IF_ERROR(co_await compute_in_background(scheduler_, probe_directory));
+  co_return kMaxFeatureLevel;
 }
 
 Task<Result<FeatureLevel>> FeatureLevelFile::require_level(FeatureLevel level) {

@@ -20,6 +20,8 @@ class FeatureLevelFile {
   Task<Result<FeatureLevel>> require_level(FeatureLevel level);
 
  private:
+  Task<Result<FeatureLevel>> find_max_level();
+
   Scheduler& scheduler_;
   FileSystem& file_system_;
   TaskScope tasks_;

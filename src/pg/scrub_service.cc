@@ -11,7 +11,7 @@ std::set<T> copy_first_elements(const std::set<T>& elements, size_t max_count) {
 }  // namespace
 
 ScrubService::ScrubService(PgContext& context, PgTable& pgs)
-    : context_(context), repairer_(context, pgs), comparer_(context, pgs) {
+    : context_(context), pgs_(pgs), repairer_(context, pgs), comparer_(context, pgs) {
   Messenger& messenger = context.messenger;
   messenger.register_handler<StartScrubRequest>({Role::Admin},
                                                 [this](StartScrubRequest, const auto& responder) {
@@ -62,8 +62,11 @@ std::map<PgId, ReplicaUsage> ScrubService::list_replica_usage() const {
   std::map<PgId, ReplicaUsage> replicas;
   for (const PgId pg : store.list_pgs()) {
     const PgContents contents = store.get_contents(pg);
+    Pg* const state = pgs_.find_pg(pg);
+    const ActiveMember* const member =
+        state ? state->get_membership().get_active_member() : nullptr;
     replicas[pg] = {store.get_replica(pg).claims.count_sequences(), contents.usage,
-                    contents.upload_bytes};
+                    contents.upload_bytes, !member || !member->get_context().has_whole_history()};
   }
   return replicas;
 }

@@ -19,6 +19,7 @@ class ScrubService {
   std::map<PgId, ReplicaUsage> list_replica_usage() const;
 
   PgContext& context_;
+  PgTable& pgs_;
   ObjectRepairer repairer_;
   ReplicaComparer comparer_;
   TaskScope tasks_;

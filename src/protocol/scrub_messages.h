@@ -56,6 +56,8 @@ struct ReplicaUsage {
   ObjectUsage usage;
   // See PgContents.
   uint64_t upload_bytes = 0;
+  // The replica is not an active member with the whole history.
+  bool may_be_incomplete = false;
 };
 
 struct ListReplicaUsageRequest {

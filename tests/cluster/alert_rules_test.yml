@@ -41,6 +41,19 @@ tests:
           - {labels: '{alertname="ReckonNoQuorumMargin"}', value: 1}
           - {labels: '{alertname="ReckonNodesFlapping"}', value: 1}
 
+  - name: critical alerts stay active until the new leader is scraped
+    interval: 1m
+    input_series:
+      - {series: reckon_monitor_leader, values: 1x20}
+      - {series: 'reckon_cluster_unavailable_pgs{instance="m0"}', values: 3x19 stale}
+      - {series: 'reckon_cluster_fewest_copies{instance="m0"}', values: 1x19 stale}
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ReckonPgsUnavailable"}', value: 1}
+          - {labels: '{alertname="ReckonLastCopy"}', value: 1}
+
   - name: a dead rack fires although every pg serves
     interval: 1m
     input_series:

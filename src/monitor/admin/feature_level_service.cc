@@ -52,6 +52,12 @@ Result<FeatureLevel> find_common_level(const LevelsByDaemon& levels) {
       lowest->first, lowest->second, highest->first, highest->second);
 }
 
+Error report_partial_effect(const Error& error) {
+  return {
+      ErrorCode::OutcomeUnknown,
+      error.message + "; some nodes may already refuse the earlier release, so repeat the command"};
+}
+
 }  // namespace
 
 Task<Result<FeatureLevel>> FeatureLevelService::handle_request(FinalizeUpgradeRequest request) {
@@ -72,12 +78,14 @@ Task<Result<FeatureLevel>> FeatureLevelService::handle_request(FinalizeUpgradeRe
           .and_then(find_common_level);
   RECKON_CO_RETURN_IF_ERROR(level);
   RECKON_CO_RETURN_IF_ERROR(
-      co_await call_daemons(context_, nodes, RequireFeatureLevelRequest{*level}));
+      (co_await call_daemons(context_, nodes, RequireFeatureLevelRequest{*level}))
+          .map_error(report_partial_effect));
 
   const auto raise_level = [&](StateDraft& draft) -> Result<void> {
     // A node that registers after this edit records the level of its registration reply.
     if (list_node_processes(*draft.get_map().build_map()) != processes) {
-      return make_error(ErrorCode::Unsafe, "a node started during the finalization; repeat it");
+      return tl::unexpected(
+          report_partial_effect({ErrorCode::Unsafe, "a node started during the finalization"}));
     }
     return draft.edit_map().set_feature_level(*level);
   };

@@ -5,12 +5,51 @@
 #include "protocol/monitor_messages.h"
 
 namespace reckon {
+namespace {
+
+// Returns the mount point that the receiver's state has for monitor `id`, or no text.
+struct GetMountPointRequest {
+  static constexpr MessageType kType{762};
+  using Reply = std::string;
+
+  MonitorId id;
+};
+
+void serve_mount_points(const MonitorContext& context) {
+  context.messenger.register_handler<GetMountPointRequest>(
+      {Role::Monitor}, [&context](GetMountPointRequest request, const auto& responder) {
+        const paxos::Members& members = context.replica.get_members();
+        const auto& paths = context.state.get_cluster_record().monitor_mount_points;
+        const auto path =
+            members.contains(request.id) ? paths.find(members.at(request.id)) : paths.end();
+        responder.send_reply(path == paths.end() ? "" : path->second);
+      });
+}
+
+// Monitors without their disks may be the reason that there is no leader.
+Task<Result<void>> check_mount_point_with_peers(const MonitorContext& context) {
+  const MonitorOptions& options = context.options;
+  for (const MonitorInfo& peer : options.monitors) {
+    if (peer.id == options.id) continue;
+    const Result<std::string> path = co_await context.messenger.call(
+        {peer.id, peer.address}, GetMountPointRequest{options.id}, {options.probe_timeout});
+    if (path) RECKON_CO_RETURN_IF_ERROR(check_mount_point(options.mount_point, *path));
+  }
+  co_return {};
+}
+
+}  // namespace
 
 Task<void> register_monitor(const MonitorContext& context) {
   const MonitorOptions& options = context.options;
   const LeaderRequest<RegisterMonitorRequest> request{{options.id, options.mount_point}};
+  serve_mount_points(context);
   while (true) {
     co_await sleep_for(context.scheduler, options.paxos.tick_interval);
+    if (!context.state.get_map()) {
+      const Result<void> result = co_await check_mount_point_with_peers(context);
+      if (!result) co_return context.scheduler.stop_with_error(result.error());
+    }
     const std::optional<MonitorId> leader = context.replica.get_status().leader;
     const paxos::Members& members = context.replica.get_members();
     if (!leader || !members.contains(*leader)) continue;

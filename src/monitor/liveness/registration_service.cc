@@ -36,6 +36,18 @@ Task<Result<void>> check_rack_label(const MonitorContext& context, NodeInfo node
   co_return {};
 }
 
+// A node may change its disk or its location, but a change of both suggests a duplicate id.
+Result<void> check_same_server(const NodeInfo& known_node, const NodeInfo& node) {
+  if (known_node.store_id == node.store_id ||
+      (known_node.host == node.host && known_node.address == node.address)) {
+    return {};
+  }
+  return make_error(ErrorCode::AlreadyExists,
+                    "node {0} has its data in another directory, on host {1:?} at {2}; choose "
+                    "another node id, or run `reckon node replace {0}` if that disk is gone",
+                    node.id, known_node.host, known_node.address);
+}
+
 // Returns the highest boot id that a node with `liveness` can no longer get.
 BootId get_last_boot_id(NodeLiveness liveness, const ClusterRecord& cluster) {
   return std::max(liveness.boot_id, cluster.boot_id_floor);
@@ -60,10 +72,22 @@ Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
       reply.is_registered || reply.boot_id != request.previous_boot_id) {
     co_return reply;
   }
+  const auto [checked_rack, reply_deadline] = registered_racks_[request.node.host];
+  // A process answers probes with its boot id only once it has the reply to its registration.
+  if (const MonotonicTime now = context_.scheduler.get_time();
+      checked_rack != request.node.rack && now < reply_deadline) {
+    co_await sleep_for(context_.scheduler, reply_deadline - now);
+  }
   RECKON_CO_RETURN_IF_ERROR(co_await check_rack_label(context_, request.node));
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_previous_process(request.node.id));
-  const Result<Epoch> epoch = co_await edits_.commit_edit(
-      [&](StateDraft& draft) { return register_process(draft, request); });
+  const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
+    // The node repeats its request, and the check then sees the concurrent registration.
+    auto& [rack, deadline] = registered_racks_[request.node.host];
+    if (rack != checked_rack && rack != request.node.rack) return {};
+    rack = request.node.rack;
+    deadline = context_.scheduler.get_time() + context_.options.probe_timeout;
+    return register_process(draft, request);
+  });
   RECKON_CO_RETURN_IF_ERROR(epoch);
   co_return make_reply(request);
 }
@@ -98,6 +122,7 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
   }
 
   if (const NodeInfo* const known_node = draft.get_map().find_node(node.id)) {
+    if (!liveness.is_lost) RECKON_RETURN_IF_ERROR(check_same_server(*known_node, node));
     node.weight = known_node->weight;
     node.correction = known_node->correction;
   }

@@ -25,6 +25,8 @@ class RegistrationService {
   EditQueue& edits_;
   LeaseTable& leases_;
   LivenessService& liveness_;
+  // The rack of each host's last registration under this leader, and when its reply is due.
+  std::map<std::string, std::pair<std::string, MonotonicTime>> registered_racks_;
 };
 
 // Fails with InvalidArgument unless `cluster_id` is 0 or that of `map`.

@@ -22,8 +22,24 @@ std::vector<MapDelta> MapArchive::export_deltas() const {
 
 Result<MapPointer> MapArchive::build_map(Epoch epoch) const {
   MapPointer map = oldest_map_;
+  // Validating the settings of thousands of pools for each epoch would delay heartbeats by seconds.
+  const MapDelta* last_settings_delta = nullptr;
   for (const MapDelta& delta : deltas_) {
-    if (delta.stamp.epoch <= epoch) map = apply_delta(map, delta).value();
+    if (delta.stamp.epoch <= epoch && delta.settings) last_settings_delta = &delta;
+  }
+  for (const MapDelta& delta : deltas_) {
+    if (delta.stamp.epoch > epoch) break;
+    if (&delta == last_settings_delta || delta.is_full_map()) {
+      map = apply_delta(map, delta).value();
+    } else {
+      map = apply_delta(map, {.cluster_id = delta.cluster_id,
+                              .base = delta.base,
+                              .stamp = delta.stamp,
+                              .retained_nodes = delta.retained_nodes,
+                              .nodes = delta.nodes,
+                              .liveness = delta.liveness})
+                .value();
+    }
   }
   if (map->get_epoch() == epoch) return map;
   return make_error(ErrorCode::NotFound, "the monitors do not have epoch {}; they keep {} to {}",

@@ -29,5 +29,13 @@ TEST_F(UnmountedDisk, StopsANode) { check_refusal(c); }
 
 TEST_F(UnmountedDisk, StopsAMonitor) { check_refusal(cluster.get_monitors().front()); }
 
+TEST_F(UnmountedDisk, StopsMonitorsThatHaveNoLeader) {
+  std::deque<SimulatedMonitor>& monitors = cluster.get_monitors();
+  for (SimulatedMonitor& monitor : monitors) ASSERT_TRUE(restart_on_mount(monitor, {"/srv/disk"}));
+  monitors[1].crash();
+  EXPECT_FALSE(restart_on_mount(monitors[0], {"/"}));
+  monitors[0].get_options().mount_point = {"/srv/disk"};
+}
+
 }  // namespace
 }  // namespace reckon::simulation

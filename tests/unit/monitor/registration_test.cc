@@ -79,6 +79,32 @@ TEST_F(RegistrationTest, SupersededProcessGetsNoLease) {
   EXPECT_FALSE(simulation_.run_until([&] { return get_node(kFirstNode).has_lease(); }, 2s));
 }
 
+TEST_F(RegistrationTest, RefusesAnotherServerUntilTheSilentNodeIsReplaced) {
+  kill_nodes_until_down({kFirstNode});
+  RegisterNodeRequest request = make_registration(kFirstNode);
+  request.node.store_id = StoreId{999};
+  const FakeNode& duplicate = start_node(simulation_.add_machine("duplicate"), request);
+  wait_until([&] { return duplicate.get_registration_error().has_value(); });
+  ASSERT_TRUE(call_leader(ChangeNodesRequest{NodeAction::Replace, {kFirstNode}}));
+  const FakeNode& replacement = start_node(simulation_.add_machine("replacement"), request);
+  wait_until([&] { return replacement.has_lease(); });
+}
+
+TEST_F(RegistrationTest, RefusesOneOfTwoConcurrentRacksOfAHost) {
+  std::vector<const FakeNode*> nodes;
+  for (const uint32_t id : {40, 41}) {
+    RegisterNodeRequest request = make_registration(kFirstNode);
+    request.node = {.id = NodeId{id},
+                    .rack = fmt::format("rack{}", id),
+                    .host = "shared",
+                    .weight = kUnitWeight,
+                    .store_id = StoreId{id}};
+    nodes.push_back(&start_node(simulation_.add_machine(request.node.rack), request));
+  }
+  simulation_.run_for(3s);
+  EXPECT_NE(nodes[0]->has_lease(), nodes[1]->has_lease());
+}
+
 TEST_F(RegistrationTest, RefusesAStoreOfAnotherClusterOrNode) {
   RegisterNodeRequest request = make_registration(kFirstNode);
   request.cluster_id = ClusterId{8};

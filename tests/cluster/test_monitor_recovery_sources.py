@@ -1,0 +1,105 @@
+"""What `reckon monitor recover` takes from survivors, retired nodes and quarantines."""
+
+import re
+import shutil
+
+import pytest
+
+from harness.processes import RECKON, start_process, wait_until
+from test_monitor_recovery import list_key_names, run_recover
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster("--set=store.checkpoint_interval=64KiB", node_count=4)
+
+
+def copy_monitor_directory(cluster, name):
+    monitor = cluster.monitors[0]
+    cluster.kill_daemons([monitor])
+    copy = shutil.copytree(cluster.get_data_directory(monitor), cluster.directory / name)
+    cluster.start_daemons([monitor])
+    cluster.wait_until_healthy()
+    return copy
+
+
+def destroy_monitors(cluster):
+    cluster.kill_daemons(cluster.daemons)
+    cluster.wipe_directories(cluster.monitors)
+    cluster.start_daemons(cluster.nodes)
+
+
+def recover_from(cluster, survivor, *arguments, **options):
+    return run_recover(cluster, "--survivor", survivor, "--admin-config", cluster.config_path,
+                       *arguments, **options)
+
+
+def start_monitors(cluster):
+    cluster.start_daemons(cluster.monitors)
+    cluster.wait_until_joined(cluster.daemons)
+
+
+def test_repeated_command_uses_a_newer_survivor(cluster):
+    old_copy = copy_monitor_directory(cluster, "old")
+    cluster.run_cli("key", "create", "late", "--read", "*")
+    new_copy = copy_monitor_directory(cluster, "new")
+    destroy_monitors(cluster)
+    recover_from(cluster, old_copy)
+    recover_from(cluster, new_copy)
+    start_monitors(cluster)
+    assert "late" in [key["name"] for key in cluster.query_json("access", "list")["keys"]]
+
+
+def test_last_acknowledged_change_is_kept(cluster):
+    cluster.kill_daemons(cluster.nodes)
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 0, "the nodes to be down")
+    cluster.run_cli("pool", "set", "default", "--protected=on")
+    cluster.kill_daemons(cluster.monitors)
+    cluster.start_daemons(cluster.nodes)
+    recover_from(cluster, cluster.get_data_directory(cluster.monitors[1]))
+    start_monitors(cluster)
+    result = cluster.run_cli("pool", "delete", "default", expected_exit_code=None)
+    assert b"is protected" in result.stderr
+
+
+def test_key_of_a_stopped_node_stays_revoked(cluster):
+    backup = copy_monitor_directory(cluster, "backup")
+    config_path = cluster.directory / "node.toml"
+    old_config_path = shutil.copy(config_path, cluster.directory / "old-node.toml")
+    secret = cluster.query_json("key", "create", "node-2", "--role=node")["secret"]
+    text = config_path.read_text().replace('name = "node"', 'name = "node-2"')
+    config_path.write_text(re.sub(r"secret = .*", f'secret = "{secret}"', text))
+    stopped_node = cluster.nodes.pop()
+    cluster.kill_daemons([stopped_node])
+    destroy_monitors(cluster)
+    cluster.enter_context(start_process(
+        RECKON, "node", "run", "--config", old_config_path, "--id", stopped_node.id, "--rack=old",
+        "--dir", cluster.get_data_directory(stopped_node), "--advertise", cluster.spare_address))
+
+    recover_from(cluster, backup, "--node-config", config_path)
+    start_monitors(cluster)
+    assert list_key_names(cluster) == {"admin", "monitor", "node-2"}
+
+
+def test_quarantines_with_the_last_copies_are_named_and_kept(cluster):
+    cluster.run_cli("pool", "delete", "default")
+    backup = copy_monitor_directory(cluster, "backup")
+    cluster.run_cli("pool", "create", "default", "--replicas=1", "--pgs=16")
+    [node] = cluster.locate_replicas("key")
+    cluster.put_object("key", bytes(500_000))
+    wait_until(lambda: cluster.read_metric(node, "store_checkpoints"), "a checkpoint")
+    cluster.kill_daemons([node])
+    for path in cluster.get_data_directory(node).glob("index/*.sst"):
+        path.rename(path.with_suffix(".hidden"))
+    cluster.start_daemons([node])
+    cluster.wait_until_joined([node])
+    wait_until((cluster.get_data_directory(node) / "cluster-map").exists, "the saved map")
+
+    destroy_monitors(cluster)
+    refusal = recover_from(cluster, backup, expected_exit_code=1)
+    assert f"the quarantine on node {node.id} ".encode() in refusal.stderr
+    recover_from(cluster, backup, "--accept-data-loss")
+    start_monitors(cluster)
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 4, "the nodes to be up")
+    assert cluster.run_cli("get", "default/key", "-", "--timeout=2s", expected_exit_code=5)
+    assert (cluster.get_data_directory(node) / "quarantine").exists()

@@ -1,0 +1,124 @@
+"""Commands that must not report a success or a value without evidence."""
+
+import json
+import os
+import select
+import shutil
+
+import pytest
+
+from harness.processes import RECKON, ExitCode, run_command, wait_until
+from test_monitoring import fetch_path
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(monitor_count=1, node_count=3)
+
+
+def copy_node_directory(cluster, destination):
+    node = cluster.nodes[0]
+    cluster.kill_daemons([node])
+    shutil.copytree(cluster.get_data_directory(node), destination)
+    cluster.start_daemons([node])
+    cluster.wait_until_healthy()
+    return destination
+
+
+def test_extract_refuses_a_directory_of_another_cluster(start_cluster, cluster, tmp_path):
+    other_cluster = start_cluster(monitor_count=1, node_count=1)
+    other_cluster.put_object("key", b"foreign")
+    copy = copy_node_directory(other_cluster, tmp_path / "copy")
+    cluster.run_cli("pool", "create", "recovered")
+    result = cluster.run_cli("node", "extract", copy, "--pool=default", "--into=recovered",
+                             expected_exit_code=ExitCode.USAGE)
+    assert b"belongs to cluster" in result.stderr
+
+
+def test_extract_keeps_parts_and_lifetimes(cluster, python_client, s3, tmp_path):
+    python_client.put("default", "expiring", b"data", expires_in=3600)
+    name = {"Bucket": "default", "Key": "parts"}
+    name["UploadId"] = s3.create_multipart_upload(**name, ContentType="video/mp4")["UploadId"]
+    parts = [{"PartNumber": number,
+              "ETag": s3.upload_part(**name, PartNumber=number, Body=body)["ETag"]}
+             for number, body in [(1, bytes(5 << 20)), (2, b"second part")]]
+    tag = s3.complete_multipart_upload(**name, MultipartUpload={"Parts": parts})["ETag"]
+    copy = copy_node_directory(cluster, tmp_path / "copy")
+    cluster.run_cli("pool", "create", "recovered")
+
+    cluster.run_cli("node", "extract", copy, "--pool=default", "--into=recovered")
+    assert python_client.stat("recovered", "expiring").expiry_time
+    part = s3.get_object(Bucket="recovered", Key="parts", PartNumber=2)
+    assert (part["Body"].read(), part["ETag"], part["ContentType"]) == (
+        b"second part", tag, "video/mp4")
+    counts = cluster.query_json("node", "extract", copy, "--pool=default", "--into=recovered")
+    assert counts["existing_count"] == 2
+
+
+def test_repeated_restore_only_finishes_an_interrupted_one(cluster):
+    node = cluster.nodes[0]
+    directory = cluster.get_data_directory(node)
+    cluster.kill_daemons([node])
+    identity = (directory / "store-identity").read_bytes()
+    outgoing = directory.rename(cluster.directory / "outgoing")
+    cluster.start_daemons([node])
+    cluster.kill_daemons([node])
+    replacement = directory.rename(cluster.directory / "replacement")
+    (directory / "quarantine").mkdir(parents=True)
+    outgoing.rename(directory / "quarantine/outgoing")
+    replacement.rename(directory / "quarantine/1799483775338970062")
+
+    run_command(RECKON, "node", "restore", "--dir", directory)
+    assert (directory / "store-identity").read_bytes() == identity
+    assert json.loads(run_command(RECKON, "node", "restore", "--dir", directory, "--json").stdout)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing an owner needs root")
+def test_restore_refuses_the_directory_of_another_user(tmp_path):
+    (tmp_path / "quarantine").mkdir()
+    os.chown(tmp_path / "quarantine", 54321, 54321)
+    result = run_command(RECKON, "node", "restore", "--dir", tmp_path, expected_exit_code=None)
+    assert b"as that user" in result.stderr
+
+
+def test_pool_list_has_no_count_while_all_holders_of_a_pg_are_down(cluster):
+    def get_object_count():
+        pools = cluster.query_json("pool", "list")
+        return next(pool["object_count"] for pool in pools if pool["name"] == "single")
+
+    cluster.run_cli("pool", "create", "single", "--replicas=1", "--pgs=1")
+    cluster.run_cli("put", "single/key", "-", stdin=b"data")
+    wait_until(lambda: get_object_count() == 1, "the count")
+    [node_id] = cluster.query_json("locate", "single/key")["replicas"]
+    cluster.kill_daemons([cluster.nodes[node_id]])
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 2, "the node to be down")
+    assert get_object_count() is None
+
+
+def test_stop_finds_the_processes_of_a_renamed_directory(cluster):
+    descriptors = [os.pidfd_open(cluster.get_pid(daemon)) for daemon in cluster.daemons]
+    for descriptor in descriptors:
+        cluster.callback(os.close, descriptor)
+    renamed = cluster.directory.rename(cluster.directory.with_name("renamed"))
+    try:
+        run_command(RECKON, "cluster", "stop", "--dir", renamed)
+    finally:
+        renamed.rename(cluster.directory)
+    assert select.select(descriptors, [], [], 0)[0] == descriptors
+
+
+def test_start_does_not_save_another_index_kind(cluster):
+    run_command(RECKON, "cluster", "start", "--dir", cluster.directory, "--set=store.index=memory",
+                expected_exit_code=ExitCode.USAGE)
+    assert "store.index" not in (cluster.directory / "cluster.toml").read_text()
+
+
+def test_heartbeat_timeout_that_would_overflow_is_refused(cluster):
+    run_command(RECKON, "cluster", "start", "--dir", cluster.directory,
+                "--set=monitor.heartbeat_timeout=36500d", expected_exit_code=ExitCode.USAGE)
+
+
+def test_node_that_reaches_no_server_is_not_healthy(cluster):
+    *others, node = cluster.daemons
+    cluster.kill_daemons(others)
+    wait_until(lambda: fetch_path(cluster, node, "/health")[0] == 503, "status 503")
