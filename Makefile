@@ -12,8 +12,8 @@ CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAK
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 
-.PHONY: build build-tests build-next-release package wheel demo test test-unit test-simulation \
-    test-cluster test-mutations fuzz lint format clean
+.PHONY: build build-tests build-next-release build-releases package wheel demo test test-unit \
+    test-simulation test-cluster test-mutations fuzz lint format clean
 
 build:
 	scripts/install-packages.sh build
@@ -31,6 +31,21 @@ build-next-release:
 	$(PYTHON) tests/cluster/write_next_release.py $@/source
 	cmake -S $@/source -B $@ -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=ON
 	cmake --build $@ --parallel $(JOB_COUNT) --target reckon
+
+# Earlier releases from this repository's history, for the rolling upgrade tests.
+RELEASE_COMMIT_0.2 = b7404e6
+RELEASE_COMMIT_0.3 = 828332e
+RELEASE_OPTIONS_0.3 = -DCMAKE_UNITY_BUILD=ON
+build-releases: build-release-0.2/reckon build-release-0.3/reckon
+
+build-release-%/reckon:
+	scripts/install-packages.sh build test
+	mkdir -p $(@D)/source
+	git archive $(RELEASE_COMMIT_$*) | tar --extract --directory $(@D)/source
+	cmake -S $(@D)/source -B $(@D) -G Ninja --log-level=WARNING -DRECKON_BUILD_TESTS=ON \
+	    $(RELEASE_OPTIONS_$*)
+	cmake --build $(@D) --parallel $(JOB_COUNT) --target reckon_python
+	cmake --build $(@D) --parallel $(JOB_COUNT) --target reckon
 
 package: build
 	$(BUILD) --target reckon_shared reckon_completion reckon_copyright
@@ -54,7 +69,7 @@ test-simulation: build-tests
 	$(BUILD_DIRECTORY)/reckon_simulator --seed 1 --count $(SEED_COUNT) --jobs $(JOB_COUNT)
 
 # Each test runs a whole cluster, so it gets four cores.
-test-cluster: build-tests build-next-release
+test-cluster: build-tests build-next-release build-releases
 	RECKON_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest tests \
 	    --numprocesses $$((($(JOB_COUNT) + 3) / 4)) $(PYTEST_OPTIONS)
 

@@ -13,8 +13,9 @@ from harness.local_cluster import LocalCluster, reserve_ports
 from harness.processes import ExitCode, wait_until
 from write_format_fixture import MIB, make_content
 
-ARCHIVE_NAMES = ["0.1.0.tar.xz", "0.2.0.tar.xz"]
-DEGRADED_ARCHIVE_NAMES = ["0.1.0-degraded.tar.xz", "0.2.0-degraded.tar.xz"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0"]
+ARCHIVE_NAMES = [f"{version}.tar.xz" for version in VERSIONS]
+DEGRADED_ARCHIVE_NAMES = [f"{version}-degraded.tar.xz" for version in VERSIONS]
 
 
 class RestoredCluster(LocalCluster):

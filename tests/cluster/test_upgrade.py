@@ -1,7 +1,4 @@
-"""Rolling upgrades to this build, and from it to the one from write_next_release.py.
-
-RECKON_PREVIOUS_BUILD_DIRECTORY names a build of the previous release, with `reckon` and `python`.
-"""
+"""Rolling upgrades from earlier releases, and to the build from write_next_release.py."""
 
 import os
 import re
@@ -15,9 +12,9 @@ from harness.load import Load
 from harness.local_cluster import LocalCluster
 from harness.processes import RECKON, ExitCode, run_command, wait_until
 
-NEXT_RECKON = Path(__file__).parents[2] / "build-next-release/reckon"
+ROOT = Path(__file__).parents[2]
+NEXT_RECKON = ROOT / "build-next-release/reckon"
 ADDED_FIELD = b"next-release"
-PREVIOUS_BUILD_DIRECTORY = os.environ.get("RECKON_PREVIOUS_BUILD_DIRECTORY")
 PYTHON_CLIENT_PROGRAM = """
 import os, sys, reckon
 with reckon.Client(sys.argv[1]) as client:
@@ -117,21 +114,16 @@ def check_clients(cluster, previous_directory, gateways, stored_objects):
             run_command(program, *command.split(), "--config", cluster.config_path)
 
 
-@pytest.fixture
-def previous_directory():
-    if not PREVIOUS_BUILD_DIRECTORY:
-        pytest.skip("set RECKON_PREVIOUS_BUILD_DIRECTORY")
-    return Path(PREVIOUS_BUILD_DIRECTORY).resolve()
+def start_released_cluster(start_cluster, program, *arguments, **options):
+    class ReleasedCluster(LocalCluster):
+        def run_launcher(self, subcommand, *arguments):
+            run_command(program, "cluster", subcommand, "--dir", self.directory, *arguments)
+
+    return start_cluster(*arguments, cluster_type=ReleasedCluster, **options)
 
 
-class PreviousCluster(LocalCluster):
-    def run_launcher(self, subcommand, *arguments):
-        run_command(Path(PREVIOUS_BUILD_DIRECTORY).resolve() / "reckon", "cluster", subcommand,
-                    "--dir", self.directory, *arguments)
-
-
-def test_background_work_beside_daemons_of_the_previous_release(start_cluster, previous_directory):
-    cluster = start_cluster(cluster_type=PreviousCluster, node_count=3)
+def test_background_work_beside_daemons_of_release_0_2(start_cluster):
+    cluster = start_released_cluster(start_cluster, ROOT / "build-release-0.2/reckon", node_count=3)
 
     def upgrade_daemons(daemons):
         for daemon in daemons:
@@ -187,9 +179,10 @@ def test_background_work_beside_daemons_of_the_previous_release(start_cluster, p
 
 
 @pytest.mark.parametrize("load_release", ["previous", "current"])
-def test_upgrade_from_the_previous_release(start_cluster, previous_directory, load_release):
+def test_upgrade_from_the_previous_release(start_cluster, load_release):
+    previous_directory = ROOT / "build-release-0.3"
     previous = previous_directory / "reckon"
-    cluster = start_cluster("--racks=4", cluster_type=PreviousCluster, node_count=4)
+    cluster = start_released_cluster(start_cluster, previous, "--racks=4", node_count=4)
     level = cluster.query_json("map", "show")["settings"]["feature_level"]
     load_program = previous if load_release == "previous" else RECKON
     load = Load(cluster, "--timeout=30s", program=load_program)

@@ -73,6 +73,16 @@ class FixtureWriter:
         self.restart_node("--set=store.checkpoint_interval=1MiB")
         self.wait_for_node_metric("reckon_store_checkpoints_total")
 
+    def write_relocation_segment(self):
+        """Compaction moves the small objects out of the segments of the deleted ones."""
+        for number in range(100):
+            self.put_object(f"default/relocated/{number % 5}", 100, "--expires-in=36500d")
+            self.put_object(f"default/garbage/{number}", MIB)
+        for number in range(100):
+            self.delete_object(f"default/garbage/{number}")
+        self.wait_for_node_metric("store_relocation_segment_written")
+        self.wait_for_node_metric("store_segment_removed")
+
     def write_snapshot(self):
         """Each change of the keys logs all of them, so a large key soon causes a snapshot."""
         self.cluster.run_cli("key", "create", "reader", "--read=default",
@@ -124,12 +134,14 @@ class FixtureWriter:
         self.restart_node()
         self.put_object("default/tail/inline", 4096, "--metadata", "take=3")
         self.put_object("default/tail/chunked", MIB + 1)
+        self.put_object("default/tail/expiring", 100, "--expires-in=36500d")
         self.put_object("default/checkpoint/overwritten-later", 200)
         self.delete_object("default/checkpoint/deleted-later")
         assert not self.cluster.read_metric(self.node, "reckon_store_checkpoints_total")
 
     def write_directories(self):
         self.write_checkpoint()
+        self.write_relocation_segment()
         self.write_snapshot()
         self.write_log_tails()
         self.expected["map"] = self.cluster.query_json("map", "show")
