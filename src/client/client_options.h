@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/object.h"
+#include "protocol/large_object.h"
 #include "runtime/transport.h"
 
 namespace reckon {
@@ -54,8 +54,8 @@ struct ClientCoreOptions {
   // Chunks in flight for each stream.
   size_t chunk_window = 8;
   // An upload that receives no chunk expires after between half and all of its lifetime.
-  ClusterTime::duration stream_upload_lifetime = 30min;
-  ClusterTime::duration multipart_upload_lifetime = std::chrono::days(14);
+  ClusterTime::duration stream_upload_lifetime = kStreamUploadLifetime;
+  ClusterTime::duration multipart_upload_lifetime = kMultipartUploadLifetime;
 
   // A listing asks other members after this long. The value doubles each time.
   Duration list_timeout = 500ms;

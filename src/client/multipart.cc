@@ -194,6 +194,9 @@ Task<Result<void>> abort_upload(RequestRouter& router, MultipartUpload upload, D
 Task<Result<void>> commit_upload_abort(RequestRouter& router, MultipartUpload upload,
                                        Duration timeout, CommitFunction commit) {
   Result<Upload> opened = co_await Upload::open(router, upload, timeout);
+  if (has_error_code(opened, ErrorCode::Corrupt)) {
+    opened = Upload::parse_handle(router, upload, timeout);
+  }
   if (opened) opened->set_commit_function(std::move(commit));
   const Result<void> result =
       opened ? co_await opened->abort_parts(kAbortDigest) : forward_error(opened);

@@ -194,11 +194,23 @@ class MutateOperation final : public Operation {
   Callback<Result<MutationResult>> on_done_;
 };
 
-Task<Result<MutationResult>> mutate_if_expiry_is_supported(RequestRouter& router, std::string pool,
-                                                           MutateRequest request,
-                                                           Duration timeout) {
+// The cluster time stands still during an outage. A request id with a time that is too far ahead is
+// refused, and cannot change after a send that may have been executed.
+bool needs_cluster_time(const RequestRouter& router) {
+  return !router.get_session().map_tracker.is_cluster_time_recent(
+      router.get_context().scheduler.get_time());
+}
+
+Task<Result<MutationResult>> mutate_after_poll(RequestRouter& router, std::string pool,
+                                               MutateRequest request, Duration timeout) {
   const RetrySchedule schedule(router.get_context(), timeout);
-  RECKON_CO_RETURN_IF_ERROR(co_await confirm_expiry_support(router, schedule));
+  if (needs_cluster_time(router)) {
+    RECKON_CO_RETURN_IF_ERROR(
+        co_await router.get_session().map_tracker.refresh_map(schedule.get_start_time(), schedule));
+  }
+  if (request.mutation.lifetime) {
+    RECKON_CO_RETURN_IF_ERROR(co_await confirm_expiry_support(router, schedule));
+  }
   const Future<Result<MutationResult>> result;
   router.send_mutation(pool, std::move(request), schedule.get_remaining_time(),
                        result.get_callback());
@@ -268,11 +280,11 @@ void RequestRouter::send_mutation(std::string_view pool, MutateRequest request, 
                              send_mutation(name, request, remaining, std::move(on_result));
                            });
   }
-  if (request.mutation.lifetime &&
-      !check_expiry_support(session_->map_tracker.get_routing_map()->get_map()->get_settings())) {
-    return run_task(
-        mutate_if_expiry_is_supported(*this, std::string(pool), std::move(request), timeout),
-        std::move(on_done));
+  if (needs_cluster_time(*this) ||
+      (request.mutation.lifetime &&
+       !check_expiry_support(session_->map_tracker.get_routing_map()->get_map()->get_settings()))) {
+    return run_task(mutate_after_poll(*this, std::string(pool), std::move(request), timeout),
+                    std::move(on_done));
   }
   const PgId pg = get_pg(*pool_info, get_key_hash(request.mutation.object.key));
   const Channel channel = choose_channel(request.mutation.object.data.size());

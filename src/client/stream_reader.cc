@@ -128,9 +128,8 @@ Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path
   return reader;
 }
 
-void StreamReader::request_chunks() {
-  const size_t window = router_->get_context().options.chunk_window;
-  while (unrequested_size_ > 0 && chunks_in_flight_.size() < window) {
+void StreamReader::request_chunks(size_t max_in_flight_count) {
+  while (unrequested_size_ > 0 && chunks_in_flight_.size() < max_in_flight_count) {
     while (extent_offset_ >= manifest_.extents[extent_index_].size_bytes) {
       extent_offset_ -= manifest_.extents[extent_index_++].size_bytes;
     }
@@ -141,9 +140,10 @@ void StreamReader::request_chunks() {
     const UploadKeys keys{hash_object_name(path_.key), manifest_.upload_id};
     ReadRequest request{.key = keys.make_chunk_key(extent.id, extent_offset_ / extent.chunk_size),
                         .range = {chunk_offset, length}};
-    chunks_in_flight_.push_back(
-        {router_->read_key(path_.pool, std::move(request), {timeout_, choose_channel(length)}),
-         length});
+    chunks_in_flight_.push_back({request});
+    router_->read_key(path_.pool, std::move(request), {timeout_, choose_channel(length)},
+                      window_.measure_chunk(chunks_in_flight_.size(),
+                                            chunks_in_flight_.back().result.get_callback()));
     extent_offset_ += length;
     unrequested_size_ -= length;
   }
@@ -151,13 +151,24 @@ void StreamReader::request_chunks() {
 
 Task<Result<Bytes>> StreamReader::read() {
   RECKON_CO_RETURN_IF_ERROR(status_);
-  request_chunks();
+  const RetrySchedule schedule(router_->get_context(), timeout_);
+  request_chunks(window_.get_size());
   if (chunks_in_flight_.empty()) co_return std::exchange(inline_data_, {});
 
   const ChunkRead chunk_read = chunks_in_flight_.front();
   chunks_in_flight_.erase(chunks_in_flight_.begin());
   Result<ReadResult> chunk = co_await chunk_read.result;
-  if (chunk && chunk->data.size() == chunk_read.size_bytes) co_return std::move(chunk->data);
+  const uint64_t length = chunk_read.request.range.length;
+  // The timeout of a prefetch began before this call.
+  if (has_error_code(chunk, ErrorCode::Unavailable) && !schedule.has_expired()) {
+    Result<ReadResult> repeated = co_await router_->read_key(
+        path_.pool, chunk_read.request, {schedule.get_remaining_time(), choose_channel(length)});
+    if (repeated) chunk = std::move(repeated);
+  }
+  if (chunk && chunk->data.size() == length) {
+    request_chunks(window_.get_size() - 1);
+    co_return std::move(chunk->data);
+  }
   status_ = tl::unexpected(chunk ? co_await diagnose_missing_chunk() : chunk.error());
   co_return forward_error(status_);
 }

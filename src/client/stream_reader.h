@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/chunk_window.h"
 #include "client/upload.h"
 
 namespace reckon {
@@ -23,14 +24,14 @@ class StreamReader {
 
  private:
   struct ChunkRead {
+    ReadRequest request;
     Future<Result<ReadResult>> result;
-    uint64_t size_bytes = 0;
   };
 
   StreamReader(RequestRouter& router, ObjectPath path, Duration timeout)
       : router_(&router), path_(std::move(path)), timeout_(timeout) {}
 
-  void request_chunks();
+  void request_chunks(size_t max_in_flight_count);
   Task<Error> diagnose_missing_chunk();
 
   RequestRouter* router_;
@@ -46,6 +47,7 @@ class StreamReader {
   size_t extent_index_ = 0;
   uint64_t extent_offset_ = 0;
   uint64_t unrequested_size_ = 0;
+  ChunkWindow window_{router_->get_context(), timeout_};
   std::vector<ChunkRead> chunks_in_flight_;
   Result<void> status_;
 };

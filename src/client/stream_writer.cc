@@ -105,21 +105,36 @@ Task<Result<void>> StreamWriter::open_upload() {
 Task<Result<void>> StreamWriter::send_buffer() {
   if (!upload_) RECKON_CO_RETURN_IF_ERROR(co_await open_upload());
   RECKON_CO_RETURN_IF_ERROR(co_await upload_->renew_marker());
-  RECKON_CO_RETURN_IF_ERROR(
-      co_await wait_for_chunks(router_.get_context().options.chunk_window - 1));
+  while (chunks_in_flight_.size() >= window_.get_size()) {
+    RECKON_CO_RETURN_IF_ERROR(co_await wait_for_oldest_chunk());
+  }
   Bytes chunk = take_buffer();
   if (chunk.empty()) co_return {};
   const uint64_t chunk_index = extent_.size_bytes / extent_.chunk_size;
   extent_.size_bytes += chunk.size();
-  chunks_in_flight_.push_back(upload_->write_chunk(extent_.id, chunk_index, std::move(chunk)));
+  auto on_done = [chunk_index, chunk, set_result = chunks_in_flight_.emplace_back().get_callback()](
+                     const Result<MutationResult>& result) {
+    set_result(ChunkWrite{chunk_index, result, result ? Bytes() : chunk});
+  };
+  upload_->write_chunk(extent_.id, chunk_index, std::move(chunk), options_.timeout,
+                       window_.measure_chunk(chunks_in_flight_.size(), std::move(on_done)));
   co_return {};
 }
 
-Task<Result<void>> StreamWriter::wait_for_chunks(size_t max_in_flight_count) {
-  for (; chunks_in_flight_.size() > max_in_flight_count; chunks_in_flight_.pop_front()) {
-    RECKON_CO_RETURN_IF_ERROR(upload_->check_write(co_await chunks_in_flight_.front()));
+Task<Result<void>> StreamWriter::wait_for_oldest_chunk() {
+  const RetrySchedule schedule(router_.get_context(), options_.timeout);
+  ChunkWrite write = co_await chunks_in_flight_.front();
+  chunks_in_flight_.pop_front();
+  // The chunk's timeout began before this call. A second write of a chunk changes nothing.
+  if ((has_error_code(write.result, ErrorCode::Unavailable) ||
+       has_error_code(write.result, ErrorCode::OutcomeUnknown)) &&
+      !schedule.has_expired()) {
+    const Future<Result<MutationResult>> repetition;
+    upload_->write_chunk(extent_.id, write.index, std::move(write.data),
+                         schedule.get_remaining_time(), repetition.get_callback());
+    if (const Result<MutationResult> repeated = co_await repetition) write.result = repeated;
   }
-  co_return {};
+  co_return upload_->check_write(write.result);
 }
 
 Task<Result<Version>> StreamWriter::commit_data() {
@@ -135,7 +150,7 @@ Task<Result<Version>> StreamWriter::commit_data() {
     co_return make_error(ErrorCode::InvalidArgument, "a part cannot have metadata");
   }
   RECKON_CO_RETURN_IF_ERROR(co_await send_buffer());
-  RECKON_CO_RETURN_IF_ERROR(co_await wait_for_chunks(0));
+  while (!chunks_in_flight_.empty()) RECKON_CO_RETURN_IF_ERROR(co_await wait_for_oldest_chunk());
   if (part_) {
     co_return co_await upload_->write_part(part_->number, extent_, options_.tag, part_->is_private);
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/chunk_window.h"
 #include "client/upload.h"
 
 namespace reckon {
@@ -36,12 +37,19 @@ class StreamWriter {
     bool is_private = false;
   };
 
+  struct ChunkWrite {
+    uint64_t index = 0;
+    Result<MutationResult> result;
+    // Kept only after an error.
+    Bytes data;
+  };
+
   Task<void> resolve_pool();
   Task<Result<void>> append_data(Bytes data);
   Task<Result<Version>> commit_data();
   Task<Result<void>> open_upload();
   Task<Result<void>> send_buffer();
-  Task<Result<void>> wait_for_chunks(size_t max_in_flight_count);
+  Task<Result<void>> wait_for_oldest_chunk();
   Bytes take_buffer();
 
   RequestRouter& router_;
@@ -56,7 +64,8 @@ class StreamWriter {
   // The next chunk is `copied_data_` and then `last_piece_`, so a chunk of one piece is not copied.
   std::string copied_data_;
   Bytes last_piece_;
-  std::deque<Future<Result<MutationResult>>> chunks_in_flight_;
+  ChunkWindow window_{router_.get_context(), options_.timeout};
+  std::deque<Future<ChunkWrite>> chunks_in_flight_;
   Result<void> status_;
   // Runs resolve_pool(). Null from the first request on.
   std::unique_ptr<TaskScope> pinning_ = std::make_unique<TaskScope>();

@@ -66,10 +66,14 @@ Result<Upload> Upload::parse_handle(RequestRouter& router, MultipartUpload uploa
 
 Task<Result<void>> Upload::close_if_committed() {
   const Result<ReadResult> object = co_await router_->read_key(
-      pool_, {.key = make_object_key(marker_.object_name), .range = {.length = 0}}, {timeout_});
+      pool_,
+      {.key = make_object_key(marker_.object_name), .range = {.length = 0}, .is_for_fence = true},
+      {timeout_});
   RECKON_CO_RETURN_IF_ERROR(object);
+  const Version version = object->info.get_version();
+  const bool is_unchanged = (version != 0 ? version : object->purge_floor) <= marker_version_;
   const Result<Manifest> manifest = decode_stored<Manifest>(object->data);
-  if (!manifest || manifest->upload_id != keys_.upload_id) co_return {};
+  if (is_unchanged && (!manifest || manifest->upload_id != keys_.upload_id)) co_return {};
   co_await try_delete_marker();
   co_return make_closed_error();
 }
@@ -85,13 +89,13 @@ Task<Result<Upload>> Upload::open(RequestRouter& router, MultipartUpload upload,
       marker->object_name != opened->marker_.object_name) {
     co_return opened->make_closed_error();
   }
+  opened->marker_ = *marker;
+  opened->metadata_ = stored->metadata;
+  opened->marker_version_ = stored->info.get_version();
   // Release 0.1 deleted the marker with a second request, which a crash could prevent.
   if (get_stored_version(stored->data.view()) == 1) {
     RECKON_CO_RETURN_IF_ERROR(co_await opened->close_if_committed());
   }
-  opened->marker_ = *marker;
-  opened->metadata_ = stored->metadata;
-  opened->marker_version_ = stored->info.get_version();
   co_return opened;
 }
 
@@ -120,12 +124,20 @@ ClusterTime::duration Upload::get_lifetime() const {
 }
 
 Task<Result<void>> Upload::renew_marker() {
-  if (get_cluster_time() + get_lifetime() / 2 < marker_.expiry_time) co_return {};
+  // Only the cluster time tells the age of another handle's marker, but it can go back.
+  const Duration age = router_->get_context().scheduler.get_time() - renewal_time_;
+  // Less than half, because the expiry clock may run 5% faster than this one.
+  const Lifetime max_age = get_lifetime() * 7 / 16;
+  if (age < max_age && get_cluster_time() + get_lifetime() - max_age < marker_.expiry_time) {
+    co_return {};
+  }
   co_return co_await write_marker(ConditionKind::Present);
 }
 
 StoredObject Upload::make_marker() {
+  renewal_time_ = router_->get_context().scheduler.get_time();
   marker_.expiry_time = get_cluster_time() + get_lifetime();
+  marker_.lifetime = get_lifetime();
   StoredObject object{
       keys_.make_marker_key(), {.kind = ObjectKind::Manifest}, metadata_, encode_stored(marker_)};
   if (kind_ == Kind::Multipart) object.info.tag = kMultipartTag;
@@ -134,7 +146,8 @@ StoredObject Upload::make_marker() {
 
 StoredObject Upload::make_receipt(UploadReceipt receipt) const {
   const UploadMarker marker{.expiry_time = get_cluster_time() + get_lifetime(),
-                            .request_digest = receipt.request_digest};
+                            .request_digest = receipt.request_digest,
+                            .lifetime = get_lifetime()};
   return {keys_.make_receipt_key(),
           {.kind = ObjectKind::Manifest, .tag = std::move(receipt.tag)},
           std::move(receipt.metadata),
@@ -152,13 +165,13 @@ Task<Result<void>> Upload::write_marker(ConditionKind condition) {
   co_return check_write(result);
 }
 
-Future<Result<MutationResult>> Upload::write_chunk(ExtentId extent_id, uint64_t chunk_index,
-                                                   Bytes data) {
+void Upload::write_chunk(ExtentId extent_id, uint64_t chunk_index, Bytes data, Duration timeout,
+                         Callback<Result<MutationResult>> on_done) {
   Mutation mutation{.object = {.key = keys_.make_chunk_key(extent_id, chunk_index),
                                .metadata = Bytes::copy_from(marker_.object_name)},
                     .conditions = {{keys_.make_marker_key(), ConditionKind::Present}}};
   set_inline_data(mutation.object, std::move(data));
-  return router_->mutate_key(pool_, std::move(mutation), timeout_);
+  router_->mutate_key(pool_, std::move(mutation), timeout, std::move(on_done));
 }
 
 Result<void> Upload::check_write(const Result<MutationResult>& result) const {

@@ -44,6 +44,9 @@ class Upload {
                                      Bytes metadata, Duration timeout, bool is_public = false);
   // Reads the marker of a multipart upload.
   static Task<Result<Upload>> open(RequestRouter& router, MultipartUpload upload, Duration timeout);
+  // Reads nothing, so the result is only for abort_parts().
+  static Result<Upload> parse_handle(RequestRouter& router, MultipartUpload upload,
+                                     Duration timeout);
   // Fails with NotFound unless a request with `request_digest` has closed `upload`.
   static Task<Result<UploadReceipt>> read_receipt(RequestRouter& router, MultipartUpload upload,
                                                   uint64_t request_digest, Duration timeout);
@@ -58,7 +61,8 @@ class Upload {
   void set_commit_function(CommitFunction commit) { commit_ = std::move(commit); }
 
   // Pass the result to check_write().
-  Future<Result<MutationResult>> write_chunk(ExtentId extent_id, uint64_t chunk_index, Bytes data);
+  void write_chunk(ExtentId extent_id, uint64_t chunk_index, Bytes data, Duration timeout,
+                   Callback<Result<MutationResult>> on_done);
   // Converts the result of a write that no reader can see, whose outcome is therefore irrelevant.
   Result<void> check_write(const Result<MutationResult>& result) const;
 
@@ -82,10 +86,9 @@ class Upload {
 
  private:
   Upload(RequestRouter& router, ObjectPath path, UploadId id, Kind kind, Duration timeout);
-  static Result<Upload> parse_handle(RequestRouter& router, MultipartUpload upload,
-                                     Duration timeout);
 
-  // Fails with NotFound, and deletes the marker, if the object already has this upload's manifest.
+  // Fails with NotFound, and deletes the marker, if the object has been written since the marker,
+  // which this upload's completion may have done.
   Task<Result<void>> close_if_committed();
   ClusterTime get_cluster_time() const;
   ClusterTime::duration get_lifetime() const;
@@ -104,6 +107,8 @@ class Upload {
   Duration timeout_;
   UploadMarker marker_;
   Version marker_version_ = 0;
+  // When this handle was made, or last wrote the marker.
+  MonotonicTime renewal_time_ = router_->get_context().scheduler.get_time();
   Bytes metadata_;
   CommitFunction commit_;
 };

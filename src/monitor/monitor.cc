@@ -99,6 +99,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
       if (change->map_delta) publisher_.schedule_publication();
       if (change->cluster_record) messenger_.get_transport().close_revoked_connections();
     }
+    heartbeats_.get_expiry_clock().follow_state();
     return {};
   }
 
@@ -120,6 +121,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     }
     publisher_.schedule_publication();
     messenger_.get_transport().close_revoked_connections();
+    heartbeats_.get_expiry_clock().follow_state();
     return {};
   }
 
@@ -147,8 +149,14 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     return state_.get_map() ? state_.get_map()->get_cluster_id() : ClusterId{};
   }
 
-  void start_leading() override { router_.start_leadership(); }
-  void stop_leading() override { router_.end_leadership(); }
+  void start_leading() override {
+    router_.start_leadership();
+    heartbeats_.get_expiry_clock().start_leading();
+  }
+  void stop_leading() override {
+    heartbeats_.get_expiry_clock().stop_leading();
+    router_.end_leadership();
+  }
 
   std::shared_ptr<const AccessKey> find_key(std::string_view name) const {
     if (name == options_.monitor_key.name) return std::make_shared<AccessKey>(options_.monitor_key);

@@ -22,9 +22,10 @@ struct RelayRequest {
     ReadLease lease;
     // The processes that get `lease`.
     std::map<NodeId, BootId> lease_holders;
-    // Both as in HeartbeatReply.
+    // All as in HeartbeatReply.
     std::set<NodeId> absent_peers;
     std::vector<SlowNode> slow_nodes;
+    std::optional<ClusterTime> expiry_time;
   };
 
   ClusterTime cluster_time;

@@ -121,6 +121,9 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   if (!witness_.admit_stamp(reply.commit_stamp)) return;
   store_reporter_.stop_reports();
   clock_.advance_time(reply.cluster_time);
+  if (reply.expiry_time && (!expiry_clock_ || expiry_clock_->request_time < send_time)) {
+    expiry_clock_ = {*reply.expiry_time, send_time};
+  }
   maps_.apply_update(reply.map_update);
   if (!maps_.verify_stamp(reply.map_stamp)) return;
   if (reply.access_keys) replace_access_keys(*reply.access_keys);

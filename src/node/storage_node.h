@@ -60,6 +60,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
     return has_lease;
   }
   ClusterTime get_cluster_time() override { return clock_.get_time(); }
+  std::optional<ExpiryClockReading> get_expiry_clock() const override { return expiry_clock_; }
   Task<bool> wait_for_map(MapStamp stamp, NodeId peer) override;
   Task<Result<PgRecord>> read_pg_record(ReadPgRecordRequest request) override;
   Task<Result<PgRecord>> activate_pg(ActivatePgRequest request) override;
@@ -88,6 +89,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   Store& store_;
   Messenger messenger_;
   ClusterClock clock_;
+  std::optional<ExpiryClockReading> expiry_clock_;
   AccessKeyTable keys_;
   LeaseTracker lease_{scheduler_};
   LinkProber links_;

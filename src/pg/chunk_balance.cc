@@ -9,16 +9,14 @@ struct ChunkBalance {
   uint64_t excess_bytes = 0;
 };
 
-Task<void> visit_primary_rows(PgHost& host, PoolId pool, KeySpace space,
-                              Callback<const IndexedObject&> visit_row) {
+Task<void> visit_rows(PgHost& host, PoolId pool, KeySpace space,
+                      Callback<const IndexedObject&> visit_row) {
   PgContext& context = host.get_context();
   const std::string prefix(1, static_cast<char>(space));
   KeyScanRequest request{pool, {prefix, prefix}};
   while (true) {
     KeyScan scan = co_await context.store.scan_keys(request);
-    for (const IndexedObject& row : scan.objects) {
-      if (host.is_primary(row.pg)) visit_row(row);
-    }
+    for (const IndexedObject& row : scan.objects) visit_row(row);
     if (!scan.next_key) co_return;
     request.range.start_key = std::move(*scan.next_key);
     co_await sleep_for(context.scheduler, context.options.upload_scan_step_delay);
@@ -30,7 +28,8 @@ Task<void> visit_primary_rows(PgHost& host, PoolId pool, KeySpace space,
 Task<std::vector<uint64_t>> find_unbalanced_objects(PgHost& host, PoolId pool) {
   // Sorted by `key_hash`, as chunk keys are.
   std::deque<ChunkBalance> balances;
-  const auto add_chunk = [&balances](const IndexedObject& row) {
+  const auto add_chunk = [&balances, &host](const IndexedObject& row) {
+    if (!host.is_primary(row.pg)) return;
     const uint64_t key_hash = get_key_hash(row.key);
     if (balances.empty() || balances.back().key_hash != key_hash) balances.push_back({key_hash});
     // The record of an empty part has `size_bytes` 0, and must be collected too.
@@ -44,14 +43,24 @@ Task<std::vector<uint64_t>> find_unbalanced_objects(PgHost& host, PoolId pool) {
       balance->excess_bytes -= row.info.size_bytes;
     }
   };
-  co_await visit_primary_rows(host, pool, KeySpace::Chunk, add_chunk);
-  if (!balances.empty()) co_await visit_primary_rows(host, pool, KeySpace::Object, subtract_object);
+  co_await visit_rows(host, pool, KeySpace::Chunk, add_chunk);
+  if (!balances.empty()) co_await visit_rows(host, pool, KeySpace::Object, subtract_object);
 
   std::vector<uint64_t> key_hashes;
   for (const ChunkBalance& balance : balances) {
     if (balance.excess_bytes != 0) key_hashes.push_back(balance.key_hash);
   }
   co_return key_hashes;
+}
+
+Task<std::vector<std::string>> list_manifest_keys(PgHost& host, PoolId pool, uint64_t key_hash) {
+  std::vector<std::string> keys;
+  co_await visit_rows(host, pool, KeySpace::Object, [&keys, key_hash](const IndexedObject& row) {
+    if (row.info.kind == ObjectKind::Manifest && get_key_hash(row.key) == key_hash) {
+      keys.push_back(row.key);
+    }
+  });
+  co_return keys;
 }
 
 }  // namespace reckon

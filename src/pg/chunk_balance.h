@@ -9,4 +9,7 @@ namespace reckon {
 // the scan. Reads only the index, and pauses for `upload_scan_step_delay` after each step.
 Task<std::vector<uint64_t>> find_unbalanced_objects(PgHost& host, PoolId pool);
 
+// Returns the stored keys of the large objects with `key_hash`. Scans the pool's whole index.
+Task<std::vector<std::string>> list_manifest_keys(PgHost& host, PoolId pool, uint64_t key_hash);
+
 }  // namespace reckon

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "pg/chunk_balance.h"
+#include "pg/version_age.h"
 #include "pg/version_confirmation.h"
 #include "protocol/key_range.h"
 #include "runtime/backoff.h"
@@ -22,9 +23,29 @@ constexpr size_t kMaxExaminedUploadsPerObject = 16;
 constexpr size_t kMaxBatchCount = 64;
 constexpr int kBatchesPerGracePeriod = 128;
 
-bool has_expired(const StoredObject& stored, ClusterTime time) {
-  const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored.data);
-  return marker && marker->expiry_time < time;
+// `row` is that of a marker or receipt, and `stored` the result of reading it.
+bool has_expired(PgContext& context, const IndexedObject& row, const Result<StoredObject>& stored) {
+  const bool is_receipt = get_key_space(row.key) == KeySpace::Receipt;
+  const bool is_stream = !is_receipt && row.info.tag != kMultipartTag;
+  Duration lifetime = is_stream ? kStreamUploadLifetime : kMultipartUploadLifetime;
+  if (stored) {
+    const Result<UploadMarker> marker = decode_stored<UploadMarker>(stored->data);
+    if (!marker) return false;
+    if (marker->lifetime != 0s) {
+      lifetime = marker->lifetime;
+    } else if (marker->expiry_time >= context.services.get_cluster_time()) {
+      return false;
+    }
+  } else if (stored.error().code != ErrorCode::Corrupt) {
+    return false;
+  } else if (!is_stream) {
+    // Only a stream can commit without reading it, and it would fail every listing of uploads.
+    return true;
+  }
+  // A marker needs no margin, because only half of its lifetime is promised.
+  if (is_receipt) lifetime = add_drift_margin(lifetime);
+  const VersionAge age = measure_version_age(context, row.pg, row.info);
+  return age.is_proven && age.cluster_age > lifetime;
 }
 
 }  // namespace
@@ -99,8 +120,8 @@ Task<void> ChunkCollector::scan_markers(PoolId pool, KeySpace space) {
       if (!host_.is_primary(row.pg)) continue;
       const Result<StoredObject> stored = co_await read_key(row.pg, row.key);
       // Only unexpired markers pace the scan, so the pause does not limit the rate of deletions.
-      if (stored && has_expired(*stored, context_.services.get_cluster_time())) {
-        co_await deletions_.start_task(expire_marker(row.pg, row.key, stored->info.get_version()));
+      if (has_expired(context_, row, stored)) {
+        co_await deletions_.start_task(expire_marker(row.pg, row.key, row.info.get_version()));
       } else {
         co_await sleep_for(context_.scheduler, context_.options.upload_scan_step_delay);
       }
@@ -141,19 +162,41 @@ Task<void> ChunkCollector::examine_object(PoolId pool, uint64_t key_hash) {
       if (!keys || row.key < next_upload_key) continue;
       next_upload_key = get_prefix_end(keys->make_chunk_prefix());
       if (queued_prefixes_.contains(keys->make_chunk_prefix())) continue;
-      co_await examinations.start_task(examine_upload(row.pg, *keys, row.key));
+      co_await examinations.start_task(examine_upload(row.pg, *keys));
     }
     range.start_key = std::max(range.start_key, next_upload_key);
   }
   co_await examinations.wait_until_idle();
 }
 
-Task<void> ChunkCollector::examine_upload(PgId pg, UploadKeys keys, std::string chunk_key) {
+Task<std::string> ChunkCollector::find_object_key(PgId pg, UploadKeys keys) {
+  KeyRange range{.prefix = keys.make_chunk_prefix()};
+  bool has_corrupt_chunk = false;
+  while (true) {
+    const std::vector<IndexedObject> rows = co_await list_next_rows(pg.pool, range);
+    if (rows.empty()) break;
+    for (const IndexedObject& row : rows) {
+      const Result<StoredObject> chunk = co_await read_key(pg, row.key);
+      if (chunk) co_return make_object_key(chunk->metadata.view());
+      if (chunk.error().code != ErrorCode::Corrupt) co_return "";
+      has_corrupt_chunk = true;
+    }
+  }
+  // The index shows every manifest of this upload only once the marker is gone.
+  const Result<StoredObject> marker = co_await read_key(pg, keys.make_marker_key());
+  if (!has_corrupt_chunk || !marker || marker->info.exists()) co_return "";
+  const ReplicaState& state = context_.store.get_replica(pg);
+  if (state.claims.get_prefix_end() < state.committed) co_return "";
+  const std::vector<std::string> object_keys =
+      co_await list_manifest_keys(host_, pg.pool, keys.key_hash);
+  if (object_keys.size() > 1) co_return "";
+  co_return object_keys.empty() ? keys.make_marker_key() : object_keys.front();
+}
+
+Task<void> ChunkCollector::examine_upload(PgId pg, UploadKeys keys) {
   // The order of these reads is the proof. The chunk shows that the marker was created. Its absence
   // afterwards shows that the upload can no longer commit. Only then is the manifest conclusive.
-  const Result<StoredObject> chunk = co_await read_key(pg, std::move(chunk_key));
-  if (!chunk) co_return;
-  const std::string object_key = make_object_key(chunk->metadata.view());
+  const std::string object_key = co_await find_object_key(pg, keys);
   if (!is_valid_key(object_key) || get_key_hash(object_key) != keys.key_hash) co_return;
   const Result<StoredObject> marker = co_await read_key(pg, keys.make_marker_key());
   if (!marker || marker->info.exists()) co_return;

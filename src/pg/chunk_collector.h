@@ -51,7 +51,10 @@ class ChunkCollector {
 
   Task<void> examine_candidates();
   Task<void> examine_object(PoolId pool, uint64_t key_hash);
-  Task<void> examine_upload(PgId pg, UploadKeys keys, std::string chunk_key);
+  // Returns the only key that can reference the upload, or no key after a failure. If every chunk
+  // is irreparable and no object has their key hash, that is the key of the absent marker.
+  Task<std::string> find_object_key(PgId pg, UploadKeys keys);
+  Task<void> examine_upload(PgId pg, UploadKeys keys);
 
   Task<void> delete_queued_uploads();
   Task<void> delete_batch(std::vector<ClosedUpload> uploads);

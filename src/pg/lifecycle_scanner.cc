@@ -56,7 +56,6 @@ Task<void> LifecycleScanner::scan_periodically() {
     const MapPointer map = context_.map;
     for (const PoolInfo& pool : map->get_pools()) {
       if (!pool.lifecycle || pool.lifecycle->actions.empty()) continue;
-      save_cluster_time(context_.store);
       const std::vector<std::string> prefixes = list_scanned_prefixes(*pool.lifecycle);
       for (const std::string& prefix : prefixes) co_await scan_prefix(pool, prefix);
     }
@@ -114,8 +113,7 @@ Task<std::optional<Lifetime>> LifecycleScanner::find_elapsed_lifetime(const Pool
   const Lifetime lifetime =
       get_rule_expiry_time(modified_time, *day_count, context_.options.lifecycle_day) -
       std::chrono::ceil<std::chrono::seconds>(modified_time);
-  if (measure_remaining_lifetime(context_, pool.id, row.info, lifetime) > 0s)
-    co_return std::nullopt;
+  if (measure_remaining_lifetime(context_, row.pg, row.info, lifetime) > 0s) co_return std::nullopt;
   co_return lifetime;
 }
 

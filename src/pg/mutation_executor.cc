@@ -57,8 +57,17 @@ bool is_completion(const Mutation& mutation) {
 }
 
 bool can_expire(const StoredObject& object) {
-  const KeySpace space = get_key_space(object.key);
-  return object.info.exists() && (space == KeySpace::Object || space == KeySpace::Upload);
+  return object.info.exists() && get_key_space(object.key) != KeySpace::Chunk;
+}
+
+// Returns nothing until this node has read the clock that the feature level uses.
+std::optional<ClusterTime> find_write_time(PgContext& node) {
+  if (node.map->get_feature_level() < kRelease04FeatureLevel) {
+    return node.services.get_cluster_time();
+  }
+  const std::optional<ExpiryClockReading> reading = node.services.get_expiry_clock();
+  if (!reading) return std::nullopt;
+  return reading->get_upper_bound(node.scheduler.get_time());
 }
 
 }  // namespace
@@ -173,6 +182,9 @@ void MutationExecutor::execute_submission(Submission submission) {
   ObjectInfo& info = mutation.object.info;
   if (mutation.lifetime || info.modified_time == WallTime()) {
     info.modified_time = choose_modified_time(submission);
+  } else if (!info.write_time && is_rewrite(mutation)) {
+    // A gateway of release 0.2 changes metadata without knowing this field.
+    info.write_time = get_latest_version(submission, mutation.object.key).write_time;
   }
   if (mutation.lifetime) info.expiry_time = info.modified_time + *mutation.lifetime;
   MutationResult result{decide_outcome(submission), context_.replica.get_state().get_end() + 1};
@@ -265,7 +277,7 @@ size_t MutationExecutor::append_entry(LogEntry entry) {
   if (!can_expire(entry.object) || node_.map->get_feature_level() < kRelease03FeatureLevel) {
     info.write_time.reset();
   } else if (!info.write_time) {
-    info.write_time = node_.services.get_cluster_time();
+    info.write_time = find_write_time(node_);
   }
   const size_t entry_bytes = get_encoded_size(entry);
   replicator_.append_entry(std::move(entry));
@@ -282,6 +294,18 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
                       creation_time.time_since_epoch().count(), now.time_since_epoch().count());
   }
   if (mutation.lifetime) RECKON_RETURN_IF_ERROR(check_expiry_support(node_.map->get_settings()));
+  if (mutation.lifetime && node_.scheduler.get_wall_time() >
+                               WallTime::max() - *mutation.lifetime - 2 * kMaxWallClockLead) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "a lifetime of {} s ends after the year 2261 by the wall clock of node {}",
+                      mutation.lifetime->count(), node_.self.node_id);
+  }
+  if (!find_write_time(node_) &&
+      (can_expire(mutation.object) || std::ranges::any_of(mutation.companions, can_expire))) {
+    RECKON_COUNT_EVENT("pg_expiry_clock_unknown");
+    return make_error(ErrorCode::Unavailable, "node {} has not yet read the monitors' expiry clock",
+                      node_.self.node_id);
+  }
   if (mutation.lifecycle_version != 0) {
     const std::optional<PoolLifecycle>& lifecycle =
         node_.map->find_pool(context_.get_pg().pool)->lifecycle;
@@ -393,6 +417,8 @@ void MutationExecutor::fail_mutations() {
         make_error(ErrorCode::Sealed, "pg {} began peering before the mutation committed", pg));
   }
   queued_.splice(queued_.end(), loading_);
+  for (auto& [key, reservation] : reservations_) queued_.splice(queued_.end(), reservation.waiting);
+  reservations_.clear();
   for (Submission& submission : std::exchange(queued_, {})) {
     submission.on_done(make_error(ErrorCode::Unavailable, "pg {} is peering", pg));
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/object.h"
+#include "protocol/expiry_time.h"
 #include "protocol/pg_record_messages.h"
 #include "runtime/task.h"
 
@@ -21,6 +21,8 @@ class NodeServices {
 
   // Never decreases, and is at least the store's request floor plus kRequestLifetime.
   virtual ClusterTime get_cluster_time() = 0;
+  // Returns the last reading that a heartbeat has brought.
+  virtual std::optional<ExpiryClockReading> get_expiry_clock() const = 0;
 
   // Waits, for a bounded time, until the node has applied `stamp.epoch`, which `peer` has. Returns
   // whether it has. Does not suspend if the node's map is already as new.

@@ -21,7 +21,6 @@ ObjectExpirer::ObjectExpirer(PgContext& context, ExpiryService& service)
 
 Task<void> ObjectExpirer::expire_periodically() {
   while (true) {
-    context_.update_age_meter();
     const Duration delay =
         std::exchange(has_backlog_, false) ? 0s : context_.options.expiry_interval;
     co_await sleep_for(context_.scheduler, delay);
@@ -29,7 +28,6 @@ Task<void> ObjectExpirer::expire_periodically() {
     std::erase_if(pgs, [this](PgId pg) { return !service_.should_scan_pg(pg); });
     std::erase_if(scanned_ranges_,
                   [&](const auto& entry) { return !std::ranges::binary_search(pgs, entry.first); });
-    if (!pgs.empty()) save_cluster_time(context_.store);
     for (const PgId pg : pgs) co_await pg_tasks_.start_task(expire_pg(pg));
     co_await pg_tasks_.wait_until_idle();
   }
@@ -74,7 +72,7 @@ Task<MonotonicTime> ObjectExpirer::expire_range(PgId pg, SequenceRange range) {
     for (IndexedObject& row : scan.objects) {
       const std::optional<Lifetime> lifetime = row.info.get_lifetime();
       if (!lifetime) continue;
-      const auto remaining = measure_remaining_lifetime(context_, pg.pool, row.info, *lifetime);
+      const auto remaining = measure_remaining_lifetime(context_, pg, row.info, *lifetime);
       if (remaining == 0s) {
         expired.push_back({row.pg, std::move(row.key), row.info.get_version(), *lifetime});
       } else {

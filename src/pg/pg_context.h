@@ -33,11 +33,8 @@ struct PgContext {
   SendWindow urgent_window{scheduler, options.urgent_window};
   SendWindow background_window{scheduler, options.background_window};
   RequestId last_request_id{.client_id = scheduler.generate_random()};
-  ClusterAgeMeter age_meter;
-
-  void update_age_meter() {
-    age_meter.record_time(services.get_cluster_time(), scheduler.get_time());
-  }
+  // Returns Replica::get_min_age(), or 0 for a pg that this node does not have.
+  std::function<Duration(PgId, Sequence)> get_observed_age;
 
   // For a mutation that this node makes on its own behalf.
   RequestId make_request_id() {

@@ -2,6 +2,13 @@
 
 namespace reckon {
 
+PgTable::PgTable(PgContext& context) : context_(context) {
+  context.get_observed_age = [this](PgId id, Sequence sequence) {
+    Pg* const pg = find_pg(id);
+    return pg != nullptr ? pg->get_membership().get_replica().get_min_age(sequence) : Duration();
+  };
+}
+
 Pg& PgTable::get_or_create_pg(PgId id) {
   std::unique_ptr<Pg>& pg = pgs_[id];
   if (!pg) {

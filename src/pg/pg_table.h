@@ -7,7 +7,7 @@ namespace reckon {
 // The pgs of one storage node, by id.
 class PgTable {
  public:
-  explicit PgTable(PgContext& context) : context_(context) {}
+  explicit PgTable(PgContext& context);
 
   // Returns null if this node neither serves nor holds `id`.
   Pg* find_pg(PgId id) const {

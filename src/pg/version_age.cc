@@ -4,28 +4,31 @@ namespace reckon {
 namespace {
 
 // Returns a time that is not before the write of `info`.
-ClusterTime get_latest_write_time(const ObjectInfo& info, const PoolInfo* pool) {
+ExpiryTime get_latest_write_time(const ObjectInfo& info, const PoolInfo* pool) {
   if (info.write_time) return *info.write_time;
-  if (pool == nullptr || !pool->lifecycle) return ClusterTime::max();
-  return ClusterTime(ClusterTime::duration(pool->lifecycle->first_cluster_time_seconds));
+  if (pool == nullptr || !pool->lifecycle) return kExpiryClockStart;
+  return ExpiryTime(ExpiryTime::duration(pool->lifecycle->first_cluster_time_seconds));
 }
 
 }  // namespace
 
-std::chrono::seconds measure_remaining_lifetime(PgContext& context, PoolId pool,
-                                                const ObjectInfo& info, Lifetime lifetime) {
+VersionAge measure_version_age(PgContext& context, PgId pg, const ObjectInfo& info) {
   using std::chrono::seconds;
-  context.update_age_meter();
-  const VersionAge age{.wall_age = std::chrono::floor<seconds>(context.scheduler.get_wall_time()) -
-                                   std::chrono::ceil<seconds>(info.modified_time),
-                       .cluster_age = context.age_meter.get_age(
-                           get_latest_write_time(info, context.map->find_pool(pool)))};
-  return get_remaining_lifetime(lifetime, age);
-}
-
-void save_cluster_time(Store& store) {
-  // A write that finds no free block makes the pgs read-only.
-  if (!store.get_usage().is_full) store.sync_changes([] {});
+  const Duration observed_age = context.get_observed_age(pg, info.get_version());
+  const ExpiryClockReading reading =
+      context.services.get_expiry_clock().value_or(ExpiryClockReading());
+  const ExpiryTime write_time = get_latest_write_time(info, context.map->find_pool(pg.pool));
+  VersionAge age{.wall_age = std::chrono::floor<seconds>(context.scheduler.get_wall_time()) -
+                             std::chrono::ceil<seconds>(info.modified_time),
+                 .cluster_age = reading.get_age(write_time),
+                 .is_proven = reading.request_time >= context.scheduler.get_time() - observed_age};
+  // An object from before feature level 3 counts as written when its pool first had rules.
+  const bool can_use_observation = info.write_time || write_time == kExpiryClockStart;
+  if (can_use_observation && observed_age >= age.cluster_age) {
+    age.cluster_age = std::chrono::floor<seconds>(observed_age);
+    age.is_proven = true;
+  }
+  return age;
 }
 
 }  // namespace reckon

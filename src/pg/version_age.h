@@ -1,15 +1,16 @@
 #pragma once
 
+#include "pg/expiry_rules.h"
 #include "pg/pg_context.h"
 
 namespace reckon {
 
-// Returns get_remaining_lifetime() of the version `info` in `pool`, by this node's clocks.
-std::chrono::seconds measure_remaining_lifetime(PgContext& context, PoolId pool,
-                                                const ObjectInfo& info, Lifetime lifetime);
+// Returns the age of the version `info` in `pg`, by this node's clocks.
+VersionAge measure_version_age(PgContext& context, PgId pg, const ObjectInfo& info);
 
-// Has the store write the cluster time. An idle store does not, so each restart of the whole
-// cluster would take ages back to its last write.
-void save_cluster_time(Store& store);
+inline std::chrono::seconds measure_remaining_lifetime(PgContext& context, PgId pg,
+                                                       const ObjectInfo& info, Lifetime lifetime) {
+  return get_remaining_lifetime(lifetime, measure_version_age(context, pg, info));
+}
 
 }  // namespace reckon

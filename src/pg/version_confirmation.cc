@@ -61,7 +61,7 @@ MemberVote vote_on_expiry(PgContext& context, const PgView& view, const Expected
   const SequenceRange history{expected.version - 1, std::max(view.committed, state.committed)};
   if (!state.claims.contains(history)) return MemberVote::Abstained;
   if (!info.exists() || info.get_version() < expected.version) return MemberVote::Refused;
-  const bool has_elapsed = measure_remaining_lifetime(context, view.pg.pool, info, lifetime) == 0s;
+  const bool has_elapsed = measure_remaining_lifetime(context, view.pg, info, lifetime) == 0s;
   return has_elapsed ? MemberVote::Confirmed : MemberVote::Refused;
 }
 
@@ -120,7 +120,9 @@ Task<std::vector<VoteCounts>> count_votes(PgContext& context, std::vector<Versio
                                       call.reply.get_callback()));
     } else {
       call.reply = context.call_peer(node_id, call.request,
-                                     {context.options.transfer_timeout, Channel::Bulk});
+                                     {.timeout = context.options.transfer_timeout,
+                                      .channel = Channel::Bulk,
+                                      .waits_for_transfer = true});
     }
   }
   for (const auto& [node_id, call] : calls) {

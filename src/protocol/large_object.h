@@ -56,6 +56,10 @@ struct Manifest {
   bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
 };
 
+// The lifetimes of markers and receipts that clients of every release use.
+inline constexpr Lifetime kStreamUploadLifetime = std::chrono::minutes(30);
+inline constexpr Lifetime kMultipartUploadLifetime = std::chrono::days(14);
+
 // Stored with kind Manifest, so that its deletion notifies the chunk collector. A receipt has
 // this format too.
 struct UploadMarker {
@@ -63,12 +67,15 @@ struct UploadMarker {
   uint8_t format_version = kLargeObjectFormatVersion;
   std::string object_name;
   WallTime creation_time;
-  // The collector deletes the marker after this time. Writers extend it.
+  // The writer's estimate of the end of `lifetime`. Release 0.3 renews and deletes by this alone.
   ClusterTime expiry_time;
   // In a receipt: identifies the request that closed the upload.
   uint64_t request_digest = 0;
   // The upload was created as public-read, so a private part does not make the object private.
   bool is_public = false;
+  // The collector deletes the marker once it is this old. Writers renew it before half of that.
+  // Release 0.3 left it 0.
+  Lifetime lifetime{};
 
   bool is_valid() const { return format_version == kLargeObjectFormatVersion; }
 };

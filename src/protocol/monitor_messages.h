@@ -178,6 +178,8 @@ struct HeartbeatReply {
   // For ReplyHeader::slow_nodes.
   std::vector<SlowNode> slow_nodes;
   std::optional<AccessKeyDelta> access_key_delta;
+  // The leader's expiry clock (protocol/expiry_time.h), after it received the heartbeat.
+  std::optional<ClusterTime> expiry_time;
 };
 
 // Any monitor answers, within a lease duration, with or without a quorum. A node should change

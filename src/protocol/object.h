@@ -72,7 +72,7 @@ struct ObjectInfo {
   // The replicas disagreed on whether the key had been deleted, and nothing shows which were right.
   // Clients read it as corrupt. Set only at feature level 3, by DisputeService.
   bool is_disputed = false;
-  // `modified_time` in cluster time. Set at feature level 3, for objects and upload markers.
+  // `modified_time` by the expiry clock, or at feature level 3 in cluster time. Chunks have none.
   std::optional<ClusterTime> write_time;
 
   // Returns the version that clients see and that conditions compare.
@@ -84,6 +84,8 @@ struct ObjectInfo {
     using std::chrono::seconds;
     const seconds lifetime =
         std::chrono::ceil<seconds>(*expiry_time) - std::chrono::ceil<seconds>(modified_time);
+    // Release 0.3 stored an `expiry_time` that had overflowed.
+    if (lifetime < seconds(0)) return Lifetime::max();
     return std::clamp<seconds>(lifetime, seconds(1), Lifetime::max());
   }
   bool is_valid() const { return kind <= ObjectKind::Manifest && tag.size() <= kMaxTagSize; }

@@ -33,7 +33,8 @@ def test_restore_into_another_cluster_is_exact(
     reckon, start_cluster, cluster, python_client, s3, tmp_path
 ):
     metadata = {"title": "Café", "frame rate": "25", "videoCodec": "\udcff", "mode": "live"}
-    for key in ("clip\x01.mp4", "a//b", "live", "live/1.ts", "../up", "caf\udce9", "k" * 1024):
+    for key in ("clip\x01.mp4", "a//b", "/a", "live", "live/1.ts", "../up", "k" * 1024,
+                "caf\udce9", "caf\u00e9", "cafe\u0301"):
         python_client.put("default", key, os.urandom(100), metadata=metadata, tag="take 2")
     python_client.put("default", "empty/", b"")
     python_client.put("default", "film", os.urandom(9 << 20))

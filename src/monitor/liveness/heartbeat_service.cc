@@ -77,6 +77,7 @@ void HeartbeatService::handle_relay(RelayRequest request, ConnectionId path,
                 [this, on_done = std::move(on_done)](Result<RelayRequest::Reply> reply) mutable {
                   if (reply) {
                     reply->cluster_time = clock_.get_time();
+                    reply->expiry_time = expiry_clock_.get_time();
                     reply->slow_nodes = slow_nodes_.list_slow_nodes(context_.scheduler.get_time());
                   }
                   on_done(std::move(reply));
@@ -125,6 +126,7 @@ Task<void> HeartbeatService::relay_batch(RelayRequest request,
       reply.has_reached_leader = grant.lease.epoch != Epoch{};
       reply.absent_peers = grant.absent_peers;
       reply.slow_nodes = grant.slow_nodes;
+      reply.expiry_time = grant.expiry_time;
       const auto holder = grant.lease_holders.find(heartbeat.node_id);
       if (holder != grant.lease_holders.end() && holder->second == heartbeat.boot_id) {
         reply.lease = grant.lease;

@@ -3,7 +3,7 @@
 #include "monitor/liveness/slow_node_detector.h"
 #include "monitor/monitor_context.h"
 #include "monitor/relay_messages.h"
-#include "protocol/cluster_clock.h"
+#include "monitor/state/expiry_clock.h"
 
 namespace reckon {
 
@@ -18,6 +18,7 @@ class HeartbeatService {
 
   // The latest that a heartbeat or the leader has shown to this monitor.
   ClusterTime get_cluster_time() const { return clock_.get_time(); }
+  ExpiryClock& get_expiry_clock() { return expiry_clock_; }
 
  private:
   struct PendingHeartbeat {
@@ -42,6 +43,7 @@ class HeartbeatService {
   const MonitorContext& context_;
   LocalLeader local_leader_;
   ClusterClock clock_;
+  ExpiryClock expiry_clock_{context_, clock_};
   RelayRequest batch_;
   std::vector<PendingHeartbeat> batch_heartbeats_;
   // The process that last sent a heartbeat on each connection.

@@ -1,5 +1,6 @@
 #include "monitor/state/lifecycle_edits.h"
 
+#include "monitor/state/expiry_clock.h"
 #include "protocol/expiry_support.h"
 
 namespace reckon {
@@ -24,7 +25,11 @@ Result<void> set_lifecycle_rules(StateDraft& draft, const UpdateBucketRequest& r
     PoolLifecycle lifecycle =
         pool->lifecycle.value_or(PoolLifecycle{.first_cluster_time_seconds = UINT32_MAX});
     if (request.cluster_time && lifecycle.first_cluster_time_seconds == UINT32_MAX) {
-      lifecycle.first_cluster_time_seconds = request.cluster_time->time_since_epoch().count();
+      const Duration run_time = draft.get_cluster_record().clocks.expiry_run_time;
+      const ExpiryTime time =
+          run_time == 0s ? *request.cluster_time
+                         : ExpiryClock::convert_run_time(run_time + ExpiryClock::kCommitInterval);
+      lifecycle.first_cluster_time_seconds = time.time_since_epoch().count();
     }
     replace_actions(lifecycle, rules);
     pool->lifecycle = std::move(lifecycle);

@@ -35,6 +35,8 @@ Result<void> ReplicatedState::apply_command(const MonitorCommand& command) {
     pg_records_.activate_pg(*activation, *get_map());
   } else if (const auto* update = std::get_if<UpdateHolderRequest>(&command)) {
     pg_records_.update_holder(*update);
+  } else if (const auto* clocks = std::get_if<ClockValues>(&command)) {
+    cluster_record_.clocks = *clocks;
   } else {
     for (const PurgeFloorChange& change : std::get<std::vector<PurgeFloorChange>>(command)) {
       pg_records_.raise_purge_floor(change);
@@ -47,7 +49,11 @@ Result<void> ReplicatedState::apply_change(const StateChange& change) {
   for (const auto& [id, record] : change.node_records) node_records_[id] = record;
   if (change.cluster_record) {
     key_changes_.record_change(cluster_record_.access_keys, change.cluster_record->access_keys);
+    // The draft may precede the last ClockValues. Only a rebuild brings later ones.
+    const ClockValues clocks = std::ranges::max(
+        cluster_record_.clocks, change.cluster_record->clocks, {}, &ClockValues::expiry_run_time);
     cluster_record_ = *change.cluster_record;
+    cluster_record_.clocks = clocks;
   }
   for (AdminChange entry : change.admin_changes) {
     entry.epoch = change.map_delta ? change.map_delta->stamp.epoch : get_map()->get_epoch();

@@ -30,6 +30,12 @@ struct NodeRecord {
   Epoch unconfirmed_up_epoch;
 };
 
+// See ExpiryClock.
+struct ClockValues {
+  Duration expiry_run_time{};
+  ClusterTime cluster_time;
+};
+
 // The replicated values that are neither in the map nor per node or pg.
 struct ClusterRecord {
   static constexpr size_t kVersion1FieldCount = 5;
@@ -57,6 +63,8 @@ struct ClusterRecord {
   // The highest count_required_reporters() of an earlier map that a cold start could still recover,
   // or 0 if none exceeds that of the current map.
   uint32_t former_reporter_count = 0;
+  // Feature level 4.
+  ClockValues clocks;
 };
 
 // The new values of everything that a batch of edits has changed.
@@ -71,7 +79,7 @@ struct StateChange {
 
 // One entry of the Paxos log. A new format is a new alternative at the end.
 using MonitorCommand = std::variant<StateChange, ActivatePgRequest, UpdateHolderRequest,
-                                    std::vector<PurgeFloorChange>>;
+                                    std::vector<PurgeFloorChange>, ClockValues>;
 
 // The committed state of the monitors. Pure and deterministic.
 class ReplicatedState {

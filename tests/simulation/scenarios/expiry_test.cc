@@ -118,6 +118,9 @@ TEST_F(Expiry, IsNotEarlyAfterAWallClockStepOnEveryMachine) {
 
 TEST_F(Expiry, IsNotEarlyWithAFastMonotonicClockAndWrongWallClocks) {
   f.get_machine().get_clock().set_drift(0.049);
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+    monitor.get_machine().get_clock().set_drift(0.049);
+  }
   const MonotonicTime expiry_time = put_expiring_value("key", 8min);
   step_wall_clocks(48h);
   // The primary plans its next scan by its own clock, and this write causes an earlier one.
@@ -138,7 +141,7 @@ TEST_F(Expiry, IsNotEarlyWhenANodeReturnsWithALaterClusterTime) {
   const MonotonicTime expiry_time = put_through_client("value");
   const ClusterTime earlier_floor = b.get_store()->get_request_floor();
   step_wall_clocks(48h);
-  // The primary does not observe the step, so the other members must refuse.
+  // The primary does not observe the step.
   crash_nodes({a});
   start_nodes({f});
   cluster.run_for(2s);
@@ -146,7 +149,8 @@ TEST_F(Expiry, IsNotEarlyWhenANodeReturnsWithALaterClusterTime) {
   start_nodes({a});
   wait_for_activation({a, b, c});
   expect_expiry("value", expiry_time, kMaxDelay);
-  EXPECT_GT(count_events("pg_expiry_postponed"), 0);
+  // It has not even proposed an early deletion.
+  EXPECT_EQ(count_events("pg_expiry_postponed"), 0);
 }
 
 TEST_F(Expiry, IsNotEarlyAfterAClusterTimeStepThatNoMemberObserves) {
@@ -158,6 +162,23 @@ TEST_F(Expiry, IsNotEarlyAfterAClusterTimeStepThatNoMemberObserves) {
   start_nodes({a, b, c});
   wait_for_activation({a, b, c});
   expect_expiry("value", expiry_time, kMaxDelay);
+}
+
+TEST_F(Expiry, IsNotEarlyAfterAStepOfTheMonitorsMonotonicClocks) {
+  const MonotonicTime expiry_time = put_expiring_value();
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) {
+    monitor.get_machine().get_clock().advance_time(1h);
+  }
+  expect_expiry("value", expiry_time, kMaxDelay);
+}
+
+TEST_F(Expiry, IsNotEarlyAfterStepsOfBothClocksOfThePrimary) {
+  const MonotonicTime expiry_time = put_expiring_value();
+  cluster.run_for(1s);
+  a.get_machine().get_clock().advance_time(1h);
+  a.get_machine().get_clock().step_wall_time(48h);
+  expect_expiry("value", expiry_time, kMaxDelay);
+  EXPECT_GT(count_events("pg_expiry_postponed"), 0);
 }
 
 TEST_F(Expiry, WaitsForWallClocksThatAreBehindUntilTheyAreCorrected) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/expiry_time.h"
+
 namespace reckon {
 namespace {
 
@@ -30,26 +32,27 @@ TEST(ObjectLifetime, NeedsBothTimesAndNeverOverflows) {
   EXPECT_EQ(info.get_lifetime(), Lifetime::max());
 }
 
-TEST(ClusterAgeMeter, CountsDriftAndRoundingAsElapsedTime) {
-  ClusterAgeMeter meter;
-  meter.record_time(ClusterTime(1000s), MonotonicTime(0s));
-  meter.record_time(ClusterTime(1107s), MonotonicTime(100s));
-  EXPECT_EQ(meter.get_age(ClusterTime(900s)), 207s);
-  EXPECT_EQ(meter.get_age(ClusterTime(1200s)), -93s);
+TEST(ObjectLifetime, OverflowedExpiryTimeIsNotShort) {
+  const ObjectInfo info{.modified_time = WallTime::max(),
+                        .expiry_time = WallTime::min() + 1h,
+                        .write_time = ClusterTime()};
+  EXPECT_EQ(info.get_lifetime(), Lifetime::max());
 }
 
-TEST(ClusterAgeMeter, SubtractsEachStepFromTheAgesOfEarlierWrites) {
-  ClusterAgeMeter meter;
-  meter.record_time(ClusterTime(1000s), MonotonicTime(0s));
-  meter.record_time(ClusterTime(5010s), MonotonicTime(10s));
-  meter.record_time(ClusterTime(5030s), MonotonicTime(30s));
-  meter.record_time(ClusterTime(9040s), MonotonicTime(40s));
-  meter.record_time(ClusterTime(9050s), MonotonicTime(50s));
-  EXPECT_EQ(meter.get_age(ClusterTime(1000s)), 50s);
-  EXPECT_EQ(meter.get_age(ClusterTime(5020s)), 30s);
-  // This write may have preceded a part of the second step.
-  EXPECT_EQ(meter.get_age(ClusterTime(9035s)), 10s);
-  EXPECT_EQ(meter.get_age(ClusterTime(9045s)), 5s);
+TEST(RemainingLifetime, IsNotZeroWithoutProof) {
+  EXPECT_EQ(get_remaining_lifetime(60s, {48h, 48h, /*is_proven=*/false}), 1s);
+}
+
+TEST(ExpiryClockReading, UpperBoundAllowsForAFasterLeader) {
+  const ExpiryClockReading reading{kExpiryClockStart + Lifetime(10), MonotonicTime(0s)};
+  EXPECT_EQ(reading.get_upper_bound(MonotonicTime(100s)), kExpiryClockStart + Lifetime(115));
+}
+
+TEST(ExpiryClockReading, CountsAClusterTimeAsTheStart) {
+  const ExpiryClockReading reading{kExpiryClockStart + Lifetime(100)};
+  EXPECT_EQ(reading.get_age(ClusterTime(900s)), 100s);
+  EXPECT_EQ(reading.get_age(kExpiryClockStart + Lifetime(30)), 70s);
+  EXPECT_EQ(reading.get_age(kExpiryClockStart + Lifetime(193)), -93s);
 }
 
 TEST(ExpiryVotes, NeedTwoConfirmationsAndNoRefusal) {

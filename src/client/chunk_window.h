@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/client_context.h"
+
+namespace reckon {
+
+// Limits the chunks of one stream that are in flight. They share the link, so the limit is as many
+// as arrived last in half of their timeout.
+class ChunkWindow {
+ public:
+  ChunkWindow(const ClientContext& context, Duration timeout)
+      : context_(&context), timeout_(timeout) {}
+
+  size_t get_size() const { return *size_; }
+
+  // Wraps the callback of a chunk that starts now, as the last of `in_flight_count`.
+  auto measure_chunk(size_t in_flight_count, auto on_done) const {
+    return [*this, in_flight_count, start_time = context_->scheduler.get_time(),
+            on_done = std::move(on_done)](auto result) mutable {
+      const Duration latency = std::max<Duration>(context_->scheduler.get_time() - start_time, 1ns);
+      const double size = 0.5 * timeout_ / latency * static_cast<double>(in_flight_count);
+      *size_ = static_cast<size_t>(
+          std::clamp(size, 1.0, static_cast<double>(context_->options.chunk_window)));
+      on_done(std::move(result));
+    };
+  }
+
+ private:
+  const ClientContext* context_;
+  Duration timeout_;
+  // A chunk may outlive its stream.
+  std::shared_ptr<size_t> size_ = std::make_shared<size_t>(1);
+};
+
+}  // namespace reckon

@@ -1,0 +1,114 @@
+// Chunks, markers and receipts that are irreparable, replaced or from release 0.1.
+
+#include "client/multipart.h"
+#include "simulation/objects/object_cluster.h"
+#include "unit/known_bug.h"
+
+namespace reckon::simulation {
+namespace {
+
+class UploadRemainsTest : public ObjectClusterTest {
+ protected:
+  void put_part() {
+    StreamWriter writer(router, upload, 1, 30s);
+    ASSERT_TRUE(write_data(writer, generate_data(3 * kChunkSize)));
+    ASSERT_TRUE(cluster.wait_for(writer.finish({})));
+  }
+
+  std::string_view complete_part() {
+    return get_outcome(cluster.wait_for(complete_upload(router, upload, {{1}}, {})));
+  }
+
+  void mutate_key(StoredObject object) {
+    ASSERT_TRUE(cluster.wait_for(router.mutate_key(kPool, {.object = std::move(object)}, 10s)));
+  }
+
+  std::vector<IndexedObject> list_rows(const std::string& prefix) {
+    const KeyScanRequest request{pg.pool, {prefix, prefix}};
+    return cluster.wait_for(get_primary().get_store()->scan_keys(request)).objects;
+  }
+
+  void corrupt_header_on_all_members(const std::string& key) {
+    cluster.run_for(2s);
+    for (const NodeId id : cluster.get_replica_set(pg)) {
+      SimulatedNode& node = cluster.get_node(id);
+      for (const auto& [name, contents] : node.get_disk().take_snapshot()) {
+        const size_t offset = contents.find(key);
+        if (name.starts_with("segment-") && offset != std::string::npos) {
+          node.corrupt_disk(name, offset);
+        }
+      }
+    }
+    ASSERT_EQ(get_outcome(cluster.wait_for(router.read_key(kPool, {.key = key}, {10s}))),
+              "corrupt");
+  }
+
+  const PgId pg = cluster.locate_key(kKey);
+  const MultipartUpload upload = cluster.wait_for(create_upload(router, {kPool, kKey}, {})).value();
+  const UploadKeys keys{hash_object_name(kKey), {std::stoull(upload.upload_id, nullptr, 16)}};
+};
+
+class IrreparableChunkTest : public UploadRemainsTest,
+                             public testing::WithParamInterface<size_t> {};
+
+TEST_P(IrreparableChunkTest, ChunksGoOnlyWithTheirObject) {
+  put_part();
+  ASSERT_EQ(complete_part(), "ok");
+  cluster.run_for(2 * kGracePeriod);
+  const std::vector<IndexedObject> chunks = list_rows(keys.make_chunk_prefix());
+  for (size_t index = 0; index < GetParam(); ++index) {
+    corrupt_header_on_all_members(chunks.at(index).key);
+  }
+  // The end of another upload has all uploads of the key examined.
+  const auto other = cluster.wait_for(create_upload(router, {kPool, kKey}, {})).value();
+  ASSERT_TRUE(cluster.wait_for(abort_upload(router, other, 10s)));
+  cluster.run_for(2 * kScanInterval);
+  EXPECT_EQ(count_chunks(), 3);
+  ASSERT_TRUE(remove_key(kKey));
+  cluster.run_for(2 * kGracePeriod);
+  EXPECT_EQ(count_chunks(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(CorruptCount, IrreparableChunkTest, testing::Values(1, 3));
+
+TEST_F(UploadRemainsTest, IrreparableReceiptIsDeleted) {
+  put_part();
+  ASSERT_EQ(complete_part(), "ok");
+  corrupt_header_on_all_members(keys.make_receipt_key());
+  cluster.run_for(2 * kScanInterval);
+  EXPECT_TRUE(list_rows(keys.make_receipt_key()).empty());
+  EXPECT_EQ(get_data(kKey).size(), 3 * kChunkSize);
+}
+
+TEST_F(UploadRemainsTest, UploadWithAnIrreparableMarkerCanBeAborted) {
+  corrupt_header_on_all_members(keys.make_marker_key());
+  EXPECT_TRUE(cluster.wait_for(abort_upload(router, upload, 10s)));
+  EXPECT_TRUE(list_rows(keys.make_marker_key()).empty());
+}
+
+TEST_F(UploadRemainsTest, HalfDoneCompletionOfRelease01ReplacesNoLaterWrite) {
+  put_part();
+  // Release 0.1 stored the four fields of a marker without a size.
+  const Bytes marker = encode(std::pair(std::pair(kLargeObjectFormatVersion, std::string(kKey)),
+                                        std::pair(WallTime(), ClusterTime::max())));
+  mutate_key({keys.make_marker_key(),
+              {.kind = ObjectKind::Manifest, .tag = std::string(kMultipartTag)},
+              {},
+              marker});
+  ASSERT_TRUE(cluster.wait_for(list_parts(router, upload, 10s)));
+  // Nothing shows whether the upload's manifest preceded this put.
+  ASSERT_TRUE(put_data(kKey, "later"));
+  EXPECT_EQ(complete_part(), "not_found");
+  EXPECT_EQ(get_data(kKey), "later");
+}
+
+TEST_F(UploadRemainsTest, ChunksOfAReplacedPartAreCollected) {
+  put_part();
+  const size_t chunk_count = count_chunks();
+  put_part();
+  cluster.run_for(2 * kScanInterval);
+  expect_known_bug("REC-7", [&] { EXPECT_EQ(count_chunks(), chunk_count); });
+}
+
+}  // namespace
+}  // namespace reckon::simulation
