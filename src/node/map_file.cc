@@ -59,20 +59,27 @@ Result<FileContents> read_contents(FileSystem& file_system) {
   return newest;
 }
 
+// A map can double before it needs another block.
+Result<void> preallocate_spare_file(FileSystem& file_system, uint64_t record_size) {
+  const auto spare = file_system.open_file(kSpareFileName, OpenMode::CreateIfAbsent);
+  RECKON_RETURN_IF_ERROR(spare);
+  const Result<uint64_t> size = (*spare)->get_size();
+  RECKON_RETURN_IF_ERROR(size);
+  const uint64_t min_size = round_up_to_sector(2 * record_size) + File::kSectorSize;
+  return *size < min_size ? (*spare)->resize(min_size) : Result<void>();
+}
+
 Result<void> write_contents(FileSystem& file_system, const FileContents& contents) {
   const Bytes record = make_checksummed_record(kFormatVersion, encode_stored(contents).view());
   Result<void> result = replace_file(file_system, kFileName, record.view());
-  if (!result && result.error().code != ErrorCode::NoSpace) return result;
+  if (result) {
+    result = preallocate_spare_file(file_system, record.size());
+    return has_error_code(result, ErrorCode::NoSpace) ? Result<void>() : result;
+  }
+  if (result.error().code != ErrorCode::NoSpace) return result;
 
   const auto spare = file_system.open_file(kSpareFileName, OpenMode::CreateIfAbsent);
   RECKON_RETURN_IF_ERROR(spare);
-  if (result) {
-    // A map can double before it needs another block.
-    const uint64_t min_size = round_up_to_sector(2 * record.size()) + File::kSectorSize;
-    const Result<uint64_t> size = (*spare)->get_size();
-    RECKON_RETURN_IF_ERROR(size);
-    return *size < min_size ? (*spare)->resize(min_size) : result;
-  }
   RECKON_RETURN_IF_ERROR((*spare)->write(0, record.view()));
   RECKON_RETURN_IF_ERROR((*spare)->sync());
   return file_system.sync_directory();

@@ -30,6 +30,8 @@ struct RebuildOptions {
 struct RebuildSummary {
   // Admin changes after this epoch may be lost.
   Epoch survivor_epoch;
+  // Of the newest map that the survivor or a storage node had.
+  Epoch newest_epoch;
   Epoch epoch;
   size_t reached_node_count = 0;
   size_t pg_count = 0;

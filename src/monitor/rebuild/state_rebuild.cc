@@ -315,6 +315,7 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
   state.set_change_log(rebuild_change_log(survivor, epoch));
 
   RebuildSummary summary{.survivor_epoch = survivor.committed_map->get_epoch(),
+                         .newest_epoch = survey.get_newest_map()->get_epoch(),
                          .epoch = epoch,
                          .reached_node_count = survey.get_stores().size(),
                          .monitors = state.get_map()->get_settings().monitors,

@@ -67,7 +67,7 @@ Task<void> run_rebuild(FaultContext& context, SimulatedMonitor& survivor) {
     const Result<RebuildSummary> summary = co_await start_rebuild(survivor, options);
     co_await context.sleep_for(1ms);
     survivor.crash(context.draw_crash_mode());
-    if (summary) co_return;
+    if (summary) co_return context.history.record_lost_epochs(summary->newest_epoch);
     auto& nodes = context.cluster.get_nodes();
     const auto emptied = std::ranges::find_if(nodes, [&](const SimulatedNode& node) {
       return summary.error().message.starts_with(

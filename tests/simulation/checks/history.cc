@@ -170,6 +170,7 @@ Task<Result<Epoch>> History::delete_pool(SimulatedCluster& cluster, PoolInfo poo
   const Result<Epoch> epoch =
       co_await repeat_until_decided(cluster, DeletePoolRequest{pool.id, deletes_objects});
   if (epoch) {
+    last_deletion_epochs_[pool.name] = *epoch;
     pool_deletions_.emplace(
         pool.name, Operation{.kind = deletes_objects ? OperationKind::Clear : OperationKind::Read,
                              .outcome = deletes_objects ? Outcome::Ok : Outcome::NotFound,
@@ -179,6 +180,12 @@ Task<Result<Epoch>> History::delete_pool(SimulatedCluster& cluster, PoolInfo poo
     existence_times_[pool.name] = events_.get_time();
   }
   co_return epoch;
+}
+
+void History::record_lost_epochs(Epoch epoch) {
+  for (const auto& [pool, deletion_epoch] : last_deletion_epochs_) {
+    if (deletion_epoch > epoch) restored_pools_.insert(pool);
+  }
 }
 
 void History::check_pool_absence(const std::string& pool, Duration start_time) const {
@@ -205,6 +212,7 @@ size_t History::count_operations(Outcome outcome) const {
 
 void History::check_operations() const {
   for (const auto& [name, key_operations] : operations_) {
+    if (restored_pools_.contains(name.pool)) continue;
     std::vector operations(key_operations.begin(), key_operations.end());
     for (const auto& [pool, deletion] : pool_deletions_) {
       if (pool == name.pool) operations.push_back(deletion);

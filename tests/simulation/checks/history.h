@@ -38,6 +38,10 @@ class History {
   Task<Result<PoolInfo>> create_pool(SimulatedCluster& cluster, CreatePoolRequest request);
   Task<Result<Epoch>> delete_pool(SimulatedCluster& cluster, PoolInfo pool, bool deletes_objects);
 
+  // A rebuild undoes a deletion that is on no disk, so P4 is not checked for the pools that were
+  // deleted after `epoch`.
+  void record_lost_epochs(Epoch epoch);
+
   std::vector<ObjectName> list_names() const;
   size_t count_operations(Outcome outcome) const;
   // Aborts, and prints the key's operations, unless each key's history is linearizable.
@@ -59,6 +63,8 @@ class History {
   const EventQueue& events_;
   // By pool name. Each applies to every key of the pool.
   std::multimap<std::string, Operation> pool_deletions_;
+  std::map<std::string, Epoch> last_deletion_epochs_;
+  std::set<std::string> restored_pools_;
   // For each pool that is certain to exist, the time since which it has been.
   std::map<std::string, Duration> existence_times_;
   std::map<ObjectName, std::deque<Operation>> operations_;
