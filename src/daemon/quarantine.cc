@@ -30,7 +30,8 @@ Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& 
   if (const auto entries = list_quarantine_entries(directory); !entries || entries->empty())
     co_return;
   spdlog::warn(
-      "{} stays until every pg of this node has all its copies; if some remain blocked, see "
+      "{} stays until every pg of this node has all its copies; if the disk has no room for them, "
+      "drain this node and then cancel the drain; if some pgs remain blocked, see "
       "`reckon node restore --help`",
       path);
   while (node.get_pg_host() == nullptr) co_await sleep_for(scheduler, 1s);

@@ -6,16 +6,25 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <system_error>
 
 #include "runtime/file_system.h"
 
 namespace reckon {
+namespace {
+
+std::atomic<uint64_t> quota_error_count = 0;
+
+}  // namespace
+
+uint64_t count_quota_errors() { return quota_error_count; }
 
 tl::unexpected<Error> make_file_error(int error_number, std::string_view operation,
                                       std::string_view path) {
   ErrorCode code = ErrorCode::IoError;
   if (error_number == ENOENT) code = ErrorCode::NotFound;
+  if (error_number == EDQUOT) ++quota_error_count;
   // A lack of descriptors also changes nothing and can end, so writers wait for it in the same way.
   for (const int shortage : {ENOSPC, EDQUOT, EMFILE, ENFILE}) {
     if (error_number == shortage) code = ErrorCode::NoSpace;
@@ -33,6 +42,15 @@ Result<std::shared_ptr<DiskDescriptor>> DiskDescriptor::open_path(std::string pa
 Result<void> DiskDescriptor::check_status(int64_t status, std::string_view operation) const {
   if (status < 0) return make_file_error(errno, operation, path_);
   return {};
+}
+
+uint64_t DiskDescriptor::count_links() const {
+  struct stat named{};
+  struct stat opened{};
+  if (::stat(path_.c_str(), &named) != 0 || ::fstat(get_number(), &opened) != 0) {
+    return errno == ENOENT ? 0 : 1;
+  }
+  return opened.st_dev == named.st_dev && opened.st_ino == named.st_ino ? opened.st_nlink : 0;
 }
 
 Bytes DiskDescriptor::allocate_read_buffer(size_t size) const {

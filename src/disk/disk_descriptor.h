@@ -13,6 +13,9 @@ namespace reckon {
 tl::unexpected<Error> make_file_error(int error_number, std::string_view operation,
                                       std::string_view path);
 
+// Returns how often this process has passed EDQUOT to make_file_error().
+uint64_t count_quota_errors();
+
 // Owns an open file or directory. All methods block and are thread-safe.
 class DiskDescriptor {
  public:
@@ -29,6 +32,9 @@ class DiskDescriptor {
 
   // Returns the error in errno if `status`, the result of system call `operation`, is negative.
   Result<void> check_status(int64_t status, std::string_view operation) const;
+
+  // As File::count_links().
+  uint64_t count_links() const;
 
   // Returns uninitialized memory with the alignment that a read of this file needs.
   Bytes allocate_read_buffer(size_t size) const;

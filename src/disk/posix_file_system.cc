@@ -7,6 +7,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "disk/directory_quota.h"
 #include "disk/disk_descriptor.h"
 #include "disk/disk_queue.h"
 #include "disk/page_cache_admission.h"
@@ -55,15 +56,7 @@ class PosixFile final : public File {
     return make_file_error(error_number, "fadvise", descriptor_->get_path());
   }
 
-  uint64_t count_links() override {
-    struct stat named{};
-    struct stat opened{};
-    if (::stat(descriptor_->get_path().c_str(), &named) != 0 ||
-        ::fstat(descriptor_->get_number(), &opened) != 0) {
-      return errno == ENOENT ? 0 : 1;
-    }
-    return opened.st_dev == named.st_dev && opened.st_ino == named.st_ino ? opened.st_nlink : 0;
-  }
+  uint64_t count_links() override { return descriptor_->count_links(); }
 
   void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
     if (size >= kMinLargeReadSize && descriptor_->has_uncached_pages(offset, size) &&
@@ -98,7 +91,7 @@ class PosixFile final : public File {
   std::shared_ptr<DiskDescriptor> open_direct_descriptor() {
     if (auto descriptor = direct_descriptor_.lock()) return descriptor;
     auto descriptor = DiskDescriptor::open_path(descriptor_->get_path(), O_RDWR | O_DIRECT);
-    if (!descriptor) return descriptor_;
+    if (!descriptor || count_links() == 0) return descriptor_;
     direct_descriptor_ = *descriptor;
     return std::move(*descriptor);
   }
@@ -117,7 +110,9 @@ class PosixFileSystem final : public FileSystem {
 
   Result<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
     const int flags = O_RDWR | (mode == OpenMode::CreateIfAbsent ? O_CREAT : 0);
+    RECKON_RETURN_IF_ERROR(check_path());
     auto descriptor = DiskDescriptor::open_path(get_path(name), flags);
+    RECKON_RETURN_IF_ERROR(check_path());
     RECKON_RETURN_IF_ERROR(descriptor);
     // Callers read exactly what they need, so readahead would waste disk bandwidth.
     ::posix_fadvise((*descriptor)->get_number(), 0, 0, POSIX_FADV_RANDOM);
@@ -135,11 +130,13 @@ class PosixFileSystem final : public FileSystem {
     } catch (const std::filesystem::filesystem_error& error) {
       return make_file_error(error.code().value(), "readdir", directory_->get_path());
     }
+    RECKON_RETURN_IF_ERROR(check_path());
     std::ranges::sort(names);
     return names;
   }
 
   Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
+    RECKON_RETURN_IF_ERROR(check_path());
     const std::string old_path = get_path(old_name);
     const std::string new_path = get_path(new_name);
     if (::rename(old_path.c_str(), new_path.c_str()) == 0) return {};
@@ -147,12 +144,14 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<void> remove_file(const std::string& name) override {
+    RECKON_RETURN_IF_ERROR(check_path());
     const std::string path = get_path(name);
     if (::unlink(path.c_str()) == 0) return {};
     return make_file_error(errno, "unlink", path);
   }
 
   Result<void> sync_directory() override {
+    RECKON_RETURN_IF_ERROR(check_path());
     return directory_->check_status(::fsync(directory_->get_number()), "fsync");
   }
 
@@ -160,16 +159,27 @@ class PosixFileSystem final : public FileSystem {
     struct statvfs volume{};
     RECKON_RETURN_IF_ERROR(
         directory_->check_status(::fstatvfs(directory_->get_number(), &volume), "fstatvfs"));
-    return DiskSpace{volume.f_blocks * volume.f_frsize, volume.f_bavail * volume.f_frsize};
+    return DiskSpace{
+        volume.f_blocks * volume.f_frsize,
+        std::min<uint64_t>(volume.f_bavail * volume.f_frsize, quota_.measure_available_bytes())};
   }
 
  private:
+  // Otherwise the state of the process would be split between two directories.
+  Result<void> check_path() const {
+    if (directory_->count_links() > 0) return {};
+    return make_error(ErrorCode::IoError,
+                      "data directory {} was removed or replaced while in use; restore or mount it",
+                      directory_->get_path());
+  }
+
   std::string get_path(const std::string& name) const {
     return directory_->get_path() + "/" + name;
   }
 
   std::shared_ptr<DiskDescriptor> directory_;
   PageCacheAdmission admission_;
+  DirectoryQuota quota_{directory_->get_path()};
   // Destroyed first, so that no write is in flight when the lock is released.
   std::unique_ptr<DiskQueue> queue_;
 };

@@ -2,11 +2,10 @@
 
 namespace reckon {
 
-bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record, const Member& self,
-                                 bool is_store_full) {
+bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record,
+                                 const Member& self) {
   if (std::ranges::count(record.holders, self.node_id, &Holder::node_id) == 0) return true;
   return std::ranges::all_of(record.writable.members, [&](const Member& member) {
-    if (member == self && is_store_full && record.writable.members.size() > 2) return true;
     if (member.node_id == self.node_id && member != self) return false;
     const Holder* const holder = record.find_holder(member.store_id);
     return holder != nullptr && is_store_up(map, member.node_id, member.store_id) &&
@@ -20,8 +19,7 @@ Task<void> wait_until_former_stores_are_redundant(const PgContext& context) {
     for (PgId pg{pool.id, 0}; pg.index < pool.pg_count;) {
       const Result<PgRecord> record = co_await context.services.read_pg_record({pg});
       if (has_error_code(record, ErrorCode::PoolNotFound)) break;
-      if (record && are_former_stores_redundant(*context.map, *record, context.self,
-                                                context.store.get_usage().is_full)) {
+      if (record && are_former_stores_redundant(*context.map, *record, context.self)) {
         ++pg.index;
       } else {
         co_await sleep_for(context.scheduler, context.options.maintenance_interval);

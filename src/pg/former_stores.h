@@ -8,10 +8,7 @@ namespace reckon {
 
 // Returns whether the pg has no holder on the node of `self`, or else all its R members are up and
 // have reported the whole history. The report of an earlier process of that node does not count.
-// A full store may need the space of the quarantine for its copy, so two other members suffice
-// then.
-bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record, const Member& self,
-                                 bool is_store_full);
+bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record, const Member& self);
 
 // Completes once that has been true for the record of every pg.
 Task<void> wait_until_former_stores_are_redundant(const PgContext& context);

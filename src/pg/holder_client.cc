@@ -1,6 +1,7 @@
 #include "pg/holder_client.h"
 
 #include "common/event_counter.h"
+#include "pg/transfer_options.h"
 
 namespace reckon {
 namespace {
@@ -70,8 +71,8 @@ Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view,
   Sequence latest_version = local_version;
   bool has_unusable_holder = false;
   for (const NodeId holder : rank_holders(context, view, needed)) {
-    Result<LookupReply> reply =
-        co_await context.call_peer(holder, request, {context.options.peer_timeout});
+    Result<LookupReply> reply = co_await context.call_peer(
+        holder, request, make_transfer_options(context.options.peer_timeout, Channel::Data));
     // Above `known_tombstones_end`, the holder may have purged a deletion of the local version.
     if (!reply || reply->purge_floor > known_tombstones_end) {
       has_unusable_holder = true;

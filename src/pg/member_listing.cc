@@ -5,6 +5,7 @@
 #include "common/event_counter.h"
 #include "map/placement.h"
 #include "pg/holder_client.h"
+#include "pg/transfer_options.h"
 
 namespace reckon {
 namespace {
@@ -44,7 +45,7 @@ class HolderMerge {
       for (const auto& [holder, views] : views_by_holder) {
         replies[holder] =
             context_.call_peer(holder, ScanStoreRequest{pool_.id, views, request_.range},
-                               {context_.options.peer_timeout, Channel::Bulk});
+                               make_transfer_options(context_.options.peer_timeout, Channel::Bulk));
       }
       for (const auto& [holder, views] : views_by_holder) {
         Result<StoreScan> scan = co_await replies[holder];

@@ -1,6 +1,7 @@
 #include "pg/one_sided_versions.h"
 
 #include "map/feature_level.h"
+#include "pg/transfer_options.h"
 #include "pg/version_confirmation.h"
 
 namespace reckon {
@@ -53,9 +54,9 @@ Task<Result<std::vector<StoredObject>>> resolve_one_sided_versions(
         continue;
       }
       const DisputeVersionRequest request{view.pg, std::move(batch[index]), claimed_prefix_end};
-      RECKON_CO_RETURN_IF_ERROR(
-          co_await context.call_peer(view.record.writable.members.front().node_id, request,
-                                     {context.options.transfer_timeout, Channel::Bulk}));
+      RECKON_CO_RETURN_IF_ERROR(co_await context.call_peer(
+          view.record.writable.members.front().node_id, request,
+          make_transfer_options(context.options.transfer_timeout, Channel::Bulk)));
     }
   }
   co_return lost_objects;

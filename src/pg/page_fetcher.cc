@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "pg/copy_page.h"
 #include "pg/holder_client.h"
+#include "pg/transfer_options.h"
 #include "protocol/confirmation_messages.h"
 
 namespace reckon {
@@ -14,7 +15,7 @@ RangeSet get_newest_sequence(SequenceRange range) { return {{{range.through - 1,
 Task<Result<CopyReply>> fetch_from_holder(ActivationContext& context, NodeId holder,
                                           const CopyRequest& request) {
   Result<CopyReply> reply = co_await context.node.call_peer(
-      holder, request, {context.node.options.transfer_timeout, Channel::Bulk});
+      holder, request, make_transfer_options(context.node.options.transfer_timeout, Channel::Bulk));
   RECKON_CO_RETURN_IF_ERROR(reply);
   if (!is_complete_page(*reply, request.range)) {
     co_return make_error(ErrorCode::NotFound, "node {} sent an incomplete page", holder);
@@ -52,9 +53,9 @@ std::vector<NodeId> rank_second_holders(PgContext& node, const PgView& view, Nod
 // cannot supply the range.
 Task<Result<void>> compare_page(ActivationContext& context, NodeId holder,
                                 const CopyRequest& request, FetchedPage& fetched) {
-  const auto listing =
-      co_await context.node.call_peer(holder, ListVersionsRequest{request.view, request.range},
-                                      {context.node.options.transfer_timeout, Channel::Bulk});
+  const auto listing = co_await context.node.call_peer(
+      holder, ListVersionsRequest{request.view, request.range},
+      make_transfer_options(context.node.options.transfer_timeout, Channel::Bulk));
   // A node of release 0.2 does not know the request, and can only send its page.
   if (!has_error_code(listing, ErrorCode::ProtocolError)) {
     RECKON_CO_RETURN_IF_ERROR(listing);

@@ -98,8 +98,19 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
   if (pg != nullptr && pg->is_active() &&
       pg->get_membership().get_active_member()->can_read_locally(key)) {
     Store& store = context_.store;
-    if (store.is_lookup_cached(id, key))
-      return store.read_object(id, key, range, std::move(on_done));
+    if (store.is_lookup_cached(id, key)) {
+      const PgRecord& record = pg->get_membership().get_replica().get_record();
+      if (record.holders.size() == record.writable.members.size()) {
+        return store.read_object(id, key, range, std::move(on_done));
+      }
+      // After Corrupt, a client tries only the other members, but a former one has a copy too.
+      return store.read_object(id, key, range,
+                               guard_.bind([this, id, key, range, on_done = std::move(on_done)](
+                                               Result<StoredObject> object) mutable {
+                                 if (object) return on_done(std::move(object));
+                                 read_after_barrier(id, std::move(key), range, std::move(on_done));
+                               }));
+    }
     // The pg may change during the lookup, so the read starts again.
     return store.prefetch_object(
         id, key, guard_.bind([this, id, key, range, on_done = std::move(on_done)]() mutable {
@@ -113,6 +124,11 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
     if (pg->is_primary()) pg->expedite_peering();
     return on_done(pg->make_peering_error());
   }
+  read_after_barrier(id, std::move(key), range, std::move(on_done));
+}
+
+void PgHost::read_after_barrier(PgId id, std::string key, ByteRange range,
+                                Callback<Result<StoredObject>> on_done) {
   pass_read_barrier(
       id, key, [this, key, range, on_done = std::move(on_done)](Result<PgView> view) mutable {
         if (!view) return on_done(forward_error(view));
@@ -215,7 +231,8 @@ void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>
       });
 }
 
-void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done) {
+void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done,
+                           AccessCheck check_access) {
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_primary()) return on_done(make_ownership_error(id, "the primary"));
   if (context_.map->find_pool(id.pool)->phase == PoolPhase::Frozen) {
@@ -225,13 +242,14 @@ void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationR
                               id));
   }
   if (pg->is_active()) {
-    return pg->get_membership().get_active_member()->submit_mutation(std::move(mutation),
-                                                                     std::move(on_done));
+    return pg->get_membership().get_active_member()->submit_mutation(
+        std::move(mutation), std::move(on_done), std::move(check_access));
   }
   pg->wait_for_change([this, id, mutation = std::move(mutation),
+                       check_access = std::move(check_access),
                        on_done = std::move(on_done)](const Result<void>& change) mutable {
     if (!change) return on_done(forward_error(change));
-    mutate_object(id, std::move(mutation), std::move(on_done));
+    mutate_object(id, std::move(mutation), std::move(on_done), std::move(check_access));
   });
 }
 

@@ -30,7 +30,8 @@ class PgHost {
   // wait briefly for a pg that is peering. `on_done` runs exactly once, possibly inside the call.
   void read_object(PgId id, std::string key, ByteRange range,
                    Callback<Result<StoredObject>> on_done);
-  void mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done);
+  void mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done,
+                     AccessCheck check_access = {});
   void list_keys(ListRequest request, Callback<Result<ListResult>> on_done);
   // Returns a view that covers every write to `key`, or to kAllKeys, acknowledged before this call.
   void pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done);
@@ -55,6 +56,8 @@ class PgHost {
  private:
   void set_members(PgId id, std::vector<Member> members, Epoch epoch);
   void resume_pgs();
+  void read_after_barrier(PgId id, std::string key, ByteRange range,
+                          Callback<Result<StoredObject>> on_done);
   void handle_find_object(FindObjectRequest request, Responder<ListResult> responder);
   // Returns whether this node is the primary of `id`, and no write that it has accepted can still
   // commit.

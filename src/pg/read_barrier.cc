@@ -38,7 +38,15 @@ Task<void> ReadBarrier::run_rounds() {
       result = make_error(ErrorCode::Unavailable, "a member of pg {} did not confirm the read: {}",
                           context_.get_pg(), result.error().message);
     }
-    for (auto& on_done : std::exchange(current_round_, {})) on_done(result);
+    // A completion that seals the activation fails the others and destroys this barrier.
+    const std::weak_ptr<bool> lifetime = lifetime_token_;
+    std::ranges::reverse(current_round_);
+    while (!current_round_.empty()) {
+      Callback<Result<void>> on_done = std::move(current_round_.back());
+      current_round_.pop_back();
+      on_done(result);
+      if (lifetime.expired()) co_return;
+    }
   }
 }
 

@@ -43,6 +43,7 @@ class ReadBarrier {
   std::vector<Callback<Result<void>>> next_round_;
   // When the last read joined `next_round_`.
   MonotonicTime last_arrival_time_;
+  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
   TaskScope tasks_;
 };
 

@@ -188,12 +188,9 @@ Task<Result<void>> Recovery::dispute_one_sided_versions(const FetchedPage& fetch
     // The next attempt finds the disputed versions committed here, and ignores those of the page.
     co_return make_error(ErrorCode::Unavailable, "pg {} has newly disputed versions", pg);
   }
-  // These two errors last, and recovery must not wait for them. The next comparison of the members
-  // finds the difference again.
-  if (result || has_error_code(result, ErrorCode::NoSpace) ||
-      has_error_code(result, ErrorCode::InvalidArgument)) {
-    co_return {};
-  }
+  // Recovery must not wait for `reckon cluster finalize`. The next comparison of the members finds
+  // the difference again.
+  if (result || has_error_code(result, ErrorCode::InvalidArgument)) co_return {};
   co_return make_error(ErrorCode::Unavailable, "{}", result.error().message);
 }
 

@@ -5,6 +5,7 @@
 #include "common/event_counter.h"
 #include "pg/copy_page.h"
 #include "pg/one_sided_versions.h"
+#include "pg/transfer_options.h"
 
 namespace reckon {
 
@@ -37,7 +38,7 @@ Task<SequenceRange> ReplicaReconciler::reconcile_page(const PgView& view, NodeId
   co_await permit.wait_for_grant();
   const CopyRequest request{view, range, context_.options.idle_copy_page_bytes};
   Result<CopyReply> page = co_await context_.call_peer(
-      peer, request, {context_.options.transfer_timeout, Channel::Bulk});
+      peer, request, make_transfer_options(context_.options.transfer_timeout, Channel::Bulk));
   if (!page || !is_complete_page(*page, range)) co_return SequenceRange();
 
   for (const StoredObject& corrupt : page->corrupt_objects) {

@@ -9,7 +9,7 @@ namespace reckon {
 Task<void> wait_for_space_or_stop(Scheduler& scheduler, Error error) {
   if (error.code == ErrorCode::NoSpace) {
     RECKON_COUNT_EVENT("store_waited_for_space");
-    spdlog::warn("{}; retrying until the disk has free space", error.message);
+    spdlog::warn("{}; retrying until it succeeds", error.message);
   } else {
     scheduler.stop_with_error(std::move(error));
   }

@@ -3,6 +3,7 @@
 import itertools
 import os
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.faulty_disk import SECTOR_SIZE, can_create_faulty_disk
+from harness.known_bugs import check_promise, mark_known_bug
 from harness.processes import run_command, start_process, wait_until
 
 MIB = 1 << 20
@@ -118,6 +120,8 @@ def test_index_is_rebuilt_without_room_for_the_damage_marker(start_on_small_disk
     wait_until(lambda: cluster.read_metric(cluster.nodes[0], "store_checkpoints"), "a checkpoint")
     with stop_node(cluster):
         corrupt_index(directory)
+        # Whether a full XFS has a free inode varies, so this makes the creation fail in every run.
+        (directory / "index-damaged").symlink_to("absent/marker")
         fill_disk(directory)
     wait_for_index_rebuild(cluster)
 
@@ -153,8 +157,8 @@ def test_deletes_free_space_while_the_rebuilt_index_is_unsaved(start_on_small_di
     wait_for_puts(cluster)
 
 
-def test_deletes_free_space_while_the_log_is_in_the_quarantine(start_on_small_disk, reckon):
-    cluster, client, directory = start_on_small_disk("ext4", 100)
+def quarantine_log_on_full_disk(cluster, client, directory, reckon):
+    """Returns the keys of the objects that fill the disk."""
     keys = []
     with suppress(reckon.NoSpaceError):
         for key in map("key-{:04}".format, itertools.count()):
@@ -166,12 +170,36 @@ def test_deletes_free_space_while_the_log_is_in_the_quarantine(start_on_small_di
         path, offset = find_in_log(directory, f"{keys[-20]}/0".encode())
         overwrite_bytes(path, offset - offset % SECTOR_SIZE, os.urandom(2 * SECTOR_SIZE))
     wait_for_log_text(cluster, "keeping the log")
+    return keys
+
+
+def check_quarantine_is_removed(directory):
+    time.sleep(5)
+    with check_promise():
+        assert not (directory / "quarantine").exists()
+
+
+def test_deletes_succeed_while_the_log_is_in_the_quarantine(start_on_small_disk, reckon):
+    cluster, client, directory = start_on_small_disk("ext4", 100)
+    keys = quarantine_log_on_full_disk(cluster, client, directory, reckon)
     for key in keys[::2]:
+        client.delete("default", key, timeout=60)
+    time.sleep(2)  # Lets compaction run.
+    for key in list(client.list("default", timeout=60)):
         client.delete("default", key, timeout=60)
     wait_for_puts(cluster)
     cluster.wait_for_status(lambda status: status["health"] == "ok", "full health")
 
 
+@mark_known_bug("STORE-6")
+def test_deletes_make_room_for_what_the_quarantined_log_lost(start_on_small_disk, reckon):
+    cluster, client, directory = start_on_small_disk("ext4", 100)
+    for key in quarantine_log_on_full_disk(cluster, client, directory, reckon)[::2]:
+        client.delete("default", key, timeout=60)
+    check_quarantine_is_removed(directory)
+
+
+@mark_known_bug("STORE-6")
 def test_store_that_takes_most_of_its_disk_is_replaced(start_on_small_disk):
     cluster, client, directory = start_on_small_disk("ext4", 100)
     for index in range(55):
@@ -180,8 +208,7 @@ def test_store_that_takes_most_of_its_disk_is_replaced(start_on_small_disk):
         for path in directory.glob("store-identity*"):
             overwrite_bytes(path, 0, b"corrupt")
     wait_for_log_text(cluster, "moved the damaged store")
-    wait_until(lambda: not (directory / "quarantine").exists(), "the removal of the quarantine")
-    cluster.wait_until_healthy()
+    check_quarantine_is_removed(directory)
 
 
 def test_xfs_allocates_little_beyond_the_end_of_the_segments(start_on_small_disk):

@@ -6,6 +6,7 @@
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
+#include <latch>
 #include <optional>
 #include <set>
 #include <thread>
@@ -102,6 +103,22 @@ Result<void> convert_status(const rocksdb::Status& status) {
   });
   return make_error(status.IsNoSpace() || is_shortage ? ErrorCode::NoSpace : ErrorCode::IoError,
                     "RocksDB index: {}", status.ToString());
+}
+
+// A writable open starts threads for merges, flushes and timers. If that fails, RocksDB throws an
+// exception after which it cannot be used again.
+Result<void> check_thread_limit() {
+  std::latch all_started(1);
+  std::array<std::jthread, 3> threads;
+  Result<void> result;
+  try {
+    for (std::jthread& thread : threads) thread = std::jthread([&] { all_started.wait(); });
+  } catch (const std::system_error& error) {
+    result =
+        make_error(ErrorCode::NoSpace, "RocksDB index: cannot start a thread: {}", error.what());
+  }
+  all_started.count_down();
+  return result;
 }
 
 std::set<std::filesystem::path> list_table_files(rocksdb::DB& handle) {
@@ -226,6 +243,7 @@ Result<void> RocksDbDatabase::open_read_only() {
 }
 
 Result<void> RocksDbDatabase::open_writable(OpenMode mode) {
+  RECKON_RETURN_IF_ERROR(check_thread_limit());
   // RocksDB would create it too, but only after it has logged an error.
   RECKON_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
   // The files contain object keys, and RocksDB creates them with mode 0644.
@@ -271,6 +289,8 @@ void RocksDbDatabase::remove_unused_files() {
 }
 
 Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
+  // RocksDB uses paths, and this fails if they now lead to another directory.
+  RECKON_RETURN_IF_ERROR(file_system_.list_files());
   RECKON_RETURN_IF_ERROR(close_failed_handle());
   if (!error_listener_) {
     RECKON_RETURN_IF_ERROR(open_writable(handle_ ? OpenMode::Existing : OpenMode::CreateIfAbsent));

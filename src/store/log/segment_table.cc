@@ -151,12 +151,16 @@ void SegmentTable::raise_relocation_segment_count(uint64_t count) {
 Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
   std::map<SegmentNumber, std::shared_ptr<File>> files;
   uint64_t byte_count = 0;
+  uint64_t retained_bytes = 0;
   for (const SegmentNumber number : numbers) {
     Segment segment = std::move(segments_.extract(number).mapped());
     byte_count += segment.size_bytes;
+    if (segment.is_retained) retained_bytes += segment.size_bytes;
     if (segment.file) files[number] = std::move(segment.file);
     RECKON_COUNT_EVENT("store_segment_removed");
   }
+  // Until the next measurement, writers would otherwise count on space that stays in use.
+  set_disk_space({}, disk_capacity_bytes_ - std::min(disk_capacity_bytes_, retained_bytes));
   // Closing a removed file frees its blocks, so that happens in the background too.
   const Result<void> removed = co_await compute_in_background(
       scheduler_,

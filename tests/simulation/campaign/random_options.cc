@@ -50,6 +50,10 @@ void draw_pg_options(SeededRandom& random, PgOptions& options) {
   vary_option(random, options.purge_interval, {300ms, 2s});
   // A short run must purge during its faults.
   if (options.purge_interval < kMinTombstoneAge) options.min_tombstone_age = 0s;
+  // Some of the runs that would never purge do so with the default age. This takes no draw.
+  if (options.purge_interval > kMinTombstoneAge && options.maintenance_interval == 100ms) {
+    options.purge_interval = 2s;
+  }
   vary_option(random, options.idle_peering_interval, {0s, 20ms, 200ms});
   vary_option(random, options.commit_notice_delay, {5ms, 200ms});
   vary_option(random, options.max_pending_count, {2, 16});

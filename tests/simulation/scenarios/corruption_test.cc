@@ -111,6 +111,16 @@ TEST_P(Corruption, MemberWithAGapDoesNotServeThePredecessorOfACorruptVersion) {
   put_value(a, "missed", "replacement");
 }
 
+TEST_P(Corruption, ReadNamesTheDownNodeThatMayHaveAnIntactCopy) {
+  corrupt_key({a, b}, "second");
+  holds.hold_messages<LookupRequest>({.destination = &c});
+  start_nodes({a, b, c});
+  wait_for_activation({a, b, c});
+  c.crash();
+  wait_for_activation({a, b, d});
+  for (SimulatedNode& node : Nodes{a, b, d}) EXPECT_EQ(read_value(node, "second"), "unavailable");
+}
+
 INSTANTIATE_TEST_SUITE_P(Segments, Corruption, testing::Values(8 * kKiB, 32 * kKiB));
 
 }  // namespace

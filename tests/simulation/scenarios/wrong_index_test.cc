@@ -8,6 +8,7 @@
 #include "simulation/checks/store_inspection.h"
 #include "simulation/runtime/outcome_name.h"
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -251,6 +252,12 @@ TEST_F(WrongIndex, LostRowIsNotDisputedWhileAMemberDoesNotVote) {
   expect_value({a, b, c}, "new");
 }
 
+TEST_F(WrongIndex, ReadBeforeTheNextComparisonIsRight) {
+  set_wrong_row(c, write_history(RowFault::Outdated));
+  expect_known_bug("STORE-20", [&] { expect_value({c}, "new"); });
+  c.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
+}
+
 class Dispute : public WrongIndex {
  protected:
   void resurrect_purged_key(SimulatedNode& node) {
@@ -281,6 +288,21 @@ TEST_F(Dispute, KeyOnOnlyOneMemberIsCorruptAndReportedUntilItIsDeleted) {
   ASSERT_EQ(run_mutation(a, make_delete("key")), "applied");
   expect_value({a, b, c}, "not_found");
   EXPECT_EQ(get_warnings(), "");
+}
+
+TEST_F(Dispute, IsRecordedAndSettledAtTheQuota) {
+  const StoredObject old_row = write_history(RowFault::Resurrected);
+  put_value(a, "spare", "value");
+  ASSERT_TRUE(
+      cluster.wait_for(cluster.call_admin(UpdatePoolRequest{.pool = pg.pool, .quota_bytes = 1})));
+  wait_for_purge();
+  ASSERT_EQ(run_mutation(a, make_put("new", "value")), "no_space");
+  set_wrong_row(c, old_row);
+  ASSERT_EQ(run_mutation(a, make_delete("spare")), "applied");
+  wait_for_purge();
+  expect_value({a, b, c}, "corrupt");
+  EXPECT_EQ(restore_objects("key", /*is_prefix=*/false), 1);
+  expect_value({a, b, c}, "old");
 }
 
 TEST_F(Dispute, KeepsTheDataAndTheVersionThroughACopyAndARestart) {

@@ -19,9 +19,7 @@ class FormerStoresTest : public testing::Test {
         {.node_id = NodeId{0}, .store_id = StoreId{999}, .last_activation_end = 100});
   }
 
-  bool is_redundant(bool is_store_full = false) const {
-    return are_former_stores_redundant(*map_, record_, self_, is_store_full);
-  }
+  bool is_redundant() const { return are_former_stores_redundant(*map_, record_, self_); }
 
   MapPointer map_ = make_synthetic_map({.node_count = 4, .rack_count = 4, .pg_count = 1}).value();
   PgRecord record_{
@@ -37,15 +35,6 @@ TEST_F(FormerStoresTest, EveryMemberMustHaveTheHistory) {
     EXPECT_FALSE(is_redundant()) << index;
     record_.holders[index].ranges.add(SequenceRange{49, 50});
   }
-}
-
-TEST_F(FormerStoresTest, FullStoreNeedsTwoOtherCopies) {
-  record_.holders[0].ranges = {};
-  EXPECT_TRUE(is_redundant(/*is_store_full=*/true));
-  record_.holders[2].ranges = {};
-  EXPECT_FALSE(is_redundant(/*is_store_full=*/true));
-  record_.writable.members.pop_back();
-  EXPECT_FALSE(is_redundant(/*is_store_full=*/true));
 }
 
 TEST_F(FormerStoresTest, EveryMemberMustBeUp) {

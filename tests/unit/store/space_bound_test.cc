@@ -11,6 +11,8 @@ struct OverwriteLoad {
   bool is_zipf = false;
   double delete_fraction = 0;
   size_t depth = 16;
+  // Bytes that compaction may copy for each byte written. These are the limits of release 0.2.
+  double max_level_2_relocation_ratio = 1.5;
 };
 
 // Closed-loop writers, who are as fast as the store lets them be.
@@ -85,14 +87,35 @@ TEST_P(SpaceBoundTest, IsRestoredAfterMostObjectsAreDeleted) {
   EXPECT_LE(get_disk_ratio(), 1.5);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Loads, SpaceBoundTest,
-    testing::Values(
-        OverwriteLoad{.name = "Uniform"}, OverwriteLoad{.name = "Zipf", .is_zipf = true},
-        OverwriteLoad{.name = "Deletes", .object_count = 2000, .delete_fraction = 0.1},
-        OverwriteLoad{.name = "Large", .object_count = 200, .sizes = {300 * kKiB}, .depth = 4},
-        OverwriteLoad{.name = "Mixed", .sizes = {100, kKiB, 4 * kKiB, 64 * kKiB}, .depth = 8}),
-    [](const auto& parameter) { return parameter.param.name; });
+// Compaction copies to the log, as it does until an upgrade from release 0.2 is finalized.
+class Level2SpaceBoundTest : public SpaceBoundTest {
+ protected:
+  Level2SpaceBoundTest() { feature_level = 2; }
+};
+
+TEST_P(Level2SpaceBoundTest, HoldsThroughoutTenOverwrites) {
+  EXPECT_LE(run_writers(), 1.5);
+  EXPECT_LE(get_store().get_statistics().relocated_bytes,
+            GetParam().max_level_2_relocation_ratio * written_bytes_);
+  for (const auto& [number, object] : objects_) ASSERT_TRUE(has_object(object));
+}
+
+auto list_overwrite_loads() {
+  return testing::Values(
+      OverwriteLoad{.name = "Uniform", .max_level_2_relocation_ratio = 1.8},
+      OverwriteLoad{.name = "Zipf", .is_zipf = true, .max_level_2_relocation_ratio = 2.2},
+      OverwriteLoad{.name = "Deletes",
+                    .object_count = 2000,
+                    .delete_fraction = 0.1,
+                    .max_level_2_relocation_ratio = 1.9},
+      OverwriteLoad{.name = "Large", .object_count = 200, .sizes = {300 * kKiB}, .depth = 4},
+      OverwriteLoad{.name = "Mixed", .sizes = {100, kKiB, 4 * kKiB, 64 * kKiB}, .depth = 8});
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, SpaceBoundTest, list_overwrite_loads(),
+                         [](const auto& parameter) { return parameter.param.name; });
+INSTANTIATE_TEST_SUITE_P(Loads, Level2SpaceBoundTest, list_overwrite_loads(),
+                         [](const auto& parameter) { return parameter.param.name; });
 
 }  // namespace
 }  // namespace reckon
