@@ -15,8 +15,7 @@ a pool with one replica.
 waits for room never ends if the listed objects are irreparable.
 
 **Elsewhere.** Placeholders and disputed keys share the set, and the flag covers them. The index rebuild keeps the
-flag. A mark that a read had made was lost by a restart before the next checkpoint; one that is not repaired within
-5 s now starts a checkpoint.
+flag. See also STORE-15.
 
 **Cost.** After an overflow, health stays `degraded` for one more scrub, and a node with over 65,536 irreparable
 objects scrubs continuously. Two checkpoint fields, which 0.3 ignores.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "common/stored_value.h"
 
 namespace reckon {
 namespace {
@@ -65,11 +66,18 @@ Task<Result<RestoreDisputedRequest::Reply>> DisputeService::handle_request(
     if (is_selected(request, pg, key) && host_.is_primary(pg)) keys.emplace_back(pg, key);
   }
   RestoreDisputedRequest::Reply reply;
+  Result<bool> corrupt_result;
   for (auto& [pg, key] : keys) {
     const Result<bool> is_restored = co_await restore_key(pg, std::move(key));
+    if (has_error_code(is_restored, ErrorCode::Corrupt)) {
+      corrupt_result = is_restored;
+      continue;
+    }
     RECKON_CO_RETURN_IF_ERROR(is_restored);
     if (*is_restored && ++reply.restored_count == kMaxRestoredKeyCount) break;
   }
+  // The sender repeats the request until the other objects are restored, and then gets the error.
+  if (reply.restored_count == 0) RECKON_CO_RETURN_IF_ERROR(corrupt_result);
   co_return reply;
 }
 
@@ -82,9 +90,33 @@ Task<Result<bool>> DisputeService::restore_key(PgId pg, std::string key) {
   RECKON_CO_RETURN_IF_ERROR(object);
   if (!std::exchange(object->info.is_disputed, false)) co_return false;
   object->key = std::move(key);
+  if (object->info.kind == ObjectKind::Manifest) {
+    RECKON_CO_RETURN_IF_ERROR(co_await check_chunks(pg, *object));
+  }
   const Condition is_unchanged{.kind = ConditionKind::HasVersion,
                                .version = object->info.get_version()};
   co_return co_await rewrite_object(pg, std::move(*object), is_unchanged);
+}
+
+Task<Result<void>> DisputeService::check_chunks(PgId pg, const StoredObject& object) {
+  const Result<Manifest> manifest = decode_stored<Manifest>(object.data);
+  RECKON_CO_RETURN_IF_ERROR(manifest);
+  const UploadKeys keys{get_key_hash(object.key), manifest->upload_id};
+  for (const Extent& extent : manifest->extents) {
+    for (uint64_t index = 0; index * extent.chunk_size < extent.size_bytes; ++index) {
+      const Future<Result<StoredObject>> read;
+      host_.read_object(pg, keys.make_chunk_key(extent.id, index), {.length = 0},
+                        make_deferred_callback(context_.scheduler, read));
+      const Result<StoredObject> chunk = co_await read;
+      RECKON_CO_RETURN_IF_ERROR(chunk);
+      if (chunk->info.exists()) continue;
+      co_return make_error(ErrorCode::Corrupt,
+                           "the data of key {:?} was deleted and cannot be restored; overwrite the "
+                           "object, or remove it with `reckon delete`",
+                           object.key.substr(1));
+    }
+  }
+  co_return {};
 }
 
 Task<Result<bool>> DisputeService::rewrite_object(PgId pg, StoredObject object,

@@ -20,6 +20,8 @@ class DisputeService {
 
   // Returns whether `key` was disputed and no longer is.
   Task<Result<bool>> restore_key(PgId pg, std::string key);
+  // Fails with Corrupt if a chunk of the manifest `object` is absent.
+  Task<Result<void>> check_chunks(PgId pg, const StoredObject& object);
   // Returns whether `condition` held. The version that clients see does not change.
   Task<Result<bool>> rewrite_object(PgId pg, StoredObject object, Condition condition);
   // Returns whether `key` has a committed or pending version above `sequence`.

@@ -1,5 +1,7 @@
 #include "pg/recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/event_counter.h"
 #include "map/placement.h"
 #include "pg/copy_count.h"
@@ -188,9 +190,12 @@ Task<Result<void>> Recovery::dispute_one_sided_versions(const FetchedPage& fetch
     // The next attempt finds the disputed versions committed here, and ignores those of the page.
     co_return make_error(ErrorCode::Unavailable, "pg {} has newly disputed versions", pg);
   }
-  // Recovery must not wait for `reckon cluster finalize`. The next comparison of the members finds
-  // the difference again.
-  if (result || has_error_code(result, ErrorCode::InvalidArgument)) co_return {};
+  if (result) co_return {};
+  // A copy could spread a deleted object to every replica, so recovery waits for the operator too.
+  if (has_error_code(result, ErrorCode::InvalidArgument) &&
+      !std::exchange(has_logged_wait_, true)) {
+    spdlog::error("recovery is suspended: {}", result.error().message);
+  }
   co_return make_error(ErrorCode::Unavailable, "{}", result.error().message);
 }
 

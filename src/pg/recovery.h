@@ -67,6 +67,7 @@ class Recovery {
   ActivationContext& context_;
   PgContext& node_;
   bool may_have_placeholders_;
+  bool has_logged_wait_ = false;
   // The modes that claim nothing continue at these sequence numbers.
   Sequence next_replacement_sequence_ = context_.activation.start_after;
   Sequence next_fill_sequence_ = context_.activation.start_after;

@@ -233,7 +233,7 @@ class LocalStore final : public Store {
   }
 
   std::vector<IndexedObject> list_corrupt_objects(size_t max_count) override {
-    scrubber_.track_corruption();
+    scrubber_.repeat_scrub_if_due();
     return objects_.list_corrupt_objects(max_count);
   }
 

@@ -44,6 +44,7 @@ class LogReplay {
     RECKON_RETURN_IF_ERROR(upgrade_identity(state_.file_system, state_.identity));
     if (end_.position.offset % File::kSectorSize != 0) RECKON_RETURN_IF_ERROR(pad_log());
     RECKON_RETURN_IF_ERROR(state_.segments.preallocate_last_segment(end_.position));
+    state_.segments.detect_retained_files();
     detect_missing_records();
     return end_;
   }

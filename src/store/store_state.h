@@ -19,6 +19,8 @@ struct ScrubProgress {
   bool is_running = false;
   // It has taken over ObjectIndex::State::has_unlisted_corruption.
   bool has_unlisted_corruption = false;
+  // Corrupt keys are being marked, so a restart loses those that follow this checkpoint.
+  bool has_unsaved_marks = false;
 };
 
 // Everything that is recovered when a store is opened.

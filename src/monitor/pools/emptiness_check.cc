@@ -1,5 +1,6 @@
 #include "monitor/pools/emptiness_check.h"
 
+#include "map/feature_level.h"
 #include "monitor/node_caller.h"
 #include "protocol/list_messages.h"
 #include "runtime/backoff.h"
@@ -12,11 +13,15 @@ using Cursors = std::map<uint32_t, std::string>;
 using ListFuture = Future<Result<ListResult>>;
 
 // A node of release 0.2 does not know the request, which leaves the decision to the other members.
+// A node of 0.3 gives the same error while it starts.
 Task<Result<ListResult>> confirm_empty(const MonitorContext& context, Destination node,
                                        ListRequest listing) {
   Result<ListResult> reply = co_await call_node(context, node, ConfirmEmptyRequest{listing},
                                                 {context.options.pool_check_timeout / 2});
-  if (has_error_code(reply, ErrorCode::ProtocolError)) co_return ListResult{listing.pg_indexes};
+  if (has_error_code(reply, ErrorCode::ProtocolError) &&
+      context.state.get_map()->get_feature_level() < kRelease03FeatureLevel) {
+    co_return ListResult{listing.pg_indexes};
+  }
   co_return reply;
 }
 
@@ -26,9 +31,12 @@ std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& 
   std::map<std::pair<NodeId, std::string>, std::vector<uint32_t>> groups;
   for (const auto& [pg_index, start_key] : cursors) {
     const PgRecord& record = *context.state.get_pg_records().find_record({pool, pg_index});
-    const std::vector<Member>& members = record.get_latest_activation().members;
+    // If the pg becomes read-only during the check, no member may answer for an absent one.
+    const std::vector<Member>& members = record.writable.members.empty()
+                                             ? record.get_latest_activation().members
+                                             : record.writable.members;
     if (members.empty()) continue;
-    // A read-only activation has fewer members than the pool has replicas.
+    // A pg that was never writable has fewer members than the pool has replicas.
     const NodeId node_id = members[std::min(member_index, members.size() - 1)].node_id;
     if (map.get_liveness(node_id).is_up) groups[{node_id, start_key}].push_back(pg_index);
   }

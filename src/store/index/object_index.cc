@@ -392,7 +392,7 @@ void ObjectIndex::mark_corrupt(PgId pg, std::string_view key) {
     state_.has_unlisted_corruption = true;
   }
   keys.emplace(pg, key);
-  has_new_marks_ = true;
+  if (corruption_listener_) corruption_listener_();
 }
 
 bool ObjectIndex::can_mark_corrupt() const {

@@ -125,8 +125,8 @@ class ObjectIndex {
   // Returns whether mark_corrupt() would displace no key that awaits its first repair attempt.
   bool can_mark_corrupt() const;
   void set_unlisted_corruption(bool exists) { state_.has_unlisted_corruption = exists; }
-  // Returns whether a key was marked since the last call.
-  bool take_has_new_marks() { return std::exchange(has_new_marks_, false); }
+  // `listener` runs after each new mark.
+  void set_corruption_listener(Callback<> listener) { corruption_listener_ = std::move(listener); }
   bool is_corrupt(PgId pg, std::string_view key) const;
   std::vector<IndexedObject> list_corrupt_objects(size_t max_count);
   RangeSet list_placeholders(PgId pg) const;
@@ -176,7 +176,7 @@ class ObjectIndex {
   // The corrupt keys that its last call returned, and some of those that earlier calls returned.
   std::set<std::pair<PgId, std::string>> last_listed_keys_;
   std::set<std::pair<PgId, std::string>> displaceable_keys_;
-  bool has_new_marks_ = false;
+  Callback<> corruption_listener_;
   Callback<PgId, std::string_view> manifest_listener_;
   Callback<PgId, std::string_view, bool> marker_listener_;
 };

@@ -60,7 +60,6 @@ Result<void> SegmentTable::open_files() {
     const auto size = (*file)->get_size();
     RECKON_RETURN_IF_ERROR(size);
     segments_[number].file = *file;
-    segments_[number].is_retained = (*file)->count_links() > 1;
     extend_segment(number, *size);
     if (is_relocation_segment(number)) {
       raise_relocation_segment_count(number - kFirstRelocationSegment + 1);
@@ -105,6 +104,12 @@ Result<void> SegmentTable::preallocate_last_segment(LogPosition end) {
   if (!file) return {};
   extend_segment(end.segment, std::max(end.offset, options_.min_segment_bytes));
   return preallocate_file(*file, segments_[end.segment].size_bytes);
+}
+
+void SegmentTable::detect_retained_files() {
+  for (auto& [number, segment] : segments_) {
+    segment.is_retained = segment.file && segment.file->count_links() > 1;
+  }
 }
 
 SegmentNumber SegmentTable::get_last_log_segment() const {

@@ -36,12 +36,13 @@ class SegmentTable {
   SegmentTable(Scheduler& scheduler, FileSystem& file_system, const Index& index,
                const StoreOptions& options);
 
-  // These three block, and are for start-up. After the first, reads return only durable data.
+  // These four block, and are for start-up. After the first, reads return only durable data.
   Result<void> open_files();
   // Durably removes every sector after `end`, so that no replay can see it.
   Result<void> truncate_log(LogPosition end);
   // Allocates the rest of that segment again, if the disk has room.
   Result<void> preallocate_last_segment(LogPosition end);
+  void detect_retained_files();
 
   const Segments& get_segments() const { return segments_; }
   // Omits the relocation segments.

@@ -13,7 +13,7 @@ constexpr size_t kObjectsPerStep = 16;
 // Verifying this many index rows counts as one object.
 constexpr size_t kRowsPerObject = 16;
 constexpr Duration kRepairPollInterval = 100ms;
-// Most corrupt objects are repaired within this time, and then need no checkpoint.
+// A series of corruption marks ends after this time without one.
 constexpr Duration kMarkSaveDelay = 5s;
 // The pause between two scrubs for unlisted corruption while the listed keys are not repaired.
 constexpr Duration kMaxRepetitionDelay = 1min;
@@ -33,6 +33,9 @@ Scrubber::Scrubber(Scheduler& scheduler, StoreState& state, ObjectReader& reader
   // Release 0.3 saved only the position.
   state_.scrub.is_running |= state_.scrub.pool != PoolId() || !state_.scrub.key.empty();
   if (state_.scrub.is_running) task_.request_run();
+  if (std::exchange(state_.scrub.has_unsaved_marks, false))
+    state_.objects.set_unlisted_corruption(true);
+  state_.objects.set_corruption_listener([this] { save_marks(); });
 }
 
 void Scrubber::request_scrub() {
@@ -40,13 +43,17 @@ void Scrubber::request_scrub() {
   task_.request_run();
 }
 
-void Scrubber::track_corruption() {
+// A series of marks takes two checkpoints, however long it is.
+void Scrubber::save_marks() {
+  if (!std::exchange(state_.scrub.has_unsaved_marks, true)) checkpointer_.request_checkpoint();
+  mark_save_timer_.start(kMarkSaveDelay, [this] {
+    state_.scrub.has_unsaved_marks = false;
+    checkpointer_.request_checkpoint();
+  });
+}
+
+void Scrubber::repeat_scrub_if_due() {
   const ObjectIndex::State& objects = state_.objects.get_state();
-  if (!mark_save_timer_.is_running() && state_.objects.take_has_new_marks()) {
-    mark_save_timer_.start(kMarkSaveDelay, [this, &objects] {
-      if (!objects.corrupt_keys.empty()) checkpointer_.request_checkpoint();
-    });
-  }
   if (objects.has_unlisted_corruption && !is_running() &&
       (objects.corrupt_keys.size() <= state_.options.max_corrupt_key_count / 2 ||
        get_scrub_age() >= kMaxRepetitionDelay)) {

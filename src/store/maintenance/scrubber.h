@@ -18,13 +18,14 @@ class Scrubber {
 
   // Starts a whole scrub now, or after the one that is running.
   void request_scrub();
-  // Saves new corruption marks, and starts a scrub for unlisted corruption if one is due.
-  void track_corruption();
+  // Starts a scrub for unlisted corruption once the list has room, or after a pause.
+  void repeat_scrub_if_due();
   bool has_unlisted_corruption() const;
   bool is_running() const { return task_.is_running(); }
   Duration get_scrub_age() const;
 
  private:
+  void save_marks();
   void schedule_scrub();
   Task<void> run_scrubs();
   void begin_scrub();

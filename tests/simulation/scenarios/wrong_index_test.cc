@@ -258,6 +258,24 @@ TEST_F(WrongIndex, ReadBeforeTheNextComparisonIsRight) {
   c.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
 }
 
+TEST_F(WrongIndex, StartingMembersDoNotConfirmThatThePoolIsEmpty) {
+  change_nodes(NodeAction::Drain, {d, e, f});
+  put_value(a, "key", "value");
+  holds.hold_messages<CompareReplicaRequest>();
+  set_wrong_row(a, {make_object_key("key")});
+  holds.hold_messages<RegisterNodeRequest>();
+  crash_nodes({b, c});
+  start_nodes({b, c});
+  const PoolInfo pool = *cluster.get_latest_map()->find_pool(pg.pool);
+  TaskScope tasks;
+  const auto deletion = start_task(
+      tasks, cluster.get_history().delete_pool(cluster, pool, /*deletes_objects=*/false));
+  cluster.run_for(1s);
+  holds.stop_all_holds();
+  EXPECT_FALSE(cluster.wait_for(deletion));
+  a.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
+}
+
 class Dispute : public WrongIndex {
  protected:
   void resurrect_purged_key(SimulatedNode& node) {
@@ -303,6 +321,21 @@ TEST_F(Dispute, IsRecordedAndSettledAtTheQuota) {
   expect_value({a, b, c}, "corrupt");
   EXPECT_EQ(restore_objects("key", /*is_prefix=*/false), 1);
   expect_value({a, b, c}, "old");
+}
+
+TEST_F(Dispute, ObjectWithoutItsChunksIsNotRestored) {
+  put_large_object("key");
+  const StoredObject manifest = read_row();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"key"})));
+  wait_until([&] { return count_chunks(a) == 0; });
+  wait_for_purge();
+  set_wrong_row(c, manifest);
+  put_value(a, "other", "value");
+  wait_for_purge();
+  const auto reply = cluster.get_admin_process().get_messenger().call(
+      a.get_destination(), RestoreDisputedRequest{pg.pool, "key"}, {10s});
+  EXPECT_EQ(get_outcome(cluster.wait_for(reply)), "corrupt");
+  expect_value({a, b, c}, "corrupt");
 }
 
 TEST_F(Dispute, KeepsTheDataAndTheVersionThroughACopyAndARestart) {

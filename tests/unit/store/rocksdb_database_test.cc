@@ -56,6 +56,18 @@ class RocksDbDatabaseTest : public testing::Test {
   std::optional<RocksDbDatabase> database_;
 };
 
+// A truncation to the same size sets the modification time too.
+TEST_F(RocksDbDatabaseTest, CheckpointDoesNotTruncateTheCurrentManifest) {
+  std::string name;
+  std::ifstream(index_path_ / "CURRENT") >> name;
+  const std::filesystem::path link_path = directory_.get_path() / name;
+  create_hard_link(index_path_ / name, link_path);
+  const auto old_time = last_write_time(link_path) - 1h;
+  last_write_time(link_path, old_time);
+  ASSERT_TRUE(ingest_value("new"));
+  EXPECT_TRUE(last_write_time(link_path) == old_time);
+}
+
 TEST_F(RocksDbDatabaseTest, CheckpointThatReadsBackWithOtherRowsIsNotIngested) {
   files_->substitute_file(".tmp", find_table_file());
   EXPECT_TRUE(has_error_code(ingest_value("new"), ErrorCode::IoError));

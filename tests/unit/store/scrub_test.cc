@@ -87,13 +87,15 @@ TEST_F(StoreScrubTest, StartWithoutASegmentFindsItsObjects) {
   EXPECT_EQ(count_unreadable_objects(), 0);
 }
 
-TEST_F(StoreScrubTest, CorruptionThatAReadFoundSurvivesARestart) {
-  put_objects("a", 1, /*is_corrupt=*/true);
-  run_for(1s);
-  ASSERT_EQ(count_unreadable_objects(), 1);
-  for (int count = 0; count < 10; ++count) attempt_repairs("z");
+TEST_F(StoreScrubTest, CorruptionThatReadsFoundSurvivesARestart) {
+  put_objects("a", 3, /*is_corrupt=*/true);
+  for (const auto& [key, object] : objects) {
+    run_for(1s);
+    ASSERT_FALSE(has_object(object));
+  }
   ASSERT_TRUE(restart_store());
-  EXPECT_EQ(get_store().get_statistics().corrupt_object_count, 1);
+  repair_reported_corruption();
+  EXPECT_EQ(count_unreadable_objects(), 0);
 }
 
 class InterruptedScrubTest : public StoreScrubTest {
