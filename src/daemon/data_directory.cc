@@ -30,6 +30,20 @@ bool is_mount_root(const fs::path& path) {
          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
+// Returns MountPoint::root, or no text without /proc.
+std::string find_mount_root(const fs::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID, &status) != 0) return {};
+  // Each line starts with the mount id, the parent's id, the device and the root.
+  std::ifstream mounts("/proc/self/mountinfo");
+  std::string root;
+  std::string ignored;
+  for (uint64_t id = 0; std::getline(mounts >> id >> ignored >> ignored >> root, ignored);) {
+    if (id == status.stx_mnt_id) return root;
+  }
+  return {};
+}
+
 // Returns the role of the daemon whose state `path` is, or nothing if the name does not show it.
 std::string_view identify_owner(const fs::path& path) {
   static const std::regex node_pattern(
@@ -93,7 +107,7 @@ Result<MountPoint> find_mount_point(const DaemonArguments& arguments) {
   Result<fs::path> path = resolve_path(arguments.directory);
   RECKON_RETURN_IF_ERROR(path);
   while (path->has_relative_path() && !is_mount_root(*path)) path = path->parent_path();
-  if (!arguments.mount_point) return MountPoint{.path = *path};
+  if (!arguments.mount_point) return MountPoint{.path = *path, .root = find_mount_root(*path)};
   if (resolve_path(*arguments.mount_point) != *path) {
     return make_error(
         ErrorCode::InvalidArgument,
@@ -101,7 +115,7 @@ Result<MountPoint> find_mount_point(const DaemonArguments& arguments) {
         "or correct --mount-point",
         *arguments.mount_point, path->native());
   }
-  return MountPoint{.path = *path, .is_explicit = true};
+  return MountPoint{.path = *path, .is_explicit = true, .root = find_mount_root(*path)};
 }
 
 }  // namespace reckon

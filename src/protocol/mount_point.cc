@@ -16,4 +16,15 @@ Result<void> check_mount_point(const MountPoint& current, const std::string& rec
       recorded_path, current.path);
 }
 
+Result<void> check_mount_root(const MountPoint& current, const std::string& recorded_root) {
+  if (current.is_explicit || recorded_root.empty() || current.root.size() <= recorded_root.size() ||
+      (recorded_root != "/" && !current.root.ends_with(recorded_root))) {
+    return {};
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "the mount at {0:?} shows {1:?} of its file system, and no longer {2:?}; mount "
+                    "the disk behind it, or pass --mount-point {0:?} if the directory was moved",
+                    current.path, current.root, recorded_root);
+}
+
 }  // namespace reckon

@@ -13,10 +13,17 @@ struct MountPoint {
   std::string path;
   // The operator named it with --mount-point.
   bool is_explicit = false;
+  // The directory of its file system that the mount shows: "/", except for a bind mount.
+  std::string root;
 };
 
 // Fails with InvalidArgument if `current` is a proper ancestor of `recorded_path` and not explicit.
 Result<void> check_mount_point(const MountPoint& current, const std::string& recorded_path);
+
+// Behind a bind mount, as in a container, an absent disk leaves the path as it was, and prefixes
+// the root with the disk's mount point. Fails with InvalidArgument in that case, unless `current`
+// is explicit.
+Result<void> check_mount_root(const MountPoint& current, const std::string& recorded_root);
 
 // Checks and records the mount point of a monitor. For the leader.
 struct RegisterMonitorRequest {

@@ -103,3 +103,19 @@ def test_quarantines_with_the_last_copies_are_named_and_kept(cluster):
     cluster.wait_for_status(lambda status: status["nodes"]["up"] == 4, "the nodes to be up")
     assert cluster.run_cli("get", "default/key", "-", "--timeout=2s", expected_exit_code=5)
     assert (cluster.get_data_directory(node) / "quarantine").exists()
+
+
+def test_running_client_with_a_suspended_key_is_denied(cluster, reckon):
+    config_path = cluster.directory / "user.toml"
+    cluster.run_cli("key", "create", "user", "--read=*", "--write=*", "--output", config_path)
+    backup = copy_monitor_directory(cluster, "backup")
+    with reckon.Client(config_path) as client:
+        for index in range(50):
+            client.put("default", str(index), b"data")
+        destroy_monitors(cluster)
+        recover_from(cluster, backup)
+        start_monitors(cluster)
+        cluster.wait_for_up_count(len(cluster.nodes))
+        for index in range(3):
+            with pytest.raises(reckon.AccessDeniedError):
+                client.get("default", str(index))

@@ -66,8 +66,11 @@ Result<void> check_cluster_id(const ClusterMap& map, NodeId node_id, ClusterId c
 Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
     RegisterNodeRequest request) {
   RECKON_CO_RETURN_IF_ERROR(validate_registration(*context_.state.get_map(), request));
-  const std::string mount_point = context_.state.get_node_record(request.node.id).mount_point;
-  RECKON_CO_RETURN_IF_ERROR(check_mount_point(request.mount_point, mount_point));
+  const NodeRecord record = context_.state.get_node_record(request.node.id);
+  RECKON_CO_RETURN_IF_ERROR(check_mount_point(request.mount_point, record.mount_point));
+  if (request.mount_point.path == record.mount_point) {
+    RECKON_CO_RETURN_IF_ERROR(check_mount_root(request.mount_point, record.mount_root));
+  }
   if (const RegisterNodeRequest::Reply reply = make_reply(request);
       reply.is_registered || reply.boot_id != request.previous_boot_id) {
     co_return reply;
@@ -137,6 +140,7 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
   record.is_stopped = false;
   record.key_name = request.key_name;
   record.mount_point = request.mount_point.path;
+  record.mount_root = request.mount_point.root;
   if (std::ranges::count(draft.get_cluster_record().removed_stores, node.store_id) > 0) {
     spdlog::warn("node {} was removed, so it registers as drained", node.id);
     record.is_drained = true;

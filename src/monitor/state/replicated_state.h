@@ -28,6 +28,8 @@ struct NodeRecord {
   std::string key_name;
   // The epoch that last marked the node up, or 0 once that is confirmed. See ReturnConfirmer.
   Epoch unconfirmed_up_epoch;
+  // See check_mount_root().
+  std::string mount_root;
 };
 
 // See ExpiryClock.

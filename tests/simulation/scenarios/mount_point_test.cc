@@ -29,6 +29,12 @@ TEST_F(UnmountedDisk, StopsANode) { check_refusal(c); }
 
 TEST_F(UnmountedDisk, StopsAMonitor) { check_refusal(cluster.get_monitors().front()); }
 
+TEST_F(UnmountedDisk, StopsANodeBehindABindMount) {
+  EXPECT_TRUE(restart_on_mount(c, {.path = "/data", .root = "/reckon"}));
+  EXPECT_FALSE(restart_on_mount(c, {.path = "/data", .root = "/srv/disk/reckon"}));
+  EXPECT_TRUE(restart_on_mount(c, {.path = "/data", .root = "/reckon"}));
+}
+
 TEST_F(UnmountedDisk, StopsMonitorsThatHaveNoLeader) {
   std::deque<SimulatedMonitor>& monitors = cluster.get_monitors();
   for (SimulatedMonitor& monitor : monitors) ASSERT_TRUE(restart_on_mount(monitor, {"/srv/disk"}));

@@ -330,6 +330,26 @@ TEST_F(Rebuild, WaitsForANodeThatJoinedWhileTheOthersHadNoFreeBlock) {
   EXPECT_THAT(result.error().message, HasSubstr("no report from node 6;"));
 }
 
+TEST_F(Rebuild, NodeWithoutAFreeBlockTakesPart) {
+  put_value(a, "key", "value");
+  cluster.run_for(3s);
+  put_value(a, "other", "value");
+  destroy_majority();
+  // The log has used up its preallocated blocks.
+  DiskSnapshot files = b.get_disk().take_snapshot();
+  for (auto& [name, contents] : files) {
+    if (!name.starts_with("segment-")) continue;
+    contents.resize(round_up_to_sector(contents.find_last_not_of('\0') + 1));
+  }
+  b.restore_disk(files);
+  b.get_disk().get_options().capacity_bytes = 0;
+  b.start();
+  restart_running_nodes();
+  const Result<RebuildSummary> result = run_rebuild();
+  b.get_disk().get_options() = {};
+  ASSERT_TRUE(result) << result.error().message;
+}
+
 TEST_F(Rebuild, RefusesAPgThatHasMovedToNodesThatNoMapLists) {
   put_value(a, "key", "value");
   const Nodes old_nodes{a, b, c, d, e, f};
