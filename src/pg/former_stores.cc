@@ -1,10 +1,16 @@
 #include "pg/former_stores.h"
 
+#include "protocol/rebuild.h"
+
 namespace reckon {
 
 bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record,
                                  const Member& self) {
-  if (std::ranges::count(record.holders, self.node_id, &Holder::node_id) == 0) return true;
+  // A rebuilt record has no holder for a store that was in the quarantine.
+  const bool is_rebuilt = get_rebuild_number(map.get_epoch()) > 0;
+  if (!is_rebuilt && std::ranges::count(record.holders, self.node_id, &Holder::node_id) == 0) {
+    return true;
+  }
   return std::ranges::all_of(record.writable.members, [&](const Member& member) {
     if (member.node_id == self.node_id && member != self) return false;
     const Holder* const holder = record.find_holder(member.store_id);

@@ -6,8 +6,9 @@
 
 namespace reckon {
 
-// Returns whether the pg has no holder on the node of `self`, or else all its R members are up and
-// have reported the whole history. The report of an earlier process of that node does not count.
+// Returns whether the pg is known to have no holder on the node of `self`, or else all its R
+// members are up and have reported the whole history. The report of an earlier process of that node
+// does not count.
 bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record, const Member& self);
 
 // Completes once that has been true for the record of every pg.

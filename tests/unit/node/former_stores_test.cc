@@ -4,6 +4,7 @@
 
 #include "map/map_editor.h"
 #include "map/synthetic_map.h"
+#include "protocol/rebuild.h"
 
 namespace reckon {
 namespace {
@@ -54,6 +55,13 @@ TEST_F(FormerStoresTest, PgOfOtherNodesIsIrrelevant) {
   record_.holders[1].ranges = {};
   self_ = get_members(*map_, std::array{NodeId{3}})[0];
   EXPECT_TRUE(is_redundant());
+}
+
+TEST_F(FormerStoresTest, EveryPgCountsAfterARebuild) {
+  record_.holders[1].ranges = {};
+  self_ = get_members(*map_, std::array{NodeId{3}})[0];
+  map_ = apply_delta(nullptr, MapEditor(map_).build_epoch_jump(kEpochsPerRebuild)).value();
+  EXPECT_FALSE(is_redundant());
 }
 
 }  // namespace
