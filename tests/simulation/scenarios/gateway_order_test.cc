@@ -214,6 +214,24 @@ TEST_F(OverlappingWrites, EditDoesNotStarveInTheQueueOfItsKey) {
   cluster.run_for(1s);
 }
 
+TEST_F(OverlappingWrites, EditSucceedsAfterALongWaitOnABusyKey) {
+  put_value(a, "object", "library");
+  const std::string error_code = send_upload(
+      {.method = "DELETE", .path = kPath, .query = {{"tagging", ""}}, .stream = {{1, 1s, 1s}}});
+  expect_known_bug("S3-10", [&] { EXPECT_EQ(error_code, ""); });
+}
+
+TEST_F(OverlappingWrites, PeeringAnswersTheMutationsBehindAReservation) {
+  Mutation conflicting = make_put("object", "gateway");
+  conflicting.conditions = {{.kind = ConditionKind::Present}};
+  conflicting.fence = {.reserves_key = true};
+  ASSERT_EQ(run_mutation(a, conflicting), "condition_failed");
+  const MutateFuture waiting = start_mutation(a, make_put("object", "library"));
+  cluster.run_for(10ms);
+  change_nodes(NodeAction::Drain, {c});
+  EXPECT_EQ(wait_for_outcome(waiting), "unavailable");
+}
+
 TEST_F(OverlappingWrites, FullStoreRecordsTheWritesThatChangeNothing) {
   expect_success({"PUT", kPath, {}, kPrivate, "data"});
   fill_store();

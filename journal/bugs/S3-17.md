@@ -1,0 +1,17 @@
+# S3-17: a TLS close_notify did not abandon a write
+
+Found by the tester of the clients and connectors. A copy on which aiobotocore had timed out replaced its next
+put.
+
+## Cause
+
+Python's asyncio withholds its FIN until the alert is answered, and the gateway asked only the kernel.
+
+## Fix
+
+If a TLS connection has unread input, the check peeks at it. An alert behind pipelined requests stays hidden,
+and falls under the rule of [S3-4](S3-4.md).
+
+## Test
+
+`test_s3_connections.py::test_close_notify_without_a_fin_abandons_a_write`
