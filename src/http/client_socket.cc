@@ -136,7 +136,7 @@ void ClientSocket::abort_connection() { ::shutdown(socket_.get(), SHUT_RDWR); }
 bool ClientSocket::is_closed_by_peer() {
   pollfd descriptor{.fd = socket_.get(), .events = POLLRDHUP};
   ::poll(&descriptor, 1, 0);
-  if (descriptor.revents != 0) return true;
+  if (descriptor.revents != 0 || has_tls_input_ended_) return true;
   // Python's asyncio withholds its FIN until its close_notify is answered. A waiting read finds
   // that alert by itself, and would miss the event for any input that is taken from the kernel
   // here.
@@ -144,7 +144,8 @@ bool ClientSocket::is_closed_by_peer() {
   handle_events(EPOLLIN);
   char byte = 0;
   const int result = SSL_peek(tls_.get(), &byte, 1);
-  return result <= 0 && record_progress(result, EPOLLIN).awaited_event == 0;
+  has_tls_input_ended_ = result <= 0 && record_progress(result, EPOLLIN).awaited_event == 0;
+  return has_tls_input_ended_;
 }
 
 MonotonicTime ClientSocket::get_last_input_time() const {

@@ -72,6 +72,7 @@ class ClientSocket {
   EventLoop& loop_;
   FileDescriptor socket_;
   OpenSslPointer<SSL, SSL_free> tls_;
+  bool has_tls_input_ended_ = false;
 
   // The events that epoll has reported since a call last exhausted them.
   uint32_t ready_events_ = 0;

@@ -133,16 +133,20 @@ def test_tls_handshake_leaves_nothing_for_the_client_to_read(cluster, tmp_path):
 
 
 def test_close_notify_without_a_fin_abandons_a_write(cluster, tmp_path):
+    for key in "ab":
+        cluster.run_cli("put", f"default/{key}", "-", stdin=b"data")
+    body = b"<Delete><Object><Key>a</Key></Object><Object><Key>b</Key></Object></Delete>"
     gateway = Gateway(cluster, *create_certificate(tmp_path, "-nodes"))
     context = ssl.create_default_context(cafile=tmp_path / "chain.pem")
     with context.wrap_socket(connect_to(gateway), server_hostname="127.0.0.1") as connection:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with pause_gateway(gateway), pytest.raises(ssl.SSLWantReadError):
-            connection.sendall(format_head(gateway, "PUT", TARGET, {"Content-Length": "0"}))
+            headers = {"Content-Length": str(len(body))}
+            connection.sendall(format_head(gateway, "POST", "/default?delete=", headers) + body)
             connection.setblocking(False)
             connection.unwrap()
-        wait_until(lambda: gateway.read_metric("gateway_request_abandoned"), "the cancellation")
-    assert cluster.query_json("list", "default")["objects"] == []
+        wait_until(lambda: gateway.read_metric("gateway_request_abandoned") == 2, "cancellations")
+    assert len(cluster.query_json("list", "default")["objects"]) == 2
 
 
 def test_encrypted_private_key_is_an_error_and_no_prompt(cluster, tmp_path):

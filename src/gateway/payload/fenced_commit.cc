@@ -143,7 +143,7 @@ Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation, bool
   // The first conflict of a plain write usually shows that it is overwritten.
   const bool will_retry =
       is_edit || (is_unconditional && (conflict_sequence_ != 0 || !is_plain_write(mutation)));
-  const UploadHistory::Writer writer = order_.describe_writer(*current_, is_unconditional);
+  const UploadHistory::Writer writer = order_.describe_writer(*current_);
   mutation.fence = order_.make_fence(writer, is_unconditional, will_retry);
   may_hold_reservation_ = mutation.fence->reserves_key;
   if (!has_version_condition(mutation)) mutation.conditions.push_back(make_condition(*current_));

@@ -18,10 +18,10 @@ class UploadHistory {
   using VersionId = std::pair<size_t, Sequence>;
 
   struct Writer {
-    // Absent if the version may keep data of a later request.
-    std::optional<uint64_t> connection_id;
-    // The request, and any whose data the version keeps, had arrived by this time.
+    uint64_t connection_id = 0;
+    // The request, and those whose versions it follows, had arrived by this time.
     MonotonicTime arrival_time;
+    bool may_follow_later_write = false;
     // It was a streaming upload, and the client had closed the connection before the response.
     bool was_closed = false;
   };

@@ -91,7 +91,10 @@ bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_clo
 
   if (const auto writer = request_.services.shared.uploads.find_writer(make_version_id(sequence))) {
     // ffmpeg can send a playlist before its previous one has committed.
-    if (writer->connection_id == http.connection_id) return true;
+    if (writer->connection_id == http.connection_id &&
+        !(is_closed && writer->may_follow_later_write)) {
+      return true;
+    }
     const Duration interval = max_start_time - writer->arrival_time;
     if (interval > kInputTimeError) return true;
     // The ids are in the order in which the connections were accepted.
@@ -114,18 +117,19 @@ bool WriteOrder::is_overwritten(const ObservedVersion& current) const {
          (conflict.overwrite_stamp && conflict.overwrite_stamp->is_after(*initial_version_->stamp));
 }
 
-UploadHistory::Writer WriteOrder::describe_writer(const ObservedVersion& current,
-                                                  bool is_unconditional) const {
-  if (is_unconditional || can_replace_version(current, /*is_closed=*/true)) {
+UploadHistory::Writer WriteOrder::describe_writer(const ObservedVersion& current) const {
+  if (can_replace_version(current, /*is_closed=*/true)) {
     return {request_.http.connection_id, max_arrival_time_};
   }
-  // A change of tags, for example, keeps the content of a write that may have begun after it.
+  // `current` may have begun after this request. What must not follow it must not follow this
+  // write.
   const auto previous =
       request_.services.shared.uploads.find_writer(make_version_id(current.info.sequence));
   const MonotonicTime start_time =
       previous ? previous->arrival_time
                : current.reply_time - subtract_drift_margin(current.min_age);
-  return {std::nullopt, std::max(max_arrival_time_, start_time)};
+  return {request_.http.connection_id, std::max(max_arrival_time_, start_time),
+          /*may_follow_later_write=*/true};
 }
 
 WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_unconditional,
@@ -143,8 +147,8 @@ WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_u
 }
 
 void WriteOrder::record_commit(Sequence sequence, UploadHistory::Writer writer) const {
-  writer.was_closed =
-      writer.connection_id && is_streaming_upload_ && request_.http.is_connection_closed();
+  writer.was_closed = !writer.may_follow_later_write && is_streaming_upload_ &&
+                      request_.http.is_connection_closed();
   request_.services.shared.uploads.add_writer(make_version_id(sequence), writer);
 }
 

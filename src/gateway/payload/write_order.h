@@ -35,8 +35,7 @@ class WriteOrder {
   bool is_overwritten(const ObservedVersion& current) const;
 
   // Describes a commit that replaces `current`.
-  UploadHistory::Writer describe_writer(const ObservedVersion& current,
-                                        bool is_unconditional) const;
+  UploadHistory::Writer describe_writer(const ObservedVersion& current) const;
   // `will_retry` is whether a conflict leads to another attempt.
   WriteFence make_fence(const UploadHistory::Writer& writer, bool is_unconditional,
                         bool will_retry) const;

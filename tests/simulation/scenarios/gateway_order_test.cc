@@ -41,6 +41,10 @@ class OverlappingWrites : public StreamingUploads {
     }
   }
 
+  Task<void> repeat_put() {
+    while (true) std::ignore = co_await gateways.back().send_call(kPut);
+  }
+
   void set_capacity(uint64_t capacity_bytes) {
     b.crash();
     b.get_store_options().capacity_bytes = capacity_bytes;
@@ -164,6 +168,14 @@ TEST_F(OverlappingWrites, EditDoesNotHideALaterPutFromAClosedUpload) {
   }
 }
 
+TEST_F(OverlappingWrites, PutDoesNotHideALaterPutFromAClosedUpload) {
+  expect_success(kPut);
+  S3Call call = earlier_put;
+  call.stream = {1, 300ms, 300ms};
+  EXPECT_EQ(send_upload(call), "");
+  EXPECT_EQ(send_upload(make_upload("abandoned", {2, 150ms, 150ms})), "ServiceUnavailable");
+}
+
 TEST_F(OverlappingWrites, PipelinedPutReplacesItsPredecessor) {
   S3Call call = earlier_put;
   call.headers["expect"] = "100-continue";
@@ -200,9 +212,6 @@ TEST_F(OverlappingWrites, NoneStarvesBesideALibraryClient) {
 
 TEST_F(OverlappingWrites, EditDoesNotStarveInTheQueueOfItsKey) {
   expect_success(kPut);
-  const auto repeat_put = [this]() -> Task<void> {
-    while (true) std::ignore = co_await gateways.back().send_call(kPut);
-  };
   TaskScope writers;
   for (int index = 0; index < 4; ++index) writers.spawn(repeat_put());
   cluster.run_for(20ms);

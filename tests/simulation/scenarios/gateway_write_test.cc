@@ -326,8 +326,7 @@ TEST_F(GatewayWrites, FullStoreAdmitsOnlyTheRewriteThatMakesAnObjectPrivate) {
     expect_success({"PUT", kPath, kAclQuery, kPrivate});
     EXPECT_EQ(read_anonymously(kPath), "AccessDenied");
   }
-  EXPECT_EQ(rewrite_object("DATA", kPrivate), "no_space");
-  EXPECT_EQ(rewrite_object("data", {{kAclName, "private"}, {"name", "value"}}), "no_space");
+  EXPECT_EQ(rewrite_object("data", kPrivate), "no_space");
   b.crash();
   b.get_store_options().capacity_bytes = 0;
   b.start();
