@@ -80,8 +80,8 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
     RECKON_RETURN_IF_ERROR(check_key_rights(key, pool_name, PoolAccess::Write));
     return check_gateway_user(user_name, pool_name);
   };
-  if (const Result<void> access = check_access(); !access) return on_done(forward_error(access));
-  pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done));
+  pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done),
+                          std::move(check_access));
 }
 
 void ClientService::execute_request(const PoolInfo& /*pool*/, const AccessKey& /*key*/,
