@@ -100,11 +100,14 @@ void Acceptor::find_leader() {
     if (id == request.sender) continue;
     context_.messenger.call(
         {id, address}, request, {context_.options.probe_timeout, Channel::Control},
-        guard_.bind([this, leader_address = address](const Result<Ballot>& ballot) {
-          if (!ballot || *ballot < context_.get_promised_ballot()) return;
-          raise_promise(*ballot);
+        guard_.bind([this,
+                     leader_address = address](const Result<FindLeaderRequest::Reply>& reply) {
+          if (!reply || reply->ballot < context_.get_promised_ballot()) return;
+          const Result<void> checked = check_leader_history(reply->ballot, {reply->lineage_ends});
+          if (!checked) return context_.scheduler.stop_with_error(checked.error());
+          raise_promise(reply->ballot);
           if (catch_up_scope_.get_task_count() > 0) return;
-          catch_up_scope_.spawn(catch_up(leader_address, *ballot));
+          catch_up_scope_.spawn(catch_up(leader_address, reply->ballot));
         }));
   }
 }
@@ -145,7 +148,8 @@ void Acceptor::handle_request(const RecoverRequest& request, Callback<StateReply
 
 void Acceptor::handle_request(AcceptRequest request, Callback<AcceptReply> on_reply) {
   if (request.ballot < context_.get_promised_ballot()) return on_reply(make_accept_reply());
-  if (const Result<void> checked = check_leader_history(request); !checked) {
+  if (const Result<void> checked = check_leader_history(request.ballot, {request.lineage_ends});
+      !checked) {
     return context_.scheduler.stop_with_error(checked.error());
   }
   raise_promise(request.ballot);
@@ -167,11 +171,12 @@ void Acceptor::handle_request(AcceptRequest request, Callback<AcceptReply> on_re
       [this, on_reply = std::move(on_reply)]() mutable { on_reply(make_accept_reply()); });
 }
 
-Result<void> Acceptor::check_leader_history(const AcceptRequest& request) const {
+Result<void> Acceptor::check_leader_history(const Ballot& ballot,
+                                            const CommitHistory& history) const {
   const PaxosPosition commit =
       context_.get_log().get_position(context_.storage.get_state().commit_index);
-  if (request.lineage_ends.empty() || have_same_lineage(request.ballot, commit.ballot) ||
-      CommitHistory{request.lineage_ends}.accounts_for_commit(commit)) {
+  if (history.lineage_ends.empty() || have_same_lineage(ballot, commit.ballot) ||
+      history.accounts_for_commit(commit)) {
     return {};
   }
   return make_error(

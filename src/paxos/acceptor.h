@@ -47,8 +47,9 @@ class Acceptor {
   template <typename Request>
   Result<void> check_sender(const Request& request);
 
-  // Fails if following the sender of `request` would discard a commit that it does not account for.
-  Result<void> check_leader_history(const AcceptRequest& request) const;
+  // Fails if following the leader of `ballot` would discard a commit that `history` does not
+  // account for.
+  Result<void> check_leader_history(const Ballot& ballot, const CommitHistory& history) const;
 
   bool is_current(MonitorId id, const std::optional<Incarnation>& incarnation) const;
   bool is_proposer_active() const;

@@ -14,7 +14,7 @@ void CommitHistory::record_entry(uint64_t index, const Entry& entry) {
 bool CommitHistory::accounts_for_commit(const PaxosPosition& commit) const {
   if (commit.index == 0) return true;
   return std::ranges::any_of(lineage_ends, [&](const PaxosPosition& end) {
-    return commit.ballot.generation < lineage_ends.front().ballot.generation ||
+    return commit.ballot < lineage_ends.front().ballot ||
            (have_same_lineage(commit.ballot, end.ballot) && commit <= end);
   });
 }

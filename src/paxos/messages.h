@@ -124,7 +124,11 @@ struct ConfirmAddressRequest {
 // calls.
 struct FindLeaderRequest {
   static constexpr MessageType kType{712};
-  using Reply = Ballot;
+  struct Reply {
+    Ballot ballot;
+    // The CommitHistory of the leader's log.
+    std::vector<PaxosPosition> lineage_ends;
+  };
 
   MonitorId sender;
   ClusterId cluster_id;

@@ -53,7 +53,8 @@ Result<void> Replica::start() {
       {Role::Monitor}, [this](const FindLeaderRequest& request, const auto& responder) {
         if (is_leader() && leader_->is_unreachable(request.sender) &&
             !context_->is_other_cluster(request.cluster_id)) {
-          return responder.send_reply(context_->get_promised_ballot());
+          return responder.send_reply(
+              {context_->get_promised_ballot(), context_->applier.build_history().lineage_ends});
         }
         responder.send_result(make_error(ErrorCode::NotLeader,
                                          "monitor {} offers no log to monitor {}",

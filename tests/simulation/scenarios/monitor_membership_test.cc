@@ -153,6 +153,18 @@ TEST_F(MonitorMembership, DelayedCopyOfARefusedReplacementIsRefused) {
   EXPECT_TRUE(has_error_code(cluster.wait_for(cluster.call_admin(request)), ErrorCode::Unsafe));
 }
 
+TEST_F(MonitorMembership, DelayedCopyOfAnAbandonedAdditionIsRefused) {
+  monitors[3].crash();
+  ChangeMonitorsRequest request{{3}, monitors[3].get_options().listen_address};
+  request.origin.id = cluster.wait_for(cluster.call_admin(BeginChangeRequest{})).value();
+  ChangeMonitorsRequest last_attempt = request;
+  last_attempt.is_last_attempt = true;
+  ASSERT_TRUE(has_error_code(change_monitors(last_attempt, 0s), ErrorCode::Unavailable));
+  monitors[3].start();
+  EXPECT_FALSE(change_monitors(request, 5s));
+  EXPECT_EQ(count_members(), 3);
+}
+
 TEST_F(MonitorMembership, EmptyMonitorWithANewKeyRejoins) {
   AccessKey key = make_test_key(Role::Monitor);
   key.name = "rotated";

@@ -1,4 +1,4 @@
-# MON-13: a refused membership change executes later
+# A refused membership change executes later
 
 **Found.** Suspected from reading, and reproduced in the simulator: a copy of a `monitor replace` that had been refused
 succeeded once the monitor had stopped.
