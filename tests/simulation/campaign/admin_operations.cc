@@ -122,6 +122,8 @@ void update_configured_monitor(SimulatedCluster& cluster, const MonitorInfo& inf
   cluster.get_monitors().at(info.id.value).get_options().listen_address = info.address;
 }
 
+}  // namespace
+
 // Only the last monitor moves, so that clients with the first configuration still find the others.
 Task<void> replace_monitor(FaultContext& context) {
   SimulatedMonitor& monitor = context.cluster.get_monitors().back();
@@ -146,8 +148,6 @@ Task<void> replace_monitor(FaultContext& context) {
   update_configured_monitor(context.cluster, info);
   context.supervisor.allow_restart(monitor);
 }
-
-}  // namespace
 
 std::vector<Fault> list_admin_operations() {
   return {{"node_addition", add_node},

@@ -53,7 +53,8 @@ std::string read_and_close(int descriptor) {
   check_system_call(setrlimit(RLIMIT_CORE, &core_limit));
   check_system_call(dup2(job.error_descriptor, STDERR_FILENO));
   {
-    const uint64_t fingerprint = run_seed(job.seed, options.min_lasting_fault_count);
+    const uint64_t fingerprint =
+        run_seed(job.seed, options.min_lasting_fault_count, options.has_deployment_faults);
     const Bytes result = encode(SeedResult{fingerprint, get_event_counts()});
     check_system_call(write(job.result_descriptor, result.data(), result.size()));
   }
@@ -102,11 +103,12 @@ class Campaign {
   void report_failure(uint64_t seed, int status, const std::string& error_output) {
     ++failure_count_;
     fmt::print(
-        "seed {} failed: {}\n  reproduce with: {} --seed {} --lasting-faults {} --log debug\n",
+        "seed {} failed: {}\n  reproduce with: {} --seed {} --lasting-faults {}{} --log debug\n",
         seed,
         error_output.empty() ? strsignal(WTERMSIG(status))
                              : std::string(absl::StripAsciiWhitespace(error_output)),
-        options_.program_path, seed, options_.min_lasting_fault_count);
+        options_.program_path, seed, options_.min_lasting_fault_count,
+        options_.has_deployment_faults ? " --deployment-faults" : "");
   }
 
   void print_summary() const {

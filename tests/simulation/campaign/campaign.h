@@ -12,6 +12,7 @@ struct CampaignOptions {
   // No further seed starts after this many have failed.
   uint64_t max_failure_count = 20;
   unsigned min_lasting_fault_count = 0;
+  bool has_deployment_faults = false;
   bool should_print_coverage = false;
   // For the reproduction command.
   std::string program_path;

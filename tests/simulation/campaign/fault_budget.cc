@@ -17,7 +17,7 @@ uint64_t count_checkpoints(const SimulatedNode& node) {
 
 bool FaultBudget::reserve_damage(SimulatedNode& node) {
   const size_t damaged_count = damaged_stores_.size() + !damaged_stores_.contains(node.get_id());
-  if (damaged_count >= cluster_.get_options().pool.replica_count) return false;
+  if (damaged_count >= replica_count_) return false;
   // The next checkpoint may have begun before the damage.
   damaged_stores_[node.get_id()] = {&node.get_process(), count_checkpoints(node) + 2};
   has_damaged_store_ = true;

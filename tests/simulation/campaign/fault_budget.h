@@ -23,6 +23,9 @@ class FaultBudget {
   // Returns whether the damaged monitors are a minority of `count`, which then applies.
   bool set_monitor_count(size_t count);
 
+  // Limits the damaged stores by `count`, the lowest replica count of any pool.
+  void set_replica_count(uint32_t count) { replica_count_ = count; }
+
   void release_repaired_damage();
 
   // Covers the whole run, including damage that has been repaired.
@@ -46,6 +49,7 @@ class FaultBudget {
 
   SimulatedCluster& cluster_;
   size_t monitor_count_ = cluster_.get_options().monitor_count;
+  uint32_t replica_count_ = cluster_.get_options().pool.replica_count;
   std::map<NodeId, StoreDamage> damaged_stores_;
   bool has_damaged_store_ = false;
   std::set<NodeId> removed_nodes_;

@@ -51,6 +51,8 @@ struct FaultContext {
   std::multimap<MessageType, std::function<void(SimulatedServer*)>> step_waiters;
   // The processes that have begun a handover.
   absl::flat_hash_set<const SimulatedProcess*> stopping_processes;
+  // If it is below that of the first pool, the temporary pool is deleted before the final checks.
+  uint32_t temporary_replica_count = cluster.get_options().pool.replica_count;
   bool has_created_pool = false;
   bool is_cycling_pool = false;
   bool has_replaced_monitor = false;
@@ -80,6 +82,12 @@ std::vector<Fault> list_admin_operations();
 std::vector<Fault> list_key_changes();
 std::vector<Fault> list_pool_changes();
 std::vector<Fault> list_monitor_changes();
+
+// These two also serve as parts of the deployment faults.
+Task<void> replace_monitor(FaultContext& context);
+Task<void> cycle_pool(FaultContext& context);
+// Adds the faults of `--deployment-faults` to those of a run, before any has been injected.
+void add_deployment_faults(FaultContext& context, std::vector<Fault>& faults);
 
 // Aborts if a change in `context.acknowledged_keys` is lost. All faults must have ended.
 void check_acknowledged_keys(FaultContext& context);

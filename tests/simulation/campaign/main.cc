@@ -17,6 +17,9 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--lasting-faults", options.min_lasting_fault_count,
                  "Check P9 in at least this many fault configurations of each seed");
+  app.add_flag(
+      "--deployment-faults", options.has_deployment_faults,
+      "Add wrong monitor directories, replaced processes, mixed replica counts and long outages");
   app.add_flag("--coverage", options.should_print_coverage, "Print how often each rare path ran");
   app.add_option_function<std::string>(
          "--log", [](const std::string& level) { setenv("SPDLOG_LEVEL", level.c_str(), 1); },

@@ -48,11 +48,15 @@ Task<bool> try_deletions(FaultContext& context, PoolInfo pool) {
   }
 }
 
+}  // namespace
+
 Task<void> cycle_pool(FaultContext& context) {
   // One operator at a time, so that History knows when the pool exists.
   if (std::exchange(context.has_created_pool, true)) co_return;
   CreatePoolRequest request = context.cluster.get_options().pool;
   request.name = Workload::kTemporaryPoolName;
+  const bool is_smaller = std::exchange(request.replica_count, context.temporary_replica_count) >
+                          context.temporary_replica_count;
   context.is_cycling_pool = true;
   for (bool is_absent = true; is_absent && context.cluster.get_time() < context.end_time;) {
     request.pg_count = context.random.draw_element({1, 2, 4});
@@ -60,12 +64,16 @@ Task<void> cycle_pool(FaultContext& context) {
     RECKON_ASSERT(pool, "a free pool name was refused: {}", pool.error().message);
     spdlog::info("created pool {}", pool->id);
     is_absent = co_await try_deletions(context, *pool);
+    while (!is_absent && is_smaller) {
+      co_await context.sleep_for(100ms);
+      is_absent =
+          (co_await context.history.delete_pool(context.cluster, *pool, /*deletes_objects=*/true))
+              .has_value();
+    }
     co_await context.sleep_for(context.random.draw_log_uniform_duration(100us, 1s));
   }
   context.is_cycling_pool = false;
 }
-
-}  // namespace
 
 std::vector<Fault> list_pool_changes() { return {{"temporary_pool", cycle_pool}}; }
 

@@ -31,8 +31,7 @@ std::vector<Fault> draw_enabled_faults(SeededRandom& random) {
   return enabled;
 }
 
-Task<void> inject_faults(FaultContext& context, Duration duration) {
-  const std::vector<Fault> faults = draw_enabled_faults(context.random);
+Task<void> inject_faults(FaultContext& context, Duration duration, std::vector<Fault> faults) {
   const Duration mean_interval = duration / context.random.draw_element({8, 20, 20, 50});
   while (true) {
     co_await context.sleep_for(context.random.draw_duration(100ms, 2 * mean_interval));
@@ -69,7 +68,7 @@ void count_totals(CheckedCluster& cluster) {
 
 }  // namespace
 
-uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count) {
+uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_deployment_faults) {
   SeededRandom random(seed);
   // Only a long run lets requests expire.
   const Duration duration = random.draw_bool(0.05) ? 80s : random.draw_duration(5s, 20s);
@@ -85,7 +84,9 @@ uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count) {
   const Workload workload(cluster, duration);
   FaultContext context(cluster, duration);
   context.background_tasks.spawn(supervise_cluster(context));
-  context.tasks.spawn(inject_faults(context, duration));
+  std::vector<Fault> faults = draw_enabled_faults(context.random);
+  if (has_deployment_faults) add_deployment_faults(context, faults);
+  context.tasks.spawn(inject_faults(context, duration, std::move(faults)));
   cluster.wait_until([&](SimulatedCluster&) -> Result<void> {
     if (!workload.is_finished() || (s3_workload && !s3_workload->is_finished())) {
       return make_error(ErrorCode::Timeout, "a client operation did not end");

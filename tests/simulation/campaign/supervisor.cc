@@ -27,7 +27,8 @@ void Supervisor::restart_if_stopped(SimulatedServer& server) {
 void Supervisor::handle_stop_error(SimulatedServer& server) {
   const std::optional<Error>& error = server.get_process().get_stop_error();
   if (!error || !failed_processes_.insert(&server.get_process()).second) return;
-  if (error->code == ErrorCode::Corrupt && server.is_damaged()) {
+  const bool is_foreign = absl::StrContains(error->message, "belongs to cluster");
+  if ((error->code == ErrorCode::Corrupt || is_foreign) && server.is_damaged()) {
     RECKON_COUNT_EVENT("simulator_corrupt_disk_replaced");
     return server.wipe_disk();
   }
