@@ -26,29 +26,49 @@ MonitorClient::MonitorClient(const NodeOptions& options, StoreId store_id, Sched
             forward_result(persist_commit_stamp(request.stamp),
                            [responder](bool is_admitted) { responder.send_reply({is_admitted}); }));
       });
-  witness_.set_lineage_listener([this](const CommitStamp& stamp) {
-    if (verification_task_.get_task_count() == 0) verification_task_.spawn(verify_lineage(stamp));
-  });
+  witness_.set_lineage_listener(std::bind_front(&MonitorClient::start_verification, this));
+}
+
+void MonitorClient::start_verification(const CommitStamp& stamp) {
+  if (verification_task_.get_task_count() == 0) verification_task_.spawn(verify_lineage(stamp));
 }
 
 Task<void> MonitorClient::verify_lineage(CommitStamp stamp) {
-  const CheckCommitRequest request{options_.node_id, witness_.get_state().highest_commit};
+  const CheckCommitRequest request{options_.node_id, witness_.get_state().highest_commit,
+                                   witness_.get_ancestors()};
   const auto reply = co_await leader_.call_leader(request, {options_.leader_timeout});
-  // Monitors of release 0.3 do not know the request.
-  if (reply || reply.error().code == ErrorCode::ProtocolError) {
-    std::ignore = witness_.admit_verified_stamp(reply ? reply->commit_stamp : stamp);
-  } else if (reply.error().code == ErrorCode::Unsafe &&
-             !follows_rebuild(request.highest_commit.ballot, stamp.ballot)) {
-    // Monitors from before a rebuild are only ignored, because the rebuilt ones will replace them.
-    RECKON_COUNT_EVENT("node_has_commit_that_monitors_lack");
-    scheduler_.stop_with_error(reply.error());
+  if (reply) {
+    if (!witness_.admit_verified_stamp(reply->commit_stamp)) co_return;
+    witness_.set_ancestors(reply->body);
+    std::ignore = witness_.rewrite_state();
+    co_return;
   }
+  // Monitors from before a rebuild are only ignored, because the rebuilt ones will replace them.
+  if (follows_rebuild(request.highest_commit.ballot, stamp.ballot)) co_return;
+  if (reply.error().code == ErrorCode::Unsafe) {
+    RECKON_COUNT_EVENT("node_has_commit_that_monitors_lack");
+    co_return scheduler_.stop_with_error(reply.error());
+  }
+  // Monitors of release 0.3 do not know the request.
+  if (reply.error().code != ErrorCode::ProtocolError) co_return;
+  if (feature_level_ < kRelease04FeatureLevel ||
+      have_same_lineage(request.highest_commit.ballot, stamp.ballot)) {
+    std::ignore = witness_.admit_verified_stamp(stamp);
+    co_return;
+  }
+  scheduler_.stop_with_error(
+      {ErrorCode::Unsafe,
+       fmt::format("storage node {} has seen feature level {}, but the monitors run an earlier "
+                   "release, so their directories are outdated; upgrade them and start them on "
+                   "their current directories, or run `reckon monitor recover`",
+                   options_.node_id, feature_level_)});
 }
 
 Result<void> MonitorClient::add_report_addresses(const MapUpdate& saved_map) {
   const Result<MapPointer> map = apply_map_update(nullptr, saved_map);
   RECKON_RETURN_IF_ERROR(map);
   if (!*map) return {};
+  feature_level_ = (*map)->get_feature_level();
   for (const MonitorInfo& monitor : (*map)->get_monitors())
     saved_addresses_.insert(monitor.address);
   return {};
@@ -56,6 +76,9 @@ Result<void> MonitorClient::add_report_addresses(const MapUpdate& saved_map) {
 
 void MonitorClient::update_addresses(const ClusterMap& map) {
   saved_addresses_.clear();
+  feature_level_ = map.get_feature_level();
+  // A node that is new, or comes from release 0.3, has not changed its lineage yet.
+  if (witness_.get_ancestors().empty()) start_verification(witness_.get_state().highest_commit);
   if (std::ranges::equal(map.get_monitors(), addresses_, {}, &MonitorInfo::address)) return;
   addresses_.clear();
   for (const MonitorInfo& monitor : map.get_monitors()) addresses_.push_back(monitor.address);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/feature_level.h"
 #include "node/node_options.h"
 #include "node/witness_file.h"
 #include "protocol/pg_record.h"
@@ -58,6 +59,7 @@ class MonitorClient {
   Task<Result<void>> replicate_commit_stamp(MapPointer map, std::vector<Member> members);
   // Returns true once `stamp` is durable, or false if a cold start has superseded it.
   Task<bool> persist_commit_stamp(CommitStamp stamp);
+  void start_verification(const CommitStamp& stamp);
   // Moves to the leader's lineage if it accounts for the highest commit. A monitor has sent
   // `stamp`.
   Task<void> verify_lineage(CommitStamp stamp);
@@ -72,6 +74,8 @@ class MonitorClient {
   uint64_t process_nonce_;
   std::vector<Address> addresses_;
   std::set<Address> saved_addresses_;
+  // Of the saved map, and later of the current one.
+  FeatureLevel feature_level_ = 0;
   LeaderConnection leader_;
   Timer report_timer_;
   TaskScope report_task_;

@@ -20,6 +20,8 @@ struct SlotContent {
   static constexpr size_t kVersion1FieldCount = 2;
   uint64_t write_number = 0;
   WitnessState state;
+  // At most CheckCommitRequest::kMaxLineageCount, which fit in a slot.
+  std::vector<Lineage> ancestors;
 };
 
 std::string encode_slot(const SlotContent& content) {
@@ -72,6 +74,7 @@ Result<void> WitnessFile::load_state(FileSystem& file_system) {
   RECKON_RETURN_IF_ERROR(content);
   write_number_ = content->write_number;
   state_ = durable_state_ = content->state;
+  ancestors_ = content->ancestors;
   return {};
 }
 
@@ -95,6 +98,13 @@ bool WitnessFile::admit_verified_stamp(const CommitStamp& stamp) {
     });
   }
   return true;
+}
+
+std::vector<Lineage> WitnessFile::get_ancestors() const {
+  const bool are_current =
+      !ancestors_.empty() &&
+      have_same_lineage(ancestors_.back().last_position.ballot, state_.highest_commit.ballot);
+  return are_current ? ancestors_ : std::vector<Lineage>();
 }
 
 void WitnessFile::raise_min_generation(uint64_t generation) {
@@ -125,7 +135,7 @@ void WitnessFile::start_write() {
 }
 
 Task<void> WitnessFile::write_slot() {
-  const SlotContent content{write_number_ + 1, state_};
+  const SlotContent content{write_number_ + 1, state_, ancestors_};
   while (true) {
     const Future<Result<void>> write;
     file_->write_durably_async(content.write_number % kSlotCount * kSlotSize,

@@ -31,6 +31,10 @@ class WitnessFile {
   }
   // As WitnessState::admit_stamp(). The sender of `stamp` has accounted for the highest commit.
   [[nodiscard]] bool admit_verified_stamp(const CommitStamp& stamp);
+  // The lineages of the log that has the highest commit, or none if they are unknown.
+  std::vector<Lineage> get_ancestors() const;
+  // They reach the disk with the next write.
+  void set_ancestors(std::vector<Lineage> ancestors) { ancestors_ = std::move(ancestors); }
   void raise_min_generation(uint64_t generation);
 
   // Returns once the state at the time of the call is durable. Concurrent calls share writes.
@@ -52,6 +56,7 @@ class WitnessFile {
   std::shared_ptr<File> file_;
   WitnessState state_;
   WitnessState durable_state_;
+  std::vector<Lineage> ancestors_;
   // The number of the write that holds `durable_state_`. Its parity selects the slot.
   uint64_t write_number_ = 0;
   bool is_writing_ = false;

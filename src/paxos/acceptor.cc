@@ -100,15 +100,15 @@ void Acceptor::find_leader() {
     if (id == request.sender) continue;
     context_.messenger.call(
         {id, address}, request, {context_.options.probe_timeout, Channel::Control},
-        guard_.bind([this,
-                     leader_address = address](const Result<FindLeaderRequest::Reply>& reply) {
-          if (!reply || reply->ballot < context_.get_promised_ballot()) return;
-          const Result<void> checked = check_leader_history(reply->ballot, {reply->lineage_ends});
-          if (!checked) return context_.scheduler.stop_with_error(checked.error());
-          raise_promise(reply->ballot);
-          if (catch_up_scope_.get_task_count() > 0) return;
-          catch_up_scope_.spawn(catch_up(leader_address, reply->ballot));
-        }));
+        guard_.bind(
+            [this, leader_address = address](const Result<FindLeaderRequest::Reply>& reply) {
+              if (!reply || reply->ballot < context_.get_promised_ballot()) return;
+              const Result<void> checked = check_leader_history(reply->ballot, {reply->lineages});
+              if (!checked) return context_.scheduler.stop_with_error(checked.error());
+              raise_promise(reply->ballot);
+              if (catch_up_scope_.get_task_count() > 0) return;
+              catch_up_scope_.spawn(catch_up(leader_address, reply->ballot));
+            }));
   }
 }
 
@@ -148,7 +148,7 @@ void Acceptor::handle_request(const RecoverRequest& request, Callback<StateReply
 
 void Acceptor::handle_request(AcceptRequest request, Callback<AcceptReply> on_reply) {
   if (request.ballot < context_.get_promised_ballot()) return on_reply(make_accept_reply());
-  if (const Result<void> checked = check_leader_history(request.ballot, {request.lineage_ends});
+  if (const Result<void> checked = check_leader_history(request.ballot, {request.lineages});
       !checked) {
     return context_.scheduler.stop_with_error(checked.error());
   }
@@ -175,8 +175,8 @@ Result<void> Acceptor::check_leader_history(const Ballot& ballot,
                                             const CommitHistory& history) const {
   const PaxosPosition commit =
       context_.get_log().get_position(context_.storage.get_state().commit_index);
-  if (history.lineage_ends.empty() || have_same_lineage(ballot, commit.ballot) ||
-      history.accounts_for_commit(commit)) {
+  if (have_same_lineage(ballot, commit.ballot) ||
+      history.accounts_for_commit(commit, context_.applier.build_history().lineages)) {
     return {};
   }
   return make_error(
@@ -221,7 +221,7 @@ StateReply Acceptor::make_state_reply(bool is_granted) const {
           .waives_witnesses = waives_witnesses_,
           .commit_position = context_.get_log().get_position(commit_index),
           .confirms_address = true,
-          .lineage_ends = context_.applier.build_history().lineage_ends};
+          .lineages = context_.applier.build_history().lineages};
 }
 
 bool Acceptor::is_countable(const Vote& vote) const {

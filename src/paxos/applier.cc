@@ -68,8 +68,8 @@ std::vector<WitnessSet> Applier::list_witness_sets() const {
 }
 
 Result<void> Applier::load_snapshot(const Snapshot& snapshot) {
-  history_ = {snapshot.lineage_ends};
-  if (history_.lineage_ends.empty()) history_.lineage_ends.push_back(snapshot.position);
+  history_ = {snapshot.lineages};
+  if (history_.lineages.empty()) history_.lineages.push_back({snapshot.position});
   members_ = snapshot.members;
   skipped_generation_ = snapshot.skipped_generation;
   applied_index_ = snapshot.position.index;
@@ -102,10 +102,9 @@ void Applier::save_snapshot_if_due() {
   RECKON_COUNT_EVENT("paxos_snapshot_saved");
   bytes_since_snapshot_ = 0;
   storage_.save_snapshot(
-      applied_index_,
-      encode_stored(Snapshot{storage_.get_log().get_position(applied_index_), members_,
-                             skipped_generation_, state_machine_.save_snapshot(),
-                             history_.lineage_ends}));
+      applied_index_, encode_stored(Snapshot{storage_.get_log().get_position(applied_index_),
+                                             members_, skipped_generation_,
+                                             state_machine_.save_snapshot(), history_.lineages}));
 }
 
 }  // namespace reckon::paxos

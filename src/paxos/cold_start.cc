@@ -75,11 +75,9 @@ Result<ColdStartPlan> plan_cold_start(const Members& members, std::span<const St
 }
 
 Result<void> check_common_history(const StateReply& source, std::span<const StateReply> replies) {
-  // Release 0.3 sends no history.
-  if (source.lineage_ends.empty()) return {};
-  const CommitHistory history{source.lineage_ends};
+  const CommitHistory history{source.lineages};
   for (const StateReply& reply : replies) {
-    if (history.accounts_for_commit(reply.commit_position)) continue;
+    if (history.accounts_for_commit(reply.commit_position, reply.lineages)) continue;
     return make_error(
         ErrorCode::Unavailable,
         "waiting for the operator: monitor {} has commit {}, which monitor {} lacks although its "

@@ -4,19 +4,41 @@ namespace reckon::paxos {
 
 void CommitHistory::record_entry(uint64_t index, const Entry& entry) {
   const auto* const start = std::get_if<LeaderStart>(&entry.payload);
-  if (start != nullptr && start->may_have_lost_commits && !start->is_complete) lineage_ends.clear();
-  if (!lineage_ends.empty() && have_same_lineage(lineage_ends.back().ballot, entry.ballot)) {
-    lineage_ends.pop_back();
+  if (lineages.empty() || !have_same_lineage(lineages.back().last_position.ballot, entry.ballot)) {
+    lineages.push_back(
+        {.follows_loss = start != nullptr && start->may_have_lost_commits && !start->is_complete,
+         .is_unused = true});
   }
-  lineage_ends.push_back({entry.ballot, index});
+  lineages.back().last_position = {entry.ballot, index};
+  lineages.back().is_unused &= start != nullptr;
 }
 
-bool CommitHistory::accounts_for_commit(const PaxosPosition& commit) const {
-  if (commit.index == 0) return true;
-  return std::ranges::any_of(lineage_ends, [&](const PaxosPosition& end) {
-    return commit.ballot < lineage_ends.front().ballot ||
-           (have_same_lineage(commit.ballot, end.ballot) && commit <= end);
+bool CommitHistory::accounts_for_commit(const PaxosPosition& commit,
+                                        std::span<const Lineage> ancestors) const {
+  const auto next = std::ranges::find_if(lineages, [&](const Lineage& lineage) {
+    const Ballot& ballot = lineage.last_position.ballot;
+    return ballot > commit.ballot && !have_same_lineage(ballot, commit.ballot);
   });
+  if (commit.index == 0 || next == lineages.begin()) return true;
+  const bool may_be_lost = next != lineages.end() && next->follows_loss;
+  const PaxosPosition& previous = std::prev(next)->last_position;
+  if (have_same_lineage(previous.ballot, commit.ballot)) return commit <= previous || may_be_lost;
+  // A cold start does not account for a fork that precedes it.
+  return may_be_lost && !CommitHistory{{lineages.begin(), next}}.find_fork(ancestors);
+}
+
+std::optional<Ballot> CommitHistory::find_fork(std::span<const Lineage> ancestors) const {
+  std::optional<Ballot> fork;
+  for (auto lineage = lineages.rbegin(); lineage != lineages.rend() && !ancestors.empty();
+       ++lineage) {
+    const Ballot& ballot = lineage->last_position.ballot;
+    const bool is_shared = std::ranges::any_of(ancestors, [&](const Lineage& ancestor) {
+      return have_same_lineage(ancestor.last_position.ballot, ballot);
+    });
+    if (is_shared) break;
+    if (!lineage->is_unused) fork = ballot;
+  }
+  return fork;
 }
 
 }  // namespace reckon::paxos

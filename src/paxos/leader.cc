@@ -189,7 +189,7 @@ void Leader::send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries) {
                         state.commit_stamp,
                         context_.state_machine.get_cluster_id()};
   if (!acceptor_.is_countable(peer.acknowledged.vote) || !peer.is_reachable) {
-    request.lineage_ends = context_.applier.build_history().lineage_ends;
+    request.lineages = context_.applier.build_history().lineages;
   }
   peer.sent_index += request.entries.size();
   peer.sent_round = round_;

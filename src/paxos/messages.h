@@ -51,7 +51,7 @@ struct Snapshot {
   uint64_t skipped_generation = 0;
   Bytes state;
   // See CommitHistory. Empty in a first snapshot, and in one that release 0.3 wrote.
-  std::vector<PaxosPosition> lineage_ends;
+  std::vector<Lineage> lineages;
 };
 
 // One period in which a monitor votes. A restart ends it.
@@ -94,7 +94,7 @@ struct StateReply {
   // The sender answers a pre-vote with a ConfirmAddressRequest too. Release 0.3 does not.
   bool confirms_address = false;
   // The CommitHistory of the sender's log.
-  std::vector<PaxosPosition> lineage_ends;
+  std::vector<Lineage> lineages;
 };
 
 // A request's `cluster_id` is that of its sender's state, and 0 without state or from release 0.3.
@@ -127,7 +127,7 @@ struct FindLeaderRequest {
   struct Reply {
     Ballot ballot;
     // The CommitHistory of the leader's log.
-    std::vector<PaxosPosition> lineage_ends;
+    std::vector<Lineage> lineages;
   };
 
   MonitorId sender;
@@ -176,7 +176,7 @@ struct AcceptRequest {
   CommitStamp commit_stamp;
   ClusterId cluster_id;
   // The CommitHistory of the leader's log. Empty for a receiver that votes.
-  std::vector<PaxosPosition> lineage_ends;
+  std::vector<Lineage> lineages;
 };
 
 struct LogBatch {

@@ -54,7 +54,7 @@ Result<void> Replica::start() {
         if (is_leader() && leader_->is_unreachable(request.sender) &&
             !context_->is_other_cluster(request.cluster_id)) {
           return responder.send_reply(
-              {context_->get_promised_ballot(), context_->applier.build_history().lineage_ends});
+              {context_->get_promised_ballot(), context_->applier.build_history().lineages});
         }
         responder.send_result(make_error(ErrorCode::NotLeader,
                                          "monitor {} offers no log to monitor {}",
@@ -162,9 +162,7 @@ Result<void> Replica::declare_member_lost(MonitorId id, bool waives_witnesses) {
   return {};
 }
 
-bool Replica::accounts_for_commit(const CommitStamp& commit) const {
-  return context_->applier.build_history().accounts_for_commit(commit);
-}
+CommitHistory Replica::build_history() const { return context_->applier.build_history(); }
 
 Result<void> Replica::check_leader() const {
   if (is_leader()) return {};

@@ -14,6 +14,7 @@ namespace reckon::paxos {
 class Acceptor;
 class Candidate;
 class Leader;
+struct CommitHistory;
 struct Context;
 
 // Writes the first state of a new cluster. Every monitor's directory must get the same `members`
@@ -72,8 +73,7 @@ class Replica {
   // Fails with NotFound, or with InvalidArgument if a leader exists. Without `waives_witnesses`, it
   // fails with Unavailable until the storage nodes show that no confirmed commit is lost.
   Result<void> declare_member_lost(MonitorId id, bool waives_witnesses = false);
-  // As in CommitHistory.
-  bool accounts_for_commit(const CommitStamp& commit) const;
+  CommitHistory build_history() const;
 
   // True between StateMachine::start_leading() and stop_leading().
   bool is_leader() const;

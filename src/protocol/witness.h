@@ -4,6 +4,7 @@
 // majority can tell whether their disks are current. See journal/monitor-cold-start.md.
 
 #include <algorithm>
+#include <vector>
 
 #include "common/ids.h"
 #include "runtime/transport.h"
@@ -45,6 +46,17 @@ struct PaxosPosition {
 // The position of the last entry that a monitor knew to be committed when it sent a reply.
 using CommitStamp = PaxosPosition;
 
+// The entries of one lineage in a log.
+struct Lineage {
+  PaxosPosition last_position;
+  // It began with a cold start that was entitled to lose commits.
+  bool follows_loss = false;
+  // It has only the first entries of its ballots, which may never have committed.
+  bool is_unused = false;
+
+  friend bool operator==(const Lineage&, const Lineage&) = default;
+};
+
 // What a storage node persists about the monitors.
 struct WitnessState {
   static constexpr size_t kVersion1FieldCount = 2;
@@ -84,10 +96,14 @@ struct WitnessReport {
 // Unsafe if the monitors lack `highest_commit`, and no cold start or rebuild accounts for its loss.
 struct CheckCommitRequest {
   static constexpr MessageType kType{710};
-  struct Reply {};
+  static constexpr size_t kMaxLineageCount = 64;
+  // The last lineages of the leader's log.
+  using Reply = std::vector<Lineage>;
 
   NodeId node_id;
   CommitStamp highest_commit;
+  // The node's last reply, if that was from the lineage of `highest_commit`.
+  std::vector<Lineage> ancestors;
 };
 
 // From a primary to the other members of an activation that has just been committed, or from the

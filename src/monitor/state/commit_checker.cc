@@ -1,5 +1,7 @@
 #include "monitor/state/commit_checker.h"
 
+#include "paxos/commit_history.h"
+
 namespace reckon {
 namespace {
 
@@ -11,8 +13,13 @@ constexpr const char* kLostCommitRemedy =
 Task<Result<CheckCommitRequest::Reply>> CommitChecker::handle_request(CheckCommitRequest request) {
   // A deposed leader lacks the commits of its successor.
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-  if (context_.replica.accounts_for_commit(request.highest_commit))
-    co_return CheckCommitRequest::Reply{};
+  const paxos::CommitHistory history = context_.replica.build_history();
+  if (history.accounts_for_commit(request.highest_commit, request.ancestors)) {
+    const auto recent =
+        std::span(history.lineages)
+            .last(std::min(history.lineages.size(), CheckCommitRequest::kMaxLineageCount));
+    co_return std::vector(recent.begin(), recent.end());
+  }
   if (request.node_id <= kMaxNodeId) {
     refused_nodes_[request.node_id] =
         context_.state.get_map()->get_liveness(request.node_id).boot_id;

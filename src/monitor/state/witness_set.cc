@@ -38,7 +38,8 @@ uint32_t count_required_reporters(const ClusterMap& map) {
       std::ranges::minmax_element(map.get_pools(), {}, &PoolInfo::replica_count);
   // Under a leader of release 0.3, only its members witness an activation.
   if (map.get_feature_level() < kRelease04FeatureLevel) return fewest->replica_count;
-  return std::clamp(PoolInfo().replica_count, fewest->replica_count, most->replica_count);
+  // With 3, a pool with two replicas could not write on its last two nodes while a monitor is down.
+  return std::clamp(2U, fewest->replica_count, most->replica_count);
 }
 
 paxos::WitnessSet select_witnesses(const ClusterMap& map) {

@@ -9,7 +9,7 @@
 namespace reckon {
 
 // Returns n such that a cold start that recovers `map` hears from one of any n nodes that are up in
-// it. From feature level 4, a pool with fewer than three replicas does not lower n for the others.
+// it. From feature level 4, a pool with one replica beside larger ones lowers n only to 2.
 uint32_t count_required_reporters(const ClusterMap& map);
 
 // Returns the storage nodes that a cold start consults if it recovers `map`.

@@ -72,14 +72,14 @@ TEST_F(ColdStartWitnesses, PoolWithFewerReplicasTakesNoWriteThatAColdStartCouldL
 TEST_F(ColdStartWitnesses, PoolWithOneReplicaDoesNotMakeAColdStartWaitForEveryNode) {
   ASSERT_TRUE(create_small_pool(1));
   cluster.run_for(1s);
-  crash_nodes({a, b}, CrashMode::PowerLoss);
+  a.crash(CrashMode::PowerLoss);
   leader.crash(CrashMode::PowerLoss);
   intact_follower.crash();
   intact_follower.start();
   EXPECT_TRUE(elects_leader());
 }
 
-TEST_F(ColdStartWitnesses, ActivationOfOneReplicaNeedsThreeWitnesses) {
+TEST_F(ColdStartWitnesses, ActivationOfOneReplicaNeedsASecondWitness) {
   ASSERT_TRUE(create_small_pool(1));
   cluster.run_for(1s);
   const PgId small_pg{cluster.get_latest_map()->find_pool("small")->id, 0};
@@ -94,6 +94,22 @@ TEST_F(ColdStartWitnesses, ActivationOfOneReplicaNeedsThreeWitnesses) {
   EXPECT_FALSE(cluster.wait_for(cluster.get_history().put_object(client, {"key", "small"})));
   stamps.stop_holding();
   EXPECT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, {"key", "small"})));
+}
+
+TEST_F(ColdStartWitnesses, PoolWithTwoReplicasWritesOnItsLastTwoNodesWithoutAMonitor) {
+  ASSERT_TRUE(create_small_pool(2));
+  cluster.run_for(1s);
+  const ReplicaSet members =
+      cluster.get_replica_set({cluster.get_latest_map()->find_pool("small")->id, 0});
+  intact_follower.crash();
+  size_t other_count = 0;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (node.get_id() == members[1] || (node.get_id() != members[0] && ++other_count > 1)) {
+      node.crash();
+    }
+  }
+  EXPECT_TRUE(
+      cluster.wait_for(cluster.get_history().put_object(cluster.add_client(), {"key", "small"})));
 }
 
 }  // namespace

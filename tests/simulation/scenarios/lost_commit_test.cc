@@ -203,6 +203,24 @@ TEST_P(OutdatedMonitors, MonitorThatReturnsToItsCurrentDirectoryKeepsIt) {
   EXPECT_TRUE(can_read_object());
 }
 
+TEST_P(OutdatedMonitors, ColdStartThatNewNodesWitnessDoesNotAdmitTheOldNodes) {
+  restart_monitors({0, 1, 2});
+  create_written_pool();
+  const DiskSnapshot initial_disk = make_initial_disk(cluster.get_latest_map()->get_cluster_id());
+  stop_servers();
+  run_monitors_on(initial_disk, GetParam());
+  SimulatedNode& added = cluster.add_node();
+  cluster.run_for(3s);
+  for (int count = 0; count < 2; ++count) restart_monitors({1, 2});
+  ASSERT_NE(cluster.find_leader(), nullptr);
+  added.crash();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (&node != &added) node.start();
+  }
+  cluster.run_for(10s);
+  EXPECT_TRUE(std::ranges::none_of(cluster.get_nodes(), &SimulatedNode::is_running));
+}
+
 TEST_F(LostCommits, WitnessesExposeABackupWhoseBallotHasOvertakenThem) {
   const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
   create_written_pool();
