@@ -34,8 +34,8 @@ void MonitorClient::start_verification(const CommitStamp& stamp) {
 }
 
 Task<void> MonitorClient::verify_lineage(CommitStamp stamp) {
-  const CheckCommitRequest request{options_.node_id, witness_.get_state().highest_commit,
-                                   witness_.get_ancestors()};
+  CheckCommitRequest request{options_.node_id, witness_.get_state().highest_commit};
+  if (witness_.has_current_ancestors()) request.ancestors = witness_.get_ancestors();
   const auto reply = co_await leader_.call_leader(request, {options_.leader_timeout});
   if (reply) {
     if (!witness_.admit_verified_stamp(reply->commit_stamp)) co_return;
@@ -78,7 +78,7 @@ void MonitorClient::update_addresses(const ClusterMap& map) {
   saved_addresses_.clear();
   feature_level_ = map.get_feature_level();
   // A node that is new, or comes from release 0.3, has not changed its lineage yet.
-  if (witness_.get_ancestors().empty()) start_verification(witness_.get_state().highest_commit);
+  if (!witness_.has_current_ancestors()) start_verification(witness_.get_state().highest_commit);
   if (std::ranges::equal(map.get_monitors(), addresses_, {}, &MonitorInfo::address)) return;
   addresses_.clear();
   for (const MonitorInfo& monitor : map.get_monitors()) addresses_.push_back(monitor.address);

@@ -110,6 +110,7 @@ Task<Result<void>> StoreReporter::exchange_reports(Address address) {
   report.has_quarantine = options_.has_quarantine;
   while (true) {
     report.highest_commit = witness_.get_durable_state().highest_commit;
+    report.ancestors = witness_.get_ancestors();
     report.rebuild_number = find_rebuild_number();
     const Result<StoreReport::Reply> reply =
         co_await messenger_.call(address, report, {options_.leader_timeout, Channel::Control});

@@ -92,6 +92,7 @@ bool WitnessFile::admit_verified_stamp(const CommitStamp& stamp) {
     RECKON_COUNT_EVENT("node_superseded_monitor_reply");
     return false;
   }
+  if (has_current_ancestors()) ancestors_.back().last_position = state_.highest_commit;
   if (state_ != durable_state_ && !write_timer_.is_running()) {
     write_timer_.start(write_delay_, [this] {
       if (state_ != durable_state_) start_write();
@@ -100,11 +101,9 @@ bool WitnessFile::admit_verified_stamp(const CommitStamp& stamp) {
   return true;
 }
 
-std::vector<Lineage> WitnessFile::get_ancestors() const {
-  const bool are_current =
-      !ancestors_.empty() &&
-      have_same_lineage(ancestors_.back().last_position.ballot, state_.highest_commit.ballot);
-  return are_current ? ancestors_ : std::vector<Lineage>();
+bool WitnessFile::has_current_ancestors() const {
+  return !ancestors_.empty() &&
+         have_same_lineage(ancestors_.back().last_position.ballot, state_.highest_commit.ballot);
 }
 
 void WitnessFile::raise_min_generation(uint64_t generation) {

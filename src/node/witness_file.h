@@ -31,8 +31,11 @@ class WitnessFile {
   }
   // As WitnessState::admit_stamp(). The sender of `stamp` has accounted for the highest commit.
   [[nodiscard]] bool admit_verified_stamp(const CommitStamp& stamp);
-  // The lineages of the log that has the highest commit, or none if they are unknown.
-  std::vector<Lineage> get_ancestors() const;
+  // The lineages that lead to the highest commit or, after a fence or a leader of release 0.3, to
+  // an earlier one. Empty if no leader has sent any.
+  const std::vector<Lineage>& get_ancestors() const { return ancestors_; }
+  // Returns whether they lead to the highest commit.
+  bool has_current_ancestors() const;
   // They reach the disk with the next write.
   void set_ancestors(std::vector<Lineage> ancestors) { ancestors_ = std::move(ancestors); }
   void raise_min_generation(uint64_t generation);

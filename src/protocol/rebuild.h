@@ -89,6 +89,8 @@ struct StoreReport {
   std::optional<InventoryPage> page;
   // The directory has a quarantined store or log, which the report does not describe.
   bool has_quarantine = false;
+  // The lineages that lead to the last commit that the node has seen, not counting a fence.
+  std::vector<Lineage> ancestors;
 };
 
 }  // namespace reckon

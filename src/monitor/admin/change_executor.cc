@@ -28,8 +28,7 @@ Task<Result<std::vector<AdminChange>>> ChangeExecutor::handle_request(ListChange
 }
 
 Task<Result<AdminChange>> ChangeExecutor::commit_change(ChangeOrigin origin,
-                                                        std::string description, Edit edit,
-                                                        std::optional<MonitorId> replaced_monitor) {
+                                                        std::string description, Edit edit) {
   if (description.size() > kMaxDescriptionSize) {
     description = description.substr(0, kMaxDescriptionSize) + "...";
   }
@@ -59,16 +58,15 @@ Task<Result<AdminChange>> ChangeExecutor::commit_change(ChangeOrigin origin,
                  change.error ? get_error_name(change.error->code) : "ok");
   }
   if (change.error) co_return tl::unexpected(*change.error);
-  RECKON_CO_RETURN_IF_ERROR(co_await confirmer_.confirm_commits({replaced_monitor}));
+  RECKON_CO_RETURN_IF_ERROR(co_await confirmer_.confirm_commits());
   co_return change;
 }
 
 Task<Result<Epoch>> ChangeExecutor::commit_edit(ChangeOrigin origin, std::string description,
-                                                EditQueue::Edit edit,
-                                                std::optional<MonitorId> replaced_monitor) {
-  const Result<AdminChange> change = co_await commit_change(
-      std::move(origin), std::move(description),
-      [&](StateDraft& draft, AdminChange&) { return edit(draft); }, replaced_monitor);
+                                                EditQueue::Edit edit) {
+  const Result<AdminChange> change =
+      co_await commit_change(std::move(origin), std::move(description),
+                             [&](StateDraft& draft, AdminChange&) { return edit(draft); });
   RECKON_CO_RETURN_IF_ERROR(change);
   co_return change->epoch;
 }

@@ -18,13 +18,11 @@ class ChangeExecutor {
   Task<Result<std::vector<AdminChange>>> handle_request(ListChangesRequest request);
 
   // Applies `edit` unless the log has `origin.id`. Returns the entry once no cold start can lose
-  // it, or the error in the entry. See CommitConfirmer for `replaced_monitor`.
-  Task<Result<AdminChange>> commit_change(ChangeOrigin origin, std::string description, Edit edit,
-                                          std::optional<MonitorId> replaced_monitor = std::nullopt);
+  // it, or the error in the entry.
+  Task<Result<AdminChange>> commit_change(ChangeOrigin origin, std::string description, Edit edit);
   // The same for a request whose reply is the epoch.
   Task<Result<Epoch>> commit_edit(ChangeOrigin origin, std::string description,
-                                  EditQueue::Edit edit,
-                                  std::optional<MonitorId> replaced_monitor = std::nullopt);
+                                  EditQueue::Edit edit);
 
   ChangeId generate_change_id() const;
 

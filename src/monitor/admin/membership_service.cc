@@ -17,6 +17,12 @@ bool is_final_refusal(const Result<void>& result) {
          has_error_code(result, ErrorCode::NotFound) || has_error_code(result, ErrorCode::Unsafe);
 }
 
+Result<void> check_completion(const Result<void>& completion) {
+  if (completion) return {};
+  return make_error(ErrorCode::OutcomeUnknown, "the change is in effect but not complete: {}",
+                    completion.error().message);
+}
+
 }  // namespace
 
 std::vector<MonitorInfo> list_monitors(const paxos::Replica& replica) {
@@ -56,12 +62,10 @@ Task<Result<Epoch>> MembershipService::handle_request(ChangeMonitorsRequest requ
 }
 
 Task<Result<Epoch>> MembershipService::log_change(ChangeOrigin origin, std::string description,
-                                                  Result<void> result,
-                                                  std::optional<MonitorId> replaced_monitor) {
+                                                  Result<void> result) {
   co_return co_await changes_.commit_edit(
       std::move(origin), std::move(description),
-      [&](StateDraft& draft) { return result ? copy_paxos_members(draft) : result; },
-      replaced_monitor);
+      [&](StateDraft& draft) { return result ? copy_paxos_members(draft) : result; });
 }
 
 Task<Result<void>> MembershipService::advance_change(paxos::MemberChange change) {
@@ -84,9 +88,7 @@ Task<Result<void>> MembershipService::advance_change(paxos::MemberChange change)
   }
   Result<void> completion = replica.check_members_current();
   if (completion) completion = co_await confirm_by_witnesses();
-  if (completion) co_return {};
-  co_return make_error(ErrorCode::OutcomeUnknown, "the change is in effect but not complete: {}",
-                       completion.error().message);
+  co_return check_completion(completion);
 }
 
 // Two old disks are a minority of five monitors, but a majority of the former three.
@@ -126,11 +128,13 @@ Task<Result<Epoch>> MembershipService::handle_request(ReplaceMonitorRequest requ
     is_changing_ = true;
     const absl::Cleanup end_change = [this] { is_changing_ = false; };
     const Result<void> result = co_await replace_paxos_member(monitor);
-    if (is_final_refusal(result))
+    if (is_final_refusal(result) || has_error_code(result, ErrorCode::Unavailable)) {
       co_return co_await log_change(request.origin, description, result);
+    }
     RECKON_CO_RETURN_IF_ERROR(result);
+    RECKON_CO_RETURN_IF_ERROR(check_completion(co_await confirm_by_witnesses()));
   }
-  co_return co_await log_change(request.origin, description, {}, monitor.id);
+  co_return co_await log_change(request.origin, description, {});
 }
 
 Task<Result<void>> MembershipService::replace_paxos_member(MonitorInfo monitor) {
@@ -143,9 +147,14 @@ Task<Result<void>> MembershipService::replace_paxos_member(MonitorInfo monitor) 
   paxos::Members members = context_.replica.get_members();
   members[monitor.id] = monitor.address;
   RECKON_CO_RETURN_IF_ERROR(validate_members(members));
+  // The replaced process and one old disk are a majority of the former members.
+  RECKON_CO_RETURN_IF_ERROR(co_await confirm_by_witnesses());
   const Future<Result<void>> replacement;
   context_.replica.replace_member(monitor.id, monitor.address, replacement.get_callback());
-  co_return co_await replacement;
+  RECKON_CO_RETURN_IF_ERROR(co_await replacement);
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await edits_.commit_edit(std::bind_front(&MembershipService::copy_paxos_members, this)));
+  co_return {};
 }
 
 Result<void> MembershipService::copy_paxos_members(StateDraft& draft) const {

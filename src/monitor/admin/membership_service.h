@@ -22,8 +22,7 @@ class MembershipService {
   // Fails unless the map could hold `members`.
   Result<void> validate_members(const paxos::Members& members) const;
   // Logs `result` as that of `origin` unless it has one, and returns the logged result.
-  Task<Result<Epoch>> log_change(ChangeOrigin origin, std::string description, Result<void> result,
-                                 std::optional<MonitorId> replaced_monitor = std::nullopt);
+  Task<Result<Epoch>> log_change(ChangeOrigin origin, std::string description, Result<void> result);
   Task<Result<void>> replace_paxos_member(MonitorInfo monitor);
   // Copies the Paxos membership into the map.
   Result<void> copy_paxos_members(StateDraft& draft) const;

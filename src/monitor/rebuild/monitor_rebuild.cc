@@ -84,7 +84,7 @@ class MonitorRebuild {
       : options_(options),
         survivor_(survivor),
         scheduler_(scheduler),
-        survey_(survivor.committed_map, options.lost_node_ids),
+        survey_(survivor.committed_map, survivor.history, options.lost_node_ids),
         messenger_(scheduler, transport) {
     messenger_.register_handler<StoreReport>(
         {Role::Node}, [this](StoreReport report, const auto& responder) {

@@ -28,20 +28,25 @@ ReplicasByPg group_replicas(const StoreSurvey& survey) {
   return replicas;
 }
 
-// Adds the pools that are newer than every saved map, as when release 0.1 wrote the stores. Each pg
-// is activated when its pool is created, so the stores show the pg count, and the replica count but
-// for the lost nodes.
+// Adds the pools that no map knows, as when release 0.1 wrote the stores or a cold start lost their
+// creation. Each pg is activated when its pool is created, so the stores show the pg count, and the
+// replica count but for the lost nodes.
 void add_undefined_pools(MapSettings& settings, const ReplicasByPg& replicas_by_pg,
                          size_t lost_node_count) {
-  const PoolId first_undefined_id = settings.next_pool_id;
+  const MapSettings known = settings;
   for (const auto& [pg, replicas] : replicas_by_pg) {
-    if (pg.pool < first_undefined_id) continue;
-    if (pg.pool >= settings.next_pool_id) {
-      settings.pools.push_back(
-          {.id = pg.pool, .name = fmt::format("recovered-{}", pg.pool), .replica_count = 1});
-      settings.next_pool_id = PoolId{pg.pool.value + 1};
+    if (known.is_pool_deleted(pg.pool) ||
+        std::ranges::binary_search(known.pools, pg.pool, {}, &PoolInfo::id)) {
+      continue;
     }
-    PoolInfo& pool = settings.pools.back();
+    auto position = std::ranges::lower_bound(settings.pools, pg.pool, {}, &PoolInfo::id);
+    if (position == settings.pools.end() || position->id != pg.pool) {
+      position = settings.pools.insert(
+          position,
+          {.id = pg.pool, .name = fmt::format("recovered-{}", pg.pool), .replica_count = 1});
+      settings.next_pool_id = std::max(settings.next_pool_id, PoolId{pg.pool.value + 1});
+    }
+    PoolInfo& pool = *position;
     pool.pg_count = std::bit_ceil(pg.index + 1);
     const size_t member_count = rebuild_pg_record(replicas).record.writable.members.size();
     pool.replica_count = std::max<size_t>(
@@ -133,7 +138,7 @@ Result<MapDelta> rebuild_map(const RebuildOptions& options, const Survivor& surv
                              const StoreSurvey& survey, const ReplicasByPg& replicas, Epoch epoch) {
   MapDelta newest_map = make_full_delta(*survey.get_newest_map());
   add_undefined_pools(*newest_map.settings, replicas, survey.get_lost_node_ids().size());
-  apply_logged_changes(newest_map, survivor);
+  if (!survey.is_survivor_forked()) apply_logged_changes(newest_map, survivor);
   const Result<MapPointer> base = apply_delta(nullptr, newest_map);
   RECKON_RETURN_IF_ERROR(base);
 
@@ -215,6 +220,13 @@ Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Sur
   ClusterRecord& cluster = *merged;
   const Result<std::set<std::string>> trusted_keys = list_trusted_keys(options, survey);
   RECKON_RETURN_IF_ERROR(trusted_keys);
+  // A forked survivor may have given a pool's id to another pool.
+  for (const PoolInfo& pool : map.settings->pools) {
+    const PoolInfo* const known_pool = survivor.state.get_map()->find_pool(pool.id);
+    if (known_pool != nullptr && known_pool->name != pool.name) {
+      cluster.buckets.settings.erase(pool.id);
+    }
+  }
   // Nothing proves that the survivor has the last revocation: every directory may be a backup.
   suspend_access(cluster, *trusted_keys);
   disable_lifecycle_rules(cluster.buckets, *map.settings);
@@ -258,7 +270,7 @@ std::optional<Activation> find_lost_activation(const Survivor& survivor, const S
                                                PgId pg, std::span<const ReportedReplica> replicas,
                                                const Activation& rebuilt) {
   const PgRecord* const record = survivor.state.get_pg_records().find_record(pg);
-  if (record != nullptr && !record->writable.members.empty()) {
+  if (record != nullptr && !record->writable.members.empty() && !survey.is_survivor_forked()) {
     // Each member stages an activation before it is proposed, and drops it only for a later one.
     const bool is_reported = std::ranges::any_of(replicas, [&](const ReportedReplica& replica) {
       return replica.summary->has_activation(record->writable.id);

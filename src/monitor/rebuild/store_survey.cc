@@ -4,6 +4,24 @@
 #include "monitor/liveness/registration_service.h"
 
 namespace reckon {
+namespace {
+
+// As CommitHistory::find_fork(), but a lineage that may precede all `ancestors` is no fork.
+std::optional<Ballot> find_certain_fork(paxos::CommitHistory history,
+                                        std::span<const Lineage> ancestors) {
+  if (ancestors.empty()) return std::nullopt;
+  const Ballot& first = ancestors.front().last_position.ballot;
+  std::erase_if(history.lineages, [&](const Lineage& lineage) {
+    const Ballot& ballot = lineage.last_position.ballot;
+    // Release 0.3 drew no random bits.
+    const bool is_of_later_release =
+        first.round >> kLineageShift == 0 && ballot.round >> kLineageShift != 0;
+    return follows_rebuild(first, ballot) || (ballot < first && !is_of_later_release);
+  });
+  return history.find_fork(ancestors);
+}
+
+}  // namespace
 
 Result<StoreReport::Reply> StoreSurvey::handle_report(StoreReport report, std::string key_name) {
   const NodeId id = report.node.id;
@@ -31,7 +49,16 @@ Result<StoreReport::Reply> StoreSurvey::handle_report(StoreReport report, std::s
 Result<void> StoreSurvey::add_page(SurveyedStore& store, InventoryPage page) {
   const Result<MapPointer> map = apply_map_update(nullptr, page.saved_map);
   RECKON_RETURN_IF_ERROR(map);
-  if (*map && (*map)->get_epoch() > newest_map_->get_epoch()) newest_map_ = *map;
+  const std::vector<Lineage>& ancestors = store.report.ancestors;
+  const std::optional<Ballot> fork = find_certain_fork(history_, ancestors);
+  store.contradicts_survivor =
+      fork && !history_.accounts_for_commit(ancestors.back().last_position, ancestors);
+  if (*map && store.contradicts_survivor && !fork_) {
+    fork_ = fork;
+    newest_map_ = *map;
+  } else if (store.contradicts_survivor == is_survivor_forked()) {
+    if (*map && (*map)->get_epoch() > newest_map_->get_epoch()) newest_map_ = *map;
+  }
   store.has_saved_map |= *map != nullptr;
   std::ranges::move(page.replicas, std::back_inserter(store.replicas));
   store.is_complete = page.is_last;
@@ -70,8 +97,13 @@ Result<void> StoreSurvey::check_complete() const {
                       format_node_ids(running_lost_node_ids_));
   }
   std::set<NodeId> absent_ids;
-  for (const NodeInfo& node : newest_map_->get_nodes()) {
-    if (!lost_node_ids_.contains(node.id) && !stores_.contains(node.id)) absent_ids.insert(node.id);
+  // After a fork, the nodes that have reported so far may be the ones that took the wrong side.
+  for (const MapPointer& map : {newest_map_, fork_ ? survivor_map_ : newest_map_}) {
+    for (const NodeInfo& node : map->get_nodes()) {
+      if (!lost_node_ids_.contains(node.id) && !stores_.contains(node.id)) {
+        absent_ids.insert(node.id);
+      }
+    }
   }
   for (const auto& [id, store] : stores_) {
     if (!store.is_complete) absent_ids.insert(id);
@@ -84,7 +116,27 @@ Result<void> StoreSurvey::check_complete() const {
                       format_node_ids(absent_ids));
   }
   for (const auto& [id, store] : stores_) RECKON_RETURN_IF_ERROR(check_store(store.report));
-  return {};
+  return check_single_history();
+}
+
+Result<void> StoreSurvey::check_single_history() const {
+  if (!fork_) return {};
+  std::set<NodeId> contradicting_ids;
+  std::set<NodeId> following_ids;
+  for (const auto& [id, store] : stores_) {
+    if (store.contradicts_survivor) {
+      contradicting_ids.insert(id);
+    } else if (store.report.rebuild_number && !store.report.ancestors.empty()) {
+      const Ballot& ballot = store.report.ancestors.back().last_position.ballot;
+      if (ballot > *fork_ || have_same_lineage(ballot, *fork_)) following_ids.insert(id);
+    }
+  }
+  if (following_ids.empty()) return {};
+  return make_error(
+      ErrorCode::Unsafe,
+      "monitors have run on outdated directories, so the stores of {} may conflict with those of "
+      "{}; stop the nodes that joined those monitors, and pass --lost for each",
+      format_node_ids(contradicting_ids), format_node_ids(following_ids));
 }
 
 uint64_t StoreSurvey::get_highest_rebuild_number() const {

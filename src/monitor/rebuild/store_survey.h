@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "paxos/commit_history.h"
 #include "protocol/rebuild.h"
 
 namespace reckon {
@@ -16,13 +17,17 @@ struct SurveyedStore {
   std::vector<ReplicaSummary> replicas;
   bool is_complete = false;
   bool has_saved_map = false;
+  // See StoreSurvey::is_survivor_forked().
+  bool contradicts_survivor = false;
 };
 
 // Collects the reports of a rebuild, and decides whether they suffice. Performs no I/O.
 class StoreSurvey {
  public:
-  StoreSurvey(MapPointer survivor_map, std::set<NodeId> lost_node_ids)
-      : newest_map_(std::move(survivor_map)), lost_node_ids_(std::move(lost_node_ids)) {}
+  StoreSurvey(MapPointer survivor_map, paxos::CommitHistory history, std::set<NodeId> lost_node_ids)
+      : history_(std::move(history)),
+        survivor_map_(std::move(survivor_map)),
+        lost_node_ids_(std::move(lost_node_ids)) {}
 
   Result<StoreReport::Reply> handle_report(StoreReport report, std::string key_name);
 
@@ -37,6 +42,9 @@ class StoreSurvey {
   // Fails as check_complete() does, or unless every node that has reported has persisted the fence.
   Result<void> check_fenced() const;
 
+  // Returns whether the survivor has continued from an outdated copy, without commits that a node
+  // has seen. Its map and its pg records then say nothing about the stores, whatever their epoch.
+  bool is_survivor_forked() const { return fork_.has_value(); }
   const MapPointer& get_newest_map() const { return newest_map_; }
   const std::set<NodeId>& get_lost_node_ids() const { return lost_node_ids_; }
   // Includes the lost nodes that run.
@@ -49,8 +57,14 @@ class StoreSurvey {
  private:
   Result<void> add_page(SurveyedStore& store, InventoryPage page);
   Result<void> check_store(const StoreReport& report) const;
+  // Fails if stores with contents are on both sides of the fork.
+  Result<void> check_single_history() const;
 
-  MapPointer newest_map_;
+  paxos::CommitHistory history_;
+  MapPointer survivor_map_;
+  MapPointer newest_map_ = survivor_map_;
+  // The survivor's first lineage after the fork.
+  std::optional<Ballot> fork_;
   std::set<NodeId> lost_node_ids_;
   // The lost nodes that nevertheless report a store with contents.
   std::set<NodeId> running_lost_node_ids_;

@@ -47,6 +47,7 @@ Result<Survivor> load_survivor(Scheduler& scheduler, FileSystem& file_system) {
   survivor.last_position = storage.get_log().get_last_position();
   survivor.promised_ballot = storage.get_state().promised_ballot;
   survivor.committed_map = survivor.state.get_map();
+  survivor.history = applier.build_history();
   applier.commit(survivor.last_position.index, survivor.last_position);
   RECKON_RETURN_IF_ERROR(replayer.get_result());
   return survivor;

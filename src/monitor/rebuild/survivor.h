@@ -1,6 +1,7 @@
 #pragma once
 
 #include "monitor/state/replicated_state.h"
+#include "paxos/commit_history.h"
 #include "runtime/file_system.h"
 #include "runtime/scheduler.h"
 
@@ -15,6 +16,7 @@ struct Survivor {
   MapPointer committed_map;
   // After the whole log, whose last entries may have been acknowledged, such as a key revocation.
   ReplicatedState state;
+  paxos::CommitHistory history;
 };
 
 // Changes no file. Blocks.

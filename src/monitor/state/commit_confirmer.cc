@@ -22,8 +22,7 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
   const MonotonicTime start_time = context_.scheduler.get_time();
   Backoff backoff(1ms, 20ms);
   while (true) {
-    std::vector<MonitorId> lagging_ids = context_.replica.list_lagging_members(index);
-    std::erase(lagging_ids, rule.replaced_monitor);
+    const std::vector<MonitorId> lagging_ids = context_.replica.list_lagging_members(index);
     if (lagging_ids.empty() && !rule.needs_witnesses) co_return {};
 
     const Duration elapsed = context_.scheduler.get_time() - start_time;

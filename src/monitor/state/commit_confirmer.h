@@ -5,8 +5,6 @@
 namespace reckon {
 
 struct ConfirmationRule {
-  // Its disk counts as damaged, so the confirmation does not need it.
-  std::optional<MonitorId> replaced_monitor;
   // As in RecoverableMaps.
   std::set<NodeId> required_reporters;
   // It does not suffice that every monitor has the commit.

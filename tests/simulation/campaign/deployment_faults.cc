@@ -5,7 +5,6 @@
 #include "common/stored_value.h"
 #include "paxos/disk_format.h"
 #include "paxos/replica.h"
-#include "protocol/membership_messages.h"
 #include "simulation/campaign/fault_context.h"
 
 namespace reckon::simulation {
@@ -73,13 +72,7 @@ Task<void> restart_replaced_process(FaultContext& context) {
   const MonitorOptions options = monitor.get_options();
   const DiskSnapshot disk = monitor.get_disk().take_snapshot();
   co_await replace_monitor(context);
-  const Address address = monitor.get_options().listen_address;
-  if (address == options.listen_address) co_return;
-  // Until the nodes have witnessed the replacement, that directory is a second old disk.
-  while (!co_await context.cluster.call_admin(ChangeMonitorsRequest{options.id, address})) {
-    if (context.cluster.get_time() >= context.end_time) co_return;
-    co_await context.sleep_for(100ms);
-  }
+  if (monitor.get_options().listen_address == options.listen_address) co_return;
   spdlog::info("start the replaced process of {}", monitor.get_name());
   SimulatedMachine& machine = context.cluster.add_machine("replaced");
   machine.get_disk().restore_snapshot(disk);

@@ -129,6 +129,14 @@ TEST_F(LostCommits, NodesKeepAPoolWhoseCreationWasGivenUp) {
   EXPECT_EQ(count_copies(pg), 3);
   EXPECT_EQ(get_status().health, Health::Degraded);
   EXPECT_THAT(get_status().warnings, Contains(HasSubstr("keep data of pool ids [2]")));
+
+  stop_servers();
+  start_nodes();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {})));
+  restart_monitors({0, 1, 2});
+  EXPECT_NE(cluster.get_latest_map()->find_pool(pg.pool), nullptr);
+  EXPECT_EQ(count_copies(pg), 3);
+  EXPECT_EQ(get_status().health, Health::Ok);
 }
 
 TEST_F(LostCommits, NodeFreesAPoolThatWasDeletedBeforeAnEpochJump) {
@@ -219,6 +227,45 @@ TEST_P(OutdatedMonitors, ColdStartThatNewNodesWitnessDoesNotAdmitTheOldNodes) {
   }
   cluster.run_for(10s);
   EXPECT_TRUE(std::ranges::none_of(cluster.get_nodes(), &SimulatedNode::is_running));
+}
+
+TEST_P(OutdatedMonitors, RebuildIgnoresTheirMapAlthoughItsEpochIsHigher) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  const PgId pg = create_written_pool();
+  stop_servers();
+  run_monitors_on(backup, GetParam());
+  const CreatePoolRequest creation{.name = "other", .pg_count = 4};
+  ASSERT_EQ(cluster.wait_for(cluster.call_admin(creation)).value().id, pg.pool);
+  stop_servers();
+  start_nodes();
+  // The first command fences the nodes, and is interrupted before it writes the directory.
+  const DiskSnapshot forked_disk = monitors[0].get_disk().take_snapshot();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {})));
+  monitors[0].restore_disk(forked_disk);
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {})));
+  restart_monitors({0, 1, 2});
+  EXPECT_TRUE(can_read_object());
+}
+
+TEST_F(LostCommits, RebuildRefusesStoresFromBothSidesOfAFork) {
+  create_written_pool();
+  const DiskSnapshot initial_disk = make_initial_disk(cluster.get_latest_map()->get_cluster_id());
+  stop_servers();
+  run_monitors_on(initial_disk, 1);
+  SimulatedNode& added = cluster.add_node();
+  ASSERT_TRUE(cluster.wait_for(
+      cluster.call_admin(CreatePoolRequest{.name = "other", .pg_count = 4, .replica_count = 1})));
+  cluster.run_for(3s);
+  stop_servers();
+  start_nodes();
+  EXPECT_THAT(cluster.wait_for(start_rebuild(monitors[0], {})).error().message,
+              HasSubstr("may conflict with those of node 6"));
+  stop_servers();
+  start_nodes();
+  added.crash();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {.lost_node_ids = {added.get_id()}})));
+  restart_monitors({0, 1, 2});
+  EXPECT_TRUE(can_read_object());
 }
 
 TEST_F(LostCommits, WitnessesExposeABackupWhoseBallotHasOvertakenThem) {

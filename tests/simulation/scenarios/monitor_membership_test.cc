@@ -134,6 +134,21 @@ TEST_F(MonitorMembership, FifthMonitorNeedsEveryNodeThatIsNotLost) {
   EXPECT_TRUE(add_monitor(4));
 }
 
+// The old process and one old disk could cold start with the four nodes as their witnesses.
+TEST_F(MonitorMembership, ReplacementNeedsWitnesses) {
+  monitors[2].crash();
+  crash_nodes({c, d, e, f});
+  cluster.run_for(3s);
+  const ReplaceMonitorRequest request{{{2}, "monitor2:7001"}};
+  ASSERT_TRUE(
+      has_error_code(cluster.wait_for(cluster.call_admin(request)), ErrorCode::Unavailable));
+  c.start();
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.wait_for(cluster.call_admin(request)));
+  monitors[2].wipe_disk();
+  monitors[2].get_options().listen_address = request.monitor.address;
+}
+
 TEST_F(MonitorMembership, RefusedAddressLeavesTheMembersUnchanged) {
   monitors[2].crash();
   cluster.run_for(3s);

@@ -14,6 +14,10 @@ FakeNode::FakeNode(SimulatedProcess& process, RegisterNodeRequest registration,
       {Role::Monitor}, [this](ProbeRequest /*request*/, const auto& responder) {
         responder.send_reply({registration_.node.id, boot_id_});
       });
+  process.get_messenger().register_handler<PersistCommitStampRequest>(
+      {Role::Monitor}, [](PersistCommitStampRequest /*request*/, const auto& responder) {
+        responder.send_reply({.is_admitted = true});
+      });
   tasks_.spawn(register_process());
   tasks_.spawn(send_heartbeats());
 }
