@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <xxhash.h>
 
+#include <set>
+
 #include "map/placement.h"
 
 namespace reckon {
