@@ -20,9 +20,16 @@ first; a test showed that. Elections had two more paths: a candidate adopted a l
 of a learner's promise. It now adopts only a voter's log, and starts a new lineage if its own log is not in that of the
 highest promise.
 
+**Found in the fix,** by a second model tester. (1) Any witnessed cold start excused all earlier commits, so outdated
+monitors admitted the old nodes once new nodes had witnessed one. The history now keeps every lineage, and each node the
+last 64 that lead to its commit; only a cold start at the fork excuses a loss. (2) A finalized node accepted monitors of
+0.3, which cannot answer the check; it now exits. (3) `monitor recover` took the outdated monitors' map if its epoch was
+higher, and so lost or misread pools. It now takes the map of the nodes that contradict the survivor, and refuses while
+stores with contents are on both sides of the fork. (4) It did not restore a pool whose id had been skipped.
+
 **Limits.** The witness file follows a commit that every monitor has by up to 2 s, so a node misses the loss of such
 commits from just before its own crash. A node with no witness file accepts any monitors, and still keeps unknown pools.
-Processes of 0.3 make no check.
+Processes of 0.3 make no check, and a rebuild detects a fork only from nodes that have followed a leader of 0.4.
 
 **Cost.** After a cold start, each node makes one more call to the leader and discards one heartbeat reply. The new
 fields and message 710 need no feature level, because 0.3 skips or refuses them.

@@ -13,9 +13,14 @@ successor refused.
 **Rejected.** Comparing the configured address with the log's would stop a monitor whose file spells the address
 differently, and would accept the old process once it gets the new file and listens on a wildcard.
 
+**Found in the fix,** by a second model tester: a replaced process that was only cut off, and one old disk, agreed on
+the former members, and their witnesses had never heard of the replacement. `monitor replace` now needs witnesses before
+and after, as `monitor add` does.
+
 **Elsewhere.** An id that was removed and added at another address takes the same path.
 
-**Cost.** A first attempt can precede the call, and is then repeated within 200 ms. If only monitors of 0.3 answer,
-there is no check.
+**Cost.** `monitor replace` refuses while more than half of the nodes are down and not lost. A first attempt can precede
+the call, and is then repeated within 200 ms. If only monitors of 0.3 answer, there is no check.
 
-**Tests.** `PaxosReplacedProcess.*`, and `cold_start_history.pml` without `ADDRESS_CHECK`.
+**Tests.** `PaxosReplacedProcess.*`, `MonitorMembership.ReplacementNeedsWitnesses`, and `cold_start_history.pml` without
+`ADDRESS_CHECK`.

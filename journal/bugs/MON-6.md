@@ -15,8 +15,13 @@ the nodes and changes nothing. A fourth needs no such rule, because four monitor
 the loss of one monitor and two nodes leaves, from which they must recover unattended. The tester's script therefore
 stops at its `monitor add 4`, which it expects to succeed.
 
-**Limits.** The directory of a removed or replaced monitor counts as an old disk if it is started again, and a lost node
-that returns counts as damaged.
+**Limits.** The directory of a removed or replaced monitor counts as an old disk if it is started again.
+
+**Still open.** A second model tester cut off two of three nodes, declared them lost while they kept running, and
+repeated the case: the stale reads and the override returned. Those nodes and the two monitors have then heard nothing
+since the backup, so only a refusal of the growth could help, and it would have to last for good after any real loss of
+most nodes. A rule that monitors keep a committed membership would not stop the nodes from following the two.
+`LostNodesAfterGrowth.*` shows it as an expected failure.
 
 **Cost.** Growth to five waits for every node, or for `node lost`.
 

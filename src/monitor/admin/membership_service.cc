@@ -108,7 +108,7 @@ Task<Result<void>> MembershipService::confirm_by_every_node() {
   if (result) co_return {};
   co_return make_error(ErrorCode::Unavailable,
                        "every storage node must witness the addition of a fifth monitor, but {}; "
-                       "start each, or run `reckon node lost`",
+                       "start each, or stop it for good and run `reckon node lost`",
                        result.error().message);
 }
 

@@ -48,6 +48,12 @@ TEST_F(PaxosStalledDisk, OthersCommitAfterAFollowerRestarts) {
   expect_commits_after(7s);
 }
 
+TEST_F(PaxosStalledDisk, OthersCommitBesideAFrozenDisk) {
+  cluster_.get_machine(ids_[2]).get_disk().get_options() = {.min_latency = 1h, .max_latency = 1h};
+  cluster_.restart_monitor(ids_[1]);
+  expect_commits_after(7s);
+}
+
 TEST_F(PaxosStalledDisk, FollowersOfAStalledLeaderCommitAfterOneRestarts) {
   fill_disk(ids_[0]);
   cluster_.restart_monitor(ids_[1]);
