@@ -122,3 +122,14 @@ def test_node_that_reaches_no_server_is_not_healthy(cluster):
     *others, node = cluster.daemons
     cluster.kill_daemons(others)
     wait_until(lambda: fetch_path(cluster, node, "/health")[0] == 503, "status 503")
+
+
+def test_consecutive_drains_count_the_data_that_is_still_moving(start_cluster, reckon):
+    cluster = start_cluster("--set=store.capacity=100MiB", "--set=node.recovery_concurrency=1",
+                            monitor_count=1)
+    with reckon.Client(cluster.config_path) as client:
+        for index in range(400):
+            client.put("default", str(index), bytes(250_000))
+    results = [cluster.run_cli("node", "drain", node_id, "--no-wait", expected_exit_code=None)
+               for node_id in (3, 4, 5)]
+    assert any(b"more than 90% full" in result.stderr for result in results)
