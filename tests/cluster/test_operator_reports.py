@@ -4,10 +4,12 @@ import json
 import os
 import select
 import shutil
+import signal
 
 import pytest
 
-from harness.processes import RECKON, ExitCode, run_command, wait_until
+from harness.processes import RECKON, TIMEOUT_S, ExitCode, run_command, start_process, wait_until
+from test_format_fixtures import RestoredCluster
 from test_monitoring import fetch_path
 
 
@@ -125,11 +127,51 @@ def test_node_that_reaches_no_server_is_not_healthy(cluster):
 
 
 def test_consecutive_drains_count_the_data_that_is_still_moving(start_cluster, reckon):
-    cluster = start_cluster("--set=store.capacity=100MiB", "--set=node.recovery_concurrency=1",
-                            monitor_count=1)
+    cluster = start_cluster("--set=store.capacity=100MiB", monitor_count=1)
     with reckon.Client(cluster.config_path) as client:
         for index in range(400):
             client.put("default", str(index), bytes(250_000))
+    # No data moves before a pg has peered.
+    cluster.run_launcher("restart", "--node", *range(6), "--set=node.max_idle_peering_delay=1h")
+    wait_until(lambda: all(node["live_bytes"] for node in cluster.query_json("node", "list")),
+               "the usage of every node")
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 6, "the nodes to be up")
     results = [cluster.run_cli("node", "drain", node_id, "--no-wait", expected_exit_code=None)
                for node_id in (3, 4, 5)]
     assert any(b"more than 90% full" in result.stderr for result in results)
+
+
+@pytest.fixture
+def unfinalized_cluster(start_cluster):
+    cluster = start_cluster("0.2.0.tar.xz", cluster_type=RestoredCluster, monitor_count=1,
+                            node_count=1)
+    cluster.add_node("rack1")
+    return cluster
+
+
+def test_removed_node_stays_drained_before_finalize(unfinalized_cluster):
+    cluster = unfinalized_cluster
+    cluster.run_cli("node", "drain", 1)
+    cluster.run_cli("node", "remove", 1)
+    cluster.start_daemons(cluster.nodes[1:])
+    cluster.wait_until_joined(cluster.nodes[1:])
+    assert cluster.query_json("node", "show", 1)["drained"]
+
+
+def test_node_that_cannot_create_a_file_leaves_the_others_unfinalized(unfinalized_cluster):
+    cluster = unfinalized_cluster
+    first_directory, second_directory = map(cluster.get_data_directory, cluster.nodes)
+    for name in ["finalize-probe", *(f"feature-level-{level:012}" for level in range(3, 10))]:
+        (second_directory / name).mkdir()
+    cluster.run_cli("cluster", "finalize", expected_exit_code=ExitCode.ERROR)
+    assert not list(first_directory.glob("feature-level-*"))
+
+
+def test_signals_during_start_up_do_not_kill_a_daemon(tmp_path):
+    config_path = tmp_path / "monitor.toml"
+    os.mkfifo(config_path, 0o600)
+    with start_process(RECKON, "monitor", "run", "--config", config_path, "--id=0",
+                       "--dir", tmp_path / "monitor") as process, config_path.open("w"):
+        process.send_signal(signal.SIGHUP)
+        process.terminate()
+        assert process.wait(TIMEOUT_S) == 0

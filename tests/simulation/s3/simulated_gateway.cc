@@ -167,8 +167,10 @@ gateway::DirectoryPoller& SimulatedGateway::get_poller() const { return server_-
 void SimulatedGateway::restart_process() {
   machine_.crash();
   SimulatedProcess& process = machine_.start_process(key_);
-  server_ = &process.create_object<Server>(process, cluster_.get_options(),
-                                           cluster_.get_random().draw_element<Duration>({1s, 5s}));
+  Duration timeout = cluster_.get_random().draw_element<Duration>({1s, 5s});
+  // A change of lifecycle rules waits for a whole lease.
+  if (timeout < cluster_.get_options().monitor.lease_duration) timeout = 5s;
+  server_ = &process.create_object<Server>(process, cluster_.get_options(), timeout);
   for (const Future<S3Reply>& reply : std::exchange(replies_, {})) {
     reply.get_callback()(S3Reply{"InternalError"});
   }
