@@ -35,10 +35,17 @@ SummarizeReplicasRequest::Reply summarize_replicas(Store& store, std::span<const
   const bool has_unlisted_keys = store.get_statistics().corrupt_object_count >
                                  std::min(corrupt_keys.size(), kMaxCompleteKeyCount);
   for (const PgId pg : pgs) {
-    reply.replicas.push_back(summarize_replica(store, pg));
-    const auto key = corrupt_keys.lower_bound({pg, ""});
-    if (has_unlisted_keys || (key != corrupt_keys.end() && key->first == pg))
-      reply.corrupt_pgs.insert(pg);
+    RangeSet& claims = reply.replicas.emplace_back(summarize_replica(store, pg)).intact_claims;
+    if (has_unlisted_keys) claims = {};
+    for (auto key = corrupt_keys.lower_bound({pg, ""});
+         key != corrupt_keys.end() && key->first == pg && !claims.is_empty(); ++key) {
+      if (store.is_lookup_cached(pg, key->second)) {
+        const Sequence sequence = store.find_object(pg, key->second).sequence;
+        claims.remove(SequenceRange{sequence - 1, sequence});
+      } else {
+        claims = {};
+      }
+    }
   }
   return reply;
 }

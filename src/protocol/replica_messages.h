@@ -10,10 +10,8 @@ struct SummarizeReplicasRequest {
   static constexpr MessageType kType{761};
   struct Reply {
     StoreId store_id;
-    // One for each of `pgs`.
+    // One for each of `pgs`. Its `intact_claims` also exclude the versions that were found corrupt.
     std::vector<ReplicaSummary> replicas;
-    // Those of `pgs` that may have an object that the store has found corrupt.
-    std::set<PgId> corrupt_pgs;
   };
 
   std::vector<PgId> pgs;

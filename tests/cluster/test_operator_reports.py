@@ -133,9 +133,10 @@ def test_consecutive_drains_count_the_data_that_is_still_moving(start_cluster, r
             client.put("default", str(index), bytes(250_000))
     # No data moves before a pg has peered.
     cluster.run_launcher("restart", "--node", *range(6), "--set=node.max_idle_peering_delay=1h")
-    wait_until(lambda: all(node["live_bytes"] for node in cluster.query_json("node", "list")),
-               "the usage of every node")
-    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 6, "the nodes to be up")
+    cluster.wait_until_joined(cluster.nodes)
+    cluster.wait_for_status(
+        lambda status: status["nodes"]["up"] == 6 and status["usage"]["live_bytes"] >= 300_000_000,
+        "the usage of every node")
     results = [cluster.run_cli("node", "drain", node_id, "--no-wait", expected_exit_code=None)
                for node_id in (3, 4, 5)]
     assert any(b"more than 90% full" in result.stderr for result in results)
@@ -145,7 +146,7 @@ def test_consecutive_drains_count_the_data_that_is_still_moving(start_cluster, r
 def unfinalized_cluster(start_cluster):
     cluster = start_cluster("0.2.0.tar.xz", cluster_type=RestoredCluster, monitor_count=1,
                             node_count=1)
-    cluster.add_node("rack1")
+    cluster.callback(cluster.kill_daemons, [cluster.add_node("rack1")])
     return cluster
 
 

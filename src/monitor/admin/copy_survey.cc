@@ -9,31 +9,32 @@ namespace {
 // Bounds the time for which one request holds the loop of the node or of the leader.
 constexpr size_t kMaxSummaryCount = 512;
 
-// `replica` was summarized after `record` was read.
-bool has_recorded_data(const PgRecord& record, const Holder& holder,
-                       const ReplicaSummary& replica) {
+RangeSet list_intact_ranges(const ReplicaSummary& replica) {
   RangeSet ranges = replica.intact_claims;
   ranges.add(replica.pending);
   for (const StageSummary& stage : replica.stages) ranges.add(stage.tail);
-  if (!ranges.contains(holder.ranges)) return false;
-  const Activation& activation = record.writable;
-  if (activation.find_member(holder.store_id) == nullptr) return true;
-
-  // A member on an old disk lacks entries that another has reported.
-  for (const Holder& other : record.holders) {
-    const RangeSet reported = other.ranges.get_intersection(
-        {{{activation.start_after, std::numeric_limits<Sequence>::max()}}});
-    if (!ranges.contains(reported)) return false;
-  }
-  return replica.has_whole_log(std::max(activation.id, replica.activation));
+  return ranges;
 }
 
-// Removes node `id` from the records of those of `pgs` that it does not confirm. Returns whether it
-// confirmed all.
+// Returns whether a member has every entry of the writable activation. `replica` was summarized
+// after `record` was read.
+bool has_intact_log(const PgRecord& record, const ReplicaSummary& replica) {
+  // A member on an old disk lacks entries that another has reported.
+  Sequence end = replica.pending.through;
+  for (const Holder& holder : record.holders) {
+    if (!holder.ranges.is_empty()) end = std::max(end, holder.ranges.ranges.back().through);
+  }
+  return replica.has_whole_log(std::max(record.writable.id, replica.activation)) &&
+         list_intact_ranges(replica).get_missing({record.writable.start_after, end}).is_empty();
+}
+
+// Reduces the holder on node `id` in each of `pgs` to what it confirms. Returns whether that is
+// everything.
 Task<bool> verify_holder(const MonitorContext& context, const FailureDetector& detector,
                          CopySurvey& survey, NodeId id, std::vector<PgId> pgs) {
   const NodeInfo& node = *survey.map->find_node(id);
   std::set<PgId> unverified_pgs(pgs.begin(), pgs.end());
+  bool has_all_ranges = true;
   for (std::span<const PgId> rest = pgs; !rest.empty();) {
     const std::span<const PgId> page = rest.first(std::min(rest.size(), kMaxSummaryCount));
     rest = rest.subspan(page.size());
@@ -46,18 +47,22 @@ Task<bool> verify_holder(const MonitorContext& context, const FailureDetector& d
     }
     if (!reply || reply->store_id != node.store_id) break;
     for (const ReplicaSummary& replica : reply->replicas) {
-      if (!unverified_pgs.contains(replica.pg) || reply->corrupt_pgs.contains(replica.pg)) continue;
-      const PgRecord& record = survey.records.at(replica.pg);
-      if (has_recorded_data(record, *record.find_holder(node.store_id), replica)) {
-        unverified_pgs.erase(replica.pg);
-      }
+      if (!unverified_pgs.contains(replica.pg)) continue;
+      PgRecord& record = survey.records.at(replica.pg);
+      if (record.writable.find_member(node.store_id) && !has_intact_log(record, replica)) continue;
+      unverified_pgs.erase(replica.pg);
+      RangeSet& ranges =
+          std::ranges::find(record.holders, node.store_id, &Holder::store_id)->ranges;
+      const RangeSet intact_ranges = list_intact_ranges(replica);
+      has_all_ranges &= intact_ranges.contains(ranges);
+      ranges = ranges.get_intersection(intact_ranges);
     }
   }
   for (const PgId pg : unverified_pgs) {
     std::erase_if(survey.records.at(pg).holders,
                   [&](const Holder& holder) { return holder.store_id == node.store_id; });
   }
-  co_return unverified_pgs.empty();
+  co_return has_all_ranges&& unverified_pgs.empty();
 }
 
 }  // namespace

@@ -11,10 +11,11 @@ namespace reckon {
 struct CopySurvey {
   // In effect when the survey began.
   MapPointer map;
-  // The record of each pg that has a holder on a selected node, without the holders on other nodes
-  // that are up in `map`, but are silent, lack part of their recorded data or have corrupt objects.
+  // The record of each pg that has a holder on a selected node. The other holders that are up in
+  // `map` keep only their intact ranges. One that is silent, or a member without its whole log, is
+  // removed.
   std::map<PgId, PgRecord> records;
-  // The nodes of those holders.
+  // The nodes whose holders were reduced or removed.
   std::set<NodeId> unverified_nodes;
   // The nodes that were asked.
   std::set<NodeId> asked_nodes;

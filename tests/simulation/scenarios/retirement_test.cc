@@ -77,6 +77,18 @@ TEST_F(Retirement, TruncatedLogDoesNotCount) {
   EXPECT_EQ(request_change({NodeAction::DeclareLost, {a.get_id()}}), "unsafe");
 }
 
+TEST_F(Retirement, FormerMemberThatMissedItsLastEntryCountsForTheOthers) {
+  holds.hold_messages<CopyRequest>();
+  put_unreplicated_value(a, "last", "value");
+  b.crash();
+  wait_until([&] { return is_recorded({a, c}); });
+  crash_nodes({a, c});
+  start_nodes({b, c});
+  cluster.run_for(3s);
+  ASSERT_LT(get_replica(b).get_end(), 5);
+  EXPECT_EQ(request_change({NodeAction::DeclareLost, {a.get_id()}}), "ok");
+}
+
 TEST_F(Retirement, FormerStoreWithTheLastCopyKeepsItsNode) {
   crash_nodes({a, b});
   a.wipe_disk();
