@@ -17,6 +17,9 @@ because of a slow node. So a node that is only slow stays up while any pool need
 writing when a rack with three of five nodes and a monitor failed. The two cannot both be had: a cold start that
 tolerates two absent nodes loses an activation that only two nodes witnessed.
 
+That tester also saw the stalled node return after each failover, because a pool without enough hosts released every
+held-down node. It now releases only nodes with a working disk, and only if they make a pool writable or none is.
+
 **Cost.** While a monitor is down, a pool with one replica beside a larger one needs two nodes, or half of all, to start
 an activation, and waits 50 ms longer for it.
 

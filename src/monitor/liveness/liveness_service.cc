@@ -24,6 +24,16 @@ bool is_rack_down(const ClusterMap& map, std::string_view rack) {
   });
 }
 
+// Returns whether `node_ids` would make a further pool writable, or no pool is writable now.
+bool are_needed_as_hosts(const ClusterMap& map, const std::set<NodeId>& node_ids) {
+  if (has_enough_hosts(map)) return false;
+  const size_t pool_count = count_writable_pools(map, {});
+  const auto is_usable = [&](NodeId id) {
+    return map.is_eligible(id, Eligibility::UpAndIn) || node_ids.contains(id);
+  };
+  return pool_count == 0 || count_writable_pools_among(map, is_usable) > pool_count;
+}
+
 }  // namespace
 
 LivenessService::LivenessService(const MonitorContext& context, EditQueue& edits,
@@ -192,8 +202,12 @@ Task<void> LivenessService::release_needed_nodes() {
     if (held_down_nodes_.empty()) continue;
 
     const MapPointer map = context_.state.get_map();
-    std::set<NodeId> needed_nodes;
-    if (!has_enough_hosts(*map)) needed_nodes = held_down_nodes_;
+    std::set<NodeId> needed_nodes = held_down_nodes_;
+    std::erase_if(needed_nodes, [this](NodeId id) {
+      const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(id);
+      return heartbeat != nullptr && heartbeat->report.is_disk_stalled;
+    });
+    if (!are_needed_as_hosts(*map, needed_nodes)) needed_nodes.clear();
     const auto add_needed_nodes = [&](PgId /*pg*/, const PgRecord& record) {
       // A record that is newer than `map` may have members that `map` shows as down.
       const ClusterMap& current_map = *context_.state.get_map();

@@ -40,6 +40,9 @@ TEST_F(MixedReplicaCounts, NodeWithABlockedPortIsMarkedDown) {
 TEST_F(MixedReplicaCounts, NodeWithAStalledDiskIsMarkedDown) {
   faulty_node_.get_disk().get_options() = {.min_latency = 1min, .max_latency = 1min};
   expect_puts_succeed();
+  const Epoch epoch = cluster_.get_latest_map()->get_epoch();
+  cluster_.run_for(20s);
+  EXPECT_EQ(cluster_.get_latest_map()->get_epoch(), epoch);
 }
 
 }  // namespace
