@@ -17,6 +17,10 @@ differently, and would accept the old process once it gets the new file and list
 the former members, and their witnesses had never heard of the replacement. `monitor replace` now needs witnesses before
 and after, as `monitor add` does.
 
+**Found by `--deployment-faults`,** in 5 of about 1,000 seeds: the successor of a replaced process that returned stayed
+outside the quorum for good. The leader knew a higher incarnation for its id, and no message told it so. The leader now
+sends its incarnations to a monitor whose vote does not count (`PaxosSupersededProcess.*`).
+
 **Elsewhere.** An id that was removed and added at another address takes the same path.
 
 **Cost.** `monitor replace` refuses while more than half of the nodes are down and not lost. A first attempt can precede

@@ -190,6 +190,7 @@ void Leader::send_accept(MonitorId id, Peer& peer, std::vector<Entry> entries) {
                         context_.state_machine.get_cluster_id()};
   if (!acceptor_.is_countable(peer.acknowledged.vote) || !peer.is_reachable) {
     request.lineages = context_.applier.build_history().lineages;
+    request.incarnations = state.incarnations;
   }
   peer.sent_index += request.entries.size();
   peer.sent_round = round_;

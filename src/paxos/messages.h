@@ -175,8 +175,10 @@ struct AcceptRequest {
   std::vector<Entry> entries;
   CommitStamp commit_stamp;
   ClusterId cluster_id;
-  // The CommitHistory of the leader's log. Empty for a receiver that votes.
+  // These two are empty for a receiver whose vote counts. The CommitHistory of the leader's log.
   std::vector<Lineage> lineages;
+  // Shows the receiver that another process under its id has superseded it, so it recovers again.
+  IncarnationTable incarnations;
 };
 
 struct LogBatch {

@@ -50,6 +50,21 @@ TEST_P(PaxosReplacedProcess, DoesNotCompleteAColdStart) {
   EXPECT_TRUE(cluster.collect_hashes(cluster.wait_for_convergence()[0]).contains(map.hash));
 }
 
+// A delayed call of the leader can make a replaced process begin a recovery.
+TEST(PaxosSupersededProcess, RecoversAgain) {
+  TestCluster cluster;
+  Simulation& simulation = cluster.get_simulation();
+  const std::vector<uint32_t> ids = cluster.wait_for_convergence();
+  SimulatedProcess& old_process =
+      simulation.add_machine("replaced").start_process(make_test_key(Role::Monitor));
+  const RecoverRequest request{{ids[2]},
+                               {cluster.get_status(ids[0]).promised_ballot.generation, 5}};
+  ASSERT_TRUE(simulation.wait_for(
+      old_process.get_messenger().call(cluster.get_machine(ids[0]).get_address(), request, {})));
+  simulation.run_for(3s);
+  EXPECT_EQ(cluster.get_status(ids[0]).quorum.size(), 3);
+}
+
 // A removed monitor gets heartbeats, and answers them as a voter until it has fetched its removal.
 TEST(PaxosRemovedProcess, ConfirmsNoLeadership) {
   TestCluster cluster({.monitor_count = 5});
