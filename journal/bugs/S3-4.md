@@ -26,8 +26,8 @@ write whose own first read the same node process answered later. The rest get 50
 
 The first version had three bugs. It identified a node's clock by its boot id, which recurs on other nodes;
 the simulator's linearizability check found lost puts in 4 of about 900 seeds. A tester found that a write
-within the tolerance hid the later one that it replaced from a closed upload, and that pipelined puts were
-refused because of their own predecessors.
+within the tolerance hid a later one that it replaced or overwrote from a closed upload, and that pipelined
+puts were refused because of their own predecessors.
 
 Open: behind a proxy that hides the close, a write that begins within those bounds can still be replaced.
 Cost: 503 for a slow write that a conditional write, an edit or a streaming upload overtakes, or whose key has

@@ -117,19 +117,26 @@ bool WriteOrder::is_overwritten(const ObservedVersion& current) const {
          (conflict.overwrite_stamp && conflict.overwrite_stamp->is_after(*initial_version_->stamp));
 }
 
+bool WriteOrder::can_overwrite_others() const {
+  return !is_streaming_upload_ && initial_version_ &&
+         initial_version_->reply_time < request_.http.arrival_time + kArrivalTolerance;
+}
+
 UploadHistory::Writer WriteOrder::describe_writer(const ObservedVersion& current) const {
-  if (can_replace_version(current, /*is_closed=*/true)) {
-    return {request_.http.connection_id, max_arrival_time_};
+  UploadHistory::Writer writer{request_.http.connection_id, max_arrival_time_};
+  // What must not replace a write from `start_time` must not replace this one, which follows it.
+  const auto follow_write = [&](MonotonicTime start_time) {
+    writer.arrival_time = std::max(writer.arrival_time, start_time);
+    writer.may_follow_later_write = true;
+  };
+  if (can_overwrite_others()) follow_write(initial_version_->reply_time);
+  if (!can_replace_version(current, /*is_closed=*/true)) {
+    const auto previous =
+        request_.services.shared.uploads.find_writer(make_version_id(current.info.sequence));
+    follow_write(previous ? previous->arrival_time
+                          : current.reply_time - subtract_drift_margin(current.min_age));
   }
-  // `current` may have begun after this request. What must not follow it must not follow this
-  // write.
-  const auto previous =
-      request_.services.shared.uploads.find_writer(make_version_id(current.info.sequence));
-  const MonotonicTime start_time =
-      previous ? previous->arrival_time
-               : current.reply_time - subtract_drift_margin(current.min_age);
-  return {request_.http.connection_id, std::max(max_arrival_time_, start_time),
-          /*may_follow_later_write=*/true};
+  return writer;
 }
 
 WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_unconditional,
@@ -140,9 +147,7 @@ WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_u
   WriteFence fence{.request_age = subtract_drift_margin(age),
                    .is_unconditional = is_unconditional,
                    .reserves_key = will_retry && time < max_start_time};
-  if (!is_streaming_upload_ && initial_version_ && initial_version_->reply_time < max_start_time) {
-    fence.read_stamp = initial_version_->stamp;
-  }
+  if (can_overwrite_others()) fence.read_stamp = initial_version_->stamp;
   return fence;
 }
 

@@ -49,6 +49,8 @@ class WriteOrder {
   void verify_version(const ObservedVersion& version, MonotonicTime time);
   // Returns whether a key without a row may have had a tombstone from after `time`.
   bool may_have_missed_deletion(const ObservedVersion& current, MonotonicTime time) const;
+  // Returns whether writes that began before the first read may count as overwritten by this one.
+  bool can_overwrite_others() const;
   UploadHistory::VersionId make_version_id(Sequence sequence) const;
 
   const S3Request& request_;
