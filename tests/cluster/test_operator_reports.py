@@ -127,7 +127,7 @@ def test_node_that_reaches_no_server_is_not_healthy(cluster):
 
 
 def test_consecutive_drains_count_the_data_that_is_still_moving(start_cluster, reckon):
-    cluster = start_cluster("--set=store.capacity=100MiB", monitor_count=1)
+    cluster = start_cluster("--set=store.capacity=100MiB", "--racks=6", monitor_count=1)
     with reckon.Client(cluster.config_path) as client:
         for index in range(400):
             client.put("default", str(index), bytes(250_000))

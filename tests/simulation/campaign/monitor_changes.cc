@@ -75,6 +75,9 @@ Task<void> run_rebuild(FaultContext& context, SimulatedMonitor& survivor) {
     });
     RECKON_ASSERT(emptied != nodes.end(), "P1: the rebuild failed: {}", summary.error().message);
     options.lost_node_ids.insert(emptied->get_id());
+    // The node was rolled back to a former store, which can take no part.
+    const Store* const store = emptied->get_store();
+    if (store == nullptr || !store->list_pgs().empty()) emptied->wipe_disk();
   }
 }
 

@@ -170,7 +170,7 @@ Task<Result<Epoch>> History::delete_pool(SimulatedCluster& cluster, PoolInfo poo
   const Result<Epoch> epoch =
       co_await repeat_until_decided(cluster, DeletePoolRequest{pool.id, deletes_objects});
   if (epoch) {
-    last_deletion_epochs_[pool.name] = *epoch;
+    deletion_epochs_[start_time] = *epoch;
     pool_deletions_.emplace(
         pool.name, Operation{.kind = deletes_objects ? OperationKind::Clear : OperationKind::Read,
                              .outcome = deletes_objects ? Outcome::Ok : Outcome::NotFound,
@@ -183,9 +183,8 @@ Task<Result<Epoch>> History::delete_pool(SimulatedCluster& cluster, PoolInfo poo
 }
 
 void History::record_lost_epochs(Epoch epoch) {
-  for (const auto& [pool, deletion_epoch] : last_deletion_epochs_) {
-    if (deletion_epoch > epoch) restored_pools_.insert(pool);
-  }
+  last_kept_epoch_ = epoch;
+  rebuild_time_ = events_.get_time();
 }
 
 void History::check_pool_absence(const std::string& pool, Duration start_time) const {
@@ -210,19 +209,42 @@ size_t History::count_operations(Outcome outcome) const {
   return count;
 }
 
+std::vector<std::vector<Operation>> History::list_key_histories(const ObjectName& name) const {
+  std::vector operations(operations_.at(name).begin(), operations_.at(name).end());
+  Duration lost_deletion_time = Duration::max();
+  for (const auto& [pool, deletion] : pool_deletions_) {
+    if (pool != name.pool) continue;
+    operations.push_back(deletion);
+    if (deletion_epochs_.at(deletion.start_time) > last_kept_epoch_) {
+      lost_deletion_time = std::min(lost_deletion_time, deletion.start_time);
+    }
+  }
+  if (lost_deletion_time > rebuild_time_) return {operations};
+
+  std::vector before = operations;
+  std::erase_if(before, [&](const Operation& operation) {
+    const bool has_no_effect =
+        operation.kind == OperationKind::Read || operation.outcome == Outcome::ConditionFailed;
+    return (has_no_effect ? operation.end_time : operation.start_time) > rebuild_time_;
+  });
+  // Afterwards, only the deletion and the results that found the key absent no longer count.
+  std::erase_if(operations, [&](const Operation& operation) {
+    return operation.end_time >= lost_deletion_time && operation.start_time <= rebuild_time_ &&
+           (operation.kind == OperationKind::Clear || operation.outcome == Outcome::NotFound);
+  });
+  return {before, operations};
+}
+
 void History::check_operations() const {
-  for (const auto& [name, key_operations] : operations_) {
-    if (restored_pools_.contains(name.pool)) continue;
-    std::vector operations(key_operations.begin(), key_operations.end());
-    for (const auto& [pool, deletion] : pool_deletions_) {
-      if (pool == name.pool) operations.push_back(deletion);
+  for (const ObjectName& name : list_names()) {
+    for (const std::vector<Operation>& operations : list_key_histories(name)) {
+      const Result<void> result = check_linearizability(operations);
+      if (result) continue;
+      for (const Operation& operation : operations) {
+        spdlog::error("{}", describe_operation(operation));
+      }
+      RECKON_ASSERT(result, "P4: key {}/{}: {}", name.pool, name.key, result.error().message);
     }
-    const Result<void> result = check_linearizability(operations);
-    if (result) continue;
-    for (const Operation& operation : operations) {
-      spdlog::error("{}", describe_operation(operation));
-    }
-    RECKON_ASSERT(result, "P4: key {}/{}: {}", name.pool, name.key, result.error().message);
   }
 }
 

@@ -38,8 +38,7 @@ class History {
   Task<Result<PoolInfo>> create_pool(SimulatedCluster& cluster, CreatePoolRequest request);
   Task<Result<Epoch>> delete_pool(SimulatedCluster& cluster, PoolInfo pool, bool deletes_objects);
 
-  // A rebuild undoes a deletion that is on no disk, so P4 is not checked for the pools that were
-  // deleted after `epoch`.
+  // Records that a rebuild has now undone the deletions of pools after `epoch`, which no disk had.
   void record_lost_epochs(Epoch epoch);
 
   std::vector<ObjectName> list_names() const;
@@ -48,6 +47,8 @@ class History {
   void check_operations() const;
 
  private:
+  // Returns the history of a key, or those before and after the loss of its pool's deletion.
+  std::vector<std::vector<Operation>> list_key_histories(const ObjectName& name) const;
   Operation& begin_operation(const ObjectName& name, Operation operation);
   Callback<Result<Version>> begin_mutation(const ObjectName& name, const Operation& operation,
                                            const Future<Result<Version>>& result);
@@ -63,8 +64,10 @@ class History {
   const EventQueue& events_;
   // By pool name. Each applies to every key of the pool.
   std::multimap<std::string, Operation> pool_deletions_;
-  std::map<std::string, Epoch> last_deletion_epochs_;
-  std::set<std::string> restored_pools_;
+  // By the start time of the deletion.
+  std::map<Duration, Epoch> deletion_epochs_;
+  Epoch last_kept_epoch_ = kMaxEpoch;
+  Duration rebuild_time_{};
   // For each pool that is certain to exist, the time since which it has been.
   std::map<std::string, Duration> existence_times_;
   std::map<ObjectName, std::deque<Operation>> operations_;

@@ -1,0 +1,17 @@
+# OPS-6: `monitor recover` undid revocations and admin changes
+
+**Found by** the model tester of upgrades and the operator's tools.
+
+- Every reporting node vouched for its key. Now only nodes of the newest map do, and only if they all use one key;
+  otherwise `--node-config` decides. That also covers a node that was stopped during a rotation. A node that a newer map
+  lacks returns as drained.
+- A rebuilt directory always had the highest Paxos position, so a repetition ignored `--survivor`. Between rebuilds, the
+  number of the last admin change now decides.
+- The map came from the entries that the survivor knew to be committed. The later ones now supply protection, quotas,
+  weights, maintenance, the feature level and new pools.
+
+**Not chosen.** Applying the whole end of the log could execute a pool's deletion that never committed.
+
+**Cost.** A rebuild during a rotation of the node key needs `--node-config`.
+
+**Tests.** `test_monitor_recovery_sources.py` and `Rebuild.RemovedNodeStaysDrained`.
