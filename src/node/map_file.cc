@@ -90,6 +90,11 @@ Result<void> write_contents(FileSystem& file_system, const FileContents& content
 Result<MapUpdate> MapFile::load_map() {
   Result<FileContents> contents = read_contents(file_system_);
   RECKON_RETURN_IF_ERROR(contents);
+  // Release 0.3 created no spare file.
+  if (const size_t size = contents->map.encoded.size(); size > 0) {
+    const Result<void> result = preallocate_spare_file(file_system_, size);
+    if (!has_error_code(result, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(result);
+  }
   rebuild_number_ = contents->rebuild_number;
   saved_fingerprint_ = fingerprint_ = contents->fingerprint;
   return std::move(contents->map);

@@ -10,7 +10,20 @@ namespace {
 
 constexpr size_t kPageReplicaCount = 512;
 
-ReplicaSummary summarize_replica(Store& store, PgId pg) {
+// Unless `may_block`, returns all claims instead of waiting for the index.
+RangeSet list_corrupt_versions(Store& store, PgId pg, bool may_block) {
+  const auto& corrupt_keys = store.get_corrupt_keys();
+  RangeSet versions;
+  for (auto key = corrupt_keys.lower_bound({pg, ""}); key != corrupt_keys.end() && key->first == pg;
+       ++key) {
+    if (!may_block && !store.is_lookup_cached(pg, key->second)) return store.get_replica(pg).claims;
+    const ObjectInfo info = store.find_object(pg, key->second);
+    if (!info.is_disputed) versions.add(SequenceRange{info.sequence - 1, info.sequence});
+  }
+  return versions;
+}
+
+ReplicaSummary summarize_replica(Store& store, PgId pg, bool may_block) {
   const ReplicaState& state = store.get_replica(pg);
   ReplicaSummary summary{.pg = pg,
                          .activation = state.activation,
@@ -19,7 +32,8 @@ ReplicaSummary summarize_replica(Store& store, PgId pg) {
                          .intact_claims = Replica(store, pg).get_intact_claims(),
                          .purge_floor = state.purge_floor,
                          .truncated_through = state.truncated_through,
-                         .former_ends = state.former_ends};
+                         .former_ends = state.former_ends,
+                         .corrupt_versions = list_corrupt_versions(store, pg, may_block)};
   for (const auto& [id, stage] : state.stages) {
     summary.stages.push_back(
         {id, stage.predecessor, {stage.committed, stage.get_end()}, stage.former_ends});
@@ -35,17 +49,9 @@ SummarizeReplicasRequest::Reply summarize_replicas(Store& store, std::span<const
   const bool has_unlisted_keys = store.get_statistics().corrupt_object_count >
                                  std::min(corrupt_keys.size(), kMaxCompleteKeyCount);
   for (const PgId pg : pgs) {
-    RangeSet& claims = reply.replicas.emplace_back(summarize_replica(store, pg)).intact_claims;
-    if (has_unlisted_keys) claims = {};
-    for (auto key = corrupt_keys.lower_bound({pg, ""});
-         key != corrupt_keys.end() && key->first == pg && !claims.is_empty(); ++key) {
-      if (store.is_lookup_cached(pg, key->second)) {
-        const Sequence sequence = store.find_object(pg, key->second).sequence;
-        claims.remove(SequenceRange{sequence - 1, sequence});
-      } else {
-        claims = {};
-      }
-    }
+    ReplicaSummary& summary =
+        reply.replicas.emplace_back(summarize_replica(store, pg, /*may_block=*/false));
+    if (has_unlisted_keys) summary.corrupt_versions = summary.claims;
   }
   return reply;
 }
@@ -144,7 +150,7 @@ Result<InventoryPage> StoreReporter::make_page(uint64_t first_index) {
                      .is_last = first_index + kPageReplicaCount >= pgs.size()};
   for (size_t index = first_index; index < std::min(first_index + kPageReplicaCount, pgs.size());
        ++index) {
-    page.replicas.push_back(summarize_replica(store_, pgs[index]));
+    page.replicas.push_back(summarize_replica(store_, pgs[index], /*may_block=*/true));
   }
   if (first_index == 0) {
     Result<MapUpdate> saved_map = map_file_.load_map();

@@ -43,8 +43,19 @@ struct ReplicaSummary {
   Sequence purge_floor = 0;
   std::optional<ActivationId> truncated_through;
   ActivationEnds former_ends;
+  // Contains the current versions that the store has found corrupt.
+  RangeSet corrupt_versions;
 
   bool is_valid() const { return pending.after <= pending.through; }
+
+  // Includes the pending and staged entries.
+  RangeSet list_intact_ranges() const {
+    RangeSet ranges = intact_claims;
+    ranges.remove(corrupt_versions);
+    ranges.add(pending);
+    for (const StageSummary& stage : stages) ranges.add(stage.tail);
+    return ranges;
+  }
 
   const StageSummary* find_stage(ActivationId id) const {
     const auto stage = std::ranges::find(stages, id, &StageSummary::activation);

@@ -10,7 +10,7 @@ struct SummarizeReplicasRequest {
   static constexpr MessageType kType{761};
   struct Reply {
     StoreId store_id;
-    // One for each of `pgs`. Its `intact_claims` also exclude the versions that were found corrupt.
+    // One for each of `pgs`.
     std::vector<ReplicaSummary> replicas;
   };
 

@@ -18,6 +18,11 @@ bool is_record_missing(LogPosition expected, LogPosition position) {
   return position != expected && (position.offset != 0 || expected.offset != 0);
 }
 
+bool is_unwritten(File& file, uint64_t offset) {
+  const Result<Bytes> sector = file.read(offset, File::kSectorSize);
+  return sector && sector->view().find_first_not_of('\0') == std::string_view::npos;
+}
+
 }  // namespace
 
 // Follows the pending entries and stages of one log until they commit or are discarded.
@@ -143,13 +148,18 @@ Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) 
   std::vector<LogPosition> gaps;
   LogPosition expected;
   LogPosition gap_end{0, 0};
+  SegmentNumber last_segment = 0;
+  // Only the log's last segments can be without a record.
+  std::optional<SegmentNumber> empty_segment;
   const auto visit_record = [&](LocatedRecord& located) {
     const LogPosition position = located.location.position;
     if (position != expected) replayer.mark_all_undecided();
-    if (is_record_missing(expected, position)) {
-      gaps.push_back(expected);
+    if (is_record_missing(expected, position) || empty_segment) {
+      gaps.push_back(empty_segment ? LogPosition{*empty_segment, 0} : expected);
       gap_end = position;
+      empty_segment.reset();
     }
+    last_segment = position.segment;
     expected = located.get_next_position();
     const auto* const summary = std::get_if<log_record::BatchSummary>(&located.record);
     if (summary != nullptr && summary->start < gap_end) replayer.apply_summary(*summary);
@@ -162,10 +172,17 @@ Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) 
     const Result<uint64_t> size = (*file)->get_size();
     RECKON_RETURN_IF_ERROR(size);
     log.segments[number].file = std::move(*file);
-    if (is_relocation_segment(number)) expected = {number, 0};
+    if (is_relocation_segment(number)) {
+      expected = {number, 0};
+      empty_segment.reset();
+    }
     RECKON_RETURN_IF_ERROR(log.reader.scan_segment({number, 0}, visit_record));
-    if (is_relocation_segment(number) && is_record_missing(expected, {number, *size})) {
-      gaps.push_back(expected);
+    if (last_segment != number) empty_segment = number;
+    const LogPosition end = last_segment == number ? expected : LogPosition{number, 0};
+    if (is_relocation_segment(number)
+            ? is_record_missing(end, {number, *size})
+            : end.segment == number && !is_unwritten(*log.segments[number].file, end.offset)) {
+      gaps.push_back(end);
     }
   }
   replayer.mark_all_undecided();

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from harness.processes import RECKON, start_process, wait_until
+from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
 from test_monitor_recovery import list_key_names, run_recover
 
 
@@ -45,6 +45,10 @@ def test_repeated_command_uses_a_newer_survivor(cluster):
     new_copy = copy_monitor_directory(cluster, "new")
     destroy_monitors(cluster)
     recover_from(cluster, old_copy)
+    start_monitors(cluster)
+    cluster.run_cli("key", "update", "late", "--read=a", expected_exit_code=ExitCode.NOT_FOUND)
+    cluster.kill_daemons(cluster.daemons)
+    cluster.start_daemons(cluster.nodes)
     recover_from(cluster, new_copy)
     start_monitors(cluster)
     assert "late" in [key["name"] for key in cluster.query_json("access", "list")["keys"]]
@@ -96,12 +100,13 @@ def test_quarantines_with_the_last_copies_are_named_and_kept(cluster):
     wait_until((cluster.get_data_directory(node) / "cluster-map").exists, "the saved map")
 
     destroy_monitors(cluster)
-    refusal = recover_from(cluster, backup, expected_exit_code=1)
+    refusal = recover_from(cluster, backup, expected_exit_code=ExitCode.ERROR)
     assert f"the quarantine on node {node.id} ".encode() in refusal.stderr
     recover_from(cluster, backup, "--accept-data-loss")
     start_monitors(cluster)
     cluster.wait_for_status(lambda status: status["nodes"]["up"] == 4, "the nodes to be up")
-    assert cluster.run_cli("get", "default/key", "-", "--timeout=2s", expected_exit_code=5)
+    cluster.run_cli("get", "default/key", "-", "--timeout=2s",
+                    expected_exit_code=ExitCode.UNAVAILABLE)
     assert (cluster.get_data_directory(node) / "quarantine").exists()
 
 
@@ -119,3 +124,11 @@ def test_running_client_with_a_suspended_key_is_denied(cluster, reckon):
         for index in range(3):
             with pytest.raises(reckon.AccessDeniedError):
                 client.get("default", str(index))
+
+
+def test_command_fails_if_no_node_reports(cluster):
+    directory = cluster.directory / "other"
+    run_command(RECKON, "cluster", "init", "--dir", directory, "--monitor", cluster.spare_address)
+    run_command(RECKON, "monitor", "recover", "--config", directory / "monitor.toml", "--id=0",
+                "--dir", directory / "monitor-0", "--timeout=1s",
+                expected_exit_code=ExitCode.UNAVAILABLE)

@@ -9,13 +9,6 @@ namespace {
 // Bounds the time for which one request holds the loop of the node or of the leader.
 constexpr size_t kMaxSummaryCount = 512;
 
-RangeSet list_intact_ranges(const ReplicaSummary& replica) {
-  RangeSet ranges = replica.intact_claims;
-  ranges.add(replica.pending);
-  for (const StageSummary& stage : replica.stages) ranges.add(stage.tail);
-  return ranges;
-}
-
 // Returns whether a member has every entry of the writable activation. `replica` was summarized
 // after `record` was read.
 bool has_intact_log(const PgRecord& record, const ReplicaSummary& replica) {
@@ -25,7 +18,7 @@ bool has_intact_log(const PgRecord& record, const ReplicaSummary& replica) {
     if (!holder.ranges.is_empty()) end = std::max(end, holder.ranges.ranges.back().through);
   }
   return replica.has_whole_log(std::max(record.writable.id, replica.activation)) &&
-         list_intact_ranges(replica).get_missing({record.writable.start_after, end}).is_empty();
+         replica.list_intact_ranges().get_missing({record.writable.start_after, end}).is_empty();
 }
 
 // Reduces the holder on node `id` in each of `pgs` to what it confirms. Returns whether that is
@@ -53,7 +46,7 @@ Task<bool> verify_holder(const MonitorContext& context, const FailureDetector& d
       unverified_pgs.erase(replica.pg);
       RangeSet& ranges =
           std::ranges::find(record.holders, node.store_id, &Holder::store_id)->ranges;
-      const RangeSet intact_ranges = list_intact_ranges(replica);
+      const RangeSet intact_ranges = replica.list_intact_ranges();
       has_all_ranges &= intact_ranges.contains(ranges);
       ranges = ranges.get_intersection(intact_ranges);
     }

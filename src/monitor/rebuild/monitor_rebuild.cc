@@ -11,9 +11,13 @@ constexpr size_t kMaxListedPgCount = 10;
 constexpr const char* kRefusalMessage = "`reckon monitor recover` is running";
 
 // A rebuild keeps the numbers of its source's changes, and gives higher ones to later changes.
-uint64_t get_last_change_number(const Survivor& survivor) {
-  const std::deque<AdminChange>& entries = survivor.state.get_change_log().entries;
-  return entries.empty() ? 0 : entries.back().number;
+// Returns that of the last one below `end` that was not refused.
+uint64_t get_last_change_number(const Survivor& survivor, uint64_t end = UINT64_MAX) {
+  uint64_t number = 0;
+  for (const AdminChange& change : survivor.state.get_change_log().entries) {
+    if (!change.error && change.number < end) number = change.number;
+  }
+  return number;
 }
 
 Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
@@ -31,6 +35,15 @@ Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
   Survivor most_recent;
   for (auto& [rebuild_number, survivor] : survivors_by_rebuild) {
     if (get_last_change_number(survivor) < get_last_change_number(most_recent)) continue;
+    const uint64_t source_number =
+        get_last_change_number(survivor, rebuild_number * kEpochsPerRebuild);
+    if (source_number < get_last_change_number(most_recent) &&
+        survivor.state.get_change_log().entries.size() < ChangeLog::kMaxEntryCount) {
+      return make_error(ErrorCode::Unsafe,
+                        "the directories from before and after an earlier `reckon monitor recover` "
+                        "each have admin changes that the other lacks; pass only one kind, with an "
+                        "empty --dir if necessary");
+    }
     most_recent = std::move(survivor);
   }
   most_recent.promised_ballot = promise;

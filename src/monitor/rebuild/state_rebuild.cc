@@ -290,6 +290,14 @@ std::optional<Activation> find_lost_activation(const Survivor& survivor, const S
   return std::nullopt;
 }
 
+bool has_version_without_intact_copy(std::span<const ReportedReplica> replicas) {
+  RangeSet versions;
+  for (const ReportedReplica& replica : replicas) versions.add(replica.summary->corrupt_versions);
+  for (const ReportedReplica& replica : replicas)
+    versions.remove(replica.summary->list_intact_ranges());
+  return !versions.is_empty();
+}
+
 void summarize_changes(RebuildSummary& summary, const ClusterMap& old_map, const ClusterMap& map) {
   for (const PoolInfo& pool : map.get_pools()) {
     if (!old_map.find_pool(pool.id)) summary.added_pools.push_back(pool.name);
@@ -355,6 +363,9 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
       if (state.get_map()->get_feature_level() < kRelease03FeatureLevel &&
           discards_undecided_copies(replicas[pg], record)) {
         summary.undecided_pgs.push_back(pg);
+      }
+      if (!survey.get_lost_node_ids().empty() && has_version_without_intact_copy(replicas[pg])) {
+        is_complete = false;
       }
       record.version = epoch.value;
       state.set_pg_record(pg, std::move(record));

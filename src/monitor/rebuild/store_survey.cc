@@ -115,6 +115,11 @@ Result<void> StoreSurvey::check_complete() const {
                       "disk is gone for good",
                       format_node_ids(absent_ids));
   }
+  if (stores_.empty() && lost_node_ids_.empty()) {
+    return make_error(ErrorCode::Unavailable,
+                      "no storage node has reported; start every node with this monitor's address "
+                      "in its configuration");
+  }
   for (const auto& [id, store] : stores_) RECKON_RETURN_IF_ERROR(check_store(store.report));
   return check_single_history();
 }

@@ -318,6 +318,14 @@ TEST_F(Rebuild, RefusesToLoseAllMembersOfAPg) {
 }
 
 TEST_F(Rebuild, WaitsForANodeThatJoinedWhileTheOthersHadNoFreeBlock) {
+  // As after an upgrade from release 0.3.
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    DiskSnapshot files = node.get_disk().take_snapshot();
+    ASSERT_EQ(files.erase("cluster-map-spare"), 1);
+    node.restore_disk(files);
+    node.start();
+  }
+  cluster.run_for(10s);
   for (SimulatedNode& node : cluster.get_nodes()) node.get_disk().get_options().capacity_bytes = 0;
   SimulatedNode& added = cluster.add_node();
   cluster.run_for(3s);
@@ -366,6 +374,23 @@ TEST_F(Rebuild, RefusesAPgThatHasMovedToNodesThatNoMapLists) {
   ASSERT_TRUE(has_error_code(run_rebuild(), ErrorCode::Unsafe));
   start_nodes(added_nodes);
   EXPECT_EQ(read_value(destroy_and_rebuild(), "key"), "value");
+}
+
+TEST_F(Rebuild, RefusesToLoseTheLastIntactCopy) {
+  put_value(a, "key", "acknowledged");
+  for (int number = 0; number < 3; ++number) put_value(a, "other", "later");
+  destroy_majority();
+  crash_nodes({b, c});
+  for (const auto& [name, contents] : a.get_disk().take_snapshot()) {
+    const size_t offset = contents.find("acknowledged");
+    if (offset != std::string::npos) a.corrupt_disk(name, offset);
+  }
+  restart_running_nodes();
+  ASSERT_FALSE(a.get_store()->get_corrupt_keys().empty());
+  EXPECT_TRUE(
+      has_error_code(run_rebuild({.lost_node_ids = {b.get_id(), c.get_id()}}), ErrorCode::Unsafe));
+  start_nodes({b, c});
+  destroy_and_rebuild();
 }
 
 TEST_F(Rebuild, RefusesANodeOnItsFormerDisk) {

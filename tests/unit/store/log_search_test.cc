@@ -140,6 +140,21 @@ TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
   EXPECT_EQ(LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size(), 1);
 }
 
+TEST_F(LogSearchTest, ReportsASegmentWithoutRecordsAndGarbageAtTheEnd) {
+  const StoredObject object = put_object("key", 100);
+  stop_store();
+  const auto count_gaps = [&] {
+    return LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size();
+  };
+  EXPECT_EQ(count_gaps(), 0);
+  write_relocated_copy(object, 2);
+  ASSERT_TRUE(replace_file(get_file_system(), get_segment_name(1), ""));
+  EXPECT_EQ(count_gaps(), 1);
+  const std::string name = get_segment_name(2);
+  ASSERT_TRUE(replace_file(get_file_system(), name, disk.take_snapshot().at(name) + "garbage"));
+  EXPECT_EQ(count_gaps(), 2);
+}
+
 // Nothing orders the two records, and the copy may be of a pg that was dropped before the entry.
 TEST_F(LogSearchTest, RestoresNoRowIfARelocatedCopyContradictsTheLog) {
   const StoredObject object = put_object("key", 100);
