@@ -24,7 +24,7 @@ class TextSource final : public ByteSource {
 };
 
 HttpRequest make_signed_request(S3Call call, const Scheduler& scheduler) {
-  const MonotonicTime arrival_time = scheduler.get_time();
+  const MonotonicTime arrival_time = scheduler.get_time() - call.kernel_delay;
   std::string timestamp = format_iso_date(scheduler.get_wall_time()).substr(0, 19) + "Z";
   std::erase_if(timestamp, [](char character) { return character == '-' || character == ':'; });
   call.headers.insert({{"host", "s3"},

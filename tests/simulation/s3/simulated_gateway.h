@@ -25,6 +25,8 @@ struct S3Call {
     Duration body_duration{};
   };
   std::optional<Stream> stream;
+  // For which a call without `stream` has waited in the gateway's kernel.
+  Duration kernel_delay{};
 };
 
 struct S3Reply {

@@ -176,6 +176,16 @@ TEST_F(OverlappingWrites, PutDoesNotHideALaterPutFromAClosedUpload) {
   EXPECT_EQ(send_upload(make_upload("abandoned", {2, 150ms, 150ms})), "ServiceUnavailable");
 }
 
+TEST_F(OverlappingWrites, ClosedUploadDoesNotFollowALaterPutThatCountsAsOverwritten) {
+  const Future<S3Reply> later_reply = start_stalled_call(kPut);
+  S3Call call = earlier_put;
+  call.kernel_delay = 300ms;
+  expect_success(call);
+  send_call(make_upload("abandoned", {1, 150ms, 150ms}));
+  EXPECT_EQ(finish_stalled_call(later_reply), "");
+  EXPECT_NE(read_object(), "abandoned");
+}
+
 TEST_F(OverlappingWrites, PipelinedPutReplacesItsPredecessor) {
   S3Call call = earlier_put;
   call.headers["expect"] = "100-continue";
