@@ -175,6 +175,7 @@ void CallDispatcher::finish_blocking_call(std::shared_ptr<BlockingCall> call) {
   call.reset();
   lock.lock();
   if (--detached_call_count_ == 0) calls_finished_.notify_all();
+  if (has_ready_completion()) wake_background_thread();
 }
 
 void CallDispatcher::start_pending_call(Callback<ClientCore&> start) {
@@ -191,21 +192,23 @@ void CallDispatcher::finish_pending_call(Callback<> completion) {
   const Lock lock(mutex_);
   shared_state_->publish_updates(*loop_);
   --detached_call_count_;
-  completions_.push_back({std::move(completion)});
+  completions_.insert(
+      std::ranges::lower_bound(completions_, true, {}, &QueuedCompletion::is_refused),
+      {std::move(completion)});
   wake_background_thread();
 }
 
 void CallDispatcher::run_background_thread() {
   const auto should_leave_loop = [&] {
     const Lock lock(mutex_);
-    return !completions_.empty() || !needs_background_thread() || is_stopping_;
+    return has_ready_completion() || !needs_background_thread() || is_stopping_;
   };
   Lock lock(mutex_);
   while (!is_stopping_) {
-    if (!completions_.empty()) {
+    if (has_ready_completion()) {
       QueuedCompletion completion = std::move(completions_.front());
       completions_.pop_front();
-      if (!completions_.empty()) wake_background_thread();
+      if (has_ready_completion()) wake_background_thread();
       wake_successor();
       lock.unlock();
       // Destroying the completion may submit a call, so that precedes the decrement.

@@ -134,6 +134,10 @@ class CallDispatcher {
   bool needs_background_thread() const {
     return detached_call_count_ + stream_count_ > 0 || !waiting_calls_.empty();
   }
+  // Refused calls come last, because their repetitions would keep the loop from ending the others.
+  bool has_ready_completion() const {
+    return !completions_.empty() && (!completions_.front().is_refused || detached_call_count_ == 0);
+  }
   void wake_successor();
   void start_background_thread();
   // Returns false if all background threads are busy, and no further one can start.

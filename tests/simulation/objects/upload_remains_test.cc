@@ -23,6 +23,17 @@ class UploadRemainsTest : public ObjectClusterTest {
     ASSERT_TRUE(cluster.wait_for(router.mutate_key(kPool, {.object = std::move(object)}, 10s)));
   }
 
+  void write_marker_of_release_01() {
+    // Release 0.1 stored the four fields of a marker without a size.
+    const Bytes marker = encode(std::pair(std::pair(kLargeObjectFormatVersion, std::string(kKey)),
+                                          std::pair(WallTime(), ClusterTime::max())));
+    mutate_key({keys.make_marker_key(),
+                {.kind = ObjectKind::Manifest, .tag = std::string(kMultipartTag)},
+                {},
+                marker});
+    ASSERT_TRUE(cluster.wait_for(list_parts(router, upload, 10s)));
+  }
+
   std::vector<IndexedObject> list_rows(const std::string& prefix) {
     const KeyScanRequest request{pg.pool, {prefix, prefix}};
     return cluster.wait_for(get_primary().get_store()->scan_keys(request)).objects;
@@ -88,18 +99,23 @@ TEST_F(UploadRemainsTest, UploadWithAnIrreparableMarkerCanBeAborted) {
 
 TEST_F(UploadRemainsTest, HalfDoneCompletionOfRelease01ReplacesNoLaterWrite) {
   put_part();
-  // Release 0.1 stored the four fields of a marker without a size.
-  const Bytes marker = encode(std::pair(std::pair(kLargeObjectFormatVersion, std::string(kKey)),
-                                        std::pair(WallTime(), ClusterTime::max())));
-  mutate_key({keys.make_marker_key(),
-              {.kind = ObjectKind::Manifest, .tag = std::string(kMultipartTag)},
-              {},
-              marker});
-  ASSERT_TRUE(cluster.wait_for(list_parts(router, upload, 10s)));
+  write_marker_of_release_01();
   // Nothing shows whether the upload's manifest preceded this put.
   ASSERT_TRUE(put_data(kKey, "later"));
   EXPECT_EQ(complete_part(), "not_found");
   EXPECT_EQ(get_data(kKey), "later");
+}
+
+TEST_F(UploadRemainsTest, HalfDoneCompletionOfRelease01RestoresNoPurgedKey) {
+  put_part();
+  write_marker_of_release_01();
+  ASSERT_TRUE(put_data(kKey, "later"));
+  ASSERT_TRUE(remove_key(kKey));
+  Store& store = *get_primary().get_store();
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return store.find_object(pg, make_object_key(kKey)).sequence == 0; }, 1h));
+  cluster.run_for(10s);
+  expect_known_bug("CLIENT-13", [&] { EXPECT_EQ(complete_part(), "not_found"); });
 }
 
 TEST_F(UploadRemainsTest, ChunksOfAReplacedPartAreCollected) {
