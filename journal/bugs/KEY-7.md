@@ -12,6 +12,9 @@ reaches its quota, or 16 MiB if that is more. The sums no longer overflow.
 **Rejected.** Adding the overhead to the usage would fill a pool of small objects long before `pool list` shows its
 quota.
 
+**Regression.** Receipts counted too, so 217,739 aborted uploads kept an empty pool full. Those of up to 256 bytes
+no longer do.
+
 **Cost.** It needs feature level 4. The first start on a checkpoint of 0.3 reads the whole index to compute the
 count. A pool of objects smaller than their keys and headers is full before their sizes reach the quota.
 

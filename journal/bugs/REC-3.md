@@ -19,10 +19,17 @@ the confirmations that a collection needs. Dropping the stale replica gives up a
 **Elsewhere.** A full store also skipped the reconciliation of differing replicas; it now uses the same share of the
 reserve. `RangeSet::remove` rebuilt the whole set, which is quadratic with many placeholders.
 
-**Cost.** The data that a full store cannot keep is transferred twice. One field in the placeholder record and index
-row; 0.3 ignores it, and repairs such a placeholder as a corrupt object once a read or scrub finds it.
+**Regressions.** The model tester of this fix found two. After a downgrade, 0.3 repaired the placeholders until the
+disk had no free block; they now need feature level 4, and below it a full store only applies tombstones. `monitor
+recover` counted placeholders as copies; it now counts the intact claims. It also found that the repair of corrupt
+objects took the last block of a full store, as in 0.3. Without room, a repair now turns the record into a
+placeholder, which compaction frees.
 
-**Limits.** If the keys that a node lacks exceed its share of the reserve, large objects of those pgs are collected
-only after deletes of small objects, or a change of weights, have freed space.
+**Cost.** The data that a full store cannot keep is transferred twice. One field in the placeholder record and index
+row.
+
+**Still open.** If the keys that a full node lacks exceed its share of the reserve (110,000 did on a small test
+disk), it confirms no collection in those pgs. If only large objects fill it, it stays full until it gets more space
+or less weight. `FullMember.ConfirmsTheCollectionAfterMoreDeletionsThanItsReserveHolds` is the expected failure.
 
 **Test.** `FullMember.*`.

@@ -13,4 +13,8 @@ that may never return. It also changes the replicated state machine, so it would
 **Cost.** During an outage, each pg that moves and also has a substitute is copied twice. The absent node is
 released from those pgs, and copies what it missed when it returns.
 
+**Still open.** The model tester of this fix filled substitutes with these copies, which the 90% check of a drain
+does not count. A substitute now stops them at 80% of its capacity, and the drain then waits for the absent node.
+`SubstituteCopy.ForADrainDoesNotFillTheSubstitute` has that expected failure.
+
 **Test.** `SubstituteCopy.LetsADrainEnd`.

@@ -13,6 +13,10 @@ unreferenced ones. Collection needs the same confirmations as before.
 
 **Rejected.** A count kept by the collector is lost when the primary changes, which is exactly when a node returns.
 
+**Regression.** Without a limit on the exempt chunks, the model tester of this fix stored 174 MiB under a quota of
+16 MiB and stopped the other pools. Only twice the quota is exempt now, so a long outage can still fill a pool with
+a high turnover.
+
 **Cost.** A new message at feature level 4; below it the estimate remains. The leader's work each second grows with
 the pgs of the pools that have a quota.
 

@@ -11,6 +11,10 @@ log do not fit, the store frees the zeros at the end of its log, then the second
 **Failed attempt.** Freeing the end of the log before every repair let the checkpoint fit in `FullDiskRepairTest`,
 which then no longer reached the repair file. It is now freed only after a failed write.
 
+**Second cause.** The model tester of this fix saw the original case abort in 3 of 8 runs, in RocksDB's assertion
+that only a successfully opened database schedules a background purge. That option is now off, so the event loop may
+remove an obsolete index file itself.
+
 **Limits.** A program that takes each block at the moment it is freed can still make a start fail. Nothing is lost
 then.
 

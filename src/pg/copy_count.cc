@@ -43,7 +43,7 @@ size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, S
 }
 
 bool needs_substitute_copy(const ClusterMap& map, PgId pg, const PgRecord& record,
-                           const RangeSet& missing) {
+                           const RangeSet& missing, bool has_spare_space) {
   const ReplicaSet target_set = compute_target_set(map, pg);
   const std::vector<Member>& members = record.writable.members;
   // Each of the other members has the whole history, or is copying it.
@@ -56,7 +56,9 @@ bool needs_substitute_copy(const ClusterMap& map, PgId pg, const PgRecord& recor
   return other_copy_count < substitute_count ||
          std::ranges::any_of(
              record.holders,
-             [&](const Holder& holder) { return is_awaiting_release(map, record, holder); });
+             [&](const Holder& holder) {
+               return has_spare_space && is_awaiting_release(map, record, holder);
+             });
 }
 
 }  // namespace reckon

@@ -11,8 +11,9 @@ size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, S
                                 const RangeSet& ranges);
 
 // Returns whether a substitute must copy `missing` although two live holders have it: the return of
-// the absent nodes would not restore every copy, or a former member awaits its release.
+// the absent nodes would not restore every copy, or a former member awaits its release and the
+// substitute `has_spare_space`.
 bool needs_substitute_copy(const ClusterMap& map, PgId pg, const PgRecord& record,
-                           const RangeSet& missing);
+                           const RangeSet& missing, bool has_spare_space);
 
 }  // namespace reckon

@@ -12,6 +12,13 @@ constexpr size_t kRepairBatchSize = 1024;
 // The number of an object's chunks whose headers are tried for its name.
 constexpr size_t kMaxNameSourceCount = 8;
 
+// A repair leaves a full store the 1/16 of its size that compaction needs.
+bool has_room_for_repair(const Store& store, const ObjectInfo& info) {
+  const StoreUsage usage = store.get_usage();
+  const uint64_t required_bytes = usage.used_bytes / 16 + std::min(info.size_bytes, kMaxInlineSize);
+  return !usage.is_full || usage.capacity_bytes - usage.used_bytes >= required_bytes;
+}
+
 }  // namespace
 
 Task<DamagedObject> identify_object(PgContext& context, PgId pg, std::string key) {
@@ -83,6 +90,10 @@ Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {
   Pg* const pg = pgs_.find_pg(corrupt.pg);
   if (pg == nullptr || !pg->is_active()) co_return;
   const Sequence version = corrupt.info.sequence;
+  if (!has_room_for_repair(context_.store, corrupt.info) &&
+      context_.store.list_placeholders(corrupt.pg).contains(SequenceRange{version - 1, version})) {
+    co_return;
+  }
   const PgView view{corrupt.pg, pg->get_membership().get_replica().get_record()};
   Result<StoredObject> object = co_await read_through_holders(context_, view, corrupt.key, {});
   const std::pair key(corrupt.pg, corrupt.key);
@@ -94,6 +105,11 @@ Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {
   if (!object || object->info.sequence != version) co_return;
   co_await context_.prefetch_object(corrupt.pg, corrupt.key);
   if (context_.store.find_object(corrupt.pg, corrupt.key).sequence != version) co_return;
+  if (!has_room_for_repair(context_.store, corrupt.info)) {
+    // Compaction can then free the corrupt record, which makes room for a later attempt.
+    co_return context_.store.insert_placeholder(corrupt.pg, corrupt.key, corrupt.info,
+                                                PlaceholderCause::Corruption);
+  }
   RECKON_COUNT_EVENT("pg_object_repaired");
   spdlog::warn("pg {}: repaired corrupt version {} from another holder", corrupt.pg, version);
   context_.store.insert_copy(corrupt.pg, std::move(*object));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 #include "map/placement.h"
 #include "pg/copy_count.h"
 #include "pg/holder_client.h"
@@ -14,6 +15,8 @@ namespace {
 
 // Bounds the time for which one page holds the loops of both nodes.
 constexpr size_t kMaxPageScale = 4;
+// Above this disk use, a substitute makes no copy that only the release of a holder needs.
+constexpr uint64_t kMaxOptionalCopyPercent = 80;
 
 }  // namespace
 
@@ -35,12 +38,21 @@ bool Recovery::has_placeholders() const {
   return !node_.store.list_placeholders(context_.get_pg()).is_empty();
 }
 
+// Release 0.3 would repair the placeholders of a full store until its disk had no free block.
+bool Recovery::can_store_objects() const {
+  return node_.map->get_feature_level() >= kRelease04FeatureLevel ||
+         !node_.store.get_usage().is_full;
+}
+
 std::optional<Recovery::CopyPlan> Recovery::plan_copy() const {
   if (context_.has_whole_history() && !may_have_placeholders_) return std::nullopt;
   const StoreUsage usage = node_.store.get_usage();
   if (usage.is_out_of_space) return std::nullopt;
   if (!node_.reserve_budget.is_exhausted()) {
-    if (const std::optional<CopyPlan> plan = plan_claim()) return plan;
+    const std::optional<CopyPlan> plan = plan_claim();
+    // Otherwise store_page() has already found data in the newest page of the gap.
+    if (plan && (can_store_objects() || plan->gap.through <= next_replacement_sequence_))
+      return plan;
   }
   return usage.is_full ? plan_replacement() : plan_placeholder_fill();
 }
@@ -58,9 +70,12 @@ std::optional<Recovery::CopyPlan> Recovery::plan_claim() const {
   const size_t copy_count = count_fewest_copies(missing);
   const bool is_substitute = std::ranges::count(compute_target_set(*node_.map, context_.get_pg()),
                                                 node_.self.node_id) == 0;
+  const StoreUsage usage = node_.store.get_usage();
+  const bool has_spare_space =
+      usage.used_bytes < usage.capacity_bytes / 100 * kMaxOptionalCopyPercent;
   if (is_substitute && copy_count > 1 &&
-      !needs_substitute_copy(*node_.map, context_.get_pg(), context_.replica.get_record(),
-                             missing)) {
+      !needs_substitute_copy(*node_.map, context_.get_pg(), context_.replica.get_record(), missing,
+                             has_spare_space)) {
     return std::nullopt;
   }
   return CopyPlan{missing.ranges.back(), copy_count, false};
@@ -153,6 +168,11 @@ Task<Result<void>> Recovery::copy_idle_page(CopyPlan plan) {
 }
 
 Task<Result<void>> Recovery::copy_page(CopyPlan plan, uint32_t max_bytes) {
+  if (plan.mode == CopyMode::ClaimRange) {
+    // A page is stored whole, and its index rows can take several times its size.
+    const StoreUsage usage = node_.store.get_usage();
+    max_bytes = std::min<uint64_t>(max_bytes, (usage.capacity_bytes - usage.used_bytes) / 32);
+  }
   Result<FetchedPage> fetched = co_await fetch_page(context_, plan.gap, max_bytes);
   RECKON_CO_RETURN_IF_ERROR(fetched);
   co_await fetch_intact_copies(fetched->page);
@@ -219,6 +239,13 @@ Task<void> Recovery::store_page(CopyReply& page, CopyPlan plan) {
   node_.store.prefetch_copies(pg, page.objects, prefetch.get_callback());
   co_await prefetch;
 
+  if (!can_store_objects()) {
+    if (plan.mode == CopyMode::FillPlaceholders) co_return;
+    const auto has_content = [](const StoredObject& object) {
+      return object.info.kind == ObjectKind::Inline;
+    };
+    if (std::erase_if(page.objects, has_content) > 0) plan.mode = CopyMode::ReplaceObjects;
+  }
   if (plan.mode == CopyMode::ReplaceObjects) next_replacement_sequence_ = page.after;
   if (plan.mode == CopyMode::FillPlaceholders) next_fill_sequence_ = page.after;
   for (StoredObject& object : page.objects) {
@@ -245,7 +272,7 @@ void Recovery::store_version(StoredObject object) {
   const PgId pg = context_.get_pg();
   if (!node_.store.get_usage().is_full) return node_.store.insert_copy(pg, std::move(object));
   // A member reads its own copy of a manifest to confirm the collection of chunks.
-  const bool omits_data = object.info.kind == ObjectKind::Inline;
+  const bool omits_data = object.info.kind == ObjectKind::Inline && can_store_objects();
   const ObjectInfo local = node_.store.find_object(pg, object.key);
   if (local.sequence == 0 || object.info.kind == ObjectKind::Manifest) {
     node_.reserve_budget.charge_version(

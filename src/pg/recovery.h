@@ -12,8 +12,8 @@ namespace reckon {
 // corrupt on every holder is stored as a placeholder, so that copying continues below it.
 //
 // A full store copies too, because it needs the missed deletions to free space, and the whole
-// history to confirm the collection of chunks. It stores objects as placeholders, and copies their
-// data once it has space.
+// history to confirm the collection of chunks. At feature level 4, it stores objects as
+// placeholders, and copies their data once it has space.
 class Recovery {
  public:
   explicit Recovery(ActivationContext& context);
@@ -44,6 +44,8 @@ class Recovery {
   };
 
   bool has_placeholders() const;
+  // With their data, or as placeholders.
+  bool can_store_objects() const;
   std::optional<CopyPlan> plan_copy() const;
   std::optional<CopyPlan> plan_claim() const;
   std::optional<CopyPlan> plan_replacement() const;

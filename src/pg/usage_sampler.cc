@@ -56,15 +56,16 @@ SamplePgUsageRequest::Reply UsageSampler::sample_pgs() {
         has_recorded_history(active->replica.get_record(), active->activation.members.front())) {
       continue;
     }
-    PgContents contents = context_.store.get_contents(pg);
+    const PgContents contents = context_.store.get_contents(pg);
+    PgUsage usage{contents.usage.size_bytes + contents.upload_bytes, contents.overhead_bytes};
     if (track_collection_delay(*active) && contents.upload_bytes > 0) {
       delayed_upload_bytes[pg] = contents.upload_bytes;
       // Until the first measurement, the leader keeps the pg's last sample.
       if (!uncollected_bytes_.contains(pg)) continue;
-      contents.upload_bytes -= std::min(contents.upload_bytes, uncollected_bytes_.at(pg));
+      usage.uncollected_bytes = std::min(contents.upload_bytes, uncollected_bytes_.at(pg));
+      usage.size_bytes -= usage.uncollected_bytes;
     }
-    samples.emplace_back(
-        pg, PgUsage{contents.usage.size_bytes + contents.upload_bytes, contents.overhead_bytes});
+    samples.emplace_back(pg, usage);
   }
   if (measurement_task_.get_task_count() == 0) {
     measurement_task_.spawn(measure_uncollected_bytes(std::move(delayed_upload_bytes)));

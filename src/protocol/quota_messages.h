@@ -31,6 +31,8 @@ struct PgUsage {
   uint64_t size_bytes = 0;
   // See PgContents.
   uint64_t overhead_bytes = 0;
+  // Chunks whose collection is delayed. They are not in `size_bytes`.
+  uint64_t uncollected_bytes = 0;
 };
 
 // Replaces SampleUsageRequest at feature level 4. A pg is in the reply of its primary or, while

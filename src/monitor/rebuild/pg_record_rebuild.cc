@@ -126,7 +126,7 @@ class RecordBuilder {
   }
 
   RebuiltPgRecord take_result() {
-    const bool has_history = held_ranges_.contains(get_history());
+    const bool has_history = intact_ranges_.contains(get_history());
     return {std::move(record_), has_history && has_seal_state_};
   }
 
@@ -146,6 +146,7 @@ class RecordBuilder {
     RangeSet ranges = list_newly_committed(*replica.summary, holder);
     held_ranges_.add(ranges);
     ranges.add(replica.summary->intact_claims);
+    intact_ranges_.add(ranges);
     holder.ranges = truncate_holder_ranges(std::move(ranges));
     record_.holders.push_back(std::move(holder));
   }
@@ -217,6 +218,8 @@ class RecordBuilder {
   PgRecord record_;
   // What the stores will claim once they have applied `record_`.
   RangeSet held_ranges_;
+  // The part of that for which some store has more than a placeholder.
+  RangeSet intact_ranges_;
   bool has_seal_state_ = false;
   // A lower bound on the last committed entry of each earlier activation.
   ActivationEnds activation_ends_;

@@ -28,6 +28,9 @@ void count_upload_bytes(IndexedPg& pg, std::string_view key, const ObjectInfo& i
 
 uint64_t get_overhead_bytes(std::string_view key, const ObjectRow& row) {
   const KeySpace space = get_key_space(key);
+  // A user cannot delete a receipt, so one of the usual size must not keep a pool full.
+  constexpr uint64_t kMaxReceiptSize = 256;
+  if (space == KeySpace::Receipt && row.location.get_size() <= kMaxReceiptSize) return 0;
   const bool is_content = row.info.kind == ObjectKind::Inline &&
                           (space == KeySpace::Object || space == KeySpace::Chunk);
   return is_content ? row.location.header_size : row.location.get_size();

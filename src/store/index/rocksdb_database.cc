@@ -62,8 +62,8 @@ rocksdb::Options make_database_options(const RocksDbOptions& index_options) {
   options.max_file_opening_threads = 1;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  // Releasing an iterator on the loop must not delete files.
-  options.avoid_unnecessary_blocking_io = true;
+  // A background purge fails an assertion unless the handle was opened for writing successfully.
+  options.avoid_unnecessary_blocking_io = false;
   // Memtables are unused.
   options.write_buffer_size = kMiB;
   options.allow_fallocate = false;

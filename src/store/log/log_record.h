@@ -155,7 +155,7 @@ struct InsertPlaceholder {
   PgId pg;
   std::string key;
   ObjectInfo info;
-  // See PlaceholderCause::LackOfSpace. Release 0.3 ignores this, and repairs the object.
+  // See PlaceholderCause::LackOfSpace. Set only at feature level 4.
   bool lacks_space = false;
 };
 

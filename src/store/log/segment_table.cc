@@ -267,7 +267,7 @@ bool SegmentTable::is_oversized(SegmentNumber number) const {
 }
 
 uint64_t SegmentTable::get_available_disk_bytes() const {
-  return disk_capacity_bytes_ - std::min(disk_capacity_bytes_, count_allocated_bytes());
+  return disk_capacity_bytes_ - std::min(disk_capacity_bytes_, get_usage().used_bytes);
 }
 
 uint64_t SegmentTable::choose_segment_size() const {

@@ -129,8 +129,10 @@ bool Compactor::should_compact(const SegmentSurvey& survey, const SpaceBudget& b
     return false;
   }
   // Copies that do not fit would block the log, and with it the deletions that free space.
-  if (state_.segments.get_live_bytes(*survey.emptiest) >
-      state_.segments.get_available_disk_bytes()) {
+  const uint64_t live_bytes = state_.segments.get_live_bytes(*survey.emptiest);
+  // The copies from a damaged segment free nothing until its repair, which needs the log too.
+  const uint64_t repair_bytes = damaged_segments_.empty() ? 0 : get_used_bytes() / 32;
+  if (live_bytes + repair_bytes > state_.segments.get_available_disk_bytes()) {
     RECKON_COUNT_EVENT("store_compaction_lacked_space");
     request_check();
     return false;

@@ -1,6 +1,7 @@
 // A member that is full, or becomes full, while it lacks a part of the history.
 
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -127,6 +128,35 @@ TEST_F(FullMember, ConfirmsTheCollectionOfChunks) {
   put_objects("new", 150, value);
   start_member();
   expect_recovery();
+}
+
+TEST_F(FullMember, ConfirmsTheCollectionAfterMoreDeletionsThanItsReserveHolds) {
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_TRUE(
+      cluster.wait_for(cluster.get_history().put_object(client, {"large"}, 150 * kValueSize)));
+  fill_member();
+  stop_member();
+  put_objects(std::string(500, 'k'), 500, "value");
+  delete_objects(std::string(500, 'k'), 500);
+  start_member();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  cluster.run_for(1min);
+  expect_known_bug("REC-3", [&] { EXPECT_FALSE(is_member_full()); });
+}
+
+TEST_F(FullMember, RepairsMoreCorruptObjectsThanItsReserveHolds) {
+  const int object_count = fill_member();
+  for (const auto& [name, contents] : c.get_disk().take_snapshot()) {
+    for (size_t offset = 0; (offset = contents.find(value, offset)) != std::string::npos;
+         offset += 2 * kValueSize) {
+      c.corrupt_disk(name, offset);
+    }
+  }
+  c.get_store()->start_scrub();
+  cluster.run_for(30s);
+  ASSERT_FALSE(c.get_store()->get_usage().is_out_of_space);
+  delete_objects("old", object_count / 2);
+  wait_until([&] { return c.get_store()->get_statistics().corrupt_object_count == 0; });
 }
 
 }  // namespace

@@ -61,13 +61,32 @@ TEST_F(DegradedQuota, PoolAboveItsQuotaStaysFull) {
 }
 
 TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsDoNotCount) {
-  set_pool_quota(cluster, 20 * kQuotaChunkSize);
+  set_pool_quota(cluster, 40 * kQuotaChunkSize);
   SimulatedNode& primary = crash_node(/*is_member=*/true);
   for (int count = 0; count < 60; ++count) {
     ASSERT_TRUE(put_object("large", 2 * kQuotaChunkSize)) << count;
     if (count == 30) primary.start();
     cluster.run_for(1s);
   }
+}
+
+TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsAreLimited) {
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  crash_node(/*is_member=*/true);
+  for (int count = 0; put_object("large", 2 * kQuotaChunkSize); ++count) {
+    ASSERT_LT(count, 20);
+    cluster.run_for(1s);
+  }
+}
+
+TEST_F(DegradedQuota, ReceiptsAreNoOverhead) {
+  const PgId pg = cluster.locate_key("large");
+  const Store& store = *cluster.get_node(cluster.get_replica_set(pg).front()).get_store();
+  const uint64_t initial_bytes = store.get_contents(pg).overhead_bytes;
+  RequestRouter& router = client.get_core().get_router();
+  const auto upload = cluster.wait_for(create_upload(router, {"default", "large"}, {}));
+  ASSERT_TRUE(cluster.wait_for(abort_upload(router, upload.value(), 10s)));
+  EXPECT_EQ(store.get_contents(pg).overhead_bytes, initial_bytes);
 }
 
 TEST_F(DegradedQuota, OpenUploadCounts) {

@@ -1,12 +1,17 @@
 // When a substitute copies the history, while a member of the target set stays down and in.
 
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
 
 class SubstituteCopy : public Scenario {
  protected:
+  SubstituteCopy()
+      : Scenario([](ClusterOptions& options) { options.node.pg.idle_copy_page_bytes = 8 * kKiB; }) {
+  }
+
   void SetUp() override {
     put_value(a, "old", "value");
     c.crash();
@@ -41,6 +46,22 @@ TEST_F(SubstituteCopy, LetsADrainEnd) {
   change_nodes(NodeAction::Drain, {b});
   wait_until([&] { return get_record().find_holder(b.get_store()->get_store_id()) == nullptr; });
   for (const SimulatedNode& node : Nodes{a, d, e}) EXPECT_GT(get_stored_version(node, "old"), 0);
+}
+
+TEST_F(SubstituteCopy, ForADrainDoesNotFillTheSubstitute) {
+  for (int index = 0; index < 200; ++index) {
+    put_value(a, std::to_string(index), std::string(16 * kKiB, 'x'));
+  }
+  e.crash();
+  e.get_disk().get_options().capacity_bytes = 2 * kMiB;
+  e.start();
+  cluster.run_for(5s);
+  change_nodes(NodeAction::Drain, {b});
+  cluster.run_for(30s);
+  put_value(a, "key", "value");
+  expect_known_bug("REC-5", [&] {
+    EXPECT_EQ(get_record().find_holder(b.get_store()->get_store_id()), nullptr);
+  });
 }
 
 }  // namespace

@@ -166,7 +166,7 @@ TEST_F(WrongIndexCollection, OutdatedMarkerAbortsNoUpload) {
   const MultipartUpload upload = start_upload();
   StoredObject old_marker = read_marker();
   UploadMarker expired = decode_stored<UploadMarker>(old_marker.data).value();
-  expired.expiry_time = {};
+  expired.lifetime = 1s;
   old_marker.data = encode_stored(expired);
   expect_intact_upload(upload, old_marker);
 }

@@ -34,6 +34,13 @@ TEST(PgRecordRebuild, PgWithoutAnActivationGetsTheDefaultRecord) {
   EXPECT_TRUE(is_complete);
 }
 
+TEST(PgRecordRebuild, PlaceholdersAreNoCopies) {
+  ReplicaSummary full_member = make_replica(2, {0, 9}, 9);
+  full_member.intact_claims.remove(SequenceRange{4, 6});
+  EXPECT_FALSE(rebuild_from({full_member}).is_complete);
+  EXPECT_TRUE(rebuild_from({full_member, make_replica(1, {4, 7}, 7)}).is_complete);
+}
+
 TEST(PgRecordRebuild, IgnoresALongerStageOfASupersededPredecessor) {
   const auto [record, is_complete] = rebuild_from(
       {make_replica(2, {0, 5}, 6), make_replica(1, {0, 5}, 5, {{make_id(3), make_id(1), {5, 9}}})});
