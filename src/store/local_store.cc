@@ -54,7 +54,7 @@ class LocalStore final : public Store {
     statistics.scrub_age = scrubber_.get_scrub_age();
     statistics.is_scrubbing = scrubber_.is_running();
     statistics.corrupt_object_count =
-        std::max<uint64_t>(get_corrupt_keys().size(), scrubber_.has_unlisted_corruption());
+        get_corrupt_keys().size() + (scrubber_.has_unlisted_corruption() ? 1 : 0);
     return statistics;
   }
 

@@ -104,7 +104,7 @@ struct StoreStatistics {
   Duration scrub_age{};
   uint64_t completed_scrub_count = 0;
   bool is_scrubbing = false;
-  // Current versions that are known to be corrupt. At least 1 while a scrub has yet to find some
+  // Current versions that are known to be corrupt, plus 1 while a scrub has yet to find some
   // that get_corrupt_keys() lacks.
   uint64_t corrupt_object_count = 0;
 };

@@ -102,7 +102,7 @@ def wait_for_log_text(cluster, text):
 def wait_for_index_rebuild(cluster):
     def scrub_and_poll():
         cluster.run_cli("scrub", "start", "--timeout=1s", expected_exit_code=None)
-        return "rebuilt the index" in cluster.get_log_path(cluster.nodes[0]).read_text()
+        return "rebuilt index in memory" in cluster.get_log_path(cluster.nodes[0]).read_text()
 
     wait_until(scrub_and_poll, "the rebuild of the index")
 
@@ -116,7 +116,7 @@ def wait_for_puts(cluster):
 
 def test_index_is_rebuilt_without_room_for_the_damage_marker(start_on_small_disk):
     cluster, client, directory = start_on_small_disk("xfs", 300, checkpoint_interval="1MiB")
-    put_long_keys(client, 1500)
+    put_long_keys(client, 5000)  # More than fits in the blocks that XFS frees late.
     wait_until(lambda: cluster.read_metric(cluster.nodes[0], "store_checkpoints"), "a checkpoint")
     with stop_node(cluster):
         corrupt_index(directory)

@@ -64,15 +64,19 @@ Task<bool> Compactor::reclaim_space() {
     co_await merge_index();
     co_return true;
   }
-  if (survey.garbage_bytes + survey.unused_bytes <= budget.min_garbage_bytes) {
+  // Compaction itself stops at `min_garbage_bytes`, which must not admit a burst of overwrites.
+  if (survey.garbage_bytes + survey.unused_bytes <= budget.min_garbage_bytes / 2) {
     admission_bytes_.reset();
   }
 
   const bool is_compaction_due = should_compact(survey, budget);
+  // The checkpoint that removes segments first adds its own file.
+  const uint64_t checkpoint_bytes = state_.index->get_size().buffered_bytes;
   const bool needs_removal =
-      is_compaction_due ? get_used_bytes() + state_.segments.get_live_bytes(*survey.emptiest) >
-                              budget.removal_wait_bytes
-                        : get_used_bytes() > budget.throttle_bytes;
+      is_compaction_due
+          ? get_used_bytes() + checkpoint_bytes + state_.segments.get_live_bytes(*survey.emptiest) >
+                budget.removal_wait_bytes
+          : get_used_bytes() > budget.throttle_bytes;
   if (needs_removal && survey.unused_bytes > 0) {
     co_await wait_for_removal();
     co_return true;
