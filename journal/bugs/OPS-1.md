@@ -12,7 +12,7 @@ restarted. `ok-to-stop` uses the same survey. `--accept-data-loss` lets an opera
 
 **Failed attempt.** The first version discarded a holder with any defect. Simulator seed 1639 showed a former member
 that lacked two entries which another node had, so `node lost` was refused for good. Holders now keep their intact
-ranges.
+ranges. A tester then found that one listed corrupt key hid a store's unlisted ones.
 
 **Also checked.** A quarantine is removed only after a new member has copied, and so verified, the data.
 

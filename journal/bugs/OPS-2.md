@@ -12,10 +12,13 @@ repeated each second. A pg is incomplete if no store has the survivor's activati
 **Not chosen.** Keeping released pgs until the map is saved would block the drain of a full disk, and would only make
 the rebuild serve older data.
 
-**Cost.** A file of at least 8 KiB on each node.
+**Failed attempt.** A tester of the first fix lost the data again after an upgrade from 0.3, which leaves no spare file,
+with a pool that the backup lacked. The file is now also created at start-up, and the command refuses any pg that no
+store reports.
 
-**Limit.** Release 0.1 saved no maps. If both a pool and all its holders are newer than the backup, and those nodes
-start late, nothing shows that they exist. The same holds if the map more than doubles while every older node has no
-free block until the rebuild.
+**Cost.** A file of at least 8 KiB on each node. A pool that has never served needs `--accept-data-loss`.
 
-**Tests.** `Rebuild.WaitsForANodeThatJoined...` and `RefusesAPgThatHasMoved...`.
+**Limit.** If no saved map lists a new node, as after 0.1, and the former holders of all its pgs still have older
+replicas, nothing shows that it exists.
+
+**Tests.** `Rebuild.WaitsForANodeThatJoined...` and `RefusesAPgThat...`.

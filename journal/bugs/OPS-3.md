@@ -7,6 +7,8 @@
   blocked.
 - A rebuilt record has no holder for a quarantined store, which its node took for redundancy. After a rebuild, a
   quarantine stays until every pg of the cluster has all its copies.
+- `--lost` gave up the last intact copy of an object that another node had found corrupt, as a tester of these fixes
+  showed. Such a pg is now incomplete.
 - Store ids were compared only for empty stores. They now always are, except beside a quarantine, which `node restore`
   leaves.
 - Release 0.2 did not record where an activation ended, so a rebuild cannot tell whether a former member's pending

@@ -6,7 +6,8 @@
   otherwise `--node-config` decides. That also covers a node that was stopped during a rotation. A node that a newer map
   lacks returns as drained.
 - A rebuilt directory always had the highest Paxos position, so a repetition ignored `--survivor`. Between rebuilds, the
-  number of the last admin change now decides.
+  number of the last admin change that was not refused now decides, and the command refuses if each side has a change
+  that the other lacks. It also no longer succeeds without any node.
 - The map came from the entries that the survivor knew to be committed. The later ones now supply protection, quotas,
   weights, maintenance, the feature level and new pools.
 

@@ -9,7 +9,7 @@
 - A repeated `restore` finished the interrupted exchange, and then reversed it. It stops after finishing.
 - Run as root, it created files that the daemon could not open. It requires the quarantine's owner.
 
-**Cost.** A gap gives exit code 1 even if another log has all its records. Damage to the very end of a log is not
-detectable.
+**Cost.** A gap gives exit code 1 even if another log has all its records. Zeros at the very end of a log, and a deleted
+segment, are not detectable. A tester found that the first fix also missed a zeroed segment and garbage at the end.
 
 **Tests.** `LogSearchTest.ReportsACorruptHeader...` and four in `test_operator_reports.py`.

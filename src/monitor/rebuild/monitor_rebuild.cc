@@ -82,6 +82,12 @@ Result<void> check_no_data_loss(const RebuildSummary& summary) {
                       "writes unavailable for good",
                       describe_pgs(summary.incomplete_pgs));
   }
+  if (!summary.unreported_pgs.empty()) {
+    return make_error(ErrorCode::Unsafe,
+                      "no node has reported {}; start the nodes that were added recently, or pass "
+                      "--accept-data-loss if these pgs have never served, to start them empty",
+                      describe_pgs(summary.unreported_pgs));
+  }
   if (summary.undecided_pgs.empty()) return {};
   return make_error(ErrorCode::Unsafe,
                     "a node that failed under release 0.2 would discard its copy of the last "

@@ -19,7 +19,7 @@ struct RebuildOptions {
   // Keys that the operator presents as valid, and that the survivors may predate. All others are
   // suspended, except the monitor's key and one with which all storage nodes report.
   std::vector<AccessKey> restored_keys;
-  // Continues although the summary has `incomplete_pgs`, `undecided_pgs` or `quarantine_node_ids`.
+  // Continues although the summary names pgs or quarantines that may lose data.
   bool accepts_data_loss = false;
   // Stops before it changes anything.
   bool is_dry_run = false;
@@ -46,6 +46,8 @@ struct RebuildSummary {
   std::vector<PoolInfo> inferred_pools;
   // Part of their history is on no store that has reported.
   std::vector<PgId> incomplete_pgs;
+  // No store has reported these. They were never active, or are on nodes that no map lists.
+  std::vector<PgId> unreported_pgs;
   // See discards_undecided_copies().
   std::vector<PgId> undecided_pgs;
   // The nodes whose quarantines may have the last copy of some write.

@@ -279,7 +279,7 @@ std::optional<Activation> find_lost_activation(const Survivor& survivor, const S
     return record->writable;
   }
   const ClusterMap& map = *survey.get_newest_map();
-  const Activation activation{{map.get_epoch(), 1}, get_members(map, compute_target_set(map, pg))};
+  Activation activation{{map.get_epoch(), 1}, get_members(map, compute_target_set(map, pg))};
   if (!rebuilt.members.empty() || activation.members.empty()) return std::nullopt;
   const bool is_lost = std::ranges::none_of(activation.members, [&](const Member& member) {
     const auto store = survey.get_stores().find(member.node_id);
@@ -366,6 +366,10 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
       }
       if (!survey.get_lost_node_ids().empty() && has_version_without_intact_copy(replicas[pg])) {
         is_complete = false;
+      }
+      if (record.holders.empty() && pool.phase != PoolPhase::Fencing &&
+          survey.get_newest_map()->find_pool(pool.id)) {
+        summary.unreported_pgs.push_back(pg);
       }
       record.version = epoch.value;
       state.set_pg_record(pg, std::move(record));

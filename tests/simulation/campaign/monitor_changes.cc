@@ -67,7 +67,16 @@ Task<void> run_rebuild(FaultContext& context, SimulatedMonitor& survivor) {
     const Result<RebuildSummary> summary = co_await start_rebuild(survivor, options);
     co_await context.sleep_for(1ms);
     survivor.crash(context.draw_crash_mode());
-    if (summary) co_return context.history.record_lost_epochs(summary->newest_epoch);
+    if (summary) {
+      RECKON_ASSERT(summary->incomplete_pgs.empty() && summary->undecided_pgs.empty(),
+                    "P1: the rebuild gave up data");
+      co_return context.history.record_lost_epochs(summary->newest_epoch);
+    }
+    // A pool was created just before the outage. The history shows whether it had any write.
+    if (summary.error().message.starts_with("no node has reported")) {
+      options.accepts_data_loss = true;
+      continue;
+    }
     auto& nodes = context.cluster.get_nodes();
     const auto emptied = std::ranges::find_if(nodes, [&](const SimulatedNode& node) {
       return summary.error().message.starts_with(

@@ -376,6 +376,20 @@ TEST_F(Rebuild, RefusesAPgThatHasMovedToNodesThatNoMapLists) {
   EXPECT_EQ(read_value(destroy_and_rebuild(), "key"), "value");
 }
 
+TEST_F(Rebuild, RefusesAPgThatNoStoreReports) {
+  // No pg can be activated, so the stores look as if its holders were unknown.
+  const CreatePoolRequest request{.name = "new", .pg_count = 1, .replica_count = 5};
+  crash_nodes({e, f});
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.wait_for(cluster.call_admin(request, 30s)));
+  cluster.run_for(1s);
+  destroy_majority();
+  start_nodes({e, f});
+  restart_running_nodes();
+  EXPECT_TRUE(has_error_code(run_rebuild(), ErrorCode::Unsafe));
+  EXPECT_EQ(run_rebuild({.accepts_data_loss = true}).value().unreported_pgs.size(), 1);
+}
+
 TEST_F(Rebuild, RefusesToLoseTheLastIntactCopy) {
   put_value(a, "key", "acknowledged");
   for (int number = 0; number < 3; ++number) put_value(a, "other", "later");
