@@ -37,7 +37,19 @@ struct ClientContext {
   }
   // Without it, a late reply shows congestion rather than a fault.
   bool has_spare_capacity(MonotonicTime time) const {
-    return data_window.has_low_queue_delay(RequestKind::Read, time);
+    if (node_health.has_transient_loss(time)) return false;
+    return data_window.has_low_queue_delay(RequestKind::Read, time) || has_broken_link(time);
+  }
+  // Returns whether a relay has recently reached an unreachable node without a queue delay, which
+  // congestion cannot explain.
+  bool has_broken_link(MonotonicTime time) const {
+    return time < broken_link_expiry_time && !node_health.has_transient_loss(time);
+  }
+  // Records the answer of a node, through a relay, to a transmission at `send_time`.
+  void record_relayed_answer(MonotonicTime send_time, MonotonicTime time) {
+    if (time - send_time > options.read_target_delay / 2) return;
+    broken_link_expiry_time = time + RelayTable::kMonitorDelay;
+    if (has_broken_link(time)) data_window.restore_initial_limits();
   }
   // Records any answer, direct or not, to a transmission at `send_time`. Returns whether it shows
   // spare capacity.
@@ -87,6 +99,7 @@ struct ClientContext {
   // A moving mean of the time between two reads.
   Duration read_interval{};
   MonotonicTime last_read_time = scheduler.get_time();
+  MonotonicTime broken_link_expiry_time = MonotonicTime::min();
   ClientCounters counters;
   // Setting this makes every deadline expire.
   bool is_closed = false;

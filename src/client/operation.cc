@@ -95,7 +95,12 @@ bool Operation::handle_reply(uint32_t number, const ReplyHeader& header, size_t 
 
 void Operation::record_reply(const Attempt& attempt, const ReplyHeader& header,
                              MonotonicTime time) {
-  if (!attempt.relay) get_context().node_health.record_reply(attempt.node, time);
+  if (attempt.relay) {
+    get_context().record_relayed_answer(attempt.send_time, time);
+  } else {
+    get_context().node_health.record_delivery(attempt.node, attempt.send_time, time);
+    get_context().node_health.record_reply(attempt.node, time);
+  }
   if (attempt.is_datagram) {
     --unanswered_datagram_count_;
   } else if (!attempt.relay && channel_ == Channel::Data) {
@@ -150,7 +155,7 @@ void Operation::handle_call_error(uint32_t number, const Error& error) {
   const Attempt attempt = finish_attempt(number);
   if (!self_) return;
   if (attempt.relay) {
-    get_context().relays.remove_relay(attempt.node);
+    get_context().relays.remove_relay(attempt.node, *attempt.relay);
   } else if (attempt.is_datagram && error.code != ErrorCode::Timeout) {
     if (time - attempt.send_time <= datagram::DatagramClient::kMaxRefusalDelay)
       require_connection();

@@ -140,10 +140,14 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   Duration get_silence_duration(NodeId node, MonotonicTime time) const;
   // Returns whether a broken link explains the silence of `node` better than a queue does.
   bool may_be_broken_link(NodeId node, MonotonicTime time) const;
+  // Returns whether a queue at `node` may explain its late replies.
+  bool may_have_queue(NodeId node, MonotonicTime time) const;
+  // Returns whether the attempts to all targets together have taken the send timeout.
+  bool is_past_send_timeout(MonotonicTime time) const;
   void release_overdue_permit(MonotonicTime time);
   void take_next_path();
   std::optional<NodeId> find_timed_out_target(const ReplicaSet& targets, MonotonicTime time);
-  // Returns whether it has sent anything.
+  // Asks for a newer map, and for a path to one of `targets`. Returns whether it has sent anything.
   bool ask_another_server(const ReplicaSet& targets, MonotonicTime time);
   void ping_target(const Destination& relay, NodeId target);
   void handle_ping_reply(const Destination& relay, NodeId target, MonotonicTime send_time,
@@ -186,6 +190,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   AttemptWindow::Permit permit_;
   // Of the attempt that holds `permit_`.
   MonotonicTime first_attempt_time_;
+  // Of the first attempt to any target. The end of an outage resets it.
+  std::optional<MonotonicTime> first_send_time_;
   bool has_reported_silence_ = false;
   AttemptBudget::Waiter budget_waiter_;
 

@@ -10,6 +10,9 @@ namespace {
 constexpr int kCallTimeoutFactor = 5;
 // A client that reads from each node less often than this mostly finds its connections closed.
 constexpr Duration kMinSparseReadInterval = 1s;
+// Bounds the reply timeout of a client with a broken link, whose latency estimates include the
+// effects of the fault. No connection shows as stalled before TCP's minimum timeout of 200 ms.
+constexpr Duration kBrokenLinkTimeout = 250ms;
 
 // Returns whether datagrams were lost twice while later requests had timely answers. Congestion or
 // the end of a cut-off causes no such loss, and must not make all clients open connections.
@@ -22,6 +25,10 @@ bool is_repeated_isolated_loss(const Attempt* attempt, const NodeHealth& health)
 // attempts in a row.
 Duration get_expected_silence(const NodeHealth& health, NodeId node) {
   return 4 * health.get_timeout_extension(node);
+}
+
+bool is_peering_error(const std::optional<Error>& error) {
+  return error && (error->code == ErrorCode::Unavailable || error->code == ErrorCode::Sealed);
 }
 
 bool is_pending_datagram(const Attempt& attempt) {
@@ -56,7 +63,9 @@ bool Operation::try_start_first_attempt(MonotonicTime time) {
 // backlog.
 bool Operation::try_restart_after_outage(MonotonicTime time) {
   const NodeHealth& health = get_context().node_health;
-  return attempts_.discard_datagrams(health.get_outage_end_time()) && try_start_first_attempt(time);
+  if (!attempts_.discard_datagrams(health.get_outage_end_time())) return false;
+  first_send_time_.reset();
+  return try_start_first_attempt(time);
 }
 
 bool Operation::has_failed_alone(NodeId node, MonotonicTime time) const {
@@ -161,6 +170,7 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
                                       silence_duration >= AttemptBudget::kFloorInterval
                                 : transport.is_stalled(attempt->connection);
     health.mark_silent(node, is_stalled && may_be_broken_link(node, time), time);
+    if (is_stalled) health.mark_packet_lost(node);
   }
   return true;
 }
@@ -173,9 +183,26 @@ Duration Operation::get_silence_duration(NodeId node, MonotonicTime time) const 
 // A connection or a relay would add to a queue.
 bool Operation::may_be_broken_link(NodeId node, MonotonicTime time) const {
   const ClientContext& context = get_context();
-  return (context.has_spare_capacity(time) && !context.node_health.is_slow(node)) ||
-         get_silence_duration(node, time) >=
-             context.options.send_timeout + get_expected_silence(context.node_health, node);
+  if (context.has_spare_capacity(time) && !may_have_queue(node, time)) return true;
+  // P9 has no time for a whole send timeout at each successive primary.
+  const Duration timeout = is_past_send_timeout(time) ? std::min(context.options.send_timeout,
+                                                                 AttemptBudget::kFloorInterval)
+                                                      : context.options.send_timeout;
+  return get_silence_duration(node, time) >=
+         timeout + get_expected_silence(context.node_health, node);
+}
+
+// Heartbeats are late during a partition too, so the monitors then list nodes with a short link
+// delay as slow.
+bool Operation::may_have_queue(NodeId node, MonotonicTime time) const {
+  const NodeHealth& health = get_context().node_health;
+  if (health.get_timeout_extension(node) > kBrokenLinkTimeout) return true;
+  return health.is_slow(node) && !get_context().has_broken_link(time) &&
+         !is_past_send_timeout(time);
+}
+
+bool Operation::is_past_send_timeout(MonotonicTime time) const {
+  return time - first_send_time_.value_or(time) >= get_context().options.send_timeout;
 }
 
 // While nothing is answered, the attempts stay in the window and hold back the other operations.
@@ -212,9 +239,12 @@ void Operation::take_next_path() {
   const bool needs_every_turn =
       is_cut_off && attempts_.get_total_count() > 0 &&
       (context.relays.get_last_poll_reply_time() < attempts_.get_attempts().back().send_time);
+  // A relay may lead to a node in a minority, which refuses requests but never has a newer map.
+  const bool was_unavailable = is_peering_error(last_error_);
   const bool asks_first =
-      needs_server && !is_relayed && (!target || needs_every_turn || !has_asked_last_);
-  has_asked_last_ = asks_first && ask_another_server(targets, time);
+      needs_server && (is_relayed ? was_unavailable && !has_asked_last_
+                                  : !target || needs_every_turn || !has_asked_last_);
+  has_asked_last_ = asks_first && ask_another_server(is_relayed ? ReplicaSet() : targets, time);
   // Where relays are needed, repeated datagrams would use up the credit that their pings need.
   const bool awaits_relay = !pinged_relays_.empty() && context.relays.has_relays() && target &&
                             attempts_.find_attempt(*target, get_map(), is_pending_datagram);
@@ -225,12 +255,19 @@ void Operation::take_next_path() {
   if (!has_asked_last_ || shares_turn || (context.budget.has_credit(time) && !awaits_relay)) {
     if (!target) target = find_timed_out_target(targets, time);
     if (target) return send_attempt(*target, /*is_first=*/false, time);
-  } else if (target && last_error_ && last_error_->code == ErrorCode::Unavailable &&
-             !context.node_health.is_silent(*target)) {
+  } else if (target && was_unavailable && !context.node_health.is_silent(*target)) {
     // handle_failure() has already backed off, so the retry waits only for the budget.
     return start_timer(0s, time);
   }
-  start_timer(std::max(schedule_.get_next_delay(), context.options.min_poll_interval), time);
+  const Duration delay = std::max(schedule_.get_next_delay(), context.options.min_poll_interval);
+  // While some server answers, the candidates for a relay are tried without the full back-off.
+  const bool is_searching =
+      context.has_spare_capacity(time) &&
+      context.relays.get_last_poll_reply_time() > time - AttemptWindow::kMaxTimeout &&
+      std::ranges::any_of(targets, [&](NodeId node) {
+        return context.node_health.is_unreachable(node) && !context.relays.find_relay(node);
+      });
+  start_timer(is_searching ? std::min(delay, kBrokenLinkTimeout) : delay, time);
 }
 
 // An open connection loses no request. A repetition helps only if the node has dropped it, or shows
@@ -254,10 +291,14 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
   ClientContext& context = get_context();
   ReplicaSet unreachable_targets;
   std::ranges::copy_if(targets, std::back_inserter(unreachable_targets), [&](NodeId node) {
+    // The relay has delivered a refusal, so a ping would only use up the credit for the poll.
+    if (is_peering_error(last_error_) && context.relays.find_relay(node) &&
+        get_silence_duration(node, time) < AttemptBudget::kFloorInterval) {
+      return false;
+    }
     return context.node_health.is_unreachable(node) &&
            get_silence_duration(node, time) >= get_expected_silence(context.node_health, node) &&
-           (!context.node_health.is_slow(node) ||
-            last_ping_time_ <= time - AttemptWindow::kMaxTimeout);
+           (!may_have_queue(node, time) || last_ping_time_ <= time - AttemptWindow::kMaxTimeout);
   });
   std::optional<NodeId> target;
   if (!unreachable_targets.empty()) {
@@ -332,6 +373,10 @@ void Operation::handle_ping_reply(const Destination& relay, NodeId target, Monot
       context.messenger.get_transport().is_connected(relay, Channel::Data)) {
     context.node_health.record_reply(*relay_node, time);
     context.relays.record_ping_reply(relay, target, /*has_reached_target=*/false, time);
+    if (self_ && is_past_send_timeout(time) && time - send_time >= kBrokenLinkTimeout &&
+        pinged_relays_.empty()) {
+      ping_target(relay, target);
+    }
   }
   if (!reply && reply.error().code != ErrorCode::Unavailable) {
     context.relays.record_ping_failure(relay);
@@ -442,8 +487,10 @@ Duration Operation::get_reply_timeout(bool opens_connection, MonotonicTime time)
   const bool may_be_large = kind_ == RequestKind::Read || channel_ == Channel::Bulk;
   const bool is_congested = !get_context().has_spare_capacity(time) ||
                             (may_be_large && get_context().budget.is_overdrawn());
-  return is_congested ? AttemptWindow::kMaxTimeout
-                      : get_window().get_timeout(kind_, opens_connection);
+  if (is_congested) return AttemptWindow::kMaxTimeout;
+  const Duration timeout = get_window().get_timeout(kind_, opens_connection);
+  const bool is_bounded = channel_ == Channel::Data && get_context().has_broken_link(time);
+  return is_bounded ? std::min(timeout, kBrokenLinkTimeout) : timeout;
 }
 
 // The other nodes' replies refill the budget, so it does not protect the members of one hot key.
@@ -453,7 +500,7 @@ Duration Operation::get_remaining_queue_time(MonotonicTime time) const {
   if (!attempts_.has_pending_attempt(targets, get_map())) return 0s;
   Duration extension = Duration::max();
   for (const NodeId node : targets) {
-    if (!health.is_slow(node)) return 0s;
+    if (!may_have_queue(node, time)) return 0s;
     extension = std::min(extension, health.get_timeout_extension(node));
   }
   return attempts_.get_attempts().back().send_time +

@@ -15,8 +15,14 @@ constexpr Duration kMaxReadTargetDelay = AttemptWindow::kMaxTimeout / 4;
 // are in flight. A smaller window would only make the groups smaller. The third sync allows for
 // the slowest member, and for the primary's sampling, which underestimates the latency.
 constexpr int kSyncsPerMutation = 3;
-// The rest of a longer log write counts as a queue.
-constexpr std::chrono::milliseconds kMaxSyncLatency = 500ms;
+// A node with a longer log write reports its disk as stalled.
+constexpr std::chrono::milliseconds kMaxSyncLatency = 2s;
+// A backlog of this age doubles the target delay.
+constexpr Duration kMaxBacklogAge = 2s;
+// A waiter that started this long before the end of an outage belongs to its backlog.
+constexpr Duration kMinOutageWait = 1s;
+// While that backlog lasts, the limit grows as if each round trip took at least this long.
+constexpr Duration kRecoveryRoundTripTime = 200ms;
 constexpr Duration kUnboundedLatency = Duration::max() / 2;
 
 }  // namespace
@@ -102,9 +108,37 @@ void AttemptWindow::record_silence(RequestKind kind, MonotonicTime time) {
                              time);
 }
 
+void AttemptWindow::restore_initial_limits() {
+  reads_.limit.restore_initial_limit();
+  mutations_.limit.restore_initial_limit();
+  schedule_grants();
+}
+
+// Clients without a backlog can keep a shared queue at the target delay, where no limit grows. A
+// higher target gives their capacity to the clients whose operations have waited longest.
+double AttemptWindow::get_backlog_factor(const Queue& queue, MonotonicTime time) const {
+  if (queue.waiters.empty() || order_.has_overload() ||
+      queue.in_flight_count > DelayLimit::kInitialLimit)
+    return 1;
+  const Duration age =
+      time - std::max(order_.get_service_start_time(), queue.waiters.front().start_time_);
+  return 1 + std::min(1.0, 1.0 * age / kMaxBacklogAge);
+}
+
+// After an outage all clients open their windows together, before any reply can show the queue.
+double AttemptWindow::get_max_increase(const Queue& queue, Duration latency) const {
+  const bool is_recovering =
+      !queue.waiters.empty() &&
+      queue.waiters.front().start_time_ + kMinOutageWait < order_.get_service_start_time();
+  return is_recovering ? 1.0 * latency / kRecoveryRoundTripTime : 1;
+}
+
 void AttemptWindow::adjust_limit(RequestKind kind, Duration latency, MonotonicTime time) {
   Queue& queue = get_queue(kind);
-  queue.limit.record_latency(latency, queue.in_flight_count, get_target_delay(kind), time);
+  const auto target_delay = std::chrono::duration_cast<Duration>(get_backlog_factor(queue, time) *
+                                                                 get_target_delay(kind));
+  queue.limit.record_latency(latency, queue.in_flight_count, target_delay, time,
+                             get_max_increase(queue, latency));
   if (std::min(latency, queue.limit.get_queue_delay()) >
       get_target_delay(kind) / kLowQueueDelayDivisor) {
     queue.high_delay_time = time;

@@ -84,6 +84,8 @@ class AttemptWindow {
   // For an overdue attempt that nothing has overtaken. That shrinks the window, but shows no queue,
   // because broken links look the same.
   void record_silence(RequestKind kind, MonotonicTime time);
+  // For evidence that a fault, and no queue, has caused the recent delays.
+  void restore_initial_limits();
 
  private:
   struct Queue {
@@ -101,6 +103,8 @@ class AttemptWindow {
     return kind == RequestKind::Read ? reads_ : mutations_;
   }
   Duration get_target_delay(RequestKind kind) const;
+  double get_backlog_factor(const Queue& queue, MonotonicTime time) const;
+  double get_max_increase(const Queue& queue, Duration latency) const;
   void adjust_limit(RequestKind kind, Duration latency, MonotonicTime time);
   void schedule_grants();
   void grant_permits();

@@ -23,7 +23,7 @@ void DelayLimit::update_base_latency(Duration latency, MonotonicTime time) {
 }
 
 void DelayLimit::record_latency(Duration latency, size_t in_flight_count, Duration target_delay,
-                                MonotonicTime time) {
+                                MonotonicTime time, double max_increase) {
   last_sample_time_ = time;
   update_base_latency(latency, time);
   const Duration delay = std::min(latency - base_latency_, kMaxDelayRatio * target_delay);
@@ -35,7 +35,7 @@ void DelayLimit::record_latency(Duration latency, size_t in_flight_count, Durati
     const double decrease = (1 - 1.0 * target_delay / queue_delay_) / 2;
     limit_ = std::max(std::min(limit_, used_limit + 0.5) - decrease, 1.0);
   } else if (limit_ < kInitialLimit + 2 * used_limit) {
-    limit_ += queue_delay_ <= target_delay / 2 ? 1 : 0.5 / limit_;
+    limit_ += std::min(max_increase, queue_delay_ <= target_delay / 2 ? 1 : 0.5 / limit_);
   }
 }
 

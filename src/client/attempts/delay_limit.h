@@ -22,11 +22,13 @@ class DelayLimit {
   void record_round_trip(Duration latency) { base_latency_ = std::min(base_latency_, latency); }
   // `in_flight_count` includes the attempt that had `latency`. In each round trip the limit doubles
   // below half of `target_delay`, grows by one half below it, and shrinks by up to half above it.
+  // `max_increase` bounds the growth for this one latency.
   void record_latency(Duration latency, size_t in_flight_count, Duration target_delay,
-                      MonotonicTime time);
-  // Raises the limit to kInitialLimit if the last latency is older than kLimitLifetime.
+                      MonotonicTime time, double max_increase = 1);
+  void restore_initial_limit() { limit_ = std::max(limit_, kInitialLimit); }
+  // The same, if the last latency is older than kLimitLifetime.
   void expire_limit(MonotonicTime time) {
-    if (last_sample_time_ < time - kLimitLifetime) limit_ = std::max(limit_, kInitialLimit);
+    if (last_sample_time_ < time - kLimitLifetime) restore_initial_limit();
   }
 
  private:

@@ -3,14 +3,48 @@
 #include "protocol/latency_limit.h"
 
 namespace reckon {
+namespace {
+
+constexpr int kLossSampleCount = 16;
+// Above the share that a single loss causes.
+constexpr double kMaxLossShare = 0.1;
+constexpr Duration kLossLifetime = 3s;
+// An older loss says nothing about the current load.
+constexpr Duration kMaxLossAge = 5s;
+
+}  // namespace
 
 void NodeHealth::record_reply(NodeId node, MonotonicTime time) {
   State& state = get_state(node);
   state.last_reply_time = time;
-  state.silent_time.reset();
-  state.is_unreachable = false;
+  state.clear_marks();
   if (get_silence_duration(time) >= kMinOutageDuration) outage_end_time_ = time;
   silence_start_time_.reset();
+}
+
+void NodeHealth::record_delivery(NodeId node, MonotonicTime send_time, MonotonicTime time) {
+  const State& state = get_state(node);
+  loss_share_ -= loss_share_ / kLossSampleCount;
+  if (last_loss_time_ < time - kMaxLossAge) loss_share_ = 0;
+  if (!state.has_lost_packet || send_time < *state.silent_time) return;
+
+  // An outage also ends when the client finds one of few reachable nodes, but those lose no packet.
+  const bool has_cut_off_ended =
+      get_silence_duration(time) >= kMinOutageDuration ||
+      outage_end_time_ > std::max(*state.silent_time, time - kLossLifetime);
+  if (has_cut_off_ended) {
+    std::ranges::for_each(states_, &State::clear_marks);
+    loss_share_ = 1;
+    last_loss_time_ = time;
+  } else if (*state.silent_time > time - kMaxLossAge &&
+             std::exchange(last_loss_node_, node) != node) {
+    loss_share_ += 1.0 / kLossSampleCount;
+    last_loss_time_ = time;
+  }
+}
+
+bool NodeHealth::has_transient_loss(MonotonicTime time) const {
+  return loss_share_ > kMaxLossShare && last_loss_time_ > time - kLossLifetime;
 }
 
 void NodeHealth::record_timely_answer(MonotonicTime send_time) {

@@ -38,6 +38,14 @@ class NodeHealth {
   // The next direct reply clears both marks.
   void mark_silent(NodeId node, bool is_unreachable, MonotonicTime time);
 
+  // Follows mark_silent() if the network has probably dropped the request or its reply.
+  void mark_packet_lost(NodeId node) { get_state(node).has_lost_packet = true; }
+  // Precedes record_reply() for the reply to an attempt at `send_time`.
+  void record_delivery(NodeId node, MonotonicTime send_time, MonotonicTime time);
+  // Returns whether links that work have recently lost many packets. That is the only sign of
+  // congestion in front of a short queue, which the backlog of a cut-off overflows.
+  bool has_transient_loss(MonotonicTime time) const;
+
   // Takes ReplyHeader::slow_nodes.
   void set_slow_nodes(const std::vector<SlowNode>& nodes) { slow_nodes_ = nodes; }
   bool is_slow(NodeId node) const { return find_slow_node(node) != nullptr; }
@@ -88,6 +96,12 @@ class NodeHealth {
     MonotonicTime rejoin_end_time = MonotonicTime::min();
     uint32_t in_flight_count = 0;
     bool is_unreachable = false;
+    bool has_lost_packet = false;
+
+    void clear_marks() {
+      silent_time.reset();
+      is_unreachable = has_lost_packet = false;
+    }
   };
 
   State& get_state(NodeId node);
@@ -98,6 +112,10 @@ class NodeHealth {
   MonotonicTime last_answered_send_time_ = MonotonicTime::min();
   MonotonicTime outage_end_time_ = MonotonicTime::min();
   MonotonicTime last_send_time_ = MonotonicTime::min();
+  // A moving mean of the share of replies that follow a lost packet of the same node.
+  double loss_share_ = 0;
+  MonotonicTime last_loss_time_ = MonotonicTime::min();
+  std::optional<NodeId> last_loss_node_;
   MapPointer newest_map_;
   // By host label, when it last was slow.
   absl::flat_hash_map<std::string, MonotonicTime> slow_host_times_;

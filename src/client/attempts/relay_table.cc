@@ -164,6 +164,11 @@ const Destination* RelayTable::find_relay(NodeId target) {
   return entry == relays_.end() ? nullptr : &entry->second;
 }
 
+void RelayTable::remove_relay(NodeId target, const Destination& relay) {
+  const auto entry = relays_.find(target);
+  if (entry != relays_.end() && entry->second == relay) relays_.erase(entry);
+}
+
 void RelayTable::record_relayed_send() {
   idle_timer_.start(kStateLifetime, [this] {
     relays_.clear();

@@ -55,7 +55,8 @@ class RelayTable {
   bool has_relays() const { return !relays_.empty(); }
   // Keeps the relays in use.
   void record_relayed_send();
-  void remove_relay(NodeId target) { relays_.erase(target); }
+  // Has no effect if another relay has replaced `relay`.
+  void remove_relay(NodeId target, const Destination& relay);
 
  private:
   struct ServerState {

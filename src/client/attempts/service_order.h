@@ -31,6 +31,10 @@ class ServiceOrder {
                     MonotonicTime time);
   void record_empty_queue() { overload_.reset(); }
 
+  // Returns the time of the first reply after the last outage.
+  MonotonicTime get_service_start_time() const { return service_start_time_; }
+  // Returns whether demand has recently exceeded capacity.
+  bool has_overload() const { return overload_.has_value(); }
   bool is_newest_first(MonotonicTime time) const { return overload_ && time < overload_->end_time; }
 
  private:
