@@ -3,6 +3,7 @@
 #include <map>
 
 #include "pg/pg_options.h"
+#include "protocol/latency_limit.h"
 #include "protocol/peer_messages.h"
 #include "runtime/scheduler.h"
 
@@ -23,6 +24,11 @@ class AppendPacer {
 
   bool are_most_peers_slow() const {
     return typical_latency_ > options_.append_window.target_delay;
+  }
+
+  // Returns whether the latencies of most peers explain that an append times out.
+  bool is_timeout_expected() const {
+    return get_latency_limit(typical_latency_) > options_.peer_timeout;
   }
 
   // Counts `entry_count` entries in `window` until the returned function gets the append's result.

@@ -8,6 +8,10 @@
 namespace reckon {
 namespace {
 
+constexpr Duration kFetchPollInterval = 10ms;
+// The pages of request rows that one pg has in flight.
+constexpr size_t kMaxPageCallCount = 4;
+
 ActivationEnds list_former_ends(const StageRequest& request) {
   ActivationEnds ends;
   for (const Holder& holder : request.record.holders) {
@@ -162,7 +166,7 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
   seal_through(id.get_predecessor());
   replica_.apply_record(request.record);
   replica_.apply_watermark(predecessor, request.committed);
-  staged_ = {id};
+  if (!staged_ || staged_->id != id) staged_ = {id};
   if (!request.activation.is_writable(context_.map->find_pool(request.pg.pool)->replica_count)) {
     RECKON_COUNT_EVENT("pg_read_only_staged");
     staged_->undecided_keys.emplace();
@@ -176,24 +180,46 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
 
 // A store has the request rows of its whole log, so it lacks only those above its watermark.
 Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
-  FetchRequestRowsRequest fetch{{request.pg, request.record, request.committed},
-                                replica_.get_state().committed};
+  while (!staged_->running_fetch.expired()) {
+    co_await sleep_for(context_.scheduler, kFetchPollInterval);
+    RECKON_CO_RETURN_IF_ERROR(check_staged(request.activation.id));
+  }
+  const auto running_fetch = std::make_shared<std::monostate>();
+  staged_->running_fetch = running_fetch;
+  const Sequence purge_floor = replica_.get_state().purge_floor;
+  if (std::exchange(staged_->fetch_purge_floor, purge_floor) != purge_floor) {
+    staged_->fetched_through = 0;
+  }
+  Sequence after = std::max(replica_.get_state().committed, staged_->fetched_through);
   const auto add_rows = [&](FetchRequestRowsReply page) {
-    const Sequence after = fetch.after;
-    fetch.after =
+    const Sequence end =
         page.has_more && !page.rows.empty() ? page.rows.back().sequence : request.committed;
     std::erase_if(page.rows, [&](const RequestRow& row) { return row.sequence <= after; });
+    staged_->fetched_through = after = std::max(after, end);
     context_.store.raise_request_floor(page.request_floor);
     context_.store.add_requests(request.pg, std::move(page.rows));
   };
-  if (request.request_rows && request.request_rows->after <= fetch.after) {
+  if (request.request_rows && request.request_rows->after <= after) {
     RECKON_COUNT_EVENT("pg_request_rows_staged");
     add_rows(request.request_rows->reply);
   }
-  const Sequence purge_floor = replica_.get_state().purge_floor;
-  while (fetch.after < request.committed) {
-    auto reply =
-        co_await context_.call_peer(request.log_source, fetch, {context_.options.peering_timeout});
+  // A sequence number has at most one row, so pages that start `page_row_count` apart leave no gap.
+  size_t page_row_count = 0;
+  FetchRequestRowsRequest fetch{{request.pg, request.record, request.committed}};
+  std::deque<Future<Result<FetchRequestRowsReply>>> calls;
+  while (after < request.committed) {
+    for (fetch.after = std::max(fetch.after, after);
+         fetch.after < request.committed &&
+         calls.size() < (page_row_count > 0 ? kMaxPageCallCount : 1);
+         fetch.after += page_row_count) {
+      calls.push_back(
+          context_.call_peer(request.log_source, fetch,
+                             {.timeout = context_.options.peering_timeout,
+                              .channel = choose_channel(page_row_count * sizeof(RequestRow)),
+                              .waits_for_transfer = true}));
+    }
+    auto reply = co_await calls.front();
+    calls.pop_front();
     RECKON_CO_RETURN_IF_ERROR(check_staged(request.activation.id));
     if (!reply) {
       co_return make_error(ErrorCode::Unavailable,
@@ -203,6 +229,10 @@ Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
     // A higher floor may have emptied the store, and with it the rows below `fetch.after`.
     if (replica_.get_state().purge_floor != purge_floor) {
       co_return make_error(ErrorCode::Unavailable, "the purge floor of pg {} rose", request.pg);
+    }
+    if (reply->has_more && reply->rows.size() < std::exchange(page_row_count, reply->rows.size())) {
+      co_return make_error(ErrorCode::Unavailable, "node {} has reduced its page size",
+                           request.log_source);
     }
     add_rows(std::move(*reply));
   }

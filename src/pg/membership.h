@@ -46,6 +46,11 @@ class Membership {
     ActivationId id;
     // Set if the attempt is read-only.
     std::optional<KeySet> undecided_keys;
+    // Repetitions of the StageRequest share one fetch of request rows. `running_fetch` expires when
+    // that ends. `fetched_through` is valid while the store has `fetch_purge_floor`.
+    std::weak_ptr<void> running_fetch;
+    Sequence fetched_through = 0;
+    Sequence fetch_purge_floor = 0;
   };
 
   Result<void> begin_stage(const StageRequest& request);

@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kInitialRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 1s;
+// Replaces `stage_request_row_count` for a receiver without a direct connection, which may need a
+// search for a relay before it can fetch any row (P9).
+constexpr size_t kUnconnectedStageRowCount = 8192;
 
 std::set<NodeId> list_up_members(const ClusterMap& map, const PgRecord& record) {
   std::set<NodeId> node_ids;
@@ -27,6 +30,14 @@ std::set<NodeId> list_up_members(const ClusterMap& map, const PgRecord& record) 
 bool have_equal_swap_conditions(const PgRecord& left, const PgRecord& right) {
   return left.get_latest_activation().id == right.get_latest_activation().id &&
          left.purge_floor == right.purge_floor;
+}
+
+// Large entries would delay the pings and small appends on Channel::Data.
+template <typename Entries>
+Channel choose_entry_channel(const Entries& entries) {
+  size_t size_bytes = 0;
+  for (const LogEntry& entry : entries) size_bytes += entry.object.data.size();
+  return choose_channel(size_bytes);
 }
 
 }  // namespace
@@ -154,16 +165,19 @@ Task<void> Peering::wait_for_admission(Admission& admission) {
 template <typename Request>
 Future<Result<typename Request::Reply>> Peering::call_member(TaskScope& scope, NodeId peer,
                                                              const Request& request,
-                                                             Duration timeout) {
+                                                             Duration timeout, Channel channel) {
   if (peer == context_.self.node_id) {
     return start_task(scope, membership_.handle_peering_request(request));
   }
-  return context_.call_peer(peer, request, {timeout});
+  return context_.call_peer(peer, request,
+                            {.timeout = timeout, .channel = channel, .waits_for_transfer = true});
 }
 
 Task<Result<SealReply>> Peering::seal_member(NodeId peer, SealRequest request) {
   TaskScope scope;
-  co_return co_await call_member(scope, peer, request, context_.options.peering_timeout);
+  // The reply probably has the same pending entries.
+  const Channel channel = choose_entry_channel(membership_.get_replica().get_state().pending);
+  co_return co_await call_member(scope, peer, request, context_.options.peering_timeout, channel);
 }
 
 // Each seal saves the wait for that member's lease. But a former member may have failed, and no new
@@ -186,7 +200,10 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
   const auto check_completion = [&] {
     if (pending_count == 0 || (!timer.is_running() && has_quorum())) completion.get_callback()();
   };
-  timer.start(context_.options.optional_seal_timeout, check_completion);
+  timer.start(context_.options.optional_seal_timeout, [&] {
+    if (is_urgent_ && !has_quorum()) ping_new_members(node_ids);
+    check_completion();
+  });
   TaskScope scope;
   for (const NodeId node_id : node_ids) {
     scope.spawn(forward_result(seal_member(node_id, request), [&](Result<SealReply> reply) {
@@ -201,6 +218,15 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
   RECKON_COUNT_EVENT("pg_seal_quorum_missing");
   co_return make_error(ErrorCode::Unavailable,
                        "too few members of activation {} replied to the seal", record.writable.id);
+}
+
+// While a seal waits for a relay, the broken links that the stage needs are found too (P9).
+void Peering::ping_new_members(const std::set<NodeId>& former_ids) {
+  for (const Member& member : std::span(membership_.get_members()).subspan(1)) {
+    if (former_ids.contains(member.node_id)) continue;
+    std::ignore =
+        context_.call_peer(member.node_id, PingRequest{}, {context_.options.peering_timeout});
+  }
 }
 
 StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies,
@@ -242,8 +268,12 @@ StageRequest Peering::attach_request_rows(StageRequest request, NodeId receiver,
       membership_.get_replica().get_state().committed < request.committed) {
     return request;
   }
-  FetchRequestRowsReply page = list_request_rows(context_.store, request.pg, range,
-                                                 context_.options.stage_request_row_count);
+  const bool is_connected =
+      receiver == context_.self.node_id || context_.messenger.get_transport().is_connected(
+                                               context_.get_destination(receiver), Channel::Data);
+  FetchRequestRowsReply page = list_request_rows(
+      context_.store, request.pg, range,
+      is_connected ? context_.options.stage_request_row_count : kUnconnectedStageRowCount);
   if (!page.has_more) request.request_rows = {range.after, std::move(page)};
   return request;
 }
@@ -253,13 +283,14 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(
     const StageRequest& request, const std::vector<SealReply>& seal_replies, Admission& admission) {
   const std::vector<Member>& members = request.activation.members;
   const Duration timeout = context_.options.peering_timeout;
+  const Channel channel = choose_entry_channel(request.tail);
   TaskScope scope;
   std::vector<Future<Result<StageReply>>> calls;
   calls.reserve(members.size());
   for (const Member& member : members) {
     calls.push_back(call_member(scope, member.node_id,
-                                attach_request_rows(request, member.node_id, seal_replies),
-                                timeout));
+                                attach_request_rows(request, member.node_id, seal_replies), timeout,
+                                channel));
   }
 
   std::vector<RangeSet> member_ranges;
@@ -272,7 +303,7 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(
       reply =
           co_await call_member(scope, members[index].node_id,
                                attach_request_rows(request, members[index].node_id, seal_replies),
-                               context_.options.transfer_timeout);
+                               context_.options.transfer_timeout, channel);
     }
     RECKON_CO_RETURN_IF_ERROR(reply);
     member_ranges.push_back(std::move(reply->ranges));

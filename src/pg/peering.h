@@ -38,6 +38,7 @@ class Peering {
   Task<void> wait_for_admission(Admission& admission);
   Task<Result<SealReply>> seal_member(NodeId peer, SealRequest request);
   Task<Result<std::vector<SealReply>>> seal_members(PgRecord record);
+  void ping_new_members(const std::set<NodeId>& former_ids);
   StageRequest plan_stage(const PgRecord& record, std::vector<SealReply>& seal_replies,
                           bool lacks_space);
   StageRequest attach_request_rows(StageRequest request, NodeId receiver,
@@ -50,7 +51,8 @@ class Peering {
   // Calls `peer`, which may be this node. `scope` owns a local call.
   template <typename Request>
   Future<Result<typename Request::Reply>> call_member(TaskScope& scope, NodeId peer,
-                                                      const Request& request, Duration timeout);
+                                                      const Request& request, Duration timeout,
+                                                      Channel channel);
 
   PgId get_pg() const { return membership_.get_replica().get_pg(); }
 

@@ -6,7 +6,8 @@
 namespace reckon {
 namespace {
 
-constexpr int kLateReplyTimeoutFactor = 4;
+// An append waits for up to two log writes, each shorter than NodeOptions::disk_stall_timeout.
+constexpr int kLateReplyTimeoutFactor = 8;
 // Probes renew a report several times in this period, but only while their activation lasts.
 constexpr Duration kFullReportLifetime = 2s;
 
@@ -105,7 +106,7 @@ void Replicator::send_append(Follower& follower) {
       follower.window, follower.channel == Channel::Data ? entry_count : 0);
   auto on_reply =
       guard_.bind([this, &follower, sent](const Result<AppendReply>& reply, bool has_timed_out) {
-        if (has_timed_out) return handle_late_reply(follower, sent);
+        if (has_timed_out) return handle_late_reply(follower, sent, *reply);
         handle_append_reply(follower, sent, reply);
       });
   node_.messenger.call(node_.get_destination(follower.node_id), request,
@@ -122,19 +123,33 @@ void Replicator::send_append(Follower& follower) {
 
 // In a general overload, a peer that answers late must not be reported as silent. A peer that alone
 // is so slow is faulty, and its timeouts stand.
-void Replicator::handle_late_reply(const Follower& follower, const SentAppend& sent) {
-  if (!node_.append_pacer.are_most_peers_slow()) return;
-  RECKON_COUNT_EVENT("pg_late_append_reply");
-  node_.services.record_peer_response(follower.node_id, node_.scheduler.get_time() - sent.send_time,
-                                      /*has_answered=*/true);
+// Either way the entries are durable, and on a slow disk no probe would be answered in time either.
+void Replicator::handle_late_reply(Follower& follower, const SentAppend& sent,
+                                   const AppendReply& reply) {
+  if (node_.append_pacer.are_most_peers_slow()) {
+    RECKON_COUNT_EVENT("pg_late_append_reply");
+    node_.services.record_peer_response(follower.node_id,
+                                        node_.scheduler.get_time() - sent.send_time,
+                                        /*has_answered=*/true);
+  }
+  record_durable_end(follower, reply);
+  advance_watermark();
+}
+
+void Replicator::record_durable_end(Follower& follower, const AppendReply& reply) const {
+  const Sequence reported_end = std::min(reply.durable_end, context_.replica.get_state().get_end());
+  follower.durable_end = std::max(follower.durable_end, reported_end);
+  follower.sent_end = std::max(follower.sent_end, follower.durable_end);
 }
 
 void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,
                                      const Result<AppendReply>& reply) {
   if (has_error_code(reply, ErrorCode::Sealed)) return context_.seal_activation();
   --follower.in_flight_count;
-  node_.services.record_peer_response(follower.node_id, node_.scheduler.get_time() - sent.send_time,
-                                      reply.has_value());
+  if (!has_error_code(reply, ErrorCode::Timeout) || !node_.append_pacer.is_timeout_expected()) {
+    node_.services.record_peer_response(
+        follower.node_id, node_.scheduler.get_time() - sent.send_time, reply.has_value());
+  }
   // A full store may answer too late to renew its report.
   if (reply ? reply->is_store_full : is_reported_full(follower)) {
     node_.full_peers[follower.node_id] = node_.scheduler.get_time();
@@ -149,10 +164,7 @@ void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,
     follower.probe_backoff.reset();
   }
 
-  const Sequence reported_end =
-      std::min(reply->durable_end, context_.replica.get_state().get_end());
-  follower.durable_end = std::max(follower.durable_end, reported_end);
-  follower.sent_end = std::max(follower.sent_end, follower.durable_end);
+  record_durable_end(follower, *reply);
   if (follower.durable_end < sent.end && follower.rewind_count == sent.rewind_count) {
     RECKON_COUNT_EVENT("pg_entries_resent");
     ++follower.rewind_count;

@@ -58,7 +58,8 @@ class Replicator {
   void send_append(Follower& follower);
   void handle_append_reply(Follower& follower, const SentAppend& sent,
                            const Result<AppendReply>& reply);
-  void handle_late_reply(const Follower& follower, const SentAppend& sent);
+  void handle_late_reply(Follower& follower, const SentAppend& sent, const AppendReply& reply);
+  void record_durable_end(Follower& follower, const AppendReply& reply) const;
   void schedule_probe(Follower& follower);
   void advance_watermark();
   void send_commit_notices();

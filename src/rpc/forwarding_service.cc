@@ -85,8 +85,10 @@ void ForwardingService::forward_message(ForwardRequest request,
   RECKON_COUNT_EVENT("rpc_message_forwarded");
   // A client's call may continue through this process's own relay. That relay is then called by a
   // storage node, so no path has more than two relays.
-  const CallOptions options{
-      .timeout = kForwardingTimeout, .channel = channel, .is_direct = key.role == Role::Node};
+  const CallOptions options{.timeout = kForwardingTimeout,
+                            .channel = channel,
+                            .is_direct = key.role == Role::Node,
+                            .waits_for_transfer = channel == Channel::Bulk};
   tasks_.spawn(forward_call(*destination, {key.name, key.secret, std::move(request.message)},
                             options, reservation, responder));
 }

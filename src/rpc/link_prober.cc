@@ -126,9 +126,12 @@ Task<void> LinkProber::probe_link(NodeId id, Duration delay) {
   for (uint64_t round = 0; needs_probes(id, link); ++round) {
     const MonotonicTime round_start_time = scheduler_.get_time();
     const auto reply = ping_directly(id, link);
+    // An overdue call has just waited for the extension, so a short one is not repeated.
+    const Duration waived_extension = round == 0 && delay == 0s ? kStallCheckDelay : 0s;
     do {
       co_await sleep_for(scheduler_, kSearchStepInterval);
-    } while (scheduler_.get_time() - round_start_time < messenger_.get_timeout_extension());
+    } while (scheduler_.get_time() - round_start_time <
+             messenger_.get_timeout_extension() - waived_extension);
     if (!reply.is_ready()) link.is_blocked = messenger_.get_transport().is_stalled(link.connection);
     if (link.is_blocked &&
         (map_->get_liveness(id).is_up || round % kRoundsPerSearchWhileDown == 0)) {
@@ -233,6 +236,11 @@ void LinkProber::ping_through_connected_servers(NodeId id, Link& link) {
     const NodeInfo& node = get_candidate(link.candidate_index + offset);
     if (!links_.contains(node.id)) ping_if_connected({node.id, node.address});
   }
+  // One partition usually breaks several links, and the same relay bridges them.
+  const auto relayed_link = std::ranges::find_if(
+      links_, [id](const auto& entry) { return entry.first != id && entry.second.relay; });
+  if (relayed_link != links_.end())
+    link.probes.spawn(ping_through_relay(id, *relayed_link->second.relay));
 }
 
 const NodeInfo& LinkProber::get_candidate(uint64_t index) const {

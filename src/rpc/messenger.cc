@@ -13,6 +13,16 @@ namespace {
 constexpr DecodeLimits kClientDecodeLimits{.max_integer_count = kMaxPgCount,
                                            .max_element_count = 64};
 
+// Any other call to a storage node has one check for a stall.
+bool is_checked_repeatedly(const CallOptions& options) {
+  return options.waits_for_transfer || options.channel == Channel::Relayed;
+}
+
+// A client asks a relay only after it has waited for the node itself.
+Duration get_check_interval(const CallOptions& options) {
+  return CallRouter::kStallCheckDelay / (options.channel == Channel::Relayed ? 2 : 1);
+}
+
 Task<void> poll_route(Scheduler& scheduler, std::function<bool()> has_changed,
                       Callback<> on_change) {
   while (true) {
@@ -86,8 +96,8 @@ ConnectionId Messenger::start_call(const Destination& destination, Frame request
       reverse_connection ? *reverse_connection : transport_.connect(next_hop, options.channel);
   const std::optional<NodeId> node_id = router_ ? next_hop.server_id.get_node_id() : std::nullopt;
   add_call(request.call_id, {connection, {}, options, node_id, std::move(on_reply)},
-           node_id || options.waits_for_transfer
-               ? std::min(options.timeout, CallRouter::kStallCheckDelay)
+           node_id || is_checked_repeatedly(options)
+               ? std::min(options.timeout, get_check_interval(options))
                : options.timeout);
   transport_.send(connection, std::move(request));
   return connection;
@@ -127,8 +137,7 @@ void Messenger::handle_timeout(uint64_t call_id) {
     call.remaining_time += step;
     return add_call(call_id, std::move(call), step);
   }
-  const bool waits_for_transfer = call.options.waits_for_transfer;
-  if (waits_for_transfer && transport_.is_transferring(call.connection)) {
+  if (call.options.waits_for_transfer && transport_.is_transferring(call.connection)) {
     // The transfer may end just before the next check.
     call.remaining_time = call.options.timeout + CallRouter::kStallCheckDelay;
   }
@@ -136,9 +145,10 @@ void Messenger::handle_timeout(uint64_t call_id) {
   const bool is_stalled = call.node_id && transport_.is_stalled(call.connection);
   if (is_stalled || remaining_time <= 0s) report_failure(call, is_stalled, /*is_overdue=*/true);
   if (remaining_time > 0s) {
-    return add_call(call_id, std::move(call),
-                    waits_for_transfer ? std::min(remaining_time, CallRouter::kStallCheckDelay)
-                                       : remaining_time);
+    const Duration delay = is_checked_repeatedly(call.options)
+                               ? std::min(remaining_time, get_check_interval(call.options))
+                               : remaining_time;
+    return add_call(call_id, std::move(call), delay);
   }
 
   call.on_reply(make_error(ErrorCode::Timeout, "no reply before the timeout"));
