@@ -29,6 +29,15 @@ bool have_equal_nodes(const ClusterMap& left, const ClusterMap& right) {
          });
 }
 
+// If so, a replica set changes only if the liveness of one of its own nodes does.
+bool has_no_new_candidate(const ClusterMap& previous, const ClusterMap& current) {
+  return previous.get_shared_topology() == current.get_shared_topology() &&
+         std::ranges::all_of(current.get_nodes(), [&](const NodeInfo& node) {
+           return previous.is_eligible(node.id, Eligibility::UpAndIn) ||
+                  !current.is_eligible(node.id, Eligibility::UpAndIn);
+         });
+}
+
 }  // namespace
 
 AssignmentTracker::AssignmentTracker(NodeId node_id) : node_id_(node_id) {}
@@ -53,6 +62,10 @@ std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map,
 void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
   const MapPointer previous_map = std::exchange(map_, map);
   const bool has_node_changed = !previous_map || !have_equal_nodes(*previous_map, *map);
+  const bool has_only_failures = previous_map && has_no_new_candidate(*previous_map, *map);
+  const auto has_liveness_changed = [&](NodeId id) {
+    return previous_map->get_liveness(id) != map->get_liveness(id);
+  };
   next_pending_index_ = 0;
 
   // An ineligible node only leaves its pgs. The last members are checked when it returns.
@@ -66,13 +79,20 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
 
   for (const PoolInfo& pool : map->get_pools()) {
     const auto [entry, is_new_pool] = pools_.try_emplace(pool.id, pool);
-    if (!has_node_changed && !is_new_pool && *previous_map->find_pool(pool.id) == pool) continue;
+    const bool is_same_pool = !is_new_pool && *previous_map->find_pool(pool.id) == pool;
+    if (!has_node_changed && is_same_pool) continue;
     const PoolState& state = entry->second;
     std::vector<uint32_t> affected_pgs;
     if (is_eligible) affected_pgs = state.last_members.find_affected_pgs(failed_members);
+    std::vector<uint32_t> own_pgs;
+    for (const auto& [pg_index, membership] : state.memberships) {
+      if (!is_same_pool || !has_only_failures ||
+          absl::c_any_of(membership.replica_set, has_liveness_changed)) {
+        own_pgs.push_back(pg_index);
+      }
+    }
     std::vector<uint32_t> pg_indexes;
-    std::ranges::set_union(affected_pgs, std::views::keys(state.memberships),
-                           std::back_inserter(pg_indexes));
+    std::ranges::set_union(affected_pgs, own_pgs, std::back_inserter(pg_indexes));
     for (const uint32_t pg_index : pg_indexes) pending_pgs_.push_back({pool.id, pg_index});
   }
 }

@@ -3,6 +3,9 @@
 namespace reckon::paxos {
 namespace {
 
+// An election may wait for a snapshot (P9), so this many of its parts are requested at once.
+constexpr size_t kMaxPartCallCount = 4;
+
 Result<void> check_promise(const Context& context, const Ballot& ballot) {
   if (context.get_promised_ballot() == ballot) return {};
   return make_error(ErrorCode::NotLeader, "monitor {} does not follow this ballot of monitor {}",
@@ -44,13 +47,23 @@ Result<PaxosPosition> store_batch(Context& context, const PaxosPosition& previou
 Task<Result<void>> fetch_log(Context& context, Destination source, Ballot ballot) {
   FetchRequest request{context.options.id, ballot, get_commit_position(context)};
   std::string snapshot;
+  const auto send_request = [&](const FetchRequest& message) {
+    return context.messenger.call(source, message,
+                                  {.timeout = context.options.call_timeout,
+                                   .channel = Channel::Control,
+                                   .waits_for_transfer = true});
+  };
+  // The calls for the next parts of the snapshot at `request.snapshot_position`, by offset.
+  std::map<uint64_t, Future<Result<FetchReply>>> part_calls;
   while (true) {
-    Result<FetchReply> reply = co_await context.messenger.call(
-        source, request, {context.options.call_timeout, Channel::Control});
+    const auto part_call = part_calls.extract(request.snapshot_offset);
+    const auto call = part_call ? part_call.mapped() : send_request(request);
+    Result<FetchReply> reply = co_await call;
     RECKON_CO_RETURN_IF_ERROR(reply);
     RECKON_CO_RETURN_IF_ERROR(check_promise(context, ballot));
 
     if (auto* batch = std::get_if<LogBatch>(&reply->content)) {
+      part_calls.clear();
       const bool is_end_of_log = batch->is_end_of_log;
       const auto end =
           store_batch(context, request.previous, std::move(*batch), reply->commit_stamp);
@@ -62,7 +75,10 @@ Task<Result<void>> fetch_log(Context& context, Destination source, Ballot ballot
     }
 
     const auto& part = std::get<SnapshotPart>(reply->content);
-    if (part.offset == 0) snapshot.clear();
+    if (part.offset == 0) {
+      snapshot.clear();
+      part_calls.clear();
+    }
     snapshot += part.data.view();
     if (snapshot.size() >= part.total_size) {
       RECKON_CO_RETURN_IF_ERROR(context.applier.install_snapshot(
@@ -71,6 +87,14 @@ Task<Result<void>> fetch_log(Context& context, Destination source, Ballot ballot
     }
     request.snapshot_position = part.position;
     request.snapshot_offset = snapshot.size();
+    if (snapshot.empty()) continue;
+    FetchRequest next_request = request;
+    next_request.snapshot_offset += part_calls.size() * part.data.size();
+    while (part_calls.size() < kMaxPartCallCount &&
+           next_request.snapshot_offset < part.total_size) {
+      part_calls.emplace(next_request.snapshot_offset, send_request(next_request));
+      next_request.snapshot_offset += part.data.size();
+    }
   }
 }
 

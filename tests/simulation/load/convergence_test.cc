@@ -39,7 +39,7 @@ TEST(EpochWithManyPgs, MayTakeLongerThanTheHeartbeatTimeout) {
   constexpr size_t kSliceSize = 4;
   SimulatedCluster cluster(
       /*seed=*/1, {.pool = {.name = "default", .pg_count = 1024},
-                   .node = {.pg = {.map_slice_size = kSliceSize, .map_slice_interval = 50ms}}});
+                   .node = {.pg = {.map_slice_size = kSliceSize, .map_slice_interval = 75ms}}});
   cluster.start();
   ASSERT_TRUE(measure_convergence_time(cluster, 1min));
   const Epoch epoch = cluster.get_latest_map()->get_epoch();

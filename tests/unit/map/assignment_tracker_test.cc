@@ -90,6 +90,19 @@ TEST(AssignmentTracker, PlacesNoPgIfOnlyASettingChanges) {
   EXPECT_EQ(tracker.get_placement_count(), 32768);
 }
 
+TEST(AssignmentTracker, PlacesNoPgWhenANodeThatIsDownIsMarkedOut) {
+  MapPointer map = make_synthetic_map({}).value();
+  map = apply_delta(map, make_flap_delta(map, "rack0")).value();
+  AssignmentTracker tracker({1});
+  tracker.advance_map(map);
+  NodeLiveness liveness = map->get_liveness({0});
+  liveness.is_in = false;
+  MapEditor editor(map);
+  ASSERT_TRUE(editor.set_liveness({0}, liveness));
+  EXPECT_TRUE(tracker.advance_map(editor.build_map()).empty());
+  EXPECT_EQ(tracker.get_placement_count(), 32768);
+}
+
 TEST(AssignmentTracker, PlacesOnlyItsOwnPgsWhenNodesJoin) {
   const MapPointer map = make_synthetic_map({}).value();
   AssignmentTracker tracker({0});
