@@ -47,6 +47,10 @@ bool is_partial_failure(DownReason reason) {
 
 void FailureDetector::record_heartbeat(NodeId id, Heartbeat heartbeat) {
   Observation& observation = get_observation(id);
+  if (observation.heartbeat && !observation.process_fault &&
+      now_ - observation.heartbeat_time > options_.rack_timeout / 2) {
+    observation.delayed_until = now_ + options_.heartbeat_timeout;
+  }
   observation.heartbeat = std::move(heartbeat);
   observation.heartbeat_time = now_;
   observation.process_fault.reset();
@@ -244,6 +248,8 @@ void FailureDetector::detect_silent_rack(const ClusterMap& map, Duration timeout
   std::set<NodeId> silent_nodes;
   std::map<std::string_view, std::vector<Observation*>> observations_by_rack;
   for (auto& [id, observation] : observations_) {
+    // A burst that fills the link of one rack delays heartbeats in the other racks too.
+    if (now_ < observation.delayed_until) silent_nodes.insert(id);
     if (observation.process_fault || now_ - observation.heartbeat_time <= min_silence) continue;
     silent_nodes.insert(id);
     observations_by_rack[map.find_node(id)->rack].push_back(&observation);

@@ -60,6 +60,8 @@ class FailureDetector {
     bool is_isolation_confirmed = false;
     // The node counts as a sign of overload for a while after a late heartbeat.
     Duration late_until{};
+    // The same for the shorter delays that matter to `rack_timeout`.
+    Duration delayed_until{};
     Duration recently_suspected_until{};
     Duration reports_ignored_until{};
     // The node has recently reported a queue, for its CPU or on its link, that may drop probes.
