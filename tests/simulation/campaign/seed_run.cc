@@ -97,6 +97,8 @@ uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_depl
   });
   spdlog::info("all faults have ended");
   if (s3_workload) {
+    // An unacknowledged upload marker can commit until each pg has a writable activation.
+    cluster.wait_until(check_convergence);
     cluster.wait_until([&](SimulatedCluster&) { return s3_workload->remove_leftovers(); });
     s3_workload.reset();
   }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/open_loop_load.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -73,6 +74,7 @@ TEST_F(ClientOverloadTest, ClientsThatAreCutOffForFiveSecondsHaveNoFailure) {
   load->finish_operations();
   EXPECT_EQ(load->summarize_interval(0s, 45s).failure_count, 0);
   EXPECT_TRUE(load->summarize_interval(35s, 45s).meets_steady_slo());
+  expect_known_bug("SVC-5", [&] { EXPECT_LE(load->get_sends_per_success(), 1.2); });
 }
 
 // The shared core can send and receive 1,000 operations a second, or make 130 handshakes.

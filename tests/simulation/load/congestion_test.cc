@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/scaled_setup.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -95,6 +96,21 @@ TEST(CutOffAtTwiceTheNormalLoad, OperationsThatWereSentDuringItPrecedeTheBacklog
   EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
 }
 
+// The backlog overflows the queue, but no reply shows a delay.
+TEST_F(CongestionTest, CutOffBeforeAShortQueueCausesNoCollapse) {
+  ScaledSetup setup = kSetupA;
+  setup.client_count = 600;
+  setup.mean_client_lifetime = 0s;
+  setup.max_queue_delay = 20ms;
+  OpenLoopLoad& load = start_run(setup, /*has_flapping_rack=*/false);
+  load.run_at_rate(setup.capacity, 10s);
+  run->run_with_clients_cut_off(setup.capacity, 5s);
+  load.run_at_rate(setup.capacity, 7s);
+  load.finish_operations();
+  const LoadSummary summary = load.summarize_interval(0s, 22s);
+  EXPECT_LT(summary.failure_count, summary.operation_count / 1000);
+}
+
 // The slow machine's link carries its share of the writes, but not of the reads as well.
 TEST_F(CongestionTest, OneSlowMachineFailsNoOperation) {
   ScaledSetup setup = kSetupA;
@@ -145,6 +161,15 @@ TEST_P(ClosedLoop, WhoseMeanLatencyIsUnderHalfTheTimeoutHasNoFailure) {
   load.finish_operations();
   EXPECT_LT(static_cast<double>(operation_count) / rate * 1s, kDefaultTimeout / 2);
   EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
+}
+
+TEST_F(CongestionTest, ClosedLoopOverManyClientsHasNoFailure) {
+  constexpr size_t kOperationCount = 12'000;
+  OpenLoopLoad& load = start_run(kSetupA, /*has_flapping_rack=*/false);
+  const double rate = load.measure_closed_loop_rate(kOperationCount, 15s);
+  load.finish_operations();
+  EXPECT_LT(kOperationCount / rate * 1s, kDefaultTimeout / 2);
+  expect_known_bug("SVC-4", [&] { EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0); });
 }
 
 ScaledSetup make_single_client_setup() {

@@ -1,0 +1,269 @@
+// The steps that must stay short for P9 to hold when several faults coincide, and service on slow
+// disks and links (P8).
+
+#include <gtest/gtest.h>
+
+#include "paxos/messages.h"
+#include "simulation/checks/call_observer.h"
+#include "simulation/checks/checked_cluster.h"
+#include "unit/known_bug.h"
+
+namespace reckon::simulation {
+namespace {
+
+class ServiceDelay : public testing::Test {
+ protected:
+  void start_cluster() {
+    cluster.emplace(/*seed=*/1, options, /*durability_check_fraction=*/0);
+    client = &cluster->add_client();
+    cluster->get_network().add_frame_observer([this](const SentFrame& sent) {
+      if (sent.frame.kind == FrameKind::Request) {
+        send_times[sent.frame.type].push_back(cluster->get_time());
+      }
+    });
+  }
+
+  void start_put(SimulatedClient& sender, const std::string& key, size_t size_bytes = 1,
+                 Duration timeout = kDefaultTimeout) {
+    ++pending_count_;
+    sender.get_core().put(
+        "default", key, Bytes::from_string(std::string(size_bytes, 'x')), {.timeout = timeout},
+        [this, start_time = cluster->get_time()](const auto& result) {
+          --pending_count_;
+          const Duration latency = cluster->get_time() - start_time;
+          max_latency_ = std::max(max_latency_, result ? latency : Duration::max());
+        });
+  }
+
+  // Waits for the started puts, and returns their highest latency in ms. A failure has no bound.
+  int64_t finish_puts() {
+    EXPECT_TRUE(cluster->run_until([this] { return pending_count_ == 0; }));
+    return std::exchange(max_latency_, {}) / 1ms;
+  }
+
+  void write_request_rows(int row_count) {
+    for (int index = 0; index < row_count; ++index) start_put(*client, "key", 1, 50s);
+    ASSERT_LT(finish_puts(), 50'000);
+  }
+
+  SimulatedNode& get_member(size_t rank, const std::string& key = "key") {
+    return cluster->get_node(cluster->get_replica_set(cluster->locate_key(key)).at(rank));
+  }
+
+  SimulatedMonitor& get_follower() {
+    return cluster->get_monitors()[(cluster->find_leader()->get_options().id.value + 1) % 3];
+  }
+
+  void set_network_latency(Duration latency) {
+    SimulatedNetworkOptions& network = cluster->get_network().get_options();
+    network.min_latency = network.max_latency = latency;
+  }
+
+  void limit_node_links(double bytes_per_second) {
+    for (const SimulatedNode& node : cluster->get_nodes()) {
+      node.get_machine().set_link(std::make_shared<SimulatedLink>(
+          SimulatedLinkOptions{.bytes_per_second = bytes_per_second, .max_queue_delay = 20ms}));
+    }
+  }
+
+  ClusterOptions options{.node_count = 4,
+                         .rack_count = 4,
+                         .pool = {.name = "default", .pg_count = 1},
+                         .store = {.index_kind = IndexKind::Memory,
+                                   .min_segment_bytes = 16 * kMiB,
+                                   .max_segment_bytes = 16 * kMiB}};
+  std::map<MessageType, std::vector<Duration>> send_times;
+  std::optional<CheckedCluster> cluster;
+  SimulatedClient* client = nullptr;
+
+ private:
+  size_t pending_count_ = 0;
+  Duration max_latency_{};
+};
+
+// The relay answers promptly, and the primary refuses each attempt, so neither is ever silent.
+TEST_F(ServiceDelay, ClientWithARelayIntoAMinorityFindsTheMajority) {
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  const SimulatedServer* const primary = &get_member(0);
+  const SimulatedServer* const relay = &get_follower();
+  SimulatedNetwork& network = cluster->get_network();
+
+  // The primary starts peering for a new replica set, and cannot finish it.
+  network.set_frame_filter([&](const SentFrame& sent) {
+    const bool is_lost =
+        sent.source == &primary->get_machine() && sent.frame.type == StageRequest::kType;
+    return is_lost ? FrameAction::Drop : FrameAction::Deliver;
+  });
+  SimulatedProcess& paused_member = get_member(2).get_process();
+  paused_member.pause();
+  cluster->run_for(2s);
+  const auto separate_minority = [&] {
+    network.block_link(client->get_machine(), primary->get_machine());
+    for (const SimulatedServer* server : cluster->get_servers()) {
+      if (server == primary || server == relay) continue;
+      network.partition_machines({&primary->get_machine(), &relay->get_machine()},
+                                 {&server->get_machine()});
+    }
+  };
+  separate_minority();
+  paused_member.resume();
+
+  // The search for the relay uses up the client's budget.
+  for (const SimulatedServer* server : cluster->get_servers()) {
+    if (server != relay) network.block_link(client->get_machine(), server->get_machine());
+  }
+  constexpr Duration kSearchDuration = 36s;
+  start_put(*client, "key", 1, 50s);
+  cluster->run_for(kSearchDuration);
+  network.heal_partitions();
+  separate_minority();
+  EXPECT_LE(finish_puts(), (kSearchDuration + 5s) / 1ms);
+  network.set_frame_filter(nullptr);
+}
+
+TEST_F(ServiceDelay, PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime) {
+  start_cluster();
+  write_request_rows(1);
+  get_member(1).get_machine().get_clock().advance_time(2 * kRequestLifetime);
+  cluster->run_for(5s);
+  cluster->get_network().block_link(client->get_machine(), get_member(0).get_machine());
+  start_put(*client, "key");
+  const int64_t latency_ms = finish_puts();
+  expect_known_bug("TIME-5", [&] { EXPECT_LE(latency_ms, 5000); });
+}
+
+// The client's latency estimates are high from an earlier fault when it loses most of its links.
+TEST_F(ServiceDelay, ClientFindsManyBrokenLinksQuicklyAfterSlowReplies) {
+  options.node_count = 24;
+  options.pool.pg_count = 64;
+  options.client.uses_datagrams = false;
+  start_cluster();
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    node.get_machine().get_disk().get_options().enqueue_sync = [] { return 400ms; };
+  }
+  for (int count = 0; count < 4; ++count) write_request_rows(2);
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    node.get_machine().get_disk().get_options() = {};
+    if (&node != &get_member(0) && &node != &get_member(1) && &node != &get_member(2)) {
+      cluster->get_network().block_link(client->get_machine(), node.get_machine());
+    }
+  }
+  for (int index = 0; index < 64; ++index) start_put(*client, fmt::to_string(index));
+  EXPECT_LE(finish_puts(), 2500);
+}
+
+TEST_F(ServiceDelay, StageThroughARelayCarriesTheRequestRows) {
+  options.node.pg.stage_request_row_count = 1;
+  start_cluster();
+  write_request_rows(10);
+  const ReplicaSet members = cluster->get_replica_set(cluster->locate_key("key"));
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    if (std::ranges::count(members, node.get_id()) > 0) continue;
+    cluster->get_network().partition_machines({&get_member(0).get_machine()},
+                                              {&node.get_machine()});
+  }
+  get_member(2).crash();
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 2000);
+  EXPECT_EQ(send_times[FetchRequestRowsRequest::kType].size(), 0);
+}
+
+// The fetch outlasts the timeout of the stage, which the primary therefore repeats.
+TEST_F(ServiceDelay, SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime) {
+  constexpr int kPageCount = 200;
+  options.node.pg.request_page_row_count = 50;
+  start_cluster();
+  write_request_rows(50 * kPageCount);
+  set_network_latency(15ms);
+  get_member(2).crash();
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 5000);
+  EXPECT_EQ(send_times[FetchRequestRowsRequest::kType].size(), kPageCount);
+}
+
+TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTable) {
+  options.node.pg.request_page_row_count = 8;
+  start_cluster();
+  write_request_rows(10'000);
+  set_network_latency(15ms);
+  get_member(2).crash();
+  start_put(*client, "key", 1, 30s);
+  const int64_t latency_ms = finish_puts();
+  EXPECT_LT(latency_ms, 30'000);
+  expect_known_bug("SVC-6", [&] { EXPECT_LE(latency_ms, 5000); });
+}
+
+TEST_F(ServiceDelay, MonitorFetchesSeveralPartsOfASnapshotInEachRoundTrip) {
+  options.pool.pg_count = 64;
+  options.monitor.paxos.max_batch_bytes = 128;
+  options.monitor.paxos.snapshot_threshold_bytes = 256;
+  start_cluster();
+  SimulatedMonitor& follower = get_follower();
+  std::vector<Duration> part_times;
+  cluster->get_network().set_frame_filter([&](const SentFrame& sent) {
+    const auto request = decode_message<paxos::FetchRequest>(sent);
+    if (request && request->snapshot_offset > 0) part_times.push_back(cluster->get_time());
+    return FrameAction::Deliver;
+  });
+  set_network_latency(15ms);
+  follower.wipe_disk();
+  follower.start();
+  ASSERT_TRUE(cluster->run_until([&] { return follower.is_voting(); }));
+  ASSERT_GT(part_times.size(), 16);
+  EXPECT_LE((part_times[16] - part_times[0]) / 30ms, 5);
+}
+
+TEST_F(ServiceDelay, PutsSucceedIfEachSyncOutlastsTheTimeoutOfAnAppend) {
+  options.pool.pg_count = 16;
+  start_cluster();
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    node.get_machine().get_disk().get_options().enqueue_sync = [] { return 670ms; };
+  }
+  const Epoch epoch = cluster->get_latest_map()->get_epoch();
+  for (int index = 0; index < 400; ++index) {
+    start_put(*client, fmt::to_string(index));
+    cluster->run_for(50ms);
+  }
+  EXPECT_LE(finish_puts(), 5000);
+  EXPECT_EQ(cluster->get_latest_map()->get_epoch(), epoch);
+}
+
+TEST_F(ServiceDelay, PendingLargePutsAreStagedOnceOnASlowLink) {
+  options.network.tcp = SimulatedTcpOptions{.max_segment_size = 1400};
+  options.node.scheduler.bulk_write.min_window_bytes = 8 * kMiB;
+  start_cluster();
+  write_request_rows(1);
+  get_member(2).get_process().pause();
+  for (int index = 0; index < 6; ++index) start_put(*client, fmt::to_string(index), kMiB, 200ms);
+  finish_puts();
+  ASSERT_EQ(get_member(0).get_store()->get_replica(cluster->locate_key("key")).pending.size(), 6);
+  limit_node_links(2.5e6);
+  send_times.clear();
+  start_put(*client, "key", 1, 30s);
+  EXPECT_LT(finish_puts(), 30'000);
+  EXPECT_EQ(send_times[StageRequest::kType].size(), 2);
+}
+
+TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
+  options.node_count = 24;
+  options.pool.pg_count = 128;
+  start_cluster();
+  const std::array slow_ids{NodeId{0}, NodeId{1}, NodeId{2}};
+  for (const NodeId id : slow_ids) {
+    cluster->get_node(id).get_disk().get_options().enqueue_sync = [] { return 400ms; };
+  }
+  for (int index = 0; index < 2000; ++index) {
+    start_put(*client, fmt::to_string(index));
+    cluster->run_for(2ms);
+  }
+  const MapPointer map = cluster->get_latest_map();
+  expect_known_bug("SVC-7", [&] {
+    for (const NodeId id : slow_ids) EXPECT_FALSE(map->get_liveness(id).is_up);
+  });
+  finish_puts();
+}
+
+}  // namespace
+}  // namespace reckon::simulation
