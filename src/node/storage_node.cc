@@ -154,6 +154,8 @@ void StorageNode::replace_access_keys(const AccessKeySet& key_set) {
 }
 
 Task<void> StorageNode::join_cluster() {
+  // Callers take ProtocolError for the answer of an earlier release.
+  messenger_.set_unhandled_error({ErrorCode::Unavailable, "the storage node is starting"});
   // A node that listened before it had the keys would refuse valid clients with AccessDenied.
   const Result<void> listening = messenger_.get_transport().listen(
       {options_.node_id, options_.listen_address},
@@ -193,6 +195,8 @@ void StorageNode::handle_map(const MapPointer& map) {
     object_expirer_.emplace(pg_host_->get_context(), *expiry_service_);
     lifecycle_scanner_.emplace(*pg_host_, *expiry_service_);
     dispute_service_.emplace(*pg_host_);
+    messenger_.set_unhandled_error(
+        {ErrorCode::ProtocolError, "this server's release does not support the request"});
     messenger_.register_handler<ConfirmEmptyRequest>(
         {Role::Monitor}, [this](ConfirmEmptyRequest request, Responder<ListResult> responder) {
           pg_host_->list_keys(std::move(request.listing),

@@ -49,6 +49,14 @@ class FullMember : public Scenario {
     return object_count;
   }
 
+  // A restart frees the preallocated end of the log, after which the member must still be full.
+  void start_full_member() {
+    c.get_store_options().capacity_bytes = 3 * kMiB;
+    c.start();
+    ASSERT_TRUE(is_member_full());
+    wait_for_activation({a, b, c});
+  }
+
   void put_objects(std::string_view prefix, int object_count, const std::string& contents) {
     for (int index = 0; index < object_count; ++index) {
       put_value(a, fmt::format("{}{}", prefix, index), contents);
@@ -76,7 +84,7 @@ TEST_F(FullMember, AppliesMissedDeletions) {
   const int object_count = fill_member();
   stop_member();
   delete_objects("old", object_count);
-  start_member();
+  start_full_member();
   expect_recovery();
 }
 
@@ -93,7 +101,7 @@ TEST_F(FullMember, AppliesMissedOverwrites) {
   const int object_count = fill_member();
   stop_member();
   put_objects("old", object_count, value.substr(kValueSize / 2));
-  start_member();
+  start_full_member();
   expect_recovery();
 }
 

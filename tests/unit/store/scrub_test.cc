@@ -88,9 +88,12 @@ TEST_F(StoreScrubTest, StartWithoutASegmentFindsItsObjects) {
 }
 
 TEST_F(StoreScrubTest, CorruptionThatReadsFoundSurvivesARestart) {
-  put_objects("a", 3, /*is_corrupt=*/true);
+  put_objects("a", 3, /*is_corrupt=*/false);
+  // Compaction would find the corruption too.
+  run_for(1min);
   for (const auto& [key, object] : objects) {
     run_for(1s);
+    corrupt_data(object);
     ASSERT_FALSE(has_object(object));
   }
   ASSERT_TRUE(restart_store());
