@@ -144,7 +144,7 @@ WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_u
   const MonotonicTime time = request_.services.loop.get_time();
   const MonotonicTime max_start_time = request_.http.arrival_time + kArrivalTolerance;
   const Duration age = std::min(time - writer.arrival_time, WriteFence::kMaxRequestAge);
-  WriteFence fence{.request_age = subtract_drift_margin(age),
+  WriteFence fence{.request_age = age,
                    .is_unconditional = is_unconditional,
                    .reserves_key = will_retry && time < max_start_time};
   if (can_overwrite_others()) fence.read_stamp = initial_version_->stamp;
