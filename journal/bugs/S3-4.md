@@ -24,10 +24,11 @@ write whose own first read the same node process answered later. The rest get 50
 | A completion counts as overwritten | A reader could see the later object while the upload is still open. |
 | No tolerance | The arrival is known to about 20 ms, so a client's second put could not be told from one that preceded its first. |
 
-The first version had three bugs. It identified a node's clock by its boot id, which recurs on other nodes;
+The first version had several bugs. It identified a node's clock by its boot id, which recurs on other nodes;
 the simulator's linearizability check found lost puts in 4 of about 900 seeds. A tester found that a write
 within the tolerance hid a later one that it replaced or overwrote from a closed upload, and that pipelined
-puts were refused because of their own predecessors.
+puts were refused because of their own predecessors. A write's age also left out its wait for a failover, so
+the put after it got 503 in 3 of 6 runs with a paused node.
 
 Open: behind a proxy that hides the close, a write that begins within those bounds can still be replaced.
 Cost: 503 for a slow write that a conditional write, an edit or a streaming upload overtakes, or whose key has

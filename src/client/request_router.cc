@@ -156,6 +156,11 @@ class MutateOperation final : public Operation {
       if (id.number == 0) id = {session.client_id, ++session.last_request_number};
       id.creation_time = session.map_tracker.get_cluster_time(attempt.send_time);
     }
+    if (std::optional<WriteFence>& fence = request_.mutation.fence) {
+      const Duration delay = attempt.send_time - std::exchange(age_time_, attempt.send_time);
+      fence->request_age =
+          std::clamp<Duration>(fence->request_age + delay, 0s, WriteFence::kMaxRequestAge);
+    }
     send_message(this, attempt, request_);
   }
 
@@ -191,6 +196,8 @@ class MutateOperation final : public Operation {
   RequestRouter& router_;
   PoolBinding pool_;
   MutateRequest request_;
+  // The time as of which WriteFence::request_age counts.
+  MonotonicTime age_time_ = get_start_time();
   Callback<Result<MutationResult>> on_done_;
 };
 

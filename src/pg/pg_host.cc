@@ -245,10 +245,11 @@ void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationR
     return pg->get_membership().get_active_member()->submit_mutation(
         std::move(mutation), std::move(on_done), std::move(check_access));
   }
-  pg->wait_for_change([this, id, mutation = std::move(mutation),
-                       check_access = std::move(check_access),
+  pg->wait_for_change([this, id, start_time = context_.scheduler.get_time(),
+                       mutation = std::move(mutation), check_access = std::move(check_access),
                        on_done = std::move(on_done)](const Result<void>& change) mutable {
     if (!change) return on_done(forward_error(change));
+    if (mutation.fence) mutation.fence->request_age += context_.scheduler.get_time() - start_time;
     mutate_object(id, std::move(mutation), std::move(on_done), std::move(check_access));
   });
 }

@@ -121,6 +121,23 @@ TEST_F(OverlappingWrites, ReadsOfTwoMembersAreNotOrdered) {
   EXPECT_TRUE(read_stamp(a).is_after(first));
 }
 
+TEST_F(OverlappingWrites, AgeOfAWriteIncludesItsWaitForAFailover) {
+  RequestRouter& router = cluster.add_client().get_core().get_router();
+  Mutation mutation = make_put("object", "value");
+  mutation.request_id = {};
+  mutation.fence = WriteFence();
+  ASSERT_TRUE(cluster.wait_for(router.mutate_key("default", mutation, 30s)));
+  a.crash();
+  const Duration start_time = cluster.get_time();
+  ASSERT_TRUE(cluster.wait_for(router.mutate_key("default", mutation, 30s)));
+  const Duration failover_duration = cluster.get_time() - start_time;
+
+  mutation.conditions = {{.kind = ConditionKind::Absent}};
+  const Result<MutationResult> result =
+      cluster.wait_for(router.mutate_key("default", mutation, 30s));
+  EXPECT_GT(result.value().conflict.value().min_age, failover_duration * 9 / 10);
+}
+
 TEST_F(OverlappingWrites, SlowPutIsRefusedAfterALaterChangeOfTheAcl) {
   expect_success(kPut);
   const Future<S3Reply> reply =
