@@ -8,9 +8,10 @@ no code for EDQUOT.
 **Fix.** After EDQUOT, the size of the directory counts as its limit until the process restarts. The store is then
 full, as if another program had filled the disk. EDQUOT in RocksDB's error text counts as a lack of space.
 
-**Limits.** The limit is unknown until it is reached, so only the 4 MiB reserve is left for deletes and puts in
+**Still open.** The limit is unknown until it is reached, so only the 4 MiB reserve is left for deletes and puts in
 progress. `store.capacity` below the quota keeps the whole reserve. A raised quota takes effect at the next start.
 
 **Cost.** After EDQUOT, each measurement of the free space lists the directory.
 
-**Test.** `DirectoryChangeTest.AfterAQuotaErrorOnlyFreedSpaceIsAvailable`.
+**Test.** `DirectoryChangeTest.RaisedQuotaMakesSpaceAvailable` is the expected failure. The fix has
+`DirectoryChangeTest.AfterAQuotaErrorOnlyFreedSpaceIsAvailable`.

@@ -15,6 +15,7 @@
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "store/store_identity.h"
+#include "unit/known_bug.h"
 #include "unit/store_system_calls/fault_injector.h"
 #include "unit/store_system_calls/reference_workload.h"
 
@@ -108,7 +109,7 @@ class Trial {
             calls << count.count << ' ' << count.needs_space << ' ' << kind << '\n';
           }
         },
-        is_feature_probe(fault.call_kind));
+        may_abort_in_probe && is_feature_probe(fault.call_kind));
   }
 
   // Returns the calls of the last process.
@@ -124,6 +125,7 @@ class Trial {
   }
 
   bool may_have_corrupt_object = false;
+  bool may_abort_in_probe = true;
 
  private:
   TemporaryDirectory root_;
@@ -277,6 +279,22 @@ TEST_P(SystemCallTest, StoreMatchesTheReferenceMapAfterEachFailedCall) {
   }
   EXPECT_EQ(status, 0);
   while (::wait(&status) > 0) EXPECT_EQ(status, 0);
+}
+
+TEST(FeatureProbe, FailureStopsTheStoreWithAnError) {
+  Trial trial({.min_segment_bytes = 32 * kKiB, .checkpoint_interval_bytes = 8 * kKiB}, {});
+  create_directory(trial.get_options().directory);
+  trial.may_abort_in_probe = false;
+  const auto write_checkpoint = [](ReferenceWorkload& workload, const auto&) {
+    const rlimit no_core_dump{};
+    ::setrlimit(RLIMIT_CORE, &no_core_dump);
+    workload.write_checkpoint();
+  };
+  trial.run_process({}, /*may_stop=*/false, write_checkpoint);
+  expect_known_bug("STORE-9", [&] {
+    trial.run_process({"statfs ./index/checkpoint.tmp", 0, EIO}, /*may_stop=*/true,
+                      write_checkpoint);
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(
