@@ -321,7 +321,12 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
     map_tracker.poll_server(server);
   } else if (context.relays.has_recently_replied(server, time)) {
     ping_target(server, *target);
-    if (is_poll_due && context.budget.has_credit(time)) map_tracker.poll_server(server);
+    // Pings may use up all credit, but only a poll shows that the relay's map is outdated.
+    if (is_poll_due &&
+        (context.budget.has_credit(time) ||
+         context.relays.get_last_poll_time() <= time - AttemptBudget::kFloorInterval)) {
+      map_tracker.poll_server(server);
+    }
   } else {
     map_tracker.poll_server(server, [operation = boost::intrusive_ptr(this), server, target] {
       if (operation->self_) operation->ping_target(server, *target);

@@ -128,7 +128,7 @@ Destination RelayTable::select_any_node(const ClusterMap& map, const Query& quer
 void RelayTable::record_poll(const Destination& server, MonotonicTime time) {
   const MonotonicTime last_reply_time = get_last_reply_time(server);
   ServerState& state = servers_[server];
-  state.last_poll_time = time;
+  state.last_poll_time = last_poll_time_ = time;
   if (state.unanswered_poll_time <= last_reply_time) state.unanswered_poll_time = time;
 }
 

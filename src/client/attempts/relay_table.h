@@ -34,6 +34,7 @@ class RelayTable {
   // Returns whether no node has answered this client's requests for kMonitorDelay.
   bool is_cut_off(MonotonicTime time) const;
   bool has_recently_replied(const Destination& server, MonotonicTime time);
+  MonotonicTime get_last_poll_time() const { return last_poll_time_; }
   MonotonicTime get_last_poll_reply_time() const { return last_poll_reply_time_; }
 
   void record_poll(const Destination& server, MonotonicTime time);
@@ -84,6 +85,7 @@ class RelayTable {
   uint32_t node_cursor_;
   // Since the last selection of a relay.
   bool has_monitor_ping_failed_ = false;
+  MonotonicTime last_poll_time_ = MonotonicTime::min();
   MonotonicTime last_poll_reply_time_ = MonotonicTime::min();
   // Only the servers that have been asked.
   absl::flat_hash_map<Destination, ServerState> servers_;

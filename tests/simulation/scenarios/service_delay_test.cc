@@ -123,6 +123,29 @@ TEST_F(ServiceDelay, ClientWithARelayIntoAMinorityFindsTheMajority) {
   network.set_frame_filter(nullptr);
 }
 
+// Each ping through the relay fails at once, which shows that the relay itself is responsive.
+TEST_F(ServiceDelay, ClientLeavesARelayWhoseMapStillHasTheFailedPrimary) {
+  options.node_count = options.rack_count = 5;
+  options.client.uses_datagrams = false;
+  start_cluster();
+  const SimulatedServer* const relay = &get_member(1);
+  SimulatedNetwork& network = cluster->get_network();
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    if (&node != relay) network.block_link(client->get_machine(), node.get_machine());
+  }
+  write_request_rows(1);
+  network.heal_partitions();
+  for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
+    network.partition_machines({&relay->get_machine()}, {&monitor.get_machine()});
+  }
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    network.block_port(node.get_machine(), relay->get_machine());
+  }
+  get_member(0).crash();
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 5000);
+}
+
 TEST_F(ServiceDelay, PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime) {
   start_cluster();
   write_request_rows(1);

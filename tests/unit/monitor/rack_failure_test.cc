@@ -86,6 +86,15 @@ TEST_F(RackFailureTest, SilenceInOtherRacksDisablesTheRackTimeout) {
   EXPECT_THAT(collect_down_nodes(1s), IsEmpty());
 }
 
+TEST_F(RackFailureTest, RecentDelaysInOtherRacksDisableTheRackTimeout) {
+  const std::array delayed_ids{NodeId{1}, NodeId{2}, NodeId{4}, NodeId{5}};
+  pause_nodes(rack_);
+  pause_nodes(delayed_ids);
+  simulation_.run_for(180ms);
+  resume_nodes(delayed_ids);
+  EXPECT_THAT(collect_down_nodes(300ms), IsEmpty());
+}
+
 TEST_F(RackFailureTest, PausedMonitorCausesNoRackFailure) {
   for (SimulatedMachine* machine : monitor_machines_) {
     machine->get_process().pause();
