@@ -55,7 +55,8 @@ Task<bool> verify_holder(const MonitorContext& context, const FailureDetector& d
     std::erase_if(survey.records.at(pg).holders,
                   [&](const Holder& holder) { return holder.store_id == node.store_id; });
   }
-  co_return has_all_ranges&& unverified_pgs.empty();
+  const bool is_verified = has_all_ranges && unverified_pgs.empty();
+  co_return is_verified;
 }
 
 }  // namespace
