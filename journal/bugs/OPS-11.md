@@ -14,3 +14,6 @@ not checked.
 
 **Tests.** `RegistrationTest.RefusesAnotherServer...`, `UnmountedDisk.StopsMonitors...` and
 `StopsANodeBehindABindMount`.
+
+**Open.** The same check would work for monitors, with one more replicated field; there was no time for it.
+`UnmountedDisk.StopsAMonitorBehindABindMount` is the expected failure.

@@ -16,3 +16,8 @@
 **Cost.** A rebuild during a rotation of the node key needs `--node-config`.
 
 **Tests.** `test_monitor_recovery_sources.py` and `Rebuild.RemovedNodeStaysDrained`.
+
+**A later find.** The tester of the expiry clock repeated a rebuild with a newer survivor, whose clock was ahead of the
+times stored since the first, and open uploads expired. If nodes have served under a later rebuild than the survivor's, the
+clock now continues from a directory of that rebuild, or else from its start, which delays the expiry of older objects.
+`Expiry.SecondRebuildFromANewerSurvivorDoesNotStepTheClock` shows it.

@@ -13,3 +13,7 @@
 segment, are not detectable. A tester found that the first fix also missed a zeroed segment and garbage at the end.
 
 **Tests.** `LogSearchTest.ReportsACorruptHeader...` and four in `test_operator_reports.py`.
+
+**Open.** Without an index, a deleted segment looks like a compacted one, and a truncated last or relocation segment like
+one that was never written further. Detecting them needs a list of segments outside the index, which was not attempted.
+`LogSearchTest.ReportsATruncatedLastSegment` is the expected failure.

@@ -132,3 +132,16 @@ def test_command_fails_if_no_node_reports(cluster):
     run_command(RECKON, "monitor", "recover", "--config", directory / "monitor.toml", "--id=0",
                 "--dir", directory / "monitor-0", "--timeout=1s",
                 expected_exit_code=ExitCode.UNAVAILABLE)
+
+
+def test_repeated_command_refuses_survivors_whose_changes_diverge(cluster):
+    old_copy = copy_monitor_directory(cluster, "old")
+    cluster.run_cli("key", "create", "late", "--read", "*")
+    new_copy = copy_monitor_directory(cluster, "new")
+    destroy_monitors(cluster)
+    recover_from(cluster, old_copy)
+    start_monitors(cluster)
+    cluster.run_cli("access", "confirm", "--all")
+    cluster.kill_daemons(cluster.monitors)
+    refusal = recover_from(cluster, new_copy, expected_exit_code=ExitCode.ERROR)
+    assert b"admin changes that the other lacks" in refusal.stderr

@@ -33,7 +33,9 @@ Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
   }
   // The position of a rebuilt state is the highest, however old its source was.
   Survivor most_recent;
+  std::map<uint64_t, Duration> expiry_run_times;
   for (auto& [rebuild_number, survivor] : survivors_by_rebuild) {
+    expiry_run_times[rebuild_number] = survivor.state.get_cluster_record().clocks.expiry_run_time;
     if (get_last_change_number(survivor) < get_last_change_number(most_recent)) continue;
     const uint64_t source_number =
         get_last_change_number(survivor, rebuild_number * kEpochsPerRebuild);
@@ -47,6 +49,7 @@ Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
     most_recent = std::move(survivor);
   }
   most_recent.promised_ballot = promise;
+  most_recent.expiry_run_times = std::move(expiry_run_times);
   if (most_recent.committed_map) return most_recent;
   return make_error(ErrorCode::NotFound,
                     "no directory has a monitor's state; pass that of a surviving monitor, or a "

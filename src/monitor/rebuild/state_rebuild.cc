@@ -212,6 +212,23 @@ Result<std::set<std::string>> list_trusted_keys(const RebuildOptions& options,
   return names;
 }
 
+// A later rebuild may have continued from an older clock than the survivor's, which would then step
+// past the times that nodes have stored since. One that no node has served under has stored none.
+ClockValues rebuild_clocks(const Survivor& survivor, const StoreSurvey& survey) {
+  Epoch last_epoch = survey.get_newest_map()->get_epoch();
+  for (const auto& [id, store] : survey.get_stores()) {
+    for (const ReplicaSummary& replica : store.replicas)
+      last_epoch = std::max(last_epoch, replica.activation.epoch);
+  }
+  const uint64_t rebuild_number = get_rebuild_number(last_epoch);
+  ClockValues clocks = survivor.state.get_cluster_record().clocks;
+  if (rebuild_number <= get_rebuild_number(survivor.committed_map->get_epoch())) return clocks;
+  const auto known = survivor.expiry_run_times.find(rebuild_number);
+  clocks.expiry_run_time = std::min<Duration>(
+      clocks.expiry_run_time, known == survivor.expiry_run_times.end() ? 1ns : known->second);
+  return clocks;
+}
+
 Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Survivor& survivor,
                                         const StoreSurvey& survey, MapDelta map) {
   const uint64_t first_value = map.stamp.epoch.value;
@@ -231,6 +248,7 @@ Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Sur
   suspend_access(cluster, *trusted_keys);
   disable_lifecycle_rules(cluster.buckets, *map.settings);
   cluster.access_keys.version = first_value;
+  cluster.clocks = rebuild_clocks(survivor, survey);
   cluster.buckets.version = first_value;
   cluster.boot_id_floor = BootId{first_value};
   cluster.min_witness_count = map.nodes.size();

@@ -17,6 +17,8 @@ struct Survivor {
   // After the whole log, whose last entries may have been acknowledged, such as a key revocation.
   ReplicatedState state;
   paxos::CommitHistory history;
+  // Of all the directories that the command has read, by their last rebuild.
+  std::map<uint64_t, Duration> expiry_run_times;
 };
 
 // Changes no file. Blocks.

@@ -2,6 +2,7 @@
 
 #include "client/stored_object.h"
 #include "client/stream_writer.h"
+#include "monitor/rebuild/survivor.h"
 #include "protocol/confirmation_messages.h"
 #include "simulation/scenarios/expiry_scenario.h"
 
@@ -287,6 +288,26 @@ TEST_F(Expiry, IsNeitherEarlyNorLostAfterAMonitorRebuild) {
   step_wall_clocks(48h);
   rebuild_monitors();
   expect_expiry("value", expiry_time, kMaxDelay + 10s);
+}
+
+TEST_F(Expiry, SecondRebuildFromANewerSurvivorDoesNotStepTheClock) {
+  const auto get_run_time = [&] {
+    return load_survivor(cluster.get_admin_process(),
+                         cluster.get_monitors()[0].get_process().get_file_system())
+        .value()
+        .state.get_cluster_record()
+        .clocks.expiry_run_time;
+  };
+  SimulatedMonitor& monitor = cluster.get_monitors()[0];
+  const DiskSnapshot backup = monitor.get_disk().take_snapshot();
+  cluster.run_for(5min);
+  const DiskSnapshot newer_disk = monitor.get_disk().take_snapshot();
+  ASSERT_GT(get_run_time(), 4min);
+  for (const DiskSnapshot& disk : {backup, newer_disk}) {
+    monitor.restore_disk(disk);
+    rebuild_monitors();
+    EXPECT_LT(get_run_time(), 1min);
+  }
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -33,6 +34,13 @@ TEST_F(UnmountedDisk, StopsANodeBehindABindMount) {
   EXPECT_TRUE(restart_on_mount(c, {.path = "/data", .root = "/reckon"}));
   EXPECT_FALSE(restart_on_mount(c, {.path = "/data", .root = "/srv/disk/reckon"}));
   EXPECT_TRUE(restart_on_mount(c, {.path = "/data", .root = "/reckon"}));
+}
+
+TEST_F(UnmountedDisk, StopsAMonitorBehindABindMount) {
+  SimulatedMonitor& monitor = cluster.get_monitors().front();
+  EXPECT_TRUE(restart_on_mount(monitor, {.path = "/data", .root = "/reckon"}));
+  const bool is_running = restart_on_mount(monitor, {.path = "/data", .root = "/srv/disk/reckon"});
+  expect_known_bug("OPS-11", [&] { EXPECT_FALSE(is_running); });
 }
 
 TEST_F(UnmountedDisk, StopsMonitorsThatHaveNoLeader) {

@@ -4,6 +4,7 @@
 #include "store/log/version_search.h"
 #include "store/log_extractor.h"
 #include "store/store_identity.h"
+#include "unit/known_bug.h"
 #include "unit/store/simulated_store_test.h"
 
 namespace reckon {
@@ -153,6 +154,14 @@ TEST_F(LogSearchTest, ReportsASegmentWithoutRecordsAndGarbageAtTheEnd) {
   const std::string name = get_segment_name(2);
   ASSERT_TRUE(replace_file(get_file_system(), name, disk.take_snapshot().at(name) + "garbage"));
   EXPECT_EQ(count_gaps(), 2);
+}
+
+TEST_F(LogSearchTest, ReportsATruncatedLastSegment) {
+  put_object("key", 100);
+  stop_store();
+  ASSERT_TRUE(replace_file(get_file_system(), get_segment_name(1), ""));
+  const size_t gap_count = LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size();
+  expect_known_bug("OPS-9", [&] { EXPECT_EQ(gap_count, 1); });
 }
 
 // Nothing orders the two records, and the copy may be of a pg that was dropped before the entry.
