@@ -97,13 +97,13 @@ def test_slow_put_names_the_replica_that_it_waited_for(start_cluster):
     primary, _, replica = cluster.locate_replicas("clip")
     pattern = (r'operation=put key="admin" client=127.0.0.1 duration_ms=\d+ stage=replication '
                rf'.*peer={replica} .*object="clip"')
-
-    def delay_put():
-        cluster.wait_until_healthy()
-        cluster.put_object("clip", b"first")
-        cluster.control_daemons("pause", [replica])
-        cluster.put_object("clip", b"second")
-        cluster.control_daemons("resume", [replica])
-        return re.search(pattern, cluster.get_log_path(primary).read_text())
-
-    wait_until(delay_put, "a record of the slow put")
+    log_path = cluster.get_log_path(primary)
+    cluster.wait_until_healthy()
+    cluster.put_object("clip", b"first")
+    log_offset = len(log_path.read_text())
+    cluster.control_daemons("pause", [replica])
+    cluster.put_object("clip", b"second")
+    cluster.control_daemons("resume", [replica])
+    # The daemon writes its log asynchronously.
+    wait_until(lambda: re.search(pattern, log_path.read_text()[log_offset:]),
+               "a record of the slow put")
