@@ -27,6 +27,10 @@ of steps, which cannot tell whether a write preceded the backward step or follow
 The cost is one small Paxos commit every 5 s, and that existing lifetimes count from `cluster
 finalize`. A restarted node takes writes only after one heartbeat has reached the leader.
 
+A second model tester found that those commits used up the space of idle monitors on full disks, which
+then left the quorum. A leader with less than 8 MiB free now makes only its first one
+(`FullMonitorDisks.*`). A follower whose disk alone is full still leaves the quorum.
+
 ## Test
 
 `Outage.ReturningMonitorExpiresNoUploadOrReceipt`

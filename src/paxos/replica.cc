@@ -218,6 +218,8 @@ std::vector<MonitorId> Replica::list_lagging_members(uint64_t index) const {
 
 CommitStamp Replica::get_commit_stamp() const { return context_->storage.get_state().commit_stamp; }
 
+Result<DiskSpace> Replica::get_disk_space() const { return context_->file_system.get_space(); }
+
 Status Replica::get_status() const {
   Status status{.role = acceptor_->is_voter() ? ReplicaRole::Follower : ReplicaRole::Learner,
                 .leader = get_leader_hint(),

@@ -85,6 +85,7 @@ class Replica {
   // Covers everything applied so far. Every reply to a storage node carries it.
   CommitStamp get_commit_stamp() const;
   Status get_status() const;
+  Result<DiskSpace> get_disk_space() const;
 
  private:
   void handle_tick();

@@ -1,6 +1,12 @@
 #include "monitor/state/expiry_clock.h"
 
 namespace reckon {
+namespace {
+
+// With less free space on the leader's disk, the rest is left to changes of the map and pg records.
+constexpr uint64_t kMinSpaceForClockCommits = 8 * kMiB;
+
+}  // namespace
 
 void ExpiryClock::follow_state() {
   const auto [run_time, cluster_time] = context_.state.get_cluster_record().clocks;
@@ -33,7 +39,11 @@ Task<void> ExpiryClock::commit_periodically() {
     const Duration run_time = std::max(scheduler.get_time() - origin_, applied_run_time_ + 1ns);
     const ClockValues values{run_time, cluster_clock_.get_time()};
     if (co_await context_.commit_command(values)) is_origin_committed_ = true;
-    co_await sleep_for(scheduler, kCommitInterval);
+    do {
+      co_await sleep_for(scheduler, kCommitInterval);
+    } while (is_origin_committed_ &&
+             context_.replica.get_disk_space().value_or(DiskSpace{}).available_bytes <
+                 kMinSpaceForClockCommits);
   }
 }
 
