@@ -67,6 +67,8 @@ test-unit: build-tests
 
 test-simulation: build-tests
 	$(BUILD_DIRECTORY)/reckon_simulator --seed 1 --count $(SEED_COUNT) --jobs $(JOB_COUNT)
+	$(BUILD_DIRECTORY)/reckon_simulator --deployment-faults --seed 1 \
+	    --count $$((($(SEED_COUNT) * 15 + 99) / 100)) --jobs $(JOB_COUNT)
 
 # Each test runs a whole cluster, so it gets four cores.
 test-cluster: build-tests build-next-release build-releases

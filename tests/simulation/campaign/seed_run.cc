@@ -66,6 +66,19 @@ void count_totals(CheckedCluster& cluster) {
   get_event_counter("simulator_virtual_second") += cluster.get_time() / 1s;
 }
 
+// A creation with an unknown outcome may be executed after the listing of remove_leftovers().
+void abort_late_uploads(CheckedCluster& cluster, const std::set<std::string>& acknowledged_ids) {
+  const Duration end_time = cluster.get_time() + 2 * kRequestLifetime;
+  cluster.wait_until([&](SimulatedCluster&) {
+    return cluster.get_time() < end_time ? check_chunk_collection(cluster) : Result<void>();
+  });
+  if (check_chunk_collection(cluster)) return;
+  SimulatedClient& client = cluster.add_client();
+  cluster.wait_until([&](SimulatedCluster&) {
+    return S3Workload::abort_uploads(cluster, client, acknowledged_ids);
+  });
+}
+
 }  // namespace
 
 uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_deployment_faults) {
@@ -96,14 +109,17 @@ uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_depl
                       context.last_admin_error);
   });
   spdlog::info("all faults have ended");
+  std::optional<std::set<std::string>> upload_ids;
   if (s3_workload) {
     // An unacknowledged upload marker can commit until each pg has a writable activation.
     cluster.wait_until(check_convergence);
     cluster.wait_until([&](SimulatedCluster&) { return s3_workload->remove_leftovers(); });
+    upload_ids = s3_workload->get_upload_ids();
     s3_workload.reset();
   }
   cluster.check_final_state();
   check_acknowledged_keys(context);
+  if (upload_ids) abort_late_uploads(cluster, *upload_ids);
   cluster.wait_until(check_chunk_collection);
   context.background_tasks.cancel_all();
   const unsigned lasting_fault_count =

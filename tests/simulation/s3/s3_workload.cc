@@ -197,6 +197,7 @@ Task<void> S3Workload::run_operation(Round& round, S3Action action) {
       co_await gateway.send_call(make_call(round.bucket, round.key, operation, content));
   round.history[index].end_time = cluster_.get_time();
   record_reply(reply, round.history[index]);
+  upload_ids_.insert(round.history[index].upload_id);
 }
 
 Result<void> S3Workload::remove_leftovers() {
@@ -207,11 +208,18 @@ Result<void> S3Workload::remove_leftovers() {
     RECKON_RETURN_IF_ERROR(cluster_.wait_for(
         cluster_.call_admin(DeletePoolRequest{.pool = pool.id, .deletes_objects = true})));
   }
-  RequestRouter& router = cleanup_client_.get_core().get_router();
-  const auto uploads = cluster_.wait_for(list_uploads(router, kPermanentBucket, "", 10s));
+  return abort_uploads(cluster_, cleanup_client_, {});
+}
+
+Result<void> S3Workload::abort_uploads(SimulatedCluster& cluster, SimulatedClient& client,
+                                       const std::set<std::string>& closed_ids) {
+  RequestRouter& router = client.get_core().get_router();
+  const auto uploads = cluster.wait_for(list_uploads(router, kPermanentBucket, "", 10s));
   RECKON_RETURN_IF_ERROR(uploads);
   for (const ListedUpload& listed : *uploads) {
-    RECKON_RETURN_IF_ERROR(cluster_.wait_for(abort_upload(router, listed.upload, 10s)));
+    RECKON_ASSERT(!closed_ids.contains(listed.upload.upload_id), "P4: a listing omitted upload {}",
+                  listed.upload.upload_id);
+    RECKON_RETURN_IF_ERROR(cluster.wait_for(abort_upload(router, listed.upload, 10s)));
   }
   return {};
 }

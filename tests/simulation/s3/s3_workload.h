@@ -16,6 +16,10 @@ class S3Workload {
   bool is_finished() const { return tasks_.get_task_count() == 0; }
   // Deletes the buckets and aborts the uploads that the finished workload has left.
   Result<void> remove_leftovers();
+  const std::set<std::string>& get_upload_ids() const { return upload_ids_; }
+  // Aborts the open uploads of the permanent bucket, none of which may be among `closed_ids`.
+  static Result<void> abort_uploads(SimulatedCluster& cluster, SimulatedClient& client,
+                                    const std::set<std::string>& closed_ids);
 
  private:
   struct Round {
@@ -37,6 +41,8 @@ class S3Workload {
   const double crash_probability_;
   Duration end_time_{};
   std::deque<SimulatedGateway> gateways_;
+  // Of the acknowledged uploads.
+  std::set<std::string> upload_ids_;
   LifetimeGuard guard_;
   TaskScope tasks_;
 };
