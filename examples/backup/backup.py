@@ -6,6 +6,7 @@ Exits with 0 only if every object was copied, and names the others. See docs/ope
 
 import argparse
 import json
+import math
 import os
 import shutil
 import sys
@@ -23,6 +24,8 @@ FORMAT_VERSION = 1
 SUMMARY_NAME = "summary.json"
 BLOCK_SIZE = 1 << 20
 MAX_READ_ATTEMPT_COUNT = 4
+# A restored lifetime counts from the end of the transfer, by a storage node's clock.
+MAX_EXPIRY_DIFFERENCE_S = 300
 
 
 class Entry(NamedTuple):
@@ -91,12 +94,18 @@ def read_entries(archive: ZipFile, errors: list[str]) -> Iterator[Entry]:
         raise BadZipFile(f"the archive has the later format version {summary['format_version']}")
     errors += summary["errors"]
     for index in range(summary["object_count"]):
-        yield Entry(**json.loads(archive.read(f"{index}.json")))
+        try:
+            yield Entry(**json.loads(archive.read(f"{index}.json")))
+        except (BadZipFile, KeyError) as error:
+            errors.append(f"object {index} of the archive is not restored: {error}")
 
 
 def has_equal_object(client: reckon.Client, pool: str, entry: Entry, archive: ZipFile) -> bool:
     with client.open_reader(pool, entry.key) as reader, archive.open(entry.data_name) as member:
         if (reader.stat.tag, reader.stat.metadata) != (entry.tag, entry.metadata):
+            return False
+        expiry_times = (reader.stat.expiry_time or math.inf, entry.expiry_time or math.inf)
+        if not math.isclose(*expiry_times, abs_tol=MAX_EXPIRY_DIFFERENCE_S):
             return False
         while block := member.read(BLOCK_SIZE):
             if reader.read(len(block)) != block:
@@ -109,7 +118,9 @@ def restore_object(
 ) -> bool:
     """Returns False if the object's lifetime has ended."""
     expires_in = None
-    if entry.expiry_time is not None and not arguments.without_lifetimes:
+    if arguments.without_lifetimes:
+        entry = entry._replace(expiry_time=None)
+    if entry.expiry_time is not None:
         expires_in = entry.expiry_time - time.time()
         if expires_in <= 0:
             return False

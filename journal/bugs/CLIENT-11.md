@@ -17,3 +17,9 @@ timeout began before the call.
 ## Test
 
 `SlowStream.*`, `IdleStreamTest.*`
+
+## Still open
+
+If the link becomes ten times slower while eight chunks are in flight, they still time out together.
+A fix must extend the deadline of a request while its bytes move. A model tester also found that a
+short first piece of a range opened the window fully, which is fixed.

@@ -19,3 +19,9 @@ deletes it. That scan also deletes an irreparable receipt, after which a repeate
 ## Test
 
 `IrreparableChunkTest.*`, `UploadRemainsTest.*Irreparable*`
+
+## Failed attempt
+
+The first version took the error of the primary's own store for that of all copies. A model tester
+lost acknowledged parts with one corrupt byte. The collector now reads through every holder first
+(`UploadRemainsTest.UploadWhoseMarkerIsCorruptOnThePrimaryIsKept`).

@@ -14,11 +14,14 @@ class ChunkWindow {
   size_t get_size() const { return *size_; }
 
   // Wraps the callback of a chunk that starts now, as the last of `in_flight_count`.
-  auto measure_chunk(size_t in_flight_count, auto on_done) const {
-    return [*this, in_flight_count, start_time = context_->scheduler.get_time(),
+  auto measure_chunk(size_t in_flight_count, size_t size_bytes, auto on_done) const {
+    const double chunk_count =
+        static_cast<double>(in_flight_count - 1) +
+        static_cast<double>(size_bytes) / static_cast<double>(context_->options.chunk_size);
+    return [*this, chunk_count, start_time = context_->scheduler.get_time(),
             on_done = std::move(on_done)](auto result) mutable {
       const Duration latency = std::max<Duration>(context_->scheduler.get_time() - start_time, 1ns);
-      const double size = 0.5 * timeout_ / latency * static_cast<double>(in_flight_count);
+      const double size = 0.5 * timeout_ / latency * chunk_count;
       *size_ = static_cast<size_t>(
           std::clamp(size, 1.0, static_cast<double>(context_->options.chunk_window)));
       on_done(std::move(result));

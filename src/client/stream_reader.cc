@@ -142,7 +142,7 @@ void StreamReader::request_chunks(size_t max_in_flight_count) {
                         .range = {chunk_offset, length}};
     chunks_in_flight_.push_back({request});
     router_->read_key(path_.pool, std::move(request), {timeout_, choose_channel(length)},
-                      window_.measure_chunk(chunks_in_flight_.size(),
+                      window_.measure_chunk(chunks_in_flight_.size(), length,
                                             chunks_in_flight_.back().result.get_callback()));
     extent_offset_ += length;
     unrequested_size_ -= length;

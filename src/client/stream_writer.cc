@@ -116,8 +116,9 @@ Task<Result<void>> StreamWriter::send_buffer() {
                      const Result<MutationResult>& result) {
     set_result(ChunkWrite{chunk_index, result, result ? Bytes() : chunk});
   };
-  upload_->write_chunk(extent_.id, chunk_index, std::move(chunk), options_.timeout,
-                       window_.measure_chunk(chunks_in_flight_.size(), std::move(on_done)));
+  upload_->write_chunk(
+      extent_.id, chunk_index, std::move(chunk), options_.timeout,
+      window_.measure_chunk(chunks_in_flight_.size(), extent_.chunk_size, std::move(on_done)));
   co_return {};
 }
 

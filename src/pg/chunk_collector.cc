@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "pg/chunk_balance.h"
+#include "pg/holder_client.h"
 #include "pg/version_age.h"
 #include "pg/version_confirmation.h"
 #include "protocol/key_range.h"
@@ -327,11 +328,18 @@ Task<std::vector<IndexedObject>> ChunkCollector::list_next_rows(PoolId pool, Key
   co_return std::move(scan.objects);
 }
 
-Future<Result<StoredObject>> ChunkCollector::read_key(PgId pg, std::string key) {
-  Future<Result<StoredObject>> object;
-  host_.read_object(pg, std::move(key), {.length = 0},
-                    make_deferred_callback(context_.scheduler, object));
-  return object;
+Task<Result<StoredObject>> ChunkCollector::read_key(PgId pg, std::string key) {
+  const Future<Result<StoredObject>> read;
+  host_.read_object(pg, key, {.length = 0}, make_deferred_callback(context_.scheduler, read));
+  Result<StoredObject> object = co_await read;
+  if (!has_error_code(object, ErrorCode::Corrupt)) co_return object;
+  // That error may concern only this store's copy.
+  const Future<Result<PgView>> barrier;
+  host_.pass_read_barrier(pg, key, make_deferred_callback(context_.scheduler, barrier));
+  Result<PgView> view = co_await barrier;
+  RECKON_CO_RETURN_IF_ERROR(view);
+  co_return co_await read_through_holders(context_, std::move(*view), std::move(key),
+                                          {.length = 0});
 }
 
 Future<Result<MutationResult>> ChunkCollector::delete_key(PgId pg, std::string key,

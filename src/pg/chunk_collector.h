@@ -68,8 +68,8 @@ class ChunkCollector {
                                                         KeyRange& range);
   Task<std::vector<IndexedObject>> list_next_rows(PoolId pool, KeyRange& range);
 
-  // Reads the data only of a Manifest.
-  Future<Result<StoredObject>> read_key(PgId pg, std::string key);
+  // Reads the data only of a Manifest. Fails with Corrupt only if every holder's copy is corrupt.
+  Task<Result<StoredObject>> read_key(PgId pg, std::string key);
   Future<Result<MutationResult>> delete_key(PgId pg, std::string key,
                                             std::vector<Condition> conditions);
 

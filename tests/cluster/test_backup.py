@@ -71,6 +71,10 @@ def test_lifetimes_continue_after_a_restore(cluster, python_client, tmp_path):
     assert list(python_client.list("restored")) == ["long"]
     original, restored = (python_client.stat(pool, "long") for pool in ("default", "restored"))
     assert original.expiry_time <= restored.expiry_time < restored.modified_time + 3598
+    restore = ["restore", tmp_path / "pool.zip", "restored", "--access=original"]
+    run_backup(cluster, *restore)
+    assert "'long' exists and differs" in run_backup(cluster, *restore, "--without-lifetimes",
+                                                     expected_exit_code=1)
 
 
 def test_conflicts_and_damage_fail_and_replace_nothing(cluster, python_client, tmp_path):

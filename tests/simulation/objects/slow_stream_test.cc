@@ -2,6 +2,7 @@
 
 #include "client/stream_reader.h"
 #include "simulation/objects/object_cluster.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -35,21 +36,52 @@ TEST_F(IdleStreamTest, ContinuesAfterAnOutageBetweenTwoCalls) {
   EXPECT_EQ(get_data("copy"), data);
 }
 
-TEST(SlowStream, TransfersOnALinkThatTakesAQuarterOfTheTimeoutForAChunk) {
-  ClusterOptions options;
-  options.network.tcp.emplace();
-  options.client_links = {1, {.bytes_per_second = 400e3}};
-  CheckedCluster cluster(/*seed=*/1, options);
-  ClientCore& client = cluster.add_client().get_core();
-  const Bytes data = Bytes::from_string(std::string(10 * kMiB, 'x'));
-  EXPECT_EQ(get_outcome(cluster.wait_for(
-                put_large_object(client.get_router(), {"default", "film"}, data, {}))),
-            "ok");
-  const Future<Result<Object>> read;
-  client.get("default", "film", {}, read.get_callback());
-  const Result<Object> object = cluster.wait_for(read);
-  ASSERT_EQ(get_outcome(object), "ok");
-  EXPECT_TRUE(object->data == data);
+class SlowStream : public testing::Test {
+ protected:
+  // A chunk takes over 40% of the timeout.
+  static constexpr double kSlowBytesPerSecond = 250e3;
+
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.network.tcp.emplace();
+    options.client_links = {1, {.bytes_per_second = 10 * kSlowBytesPerSecond}};
+    return options;
+  }
+
+  void reduce_link_rate() {
+    client.get_machine().get_link()->get_options().bytes_per_second = kSlowBytesPerSecond;
+  }
+
+  Future<Result<Version>> start_put() {
+    Future<Result<Version>> version;
+    client.get_core().put("default", "film", data, {}, version.get_callback());
+    return version;
+  }
+
+  CheckedCluster cluster{/*seed=*/1, make_options()};
+  SimulatedClient& client = cluster.add_client();
+  const Bytes data = Bytes::from_string(std::string(12 * kMiB, 'x'));
+};
+
+TEST_F(SlowStream, TransfersSucceedOnASlowLink) {
+  reduce_link_rate();
+  EXPECT_EQ(get_outcome(cluster.wait_for(start_put())), "ok");
+  for (const uint64_t offset : {uint64_t{0}, kMiB - 100}) {
+    const Future<Result<Object>> read;
+    client.get_core().get("default", "film", {.offset = offset}, read.get_callback());
+    const Result<Object> object = cluster.wait_for(read);
+    ASSERT_EQ(get_outcome(object), "ok");
+    EXPECT_TRUE(object->data == data.slice(offset));
+  }
+}
+
+TEST_F(SlowStream, PutSucceedsIfItsLinkBecomesSlow) {
+  const Future<Result<Version>> put = start_put();
+  cluster.run_for(1s);
+  ASSERT_FALSE(put.is_ready());
+  reduce_link_rate();
+  const Result<Version> version = cluster.wait_for(put);
+  expect_known_bug("CLIENT-11", [&] { EXPECT_EQ(get_outcome(version), "ok"); });
 }
 
 }  // namespace

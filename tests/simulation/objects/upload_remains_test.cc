@@ -39,9 +39,9 @@ class UploadRemainsTest : public ObjectClusterTest {
     return cluster.wait_for(get_primary().get_store()->scan_keys(request)).objects;
   }
 
-  void corrupt_header_on_all_members(const std::string& key) {
+  void corrupt_header(const std::string& key, const ReplicaSet& members) {
     cluster.run_for(2s);
-    for (const NodeId id : cluster.get_replica_set(pg)) {
+    for (const NodeId id : members) {
       SimulatedNode& node = cluster.get_node(id);
       for (const auto& [name, contents] : node.get_disk().take_snapshot()) {
         const size_t offset = contents.find(key);
@@ -50,6 +50,10 @@ class UploadRemainsTest : public ObjectClusterTest {
         }
       }
     }
+  }
+
+  void corrupt_header_on_all_members(const std::string& key) {
+    corrupt_header(key, cluster.get_replica_set(pg));
     ASSERT_EQ(get_outcome(cluster.wait_for(router.read_key(kPool, {.key = key}, {10s}))),
               "corrupt");
   }
@@ -89,6 +93,24 @@ TEST_F(UploadRemainsTest, IrreparableReceiptIsDeleted) {
   cluster.run_for(2 * kScanInterval);
   EXPECT_TRUE(list_rows(keys.make_receipt_key()).empty());
   EXPECT_EQ(get_data(kKey).size(), 3 * kChunkSize);
+}
+
+TEST_F(UploadRemainsTest, UploadWithOneIntactMarkerIsKeptEvenWhileItsNodeIsDown) {
+  ReplicaSet members = cluster.get_replica_set(pg);
+  SimulatedNode& intact = cluster.get_node(members.back());
+  members.pop_back();
+  corrupt_header(keys.make_marker_key(), members);
+  intact.crash();
+  cluster.run_for(2 * kScanInterval);
+  intact.start();
+  cluster.run_for(2 * kScanInterval);
+  EXPECT_TRUE(cluster.wait_for(list_parts(router, upload, 10s)));
+}
+
+TEST_F(UploadRemainsTest, UploadWhoseMarkerIsCorruptOnThePrimaryIsKept) {
+  corrupt_header(keys.make_marker_key(), {get_primary().get_id()});
+  cluster.run_for(2 * kScanInterval);
+  EXPECT_TRUE(cluster.wait_for(list_parts(router, upload, 10s)));
 }
 
 TEST_F(UploadRemainsTest, UploadWithAnIrreparableMarkerCanBeAborted) {
