@@ -238,6 +238,26 @@ TEST_F(ServiceDelay, MonitorFetchesSeveralPartsOfASnapshotInEachRoundTrip) {
   EXPECT_LE((part_times[16] - part_times[0]) / 30ms, 5);
 }
 
+TEST_F(ServiceDelay, FailoverMeetsTheBoundIfTheMajorityNeedsALaggingMonitor) {
+  options.monitor.paxos.max_batch_bytes = 128;
+  start_cluster();
+  write_request_rows(1);
+  SimulatedProcess& follower = get_follower().get_process();
+  follower.pause();
+  for (uint32_t index = 1; index <= 1000; ++index) {
+    const SetWeightsRequest request{.weights = {{NodeId{0}, kUnitWeight + index}}};
+    ASSERT_TRUE(cluster->wait_for(cluster->call_admin(request)));
+  }
+  set_network_latency(15ms);
+  cluster->find_leader()->crash();
+  get_member(2).crash();
+  follower.resume();
+  start_put(*client, "key");
+  const int64_t latency_ms = finish_puts();
+  EXPECT_FALSE(send_times[paxos::FetchRequest::kType].empty());
+  expect_known_bug("SVC-1", [&] { EXPECT_LE(latency_ms, 5000); });
+}
+
 TEST_F(ServiceDelay, PutsSucceedIfEachSyncOutlastsTheTimeoutOfAnAppend) {
   options.pool.pg_count = 16;
   start_cluster();

@@ -1,0 +1,33 @@
+# SVC-5: calls fail after a cut-off of 5 s
+
+Found by a reproduction with 600 clients on a link with a queue of 20 ms ([slow-machines.md](../slow-machines.md)). The simulator shows it
+as a lasting collapse:
+
+```sh
+reckon_overload_simulator --setup A --warmup 10 --overload 0 --cut-off 5 --recovery 7 \
+    --normal-rate 3000 --queue-ms 20 --clients 600 --lifetime 0 --steady
+```
+
+**Cause.** A client knew congestion only by delay, and a short queue drops packets instead. It took each loss for a broken link, and added
+hedges, connections and relays. All windows also doubled in each round trip as soon as the cut-off ended.
+
+| Change, added to those above it | Failures of 66,000, by seed |
+|---|---|
+| None | 15,678 |
+| Replies that follow a loss on the same link count as congestion | 3,637 to 6,314 |
+| So does the end of a cut-off, which also clears the marks on all nodes | 43 to 94 |
+| The backlog of an outage opens the window as if a round trip took 100 ms | 1 to 15 |
+| 200 ms instead (kept) | 0 to 2 |
+
+**Failed attempt.** Three seconds of assumed congestion after every outage gave 0 to 5 failures there, but up to 737 in setup F, whose
+busy clients must leave that state sooner.
+
+On real processes, one run of the script had no failure in 210,000 calls. An earlier run with 100 ms, on an overloaded machine, had 257,
+against 8,452 beside it without these changes.
+
+**Still open.** Some seeds lose one or two operations, also in setup F. Sends per success are 1.25, against a target of 1.2.
+
+**Cost.** For up to 3 s after a cut-off or repeated loss, a read is hedged only after 1 s.
+
+**Tests.** `CongestionTest.CutOffBeforeAShortQueueCausesNoCollapse`. The limit of 1.2 is an expected failure in
+`ClientsThatAreCutOffForFiveSecondsHaveNoFailure` (TEST-3).
