@@ -71,8 +71,10 @@ class ClientSocket {
 
   EventLoop& loop_;
   FileDescriptor socket_;
-  OpenSslPointer<SSL, SSL_free> tls_;
+  // Neither an event nor a read has shown input since `empty_time_`.
+  bool is_input_empty_ = false;
   bool has_tls_input_ended_ = false;
+  OpenSslPointer<SSL, SSL_free> tls_;
 
   // The events that epoll has reported since a call last exhausted them.
   uint32_t ready_events_ = 0;
@@ -82,8 +84,6 @@ class ClientSocket {
   const PollClock* const poll_clock_;
   // All unread input arrived after this time.
   MonotonicTime empty_time_;
-  // Neither an event nor a read has shown input since `empty_time_`.
-  bool is_input_empty_ = false;
   // The number of data segments that had arrived before the unread input, if it is known.
   std::optional<uint32_t> empty_segment_count_;
   MonotonicTime min_arrival_time_;
