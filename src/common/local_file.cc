@@ -36,7 +36,8 @@ std::optional<int> find_named_descriptor(std::filesystem::path path) {
 
 FilePointer open_file(const std::string& path, const char* mode, std::FILE* standard_stream) {
   if (const std::optional<int> descriptor = find_named_descriptor(path)) {
-    return {::fdopen(::dup(*descriptor), mode), std::fclose};
+    const int duplicate = ::dup(*descriptor);
+    return {duplicate < 0 ? nullptr : ::fdopen(duplicate, mode), std::fclose};
   }
   if (path != "-") return {std::fopen(path.c_str(), mode), std::fclose};
   // A standard stream stays open.
