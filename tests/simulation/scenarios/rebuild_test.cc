@@ -7,6 +7,7 @@
 #include "paxos/messages.h"
 #include "simulation/cluster/simulated_rebuild.h"
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -218,9 +219,12 @@ TEST_F(Rebuild, CommitsAnEntryThatOnlyAFormerMemberHasPending) {
 }
 
 // The parameter tells whether a further activation follows the one that replaced `c`.
-class RebuildWithCorruptClaim : public Rebuild, public testing::WithParamInterface<bool> {};
+class RebuildWithCorruptClaim : public Rebuild, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override;
+};
 
-TEST_P(RebuildWithCorruptClaim, KeepsTheIntactCopyThatAFormerMemberHasPending) {
+void RebuildWithCorruptClaim::SetUp() {
   holds.hold_messages<CommitNotice>();
   put_value(a, "key", "acknowledged");
   c.crash(CrashMode::PowerLoss);
@@ -248,9 +252,26 @@ TEST_P(RebuildWithCorruptClaim, KeepsTheIntactCopyThatAFormerMemberHasPending) {
   a.start();
 
   destroy_and_rebuild({b});
+}
+
+TEST_P(RebuildWithCorruptClaim, KeepsTheIntactCopyThatAFormerMemberHasPending) {
+  const Future<Result<Object>> read;
+  cluster.add_client().get_core().get("default", "key", {}, read.get_callback());
+  const Result<Object> object = cluster.wait_for(read);
+  ASSERT_TRUE(object) << object.error().message;
+  EXPECT_EQ(object->data.view(), "acknowledged");
   EXPECT_EQ(read_value(c, "key"), "acknowledged");
-  // The first read finds the corruption, and starts the repair.
-  read_value(a, "key");
+  // The final check needs the repair, and the client may not have read from `a`.
+  a.get_process().defer([this] { a.get_store()->start_scrub(); });
+}
+
+TEST_P(RebuildWithCorruptClaim, CorruptMemberAnswersItsFirstRead) {
+  const std::string value = read_value(a, "key");
+  if (GetParam()) {
+    EXPECT_EQ(value, "acknowledged");
+  } else {
+    expect_known_bug("TEST-1", [&] { EXPECT_EQ(value, "acknowledged"); });
+  }
   cluster.run_for(3s);
   EXPECT_EQ(read_value(a, "key"), "acknowledged");
 }
