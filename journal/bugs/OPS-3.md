@@ -22,3 +22,7 @@ acknowledged write that has the same sequence number, and the summaries do not i
 **Tests.** `test_quarantines_with_the_last_copies...`, `FormerStoresTest.EveryPgCountsAfterARebuild`,
 `Rebuild.RefusesANodeOnItsFormerDisk` and `PgRecordRebuild.FindsPendingCopies...`, which has the expected failure. The
 simulator's operator now erases a former disk that the command refuses.
+
+**A regression.** In simulator seed 4931, the comparison of store ids refused a replacement disk with the last copy, because
+every saved map that named it was lost. A store with an activation after the newest map is now accepted.
+`Rebuild.AcceptsAReplacementDiskThatNoMapNames` shows it.

@@ -71,11 +71,18 @@ bool StoreSurvey::is_outside_cluster(const SurveyedStore& store) const {
          (store.has_saved_map || !store.report.rebuild_number);
 }
 
-Result<void> StoreSurvey::check_store(const StoreReport& report) const {
+Result<void> StoreSurvey::check_store(const SurveyedStore& store) const {
+  const StoreReport& report = store.report;
+  // Every saved map that names such a store is lost.
+  const bool is_newer_than_map =
+      std::ranges::any_of(store.replicas, [&](const ReplicaSummary& replica) {
+        return replica.activation.epoch > newest_map_->get_epoch();
+      });
   const NodeInfo* const known_node = newest_map_->find_node(report.node.id);
   // `reckon node restore` moves the known store to the quarantine.
   const bool may_be_restored = report.rebuild_number && report.has_quarantine;
-  if (known_node && known_node->store_id != report.node.store_id && !may_be_restored) {
+  if (known_node && known_node->store_id != report.node.store_id && !may_be_restored &&
+      !is_newer_than_map) {
     return make_error(ErrorCode::Unsafe,
                       "node {0} runs on a new directory or a former disk; start it on its current "
                       "disk, or stop it and pass `--lost {0}` if that is gone for good",
@@ -120,7 +127,7 @@ Result<void> StoreSurvey::check_complete() const {
                       "no storage node has reported; start every node with this monitor's address "
                       "in its configuration");
   }
-  for (const auto& [id, store] : stores_) RECKON_RETURN_IF_ERROR(check_store(store.report));
+  for (const auto& [id, store] : stores_) RECKON_RETURN_IF_ERROR(check_store(store));
   return check_single_history();
 }
 

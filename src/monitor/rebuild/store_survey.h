@@ -56,7 +56,7 @@ class StoreSurvey {
 
  private:
   Result<void> add_page(SurveyedStore& store, InventoryPage page);
-  Result<void> check_store(const StoreReport& report) const;
+  Result<void> check_store(const SurveyedStore& store) const;
   // Fails if stores with contents are on both sides of the fork.
   Result<void> check_single_history() const;
 

@@ -442,6 +442,17 @@ TEST_F(Rebuild, RefusesANodeOnItsFormerDisk) {
   EXPECT_EQ(read_value(destroy_and_rebuild({a}), "key"), "value");
 }
 
+TEST_F(Rebuild, AcceptsAReplacementDiskThatNoMapNames) {
+  put_value(a, "key", "value");
+  a.wipe_disk();
+  a.start();
+  wait_for_activation({a, b, c});
+  cluster.run_for(3s);
+  destroy_majority();
+  for (SimulatedNode& node : cluster.get_nodes()) restart_without_saved_map(node);
+  EXPECT_EQ(read_value(destroy_and_rebuild({b, c}), "key"), "value");
+}
+
 TEST_F(Rebuild, ReusesNoPoolIdOfLostEpochJumps) {
   const DiskSnapshot backup = survivor.get_disk().take_snapshot();
   survivor.start();
