@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options, the measurements and the wrong guesses.
 The figures date from each decision, and many are single runs on a busy machine. [docs/](../docs) describes the
-product as it is now.
+product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and its state.
 
 ## Placement and the map
 

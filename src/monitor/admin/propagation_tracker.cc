@@ -46,8 +46,9 @@ void PropagationTracker::record_poll(const GetDirectoryRequest& request, Monoton
 }
 
 void PropagationTracker::remove_expired_gateways(MonotonicTime time, MonotonicTime extension_time) {
-  for (auto& [name, polls] : gateways_) {
-    std::erase_if(polls, [&](const auto& entry) {
+  for (auto& gateway : gateways_) {
+    const std::string& name = gateway.first;
+    std::erase_if(gateway.second, [&](const auto& entry) {
       return has_lease_expired(name, std::max(entry.second.time, extension_time), time);
     });
   }

@@ -1,0 +1,136 @@
+# Bugs of release 0.3
+
+Each entry says who found the bug, how it showed, its cause, the fix and the test. The
+[known issues](../../README.md#known-issues) describe what remains for users.
+
+| Id | State in 0.4 | Bug |
+|---|---|---|
+| [CLIENT-1](CLIENT-1.md) | Fixed | An interrupted Python stream accepted a repeated call |
+| [CLIENT-2](CLIENT-2.md) | Fixed | Aborts, hangs and late writes without threads or memory |
+| [CLIENT-3](CLIENT-3.md) | Fixed | A pool name with `@` selected another pool |
+| [CLIENT-4](CLIENT-4.md) | Fixed | `get KEY /dev/stdout >> file` replaced the file |
+| [CLIENT-5](CLIENT-5.md) | Fixed | `create_upload` returned `unavailable`, and the upload existed |
+| [CLIENT-6](CLIENT-6.md) | Fixed | `list --json` skipped or repeated keys that are not UTF-8 |
+| [CLIENT-7](CLIENT-7.md) | Fixed | A small writer of a deleted pool committed into its successor |
+| [CLIENT-8](CLIENT-8.md) | Fixed | An error about a key that ends in incomplete UTF-8 aborted |
+| [CLIENT-9](CLIENT-9.md) | Fixed | A put from a destructor used freed memory |
+| [CLIENT-10](CLIENT-10.md) | Fixed | `close()` waited for calls that began after it |
+| [CLIENT-11](CLIENT-11.md) | Partly fixed | Transfers that never stalled timed out |
+| [CLIENT-12](CLIENT-12.md) | Fixed | `BufferError` from a failed put, and chunks left by `close()` |
+| [CLIENT-13](CLIENT-13.md) | Partly fixed | A half-done completion of release 0.1 replaced a later write |
+| [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
+| [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
+| [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
+| [KEY-4](KEY-4.md) | Fixed | One user could exceed its share of a gateway |
+| [KEY-5](KEY-5.md) | Fixed | A monitor's key was revoked while in use |
+| [KEY-6](KEY-6.md) | Fixed | A key without rights stalls a node and holds unbounded memory |
+| [KEY-7](KEY-7.md) | Fixed | Forged manifests bypassed a quota |
+| [KEY-8](KEY-8.md) | Fixed | Queued puts of a revoked key committed |
+| [MON-1](MON-1.md) | Fixed | Monitors on outdated directories erase every node |
+| [MON-2](MON-2.md) | Fixed | Another cluster's directory overwrites the monitors |
+| [MON-3](MON-3.md) | Fixed | A replaced process leads a cold start |
+| [MON-4](MON-4.md) | Fixed | A cold start ignores an unapplied return |
+| [MON-5](MON-5.md) | Fixed | A cold start loses a new pool with fewer replicas |
+| [MON-6](MON-6.md) | Partly fixed | Two old disks outvote five monitors |
+| [MON-7](MON-7.md) | Fixed | `monitor lost` discards witnessed commits |
+| [MON-8](MON-8.md) | Fixed | One full disk stops the healthy monitors |
+| [MON-9](MON-9.md) | Fixed | One pool's replica count disables the failover of others |
+| [MON-10](MON-10.md) | Fixed | An empty monitor with a new key never rejoins |
+| [MON-11](MON-11.md) | Fixed | Unusual values in admin commands |
+| [MON-12](MON-12.md) | Fixed | A key change floods the monitors |
+| [MON-13](MON-13.md) | Fixed | A monitor with a stalled disk counts as healthy |
+| [OPS-1](OPS-1.md) | Fixed | `node lost`, `replace`, `drain` and `remove` gave up the last intact copy |
+| [OPS-2](OPS-2.md) | Fixed | `monitor recover` omitted nodes and pools that arrived while the disks were full |
+| [OPS-3](OPS-3.md) | Partly fixed | `monitor recover` gave up quarantines and pending copies, and accepted a former disk |
+| [OPS-4](OPS-4.md) | Fixed | A pool id recurred after `monitor recover` |
+| [OPS-5](OPS-5.md) | Fixed | The documented backup and restore was not exact |
+| [OPS-6](OPS-6.md) | Fixed | `monitor recover` undid revocations and admin changes |
+| [OPS-7](OPS-7.md) | Fixed | Drains stopped all writes or filled the other nodes |
+| [OPS-8](OPS-8.md) | Fixed | `ok-to-stop` approved a stop that ended the service |
+| [OPS-9](OPS-9.md) | Partly fixed | `node extract` and `node restore` reported false success |
+| [OPS-10](OPS-10.md) | Fixed | Health checks and alerts reported a damaged cluster as sound |
+| [OPS-11](OPS-11.md) | Partly fixed | A duplicate id evicted a node, and unmounted disks went unnoticed |
+| [OPS-12](OPS-12.md) | Fixed | A stalled log reader blocked a daemon's exit |
+| [OPS-13](OPS-13.md) | Fixed | A failed `cluster finalize` prevented the downgrade |
+| [OPS-14](OPS-14.md) | Fixed | `cluster stop` selected processes by the text of a path |
+| [OPS-15](OPS-15.md) | Partly fixed | Smaller faults of the operator's tools |
+| [OPS-16](OPS-16.md) | Fixed | `node extract` applied discarded entries |
+| [OPS-17](OPS-17.md) | Fixed | An object over 5 GiB stopped `node extract` |
+| [OPS-18](OPS-18.md) | Fixed | `pool list` reported 0 objects while the holders were down |
+| [OPS-19](OPS-19.md) | Fixed | A node that stayed down after a rebuild was not reported |
+| [OPS-20](OPS-20.md) | Fixed | `monitor recover` lost a put that release 0.1 had staged |
+| [OPS-21](OPS-21.md) | Fixed | `monitor recover` reduced the replica count of a pool of 0.1 |
+| [REC-1](REC-1.md) | Fixed | A lost substitute's copies were never rebuilt |
+| [REC-2](REC-2.md) | Fixed | A quota blocked disputes and `scrub restore` |
+| [REC-3](REC-3.md) | Partly fixed | A full node never copied the deletions that it had missed |
+| [REC-4](REC-4.md) | Fixed | One undecided write made every listing fail |
+| [REC-5](REC-5.md) | Partly fixed | A drain never ended while a rack was down |
+| [REC-6](REC-6.md) | Partly fixed | One failed node made quotas wrong |
+| [REC-7](REC-7.md) | Open | Replaced parts stay until their upload closes |
+| [REC-8](REC-8.md) | Fixed | Recovery made no progress on a slow link |
+| [REC-9](REC-9.md) | Fixed | The read of a corrupt object did not name the down node |
+| [REC-10](REC-10.md) | Fixed | Irreparable chunks, markers and receipts could not be removed |
+| [REC-11](REC-11.md) | Fixed | A restarting node confirmed that a pool with objects was empty |
+| [REC-12](REC-12.md) | Fixed | `scrub restore` reported success for a large object without chunks |
+| [REC-20](REC-20.md) | Fixed | A confirmation round could outlive its activation |
+| [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
+| [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
+| [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |
+| [S3-4](S3-4.md) | Partly fixed | Behind a proxy, an abandoned write replaced a later one |
+| [S3-5](S3-5.md) | Fixed | Closed streaming uploads were dropped |
+| [S3-6](S3-6.md) | Partly fixed | Overwritten objects answered 304 |
+| [S3-7](S3-7.md) | Fixed | A library overwrite kept the S3 checksum |
+| [S3-8](S3-8.md) | Fixed | A steady slow download was truncated |
+| [S3-9](S3-9.md) | Fixed | Boto3 misread the response after a refused empty put |
+| [S3-10](S3-10.md) | Partly fixed | S3 writes starved on a busy key |
+| [S3-11](S3-11.md) | Fixed | SIGTERM hung or cut requests, and a passphrase hung the gateway |
+| [S3-12](S3-12.md) | Fixed | `publish.sh` exited with 0 after redirects |
+| [S3-13](S3-13.md) | Fixed | Two valid requests were refused |
+| [S3-14](S3-14.md) | Fixed | Partly understood requests changed other objects |
+| [S3-15](S3-15.md) | Fixed | Metadata did not survive a round trip |
+| [S3-16](S3-16.md) | Fixed | Listings and HeadObject gave different times |
+| [S3-17](S3-17.md) | Fixed | A TLS close_notify did not abandon a write |
+| [S3-18](S3-18.md) | Fixed | GetObjectAnnotation returned the object |
+| [S3-19](S3-19.md) | Fixed | A chunked delete dropped the uploads behind it |
+| [S3-20](S3-20.md) | Fixed | Presigned uploads of the JavaScript SDK got BadDigest |
+| [STORE-1](STORE-1.md) | Fixed | A scrub forgot corrupt objects beyond 65,536 |
+| [STORE-2](STORE-2.md) | Fixed | A new node destroyed the operator's files |
+| [STORE-3](STORE-3.md) | Fixed | A node acknowledged writes into deleted segments |
+| [STORE-4](STORE-4.md) | Fixed | The scrub after an interrupted one skipped objects |
+| [STORE-5](STORE-5.md) | Fixed | A node with a full disk and a corrupt block exited at each start |
+| [STORE-6](STORE-6.md) | Partly fixed | After a repair on a nearly full disk, deletes freed nothing |
+| [STORE-7](STORE-7.md) | Fixed | Disk use reached 2.8 times the data on XFS |
+| [STORE-8](STORE-8.md) | Fixed | Other local users could read the keys in the index |
+| [STORE-9](STORE-9.md) | Partly fixed | A daemon exited without a descriptor for a data file |
+| [STORE-10](STORE-10.md) | Fixed | Index scans livelocked on one large row |
+| [STORE-11](STORE-11.md) | Fixed | A mount change under a running node split its store |
+| [STORE-12](STORE-12.md) | Partly fixed | At a file system quota, puts stopped all deletes |
+| [STORE-13](STORE-13.md) | Fixed | A node aborted at its thread limit |
+| [STORE-14](STORE-14.md) | Fixed | A power loss during a checkpoint could cost the whole store |
+| [STORE-15](STORE-15.md) | Fixed | A restart forgot the corrupt objects that reads had found |
+| [STORE-20](STORE-20.md) | Open | A read trusts one index |
+| [STORE-21](STORE-21.md) | Fixed | A burst of overwrites could exceed the space bound |
+| [SVC-1](SVC-1.md) | Partly fixed | P9 is missed when several faults coincide |
+| [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
+| [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
+| [SVC-4](SVC-4.md) | Open | Calls time out in a closed loop over many clients |
+| [SVC-5](SVC-5.md) | Partly fixed | Calls fail after a cut-off of 5 s |
+| [SVC-6](SVC-6.md) | Partly fixed | A returning node stalls writes on a slow link |
+| [SVC-7](SVC-7.md) | Partly fixed | Overload marks healthy nodes down, and several slow disks stay up |
+| [SVC-8](SVC-8.md) | Fixed | Peering resends pending large puts without end |
+| [SVC-9](SVC-9.md) | Fixed | Unanswered host names block all other lookups |
+| [TEST-1](TEST-1.md) | Partly fixed | `RebuildWithCorruptClaim` discarded its first read |
+| [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
+| [TEST-4](TEST-4.md) | Partly fixed | Three cases had no test |
+| [TEST-5](TEST-5.md) | Partly fixed | Two tests repeated what had failed |
+| [TEST-6](TEST-6.md) | Fixed | No test noticed a removed monitor in the majority |
+| [TEST-7](TEST-7.md) | Partly fixed | Two seeds did not converge |
+| [TEST-9](TEST-9.md) | Fixed | The simulator left a late upload open |
+| [TIME-1](TIME-1.md) | Fixed | A step of the cluster time deleted uploads and receipts |
+| [TIME-2](TIME-2.md) | Fixed | Objects expired early after an outage with slow wall clocks |
+| [TIME-3](TIME-3.md) | Fixed | Uploads were created already expired |
+| [TIME-4](TIME-4.md) | Fixed | The longest lifetime overflowed to 1 s |
+| [TIME-5](TIME-5.md) | Partly fixed | The first put after a restart failed at once |
+| [TIME-6](TIME-6.md) | Fixed | Deletions were late by up to the object's age |
+| [FUTURE-WAITER](FUTURE-WAITER.md) | Fixed | A second waiter replaced the first on a `Future` |
+| [refused-membership-change](refused-membership-change.md) | Fixed | A refused membership change executes later |
