@@ -16,6 +16,12 @@ trip. At feature level 4 the monitors commit the cluster time with the expiry cl
 takes it back by at most 5 s and a restarted monitor knows it. Those two cases remain until `cluster
 finalize`.
 
+Ten seeds with `--deployment-faults` (168, 234, 440, 581, 656, 807, 962, 978, 1007 and 1268) still
+failed after an outage of over 60 s. In the one that was traced, a monitor answered that poll, and the
+client kept its own estimate because it was higher. It now does so only if that estimate is recent,
+or the monitor has no time.
+
 ## Test
 
-`Outage.IdleClientWritesAfterALongOutage`, `Outage.ReadingClientWritesAfterACrashOfIdleStores`
+`Outage.IdleClientWritesAfterALongOutage`, `Outage.ReadingClientWritesAfterACrashOfIdleStores`,
+`ServiceDelay.IdleClientTakesTheClusterTimeFromAMonitorAfterAnOutage`

@@ -135,9 +135,12 @@ void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply
   const bool had_map = routing_map_ != nullptr;
   const BootstrapRequest::Seed seed = reply->seeds.front();
   if (reply->header) {
-    // A monitor that has had no heartbeat has not learned the cluster time.
-    if (had_map)
-      reply->header->cluster_time = std::max(reply->header->cluster_time, get_cluster_time(time));
+    // A monitor that has had no heartbeat has not learned the cluster time. Any other replaces an
+    // old estimate, which is ahead by the duration of an outage.
+    ClusterTime& monitor_time = reply->header->cluster_time;
+    if (had_map && (is_cluster_time_recent(time) || monitor_time == ClusterTime{})) {
+      monitor_time = std::max(monitor_time, get_cluster_time(time));
+    }
     handle_poll_reply(poll, *reply->header);
   } else {
     context_.budget.record_useful_send(poll.cost);

@@ -146,6 +146,24 @@ TEST_F(ServiceDelay, ClientLeavesARelayWhoseMapStillHasTheFailedPrimary) {
   EXPECT_LE(finish_puts(), 5000);
 }
 
+// The client has found all nodes silent, so its first poll after the outage goes to a monitor.
+TEST_F(ServiceDelay, IdleClientTakesTheClusterTimeFromAMonitorAfterAnOutage) {
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  cluster->run_for(10s);
+  for (SimulatedServer* server : cluster->get_servers()) server->crash();
+  start_put(*client, "key");
+  finish_puts();
+  cluster->run_for(2 * kRequestLifetime);
+  for (SimulatedServer* server : cluster->get_servers()) server->start();
+  cluster->wait_until(check_convergence);
+  send_times.clear();
+  write_request_rows(1);
+  EXPECT_EQ(send_times[BootstrapRequest::kType].size(), 1);
+  EXPECT_EQ(send_times[MutateRequest::kType].size(), 1) << "the first request id was refused";
+}
+
 TEST_F(ServiceDelay, PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime) {
   start_cluster();
   write_request_rows(1);
