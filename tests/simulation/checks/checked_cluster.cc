@@ -1,6 +1,5 @@
 #include "simulation/checks/checked_cluster.h"
 
-#include "common/event_counter.h"
 #include "simulation/checks/state_dump.h"
 
 namespace reckon::simulation {
@@ -60,14 +59,8 @@ CheckedCluster::CheckedCluster(uint64_t seed, ClusterOptions options,
 }
 
 void CheckedCluster::wait_until(const std::function<Result<void>(SimulatedCluster&)>& condition) {
-  const Duration start_time = get_time();
-  const uint64_t initial_page_count = get_event_counter("pg_page_copied");
+  const Duration deadline = get_time() + kLivenessTimeout;
   for (Result<void> result = condition(*this); !result; result = condition(*this)) {
-    // A page of 1 KiB can take eight of the latencies that the test adds, which do not count.
-    const int64_t page_count = get_event_counter("pg_page_copied") - initial_page_count;
-    const Duration deadline =
-        start_time + kLivenessTimeout +
-        std::min<Duration>(8 * page_count * get_options().network.bulk_latency, kLivenessTimeout);
     if (get_time() >= deadline) log_cluster_state(*this);
     RECKON_ASSERT(get_time() < deadline, "liveness: {}", result.error().message);
     run_for(kCheckInterval);
