@@ -119,8 +119,10 @@ uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_depl
   }
   cluster.check_final_state();
   check_acknowledged_keys(context);
+  const Duration collection_deadline = cluster.get_time() + CheckedCluster::kLivenessTimeout;
   if (upload_ids) abort_late_uploads(cluster, *upload_ids);
   cluster.wait_until(check_chunk_collection);
+  RECKON_ASSERT(cluster.get_time() <= collection_deadline, "liveness: chunks were collected late");
   context.background_tasks.cancel_all();
   const unsigned lasting_fault_count =
       std::max(random.draw_bool(0.4) ? 1U : 0U, min_lasting_fault_count);
