@@ -119,6 +119,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-7](SVC-7.md) | Partly fixed | Overload marks healthy nodes down, and several slow disks stay up |
 | [SVC-8](SVC-8.md) | Fixed | Peering resends pending large puts without end |
 | [SVC-9](SVC-9.md) | Fixed | Unanswered host names block all other lookups |
+| [SVC-10](SVC-10.md) | Partly fixed | Large puts time out after a firewall forgets idle connections |
+| [SVC-11](SVC-11.md) | Partly fixed | 32 idle connections block `/health` |
 | [TEST-1](TEST-1.md) | Partly fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
 | [TEST-4](TEST-4.md) | Partly fixed | Three cases had no test |
