@@ -6,6 +6,7 @@
 #include "node/feature_level_file.h"
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
+#include "node/request_floor_tracker.h"
 #include "node/self_test.h"
 #include "node/store_reporter.h"
 #include "pg/chunk_collector.h"
@@ -89,6 +90,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   Store& store_;
   Messenger messenger_;
   ClusterClock clock_;
+  RequestFloorTracker request_floor_;
   std::optional<ExpiryClockReading> expiry_clock_;
   AccessKeyTable keys_;
   LeaseTracker lease_{scheduler_};

@@ -185,6 +185,8 @@ struct LogBatch {
   std::vector<Entry> entries;
   bool is_end_of_log = false;
   uint64_t commit_index = 0;
+  // The position before `entries`. Set only for FetchRequest::skipped_batch_count.
+  std::optional<PaxosPosition> previous;
 };
 
 struct SnapshotPart {
@@ -211,6 +213,8 @@ struct FetchRequest {
   // The sender has `snapshot_offset` bytes of the snapshot at `snapshot_position`.
   PaxosPosition snapshot_position;
   uint64_t snapshot_offset = 0;
+  // Other calls fetch this many batches after `previous`. Release 0.3 ignores it.
+  std::optional<uint32_t> skipped_batch_count;
 };
 
 }  // namespace reckon::paxos

@@ -237,6 +237,7 @@ StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>&
         std::ranges::max_element(seal_replies, {}, &SealReply::committed)->committed;
     SealReply& longest = *std::ranges::max_element(seal_replies, {}, &SealReply::get_end);
     request.log_source = longest.response.member.node_id;
+    request.max_request_time = longest.max_request_time;
     request.tail = std::move(longest.pending);
     request.tail.erase(request.tail.begin(),
                        request.tail.begin() + (request.committed - longest.committed));
@@ -274,7 +275,9 @@ StageRequest Peering::attach_request_rows(StageRequest request, NodeId receiver,
   FetchRequestRowsReply page = list_request_rows(
       context_.store, request.pg, range,
       is_connected ? context_.options.stage_request_row_count : kUnconnectedStageRowCount);
-  if (!page.has_more) request.request_rows = {range.after, std::move(page)};
+  if (!page.has_more && page.missing_sequences.is_empty()) {
+    request.request_rows = {range.after, std::move(page)};
+  }
   return request;
 }
 

@@ -172,7 +172,7 @@ TEST_F(ServiceDelay, PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime) {
   cluster->get_network().block_link(client->get_machine(), get_member(0).get_machine());
   start_put(*client, "key");
   const int64_t latency_ms = finish_puts();
-  expect_known_bug("TIME-5", [&] { EXPECT_LE(latency_ms, 5000); });
+  EXPECT_LE(latency_ms, 5000);
 }
 
 // The client's latency estimates are high from an earlier fault when it loses most of its links.
@@ -211,7 +211,7 @@ TEST_F(ServiceDelay, StageThroughARelayCarriesTheRequestRows) {
   EXPECT_EQ(send_times[FetchRequestRowsRequest::kType].size(), 0);
 }
 
-// The fetch outlasts the timeout of the stage, which the primary therefore repeats.
+// The fetch outlasts `peering_timeout` and `maintenance_interval`.
 TEST_F(ServiceDelay, SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime) {
   constexpr int kPageCount = 200;
   options.node.pg.request_page_row_count = 50;
@@ -219,9 +219,12 @@ TEST_F(ServiceDelay, SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime
   write_request_rows(50 * kPageCount);
   set_network_latency(15ms);
   get_member(2).crash();
+  const Duration start_time = cluster->get_time();
   start_put(*client, "key");
   EXPECT_LE(finish_puts(), 5000);
-  EXPECT_EQ(send_times[FetchRequestRowsRequest::kType].size(), kPageCount);
+  cluster->run_for(10s);
+  ASSERT_EQ(send_times[FetchRequestRowsRequest::kType].size(), kPageCount);
+  EXPECT_LE((send_times[FetchRequestRowsRequest::kType].back() - start_time) / 1ms, 4500);
 }
 
 TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTable) {
@@ -233,7 +236,7 @@ TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTable) {
   start_put(*client, "key", 1, 30s);
   const int64_t latency_ms = finish_puts();
   EXPECT_LT(latency_ms, 30'000);
-  expect_known_bug("SVC-6", [&] { EXPECT_LE(latency_ms, 5000); });
+  EXPECT_LE(latency_ms, 5000);
 }
 
 TEST_F(ServiceDelay, MonitorFetchesSeveralPartsOfASnapshotInEachRoundTrip) {
@@ -273,7 +276,7 @@ TEST_F(ServiceDelay, FailoverMeetsTheBoundIfTheMajorityNeedsALaggingMonitor) {
   start_put(*client, "key");
   const int64_t latency_ms = finish_puts();
   EXPECT_FALSE(send_times[paxos::FetchRequest::kType].empty());
-  expect_known_bug("SVC-1", [&] { EXPECT_LE(latency_ms, 5000); });
+  EXPECT_LE(latency_ms, 5000);
 }
 
 TEST_F(ServiceDelay, PutsSucceedIfEachSyncOutlastsTheTimeoutOfAnAppend) {
