@@ -136,6 +136,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_timer();
   // Returns false if the latest attempt is still being transferred.
   bool mark_overdue_attempts(MonotonicTime time);
+  void close_dead_connections(MonotonicTime time);
   // Returns how long `node` has left this operation unanswered.
   Duration get_silence_duration(NodeId node, MonotonicTime time) const;
   // Returns whether a broken link explains the silence of `node` better than a queue does.

@@ -133,6 +133,7 @@ void Operation::handle_timer() {
   if (!mark_overdue_attempts(time)) {
     return start_timer(get_window().get_timeout(kind_, /*opens_connection=*/false), time);
   }
+  close_dead_connections(time);
   release_overdue_permit(time);
   if (const Duration delay = get_remaining_queue_time(time); delay > 0s) {
     return start_timer(delay, time);
@@ -173,6 +174,22 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
     if (is_stalled) health.mark_packet_lost(node);
   }
   return true;
+}
+
+// A firewall or NAT may drop the packets of one connection, and pass those of a new one. A relay
+// does not replace a bulk connection, because the replies to small requests show a working link.
+void Operation::close_dead_connections(MonotonicTime time) {
+  ClientContext& context = get_context();
+  if (channel_ != Channel::Bulk || !context.has_spare_capacity(time)) return;
+  Transport& transport = context.messenger.get_transport();
+  for (const Attempt& attempt : attempts_.get_attempts()) {
+    if (attempt.is_pending && context.node_health.is_overtaken(attempt.send_time) &&
+        transport.get_stall_duration(attempt.connection) >=
+            AttemptWindow::kMaxTimeout + get_expected_silence(context.node_health, attempt.node)) {
+      RECKON_COUNT_EVENT("client_dead_connection_closed");
+      transport.close(attempt.connection);
+    }
+  }
 }
 
 Duration Operation::get_silence_duration(NodeId node, MonotonicTime time) const {
