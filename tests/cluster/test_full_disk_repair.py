@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.faulty_disk import SECTOR_SIZE, can_create_faulty_disk
+from harness.index_files import find_largest_table_file
 from harness.known_bugs import check_promise, mark_known_bug
 from harness.processes import run_command, start_process, wait_until
 
@@ -85,7 +86,7 @@ def find_in_log(directory, text):
 
 
 def corrupt_index(directory):
-    path = max(directory.glob("index/*.sst"), key=os.path.getsize)
+    path = find_largest_table_file(directory)
     overwrite_bytes(path, path.stat().st_size // 5, b"corrupt")
 
 

@@ -2,9 +2,11 @@
 
 import asyncio
 import os
+from contextlib import suppress
 
 import pytest
 
+from harness.index_files import find_largest_table_file
 from harness.processes import RECKON, run_command, wait_until
 
 CHECKPOINT_INTERVAL = "--set=store.checkpoint_interval=1MiB"
@@ -47,19 +49,37 @@ def destroy_index_and_restart(cluster, node):
     cluster.start_daemons([node])
 
 
+def corrupt_object_row(directory, keys):
+    """Returns the path of the damaged table file."""
+    path = find_largest_table_file(directory)
+    with path.open("r+b") as file:
+        # A key occurs first in its object row, and then in its sequence row.
+        contents = file.read()
+        key = next(key.encode() for key in keys if contents.count(key.encode()) == 2)
+        file.seek(contents.find(key))
+        file.write(b"damage")
+    return path
+
+
 def test_running_node_rebuilds_an_index_with_a_corrupt_block(start_cluster, reckon):
     cluster = start_cluster(CHECKPOINT_INTERVAL, "--set=store.scrub_interval=1s", node_count=3)
     objects = put_objects(reckon, cluster)
     node = cluster.nodes[0]
     pid = cluster.get_pid(node)
-    path = max(cluster.get_data_directory(node).glob("index/*.sst"), key=os.path.getsize)
-    with path.open("r+b") as file:
-        # A key occurs first in its object row, and then in its sequence row.
-        contents = file.read()
-        key = next(key.encode() for key in objects if contents.count(key.encode()) == 2)
-        file.seek(contents.find(key))
-        file.write(b"damage")
+    damaged_path = None
 
+    def damage_and_poll():
+        nonlocal damaged_path
+        is_removed = damaged_path is None or not damaged_path.exists()
+        if "the index is damaged" in cluster.get_log_path(node).read_text():
+            return True
+        # A merge that has the intact block in memory replaces the file without noticing the damage.
+        if is_removed:
+            with suppress(FileNotFoundError):
+                damaged_path = corrupt_object_row(cluster.get_data_directory(node), objects)
+        return False
+
+    wait_until(damage_and_poll, "the detection of the damage")
     wait_until(lambda: "rebuilt the index" in cluster.get_log_path(node).read_text(), "a rebuild")
     wait_until(lambda: cluster.get_log_path(node).read_text().count("registered node") == 2,
                "the second registration")
