@@ -9,15 +9,6 @@ bool is_manifest(const std::filesystem::path& path) {
   return path.filename().native().starts_with("MANIFEST-");
 }
 
-// RocksDB truncates a file at its close if PrepareWrite() has counted a preallocation.
-class UntruncatedFile final : public rocksdb::FSWritableFileOwnerWrapper {
- public:
-  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
-
-  void PrepareWrite(size_t /*offset*/, size_t /*size*/, const rocksdb::IOOptions& /*options*/,
-                    rocksdb::IODebugContext* /*context*/) override {}
-};
-
 }  // namespace
 
 class ManifestGuard::GuardedDirectory final : public rocksdb::FSDirectoryWrapper {
@@ -48,9 +39,7 @@ rocksdb::IOStatus ManifestGuard::NewWritableFile(const std::string& path,
   if (rejects_edits_ && is_manifest(path)) {
     return rocksdb::IOStatus::Corruption("the result of a merge is not verified");
   }
-  rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
-  if (status.ok()) *file = std::make_unique<UntruncatedFile>(std::move(*file));
-  return status;
+  return target()->NewWritableFile(path, options, file, context);
 }
 
 rocksdb::IOStatus ManifestGuard::NewDirectory(const std::string& path,

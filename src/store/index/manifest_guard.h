@@ -14,9 +14,6 @@ namespace reckon {
 //
 // After a failed rename or directory sync, CURRENT may name the old or the new manifest, but
 // RocksDB removes the files that only the new one lists. So it then removes no file at all.
-//
-// It keeps RocksDB from truncating a synced file to its own size. On ext4 that writes the last
-// block again, which a power loss can destroy.
 class ManifestGuard final : public rocksdb::FileSystemWrapper {
  public:
   explicit ManifestGuard(const std::shared_ptr<rocksdb::FileSystem>& base)

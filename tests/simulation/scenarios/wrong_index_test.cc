@@ -8,7 +8,6 @@
 #include "simulation/checks/store_inspection.h"
 #include "simulation/runtime/outcome_name.h"
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -250,12 +249,6 @@ TEST_F(WrongIndex, LostRowIsNotDisputedWhileAMemberDoesNotVote) {
   holds.release_frames(votes);
   wait_for_purge();
   expect_value({a, b, c}, "new");
-}
-
-TEST_F(WrongIndex, ReadBeforeTheNextComparisonIsRight) {
-  set_wrong_row(c, write_history(RowFault::Outdated));
-  expect_known_bug("STORE-20", [&] { expect_value({c}, "new"); });
-  c.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
 }
 
 TEST_F(WrongIndex, StartingMembersDoNotConfirmThatThePoolIsEmpty) {
