@@ -16,6 +16,6 @@ Result<std::unique_ptr<Store>> open_or_replace_store(Scheduler& scheduler, FileS
 
 // Removes any quarantined files once they are redundant.
 Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& node,
-                                       std::filesystem::path directory);
+                                       FileSystem& file_system, std::filesystem::path directory);
 
 }  // namespace reckon

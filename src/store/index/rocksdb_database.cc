@@ -249,7 +249,8 @@ Result<void> RocksDbDatabase::open_writable(OpenMode mode) {
   RECKON_RETURN_IF_ERROR(check_thread_limit());
   // RocksDB would create it too, but only after it has logged an error.
   RECKON_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
-  // The files contain object keys, and RocksDB creates them with mode 0644.
+  RECKON_RETURN_IF_ERROR(manifest_guard_->open_directory(directory_));
+  // The files contain object keys, and earlier releases created them with mode 0644.
   std::error_code ignored_error;
   permissions(directory_, std::filesystem::perms::owner_all, ignored_error);
   const auto error_listener = std::make_shared<ErrorListener>();
