@@ -5,6 +5,7 @@
 #include "common/result.h"
 #include "common/stored_value.h"
 #include "runtime/numbered_files.h"
+#include "store/log/segment_list.h"
 #include "store/store_identity.h"
 
 namespace reckon {
@@ -19,8 +20,48 @@ bool is_record_missing(LogPosition expected, LogPosition position) {
 }
 
 bool is_unwritten(File& file, uint64_t offset) {
-  const Result<Bytes> sector = file.read(offset, File::kSectorSize);
-  return sector && sector->view().find_first_not_of('\0') == std::string_view::npos;
+  for (;; offset += kMiB) {
+    const Result<Bytes> contents = file.read(offset, kMiB);
+    if (!contents || contents->view().find_first_not_of('\0') != std::string_view::npos)
+      return false;
+    if (contents->size() < kMiB) return true;
+  }
+}
+
+struct ScannedSegment {
+  uint64_t size_bytes = 0;
+  // Follows the last readable record, so it is in the next segment if this one is complete.
+  LogPosition end;
+};
+
+using ScannedSegments = std::map<SegmentNumber, ScannedSegment>;
+
+// Returns where the log may have had further records, although no byte is unreadable.
+std::set<LogPosition> list_missing_parts(const ScannedSegments& segments, const SegmentList& list) {
+  std::set<LogPosition> positions;
+  for (const auto& [number, min_end_offset] : list.min_end_offsets) {
+    const LogPosition end =
+        segments.contains(number) ? segments.at(number).end : LogPosition{number, 0};
+    if (end.segment == number && round_up_to_sector(end.offset) < min_end_offset) {
+      positions.insert(end);
+    }
+  }
+  SegmentNumber next_number = LogPosition().segment;
+  LogPosition log_end;
+  for (const auto& [number, segment] : segments) {
+    if (is_relocation_segment(number)) break;
+    if (next_number < number && !list.are_segments_removed(next_number, number - 1)) {
+      positions.insert(LogPosition{next_number, 0});
+    }
+    if (segment.end != LogPosition{number, 0} || log_end.segment == next_number)
+      log_end = segment.end;
+    next_number = number + 1;
+  }
+  // Only preallocated space after the last record shows that the log was not truncated there.
+  const auto last = segments.find(log_end.segment);
+  if (last == segments.end() || last->second.size_bytes <= log_end.offset)
+    positions.insert(log_end);
+  return positions;
 }
 
 }  // namespace
@@ -138,14 +179,17 @@ class LogExtractor::EntryReplayer {
   std::map<PgId, Entries> entries_;
 };
 
-Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
+Result<std::set<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
   const Result<StoreIdentity> identity = read_any_identity(file_system);
   RECKON_RETURN_IF_ERROR(identity);
   const auto numbers = list_file_numbers(file_system, kSegmentFilePrefix);
   RECKON_RETURN_IF_ERROR(numbers);
+  const Result<SegmentList> segment_list = load_segment_list(file_system);
+  RECKON_RETURN_IF_ERROR(segment_list);
   Log& log = logs_.emplace_back(file_system, identity->checksum_salt);
   EntryReplayer replayer(*this, log);
-  std::vector<LogPosition> gaps;
+  std::set<LogPosition> gaps;
+  ScannedSegments scanned_segments;
   LogPosition expected;
   LogPosition gap_end{0, 0};
   SegmentNumber last_segment = 0;
@@ -155,7 +199,7 @@ Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) 
     const LogPosition position = located.location.position;
     if (position != expected) replayer.mark_all_undecided();
     if (is_record_missing(expected, position) || empty_segment) {
-      gaps.push_back(empty_segment ? LogPosition{*empty_segment, 0} : expected);
+      gaps.insert(empty_segment ? LogPosition{*empty_segment, 0} : expected);
       gap_end = position;
       empty_segment.reset();
     }
@@ -182,9 +226,11 @@ Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) 
     if (is_relocation_segment(number)
             ? is_record_missing(end, {number, *size})
             : end.segment == number && !is_unwritten(*log.segments[number].file, end.offset)) {
-      gaps.push_back(end);
+      gaps.insert(end);
     }
+    scanned_segments[number] = {*size, end};
   }
+  gaps.merge(list_missing_parts(scanned_segments, *segment_list));
   replayer.mark_all_undecided();
   return gaps;
 }

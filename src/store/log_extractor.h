@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "store/log/batch_reader.h"
 
@@ -14,8 +15,8 @@ class LogExtractor {
   explicit LogExtractor(PoolId pool) : pool_(pool) {}
 
   // Scans the log in `file_system`, which must outlive this object. Returns where records are
-  // unreadable.
-  Result<std::vector<LogPosition>> add_log(FileSystem& file_system);
+  // unreadable, or where nothing shows that none is missing.
+  Result<std::set<LogPosition>> add_log(FileSystem& file_system);
 
   // These two follow the last add_log().
 

@@ -4,7 +4,6 @@
 #include "store/log/version_search.h"
 #include "store/log_extractor.h"
 #include "store/store_identity.h"
-#include "unit/known_bug.h"
 #include "unit/store/simulated_store_test.h"
 
 namespace reckon {
@@ -44,6 +43,7 @@ class LogSearchTest : public SimulatedStoreTest {
     std::string contents(location.header_size, '\0');
     make_codec().encode_header(record, data.view(), location, contents.data());
     contents += data.view();
+    contents.resize(round_up_to_sector(contents.size()));
     ASSERT_TRUE(replace_file(get_file_system(), get_segment_name(segment), contents));
   }
 
@@ -130,7 +130,7 @@ TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
   const StoredObject object = put_object("overwritten", 100);
   sync_changes();
   const StoredObject overwrite = put_object("overwritten", 200);
-  for (int count = 0; count < 2; ++count) {
+  for (int count = 0; count < 3; ++count) {
     sync_changes();
     put_object("other", 10);
   }
@@ -138,7 +138,7 @@ TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
   const std::string name = get_segment_name(1);
   disk.corrupt_byte(name, disk.take_snapshot().at(name).rfind(overwrite.data.view()) - 1);
   EXPECT_TRUE(has_error_code(extract_object(object.key), ErrorCode::Corrupt));
-  EXPECT_EQ(LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size(), 1);
+  EXPECT_THAT(LogExtractor(kTestPg.pool).add_log(get_file_system()).value(), testing::SizeIs(1));
 }
 
 TEST_F(LogSearchTest, ReportsASegmentWithoutRecordsAndGarbageAtTheEnd) {
@@ -161,7 +161,7 @@ TEST_F(LogSearchTest, ReportsATruncatedLastSegment) {
   stop_store();
   ASSERT_TRUE(replace_file(get_file_system(), get_segment_name(1), ""));
   const size_t gap_count = LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size();
-  expect_known_bug("OPS-9", [&] { EXPECT_EQ(gap_count, 1); });
+  EXPECT_EQ(gap_count, 1);
 }
 
 // Nothing orders the two records, and the copy may be of a pg that was dropped before the entry.
