@@ -93,7 +93,9 @@ TEST(CutOffAtTwiceTheNormalLoad, OperationsThatWereSentDuringItPrecedeTheBacklog
   run.run_with_clients_cut_off(kRate, 5s);
   load.run_at_rate(kRate, 6s);
   load.finish_operations();
-  EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
+  const LoadSummary summary = load.summarize_interval(0s, 16s);
+  EXPECT_EQ(summary.failure_count, 0);
+  EXPECT_LT(summary.p999, kDefaultTimeout - 1s) << summary;
 }
 
 // The backlog overflows the queue, but no reply shows a delay.
