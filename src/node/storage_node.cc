@@ -96,7 +96,7 @@ HeartbeatRequest StorageNode::build_heartbeat() {
   NodeReport report{.usage = {usage.capacity_bytes, usage.used_bytes, usage.live_bytes,
                               usage.object_count, usage.is_full},
                     .is_disk_stalled = is_disk_stalled(),
-                    .latencies = self_test_.measure_latencies(),
+                    .latencies = self_test_.measure_latencies(store_.get_write_delay()),
                     .has_corrupt_objects = store_.get_statistics().corrupt_object_count > 0,
                     .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time()),
                     .link_faults = links_.list_faults()};
