@@ -145,6 +145,9 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   bool may_have_queue(NodeId node, MonotonicTime time) const;
   // Returns whether the attempts to all targets together have taken the send timeout.
   bool is_past_send_timeout(MonotonicTime time) const;
+  // Returns whether the operation uses short timeouts and delays to meet the bound of P9.
+  bool is_urgent(MonotonicTime time) const;
+  Duration get_retry_delay(MonotonicTime time);
   void release_overdue_permit(MonotonicTime time);
   void take_next_path();
   std::optional<NodeId> find_timed_out_target(const ReplicaSet& targets, MonotonicTime time);

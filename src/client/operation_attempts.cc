@@ -13,6 +13,8 @@ constexpr Duration kMinSparseReadInterval = 1s;
 // Bounds the reply timeout of a client with a broken link, whose latency estimates include the
 // effects of the fault. No connection shows as stalled before TCP's minimum timeout of 200 ms.
 constexpr Duration kBrokenLinkTimeout = 250ms;
+// The bound of P9.
+constexpr Duration kMaxServiceDelay = 5s;
 
 // Returns whether datagrams were lost twice while later requests had timely answers. Congestion or
 // the end of a cut-off causes no such loss, and must not make all clients open connections.
@@ -222,6 +224,23 @@ bool Operation::is_past_send_timeout(MonotonicTime time) const {
   return time - first_send_time_.value_or(time) >= get_context().options.send_timeout;
 }
 
+// The back-off and the latency estimates have grown in the faults so far. The servers answer
+// promptly, and P9 leaves no time for several further steps of a second each.
+bool Operation::is_urgent(MonotonicTime time) const {
+  const ClientContext& context = get_context();
+  // A wait in the window is no sign of a fault.
+  const Duration age = time - first_send_time_.value_or(time);
+  return channel_ == Channel::Data && age >= AttemptWindow::kMaxTimeout && age < kMaxServiceDelay &&
+         context.has_spare_capacity(time) &&
+         context.node_health.is_overtaken(time - AttemptWindow::kMaxTimeout);
+}
+
+Duration Operation::get_retry_delay(MonotonicTime time) {
+  const Duration delay = schedule_.get_next_delay();
+  const bool was_overloaded = last_error_ && last_error_->code == ErrorCode::Overloaded;
+  return is_urgent(time) && !was_overloaded ? std::min(delay, kBrokenLinkTimeout) : delay;
+}
+
 // While nothing is answered, the attempts stay in the window and hold back the other operations.
 void Operation::release_overdue_permit(MonotonicTime time) {
   if (!permit_.is_granted()) return;
@@ -276,7 +295,7 @@ void Operation::take_next_path() {
     // handle_failure() has already backed off, so the retry waits only for the budget.
     return start_timer(0s, time);
   }
-  const Duration delay = std::max(schedule_.get_next_delay(), context.options.min_poll_interval);
+  const Duration delay = std::max(get_retry_delay(time), context.options.min_poll_interval);
   // While some server answers, the candidates for a relay are tried without the full back-off.
   const bool is_searching =
       context.has_spare_capacity(time) &&
@@ -511,7 +530,8 @@ Duration Operation::get_reply_timeout(bool opens_connection, MonotonicTime time)
                             (may_be_large && get_context().budget.is_overdrawn());
   if (is_congested) return AttemptWindow::kMaxTimeout;
   const Duration timeout = get_window().get_timeout(kind_, opens_connection);
-  const bool is_bounded = channel_ == Channel::Data && get_context().has_broken_link(time);
+  const bool is_bounded =
+      is_urgent(time) || (channel_ == Channel::Data && get_context().has_broken_link(time));
   return is_bounded ? std::min(timeout, kBrokenLinkTimeout) : timeout;
 }
 
@@ -542,6 +562,7 @@ void Operation::send_attempt(NodeId node, bool is_first, MonotonicTime time) {
   const bool is_datagram = can_send_datagram(node, time);
   Attempt& attempt = attempts_.add_attempt(node, get_map());
   attempt.send_time = time;
+  first_send_time_ = first_send_time_.value_or(time);
   if (const Destination* const relay = context.relays.find_relay(node)) {
     attempt.relay = *relay;
     context.relays.record_relayed_send();

@@ -195,6 +195,87 @@ TEST_F(ServiceDelay, ClientFindsManyBrokenLinksQuicklyAfterSlowReplies) {
   EXPECT_LE(finish_puts(), 2500);
 }
 
+// A client gives a node that the monitors list as slow several seconds before it tries a relay.
+TEST_F(ServiceDelay, InterruptedHeartbeatsDoNotDelayTheSearchForARelay) {
+  options.node_count = 12;
+  start_cluster();
+  cluster->run_for(2s);
+  SimulatedNetwork& network = cluster->get_network();
+  for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
+    network.block_link(get_member(0).get_machine(), monitor.get_machine());
+  }
+  const Epoch epoch = cluster->get_latest_map()->get_epoch();
+  cluster->run_for(450ms);
+  network.heal_partitions();
+  cluster->run_for(1s);
+  write_request_rows(1);
+  ASSERT_EQ(cluster->get_latest_map()->get_epoch(), epoch);
+
+  network.block_link(client->get_machine(), get_member(0).get_machine());
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 1000);
+}
+
+// The former primary has sent the client its latest reply, with the map in which it is down.
+TEST_F(ServiceDelay, ClientPrefersARelayThatIsUp) {
+  options.node_count = options.rack_count = 5;
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  const SimulatedMachine& former_primary = get_member(0).get_machine();
+  SimulatedNetwork& network = cluster->get_network();
+  for (const SimulatedServer* server : cluster->get_servers()) {
+    network.block_port(server->get_machine(), former_primary);
+  }
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    network.block_port(former_primary, node.get_machine());
+  }
+  network.block_link(client->get_machine(), get_member(1).get_machine());
+  size_t relayed_count = 0;
+  network.set_frame_filter([&](const SentFrame& sent) {
+    relayed_count += sent.frame.type == ForwardRequest::kType &&
+                     sent.source == &client->get_machine() && sent.destination == &former_primary;
+    return FrameAction::Deliver;
+  });
+  write_request_rows(1);
+  ASSERT_TRUE(cluster->run_until([&] { return &get_member(0).get_machine() != &former_primary; }));
+  write_request_rows(1);
+  EXPECT_EQ(relayed_count, 0);
+  network.set_frame_filter(nullptr);
+}
+
+// One node is the primary of many pgs that lose a member, and needs a relay for each other peer.
+TEST_F(ServiceDelay, PgsBehindASmallPeeringWindowFindTheirBrokenLinksTogether) {
+  options.node_count = options.rack_count = 64;
+  options.pool.pg_count = 32;
+  options.node.pg.urgent_window = {1ms, 1, 1};
+  start_cluster();
+  const SetWeightsRequest request{{{NodeId{0}, 10'000 * kUnitWeight},
+                                   {NodeId{1}, 1000 * kUnitWeight},
+                                   {NodeId{2}, 100 * kUnitWeight}}};
+  ASSERT_TRUE(cluster->wait_for(cluster->call_admin(request)));
+  cluster->wait_until(check_convergence);
+  const SimulatedNode& primary = cluster->get_node(NodeId{0});
+  SimulatedNode& failed_node = cluster->get_node(NodeId{1});
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    if (node.get_id().value > 2)
+      cluster->get_network().block_link(primary.get_machine(), node.get_machine());
+  }
+  std::map<PgId, std::string> keys;
+  for (int index = 0; index < 64; ++index) {
+    const PgId pg = cluster->locate_key(fmt::to_string(index));
+    const ReplicaSet members = cluster->get_replica_set(pg);
+    if (members.front() == primary.get_id() &&
+        std::ranges::count(members, failed_node.get_id()) > 0) {
+      keys[pg] = fmt::to_string(index);
+    }
+  }
+  ASSERT_GE(keys.size(), 10);
+  failed_node.crash();
+  for (const auto& [pg, key] : keys) start_put(*client, key);
+  EXPECT_LE(finish_puts(), 2500);
+}
+
 TEST_F(ServiceDelay, StageThroughARelayCarriesTheRequestRows) {
   options.node.pg.stage_request_row_count = 1;
   start_cluster();
