@@ -70,33 +70,37 @@ std::string describe_pgs(std::span<const PgId> pgs) {
                      fmt::join(pgs.first(std::min(pgs.size(), kMaxListedPgCount)), ", "));
 }
 
+// Names every loss, since --accept-data-loss accepts them all.
 Result<void> check_no_data_loss(const RebuildSummary& summary) {
+  std::vector<std::string> losses;
   if (!summary.quarantine_node_ids.empty()) {
-    return make_error(ErrorCode::Unsafe,
-                      "the quarantine on {} may have the last copy of some writes, which no store "
-                      "can bring back after this command; run `reckon node restore` where it "
-                      "works, copy the quarantines elsewhere, and then pass --accept-data-loss",
-                      format_node_ids(summary.quarantine_node_ids));
+    losses.push_back(fmt::format(
+        "the quarantine on {} may have the last copy of some writes, which no store can bring back "
+        "after this command; run `reckon node restore` where it works, copy the quarantines "
+        "elsewhere, and then pass --accept-data-loss",
+        format_node_ids(summary.quarantine_node_ids)));
   }
   if (!summary.incomplete_pgs.empty()) {
-    return make_error(ErrorCode::Unsafe,
-                      "no node that has reported holds all the writes of {}; start the nodes in "
-                      "--lost and those added recently, or pass --accept-data-loss to leave those "
-                      "writes unavailable for good",
-                      describe_pgs(summary.incomplete_pgs));
+    losses.push_back(fmt::format(
+        "no node that has reported holds all the writes of {}; start the nodes in --lost and those "
+        "added recently, or pass --accept-data-loss to leave those writes unavailable for good",
+        describe_pgs(summary.incomplete_pgs)));
   }
   if (!summary.unreported_pgs.empty()) {
-    return make_error(ErrorCode::Unsafe,
-                      "no node has reported {}; start the nodes that were added recently, or pass "
-                      "--accept-data-loss if these pgs have never served, to start them empty",
-                      describe_pgs(summary.unreported_pgs));
+    losses.push_back(
+        fmt::format("no node has reported {}; start the nodes that were added recently, or pass "
+                    "--accept-data-loss if these pgs have never served, to start them empty",
+                    describe_pgs(summary.unreported_pgs)));
   }
-  if (summary.undecided_pgs.empty()) return {};
-  return make_error(ErrorCode::Unsafe,
-                    "a node that failed under release 0.2 would discard its copy of the last "
-                    "writes of {}, and the others may be corrupt; copy that node's directory for "
-                    "`reckon node extract`, and then pass --accept-data-loss",
-                    describe_pgs(summary.undecided_pgs));
+  if (!summary.undecided_node_ids.empty()) {
+    losses.push_back(fmt::format(
+        "a node that failed under release 0.2 would discard its copy of its last writes, and the "
+        "others may be corrupt; copy the directory of {} for `reckon node extract`, and then pass "
+        "--accept-data-loss",
+        format_node_ids(summary.undecided_node_ids)));
+  }
+  if (losses.empty()) return {};
+  return make_error(ErrorCode::Unsafe, "{}", fmt::join(losses, "; in addition, "));
 }
 
 class MonitorRebuild {

@@ -378,9 +378,8 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
         }
         is_complete = false;
       }
-      if (state.get_map()->get_feature_level() < kRelease03FeatureLevel &&
-          discards_undecided_copies(replicas[pg], record)) {
-        summary.undecided_pgs.push_back(pg);
+      if (state.get_map()->get_feature_level() < kRelease03FeatureLevel) {
+        summary.undecided_node_ids.merge(find_undecided_copies(replicas[pg], record));
       }
       if (!survey.get_lost_node_ids().empty() && has_version_without_intact_copy(replicas[pg])) {
         is_complete = false;

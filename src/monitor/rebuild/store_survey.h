@@ -59,6 +59,8 @@ class StoreSurvey {
   Result<void> check_store(const SurveyedStore& store) const;
   // Fails if stores with contents are on both sides of the fork.
   Result<void> check_single_history() const;
+  // Fails if the stores whose maps count have a fork among them, which the survivor need not know.
+  Result<void> check_stores_agree() const;
 
   paxos::CommitHistory history_;
   MapPointer survivor_map_;

@@ -428,6 +428,38 @@ TEST_F(Rebuild, RefusesToLoseTheLastIntactCopy) {
   destroy_and_rebuild();
 }
 
+TEST_F(Rebuild, RefusesToLoseTheLastIntactCopyOfAnUnlistedCorruptObject) {
+  put_value(a, "listed", "first value");
+  cluster.run_for(1s);
+  b.crash();
+  const DiskSnapshot old_disk = b.get_disk().take_snapshot();
+  b.start();
+  cluster.run_for(10s);
+  put_value(a, "unlisted", "second value");
+  for (int number = 0; number < 3; ++number) put_value(a, "other", "later");
+  destroy_majority();
+  c.crash();
+  b.restore_disk(old_disk);
+  b.start();
+  a.get_store_options().max_corrupt_key_count = 1;
+  for (const auto& [name, contents] : a.get_disk().take_snapshot()) {
+    for (const char* const value : {"first value", "second value"}) {
+      const size_t offset = contents.rfind(value);
+      if (offset != std::string::npos) a.corrupt_disk(name, offset);
+    }
+  }
+  restart_running_nodes();
+  for (const char* const key : {"unlisted", "listed"}) {
+    a.get_store()->read_object(pg, make_object_key(key), {}, [](const auto& /*object*/) {});
+    cluster.run_for(100ms);
+  }
+  ASSERT_THAT(a.get_store()->get_corrupt_keys(),
+              ElementsAre(std::pair(pg, make_object_key("listed"))));
+  EXPECT_TRUE(has_error_code(run_rebuild({.lost_node_ids = {c.get_id()}}), ErrorCode::Unsafe));
+  c.start();
+  destroy_and_rebuild();
+}
+
 TEST_F(Rebuild, RefusesANodeOnItsFormerDisk) {
   put_value(a, "key", "value");
   const DiskSnapshot former_disk = a.get_disk().take_snapshot();
