@@ -109,6 +109,19 @@ def test_stop_finds_the_processes_of_a_renamed_directory(cluster):
     assert select.select(descriptors, [], [], 0)[0] == descriptors
 
 
+def test_stop_spares_a_renamed_cluster_whose_path_is_reused(cluster):
+    renamed = cluster.directory.rename(cluster.directory.with_name("renamed"))
+    try:
+        cluster.directory.mkdir()
+        for path in renamed.glob("*.toml"):
+            shutil.copy(path, cluster.directory)
+        run_command(RECKON, "cluster", "stop", "--dir", cluster.directory)
+    finally:
+        shutil.rmtree(cluster.directory)
+        renamed.rename(cluster.directory)
+    cluster.run_cli("put", "default/key", "-", stdin=b"value")
+
+
 def test_start_does_not_save_another_index_kind(cluster):
     run_command(RECKON, "cluster", "start", "--dir", cluster.directory, "--set=store.index=memory",
                 expected_exit_code=ExitCode.USAGE)
