@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 
 import pytest
 
@@ -70,9 +71,13 @@ def test_error_about_text_that_ends_in_incomplete_utf8(run_script):
     """)
 
 
+@pytest.mark.parametrize("has_idle_thread", [False, True])
 def test_small_writer_of_a_deleted_pool_does_not_commit_to_its_successor(
-    reckon, cluster, python_client
+    reckon, cluster, python_client, has_idle_thread
 ):
+    if has_idle_thread:
+        python_client.open_writer("default", "key").finish()
+        time.sleep(0.2)
     python_client.put("default", "key", b"")
     old_writer = python_client.open_writer("default", "old")
     old_writer.write(b"data")
