@@ -6,7 +6,6 @@
 #include "paxos/messages.h"
 #include "simulation/checks/call_observer.h"
 #include "simulation/checks/checked_cluster.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -404,9 +403,7 @@ TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
     cluster->run_for(2ms);
   }
   const MapPointer map = cluster->get_latest_map();
-  expect_known_bug("SVC-7", [&] {
-    for (const NodeId id : slow_ids) EXPECT_FALSE(map->get_liveness(id).is_up);
-  });
+  for (const NodeId id : slow_ids) EXPECT_FALSE(map->get_liveness(id).is_up);
   finish_puts();
 }
 
