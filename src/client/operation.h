@@ -127,8 +127,11 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   bool try_start_first_attempt(MonotonicTime time);
   // The same for an operation whose datagrams were lost in an outage.
   bool try_restart_after_outage(MonotonicTime time);
+  // The same for an operation whose datagrams were lost in congestion.
+  bool try_repeat_in_window(MonotonicTime time);
   // Returns whether `node` is silent on every known path, although the client is served quickly.
   bool has_failed_alone(NodeId node, MonotonicTime time) const;
+  void wait_for_permit(MonotonicTime time);
   void handle_permit();
   void send_first_attempt(const ReplicaSet& targets, MonotonicTime time);
 

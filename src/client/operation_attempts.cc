@@ -55,8 +55,7 @@ bool Operation::try_start_first_attempt(MonotonicTime time) {
   if (permit_.try_acquire() || std::ranges::all_of(targets, is_faulty)) {
     send_first_attempt(targets, time);
   } else {
-    permit_.wait_for_grant([this] { handle_permit(); });
-    start_timer(get_context().options.max_retry_delay, time);
+    wait_for_permit(time);
   }
   return true;
 }
@@ -68,6 +67,36 @@ bool Operation::try_restart_after_outage(MonotonicTime time) {
   if (!attempts_.discard_datagrams(health.get_outage_end_time())) return false;
   first_send_time_.reset();
   return try_start_first_attempt(time);
+}
+
+// In congestion the budget allows two transmissions a second, most of them polls and pings, so a
+// few lost datagrams would wait until their deadlines. In the window, a repetition takes the place
+// of a newer operation and adds no load.
+bool Operation::try_repeat_in_window(MonotonicTime time) {
+  const ClientContext& context = get_context();
+  if (permit_.is_granted() || context.has_spare_capacity(time) || context.relays.is_cut_off(time))
+    return false;
+  const auto is_lost_or_finished = [&](const Attempt& attempt) {
+    return time - attempt.send_time >= context.options.send_timeout &&
+           (attempt.is_datagram || !attempt.is_pending);
+  };
+  if (!attempts_.has_pending_attempt() ||
+      !std::ranges::all_of(attempts_.get_attempts(), is_lost_or_finished))
+    return false;
+  const ReplicaSet targets = get_current_targets();
+  if (!select_target(targets, time)) return false;
+  RECKON_COUNT_EVENT("client_datagram_repeated_in_window");
+  if (permit_.try_acquire()) {
+    send_first_attempt(targets, time);
+  } else {
+    wait_for_permit(time);
+  }
+  return true;
+}
+
+void Operation::wait_for_permit(MonotonicTime time) {
+  permit_.wait_for_grant([this] { handle_permit(); });
+  start_timer(get_context().options.max_retry_delay, time);
 }
 
 bool Operation::has_failed_alone(NodeId node, MonotonicTime time) const {
@@ -144,6 +173,7 @@ void Operation::handle_timer() {
     if (context.budget.is_available(time)) return take_next_path();
     context.budget.add_waiter(budget_waiter_, [this] { take_next_path(); });
   }
+  if (try_repeat_in_window(time)) return;
   start_timer(permit_.is_granted() ? schedule_.get_next_delay() : context.options.max_retry_delay,
               time);
 }
