@@ -9,4 +9,9 @@ highest epoch won.
 **Fix.** The history of the node with the latest commit must account for the commit of every other node, by the rule that its leader would apply.
 Otherwise the command refuses and names both sides.
 
-**Test.** `OutdatedMonitors.RebuildRefusesTheMapOfANodeThatJoinedThem`.
+**Elsewhere.** The same tester found two more comparisons by size. Among several survivors the highest position won, although it was
+on the fork; the command now refuses, and a forked survivor no longer supplies the list of monitors. And a fork that precedes the 64 lineages
+that a node remembers was invisible; the nodes' maps then replace the survivor's, whatever their epoch.
+
+**Tests.** `OutdatedMonitors.RebuildRefusesTheMapOfANodeThatJoinedThem`, `LostCommits.RebuildIgnoresAForkThatPrecedes...` and
+`test_survivors_from_both_sides_of_a_fork_are_refused`.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.faults import replace_directory
 from harness.processes import RECKON, ExitCode, run_command, start_process, wait_until
 from test_monitor_recovery import list_key_names, run_recover
 from test_store_maintenance import corrupt_content, list_segments
@@ -196,3 +197,23 @@ def test_copy_that_release_0_2_left_undecided_is_kept_for_extraction(start_clust
     cluster.run_cli("node", "extract", copy, "--pool=default", "--into=extracted",
                     expected_exit_code=None)
     assert cluster.run_cli("get", "extracted/film", "-").stdout == content
+
+
+def test_survivors_from_both_sides_of_a_fork_are_refused(cluster):
+    backup = copy_monitor_directory(cluster, "backup")
+    cluster.run_cli("key", "create", "late", "--read", "*")
+    current_copy = copy_monitor_directory(cluster, "current")
+    cluster.kill_daemons(cluster.daemons)
+    for monitor in cluster.monitors:
+        replace_directory(cluster.get_data_directory(monitor), backup)
+    cluster.start_daemons(cluster.monitors)
+    cluster.wait_until_joined(cluster.monitors)
+    cluster.kill_daemons(cluster.monitors)
+    cluster.start_daemons(cluster.nodes)
+
+    refusal = recover_from(cluster, current_copy, expected_exit_code=ExitCode.ERROR)
+    assert b"--dir lacks commits of --survivor number 1" in refusal.stderr
+    cluster.wipe_directories(cluster.monitors)
+    recover_from(cluster, current_copy)
+    start_monitors(cluster)
+    assert "late" in [key["name"] for key in cluster.query_json("access", "list")["keys"]]

@@ -95,6 +95,10 @@ def test_pool_list_has_no_count_while_all_holders_of_a_pg_are_down(cluster):
     cluster.kill_daemons([cluster.nodes[node_id]])
     cluster.wait_for_status(lambda status: status["nodes"]["up"] == 2, "the node to be down")
     assert get_object_count() is None
+    cluster.wipe_directories([cluster.nodes[node_id]])
+    cluster.start_daemons([cluster.nodes[node_id]])
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 3, "the empty node to be up")
+    assert get_object_count() is None
 
 
 def test_stop_finds_the_processes_of_a_renamed_directory(cluster):

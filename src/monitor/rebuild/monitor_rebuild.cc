@@ -20,16 +20,42 @@ uint64_t get_last_change_number(const Survivor& survivor, uint64_t end = UINT64_
   return number;
 }
 
+// The first of `survivors` is that of --dir.
+Result<void> check_survivors_agree(std::span<const Survivor> survivors) {
+  const auto describe_directory = [&](const Survivor& survivor) {
+    const auto index = &survivor - survivors.data();
+    return index == 0 ? "--dir" : fmt::format("--survivor number {}", index);
+  };
+  for (const Survivor& later : survivors) {
+    for (const Survivor& earlier : survivors) {
+      if (earlier.last_position >= later.last_position ||
+          later.history.accounts_for_commit(earlier.commit_position, earlier.history.lineages)) {
+        continue;
+      }
+      return make_error(ErrorCode::Unsafe,
+                        "{} lacks commits of {}, so one of them has run on an outdated copy; omit "
+                        "that one, with an empty --dir if necessary",
+                        describe_directory(later), describe_directory(earlier));
+    }
+  }
+  return {};
+}
+
 Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
                                            std::span<FileSystem* const> directories) {
-  std::map<uint64_t, Survivor> survivors_by_rebuild;
-  Ballot promise;
+  std::vector<Survivor> survivors;
   for (FileSystem* const directory : directories) {
     Result<Survivor> survivor = load_survivor(scheduler, *directory);
     RECKON_RETURN_IF_ERROR(survivor);
-    promise = std::max(promise, survivor->promised_ballot);
-    Survivor& entry = survivors_by_rebuild[get_rebuild_number(survivor->last_position.ballot)];
-    if (survivor->last_position > entry.last_position) entry = std::move(*survivor);
+    survivors.push_back(std::move(*survivor));
+  }
+  RECKON_RETURN_IF_ERROR(check_survivors_agree(survivors));
+  std::map<uint64_t, Survivor> survivors_by_rebuild;
+  Ballot promise;
+  for (Survivor& survivor : survivors) {
+    promise = std::max(promise, survivor.promised_ballot);
+    Survivor& entry = survivors_by_rebuild[get_rebuild_number(survivor.last_position.ballot)];
+    if (survivor.last_position > entry.last_position) entry = std::move(survivor);
   }
   // The position of a rebuilt state is the highest, however old its source was.
   Survivor most_recent;

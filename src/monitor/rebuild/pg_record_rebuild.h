@@ -3,6 +3,8 @@
 // Derives a pg record from the stores alone. Pure. journal/monitor-rebuild.md has the argument,
 // which needs one intact, reporting member of every activation.
 
+#include <set>
+
 #include "protocol/rebuild.h"
 
 namespace reckon {

@@ -65,8 +65,14 @@ Result<void> StoreSurvey::add_page(SurveyedStore& store, InventoryPage page) {
   if (*map && store.contradicts_survivor && !fork_) {
     fork_ = fork;
     newest_map_ = *map;
-  } else if (store.contradicts_survivor == is_survivor_forked()) {
-    if (*map && (*map)->get_epoch() > newest_map_->get_epoch()) newest_map_ = *map;
+  } else if (store.contradicts_survivor == is_survivor_forked() && *map) {
+    precedes_ancestors_ |= ancestors.size() == CheckCommitRequest::kMaxLineageCount &&
+                           history_.lineages.back().last_position.ballot.generation <
+                               ancestors.front().last_position.ballot.generation;
+    if ((*map)->get_epoch() > newest_map_->get_epoch() ||
+        (precedes_ancestors_ && newest_map_ == survivor_map_)) {
+      newest_map_ = *map;
+    }
   }
   store.has_saved_map |= *map != nullptr;
   std::ranges::move(page.replicas, std::back_inserter(store.replicas));

@@ -351,6 +351,26 @@ TEST_F(LostCommits, ClientOfOutdatedMonitorsDeniesNoPool) {
   EXPECT_TRUE(has_error_code(object, ErrorCode::Unavailable));
 }
 
+TEST_F(LostCommits, RebuildIgnoresAForkThatPrecedesTheLineagesOfTheNodes) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  create_written_pool();
+  stop_servers();
+  for (size_t count = 0; count < CheckCommitRequest::kMaxLineageCount + 6; ++count) {
+    restart_monitors({0, 1, 2});
+  }
+  start_nodes();
+  cluster.run_for(10s);
+  stop_servers();
+  run_monitors_on(backup, 0);
+  monitors[2].wipe_disk();
+  restart_monitors({0, 1, 2});
+  stop_servers();
+  start_nodes();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {})));
+  restart_monitors({0, 1, 2});
+  EXPECT_TRUE(can_read_object());
+}
+
 TEST_F(LostCommits, WitnessesExposeABackupWhoseBallotHasOvertakenThem) {
   const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
   create_written_pool();
