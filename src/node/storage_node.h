@@ -48,6 +48,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
 
   // Fails with Unavailable, and the reason, unless the node is up and can serve.
   Result<void> check_health() const;
+  void record_quarantine_removal() { options_.has_quarantine = false; }
   bool has_monitor_lease() const override { return lease_.has_lease(scheduler_.get_time()); }
   bool has_read_lease() const override { return options_.uses_read_leases && has_monitor_lease(); }
   const ClientStatistics& get_client_statistics() const { return clients_.get_statistics(); }
@@ -84,7 +85,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   Task<void> move_pgs_to_peers(Callback<> on_moved);
   Task<void> wait_until_replaced(PgId pg);
 
-  const NodeOptions options_;
+  NodeOptions options_;
   Scheduler& scheduler_;
   FileSystem& file_system_;
   Store& store_;
