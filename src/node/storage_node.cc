@@ -99,7 +99,8 @@ HeartbeatRequest StorageNode::build_heartbeat() {
                     .latencies = self_test_.measure_latencies(store_.get_write_delay()),
                     .has_corrupt_objects = store_.get_statistics().corrupt_object_count > 0,
                     .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time()),
-                    .link_faults = links_.list_faults()};
+                    .link_faults = links_.list_faults(),
+                    .has_quarantine = options_.has_quarantine};
   if (pg_host_) {
     report.peering_pgs = pg_host_->list_peering_pgs();
     report.damage = pg_host_->get_damage_report();
