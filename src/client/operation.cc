@@ -98,7 +98,11 @@ void Operation::record_reply(const Attempt& attempt, const ReplyHeader& header,
   if (attempt.relay) {
     get_context().record_relayed_answer(attempt.send_time, time);
   } else {
-    get_context().node_health.record_delivery(attempt.node, attempt.send_time, time);
+    // A node that refuses a mutation may have held the earlier attempts during a failover.
+    if (kind_ == RequestKind::Read || !header.error ||
+        header.error->code == ErrorCode::Overloaded) {
+      get_context().node_health.record_delivery(attempt.node, attempt.send_time, time);
+    }
     get_context().node_health.record_reply(attempt.node, time);
   }
   if (attempt.is_datagram) {

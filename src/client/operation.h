@@ -156,6 +156,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   std::optional<NodeId> find_timed_out_target(const ReplicaSet& targets, MonotonicTime time);
   // Asks for a newer map, and for a path to one of `targets`. Returns whether it has sent anything.
   bool ask_another_server(const ReplicaSet& targets, MonotonicTime time);
+  bool should_check_primary(const Destination& server, const ReplicaSet& targets,
+                            MonotonicTime time) const;
   void ping_target(const Destination& relay, NodeId target);
   void handle_ping_reply(const Destination& relay, NodeId target, MonotonicTime send_time,
                          const Result<PingRequest::Reply>& reply);

@@ -383,7 +383,9 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
     if (!is_poll_due) return false;
     target.reset();
   }
-  if (!target) {
+  if (!target && should_check_primary(server, targets, time)) {
+    ping_target(server, targets.front());
+  } else if (!target) {
     map_tracker.poll_server(server);
   } else if (context.relays.has_recently_replied(server, time)) {
     ping_target(server, *target);
@@ -411,6 +413,21 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
   return true;
 }
 
+// After congestion, a client takes a silent primary for unreachable only after the send timeout.
+// The servers need 2 s more to mark it down, from the first call to it (P9). So one ping replaces
+// an earlier poll. It opens no connection, and its success selects no relay.
+bool Operation::should_check_primary(const Destination& server, const ReplicaSet& targets,
+                                     MonotonicTime time) const {
+  if (kind_ != RequestKind::Mutation || targets.empty() || last_ping_time_ >= get_start_time())
+    return false;
+  ClientContext& context = get_context();
+  const NodeId primary = targets.front();
+  return context.node_health.is_silent(primary) && !may_have_queue(primary, time) &&
+         get_silence_duration(primary, time) >= AttemptWindow::kMaxTimeout &&
+         server.server_id.get_node_id().value_or(primary) != primary &&
+         context.messenger.get_transport().is_connected(server, Channel::Data);
+}
+
 // The request follows only on a path that works, because a relay that fails after it has forwarded
 // a mutation leaves the outcome unknown.
 void Operation::ping_target(const Destination& relay, NodeId target) {
@@ -420,8 +437,11 @@ void Operation::ping_target(const Destination& relay, NodeId target) {
     return;
   RECKON_COUNT_EVENT("client_target_pinged");
   context.budget.record_send(1, time);
-  context.relays.record_ping(relay, time);
-  pinged_relays_.push_back(relay);
+  // After a mere check of a failed primary, `relay` must remain a candidate for its successor.
+  if (context.node_health.is_unreachable(target)) {
+    context.relays.record_ping(relay, time);
+    pinged_relays_.push_back(relay);
+  }
   last_ping_time_ = time;
   call_through_relay(context.messenger, relay, target, get_map().get_epoch(), PingRequest{},
                      {context.options.send_timeout},

@@ -215,6 +215,57 @@ TEST_F(ServiceDelay, InterruptedHeartbeatsDoNotDelayTheSearchForARelay) {
   EXPECT_LE(finish_puts(), 1000);
 }
 
+// No server calls the idle primary, so only the client can make them notice its failure.
+TEST_F(ServiceDelay, CongestedClientReportsAnUnreachablePrimaryEarly) {
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  ClientContext& context = client->get_core().get_router().get_context();
+  ASSERT_TRUE(cluster->wait_for(
+      context.messenger.call(get_member(1).get_destination(), PingRequest{}, {1s})));
+  for (const size_t rank : {2, 1, 2, 1}) {
+    const NodeId id = get_member(rank).get_id();
+    const MonotonicTime time = context.scheduler.get_time();
+    context.node_health.mark_silent(id, /*is_unreachable=*/false, time);
+    context.node_health.mark_packet_lost(id);
+    context.node_health.record_delivery(id, time, time);
+    context.node_health.record_reply(id, time);
+    cluster->run_for(1ms);
+  }
+  ASSERT_FALSE(context.has_spare_capacity(context.scheduler.get_time()));
+
+  SimulatedNetwork& network = cluster->get_network();
+  network.block_port(client->get_machine(), get_member(0).get_machine());
+  for (const SimulatedServer* server : cluster->get_servers()) {
+    network.block_port(server->get_machine(), get_member(0).get_machine());
+  }
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 3750);
+}
+
+// The primaries answer the repeated datagrams only when their pgs begin peering.
+TEST_F(ServiceDelay, ClientDoesNotTakeAFailoverForPacketLoss) {
+  options.node_count = options.rack_count = 8;
+  options.pool.pg_count = 64;
+  options.monitor.failure_detector.heartbeat_timeout = 1400ms;
+  options.monitor.failure_detector.corroborated_report_delay = 1400ms;
+  start_cluster();
+  const NodeId paused_id{0};
+  std::map<NodeId, std::string> keys_by_primary;
+  for (int index = 0; index < 256; ++index) {
+    const ReplicaSet members = cluster->get_replica_set(cluster->locate_key(fmt::to_string(index)));
+    if (members[1] == paused_id || members[2] == paused_id)
+      keys_by_primary[members[0]] = fmt::to_string(index);
+  }
+  write_request_rows(1);
+  cluster->get_node(paused_id).get_process().pause();
+  for (const auto& [primary, key] : keys_by_primary) start_put(*client, key);
+  const ClientContext& context = client->get_core().get_router().get_context();
+  EXPECT_FALSE(cluster->run_until(
+      [&] { return context.node_health.has_transient_loss(context.scheduler.get_time()); }, 4s));
+  EXPECT_LE(finish_puts(), 4000);
+}
+
 // The former primary has sent the client its latest reply, with the map in which it is down.
 TEST_F(ServiceDelay, ClientPrefersARelayThatIsUp) {
   options.node_count = options.rack_count = 5;
@@ -254,6 +305,9 @@ TEST_F(ServiceDelay, PgsBehindASmallPeeringWindowFindTheirBrokenLinksTogether) {
                                    {NodeId{2}, 100 * kUnitWeight}}};
   ASSERT_TRUE(cluster->wait_for(cluster->call_admin(request)));
   cluster->wait_until(check_convergence);
+  // A node that only monitors can relay to then stays up.
+  get_follower().crash();
+  cluster->run_for(1s);
   const SimulatedNode& primary = cluster->get_node(NodeId{0});
   SimulatedNode& failed_node = cluster->get_node(NodeId{1});
   for (const SimulatedNode& node : cluster->get_nodes()) {
@@ -272,7 +326,7 @@ TEST_F(ServiceDelay, PgsBehindASmallPeeringWindowFindTheirBrokenLinksTogether) {
   ASSERT_GE(keys.size(), 10);
   failed_node.crash();
   for (const auto& [pg, key] : keys) start_put(*client, key);
-  EXPECT_LE(finish_puts(), 2500);
+  EXPECT_LE(finish_puts(), 3500);
 }
 
 TEST_F(ServiceDelay, StageThroughARelayCarriesTheRequestRows) {
