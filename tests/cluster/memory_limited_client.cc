@@ -45,7 +45,8 @@ bool try_round_trip(reckon::Client& client, const std::string& key, const reckon
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" void* __real__Znwm(size_t size);
 extern "C" void* __wrap__Znwm(size_t size) {
-  if (allocation_countdown > 0 && size >= min_failing_size && --allocation_countdown == 0) {
+  if (allocation_countdown > 0 && size >= min_failing_size &&
+      allocation_countdown.fetch_sub(1) == 1) {
     throw std::bad_alloc();
   }
   return __real__Znwm(size);
