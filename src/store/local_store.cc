@@ -137,8 +137,7 @@ class LocalStore final : public Store {
     RECKON_ASSERT(info.is_valid() && info.exists());
     const bool lacks_space = cause == PlaceholderCause::LackOfSpace;
     const ObjectRow current = objects_.find_row(pg, key).value_or(ObjectRow());
-    const bool is_replaceable =
-        current.is_placeholder() ? current.lacks_space : objects_.is_corrupt(pg, key);
+    const bool is_replaceable = current.is_placeholder() && current.lacks_space;
     if (current.info.sequence < info.sequence ||
         (current.info.sequence == info.sequence && is_replaceable && !lacks_space)) {
       write_change(log_record::InsertPlaceholder{pg, std::move(key), std::move(info), lacks_space});

@@ -211,8 +211,8 @@ class Store {
   // Stores a committed version from another holder. It replaces a lower version of the key, or the
   // same version if that is a placeholder or was found corrupt, and is otherwise ignored.
   virtual void insert_copy(PgId pg, StoredObject object) = 0;
-  // Replaces a lower version of `key`, or the same one if it is unreadable, with the version `info`
-  // without its data. Reads fail until insert_copy() or a later version replaces it.
+  // Replaces a lower version of `key` with the version `info` without its data. Reads fail until
+  // insert_copy() or a later version replaces it.
   virtual void insert_placeholder(PgId pg, std::string key, ObjectInfo info,
                                   PlaceholderCause cause) = 0;
   // Returns the sequence numbers of the current versions that are placeholders.

@@ -7,7 +7,6 @@
 #include "paxos/messages.h"
 #include "simulation/cluster/simulated_rebuild.h"
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -266,12 +265,7 @@ TEST_P(RebuildWithCorruptClaim, KeepsTheIntactCopyThatAFormerMemberHasPending) {
 }
 
 TEST_P(RebuildWithCorruptClaim, CorruptMemberAnswersItsFirstRead) {
-  const std::string value = read_value(a, "key");
-  if (GetParam()) {
-    EXPECT_EQ(value, "acknowledged");
-  } else {
-    expect_known_bug("TEST-1", [&] { EXPECT_EQ(value, "acknowledged"); });
-  }
+  EXPECT_EQ(read_value(a, "key"), "acknowledged");
   cluster.run_for(3s);
   EXPECT_EQ(read_value(a, "key"), "acknowledged");
 }

@@ -316,6 +316,24 @@ TEST_F(Dispute, IsRecordedAndSettledAtTheQuota) {
   expect_value({a, b, c}, "old");
 }
 
+TEST_F(Dispute, OverwriteIsFencedOnTheVersionThatAProbeReturns) {
+  resurrect_purged_key(c);
+  Mutation probe = make_delete("key");
+  probe.conditions = {{.kind = ConditionKind::HasVersion, .version = 0}};
+  probe.fence = WriteFence{.is_unconditional = true};
+  const FenceConflict conflict =
+      cluster.wait_for(start_mutation(a, probe)).value().body.conflict.value();
+  const auto put_fenced_value = [&](const std::string& value) {
+    Mutation put = make_put("key", value);
+    put.conditions = {{.kind = ConditionKind::HasVersion, .version = conflict.original_version}};
+    put.fence = probe.fence;
+    return run_mutation(a, put);
+  };
+  EXPECT_EQ(put_fenced_value("later"), "applied");
+  EXPECT_EQ(put_fenced_value("abandoned"), "condition_failed");
+  expect_value({a, b, c}, "later");
+}
+
 TEST_F(Dispute, ObjectWithoutItsChunksIsNotRestored) {
   put_large_object("key");
   const StoredObject manifest = read_row();
