@@ -19,6 +19,8 @@ struct LeaderStart {
   // Every monitor took part, and a majority had state. A commit that the log lacks was then lost
   // outside the fault model.
   bool is_complete = false;
+  // The leader knew the log to be committed up to here. 0 from release 0.3.
+  uint64_t commit_index = 0;
 };
 
 // Only release 0.1 wrote this.

@@ -371,6 +371,15 @@ TEST_F(LostCommits, RebuildIgnoresAForkThatPrecedesTheLineagesOfTheNodes) {
   EXPECT_TRUE(can_read_object());
 }
 
+TEST_F(LostCommits, DryRunKeepsTheRestOfACorruptLog) {
+  stop_servers();
+  monitors[0].corrupt_disk("paxos-log", File::kSectorSize + 21);
+  const std::string log = monitors[0].get_disk().take_snapshot().at("paxos-log");
+  start_nodes();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {.is_dry_run = true})));
+  EXPECT_EQ(monitors[0].get_disk().take_snapshot().at("paxos-log").size(), log.size());
+}
+
 TEST_F(LostCommits, WitnessesExposeABackupWhoseBallotHasOvertakenThem) {
   const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
   create_written_pool();
