@@ -92,7 +92,8 @@ class LogExtractor::EntryReplayer {
       entries.stages[stage->activation] = {stage->committed + stage->entry_count,
                                            std::exchange(entries.next_tail, {})};
     } else if (const auto* installation = std::get_if<log_record::InstallStage>(&record)) {
-      install_stage(entries, installation->activation);
+      install_stage(*pg, entries, installation->activation);
+      entries.activation = installation->activation;
     } else if (const auto* removal = std::get_if<log_record::RemoveStages>(&record)) {
       entries.stages.erase(entries.stages.begin(), entries.stages.upper_bound(removal->through));
     } else if (std::holds_alternative<log_record::DropPg>(record)) {
@@ -107,7 +108,7 @@ class LogExtractor::EntryReplayer {
     for (LocatedRecord& change : *changes) {
       std::optional<Write> write = make_write(change);
       if (write && write->pg.pool == extractor_.pool_) {
-        extractor_.undecided_writes_.push_back(std::move(*write));
+        extractor_.undecided_tails_.push_back({.writes = {std::move(*write)}});
       }
     }
   }
@@ -121,6 +122,8 @@ class LogExtractor::EntryReplayer {
   using Writes = std::vector<Write>;
 
   struct Entries {
+    // The one that has logged `pending`, if the log still shows that.
+    std::optional<ActivationId> activation;
     Writes pending;
     Writes next_tail;
     // The end and the tail of each.
@@ -143,8 +146,7 @@ class LogExtractor::EntryReplayer {
   }
 
   void commit_write(Write write) {
-    const Sequence sequence = write.version.sequence;
-    extractor_.committed_sequences_[write.pg].add(SequenceRange{sequence - 1, sequence});
+    extractor_.histories_[write.pg].write_hashes[write.version.sequence] = write.compute_hash();
     extractor_.add_version(std::move(write));
   }
 
@@ -156,10 +158,11 @@ class LogExtractor::EntryReplayer {
     writes.erase(writes.begin(), write);
   }
 
-  void install_stage(Entries& entries, ActivationId id) {
+  void install_stage(PgId pg, Entries& entries, ActivationId id) {
     const auto stage = entries.stages.find(id);
     if (stage == entries.stages.end()) return mark_undecided(entries);
     auto& [end, tail] = stage->second;
+    extractor_.histories_[pg].activation_starts[id] = end;
     commit_writes(entries.pending, end);
     commit_writes(tail, end);
     entries.pending.clear();
@@ -167,10 +170,12 @@ class LogExtractor::EntryReplayer {
   }
 
   void mark_undecided(Entries& entries) {
-    const auto output = std::back_inserter(extractor_.undecided_writes_);
-    std::ranges::move(entries.pending, output);
-    std::ranges::move(entries.next_tail, output);
-    for (auto& [id, stage] : entries.stages) std::ranges::move(stage.second, output);
+    const auto add_tail = [&](std::optional<ActivationId> activation, Writes& writes) {
+      if (!writes.empty()) extractor_.undecided_tails_.push_back({activation, std::move(writes)});
+    };
+    add_tail(entries.activation, entries.pending);
+    add_tail(std::nullopt, entries.next_tail);
+    for (auto& [id, stage] : entries.stages) add_tail(id, stage.second);
     entries = {};
   }
 
@@ -245,17 +250,28 @@ void LogExtractor::add_version(Write write) {
   }
 }
 
-// An undecided put may have been acknowledged, unless another write has committed with its sequence
-// number. An undecided deletion may never have committed, so it hides no object.
+// A copy of a tombstone may lack the time of its deletion.
+size_t LogExtractor::Write::compute_hash() const {
+  return absl::HashOf(key, version.exists ? version.info_hash : 0);
+}
+
+bool LogExtractor::is_discarded(const Write& write, std::optional<ActivationId> activation) {
+  const PgHistory& history = histories_[write.pg];
+  const auto committed = history.write_hashes.find(write.version.sequence);
+  if (committed != history.write_hashes.end()) return committed->second != write.compute_hash();
+  if (!activation) return false;
+  const auto successor = history.activation_starts.upper_bound(*activation);
+  return successor != history.activation_starts.end() && successor->second < write.version.sequence;
+}
+
+// An undecided put may have been acknowledged, unless it or an earlier entry of its tail was
+// discarded. An undecided deletion may never have committed, so it hides no object.
 void LogExtractor::resolve_undecided_writes() {
-  for (Write& write : std::exchange(undecided_writes_, {})) {
-    const Sequence sequence = write.version.sequence;
-    const auto known = versions_.find(write.key);
-    const bool is_duplicate = known != versions_.end() && known->second.sequence == sequence &&
-                              known->second.info_hash == write.version.info_hash;
-    const bool is_superseded =
-        committed_sequences_[write.pg].contains(SequenceRange{sequence - 1, sequence});
-    if (write.version.exists && (is_duplicate || !is_superseded)) add_version(std::move(write));
+  for (Tail& tail : std::exchange(undecided_tails_, {})) {
+    for (Write& write : tail.writes) {
+      if (is_discarded(write, tail.activation)) break;
+      if (write.version.exists) add_version(std::move(write));
+    }
   }
 }
 

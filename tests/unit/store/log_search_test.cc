@@ -126,6 +126,54 @@ TEST_F(LogSearchTest, DiscardedOrUndecidedDeletionHidesNoObject) {
   EXPECT_TRUE(extract_object(object.key) == object);
 }
 
+// The log of a failed primary ends with entries 1 to 3, and `survivor` has another member's log.
+class UndecidedTailTest : public LogSearchTest {
+ protected:
+  void SetUp() override {
+    LogSearchTest::SetUp();
+    ASSERT_TRUE(survivor.restart_store());
+    start_activation(get_store(), Epoch{1}, /*committed=*/0);
+    for (const StoredObject& object : tail)
+      get_store().append_entry(kTestPg, make_test_entry(object));
+    stop_store();
+  }
+
+  static void start_activation(Store& store, Epoch epoch, Sequence committed) {
+    store.add_stage(kTestPg, {.activation = {epoch, 1}, .committed = committed});
+    store.install_stage(kTestPg, {epoch, 1});
+  }
+
+  Result<StoredObject> extract_from_both_logs() {
+    survivor.sync_changes();
+    LogExtractor extractor(kTestPg.pool);
+    EXPECT_TRUE(extractor.add_log(get_file_system()));
+    EXPECT_TRUE(extractor.add_log(survivor.machine.get_process().get_file_system()));
+    return extractor.read_object(tail[0].key);
+  }
+
+  const std::vector<StoredObject> tail{make_test_object("key", 1, 10),
+                                       make_test_object("key", 2, 20),
+                                       make_test_object("key", 3, 30)};
+  SimulatedStoreHarness survivor;
+};
+
+TEST_F(UndecidedTailTest, EndsWhereAnotherWriteHasCommitted) {
+  const StoredObject committed = make_test_object("key", 1, 100);
+  survivor.get_store().insert_copy(kTestPg, committed);
+  EXPECT_TRUE(extract_from_both_logs() == committed);
+}
+
+TEST_F(UndecidedTailTest, EndsWhereALaterActivationStarts) {
+  start_activation(survivor.get_store(), Epoch{2}, /*committed=*/2);
+  EXPECT_TRUE(extract_from_both_logs() == tail[1]);
+}
+
+TEST_F(UndecidedTailTest, ContinuesAfterEntriesThatHaveCommitted) {
+  survivor.get_store().insert_copy(kTestPg, tail[0]);
+  survivor.get_store().insert_copy(kTestPg, tail[1]);
+  EXPECT_TRUE(extract_from_both_logs() == tail[2]);
+}
+
 TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
   const StoredObject object = put_object("overwritten", 100);
   sync_changes();
