@@ -156,7 +156,10 @@ Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
 Task<Result<void>> Recovery::copy_idle_page(CopyPlan plan) {
   const size_t permit_count = node_.recovery_throttle.count_permits_per_grant();
   const size_t scale = std::clamp<size_t>(permit_count / 2, 1, kMaxPageScale);
-  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan, scale * node_.options.idle_copy_page_bytes));
+  const size_t page_bytes = page_sizer_.get_page_bytes(scale * node_.options.idle_copy_page_bytes);
+  const MonotonicTime start_time = node_.scheduler.get_time();
+  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan, page_bytes));
+  page_sizer_.record_page(page_bytes, node_.scheduler.get_time() - start_time);
   std::optional<Future<>> sync = node_.sync_store();
   if (permit_count > 1) sync.swap(pending_sync_);
   if (sync) co_await *sync;

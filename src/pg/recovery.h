@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pg/copy_page_sizer.h"
 #include "pg/page_fetcher.h"
 
 namespace reckon {
@@ -78,6 +79,7 @@ class Recovery {
   MonotonicTime next_purge_report_time_;
   // Of the last page, if that was left to be written while the next one is fetched.
   std::optional<Future<>> pending_sync_;
+  CopyPageSizer page_sizer_;
   TaskScope tasks_;
 };
 
