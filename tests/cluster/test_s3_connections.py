@@ -109,6 +109,17 @@ def test_pipelined_upload_does_not_date_from_the_data_behind_it(cluster, gateway
     assert cluster.get_object("kept") == b"later"
 
 
+def test_data_behind_an_upload_does_not_hide_its_close(cluster, gateway, format_upload):
+    """The FIN waits in the client's kernel, behind the data that exceeds the receive window."""
+    with pause_gateway(gateway):
+        with connect_to(gateway) as connection:
+            connection.sendall(format_upload("playlist") + format_upload("segment", bytes(MIB)))
+        cluster.run_cli("put", "default/playlist", "-", stdin=b"later")
+    count_name = 'request_duration_seconds_count{operation="PutObject"}'
+    wait_until(lambda: gateway.read_metric(count_name), "the first upload")
+    assert cluster.get_object("playlist") == b"later"
+
+
 def test_chunked_delete_keeps_its_connection(gateway):
     with connect_to(gateway) as connection:
         head = format_head(gateway, "DELETE", TARGET, {"Transfer-Encoding": "chunked"})
