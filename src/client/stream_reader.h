@@ -31,8 +31,7 @@ class StreamReader {
   StreamReader(RequestRouter& router, ObjectPath path, Duration timeout)
       : router_(&router), path_(std::move(path)), timeout_(timeout) {}
 
-  // Fills the window, except for `reserved_count` chunks.
-  void request_chunks(size_t reserved_count);
+  void request_chunks(size_t max_in_flight_count);
   Task<Error> diagnose_missing_chunk();
 
   RequestRouter* router_;

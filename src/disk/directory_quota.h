@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <filesystem>
 #include <mutex>
 
@@ -8,8 +7,7 @@
 
 namespace reckon {
 
-// Infers a quota that statvfs(2) does not show: the size of the directory at the last EDQUOT,
-// plus what trial allocations have obtained since.
+// Infers a quota that statvfs(2) does not show: the size of the directory at the last EDQUOT.
 class DirectoryQuota {
  public:
   explicit DirectoryQuota(std::filesystem::path directory) : directory_(std::move(directory)) {}
@@ -18,13 +16,10 @@ class DirectoryQuota {
   uint64_t measure_available_bytes();
 
  private:
-  void probe_higher_limit(uint64_t used_bytes);
-
   std::filesystem::path directory_;
   std::mutex mutex_;
   uint64_t error_count_ = count_quota_errors();
   std::optional<uint64_t> limit_bytes_;
-  std::chrono::steady_clock::time_point next_probe_time_;
 };
 
 }  // namespace reckon

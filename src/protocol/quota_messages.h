@@ -27,16 +27,16 @@ struct SampleUsageRequest {
 };
 
 struct PgUsage {
-  // Of the objects and all other chunks.
+  // What counts toward the quota.
   uint64_t size_bytes = 0;
   // See PgContents.
   uint64_t overhead_bytes = 0;
-  // Chunks whose collection is delayed. This part of `size_bytes` does not count.
+  // Chunks whose collection is delayed. They are not in `size_bytes`.
   uint64_t uncollected_bytes = 0;
 };
 
 // Replaces SampleUsageRequest at feature level 4. A pg is in the reply of its primary or, while
-// that lacks a part of the history, in those of the members that have all of it, if there are any.
+// that lacks a part of the history, in those of the members that have all of it.
 struct SamplePgUsageRequest {
   static constexpr MessageType kType{730};
   using Reply = std::vector<std::pair<PgId, PgUsage>>;

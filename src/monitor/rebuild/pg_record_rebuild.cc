@@ -242,23 +242,22 @@ RebuiltPgRecord rebuild_pg_record(std::span<const ReportedReplica> replicas) {
   return result;
 }
 
-std::set<NodeId> find_undecided_copies(std::span<const ReportedReplica> replicas,
-                                       const PgRecord& record) {
+bool discards_undecided_copies(std::span<const ReportedReplica> replicas, const PgRecord& record) {
   const Activation& activation = record.writable;
   bool is_recovering = false;
-  std::set<NodeId> node_ids;
+  bool discards_entries = false;
   for (const auto& [node_id, store_id, summary] : replicas) {
     const Holder* const holder = record.find_holder(store_id);
     if (holder == nullptr) continue;
     if (holder->last_activation == activation.id) {
-      if (!get_former_ends(*summary, activation.id).empty()) return {};
+      if (!get_former_ends(*summary, activation.id).empty()) return false;
       is_recovering |= holder->ranges.get_prefix_end() < activation.start_after;
-    } else if (holder->last_activation_end <
-               std::min(summary->pending.through, activation.start_after)) {
-      node_ids.insert(node_id);
+    } else {
+      discards_entries |=
+          holder->last_activation_end < std::min(summary->pending.through, activation.start_after);
     }
   }
-  return is_recovering ? node_ids : std::set<NodeId>();
+  return is_recovering && discards_entries;
 }
 
 }  // namespace reckon

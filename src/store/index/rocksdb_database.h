@@ -38,8 +38,7 @@ class RocksDbDatabase {
   Result<std::string> read_value(std::string_view key);
   // Rewrites the files without their replaced and erased rows.
   Result<void> merge_files();
-  // Reads every file from the disk, not from the page cache. Then merges the files if one lacks
-  // the protection of BlockChecksumFiles.
+  // Reads every file from the disk, not from the page cache.
   Result<void> verify_files();
   // Leaves `buffered_bytes` at zero.
   IndexSize get_size() const { return {disk_bytes_, unmerged_bytes_}; }
