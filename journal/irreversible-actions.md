@@ -38,7 +38,7 @@ Replication protects against one faulty store only if that store cannot decide f
 One request carries the checks of up to 256 uploads, in any pgs, and each member evaluates them
 concurrently. In `OneRequestConfirms*`, 40 uploads take at most three requests. The message stores nothing
 and 0.2 answers it with an error, so it needs no feature level: collection waits while a member runs 0.2,
-not until finalization. It also waits while a substitute lacks the history, because a store without the
+not until finalization. An upload from before a substitute joined also waits, because a store without the
 marker's row cannot tell an open upload from a closed one.
 
 ## The compared floor

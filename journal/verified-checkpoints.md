@@ -22,7 +22,7 @@ From `HISTORY.md`, 7.9.0 to 11.13.0. It does not list every fix: 11969 is absent
 | 7.10 | Level 0 is misordered if ingested files and the memtable overlap in sequence numbers | No memtable |
 | 7.10 | `CompactRange` races with an ingestion | Needs `change_level` and leveled compaction |
 | 8.3 | A temporary `OPTIONS` file stays after a failed open | Affected; a few KiB |
-| 8.6 | A misplaced block passes its checksum (format 6) | Affected. A merge detects it if the entry count differs, and a scrub by the digests. |
+| 8.6 | A misplaced block passes its checksum (format 6) | **Affected**; `BlockChecksumFiles`, see [STORE-20](bugs/STORE-20.md) |
 | 8.6 | A compaction checks its record count | `MergeVerifier` does that. |
 | 8.7 | A read error at offset 0 of a file loses rows in scans and compactions (11782) | **Affected** for scans; `ignore_range_deletions` avoids it. `MergeVerifier` covers merges. |
 | 8.7 | An iterator is wrong after a read error | Needs `DeleteRange` |
@@ -93,7 +93,7 @@ the thread backend there, since io_uring makes no such calls.
 | One failed read during a rebuild gave `Corrupt`, and so a quarantine | A rebuild is tried twice. |
 | A rebuild and the migration did not start on a full disk | They do. The migration needs a few KiB, which the reserve file or the truncated log provides. |
 | One ENOSPC left a rebuilt index in memory until the free space grew | The rebuild is repeated first. |
-| Debian's RocksDB aborts if `fstatfs` or an empty `sync_file_range` fails on a new file | Left so: the process would exit anyway, and the test checks that the store then opens whole. |
+| Debian's RocksDB aborts if `fstatfs` or an empty `sync_file_range` fails on a new file | `RocksDbDiskFiles` replaces its writable files. |
 
 A further fault was found by reading: if the directory sync after a new manifest failed, RocksDB removed
 the ingested file that this manifest lists. `ManifestGuard` now removes nothing after such a failure.

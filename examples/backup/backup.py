@@ -126,16 +126,18 @@ def restore_object(
             return False
     if arguments.access == "private":
         entry.metadata.setdefault("x-amz-acl", "private")
-    try:
-        # The member's checksum is verified at its end, which precedes the commit.
-        with archive.open(entry.data_name) as member, client.open_writer(
-            arguments.pool, entry.key, metadata=entry.metadata, tag=entry.tag,
-            if_absent=not arguments.overwrite, expires_in=expires_in,
-        ) as writer:
-            shutil.copyfileobj(member, writer, BLOCK_SIZE)
-    except reckon.ConditionFailedError:
-        if not has_equal_object(client, arguments.pool, entry, archive):
-            raise
+    if not arguments.overwrite:
+        # A writer would send the whole content, and use quota, before its condition fails.
+        with suppress(reckon.NotFoundError, reckon.AccessDeniedError):
+            if has_equal_object(client, arguments.pool, entry, archive):
+                return True
+            raise FileExistsError(entry.key)
+    # The member's checksum is verified at its end, which precedes the commit.
+    with archive.open(entry.data_name) as member, client.open_writer(
+        arguments.pool, entry.key, metadata=entry.metadata, tag=entry.tag,
+        if_absent=not arguments.overwrite, expires_in=expires_in,
+    ) as writer:
+        shutil.copyfileobj(member, writer, BLOCK_SIZE)
     return True
 
 
@@ -149,7 +151,7 @@ def run_restore(client: reckon.Client, arguments: argparse.Namespace) -> list[st
                     restored_count += 1
                 else:
                     expired_count += 1
-            except reckon.ConditionFailedError:
+            except (FileExistsError, reckon.ConditionFailedError):
                 errors.append(f"{entry.key!r} exists and differs; --overwrite replaces it")
             except (BadZipFile, reckon.CorruptError, reckon.InvalidArgumentError) as error:
                 errors.append(f"{entry.key!r} is not restored: {error}")

@@ -18,8 +18,9 @@ iterator was a generator, which reports the end of the data after a cancellation
 through `fork()` served buffered calls. All three are fixed.
 
 `gzip.open(client.open_writer(...))` stores nothing, because nothing calls `finish()`. That is the
-documented rule, which keeps a truncated object from being committed.
+documented rule, which keeps a truncated object from being committed. It was also silent, so the
+garbage collection of a writer with uncommitted data now issues a `RuntimeWarning`.
 
 ## Test
 
-`test_python_interruption.py`
+`test_python_interruption.py`, and `test_an_unfinished_writer_commits_nothing`

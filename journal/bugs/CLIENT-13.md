@@ -13,10 +13,15 @@ while the object still had that upload's manifest.
 Such an upload counts as closed if its key has been written or deleted since the marker. The cost is
 that an upload with no part since 0.1 must then be sent again, even if it had not been completed.
 
-Still open: once the tombstone is purged, nothing shows the deletion. Treating any later purge floor
-as one failed the test of 0.1's fixture, because floors rise without deletions, and so it closed
-ordinary open uploads.
+Once the tombstone was purged, nothing showed the deletion. The collector now deletes such a marker,
+and until then the primary keeps the compared floor below the key's version. The cost is a read of
+the pg's multipart markers in each comparison.
+
+Treating any later purge floor as a deletion failed the test of 0.1's fixture, because floors rise
+without deletions. So a tombstone that an earlier release has already purged cannot be accounted
+for: the store is then identical to one whose upload was never completed, and which must accept the
+completion. Such a marker expires within 14 days.
 
 ## Test
 
-`UploadRemainsTest.HalfDoneCompletionOfRelease01*`
+`UploadRemainsTest.HalfDoneCompletionOfRelease01*`, `Release01Upload.*`

@@ -12,6 +12,10 @@ A path that leads to `/proc/self/fd/N` means that descriptor, for input and outp
 Opening the file again with `O_APPEND` would not do, because the shell's later writes would use
 their own offset.
 
+That first fix missed `/proc/thread-self/fd/N` and `/proc/PID/fd/N`, as a model tester found. Output
+to any descriptor link now uses the command's own descriptor N if that is the same file, and
+otherwise appends. Input from another process's descriptor starts at the file's beginning.
+
 ## Test
 
-`test_unusual_arguments.py::test_get_to_a_descriptor_continues_at_its_offset`
+`test_unusual_arguments.py::test_get_to_*descriptor*`

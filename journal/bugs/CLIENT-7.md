@@ -13,6 +13,9 @@ cached map alone would not do: an idle client's new writer would pin a deleted p
 first request comes before that reply uses the pool that has the name then. The cost is at most one
 map request for each writer.
 
+A model tester found that this worked only for a client's first stream: later, nothing woke the idle
+background thread. Posting to the loop now does.
+
 ## Test
 
 `test_unusual_arguments.py::test_small_writer_of_a_deleted_pool_does_not_commit_to_its_successor`

@@ -12,7 +12,8 @@
 | A node sends heartbeats but gets no lease | The leader took it for one that extends no gateway's lease. | A node that is down does not count, and a heartbeat says whether a lease has arrived recently. |
 | A bucket request refreshes the directory while the poller is cut off | That extended the lease, unknown to the leader. | Only a named poll does. |
 | An inactive gateway reaches the nodes late in a monitor outage | The drift margin on their outage hid that it had missed a leader. | An expired lease is revived only if no node can have had a leader after its end. |
-| The leader runs 0.2 | A warning, and exit code 0. | Exit code 5. |
+| The leader runs 0.2 or 0.3 | The command trusted its report, or only warned. | Exit code 5. |
+| Old gateways of one name behind a monitor of 0.3 | It forwards no connection number, so one poll confirmed for all. | Each version that such polls report counts as a process of its own. |
 
 The majority is that of the gateway's map, which may be smaller than the leader's, so the monitors keep the
 lowest node count since every gateway last polled.
@@ -24,8 +25,7 @@ refuse every change of a bucket's ACL. Counting the gateways of 0.2 on a host ca
 reconnection or election until `access forget`. A crashed gateway, or one of 0.3 after an election, delays the command
 by up to 5 s. Fields are only appended, so nothing waits for `cluster finalize`.
 
-**Remains.** A monitor of 0.3 forwards no connection number, so until all are upgraded, old gateways of one name behind
-it still confirm for each other. Gateways of 0.3 keep the two faults of their own lease.
+**Remains.** Gateways of 0.3 keep the two faults of their own lease.
 
 **Tests.** In `Revocation`: `RefusedConnectionIsNoConfirmation`, `GatewayIsUnconfirmedIfNodesLose...`,
-`GatewaysOfEarlierReleases...`, `GatewayOfRelease02...`, `LongMonitorOutage...`; and `test_revocation.py`.
+`GatewaysOfEarlierReleases...`, `GatewayOfRelease02...`, `LongMonitorOutage...`; `PropagationTracker.*`; and `test_revocation.py`.

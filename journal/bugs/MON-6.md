@@ -17,11 +17,13 @@ stops at its `monitor add 4`, which it expects to succeed.
 
 **Limits.** The directory of a removed or replaced monitor counts as an old disk if it is started again.
 
-**Still open.** A second model tester cut off two of three nodes, declared them lost while they kept running, and
-repeated the case: the stale reads and the override returned. Those nodes and the two monitors have then heard nothing
-since the backup, so only a refusal of the growth could help, and it would have to last for good after any real loss of
-most nodes. A rule that monitors keep a committed membership would not stop the nodes from following the two.
-`LostNodesAfterGrowth.*` shows it as an expected failure.
+**What cannot be fixed.** A second model tester cut off two of three nodes, declared them lost while they kept running, and
+repeated the case: the stale reads and the override returned. It needs every node that has seen the growth to be absent too, since
+the report of any one stops the cold start. The two monitors and the two nodes then have the same disks, and get the same messages,
+as if the third monitor and the third node had been destroyed at the time of the backup. B9 requires service in that case, so no rule
+of theirs can refuse it in this one. Refusing the growth instead would have to last for good after a real loss of those nodes, because
+only the operator's word, which `node lost` already is, says that a disk will not return. The two lost disks and the absent node also exceed
+the R-1 of the fault model. `LostNodesAfterGrowth.*` shows both sides of that boundary.
 
 **Cost.** Growth to five waits for every node, or for `node lost`.
 

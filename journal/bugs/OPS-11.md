@@ -6,14 +6,10 @@
   `node lost` first.
 - Only the leader checked mount points, and monitors without their disks prevent a leader. An empty monitor now asks
   each other one.
-- Behind a bind mount, the path of the mount does not change. The monitors also record its root for each node, to which
+- Behind a bind mount, the path of the mount does not change. The monitors also record its root for each daemon, to which
   an absent disk adds a prefix.
 
-**Cost.** A replacement disk in a container with a new host name needs `node replace`. Monitors behind a bind mount are
-not checked.
+**Cost.** A replacement disk in a container with a new host name needs `node replace`.
 
 **Tests.** `RegistrationTest.RefusesAnotherServer...`, `UnmountedDisk.StopsMonitors...` and
-`StopsANodeBehindABindMount`.
-
-**Open.** The same check would work for monitors, with one more replicated field; there was no time for it.
-`UnmountedDisk.StopsAMonitorBehindABindMount` is the expected failure.
+`UnmountedDisk.*BehindABindMount*`.

@@ -2,8 +2,11 @@
 
 **Found by** the model tester of deployment: it stopped another container's cluster, and nothing after a rename.
 
-**Fix.** The path must resolve to this directory in the process's own mount namespace, or the process's standard error
-must be this directory's log. Both work for processes of earlier releases.
+**Fix.** The directory of the process's open log must resolve to this directory in the process's own mount namespace. If
+the log was deleted or rotated, the path in its command line must. Both work for processes of earlier releases.
 
-**Test.** `test_stop_finds_the_processes_of_a_renamed_directory`. The other namespace was run only by the tester's
-script.
+**Failed attempt.** The first fix accepted either, and a second model tester stopped a renamed cluster through a new one at its
+former path.
+
+**Tests.** `test_stop_finds_the_processes_of_a_renamed_directory` and `test_stop_spares_a_renamed_cluster...`. The other namespace
+was run only by the tester's script.

@@ -10,8 +10,8 @@
 - A signal during start-up killed a daemon. `main()` now sets the handlers.
 - A node without a free block could not persist a rebuild's fence. The spare file of [OPS-2](OPS-2.md) has room for it.
   The tester's missing report did not reproduce.
-- `map diff` validated the settings of every archived epoch. It now applies only the last ones. This was neither
-  measured nor tested with 4,096 pools.
+- `map diff` validated the settings of every archived epoch. It now applies only the last ones. With 4,091
+  pools it took 87 ms and caused no election, in one run. That run exposed [MON-14](MON-14.md).
 - `unavailable` for a suspended key did not reproduce, in three runs on 0.3.
 
 **Tests.** `test_operator_reports.py`, `RegistrationTest.RefusesOneOfTwoConcurrentRacksOfAHost`,

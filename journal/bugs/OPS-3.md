@@ -12,15 +12,21 @@
 - Store ids were compared only for empty stores. They now always are, except beside a quarantine, which `node restore`
   leaves.
 - Release 0.2 did not record where an activation ended, so a rebuild cannot tell whether a former member's pending
-  entries committed, and discards them. The command now refuses, and asks for a copy of that directory.
+  entries committed, and discards them. The command now refuses, and names the directories to copy.
 
-**Open.** In the last case, `--accept-data-loss` still discards the entries. Committing them could replace an
-acknowledged write that has the same sequence number, and the summaries do not identify a write.
+**Found in the fix.** A model tester of the operator's tools lost the last copy with `--lost` beside a node that had a
+missing segment, and so knew of corruption that it had not listed. Such a node now reports none of its copies as intact,
+as it does for `node lost`. The test of the procedure for 0.2 showed that the refusal named no node, and only the first of
+several losses, although `--accept-data-loss` accepts them all.
+
+**Rejected.** Committing the pending entries of 0.2 could replace an acknowledged write: the same summaries result if an
+activation on a lost or rolled-back store discarded them and reused their sequence numbers. An expected failure that demanded
+it was replaced by a test of the refusal and of `node extract` on the copy, with a real 0.2.
 
 **Cost.** With a pool of one replica, any quarantine causes the refusal.
 
 **Tests.** `test_quarantines_with_the_last_copies...`, `FormerStoresTest.EveryPgCountsAfterARebuild`,
-`Rebuild.RefusesANodeOnItsFormerDisk` and `PgRecordRebuild.FindsPendingCopies...`, which has the expected failure. The
+`Rebuild.RefusesANodeOnItsFormerDisk`, `Rebuild.RefusesToLoseTheLastIntactCopy*` and `test_copy_that_release_0_2_left_undecided...`. The
 simulator's operator now erases a former disk that the command refuses.
 
 **A regression.** In simulator seed 4931, the comparison of store ids refused a replacement disk with the last copy, because

@@ -23,3 +23,6 @@ multipart object keeps its ETag and checksum, but has one part.
 ## Test
 
 `test_backup.py`
+
+**A repeated restore** sent each existing object before its condition failed, and so filled a quota, as a model tester of the operator's
+tools found. It now compares first (`test_repeated_restore_needs_no_room_in_the_quota`).

@@ -8,12 +8,17 @@
 - Copies lost their lifetimes. Each now gets its whole lifetime again, so that no clock can delete it early.
 - A repeated `restore` finished the interrupted exchange, and then reversed it. It stops after finishing.
 - Run as root, it created files that the daemon could not open. It requires the quarantine's owner.
+- A tester found that the first fix missed a zeroed segment and garbage at the end.
+- A deleted segment looked like a compacted one, and a truncated one like one that was never written further. Before each
+  removal, the store now lists its remaining segments in `store-segments`, with a lower bound on the end of their
+  records. A missing number that this list does not explain is a gap, and so is a log that does not end in preallocated
+  space. The removal never waits for room for the list: an outdated one names more segments, so it errs toward a gap.
 
-**Cost.** A gap gives exit code 1 even if another log has all its records. Zeros at the very end of a log, and a deleted
-segment, are not detectable. A tester found that the first fix also missed a zeroed segment and garbage at the end.
+**Cost.** Two more syncs for each checkpoint that removes segments. A gap gives exit code 1 even if another log has all
+its records. So does a state that cannot be verified: a log that 0.3 compacted last, or one that ends exactly at the end
+of its last file.
 
-**Tests.** `LogSearchTest.ReportsACorruptHeader...` and four in `test_operator_reports.py`.
+**Not detectable.** Zeros in place of the last batches give the same bytes as a directory that never got those writes.
 
-**Open.** Without an index, a deleted segment looks like a compacted one, and a truncated last or relocation segment like
-one that was never written further. Detecting them needs a list of segments outside the index, which was not attempted.
-`LogSearchTest.ReportsATruncatedLastSegment` is the expected failure.
+**Tests.** `LogSearchTest.Reports*`, `RelocationTest.ExtractionTellsCompactedSegments...` and four in
+`test_operator_reports.py`.

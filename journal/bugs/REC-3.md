@@ -22,14 +22,21 @@ reserve. `RangeSet::remove` rebuilt the whole set, which is quadratic with many 
 **Regressions.** The model tester of this fix found two. After a downgrade, 0.3 repaired the placeholders until the
 disk had no free block; they now need feature level 4, and below it a full store only applies tombstones. `monitor
 recover` counted placeholders as copies; it now counts the intact claims. It also found that the repair of corrupt
-objects took the last block of a full store, as in 0.3. Without room, a repair now turns the record into a
-placeholder, which compaction frees.
+objects took the last block of a full store, as in 0.3. A repair now leaves the room that compaction needs; see
+REC-23 and REC-24.
 
 **Cost.** The data that a full store cannot keep is transferred twice. One field in the placeholder record and index
 row.
 
-**Still open.** If the keys that a full node lacks exceed its share of the reserve (110,000 did on a small test
-disk), it confirms no collection in those pgs. If only large objects fill it, it stays full until it gets more space
-or less weight. `FullMember.ConfirmsTheCollectionAfterMoreDeletionsThanItsReserveHolds` is the expected failure.
+**Second fix.** A store that lacked more keys than its reserve holds, or any put before `cluster finalize`, still
+confirmed no collection. A member now votes from its own index on each key whose later writes it claims. For the other
+keys, a full store that would otherwise copy the history looks up the version that this copy would give it. Every
+holder that is up must answer, former members included; two must claim each missing range, and none may contradict.
+That is stricter than the copy itself, and all R members still vote. Before `finalize`, a full store also applies
+overwrites that are smaller than its version. The cost is up to two lookups on each holder for each upload.
 
-**Test.** `FullMember.*`.
+**Limits.** With two replicas and one remaining holder, a full new member confirms nothing, because that holder's
+index would decide alone (D7). A primary collects only the chunks that it stores, so those written during the absence
+of a full primary wait until deletes of its other objects make room for the copy.
+
+**Test.** `FullMember.*`, `FullMemberAfterPurge.*`, `FullMemberBeforeFinalization.*`.

@@ -13,8 +13,11 @@ that may never return. It also changes the replicated state machine, so it would
 **Cost.** During an outage, each pg that moves and also has a substitute is copied twice. The absent node is
 released from those pgs, and copies what it missed when it returns.
 
-**Still open.** The model tester of this fix filled substitutes with these copies, which the 90% check of a drain
+**Regression.** The model tester of this fix filled substitutes with these copies, which the 90% check of a drain
 does not count. A substitute now stops them at 80% of its capacity, and the drain then waits for the absent node.
-`SubstituteCopy.ForADrainDoesNotFillTheSubstitute` has that expected failure.
+That wait is necessary: placement gives the third copy no other node, and a drain keeps every copy (O4). It named no
+cause, so `reckon status` and the waiting command now name the substitute and the remedies. The earlier expected failure
+demanded the release with two copies left; its replacement requires the third copy, the warning, and the end of the
+drain once a node with room takes over.
 
-**Test.** `SubstituteCopy.LetsADrainEnd`.
+**Test.** `SubstituteCopy.LetsADrainEnd`, `SubstituteCopy.ForADrainDoesNotFillTheSubstitute`.

@@ -14,8 +14,13 @@ unreferenced ones. Collection needs the same confirmations as before.
 **Rejected.** A count kept by the collector is lost when the primary changes, which is exactly when a node returns.
 
 **Regression.** Without a limit on the exempt chunks, the model tester of this fix stored 174 MiB under a quota of
-16 MiB and stopped the other pools. Only twice the quota is exempt now, so a long outage can still fill a pool with
-a high turnover.
+16 MiB and stopped the other pools. A limit of twice the quota then let a long outage fill a pool with a high
+turnover.
+
+**Second fix.** A substitute has every write of an upload that began after it joined, so it confirms that upload's
+collection from its own index. All R members still confirm, and only chunks from before the activation wait. A pg
+exempts at most what it held at the activation's first sample, which covers all of those and needs no other limit.
+The exemption also applies below feature level 4.
 
 **Cost.** A new message at feature level 4; below it the estimate remains. The leader's work each second grows with
 the pgs of the pools that have a quota.

@@ -1,18 +1,18 @@
-# REC-7: replaced parts stay until their upload closes
+# REC-7: replaced parts stayed until their upload closed
 
-Found by the model tester of deletion. One part of 16 MiB that was sent four times counted as 64 MiB
+**Found by.** The model tester of deletion. One part of 16 MiB that was sent four times counted as 64 MiB
 toward the quota.
 
-## Cause
-
-The collector examines an upload only once its marker is absent. Until then it cannot tell the
+**Cause.** The collector examined an upload only once its marker was absent. Until then it could not tell the
 chunks of a replaced part from those of a part in progress.
 
-## Fix
+**Fix.** The mutation that writes a part also writes a commit record for its extent, which is an empty chunk. An
+extent whose commit record is older than its part is collected, once all R members confirm both versions. A part writer
+that is aborted, or refused for lack of space, deletes its own chunks.
 
-None has been tried. The writer of a part could delete the extent of the record that it has
-replaced, but that deletion would need the confirmations that the collector's have.
+**Rejected.** Remembering the replaced record on the primary loses it in a failover.
 
-## Test
+**Cost.** One more record for each part until the upload closes. Parts from clients of 0.3, and the chunks of a part
+writer whose process died, stay until then; the latter look like those of a slow writer.
 
-`UploadRemainsTest.ChunksOfAReplacedPartAreCollected`, an expected failure
+**Test.** `UploadRemainsTest.*ReplacedPart*`, `UploadRemainsTest.AbortedPartWriterLeavesNoChunk`.

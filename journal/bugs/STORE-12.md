@@ -5,13 +5,17 @@
 **Cause.** `statvfs` does not show such a quota, so the store was never full and kept its reserve file. RocksDB has
 no code for EDQUOT.
 
-**Fix.** After EDQUOT, the size of the directory counts as its limit until the process restarts. The store is then
+**Fix.** After EDQUOT, the size of the directory counts as its limit. The store is then
 full, as if another program had filled the disk. EDQUOT in RocksDB's error text counts as a lack of space.
 
+A trial allocation in an unnamed file then raises the limit, by 1/64 of the directory at a time, and is repeated 10 s
+after a failure. A raised quota therefore needs no restart, if the file system has `O_TMPFILE` and `fallocate`.
+
 **Still open.** The limit is unknown until it is reached, so only the 4 MiB reserve is left for deletes and puts in
-progress. `store.capacity` below the quota keeps the whole reserve. A raised quota takes effect at the next start.
+progress. `store.capacity` below the quota keeps the whole reserve. Probing before the first error was rejected: every
+node would briefly allocate its whole reserve, which fails the writes of others on a nearly full disk. Reading the quota
+takes another interface for each file system, and was not attempted.
 
-**Cost.** After EDQUOT, each measurement of the free space lists the directory.
+**Cost.** After EDQUOT, each measurement of the free space lists the directory, and a probe can make a write wait.
 
-**Test.** `DirectoryChangeTest.RaisedQuotaMakesSpaceAvailable` is the expected failure. The fix has
-`DirectoryChangeTest.AfterAQuotaErrorOnlyFreedSpaceIsAvailable`.
+**Test.** `DirectoryChangeTest.*Quota*` and `test_file_system_quota.py`, which has the expected failure.

@@ -16,13 +16,17 @@ preallocation.
 The removal of a linked segment also counted as free space until the next measurement, in which time recovery filled the
 disk. It now lowers the capacity at once.
 
-**Still open.** If what the node must copy does not fit beside its quarantine, it stays full until it is drained or
-those objects are deleted. Its log says so.
+**A node whose copies do not fit.** Heartbeats report the quarantine. The leader marks a full node that has one out, if
+R other hosts are up and would stay below 90% full. The node remains a holder, and other nodes get the copies. The
+unchanged rule then removes the quarantine, and the leader marks the node in. It does so earlier if writes need its host.
+
+**Still open, with only R hosts.** The last copy can only be on this node, and the quarantine must stay until that copy
+exists. With 55 MiB of data on a disk of 100 MiB, no order of steps satisfies both. `reckon status` names the cause.
 
 **Failed attempt.** Removing the quarantine of a full node at two other complete copies ended the hang, but weakened
-the promise that a quarantine stays until its pgs have all their copies. It was reverted. A real fix must place the
-third copy on another node.
+the promise that a quarantine stays until its pgs have all their copies. It was reverted.
 
-**Cost.** None.
+**Cost.** The node's data moves twice. Marking it out needs feature level 4, since a leader of 0.3 would not mark it in.
 
-**Test.** `tests/cluster/test_full_disk_repair.py`: the two `test_deletes_*` that pass, and two expected failures.
+**Test.** `tests/cluster/test_full_disk_repair.py`: the two `test_deletes_*` that pass, `test_spare_host_*`, and two
+expected failures with three hosts. `QuarantineDrain.*` has the conditions.

@@ -6,11 +6,10 @@
 
 **Fix.** EMFILE and ENFILE, in our files and in RocksDB's, make a write wait as ENOSPC does.
 
-**Still open.** Debian's RocksDB aborts if `fstatfs` or an empty `sync_file_range` fails on a new file. After such
-a failed write the process must exit anyway, and `*SystemCallTest.*` checks that the store then opens whole. Only
-the exit status differs.
+Debian's RocksDB also aborted if `fstatfs` or an empty `sync_file_range` failed on a new file. `RocksDbDiskFiles`
+replaces its writable files with ones that make no such probe and return every error.
 
 **Cost.** None.
 
-**Test.** `FeatureProbe.*` is the expected failure. The wait has
+**Test.** `FeatureProbe.*`, and `*SystemCallTest.*`, which no longer tolerates an abort. The wait has
 `test_node_that_cannot_open_a_file_waits_with_the_cause_and_loses_nothing`.

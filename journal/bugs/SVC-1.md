@@ -25,8 +25,35 @@ The last two rows have the stricter checker of [TEST-5](TEST-5.md).
 
 **Failed attempt.** Four map slices in each loop iteration only evaded the simulator's model of their CPU time, and were removed.
 
-**Still open.** The goal of no miss in 4,000 seeds was not reached. In the remaining miss, a monitor that the majority needed fetched a long
-log in batches of 128 bytes, one in each round trip; the default batch is 512 KiB. The expected failure is
-`FailoverMeetsTheBoundIfTheMajorityNeedsALaggingMonitor`. The eight stalls above 4 s were not traced.
+## Further causes
+
+Found by tracing the misses and the longest stalls of further campaigns. A seed replays only on the code of its campaign.
+
+| Seed | Cause | Change | Test |
+|---|---|---|---|
+| | A monitor that the majority needed fetched its log one batch in each round trip. | Up to 64 batches or 2 MiB are in flight. | `FailoverMeetsTheBoundIfTheMajorityNeeds*` |
+| 50001219 | The 2 s were meant to count from the first attempt, whose time was never recorded. | It is recorded. | `LateFailoverTest.SlowSuccessor*` |
+| 50000706 | Back-offs and latency estimates from the fault made each step take 1 s. | From 1 to 5 s, both are at most 250 ms while servers answer promptly. | `LateFailoverTest.EarlierSlow*` |
+| 51001498 | Interrupted heartbeats got a node listed as slow, so clients tried no relay for 3 s. | Round trips across an interruption are ignored unless there is a link delay. | `InterruptedHeartbeats*` |
+| 51000931 | A client asked a node that was down to be its relay. | It prefers nodes that are up. | `ClientPrefersARelayThatIsUp` |
+| 51000060 (miss) | Pgs behind a peering window of 1 found their broken links in turn. | An attempt leaves the window while a member's link is stalled. | `PgsBehindASmallPeeringWindow*` |
+| 52000736 (miss) | A return needed a witness that was running but held down. | The leader asks such nodes too. | `ReturnWitnesses.*` |
+| 53002290 (miss) | A client that assumed congestion pinged its unreachable primary only after 3 s. | One ping replaces the poll at 1 s. | `CongestedClientReports*` |
+| 53003549 (miss) | Refusals after a failover counted as packet loss, and so as congestion. | They do not count. | `ClientDoesNotTakeAFailover*` |
+
+| Code | Seeds | Misses | Other stalls above 4 s | Of 3 to 4 s |
+|---|---|---|---|---|
+| Before these changes | 2,073 from 50000000 | 0 | 5 | 41 |
+| The first six | 4,000 from 53000000 | 2 | 2 | 63 |
+| All | 3,374 from 55000000 | 1 | 2 | 47 |
+
+`*DespiteAShortLinkDelay` stalled for 2.44 to 2.82 s with 60 seeds, against its limit of 3 s.
+
+**Still open.** The goal of no miss in 4,000 seeds was not reached. In seed 55002024, a put waited in the client's window during
+an election and ten failovers, and was shed at 4.2 s without being sent. No scripted scenario reproduces
+it yet. The other long stalls that were traced add up an election
+(up to 1 s), a search for a relay (0.7 s) and the detection of an unreachable port (1.9 s), each of which can recur for a substitute.
 
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
+Hot keys near capacity may fail more calls, because a relay to a slow node is tried after 2 s: in six runs of
+248,000 calls, 0 to 904 failed, against 1 to 1,053 without that rule, whose median is far lower ([SVC-7](SVC-7.md)).

@@ -5,14 +5,15 @@ a healthy cluster, while small puts succeeded.
 
 ## Cause
 
-By reading, nothing replaces a stalled bulk connection while its node answers on another path. It
-lasts until its TCP timeout of 30 s.
+Nothing replaced a stalled bulk connection before its TCP timeout of 30 s. Each reply to a small
+request ended the use of a relay, and the bulk connections to the relays were dead too.
 
 ## Fix
 
-None has been tried. The client could close a connection that has had no acknowledgement for
-`send_timeout` although its node has answered since.
+An operation closes a bulk connection, to its target or a relay, that has had no acknowledgement for
+1 s although a later request had a timely answer. A congested or cut-off client gets no such answer,
+so it opens no further connection. Small requests already took a relay or another member in time.
 
 ## Test
 
-`test_idle_connections.py`, an expected failure
+`test_idle_connections.py`: only large puts, large and small ones, and chunks with every connection dead

@@ -5,12 +5,12 @@ until they timed out after 10 s.
 
 ## Cause
 
-The metrics server drops a new connection at its limit, and evicts none.
+The metrics server dropped a new connection at its limit, and evicted none.
 
 ## Fix
 
-None has been tried. It could close its oldest idle connection, as the gateway does.
+A new connection replaces the oldest one that waits for its peer, before or after its request.
 
 ## Test
 
-`test_idle_connections.py`, an expected failure
+`test_idle_connections.py`

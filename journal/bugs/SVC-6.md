@@ -5,13 +5,16 @@ Found by the model tester of replication, and again by simulator seed 20000934 o
 **Cause.** A new member fetches the request rows of the last 60 s before it accepts its stage, one page in each round trip.
 Each repetition of the stage started another fetch from the first row.
 
-**Partial fix.** The repetitions of a stage share one fetch and its progress. Four pages are in flight, large ones on the bulk
-connection, and none times out while it makes progress.
+**First attempt.** The repetitions of a stage share one fetch, with four pages in flight. Writes still waited for one transfer
+of the table, up to 11.4 s.
 
-**Still open.** Writes still wait for one transfer of the table. In one run of the script on an overloaded machine, the slowest
-of the 16 probing clients waited 2.8 s, but the load generator's slowest write took 11.4 s, so the script still fails. A complete fix
-would start the activation first, and delay only the requests that are old enough to have a missing row. It changes the
-invariant behind P3 that a store has the rows of its whole log, and was not attempted.
+**Fix.** At feature level 4 the activation starts first. A seal reply bounds the creation times of the requests in the log, and a
+member without their rows records that bound and the missing range with its stage. It fetches the rows in the background. Meanwhile
+a primary asks a member or holder about each request that is not newer than the bound, and refuses it if none answers. A store
+copies a range only once it has its rows, so releasing a holder never removes their last copies. The original script passes.
 
-**Tests.** `ServiceDelay.SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime`, and the expected failure
-`ServiceDelay.WritesContinueWhileASubstituteFetchesALargeRequestTable`.
+**Cost.** New fields in the seal, the stage and the log. For about 2 s after a primary joins, each write needs one more round
+trip. Until `cluster finalize`, writes still wait, because release 0.3 would ignore the missing range and execute a request twice.
+
+**Tests.** `ServiceDelay.WritesContinueWhileASubstituteFetchesALargeRequestTable`, `MissingRequestRows.*` for P3, and
+`ServiceDelay.SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime`.

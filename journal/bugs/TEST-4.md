@@ -8,4 +8,4 @@ compaction this level uses. The random seeds that never purged and have a mainte
 with the default tombstone age; no draw changed.
 
 **Still open.** `WrongIndex.ReadBeforeTheNextComparisonIsRight` reads a key while its row is wrong. It is an
-expected failure; see STORE-20.
+expected failure; STORE-20 has since replaced it.

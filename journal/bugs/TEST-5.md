@@ -9,5 +9,4 @@ The P9 checker now counts an early error as a miss. That failed 4 of about 440 s
 the cluster time while a client is idle. Its next put has an outdated id, and cannot change it once an attempt is unanswered (S4), so the
 put fails at once with `outcome_unknown`.
 
-**Still open.** The checker repeats a put once, for that error only, and only in a seed with one of those two faults.
-`ServiceDelay.PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime` is the expected failure.
+[TIME-5](TIME-5.md) fixed that, and the checker no longer repeats any call.

@@ -21,6 +21,21 @@ failed after an outage of over 60 s. In the one that was traced, a monitor answe
 client kept its own estimate because it was higher. It now does so only if that estimate is recent,
 or the monitor has no time.
 
+### Steps of the cluster time
+
+A put still failed if the time had stepped since the client's last reply and its first attempt was unanswered.
+
+| Step | Change | Test |
+|---|---|---|
+| Forward | The request floor is the time of 60 s earlier, counting only time in which the node ran, so no row expires early. A repetition keeps its id and adds a start time by the new clock, which shows that it is not abandoned. | `PutOnABrokenLinkSucceedsAfterAStep*`, `Retries.RequestsFromBeforeAStep*` |
+| Backward, by `monitor recover` | Nodes save the time in the witness file, at least every 10 s. | `StorageNodeTest.KeepsTheClusterTime*` |
+| Backward, because a node failed just after its own step | For 30 s after a client has seen a step, its estimate is valid for 1 s. | `MutationTest.IdleClientDoesNotRely*` |
+| Either | A mutation awaits its pending attempts, whose refusal allows a new id. | `MutationTest.RestampsARequestOnce*` |
+
+A node still refuses an id that is over 60 s ahead, which bounds its table. A client can have one only if it took
+its first time from a stepped node that then failed before any other server learned of the step.
+The cost is a 4 KiB write every 10 s, and rows that stay up to 60 s longer after a restart.
+
 ## Test
 
 `Outage.IdleClientWritesAfterALongOutage`, `Outage.ReadingClientWritesAfterACrashOfIdleStores`,

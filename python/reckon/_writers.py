@@ -3,6 +3,9 @@
 from __future__ import annotations
 
 import io
+import os
+import sys
+import warnings
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -50,6 +53,17 @@ class BaseWriter(BaseStream[_native.Writer]):
         """Discards the data, unless it is committed. The `with` block then ends without error."""
         self._is_aborted = True
         self._stream = None
+
+    def __del__(self) -> None:
+        # A wrapper such as gzip.open(writer) calls neither finish() nor close().
+        has_data = self._stream is not None and self._is_ready and self._position > 0
+        self.abort()
+        if has_data and not sys.is_finalizing() and self._process_id == os.getpid():
+            warnings.warn(
+                f"garbage collection discarded an unfinished writer with {self._position} bytes; "
+                "use the writer in a `with` block, or call finish() or abort()",
+                RuntimeWarning, stacklevel=2,
+            )
 
     def _should_commit(self, exception_type: type[BaseException] | None) -> bool:
         return exception_type is None and self.version is None and not self._is_aborted
@@ -132,9 +146,6 @@ class ObjectWriter(BaseWriter, io.RawIOBase):
         else:
             self.abort()
             self.close()
-
-    def __del__(self) -> None:
-        self.abort()
 
 
 class AsyncObjectWriter(BaseWriter):

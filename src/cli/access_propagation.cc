@@ -34,11 +34,12 @@ Result<void> print_report(const AdminArguments& arguments, const Result<Propagat
                       "`reckon access check`: {}",
                       report.error().message);
   }
-  if (report->version.keys == 0) {
+  if (!report->is_complete && report->unconfirmed.is_empty()) {
     if (arguments.prints_json) print_json(json);
-    return make_error(ErrorCode::OutcomeUnknown,
-                      "the monitor leader runs release 0.2, which cannot tell which processes have "
-                      "the current keys and buckets; upgrade it, and run `reckon access check`");
+    return make_error(
+        ErrorCode::OutcomeUnknown,
+        "the monitor leader runs a release before 0.4, which cannot tell which processes have "
+        "the current keys and buckets; upgrade it, and run `reckon access check`");
   }
   if (arguments.prints_json) {
     json["unconfirmed"] = make_process_json(report->unconfirmed);

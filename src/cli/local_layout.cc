@@ -124,9 +124,11 @@ std::optional<std::string> LocalLayout::identify_daemon(pid_t pid,
   // directory, only the open log shows where the process belongs.
   const std::filesystem::path process_directory = fmt::format("/proc/{}", pid);
   std::error_code error;
-  if (equivalent(process_directory / "root" / path.parent_path().relative_path(), directory,
-                 error) ||
-      equivalent(process_directory / "fd/2", directory / "logs" / (name + ".log"), error)) {
+  const std::filesystem::path log = read_symlink(process_directory / "fd/2", error);
+  const std::filesystem::path log_owner = log.parent_path().parent_path();
+  const std::filesystem::path cluster_path =
+      log == log_owner / "logs" / (name + ".log") ? log_owner : path.parent_path();
+  if (equivalent(process_directory / "root" / cluster_path.relative_path(), directory, error)) {
     return name;
   }
   return {};

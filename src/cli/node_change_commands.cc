@@ -7,11 +7,13 @@
 #include "cli/output.h"
 #include "cli/placement_change.h"
 #include "map/map_editor.h"
+#include "protocol/holder_release.h"
 
 namespace reckon {
 namespace {
 
 constexpr Duration kDrainPollInterval = 250ms;
+constexpr size_t kPollsPerStatusRequest = 20;
 
 struct DrainArguments : PlacementArguments {
   NodeSelection nodes;
@@ -58,12 +60,22 @@ std::optional<std::string> describe_irreparable_objects(const NodeListing& listi
   return describe_irreparable_objects(*listing.map, damage);
 }
 
+std::optional<std::string> fetch_release_warning(AdminConnection& admin) {
+  const Result<ClusterStatus> status = admin.call_leader(GetStatusRequest{});
+  if (!status) return std::nullopt;
+  for (const std::string& warning : status->warnings) {
+    if (warning.starts_with(kReleaseWarningPrefix)) return warning;
+  }
+  return std::nullopt;
+}
+
 // Returns the drained nodes.
 Result<std::set<NodeId>> wait_until_drained(AdminConnection& admin, const NodeSelection& nodes) {
   ProgressLine progress;
   uint64_t total_count = 0;
   std::optional<std::string> printed_damage;
-  while (true) {
+  std::optional<std::string> printed_warning;
+  for (size_t poll_count = 1;; ++poll_count) {
     const Result<NodeListing> listing = fetch_selected_nodes(admin, nodes);
     const Result<uint64_t> remaining_count = listing.and_then(count_undrained_replicas);
     RECKON_RETURN_IF_ERROR(remaining_count);
@@ -73,6 +85,13 @@ Result<std::set<NodeId>> wait_until_drained(AdminConnection& admin, const NodeSe
       fmt::print(stderr, "warning: a pg with a corrupt object does not finish draining: {}\n",
                  *damage);
       printed_damage = std::move(damage);
+    }
+    if (poll_count % kPollsPerStatusRequest == 0) {
+      if (auto warning = fetch_release_warning(admin); warning && warning != printed_warning) {
+        progress.erase_line();
+        fmt::print(stderr, "warning: {}\n", *warning);
+        printed_warning = std::move(warning);
+      }
     }
     total_count = std::max(total_count, *remaining_count);
     progress.show_count("pg replicas moved", total_count - *remaining_count, total_count);

@@ -1,6 +1,7 @@
 #include "cli/pool_usage.h"
 
 #include "map/placement.h"
+#include "protocol/admin_messages.h"
 #include "protocol/scrub_messages.h"
 
 namespace reckon {
@@ -21,11 +22,15 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
   const bool has_silent_node = std::ranges::any_of(map.get_nodes(), [&](const NodeInfo& node) {
     return !replies.contains(node.id) || !has_answered(node.id);
   });
+  // The holders of a blocked pg may be up on other disks.
+  const Result<ClusterStatus> status = admin.call_leader(GetStatusRequest{});
+  const bool may_lack_holder =
+      has_silent_node || !status || status->pgs.get_count(PgState::Blocked) > 0;
   std::map<PoolId, PoolUsage> usage_by_pool;
   for (const PoolInfo& pool : map.get_pools()) {
     for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
       if (std::ranges::none_of(compute_replica_set(map, pg), has_answered) ||
-          (has_silent_node && !complete_pgs.contains(pg))) {
+          (may_lack_holder && !complete_pgs.contains(pg))) {
         usage_by_pool.erase(pool.id);
         break;
       }

@@ -205,8 +205,8 @@ Result<void> copy_objects(LogExtractor& extractor, const ExtractArguments& argum
   }
   if (gap_count == 0) return {};
   return make_error(ErrorCode::Corrupt,
-                    "the logs have {} unreadable parts; an object is missing or outdated if no "
-                    "other log has its last write",
+                    "the logs have {} parts that are unreadable or may be missing; an object is "
+                    "missing or outdated if no other log has its last write",
                     gap_count);
 }
 
@@ -241,8 +241,9 @@ Result<void> run_extract(const ExtractArguments& arguments) {
     const auto gaps = extractor.add_log(*file_systems.emplace_back(std::move(*file_system)));
     if (!gaps) return make_error(gaps.error().code, "{}: {}", directory, gaps.error().message);
     for (const LogPosition& gap : *gaps) {
-      fmt::print(stderr, "{}: records are unreadable from offset {} of segment {}\n", directory,
-                 gap.offset, gap.segment);
+      fmt::print(stderr,
+                 "{}: records are unreadable or may be missing from offset {} of segment {}\n",
+                 directory, gap.offset, gap.segment);
     }
     gap_count += gaps->size();
   }

@@ -11,7 +11,13 @@ class ChunkWindow {
   ChunkWindow(const ClientContext& context, Duration timeout)
       : context_(&context), timeout_(timeout) {}
 
-  size_t get_size() const { return *size_; }
+  // While large requests wait in the client, a further chunk would only delay the other streams.
+  size_t get_size() const {
+    const AttemptWindow& window = context_->bulk_window;
+    return window.has_waiters(RequestKind::Read) || window.has_waiters(RequestKind::Mutation)
+               ? 1
+               : *size_;
+  }
 
   // Wraps the callback of a chunk that starts now, as the last of `in_flight_count`.
   auto measure_chunk(size_t in_flight_count, size_t size_bytes, auto on_done) const {

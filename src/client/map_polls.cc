@@ -188,7 +188,8 @@ void MapTracker::handle_poll_reply(Poll& poll, const ReplyHeader& header) {
   }
   if (routing_map_ && header.map_stamp.epoch <= stamp_.epoch) {
     refresh_time_ = std::max(refresh_time_, poll.send_time);
-    if (header.max_map_age) {
+    // A lower epoch confirms nothing, since this map may be from monitors on outdated directories.
+    if (header.max_map_age && header.map_stamp.epoch >= poll.epoch) {
       confirmation_time_ = std::max(confirmation_time_, poll.send_time - *header.max_map_age);
     }
   }

@@ -35,11 +35,19 @@ ClusterTime MapTracker::get_cluster_time(MonotonicTime time) const {
   return cluster_time_ + std::chrono::duration_cast<ClusterTime::duration>(time - last_reply_time_);
 }
 
+bool MapTracker::is_cluster_time_recent(MonotonicTime time) const {
+  // A step is undone if its node fails before another server has learned of it.
+  const bool may_step_back = last_step_time_ > last_reply_time_ - kRequestLifetime / 2;
+  return time - last_reply_time_ < (may_step_back ? Duration(1s) : kRequestLifetime / 2);
+}
+
 void MapTracker::handle_header(const ReplyHeader& header, MonotonicTime time) {
   // A node without a map has not learned the cluster time either.
   if (fatal_error_ || header.map_stamp.epoch == Epoch{}) return;
   // The end of an outage would otherwise bring every client's handshake to the monitors.
   if (time - last_reply_time_ >= RelayTable::kMonitorDelay) monitor_calls_.clear();
+  const auto [earlier, later] = std::minmax({header.cluster_time, get_cluster_time(time)});
+  if (routing_map_ && later - earlier > kRequestLifetime / 4) last_step_time_ = time;
   cluster_time_ = header.cluster_time;
   last_reply_time_ = time;
   poll_error_.reset();

@@ -25,9 +25,7 @@ class MapTracker {
   // Extrapolates from the last reply, so that an idle client's request has its whole lifetime.
   ClusterTime get_cluster_time(MonotonicTime time) const;
   // The cluster time stops during an outage, so an older estimate may be too far ahead for a node.
-  bool is_cluster_time_recent(MonotonicTime time) const {
-    return time - last_reply_time_ < kRequestLifetime / 2;
-  }
+  bool is_cluster_time_recent(MonotonicTime time) const;
 
   // Takes the map update and the cluster time from any reply of a server.
   void handle_header(const ReplyHeader& header, MonotonicTime time);
@@ -110,6 +108,8 @@ class MapTracker {
   RoutingMapPointer routing_map_;
   MapStamp stamp_;
   ClusterTime cluster_time_;
+  // When a reply last contradicted the estimate of the cluster time.
+  MonotonicTime last_step_time_ = MonotonicTime::min();
   MonotonicTime last_reply_time_;
   std::optional<Error> fatal_error_;
 

@@ -98,7 +98,11 @@ void Operation::record_reply(const Attempt& attempt, const ReplyHeader& header,
   if (attempt.relay) {
     get_context().record_relayed_answer(attempt.send_time, time);
   } else {
-    get_context().node_health.record_delivery(attempt.node, attempt.send_time, time);
+    // A node that refuses a mutation may have held the earlier attempts during a failover.
+    if (kind_ == RequestKind::Read || !header.error ||
+        header.error->code == ErrorCode::Overloaded) {
+      get_context().node_health.record_delivery(attempt.node, attempt.send_time, time);
+    }
     get_context().node_health.record_reply(attempt.node, time);
   }
   if (attempt.is_datagram) {
@@ -186,7 +190,7 @@ void Operation::handle_failure(const Attempt& attempt, const Error& error, Durat
   // A node holds a request while its pg peers. A further delay could outlast the peering.
   const bool was_held = error.code != ErrorCode::Overloaded &&
                         time - attempt.send_time >= get_context().options.failover_retry_delay;
-  start_timer(was_held ? 0s : std::max(min_retry_delay, schedule_.get_next_delay()), time);
+  start_timer(was_held ? 0s : std::max(min_retry_delay, get_retry_delay(time)), time);
 }
 
 bool Operation::is_last_error_final(MonotonicTime time) const {
@@ -213,7 +217,12 @@ std::optional<Error> Operation::find_final_error(MonotonicTime time) const {
     return Error{ErrorCode::PoolNotFound, fmt::format("the pool with id {} was deleted", pg_.pool)};
   }
   if (is_last_error_final(time)) return last_error_;
-  if (time < schedule_.get_deadline()) return find_early_error(time);
+  if (time < schedule_.get_deadline()) {
+    // The refusal of a pending attempt may still allow a new request id.
+    const bool awaits_refusal = kind_ == RequestKind::Mutation &&
+                                attempts_.has_pending_attempt(get_current_targets(), get_map());
+    return awaits_refusal ? std::nullopt : find_early_error(time);
+  }
   return schedule_.make_timeout_error(permit_.is_waiting() && !last_error_ ? make_backlog_error()
                                                                            : last_error_);
 }

@@ -127,8 +127,11 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   bool try_start_first_attempt(MonotonicTime time);
   // The same for an operation whose datagrams were lost in an outage.
   bool try_restart_after_outage(MonotonicTime time);
+  // The same for an operation whose datagrams were lost in congestion.
+  bool try_repeat_in_window(MonotonicTime time);
   // Returns whether `node` is silent on every known path, although the client is served quickly.
   bool has_failed_alone(NodeId node, MonotonicTime time) const;
+  void wait_for_permit(MonotonicTime time);
   void handle_permit();
   void send_first_attempt(const ReplicaSet& targets, MonotonicTime time);
 
@@ -136,6 +139,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_timer();
   // Returns false if the latest attempt is still being transferred.
   bool mark_overdue_attempts(MonotonicTime time);
+  void close_dead_connections(MonotonicTime time);
   // Returns how long `node` has left this operation unanswered.
   Duration get_silence_duration(NodeId node, MonotonicTime time) const;
   // Returns whether a broken link explains the silence of `node` better than a queue does.
@@ -144,11 +148,16 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   bool may_have_queue(NodeId node, MonotonicTime time) const;
   // Returns whether the attempts to all targets together have taken the send timeout.
   bool is_past_send_timeout(MonotonicTime time) const;
+  // Returns whether the operation uses short timeouts and delays to meet the bound of P9.
+  bool is_urgent(MonotonicTime time) const;
+  Duration get_retry_delay(MonotonicTime time);
   void release_overdue_permit(MonotonicTime time);
   void take_next_path();
   std::optional<NodeId> find_timed_out_target(const ReplicaSet& targets, MonotonicTime time);
   // Asks for a newer map, and for a path to one of `targets`. Returns whether it has sent anything.
   bool ask_another_server(const ReplicaSet& targets, MonotonicTime time);
+  bool should_check_primary(const Destination& server, const ReplicaSet& targets,
+                            MonotonicTime time) const;
   void ping_target(const Destination& relay, NodeId target);
   void handle_ping_reply(const Destination& relay, NodeId target, MonotonicTime send_time,
                          const Result<PingRequest::Reply>& reply);

@@ -13,6 +13,8 @@ constexpr Duration kMinSparseReadInterval = 1s;
 // Bounds the reply timeout of a client with a broken link, whose latency estimates include the
 // effects of the fault. No connection shows as stalled before TCP's minimum timeout of 200 ms.
 constexpr Duration kBrokenLinkTimeout = 250ms;
+// The bound of P9.
+constexpr Duration kMaxServiceDelay = 5s;
 
 // Returns whether datagrams were lost twice while later requests had timely answers. Congestion or
 // the end of a cut-off causes no such loss, and must not make all clients open connections.
@@ -53,8 +55,7 @@ bool Operation::try_start_first_attempt(MonotonicTime time) {
   if (permit_.try_acquire() || std::ranges::all_of(targets, is_faulty)) {
     send_first_attempt(targets, time);
   } else {
-    permit_.wait_for_grant([this] { handle_permit(); });
-    start_timer(get_context().options.max_retry_delay, time);
+    wait_for_permit(time);
   }
   return true;
 }
@@ -66,6 +67,36 @@ bool Operation::try_restart_after_outage(MonotonicTime time) {
   if (!attempts_.discard_datagrams(health.get_outage_end_time())) return false;
   first_send_time_.reset();
   return try_start_first_attempt(time);
+}
+
+// In congestion the budget allows two transmissions a second, most of them polls and pings, so a
+// few lost datagrams would wait until their deadlines. In the window, a repetition takes the place
+// of a newer operation and adds no load.
+bool Operation::try_repeat_in_window(MonotonicTime time) {
+  const ClientContext& context = get_context();
+  if (permit_.is_granted() || context.has_spare_capacity(time) || context.relays.is_cut_off(time))
+    return false;
+  const auto is_lost_or_finished = [&](const Attempt& attempt) {
+    return time - attempt.send_time >= context.options.send_timeout &&
+           (attempt.is_datagram || !attempt.is_pending);
+  };
+  if (!attempts_.has_pending_attempt() ||
+      !std::ranges::all_of(attempts_.get_attempts(), is_lost_or_finished))
+    return false;
+  const ReplicaSet targets = get_current_targets();
+  if (!select_target(targets, time)) return false;
+  RECKON_COUNT_EVENT("client_datagram_repeated_in_window");
+  if (permit_.try_acquire()) {
+    send_first_attempt(targets, time);
+  } else {
+    wait_for_permit(time);
+  }
+  return true;
+}
+
+void Operation::wait_for_permit(MonotonicTime time) {
+  permit_.wait_for_grant([this] { handle_permit(); });
+  start_timer(get_context().options.max_retry_delay, time);
 }
 
 bool Operation::has_failed_alone(NodeId node, MonotonicTime time) const {
@@ -133,6 +164,7 @@ void Operation::handle_timer() {
   if (!mark_overdue_attempts(time)) {
     return start_timer(get_window().get_timeout(kind_, /*opens_connection=*/false), time);
   }
+  close_dead_connections(time);
   release_overdue_permit(time);
   if (const Duration delay = get_remaining_queue_time(time); delay > 0s) {
     return start_timer(delay, time);
@@ -141,6 +173,7 @@ void Operation::handle_timer() {
     if (context.budget.is_available(time)) return take_next_path();
     context.budget.add_waiter(budget_waiter_, [this] { take_next_path(); });
   }
+  if (try_repeat_in_window(time)) return;
   start_timer(permit_.is_granted() ? schedule_.get_next_delay() : context.options.max_retry_delay,
               time);
 }
@@ -175,6 +208,22 @@ bool Operation::mark_overdue_attempts(MonotonicTime time) {
   return true;
 }
 
+// A firewall or NAT may drop the packets of one connection, and pass those of a new one. A relay
+// does not replace a bulk connection, because the replies to small requests show a working link.
+void Operation::close_dead_connections(MonotonicTime time) {
+  ClientContext& context = get_context();
+  if (channel_ != Channel::Bulk || !context.has_spare_capacity(time)) return;
+  Transport& transport = context.messenger.get_transport();
+  for (const Attempt& attempt : attempts_.get_attempts()) {
+    if (attempt.is_pending && context.node_health.is_overtaken(attempt.send_time) &&
+        transport.get_stall_duration(attempt.connection) >=
+            AttemptWindow::kMaxTimeout + get_expected_silence(context.node_health, attempt.node)) {
+      RECKON_COUNT_EVENT("client_dead_connection_closed");
+      transport.close(attempt.connection);
+    }
+  }
+}
+
 Duration Operation::get_silence_duration(NodeId node, MonotonicTime time) const {
   const Attempt* const attempt = attempts_.find_oldest_pending_attempt(node, get_map());
   return attempt == nullptr ? 0s : time - attempt->send_time;
@@ -203,6 +252,23 @@ bool Operation::may_have_queue(NodeId node, MonotonicTime time) const {
 
 bool Operation::is_past_send_timeout(MonotonicTime time) const {
   return time - first_send_time_.value_or(time) >= get_context().options.send_timeout;
+}
+
+// The back-off and the latency estimates have grown in the faults so far. The servers answer
+// promptly, and P9 leaves no time for several further steps of a second each.
+bool Operation::is_urgent(MonotonicTime time) const {
+  const ClientContext& context = get_context();
+  // A wait in the window is no sign of a fault.
+  const Duration age = time - first_send_time_.value_or(time);
+  return channel_ == Channel::Data && age >= AttemptWindow::kMaxTimeout && age < kMaxServiceDelay &&
+         context.has_spare_capacity(time) &&
+         context.node_health.is_overtaken(time - AttemptWindow::kMaxTimeout);
+}
+
+Duration Operation::get_retry_delay(MonotonicTime time) {
+  const Duration delay = schedule_.get_next_delay();
+  const bool was_overloaded = last_error_ && last_error_->code == ErrorCode::Overloaded;
+  return is_urgent(time) && !was_overloaded ? std::min(delay, kBrokenLinkTimeout) : delay;
 }
 
 // While nothing is answered, the attempts stay in the window and hold back the other operations.
@@ -259,7 +325,7 @@ void Operation::take_next_path() {
     // handle_failure() has already backed off, so the retry waits only for the budget.
     return start_timer(0s, time);
   }
-  const Duration delay = std::max(schedule_.get_next_delay(), context.options.min_poll_interval);
+  const Duration delay = std::max(get_retry_delay(time), context.options.min_poll_interval);
   // While some server answers, the candidates for a relay are tried without the full back-off.
   const bool is_searching =
       context.has_spare_capacity(time) &&
@@ -317,7 +383,9 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
     if (!is_poll_due) return false;
     target.reset();
   }
-  if (!target) {
+  if (!target && should_check_primary(server, targets, time)) {
+    ping_target(server, targets.front());
+  } else if (!target) {
     map_tracker.poll_server(server);
   } else if (context.relays.has_recently_replied(server, time)) {
     ping_target(server, *target);
@@ -345,6 +413,21 @@ bool Operation::ask_another_server(const ReplicaSet& targets, MonotonicTime time
   return true;
 }
 
+// After congestion, a client takes a silent primary for unreachable only after the send timeout.
+// The servers need 2 s more to mark it down, from the first call to it (P9). So one ping replaces
+// an earlier poll. It opens no connection, and its success selects no relay.
+bool Operation::should_check_primary(const Destination& server, const ReplicaSet& targets,
+                                     MonotonicTime time) const {
+  if (kind_ != RequestKind::Mutation || targets.empty() || last_ping_time_ >= get_start_time())
+    return false;
+  ClientContext& context = get_context();
+  const NodeId primary = targets.front();
+  return context.node_health.is_silent(primary) && !may_have_queue(primary, time) &&
+         get_silence_duration(primary, time) >= AttemptWindow::kMaxTimeout &&
+         server.server_id.get_node_id().value_or(primary) != primary &&
+         context.messenger.get_transport().is_connected(server, Channel::Data);
+}
+
 // The request follows only on a path that works, because a relay that fails after it has forwarded
 // a mutation leaves the outcome unknown.
 void Operation::ping_target(const Destination& relay, NodeId target) {
@@ -354,8 +437,11 @@ void Operation::ping_target(const Destination& relay, NodeId target) {
     return;
   RECKON_COUNT_EVENT("client_target_pinged");
   context.budget.record_send(1, time);
-  context.relays.record_ping(relay, time);
-  pinged_relays_.push_back(relay);
+  // After a mere check of a failed primary, `relay` must remain a candidate for its successor.
+  if (context.node_health.is_unreachable(target)) {
+    context.relays.record_ping(relay, time);
+    pinged_relays_.push_back(relay);
+  }
   last_ping_time_ = time;
   call_through_relay(context.messenger, relay, target, get_map().get_epoch(), PingRequest{},
                      {context.options.send_timeout},
@@ -494,7 +580,8 @@ Duration Operation::get_reply_timeout(bool opens_connection, MonotonicTime time)
                             (may_be_large && get_context().budget.is_overdrawn());
   if (is_congested) return AttemptWindow::kMaxTimeout;
   const Duration timeout = get_window().get_timeout(kind_, opens_connection);
-  const bool is_bounded = channel_ == Channel::Data && get_context().has_broken_link(time);
+  const bool is_bounded =
+      is_urgent(time) || (channel_ == Channel::Data && get_context().has_broken_link(time));
   return is_bounded ? std::min(timeout, kBrokenLinkTimeout) : timeout;
 }
 
@@ -525,6 +612,7 @@ void Operation::send_attempt(NodeId node, bool is_first, MonotonicTime time) {
   const bool is_datagram = can_send_datagram(node, time);
   Attempt& attempt = attempts_.add_attempt(node, get_map());
   attempt.send_time = time;
+  first_send_time_ = first_send_time_.value_or(time);
   if (const Destination* const relay = context.relays.find_relay(node)) {
     attempt.relay = *relay;
     context.relays.record_relayed_send();

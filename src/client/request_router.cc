@@ -148,13 +148,18 @@ class MutateOperation final : public Operation {
   }
 
   void send_request(Attempt& attempt) override {
+    ClientSession& session = get_session();
+    const ClusterTime cluster_time = session.map_tracker.get_cluster_time(attempt.send_time);
     // Safety rule S4 in docs/guarantees.md: the id may change only while no send can have been
     // executed.
     if (!may_have_executed()) {
-      ClientSession& session = get_session();
       RequestId& id = request_.mutation.request_id;
       if (id.number == 0) id = {session.client_id, ++session.last_request_number};
-      id.creation_time = session.map_tracker.get_cluster_time(attempt.send_time);
+      id.creation_time = cluster_time;
+    } else {
+      const auto age =
+          std::chrono::floor<ClusterTime::duration>(attempt.send_time - get_start_time());
+      request_.mutation.start_time = cluster_time - std::min(age, cluster_time.time_since_epoch());
     }
     if (std::optional<WriteFence>& fence = request_.mutation.fence) {
       const Duration delay = attempt.send_time - std::exchange(age_time_, attempt.send_time);

@@ -128,8 +128,8 @@ Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path
   return reader;
 }
 
-void StreamReader::request_chunks(size_t max_in_flight_count) {
-  while (unrequested_size_ > 0 && chunks_in_flight_.size() < max_in_flight_count) {
+void StreamReader::request_chunks(size_t reserved_count) {
+  while (unrequested_size_ > 0 && chunks_in_flight_.size() + reserved_count < window_.get_size()) {
     while (extent_offset_ >= manifest_.extents[extent_index_].size_bytes) {
       extent_offset_ -= manifest_.extents[extent_index_++].size_bytes;
     }
@@ -152,7 +152,7 @@ void StreamReader::request_chunks(size_t max_in_flight_count) {
 Task<Result<Bytes>> StreamReader::read() {
   RECKON_CO_RETURN_IF_ERROR(status_);
   const RetrySchedule schedule(router_->get_context(), timeout_);
-  request_chunks(window_.get_size());
+  request_chunks(0);
   if (chunks_in_flight_.empty()) co_return std::exchange(inline_data_, {});
 
   const ChunkRead chunk_read = chunks_in_flight_.front();
@@ -166,7 +166,7 @@ Task<Result<Bytes>> StreamReader::read() {
     if (repeated) chunk = std::move(repeated);
   }
   if (chunk && chunk->data.size() == length) {
-    request_chunks(window_.get_size() - 1);
+    request_chunks(1);
     co_return std::move(chunk->data);
   }
   status_ = tl::unexpected(chunk ? co_await diagnose_missing_chunk() : chunk.error());

@@ -31,7 +31,8 @@ class StreamReader {
   StreamReader(RequestRouter& router, ObjectPath path, Duration timeout)
       : router_(&router), path_(std::move(path)), timeout_(timeout) {}
 
-  void request_chunks(size_t max_in_flight_count);
+  // Fills the window, except for `reserved_count` chunks.
+  void request_chunks(size_t reserved_count);
   Task<Error> diagnose_missing_chunk();
 
   RequestRouter* router_;

@@ -50,7 +50,22 @@ Task<Result<Version>> StreamWriter::finish(FinishOptions options) {
 Task<void> StreamWriter::abort() {
   status_ = make_error(ErrorCode::InvalidArgument, "the writer is already finished");
   if (upload_ && !part_) co_await upload_->try_delete_marker();
+  if (upload_ && part_) co_await discard_part();
   upload_.reset();
+}
+
+Task<void> StreamWriter::discard_part() {
+  // A deletion could overtake its chunk.
+  for (; !chunks_in_flight_.empty(); chunks_in_flight_.pop_front()) {
+    Timer timer(router_.get_context().scheduler);
+    timer.start(router_.get_context().options.send_timeout,
+                std::bind_front(chunks_in_flight_.front().get_callback(),
+                                ChunkWrite{.result = make_error(ErrorCode::Unavailable,
+                                                                "the chunk is still in flight")}));
+    const ChunkWrite write = co_await chunks_in_flight_.front();
+    if (has_error_code(write.result, ErrorCode::Unavailable)) break;
+  }
+  co_await upload_->try_delete_extent(extent_);
 }
 
 Task<Result<void>> StreamWriter::append_data(Bytes data) {
@@ -97,7 +112,7 @@ Task<Result<void>> StreamWriter::open_upload() {
   RECKON_CO_RETURN_IF_ERROR(upload);
   upload_ = std::move(*upload);
   upload_->set_commit_function(commit_);
-  // Never kPartListExtentId.
+  // Never kPartListExtentId or kCommitListExtentId.
   extent_.id = {router_.get_context().scheduler.generate_random() | 1};
   co_return {};
 }
@@ -153,7 +168,12 @@ Task<Result<Version>> StreamWriter::commit_data() {
   RECKON_CO_RETURN_IF_ERROR(co_await send_buffer());
   while (!chunks_in_flight_.empty()) RECKON_CO_RETURN_IF_ERROR(co_await wait_for_oldest_chunk());
   if (part_) {
-    co_return co_await upload_->write_part(part_->number, extent_, options_.tag, part_->is_private);
+    // From here on a part may reference the chunks, so abort() must not delete them.
+    const Extent extent = std::exchange(extent_, {});
+    const Result<Version> version =
+        co_await upload_->write_part(part_->number, extent, options_.tag, part_->is_private);
+    if (has_error_code(version, ErrorCode::NoSpace)) extent_ = extent;
+    co_return version;
   }
   co_return co_await upload_->commit_stream(std::move(*mutation), extent_);
 }

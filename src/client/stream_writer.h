@@ -27,7 +27,7 @@ class StreamWriter {
   // Returns when the window of chunks in flight has room.
   Task<Result<void>> write(Bytes data);
   Task<Result<Version>> finish(FinishOptions options);
-  // Lets the chunks of an unfinished object be collected at once, not when the upload expires.
+  // Lets the chunks of an unfinished object or part be freed at once, not when the upload expires.
   Task<void> abort();
 
  private:
@@ -50,6 +50,7 @@ class StreamWriter {
   Task<Result<void>> open_upload();
   Task<Result<void>> send_buffer();
   Task<Result<void>> wait_for_oldest_chunk();
+  Task<void> discard_part();
   Bytes take_buffer();
 
   RequestRouter& router_;

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <deque>
+
 #include "client/object_requests.h"
 #include "common/stored_value.h"
 
@@ -198,10 +200,27 @@ Task<Result<Version>> Upload::write_part(uint32_t part_number, Extent extent, st
                     .conditions = {{keys_.make_marker_key(), ConditionKind::Present}}};
   set_manifest(mutation.object, {extent}, is_private);
   mutation.companions.push_back(make_marker());
+  mutation.companions.push_back({keys_.make_chunk_key(kCommitListExtentId, extent.id.value),
+                                 {.kind = ObjectKind::Inline, .tag = std::to_string(part_number)},
+                                 mutation.object.metadata});
   const Result<Version> version = get_mutation_version(
       co_await commit_mutation(*router_, pool_, std::move(mutation), timeout_, commit_));
   if (has_error_code(version, ErrorCode::ConditionFailed)) co_return make_closed_error();
   co_return version;
+}
+
+Task<void> Upload::try_delete_extent(Extent extent) {
+  constexpr size_t kDeletionWindow = 64;
+  const Duration timeout = std::min(timeout_, router_->get_context().options.send_timeout);
+  std::deque<Future<Result<MutationResult>>> deletions;
+  for (uint64_t index = 0;; deletions.pop_front()) {
+    while (deletions.size() < kDeletionWindow && index * extent.chunk_size < extent.size_bytes) {
+      deletions.push_back(router_->mutate_key(
+          pool_, {.object = {keys_.make_chunk_key(extent.id, index++)}}, timeout));
+    }
+    if (deletions.empty()) co_return;
+    if (const Result<MutationResult> result = co_await deletions.front(); !result) co_return;
+  }
 }
 
 Task<Result<Version>> Upload::commit_stream(Mutation mutation, Extent extent) {

@@ -71,6 +71,9 @@ class Upload {
 
   Task<Result<Version>> write_part(uint32_t part_number, Extent extent, std::string tag,
                                    bool is_private);
+  // Requires that no part references `extent` or ever will. Ignores failure, because the chunks are
+  // also collected once the upload closes.
+  Task<void> try_delete_extent(Extent extent);
 
   // Each of these deletes the marker. Nothing commits afterwards, and unreferenced chunks are
   // collected.

@@ -1,7 +1,9 @@
 #include "common/local_file.h"
 
 #include <absl/strings/numbers.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -18,30 +20,61 @@ tl::unexpected<Error> make_file_error(std::string_view action, const std::string
   return make_error(ErrorCode::IoError, "cannot {} {:?}: {}", action, path, std::strerror(errno));
 }
 
-// Returns the descriptor that a path such as /dev/stdout or /dev/fd/3 names. Opening that path
+// A link of the form /proc/PID/fd/N.
+struct DescriptorLink {
+  int descriptor = 0;
+  bool is_own_process = false;
+};
+
+// Returns the link to which a path such as /dev/stdout or /proc/1/fd/3 leads. Opening that path
 // would ignore the descriptor's offset and O_APPEND.
-std::optional<int> find_named_descriptor(std::filesystem::path path) {
+std::optional<DescriptorLink> find_descriptor_link(std::filesystem::path path) {
   constexpr int kMaxLinkCount = 40;
   std::error_code error;
+  path = absolute(path, error);
   for (int count = 0; count < kMaxLinkCount && is_symlink(path, error); ++count) {
+    const std::filesystem::path directory = path.parent_path();
+    struct statfs file_system = {};
     int descriptor = 0;
-    if (equivalent(path.parent_path(), "/proc/self/fd", error) &&
+    if (::statfs(directory.c_str(), &file_system) == 0 && file_system.f_type == PROC_SUPER_MAGIC &&
         absl::SimpleAtoi(path.filename().native(), &descriptor)) {
-      return descriptor;
+      return DescriptorLink{descriptor, equivalent(directory, "/proc/self/fd", error) ||
+                                            equivalent(directory, "/proc/thread-self/fd", error)};
     }
-    path = path.parent_path() / read_symlink(path, error);
+    path = directory / read_symlink(path, error);
   }
   return std::nullopt;
 }
 
-FilePointer open_file(const std::string& path, const char* mode, std::FILE* standard_stream) {
-  if (const std::optional<int> descriptor = find_named_descriptor(path)) {
-    const int duplicate = ::dup(*descriptor);
-    return {duplicate < 0 ? nullptr : ::fdopen(duplicate, mode), std::fclose};
-  }
-  if (path != "-") return {std::fopen(path.c_str(), mode), std::fclose};
+bool is_same_file(const std::string& path, int descriptor) {
+  struct stat path_status = {};
+  struct stat descriptor_status = {};
+  return ::stat(path.c_str(), &path_status) == 0 && ::fstat(descriptor, &descriptor_status) == 0 &&
+         path_status.st_dev == descriptor_status.st_dev &&
+         path_status.st_ino == descriptor_status.st_ino;
+}
+
+FilePointer duplicate_descriptor(int descriptor, const char* mode) {
+  const int duplicate = ::dup(descriptor);
+  return {duplicate < 0 ? nullptr : ::fdopen(duplicate, mode), std::fclose};
+}
+
+FilePointer open_input(const std::string& path) {
   // A standard stream stays open.
-  return {standard_stream, std::fflush};
+  if (path == "-") return {stdin, std::fflush};
+  const std::optional<DescriptorLink> link = find_descriptor_link(path);
+  if (link && link->is_own_process) return duplicate_descriptor(link->descriptor, "rb");
+  return {std::fopen(path.c_str(), "rb"), std::fclose};
+}
+
+FilePointer open_output(const std::string& path) {
+  if (path == "-") return {stdout, std::fflush};
+  const std::optional<DescriptorLink> link = find_descriptor_link(path);
+  // That includes a descriptor that was inherited from the process in `path`.
+  if (link && is_same_file(path, link->descriptor)) {
+    return duplicate_descriptor(link->descriptor, "wb");
+  }
+  return {std::fopen(path.c_str(), link ? "ab" : "wb"), std::fclose};
 }
 
 mode_t get_new_file_mode() {
@@ -74,7 +107,7 @@ int create_temporary_file(const std::string& path_template) {
 }  // namespace
 
 Result<InputFile> InputFile::open(const std::string& path) {
-  FilePointer file = open_file(path, "rb", stdin);
+  FilePointer file = open_input(path);
   if (!file) return make_file_error("open", path);
   return InputFile(path, std::move(file));
 }
@@ -97,7 +130,7 @@ OutputFile::~OutputFile() {
 }
 
 Result<void> OutputFile::open_in_place() {
-  file_ = open_file(path_, "wb", stdout);
+  file_ = open_output(path_);
   if (!file_) return make_file_error("create", path_);
   return {};
 }
@@ -105,7 +138,7 @@ Result<void> OutputFile::open_in_place() {
 Result<void> OutputFile::open_for_replacement() {
   struct stat status = {};
   const bool exists = ::stat(path_.c_str(), &status) == 0;
-  if (path_ == "-" || find_named_descriptor(path_) || (exists && !S_ISREG(status.st_mode))) {
+  if (path_ == "-" || find_descriptor_link(path_) || (exists && !S_ISREG(status.st_mode))) {
     return open_in_place();
   }
   if (exists) {

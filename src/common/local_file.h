@@ -1,7 +1,8 @@
 #pragma once
 
 // Files that a user names on the command line. "-" is the standard input or output, and a path
-// such as /dev/stdout or /dev/fd/3 continues at the offset of that descriptor.
+// such as /dev/stdout or /dev/fd/3 continues at the offset of that descriptor. Output to a
+// descriptor of another process, as in /proc/1/fd/1, is appended to its file.
 
 #include <cstdio>
 #include <memory>

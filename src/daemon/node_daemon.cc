@@ -164,7 +164,7 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
   StorageNode node(std::move(options), loop, (*runtime)->get_transport(), file_system, **store);
   RECKON_RETURN_IF_ERROR(node.start());
   TaskScope tasks;
-  tasks.spawn(remove_redundant_quarantine(loop, node, config.store.directory));
+  tasks.spawn(remove_redundant_quarantine(loop, node, file_system, config.store.directory));
   tasks.spawn(watch_store_files(loop, **store));
   bool is_handing_over = false;
   loop.handle_termination_signals([&] {

@@ -24,21 +24,25 @@ Result<std::unique_ptr<Store>> open_or_replace_store(Scheduler& scheduler, FileS
   return open_store(scheduler, file_system, options);
 }
 
-Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& node,
-                                       std::filesystem::path directory) {
+Task<void> remove_redundant_quarantine(Scheduler& scheduler, StorageNode& node,
+                                       FileSystem& file_system, std::filesystem::path directory) {
   const std::string path = directory / kQuarantineDirectoryName;
   if (const auto entries = list_quarantine_entries(directory); !entries || entries->empty())
     co_return;
   spdlog::warn(
       "{} stays until every pg of this node has all its copies; if the disk has no room for them, "
-      "drain this node and then cancel the drain; if some pgs remain blocked, see "
+      "another host must take them; if some pgs remain blocked, see "
       "`reckon node restore --help`",
       path);
   while (node.get_pg_host() == nullptr) co_await sleep_for(scheduler, 1s);
   co_await wait_until_former_stores_are_redundant(node.get_pg_host()->get_context());
-  const Future<Result<void>> removal = compute_in_background(
-      scheduler, [directory] { return remove_quarantine_entries(directory); });
+  const Future<Result<void>> removal = compute_in_background(scheduler, [&file_system, directory] {
+    // The listing fails if `directory` now leads to another disk.
+    return file_system.list_files().and_then(
+        [&](const auto& /*names*/) { return remove_quarantine_entries(directory); });
+  });
   if (const Result<void> removed = co_await removal) {
+    node.record_quarantine_removal();
     spdlog::info("removed {}, because every pg of this node has all its copies", path);
   } else {
     spdlog::warn("cannot remove {}: {}", path, removed.error().message);

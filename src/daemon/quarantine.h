@@ -15,7 +15,7 @@ Result<std::unique_ptr<Store>> open_or_replace_store(Scheduler& scheduler, FileS
                                                      const StoreOptions& options);
 
 // Removes any quarantined files once they are redundant.
-Task<void> remove_redundant_quarantine(Scheduler& scheduler, const StorageNode& node,
-                                       std::filesystem::path directory);
+Task<void> remove_redundant_quarantine(Scheduler& scheduler, StorageNode& node,
+                                       FileSystem& file_system, std::filesystem::path directory);
 
 }  // namespace reckon

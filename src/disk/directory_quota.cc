@@ -1,9 +1,26 @@
 #include "disk/directory_quota.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/units.h"
 
 namespace reckon {
 namespace {
+
+constexpr std::chrono::seconds kQuotaProbeInterval{10};
+// A probe raises the limit by this fraction of the directory's size.
+constexpr uint64_t kQuotaStepDivisor = 64;
+
+// The file has no name, so closing it frees its blocks, also after a crash.
+bool can_allocate_bytes(const std::filesystem::path& directory, uint64_t size_bytes) {
+  const int number = ::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IWUSR);
+  if (number < 0) return false;
+  const FileDescriptor file(number);
+  return ::fallocate(file.get(), /*mode=*/0, /*offset=*/0, size_bytes) == 0;
+}
 
 // Skips a file that is removed meanwhile, and counts one with several links once.
 uint64_t measure_directory_bytes(const std::filesystem::path& directory) {
@@ -27,8 +44,29 @@ uint64_t DirectoryQuota::measure_available_bytes() {
   const bool has_new_error = std::exchange(error_count_, error_count) != error_count;
   if (!has_new_error && !limit_bytes_) return UINT64_MAX;
   const uint64_t used_bytes = measure_directory_bytes(directory_);
-  limit_bytes_ = has_new_error ? used_bytes : std::max(*limit_bytes_, used_bytes);
+  const auto now = std::chrono::steady_clock::now();
+  if (has_new_error) {
+    limit_bytes_ = used_bytes;
+    next_probe_time_ = now + kQuotaProbeInterval;
+  } else if (used_bytes > *limit_bytes_ || now >= next_probe_time_) {
+    limit_bytes_ = std::max(*limit_bytes_, used_bytes);
+    probe_higher_limit(used_bytes);
+  }
   return *limit_bytes_ - used_bytes;
+}
+
+void DirectoryQuota::probe_higher_limit(uint64_t used_bytes) {
+  const uint64_t step_bytes = std::max<uint64_t>(used_bytes / kQuotaStepDivisor, kMiB);
+  const uint64_t available_bytes = *limit_bytes_ - used_bytes;
+  // No store reserves more than its own size.
+  if (available_bytes >= kQuotaStepDivisor * step_bytes) return;
+  if (can_allocate_bytes(directory_, available_bytes + step_bytes)) {
+    *limit_bytes_ += step_bytes;
+  } else {
+    next_probe_time_ = std::chrono::steady_clock::now() + kQuotaProbeInterval;
+  }
+  // A write that the probe has made fail is repeated, and says nothing about the limit.
+  error_count_ = count_quota_errors();
 }
 
 }  // namespace reckon

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <mutex>
 
@@ -7,7 +8,8 @@
 
 namespace reckon {
 
-// Infers a quota that statvfs(2) does not show: the size of the directory at the last EDQUOT.
+// Infers a quota that statvfs(2) does not show: the size of the directory at the last EDQUOT,
+// plus what trial allocations have obtained since.
 class DirectoryQuota {
  public:
   explicit DirectoryQuota(std::filesystem::path directory) : directory_(std::move(directory)) {}
@@ -16,10 +18,13 @@ class DirectoryQuota {
   uint64_t measure_available_bytes();
 
  private:
+  void probe_higher_limit(uint64_t used_bytes);
+
   std::filesystem::path directory_;
   std::mutex mutex_;
   uint64_t error_count_ = count_quota_errors();
   std::optional<uint64_t> limit_bytes_;
+  std::chrono::steady_clock::time_point next_probe_time_;
 };
 
 }  // namespace reckon

@@ -16,7 +16,7 @@ namespace reckon {
 namespace {
 
 constexpr uint64_t kMinSizePerTimeout = 64 * kKiB;
-constexpr Duration kMinPauseDuration = 20ms;
+constexpr Duration kMinPauseDuration = 10ms;
 
 tcp_info read_tcp_info(const FileDescriptor& socket) {
   tcp_info info{};
@@ -80,6 +80,7 @@ ClientSocket::ClientSocket(EventLoop& loop, FileDescriptor socket, SSL_CTX* tls_
   }
   loop_.watch_descriptor(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                          [this](uint32_t events) { handle_events(events); });
+  detect_empty_input();
 }
 
 Task<Result<size_t>> ClientSocket::read_some(std::span<char> buffer) {
@@ -152,8 +153,23 @@ MonotonicTime ClientSocket::get_last_input_time() const {
   return get_tcp_event_time(loop_, socket_, &tcp_info::tcpi_last_data_recv);
 }
 
+std::optional<MonotonicTime> ClientSocket::find_delayed_arrival_time() const {
+  if (loop_.get_time() - min_arrival_time_ < kMinPauseDuration) return std::nullopt;
+  const MonotonicTime time = get_last_input_time();
+  if (has_tls_input_ended_ || has_unread_input()) return std::nullopt;
+  return time;
+}
+
 bool ClientSocket::has_unread_input() const {
   return (tls_ && SSL_has_pending(tls_.get()) != 0) || get_queue_size(socket_, FIONREAD) > 0;
+}
+
+void ClientSocket::detect_empty_input() {
+  const MonotonicTime time = loop_.get_time();
+  const uint32_t segment_count = read_tcp_info(socket_).tcpi_data_segs_in;
+  if (has_unread_input()) return;
+  record_empty_input(time);
+  empty_segment_count_ = segment_count;
 }
 
 void ClientSocket::record_empty_input(MonotonicTime time) {
@@ -204,14 +220,7 @@ ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
 
 ClientSocket::Progress ClientSocket::try_write(std::string_view data) {
   // Otherwise the client's answer to this data could seem as old as its previous request.
-  if (!empty_segment_count_) {
-    const MonotonicTime time = loop_.get_time();
-    const uint32_t segment_count = read_tcp_info(socket_).tcpi_data_segs_in;
-    if (!has_unread_input()) {
-      record_empty_input(time);
-      empty_segment_count_ = segment_count;
-    }
-  }
+  if (!empty_segment_count_) detect_empty_input();
   return record_progress(tls_ ? SSL_write(tls_.get(), data.data(), data.size())
                               : ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL),
                          EPOLLOUT);

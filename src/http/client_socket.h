@@ -43,6 +43,9 @@ class ClientSocket {
   MonotonicTime get_last_input_time() const;
   // The data of the last read_some() reached this host no earlier, apart from one kernel tick.
   MonotonicTime get_min_arrival_time() const { return min_arrival_time_; }
+  // Returns when the last byte of that data arrived. Absent if get_min_arrival_time() is recent, or
+  // if more input has followed, because the kernel keeps only the latest time.
+  std::optional<MonotonicTime> find_delayed_arrival_time() const;
 
   void restart_timeout();
   // Returns for how long, in total, calls have waited for the client.
@@ -65,6 +68,7 @@ class ClientSocket {
   void handle_events(uint32_t events);
   // Asks the kernel and OpenSSL.
   bool has_unread_input() const;
+  void detect_empty_input();
   // No input was unread at `time`.
   void record_empty_input(MonotonicTime time);
   void record_new_input();

@@ -3,6 +3,7 @@
 #include <boost/beast/core/flat_static_buffer.hpp>
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
 
 #include "http/text_encoding.h"
 
@@ -31,6 +32,16 @@ tl::unexpected<HttpError> make_head_size_error() {
 bool starts_with_line_end(const auto& input) {
   const char first = *static_cast<const char*>(input.data().data());
   return first == '\r' || first == '\n';
+}
+
+// Returns whether `data` is one complete request, with nothing behind it.
+bool is_single_request(boost::asio::const_buffer data) {
+  http::request_parser<http::string_body> parser;
+  parser.header_limit(kMaxHeadSize);
+  parser.body_limit(kMaxHeadSize);
+  boost::beast::error_code error;
+  while (!error && !parser.is_done() && data.size() > 0) data += parser.put(data, error);
+  return !error && parser.is_done() && data.size() == 0;
 }
 
 // The authority of an absolute target replaces the Host header (RFC 9112, section 3.2).
@@ -122,6 +133,14 @@ Task<bool> HttpConnection::wait_for_request() {
   co_return is_reusable_ && (co_await skip_empty_lines()).has_value();
 }
 
+// Input is read only when the parser needs it, so the last read had the start of the next request.
+MonotonicTime HttpConnection::get_arrival_time() const {
+  const std::optional<MonotonicTime> end_time = socket_.find_delayed_arrival_time();
+  const MonotonicTime min_time = socket_.get_min_arrival_time();
+  if (!end_time || *end_time <= min_time) return min_time;
+  return is_single_request(parser_->input.data()) ? *end_time : min_time;
+}
+
 Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   socket_.restart_timeout();
   is_reusable_ = false;
@@ -130,8 +149,7 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   piece_size_ = kPieceSize;
   transfer_gate_ = nullptr;
   ungated_input_bytes_ = 0;
-  // Input is read only when the parser needs it, so the last read had the start of this request.
-  const MonotonicTime arrival_time = socket_.get_min_arrival_time();
+  const MonotonicTime arrival_time = get_arrival_time();
   auto& parser = parser_->request.emplace();
   parser.header_limit(kMaxHeadSize);
   // Each operation has its own limit.

@@ -41,6 +41,7 @@ class HttpConnection final : public ByteSource {
 
   Task<HttpResult<void>> receive_input();
   Task<HttpResult<void>> skip_empty_lines();
+  MonotonicTime get_arrival_time() const;
   // Runs the parser once, and receives more input if it needs some.
   Task<HttpResult<void>> advance_parser();
   std::string format_head(const HttpResponse& response) const;

@@ -5,7 +5,7 @@
 namespace reckon {
 namespace {
 
-constexpr Duration kPollSampleInterval = 10ms;
+constexpr Duration kPollSampleInterval = 5ms;
 
 }  // namespace
 

@@ -1,6 +1,7 @@
 #include "metrics/metrics_server.h"
 
 #include <atomic>
+#include <list>
 #include <thread>
 
 #include "common/assertion.h"
@@ -63,21 +64,37 @@ class ThreadedMetricsServer final : public MetricsServer, private net::Listener:
 
  private:
   size_t get_accept_limit() const override { return kMaxConnectionCount; }
+  // An aborted connection keeps its descriptor until its task resumes.
   bool evict_connection() override { return false; }
 
+  bool abort_oldest_connection() {
+    if (evictable_sockets_.empty()) return false;
+    evictable_sockets_.front()->abort_connection();
+    evictable_sockets_.pop_front();
+    return true;
+  }
+
   void handle_accept(FileDescriptor socket, Address /*peer_address*/) override {
-    if (connections_.get_task_count() < kMaxConnectionCount) {
+    if (connections_.get_task_count() < kMaxConnectionCount || abort_oldest_connection()) {
       connections_.spawn(serve_connection(std::move(socket)));
     }
   }
 
   Task<void> serve_connection(FileDescriptor descriptor) {
     ClientSocket socket(loop_, std::move(descriptor), /*tls_context=*/nullptr, kConnectionTimeout);
+    evictable_sockets_.push_back(&socket);
+    co_await serve_request(socket);
+    evictable_sockets_.remove(&socket);
+  }
+
+  Task<void> serve_request(ClientSocket& socket) {
     HttpConnection connection(socket);
     if (!co_await connection.wait_for_request()) co_return;
     const HttpResult<HttpRequest> request = co_await connection.read_request();
     connection.disable_reuse();
+    evictable_sockets_.remove(&socket);
     HttpResponse response = co_await answer_request(request);
+    evictable_sockets_.push_back(&socket);
     std::ignore = co_await connection.write_response(std::move(response));
     co_await connection.drain_input();
   }
@@ -120,6 +137,8 @@ class ThreadedMetricsServer final : public MetricsServer, private net::Listener:
   LifetimeGuard guard_;
   EventLoop loop_;
   net::Listener listener_;
+  // The connections that wait for their peer, oldest first.
+  std::list<ClientSocket*> evictable_sockets_;
   TaskScope connections_;
   std::jthread thread_;
 };

@@ -221,7 +221,7 @@ Result<void> create_monitor_state(FileSystem& file_system, MonitorId id, const C
   }
   MapEditor editor(seed.cluster_id);
   RECKON_RETURN_IF_ERROR(editor.set_monitors(seed.monitors));
-  RECKON_RETURN_IF_ERROR(editor.set_feature_level(kMaxFeatureLevel));
+  RECKON_RETURN_IF_ERROR(editor.set_feature_level(seed.feature_level));
   ClusterRecord record{.access_keys = {.version = 1, .keys = seed.access_keys}};
   std::ranges::sort(record.access_keys.keys, {}, &AccessKey::name);
 

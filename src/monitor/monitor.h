@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/feature_level.h"
 #include "monitor/monitor_options.h"
 #include "paxos/status.h"
 #include "protocol/cluster_status.h"
@@ -17,6 +18,8 @@ struct ClusterSeed {
   std::vector<MonitorInfo> monitors;
   // At least a monitor key, a node key and an admin key.
   std::vector<AccessKey> access_keys;
+  // Only simulations lower it.
+  FeatureLevel feature_level = kMaxFeatureLevel;
 };
 
 // Writes the state of monitor `id` of a new cluster. Fails with AlreadyExists if the directory has

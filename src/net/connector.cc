@@ -1,17 +1,26 @@
 #include "net/connector.h"
 
+#include <algorithm>
+
 #include "common/result.h"
 
 namespace reckon::net {
+namespace {
+
+// The value that RFC 8305 recommends.
+constexpr Duration kConnectionAttemptDelay = 250ms;
+
+}  // namespace
 
 Connector::Connector(EventLoop& loop, Resolver& resolver, const Address& address,
                      Duration connect_timeout, Duration dead_peer_timeout,
                      Callback<Result<FileDescriptor>> on_done)
     : loop_(loop),
+      resolver_(resolver),
+      address_(address),
       connect_timeout_(connect_timeout),
       dead_peer_timeout_(dead_peer_timeout),
-      on_done_(std::move(on_done)),
-      timer_(loop) {
+      on_done_(std::move(on_done)) {
   if (auto endpoints = resolve_address(address, ResolveMode::NumericOnly)) {
     handle_resolution(std::move(endpoints));
     return;
@@ -19,38 +28,67 @@ Connector::Connector(EventLoop& loop, Resolver& resolver, const Address& address
   resolver.resolve_name(address, guard_, std::bind_front(&Connector::handle_resolution, this));
 }
 
+bool Connector::is_waiting_for_peer() const {
+  return endpoints_.empty() ||
+         (!attempts_.empty() && std::ranges::all_of(attempts_, is_connecting, &Attempt::socket));
+}
+
 void Connector::handle_resolution(Result<std::vector<Endpoint>> endpoints) {
-  if (!endpoints) return finish_attempt(forward_error(endpoints));
+  if (!endpoints) return report_result(forward_error(endpoints));
   endpoints_ = std::move(*endpoints);
   start_attempt();
 }
 
 void Connector::start_attempt() {
-  Result<FileDescriptor> socket =
-      open_connecting_socket(endpoints_[attempt_count_++], dead_peer_timeout_);
+  const size_t index = next_endpoint_index_++;
+  Result<FileDescriptor> socket = open_connecting_socket(endpoints_[index], dead_peer_timeout_);
   if (!socket) {
-    return timer_.start(0s, [this, error = forward_error(socket)] { finish_attempt(error); });
+    return next_attempt_timer_.start(0s, [this, error = socket.error()] { handle_failure(error); });
   }
-  socket_ = std::move(*socket);
-  loop_.watch_descriptor(socket_.get(), EPOLLOUT,
-                         [this](uint32_t) { finish_attempt(get_connect_result(socket_)); });
-  // On an overloaded loop the timer can fire before the event of an attempt that has succeeded.
-  timer_.start(connect_timeout_, [this] { finish_attempt(get_connect_result(socket_)); });
+  const auto attempt = attempts_.insert(attempts_.end(), Attempt{index, std::move(*socket)});
+  loop_.watch_descriptor(attempt->socket.get(), EPOLLOUT,
+                         [this, attempt](uint32_t) { finish_attempt(attempt); });
+  timeout_timer_.start(connect_timeout_, [this] { handle_timeout(); });
+  if (next_endpoint_index_ == endpoints_.size()) return next_attempt_timer_.cancel();
+  next_attempt_timer_.start(std::min(kConnectionAttemptDelay, connect_timeout_ / 2),
+                            [this] { start_attempt(); });
 }
 
-void Connector::finish_attempt(const Result<void>& outcome) {
-  timer_.cancel();
-  Result<FileDescriptor> socket = release_socket();
-  if (!outcome) {
-    socket = forward_error(outcome);
-    if (attempt_count_ < endpoints_.size()) return start_attempt();
+// On an overloaded loop the timer can fire before the event of an attempt that has succeeded.
+void Connector::handle_timeout() {
+  const auto attempt = std::ranges::find_if_not(attempts_, is_connecting, &Attempt::socket);
+  if (attempt == attempts_.end()) return report_result(make_socket_error(ETIMEDOUT));
+  timeout_timer_.start(0s, [this] { handle_timeout(); });
+  finish_attempt(attempt);
+}
+
+void Connector::finish_attempt(AttemptIterator attempt) {
+  Attempt finished = std::move(*attempt);
+  attempts_.erase(attempt);
+  loop_.unwatch_descriptor(finished.socket.get());
+  const Result<void> outcome = get_connect_result(finished.socket);
+  if (!outcome) return handle_failure(outcome.error());
+  if (finished.endpoint_index > 0) {
+    resolver_.prefer_endpoint(address_, endpoints_[finished.endpoint_index]);
   }
+  report_result(std::move(finished.socket));
+}
+
+void Connector::handle_failure(const Error& error) {
+  if (next_endpoint_index_ < endpoints_.size()) return start_attempt();
+  if (attempts_.empty()) report_result(tl::unexpected(error));
+}
+
+void Connector::report_result(Result<FileDescriptor> socket) {
+  cancel_attempts();
   std::exchange(on_done_, nullptr)(std::move(socket));
 }
 
-FileDescriptor Connector::release_socket() {
-  if (socket_.is_open()) loop_.unwatch_descriptor(socket_.get());
-  return std::move(socket_);
+void Connector::cancel_attempts() {
+  next_attempt_timer_.cancel();
+  timeout_timer_.cancel();
+  for (const Attempt& attempt : attempts_) loop_.unwatch_descriptor(attempt.socket.get());
+  attempts_.clear();
 }
 
 }  // namespace reckon::net

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "common/allocation_failure.h"
 #include "common/assertion.h"
 #include "common/result.h"
 #include "net/socket.h"
@@ -66,7 +67,7 @@ void FrameStream::enqueue(Frame frame) {
 Result<void> FrameStream::flush() {
   if (get_queued_size() > 0 && session_.is_established() &&
       unsent_ciphertext_.size() <= kMaxPrefixSize) {
-    return write_frames(encoder_, counters_);
+    return catch_allocation_failure([this] { return write_frames(encoder_, counters_); });
   }
   return unsent_ciphertext_.empty() ? Result<void>()
                                     : write_ciphertext(unsent_ciphertext_, counters_);
@@ -124,18 +125,23 @@ Result<std::string_view> FrameStream::read_plaintext(StreamCounters& counters) {
 Result<void> FrameStream::receive(absl::FunctionRef<bool(Frame&&)> deliver) {
   const bool has_backlog = has_undelivered_input();
   const Bytes backlog = std::exchange(undelivered_plaintext_, {});
-  Result<std::string_view> input = has_backlog ? backlog.view() : read_plaintext(counters_);
+  Result<std::string_view> input =
+      has_backlog ? backlog.view()
+                  : catch_allocation_failure([this] { return read_plaintext(counters_); });
   RECKON_RETURN_IF_ERROR(input);
   while ((!input->empty() || decoder_.has_complete_frame()) && !is_congested()) {
-    Result<std::optional<Frame>> frame = decoder_.decode_next(*input);
+    Result<std::optional<Frame>> frame =
+        catch_allocation_failure([&] { return decoder_.decode_next(*input); });
     RECKON_RETURN_IF_ERROR(frame);
     if (!*frame) continue;
     if (may_have_large_reply(**frame)) unanswered_call_ids_.push_back((*frame)->call_id);
     if (!deliver(std::move(**frame))) break;
   }
   RECKON_ASSERT(!is_transferring(), "`deliver` began a transfer on its own stream");
-  undelivered_plaintext_ = Bytes::copy_from(*input);
-  return {};
+  return catch_allocation_failure([&] {
+    undelivered_plaintext_ = Bytes::copy_from(*input);
+    return Result<void>();
+  });
 }
 
 bool FrameStream::is_congested() const {
@@ -167,7 +173,8 @@ Callback<> FrameStream::begin_transfer() {
   transfer_->encoder = std::exchange(encoder_, {});
   return [this, transfer = transfer_] {
     const std::lock_guard lock(transfer->mutex);
-    if (!transfer->has_ended) transfer->result = run_transfer(*transfer);
+    if (transfer->has_ended) return;
+    transfer->result = catch_allocation_failure([&] { return run_transfer(*transfer); });
   };
 }
 

@@ -1,5 +1,6 @@
 #include "net/resolver.h"
 
+#include <algorithm>
 #include <system_error>
 #include <thread>
 
@@ -39,7 +40,26 @@ void Resolver::resolve_name(const Address& address, const LifetimeGuard& guard,
   }
 }
 
-void Resolver::finish_lookup(const Address& address, const Endpoints& endpoints) {
+void Resolver::prefer_endpoint(const Address& address, const Endpoint& endpoint) {
+  preferred_endpoints_[address] = format_endpoint(endpoint);
+}
+
+void Resolver::sort_endpoints(const Address& address, std::vector<Endpoint>& endpoints) const {
+  if (const auto entry = preferred_endpoints_.find(address); entry != preferred_endpoints_.end()) {
+    const auto preferred = std::ranges::find_if(endpoints, [&](const Endpoint& endpoint) {
+      return format_endpoint(endpoint) == entry->second;
+    });
+    if (preferred != endpoints.end()) std::rotate(endpoints.begin(), preferred, preferred + 1);
+  }
+  // A firewall often drops a whole address family, so the second endpoint has the other one.
+  const auto other = std::ranges::find_if(endpoints, [&](const Endpoint& endpoint) {
+    return endpoint.storage.ss_family != endpoints.front().storage.ss_family;
+  });
+  if (other != endpoints.end()) std::rotate(endpoints.begin() + 1, other, other + 1);
+}
+
+void Resolver::finish_lookup(const Address& address, Endpoints endpoints) {
+  if (endpoints) sort_endpoints(address, *endpoints);
   auto entry = waiters_.extract(address);
   for (Callback<Endpoints>& on_done : entry.mapped()) on_done(endpoints);
 }

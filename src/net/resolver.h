@@ -21,6 +21,8 @@ class Resolver {
   // Calls `on_done` on the loop, unless `guard` or the resolver is destroyed first.
   void resolve_name(const Address& address, const LifetimeGuard& guard,
                     Callback<Endpoints> on_done);
+  // Moves `endpoint`, which has accepted a connection, to the front of later results for `address`.
+  void prefer_endpoint(const Address& address, const Endpoint& endpoint);
 
  private:
   struct Recipient {
@@ -29,12 +31,15 @@ class Resolver {
     EventLoop* loop = nullptr;
   };
 
-  void finish_lookup(const Address& address, const Endpoints& endpoints);
+  void finish_lookup(const Address& address, Endpoints endpoints);
+  void sort_endpoints(const Address& address, std::vector<Endpoint>& endpoints) const;
 
   const LookupFunction look_up_address_;
   std::shared_ptr<Recipient> recipient_ = std::make_shared<Recipient>();
   // The callers of each lookup in progress.
   std::map<Address, std::vector<Callback<Endpoints>>> waiters_;
+  // Maps an address with a host name to a numeric one.
+  std::map<Address, Address> preferred_endpoints_;
   LifetimeGuard guard_;
 };
 

@@ -184,6 +184,10 @@ bool is_losing_packets(const FileDescriptor& socket, Duration reply_wait) {
   return info.tcpi_retransmits > 0 || is_acknowledgement_overdue(info, reply_wait);
 }
 
+Duration get_acknowledgement_age(const FileDescriptor& socket) {
+  return get_tcp_info(socket).tcpi_last_ack_recv * 1ms;
+}
+
 bool is_receiving(const FileDescriptor& socket) {
   const tcp_info info = get_tcp_info(socket);
   return std::chrono::milliseconds(info.tcpi_last_data_recv) <

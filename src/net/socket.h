@@ -44,6 +44,7 @@ bool is_connecting(const FileDescriptor& socket);
 // Returns whether data is unacknowledged after the retransmission timeout, or after 1 s if that is
 // less. `reply_wait` is the time for which requests on `socket` have been pending without a reply.
 bool is_losing_packets(const FileDescriptor& socket, Duration reply_wait);
+Duration get_acknowledgement_age(const FileDescriptor& socket);
 // The first six retransmissions do not back off, which shortens the stall after a brief outage.
 void enable_fast_retransmission(const FileDescriptor& socket, Duration dead_peer_timeout);
 // Returns whether data has arrived within about two retransmission timeouts.

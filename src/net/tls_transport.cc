@@ -183,6 +183,14 @@ bool TlsTransport::is_stalled(ConnectionId id) const {
   return net::is_losing_packets(connection->stream.get_socket(), reply_wait);
 }
 
+Duration TlsTransport::get_stall_duration(ConnectionId id) const {
+  const Connection* connection = connections_.find(id);
+  if (connection == nullptr || connection->state != State::Established || !is_stalled(id))
+    return 0s;
+  return std::min(loop_.get_time() - connection->progress_time,
+                  net::get_acknowledgement_age(connection->stream.get_socket()));
+}
+
 bool TlsTransport::is_transferring(ConnectionId id) const {
   const Connection* connection = connections_.find(id);
   if (connection == nullptr || connection->state != State::Established) return false;

@@ -46,6 +46,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void close_revoked_connections() override;
   std::string get_peer_host(ConnectionId id) const override;
   bool is_stalled(ConnectionId id) const override;
+  Duration get_stall_duration(ConnectionId id) const override;
   bool is_transferring(ConnectionId id) const override;
   Duration get_handshake_delay() const override { return handshake_queue_.get_delay(); }
   void close_stalled_connections(const Destination& destination) override;

@@ -20,7 +20,7 @@ SelfTest::SelfTest(const NodeOptions& options, Scheduler& scheduler, const Trans
       last_sample_time_(scheduler.get_time()),
       answered_send_time_(scheduler.get_time()) {}
 
-NodeLatencies SelfTest::measure_latencies() {
+NodeLatencies SelfTest::measure_latencies(Duration log_write_delay) {
   const MonotonicTime now = scheduler_.get_time();
   const Duration timer_delay =
       now - std::exchange(last_sample_time_, now) - options_.heartbeat_interval;
@@ -28,7 +28,7 @@ NodeLatencies SelfTest::measure_latencies() {
   if (samples_.size() == kSampleCount) samples_.pop_front();
   samples_.push_back({.queue_delay = std::max(timer_delay, transport_.get_handshake_delay()),
                       .round_trip_time = std::max(round_trip_time_, unanswered_duration),
-                      .write_latency = witness_.get_write_latency()});
+                      .write_latency = std::max(witness_.get_write_latency(), log_write_delay)});
   return {compute_median(&NodeLatencies::queue_delay),
           compute_median(&NodeLatencies::round_trip_time),
           compute_median(&NodeLatencies::write_latency), link_delay_.get_queue_delay(now)};

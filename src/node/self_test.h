@@ -19,7 +19,8 @@ class SelfTest {
 
   // Call this at each heartbeat, which is at most NodeOptions::heartbeat_interval after the last.
   // Returns the medians of the last few samples, which one pause does not affect.
-  NodeLatencies measure_latencies();
+  // `log_write_delay` is the age of the log write in progress.
+  NodeLatencies measure_latencies(Duration log_write_delay);
   void record_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time);
 
   // A node makes test writes only while it is down.

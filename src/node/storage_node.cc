@@ -37,6 +37,7 @@ StorageNode::StorageNode(NodeOptions options, Scheduler& scheduler, Transport& t
 
 Result<void> StorageNode::start() {
   RECKON_RETURN_IF_ERROR(witness_.load_state(file_system_));
+  clock_.advance_time(witness_.get_cluster_time());
   const Result<MapUpdate> saved_map = map_file_.load_map();
   RECKON_RETURN_IF_ERROR(saved_map);
   RECKON_RETURN_IF_ERROR(monitors_.add_report_addresses(*saved_map));
@@ -89,15 +90,17 @@ void StorageNode::record_peer_response(NodeId peer, Duration latency, bool has_a
 
 HeartbeatRequest StorageNode::build_heartbeat() {
   raise_request_floor();
+  witness_.record_cluster_time(clock_.get_time());
   clients_.record_write_delay(store_.get_write_delay());
   const StoreUsage usage = store_.get_usage();
   NodeReport report{.usage = {usage.capacity_bytes, usage.used_bytes, usage.live_bytes,
                               usage.object_count, usage.is_full},
                     .is_disk_stalled = is_disk_stalled(),
-                    .latencies = self_test_.measure_latencies(),
+                    .latencies = self_test_.measure_latencies(store_.get_write_delay()),
                     .has_corrupt_objects = store_.get_statistics().corrupt_object_count > 0,
                     .failing_peers = peer_health_.list_failing_peers(scheduler_.get_time()),
-                    .link_faults = links_.list_faults()};
+                    .link_faults = links_.list_faults(),
+                    .has_quarantine = options_.has_quarantine};
   if (pg_host_) {
     report.peering_pgs = pg_host_->list_peering_pgs();
     report.damage = pg_host_->get_damage_report();
@@ -226,7 +229,7 @@ void StorageNode::close_stalled_connections(const ClusterMap& previous_map, cons
 }
 
 void StorageNode::raise_request_floor() {
-  const ClusterTime floor = clock_.get_time() - kRequestLifetime;
+  const ClusterTime floor = request_floor_.advance_floor(scheduler_.get_time(), clock_.get_time());
   if (floor > store_.get_request_floor()) store_.raise_request_floor(floor);
 }
 

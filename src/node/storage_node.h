@@ -6,6 +6,7 @@
 #include "node/feature_level_file.h"
 #include "node/heartbeat_sender.h"
 #include "node/lease_tracker.h"
+#include "node/request_floor_tracker.h"
 #include "node/self_test.h"
 #include "node/store_reporter.h"
 #include "pg/chunk_collector.h"
@@ -47,6 +48,7 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
 
   // Fails with Unavailable, and the reason, unless the node is up and can serve.
   Result<void> check_health() const;
+  void record_quarantine_removal() { options_.has_quarantine = false; }
   bool has_monitor_lease() const override { return lease_.has_lease(scheduler_.get_time()); }
   bool has_read_lease() const override { return options_.uses_read_leases && has_monitor_lease(); }
   const ClientStatistics& get_client_statistics() const { return clients_.get_statistics(); }
@@ -83,12 +85,13 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   Task<void> move_pgs_to_peers(Callback<> on_moved);
   Task<void> wait_until_replaced(PgId pg);
 
-  const NodeOptions options_;
+  NodeOptions options_;
   Scheduler& scheduler_;
   FileSystem& file_system_;
   Store& store_;
   Messenger messenger_;
   ClusterClock clock_;
+  RequestFloorTracker request_floor_;
   std::optional<ExpiryClockReading> expiry_clock_;
   AccessKeyTable keys_;
   LeaseTracker lease_{scheduler_};

@@ -41,19 +41,19 @@ ReplicaSummary summarize_replica(Store& store, PgId pg, bool may_block) {
   return summary;
 }
 
-SummarizeReplicasRequest::Reply summarize_replicas(Store& store, std::span<const PgId> pgs) {
-  SummarizeReplicasRequest::Reply reply{store.get_store_id()};
-  const auto& corrupt_keys = store.get_corrupt_keys();
+std::vector<ReplicaSummary> summarize_replicas(Store& store, std::span<const PgId> pgs,
+                                               bool may_block) {
+  const size_t listed_count = store.get_corrupt_keys().size();
   // The list is bounded, so a long one may omit any pg.
   constexpr size_t kMaxCompleteKeyCount = 1024;
-  const bool has_unlisted_keys = store.get_statistics().corrupt_object_count >
-                                 std::min(corrupt_keys.size(), kMaxCompleteKeyCount);
+  const bool has_unlisted_keys =
+      store.get_statistics().corrupt_object_count > std::min(listed_count, kMaxCompleteKeyCount);
+  std::vector<ReplicaSummary> summaries;
   for (const PgId pg : pgs) {
-    ReplicaSummary& summary =
-        reply.replicas.emplace_back(summarize_replica(store, pg, /*may_block=*/false));
+    ReplicaSummary& summary = summaries.emplace_back(summarize_replica(store, pg, may_block));
     if (has_unlisted_keys) summary.corrupt_versions = summary.claims;
   }
-  return reply;
+  return summaries;
 }
 
 }  // namespace
@@ -69,7 +69,8 @@ StoreReporter::StoreReporter(const NodeOptions& options, Scheduler& scheduler, M
       process_nonce_(scheduler.generate_random()) {
   messenger.register_handler<SummarizeReplicasRequest>(
       {Role::Monitor}, [&store](const SummarizeReplicasRequest& request, const auto& responder) {
-        responder.send_reply(summarize_replicas(store, request.pgs));
+        responder.send_reply(
+            {store.get_store_id(), summarize_replicas(store, request.pgs, /*may_block=*/false)});
       });
 }
 
@@ -148,10 +149,9 @@ Result<InventoryPage> StoreReporter::make_page(uint64_t first_index) {
   const std::vector<PgId> pgs = store_.list_pgs();
   InventoryPage page{.first_index = first_index,
                      .is_last = first_index + kPageReplicaCount >= pgs.size()};
-  for (size_t index = first_index; index < std::min(first_index + kPageReplicaCount, pgs.size());
-       ++index) {
-    page.replicas.push_back(summarize_replica(store_, pgs[index], /*may_block=*/true));
-  }
+  const auto later_pgs = std::span(pgs).subspan(std::min(first_index, pgs.size()));
+  page.replicas = summarize_replicas(
+      store_, later_pgs.first(std::min(kPageReplicaCount, later_pgs.size())), /*may_block=*/true);
   if (first_index == 0) {
     Result<MapUpdate> saved_map = map_file_.load_map();
     RECKON_RETURN_IF_ERROR(saved_map);

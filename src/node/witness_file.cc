@@ -15,6 +15,7 @@ constexpr const char* kWitnessFileName = "witness";
 constexpr uint32_t kWitnessFormatVersion = 2;
 constexpr size_t kSlotSize = File::kSectorSize;
 constexpr size_t kSlotCount = 2;
+constexpr ClusterTime::duration kMaxClusterTimeLag{10};
 
 struct SlotContent {
   static constexpr size_t kVersion1FieldCount = 2;
@@ -22,6 +23,8 @@ struct SlotContent {
   WitnessState state;
   // At most CheckCommitRequest::kMaxLineageCount, which fit in a slot.
   std::vector<Lineage> ancestors;
+  // Release 0.3 ignores it.
+  ClusterTime cluster_time;
 };
 
 std::string encode_slot(const SlotContent& content) {
@@ -75,6 +78,7 @@ Result<void> WitnessFile::load_state(FileSystem& file_system) {
   write_number_ = content->write_number;
   state_ = durable_state_ = content->state;
   ancestors_ = content->ancestors;
+  cluster_time_ = durable_cluster_time_ = content->cluster_time;
   return {};
 }
 
@@ -110,6 +114,11 @@ void WitnessFile::raise_min_generation(uint64_t generation) {
   state_.min_generation = std::max(state_.min_generation, generation);
 }
 
+void WitnessFile::record_cluster_time(ClusterTime time) {
+  cluster_time_ = time;
+  if (time >= durable_cluster_time_ + kMaxClusterTimeLag) start_write();
+}
+
 Task<void> WitnessFile::sync_state() {
   const WitnessState required = state_;
   while (durable_state_.highest_commit < required.highest_commit ||
@@ -134,7 +143,7 @@ void WitnessFile::start_write() {
 }
 
 Task<void> WitnessFile::write_slot() {
-  const SlotContent content{write_number_ + 1, state_, ancestors_};
+  const SlotContent content{write_number_ + 1, state_, ancestors_, cluster_time_};
   while (true) {
     const Future<Result<void>> write;
     file_->write_durably_async(content.write_number % kSlotCount * kSlotSize,
@@ -147,6 +156,7 @@ Task<void> WitnessFile::write_slot() {
   last_write_latency_ = scheduler_.get_time() - write_start_time_;
   ++write_number_;
   durable_state_ = content.state;
+  durable_cluster_time_ = content.cluster_time;
   for (Callback<>& waiter : std::exchange(write_waiters_, {})) waiter();
 }
 

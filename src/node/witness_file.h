@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/object.h"
 #include "protocol/witness.h"
 #include "runtime/file_system.h"
 #include "runtime/task.h"
@@ -40,6 +41,11 @@ class WitnessFile {
   void set_ancestors(std::vector<Lineage> ancestors) { ancestors_ = std::move(ancestors); }
   void raise_min_generation(uint64_t generation);
 
+  // The file also keeps the cluster time, to within a few seconds. A restart of all servers could
+  // otherwise take it back so far that nodes refuse the request ids of running clients.
+  ClusterTime get_cluster_time() const { return cluster_time_; }
+  void record_cluster_time(ClusterTime time);
+
   // Returns once the state at the time of the call is durable. Concurrent calls share writes.
   Task<void> sync_state();
   // Completes at the end of a write, which it starts even if the state is already durable.
@@ -60,6 +66,8 @@ class WitnessFile {
   WitnessState state_;
   WitnessState durable_state_;
   std::vector<Lineage> ancestors_;
+  ClusterTime cluster_time_;
+  ClusterTime durable_cluster_time_;
   // The number of the write that holds `durable_state_`. Its parity selects the slot.
   uint64_t write_number_ = 0;
   bool is_writing_ = false;

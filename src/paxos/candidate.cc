@@ -328,6 +328,7 @@ Result<void> Candidate::start_leading(const Ballot& ballot, LeaderStart start) {
   RECKON_RETURN_IF_ERROR(check_members_unchanged());
   cold_start_possible_time_.reset();
   coordinator_wait_time_.reset();
+  start.commit_index = context_.storage.get_state().commit_index;
   on_elected_(start);
   return {};
 }

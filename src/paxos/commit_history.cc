@@ -1,13 +1,32 @@
 #include "paxos/commit_history.h"
 
 namespace reckon::paxos {
+namespace {
+
+// Returns whether `ancestors` left `lineages` before a commit, without being entitled to lose it.
+bool has_dropped_commit(std::span<const Lineage> lineages, std::span<const Lineage> ancestors) {
+  for (size_t index = 1; index < ancestors.size(); ++index) {
+    const PaxosPosition& end = ancestors[index - 1].last_position;
+    const auto shared = std::ranges::find_if(lineages, [&](const Lineage& lineage) {
+      return have_same_lineage(lineage.last_position.ballot, end.ballot);
+    });
+    if (!ancestors[index].follows_loss && lineages.end() - shared > 1 &&
+        end.index < std::next(shared)->inherited_commit_index) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 void CommitHistory::record_entry(uint64_t index, const Entry& entry) {
   const auto* const start = std::get_if<LeaderStart>(&entry.payload);
   if (lineages.empty() || !have_same_lineage(lineages.back().last_position.ballot, entry.ballot)) {
     lineages.push_back(
         {.follows_loss = start != nullptr && start->may_have_lost_commits && !start->is_complete,
-         .is_unused = true});
+         .is_unused = true,
+         .inherited_commit_index = start != nullptr ? start->commit_index : 0});
   }
   lineages.back().last_position = {entry.ballot, index};
   lineages.back().is_unused &= start != nullptr;
@@ -24,7 +43,8 @@ bool CommitHistory::accounts_for_commit(const PaxosPosition& commit,
   const PaxosPosition& previous = std::prev(next)->last_position;
   if (have_same_lineage(previous.ballot, commit.ballot)) return commit <= previous || may_be_lost;
   // A cold start does not account for a fork that precedes it.
-  return may_be_lost && !CommitHistory{{lineages.begin(), next}}.find_fork(ancestors);
+  return may_be_lost && !CommitHistory{{lineages.begin(), next}}.find_fork(ancestors) &&
+         !has_dropped_commit(lineages, ancestors);
 }
 
 std::optional<Ballot> CommitHistory::find_fork(std::span<const Lineage> ancestors) const {

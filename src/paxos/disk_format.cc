@@ -14,8 +14,8 @@ constexpr uint32_t kFormatVersion = 2;
 
 struct Records {
   std::vector<Bytes> bodies;
-  // Where a reader looks for the next record.
-  uint64_t end_offset = 0;
+  // Where a reader looks for the successor of each.
+  std::vector<uint64_t> end_offsets;
 };
 
 // Returns the valid records at the start of file `name`, which may be absent.
@@ -31,11 +31,11 @@ Result<Records> read_records(FileSystem& file_system, const char* name) {
     if (has_error_code(body, ErrorCode::Corrupt)) break;
     RECKON_RETURN_IF_ERROR(body);
     records.bodies.push_back(*body);
-    records.end_offset = contents->size() - remainder.size();
+    uint64_t& end_offset = records.end_offsets.emplace_back(contents->size() - remainder.size());
     // Version 1 has no padding.
     if (get_stored_version(body->view()) > 1) {
-      records.end_offset = round_up_to_sector(records.end_offset);
-      remainder = contents->slice(records.end_offset);
+      end_offset = round_up_to_sector(end_offset);
+      remainder = contents->slice(end_offset);
     }
   }
   if (!remainder.empty()) {
@@ -49,15 +49,18 @@ Result<Records> read_records(FileSystem& file_system, const char* name) {
 Result<void> replay_log(FileSystem& file_system, DirectoryContents& contents) {
   const auto records = read_records(file_system, kLogFileName);
   RECKON_RETURN_IF_ERROR(records);
-  if (!records->bodies.empty()) contents.append_offset = records->end_offset;
-  for (const Bytes& body : records->bodies) {
-    Result<LogRecord> record = decode_stored<LogRecord>(body);
+  for (size_t index = 0; index < records->bodies.size(); ++index) {
+    Result<LogRecord> record = decode_stored<LogRecord>(records->bodies[index]);
     RECKON_RETURN_IF_ERROR(record);
-    if (&body == &records->bodies.front()) contents.log.reset(record->previous);
+    if (index == 0) contents.log.reset(record->previous);
+    // The previous record was a stale sector with a valid checksum, and left an earlier state.
     if (!contents.log.contains(record->previous)) {
-      return make_error(ErrorCode::Corrupt, "{} lacks entry {}", kLogFileName,
-                        record->previous.index);
+      RECKON_COUNT_EVENT("paxos_invalid_record");
+      spdlog::warn("ignoring the rest of {}, which lacks entry {}", kLogFileName,
+                   record->previous.index);
+      break;
     }
+    contents.append_offset = records->end_offsets[index];
     contents.log.truncate_after(record->previous.index);
     for (Entry& entry : record->entries) contents.log.append(std::move(entry));
     contents.state = std::move(record->state);

@@ -1,10 +1,16 @@
 #include "paxos/log_transfer.h"
 
+#include <algorithm>
+#include <deque>
+
 namespace reckon::paxos {
 namespace {
 
-// An election may wait for a snapshot (P9), so this many of its parts are requested at once.
-constexpr size_t kMaxPartCallCount = 4;
+// An election or a commit may wait for a fetch (P9). So each reply allows one more call in flight,
+// until they ask for kMaxFetchWindowBytes. These bound that limit.
+constexpr size_t kMinFetchCallLimit = 4;
+constexpr size_t kMaxFetchCallLimit = 64;
+constexpr size_t kMaxFetchWindowBytes = 2 * kMiB;
 
 Result<void> check_promise(const Context& context, const Ballot& ballot) {
   if (context.get_promised_ballot() == ballot) return {};
@@ -47,37 +53,55 @@ Result<PaxosPosition> store_batch(Context& context, const PaxosPosition& previou
 Task<Result<void>> fetch_log(Context& context, Destination source, Ballot ballot) {
   FetchRequest request{context.options.id, ballot, get_commit_position(context)};
   std::string snapshot;
+  bool can_skip_batches = true;
   const auto send_request = [&](const FetchRequest& message) {
     return context.messenger.call(source, message,
                                   {.timeout = context.options.call_timeout,
                                    .channel = Channel::Control,
                                    .waits_for_transfer = true});
   };
-  // The calls for the next parts of the snapshot at `request.snapshot_position`, by offset.
-  std::map<uint64_t, Future<Result<FetchReply>>> part_calls;
-  while (true) {
-    const auto part_call = part_calls.extract(request.snapshot_offset);
-    const auto call = part_call ? part_call.mapped() : send_request(request);
-    Result<FetchReply> reply = co_await call;
+  const size_t max_call_count = std::clamp(kMaxFetchWindowBytes / context.options.max_batch_bytes,
+                                           kMinFetchCallLimit, kMaxFetchCallLimit);
+  // The calls for the next batches, or the next parts of the snapshot at
+  // `request.snapshot_position`.
+  std::deque<Future<Result<FetchReply>>> calls;
+  for (size_t call_count = kMinFetchCallLimit;;
+       call_count = std::min(call_count + 1, max_call_count)) {
+    const bool is_pipelined = !calls.empty();
+    if (!is_pipelined) calls.push_back(send_request(request));
+    Result<FetchReply> reply = co_await calls.front();
+    calls.pop_front();
     RECKON_CO_RETURN_IF_ERROR(reply);
     RECKON_CO_RETURN_IF_ERROR(check_promise(context, ballot));
 
-    if (auto* batch = std::get_if<LogBatch>(&reply->content)) {
-      part_calls.clear();
+    auto* const batch = std::get_if<LogBatch>(&reply->content);
+    if (is_pipelined && snapshot.empty() &&
+        (batch == nullptr || batch->previous != request.previous)) {
+      // The source has taken a snapshot, or is of release 0.3.
+      can_skip_batches = batch == nullptr;
+      calls.clear();
+      continue;
+    }
+    if (batch != nullptr) {
+      if (!std::exchange(snapshot, {}).empty()) calls.clear();
       const bool is_end_of_log = batch->is_end_of_log;
       const auto end =
           store_batch(context, request.previous, std::move(*batch), reply->commit_stamp);
       RECKON_CO_RETURN_IF_ERROR(end);
       context.storage.sync();
       if (is_end_of_log) co_return {};
-      request.previous = *end;
+      request = {context.options.id, ballot, *end};
+      for (FetchRequest next_request = request; can_skip_batches && calls.size() < call_count;) {
+        next_request.skipped_batch_count = calls.size();
+        calls.push_back(send_request(next_request));
+      }
       continue;
     }
 
     const auto& part = std::get<SnapshotPart>(reply->content);
     if (part.offset == 0) {
       snapshot.clear();
-      part_calls.clear();
+      calls.clear();
     }
     snapshot += part.data.view();
     if (snapshot.size() >= part.total_size) {
@@ -89,10 +113,9 @@ Task<Result<void>> fetch_log(Context& context, Destination source, Ballot ballot
     request.snapshot_offset = snapshot.size();
     if (snapshot.empty()) continue;
     FetchRequest next_request = request;
-    next_request.snapshot_offset += part_calls.size() * part.data.size();
-    while (part_calls.size() < kMaxPartCallCount &&
-           next_request.snapshot_offset < part.total_size) {
-      part_calls.emplace(next_request.snapshot_offset, send_request(next_request));
+    next_request.snapshot_offset += calls.size() * part.data.size();
+    while (calls.size() < call_count && next_request.snapshot_offset < part.total_size) {
+      calls.push_back(send_request(next_request));
       next_request.snapshot_offset += part.data.size();
     }
   }
@@ -105,10 +128,16 @@ Result<FetchReply> make_fetch_reply(const Context& context, const FetchRequest& 
   const AcceptorState& state = context.storage.get_state();
   const size_t max_bytes = context.options.max_batch_bytes;
   if (log.contains(request.previous)) {
-    std::vector<Entry> entries = log.read_after(request.previous.index, max_bytes);
-    const bool is_end_of_log = request.previous.index + entries.size() == log.get_last_index();
-    return FetchReply{state.commit_stamp,
-                      LogBatch{std::move(entries), is_end_of_log, state.commit_index}};
+    uint64_t index = request.previous.index;
+    for (size_t count =
+             std::min<size_t>(request.skipped_batch_count.value_or(0), kMaxFetchCallLimit);
+         count > 0; --count) {
+      index += log.read_after(index, max_bytes).size();
+    }
+    LogBatch batch{.entries = log.read_after(index, max_bytes), .commit_index = state.commit_index};
+    batch.is_end_of_log = index + batch.entries.size() == log.get_last_index();
+    if (request.skipped_batch_count) batch.previous = log.get_position(index);
+    return FetchReply{state.commit_stamp, std::move(batch)};
   }
   const PaxosPosition position = context.storage.get_snapshot_position();
   const Bytes& snapshot = context.storage.get_encoded_snapshot();

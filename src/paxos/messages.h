@@ -19,6 +19,8 @@ struct LeaderStart {
   // Every monitor took part, and a majority had state. A commit that the log lacks was then lost
   // outside the fault model.
   bool is_complete = false;
+  // The leader knew the log to be committed up to here. 0 from release 0.3.
+  uint64_t commit_index = 0;
 };
 
 // Only release 0.1 wrote this.
@@ -185,6 +187,8 @@ struct LogBatch {
   std::vector<Entry> entries;
   bool is_end_of_log = false;
   uint64_t commit_index = 0;
+  // The position before `entries`. Set only for FetchRequest::skipped_batch_count.
+  std::optional<PaxosPosition> previous;
 };
 
 struct SnapshotPart {
@@ -211,6 +215,8 @@ struct FetchRequest {
   // The sender has `snapshot_offset` bytes of the snapshot at `snapshot_position`.
   PaxosPosition snapshot_position;
   uint64_t snapshot_offset = 0;
+  // Other calls fetch this many batches after `previous`. Release 0.3 ignores it.
+  std::optional<uint32_t> skipped_batch_count;
 };
 
 }  // namespace reckon::paxos

@@ -16,7 +16,7 @@ Bytes pad_record(const Bytes& record) {
 
 }  // namespace
 
-Result<void> Storage::load() {
+Result<void> Storage::load(bool is_read_only) {
   Result<DirectoryContents> contents = read_directory(file_system_);
   RECKON_RETURN_IF_ERROR(contents);
   state_ = std::move(contents->state);
@@ -24,6 +24,7 @@ Result<void> Storage::load() {
   encoded_snapshot_ = std::move(contents->encoded_snapshot);
   snapshot_index_ = log_.get_base_index();
   durable_snapshot_index_ = snapshot_index_;
+  if (is_read_only) return {};
   if (contents->append_offset) RECKON_RETURN_IF_ERROR(open_log_file(*contents->append_offset));
   // The first write replaces the log file if it can, and with it any bad sector.
   has_changes_ = true;

@@ -16,7 +16,7 @@ class Storage {
       : scheduler_(scheduler), file_system_(file_system), max_padding_bytes_(max_padding_bytes) {}
 
   // Blocks.
-  Result<void> load();
+  Result<void> load(bool is_read_only = false);
 
   const Log& get_log() const { return log_; }
   const AcceptorState& get_state() const { return state_; }

@@ -1,5 +1,7 @@
 #include "pg/active_member.h"
 
+#include "pg/request_row_client.h"
+
 namespace reckon {
 
 ActiveMember::ActiveMember(ActivationContext context, std::optional<KeySet> undecided_keys)
@@ -80,7 +82,23 @@ void ActiveMember::run_maintenance() {
   if (has_missed_watermark && !context_.is_primary()) {
     read_barrier_.confirm_activation([](const Result<void>&) {});
   }
-  recovery_.start_due_work();
+  // A store claims a range only once it has its request rows, so the release of a holder never
+  // removes their last copies.
+  if (list_missing_request_rows(context_.node.store, context_.get_pg()).is_empty()) {
+    recovery_.start_due_work();
+  } else if (request_row_task_.get_task_count() == 0 &&
+             !context_.node.store.get_usage().is_out_of_space) {
+    request_row_task_.spawn(recover_request_rows());
+  }
+}
+
+Task<void> ActiveMember::recover_request_rows() {
+  PgContext& node = context_.node;
+  const RecoveryThrottle::Permit permit(node.recovery_throttle, /*copy_count=*/0);
+  co_await permit.wait_for_grant();
+  co_await fetch_missing_request_rows(node, context_.get_view());
+  if (list_missing_request_rows(node.store, context_.get_pg()).is_empty())
+    recovery_.start_due_work();
 }
 
 void ActiveMember::fail_requests() {

@@ -39,6 +39,8 @@ class ActiveMember {
   void fail_requests();
 
  private:
+  Task<void> recover_request_rows();
+
   ActivationContext context_;
   bool is_writable_;
   ReadBarrier read_barrier_;
@@ -47,6 +49,7 @@ class ActiveMember {
   Sequence end_at_last_maintenance_ = 0;
   // The connection that carried the primary's latest append.
   ConnectionId append_connection_;
+  TaskScope request_row_task_;
 };
 
 }  // namespace reckon

@@ -1,9 +1,12 @@
 #include "pg/chunk_collector.h"
 
+#include <absl/strings/numbers.h>
+
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "pg/chunk_balance.h"
 #include "pg/holder_client.h"
+#include "pg/superseded_markers.h"
 #include "pg/version_age.h"
 #include "pg/version_confirmation.h"
 #include "protocol/key_range.h"
@@ -51,6 +54,11 @@ bool has_expired(PgContext& context, const IndexedObject& row, const Result<Stor
 
 }  // namespace
 
+std::string ChunkCollector::ClosedUpload::make_prefix() const {
+  if (!replaced_extent) return keys.make_chunk_prefix();
+  return keys.make_extent_prefix({get_chunk_index(replaced_extent->commit_record.key)});
+}
+
 ChunkCollector::ChunkCollector(PgHost& host)
     : host_(host),
       context_(host.get_context()),
@@ -67,13 +75,14 @@ ChunkCollector::ChunkCollector(PgHost& host)
 ChunkCollector::~ChunkCollector() { context_.store.set_manifest_listener(nullptr); }
 
 void ChunkCollector::handle_replaced_manifest(PgId pg, std::string_view key) {
-  if (get_key_space(key) == KeySpace::Chunk || !host_.is_primary(pg)) return;
-  add_candidate(pg.pool, get_key_hash(key));
+  if (!host_.is_primary(pg)) return;
+  // Every part replaces the marker, so examining the parts then would take quadratic time.
+  add_candidate(pg.pool, get_key_hash(key), get_key_space(key) == KeySpace::Chunk);
 }
 
-void ChunkCollector::add_candidate(PoolId pool, uint64_t key_hash) {
+void ChunkCollector::add_candidate(PoolId pool, uint64_t key_hash, bool examines_parts) {
   if (candidates_.size() == kMaxQueueLength) return;
-  candidates_.emplace(pool, key_hash);
+  candidates_[{pool, key_hash}] |= examines_parts;
   if (examination_task_.get_task_count() == 0) examination_task_.spawn(examine_candidates());
 }
 
@@ -97,7 +106,7 @@ Task<void> ChunkCollector::scan_chunks_periodically() {
         while (candidates_.size() >= kMaxQueueLength / 2) {
           co_await sleep_for(scheduler, context_.options.upload_scan_step_delay);
         }
-        add_candidate(pool.id, key_hash);
+        add_candidate(pool.id, key_hash, /*examines_parts=*/true);
       }
     }
   }
@@ -120,8 +129,10 @@ Task<void> ChunkCollector::scan_markers(PoolId pool, KeySpace space) {
     for (const IndexedObject& row : rows) {
       if (!host_.is_primary(row.pg)) continue;
       const Result<StoredObject> stored = co_await read_key(row.pg, row.key);
+      bool is_superseded = false;
+      if (stored) is_superseded = co_await find_superseding_sequence(context_, row.pg, *stored) > 0;
       // Only unexpired markers pace the scan, so the pause does not limit the rate of deletions.
-      if (has_expired(context_, row, stored)) {
+      if (is_superseded || has_expired(context_, row, stored)) {
         co_await deletions_.start_task(expire_marker(row.pg, row.key, row.info.get_version()));
       } else {
         co_await sleep_for(context_.scheduler, context_.options.upload_scan_step_delay);
@@ -144,14 +155,14 @@ Task<void> ChunkCollector::examine_candidates() {
   while (!candidates_.empty()) {
     // An object that is replaced repeatedly during this pause is examined once.
     co_await sleep_for(context_.scheduler, batch_interval_);
-    for (const auto& [pool, key_hash] : std::exchange(candidates_, {})) {
-      co_await examinations.start_task(examine_object(pool, key_hash));
+    for (const auto& [id, examines_parts] : std::exchange(candidates_, {})) {
+      co_await examinations.start_task(examine_object(id.first, id.second, examines_parts));
     }
     co_await examinations.wait_until_idle();
   }
 }
 
-Task<void> ChunkCollector::examine_object(PoolId pool, uint64_t key_hash) {
+Task<void> ChunkCollector::examine_object(PoolId pool, uint64_t key_hash, bool examines_parts) {
   TaskWindow examinations(kMaxExaminedUploadsPerObject);
   KeyRange range{.prefix = make_internal_prefix(KeySpace::Chunk, key_hash)};
   std::string next_upload_key;
@@ -163,7 +174,7 @@ Task<void> ChunkCollector::examine_object(PoolId pool, uint64_t key_hash) {
       if (!keys || row.key < next_upload_key) continue;
       next_upload_key = get_prefix_end(keys->make_chunk_prefix());
       if (queued_prefixes_.contains(keys->make_chunk_prefix())) continue;
-      co_await examinations.start_task(examine_upload(row.pg, *keys));
+      co_await examinations.start_task(examine_upload(row.pg, *keys, examines_parts));
     }
     range.start_key = std::max(range.start_key, next_upload_key);
   }
@@ -194,17 +205,21 @@ Task<std::string> ChunkCollector::find_object_key(PgId pg, UploadKeys keys) {
   co_return object_keys.empty() ? keys.make_marker_key() : object_keys.front();
 }
 
-Task<void> ChunkCollector::examine_upload(PgId pg, UploadKeys keys) {
+Task<void> ChunkCollector::examine_upload(PgId pg, UploadKeys keys, bool examines_parts) {
   // The order of these reads is the proof. The chunk shows that the marker was created. Its absence
   // afterwards shows that the upload can no longer commit. Only then is the manifest conclusive.
   const std::string object_key = co_await find_object_key(pg, keys);
   if (!is_valid_key(object_key) || get_key_hash(object_key) != keys.key_hash) co_return;
   const Result<StoredObject> marker = co_await read_key(pg, keys.make_marker_key());
-  if (!marker || marker->info.exists()) co_return;
+  if (!marker) co_return;
+  ClosedUpload upload{pg, keys, {object_key, 0, keys.upload_id}};
+  if (marker->info.exists()) {
+    if (examines_parts) co_await examine_parts(std::move(upload));
+    co_return;
+  }
   const Result<StoredObject> object = co_await read_key(pg, object_key);
   if (!object) co_return;
 
-  ClosedUpload upload{pg, keys, {object_key, 0, keys.upload_id}};
   if (object->info.kind == ObjectKind::Manifest) {
     const Result<Manifest> manifest = decode_stored<Manifest>(object->data);
     // A manifest in a newer format may reference anything.
@@ -216,10 +231,31 @@ Task<void> ChunkCollector::examine_upload(PgId pg, UploadKeys keys) {
   }
   KeyRange range{.prefix = keys.make_chunk_prefix()};
   if ((co_await list_unreferenced_keys(upload, range)).empty()) co_return;
+  co_await queue_deletion(std::move(upload));
+}
+
+Task<void> ChunkCollector::examine_parts(ClosedUpload upload) {
+  KeyRange range{.prefix = upload.keys.make_extent_prefix(kCommitListExtentId)};
+  while (true) {
+    const std::vector<IndexedObject> rows = co_await list_next_rows(upload.pg.pool, range);
+    if (rows.empty()) co_return;
+    for (const IndexedObject& row : rows) {
+      uint32_t part_number = 0;
+      if (!absl::SimpleAtoi(row.info.tag, &part_number)) continue;
+      const std::string part_key = upload.keys.make_part_key(part_number);
+      co_await context_.prefetch_object(upload.pg, part_key);
+      if (context_.store.find_object(upload.pg, part_key).sequence < row.info.sequence) continue;
+      upload.replaced_extent = {{row.key, row.info.get_version()}, part_key};
+      if (!queued_prefixes_.contains(upload.make_prefix())) co_await queue_deletion(upload);
+    }
+  }
+}
+
+Task<void> ChunkCollector::queue_deletion(ClosedUpload upload) {
   while (deletion_queue_.size() == kMaxQueueLength) {
     co_await sleep_for(context_.scheduler, context_.options.upload_scan_step_delay);
   }
-  if (upload.referenced_extents.empty()) queued_prefixes_.insert(keys.make_chunk_prefix());
+  if (upload.referenced_extents.empty()) queued_prefixes_.insert(upload.make_prefix());
   upload.deletion_time = context_.scheduler.get_time() + context_.options.chunk_grace_period;
   deletion_queue_.push_back(std::move(upload));
   if (deletion_task_.get_task_count() == 0) deletion_task_.spawn(delete_queued_uploads());
@@ -242,17 +278,29 @@ Task<void> ChunkCollector::delete_queued_uploads() {
 Task<void> ChunkCollector::delete_batch(std::vector<ClosedUpload> uploads) {
   std::vector<PendingCheck> checks;
   checks.reserve(uploads.size());
-  for (const ClosedUpload& upload : uploads) {
-    checks.push_back({upload.pg, {{upload.keys.make_marker_key(), 0}, upload.manifest}});
-  }
+  for (const ClosedUpload& upload : uploads) checks.push_back(co_await make_check(upload));
   const std::set<size_t> confirmed_indexes = co_await confirm_checks(checks);
   for (size_t index = 0; index < uploads.size(); ++index) {
     if (confirmed_indexes.contains(index)) {
       co_await deletions_.start_task(delete_unreferenced_keys(std::move(uploads[index])));
     } else {
-      queued_prefixes_.erase(uploads[index].keys.make_chunk_prefix());
+      queued_prefixes_.erase(uploads[index].make_prefix());
     }
   }
+}
+
+Task<ChunkCollector::PendingCheck> ChunkCollector::make_check(const ClosedUpload& upload) {
+  if (!upload.replaced_extent) {
+    co_return PendingCheck{upload.pg, {{upload.keys.make_marker_key(), 0}, upload.manifest}};
+  }
+  // The part may have been replaced again during the grace period.
+  const ReplacedExtent& extent = *upload.replaced_extent;
+  co_await context_.prefetch_object(upload.pg, extent.part_key);
+  const Sequence part_version =
+      std::max(context_.store.find_object(upload.pg, extent.part_key).sequence,
+               extent.commit_record.version + 1);
+  co_return PendingCheck{upload.pg,
+                         {{extent.part_key, part_version}, extent.commit_record, upload.manifest}};
 }
 
 Task<std::set<size_t>> ChunkCollector::confirm_checks(const std::vector<PendingCheck>& pending) {
@@ -280,8 +328,9 @@ Task<std::set<size_t>> ChunkCollector::confirm_checks(const std::vector<PendingC
 }
 
 Task<void> ChunkCollector::delete_unreferenced_keys(ClosedUpload upload) {
-  KeyRange range{.prefix = upload.keys.make_chunk_prefix()};
-  for (bool has_failed = false; !has_failed;) {
+  KeyRange range{.prefix = upload.make_prefix()};
+  bool has_failed = false;
+  while (!has_failed) {
     std::vector<std::string> keys = co_await list_unreferenced_keys(upload, range);
     if (keys.empty()) break;
     std::vector<Future<Result<MutationResult>>> results;
@@ -292,6 +341,9 @@ Task<void> ChunkCollector::delete_unreferenced_keys(ClosedUpload upload) {
     for (const auto& result : results) {
       if (!co_await result) has_failed = true;
     }
+  }
+  if (upload.replaced_extent && !has_failed) {
+    std::ignore = co_await delete_key(upload.pg, upload.replaced_extent->commit_record.key, {});
   }
   queued_prefixes_.erase(range.prefix);
 }

@@ -25,6 +25,12 @@ class ChunkCollector {
   ~ChunkCollector();
 
  private:
+  // The extent of a part that was written again.
+  struct ReplacedExtent {
+    ExpectedVersion commit_record;
+    std::string part_key;
+  };
+
   struct ClosedUpload {
     PgId pg;
     UploadKeys keys;
@@ -32,16 +38,20 @@ class ChunkCollector {
     ExpectedVersion manifest;
     std::set<ExtentId> referenced_extents;
     MonotonicTime deletion_time;
+    // If set, the upload may still be open, and only this extent is deleted.
+    std::optional<ReplacedExtent> replaced_extent;
+
+    // Of the keys that may be deleted.
+    std::string make_prefix() const;
   };
 
   struct PendingCheck {
     PgId pg;
-    // The first is of the marker or the receipt.
     std::vector<ExpectedVersion> versions;
   };
 
   void handle_replaced_manifest(PgId pg, std::string_view key);
-  void add_candidate(PoolId pool, uint64_t key_hash);
+  void add_candidate(PoolId pool, uint64_t key_hash, bool examines_parts);
   Task<void> scan_chunks_periodically();
 
   // `space` is that of the markers or of the receipts.
@@ -50,14 +60,17 @@ class ChunkCollector {
   Task<void> expire_marker(PgId pg, std::string marker_key, Sequence version);
 
   Task<void> examine_candidates();
-  Task<void> examine_object(PoolId pool, uint64_t key_hash);
+  Task<void> examine_object(PoolId pool, uint64_t key_hash, bool examines_parts);
   // Returns the only key that can reference the upload, or no key after a failure. If every chunk
   // is irreparable and no object has their key hash, that is the key of the absent marker.
   Task<std::string> find_object_key(PgId pg, UploadKeys keys);
-  Task<void> examine_upload(PgId pg, UploadKeys keys);
+  Task<void> examine_upload(PgId pg, UploadKeys keys, bool examines_parts);
+  Task<void> examine_parts(ClosedUpload upload);
+  Task<void> queue_deletion(ClosedUpload upload);
 
   Task<void> delete_queued_uploads();
   Task<void> delete_batch(std::vector<ClosedUpload> uploads);
+  Task<PendingCheck> make_check(const ClosedUpload& upload);
   // Returns the indexes of the checks that all R members confirm.
   Task<std::set<size_t>> confirm_checks(const std::vector<PendingCheck>& pending);
   Task<void> delete_unreferenced_keys(ClosedUpload upload);
@@ -76,10 +89,11 @@ class ChunkCollector {
   PgHost& host_;
   PgContext& context_;
   const Duration batch_interval_;
-  // The key hashes of objects that may have unreferenced chunks.
-  std::set<std::pair<PoolId, uint64_t>> candidates_;
+  // The key hashes of objects that may have unreferenced chunks, and whether a part may have been
+  // replaced.
+  std::map<std::pair<PoolId, uint64_t>, bool> candidates_;
   std::deque<ClosedUpload> deletion_queue_;
-  // The chunk prefixes of the queued uploads that have no referenced extent.
+  // The prefixes of the queued uploads that have no referenced extent.
   std::set<std::string> queued_prefixes_;
   TaskWindow deletions_;
   TaskWindow batches_;

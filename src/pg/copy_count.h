@@ -10,10 +10,10 @@ namespace reckon {
 size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, StoreId self,
                                 const RangeSet& ranges);
 
-// Returns whether a substitute must copy `missing` although two live holders have it: the return of
-// the absent nodes would not restore every copy, or a former member awaits its release and the
-// substitute `has_spare_space`.
-bool needs_substitute_copy(const ClusterMap& map, PgId pg, const PgRecord& record,
-                           const RangeSet& missing, bool has_spare_space);
+// Returns whether `member` must copy `missing`. A substitute does so only if a range has one live
+// holder, the return of the absent nodes would not restore every copy, or a former member awaits
+// its release and the substitute `has_spare_space`.
+bool should_copy_history(const ClusterMap& map, PgId pg, const PgRecord& record,
+                         const Member& member, const RangeSet& missing, bool has_spare_space);
 
 }  // namespace reckon

@@ -53,19 +53,30 @@ FetchRequestRowsReply list_request_rows(const Store& store, PgId pg, SequenceRan
                                         size_t max_count) {
   std::vector<RequestRow> rows = store.list_requests(pg, range, max_count);
   const bool has_more = rows.size() == max_count;
-  return {std::move(rows), has_more, store.get_request_floor()};
+  const ReplicaState& state = store.get_replica(pg);
+  RangeSet missing = state.missing_requests.list_sequences_since(store.get_request_floor());
+  missing.add(SequenceRange{state.committed, range.through});
+  return {std::move(rows), has_more, store.get_request_floor(),
+          missing.get_intersection({{range}})};
 }
 
 Task<Result<FetchRequestRowsReply>> serve_holder_request(PgContext& context,
                                                          FetchRequestRowsRequest request) {
   const PgView& view = request.view;
-  if (context.store.get_replica(view.pg).committed < view.committed) {
+  FetchRequestRowsReply reply =
+      list_request_rows(context.store, view.pg, {request.after, view.committed},
+                        request.request_id ? 0 : context.options.request_page_row_count);
+  if (!reply.missing_sequences.is_empty() && !request.allows_missing_rows) {
     co_return make_error(ErrorCode::Unavailable,
                          "node {} lacks the request table of pg {} up to sequence number {}",
                          context.self.node_id, view.pg, view.committed);
   }
-  co_return list_request_rows(context.store, view.pg, {request.after, view.committed},
-                              context.options.request_page_row_count);
+  if (request.request_id) {
+    reply.has_more = false;
+    const std::optional<RequestRow> row = context.store.find_request(view.pg, *request.request_id);
+    if (row) reply.rows.push_back(*row);
+  }
+  co_return reply;
 }
 
 Task<Result<LookupReply>> serve_holder_request(PgContext& context, LookupRequest request) {

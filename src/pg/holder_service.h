@@ -8,7 +8,6 @@
 
 namespace reckon {
 
-// Requires that `store` has committed `range`.
 FetchRequestRowsReply list_request_rows(const Store& store, PgId pg, SequenceRange range,
                                         size_t max_count);
 

@@ -4,13 +4,12 @@
 
 #include "common/event_counter.h"
 #include "map/feature_level.h"
+#include "pg/request_row_client.h"
 
 namespace reckon {
 namespace {
 
 constexpr Duration kFetchPollInterval = 10ms;
-// The pages of request rows that one pg has in flight.
-constexpr size_t kMaxPageCallCount = 4;
 
 ActivationEnds list_former_ends(const StageRequest& request) {
   ActivationEnds ends;
@@ -94,19 +93,25 @@ Task<Result<SealReply>> Membership::handle_peering_request(SealRequest request) 
   if (state.activation != request.record.writable.id || state.is_truncated()) {
     co_return SealReply{{context_.self, false}};
   }
-  co_return SealReply{
+  SealReply reply{
       {context_.self, true}, state.committed, {state.pending.begin(), state.pending.end()}};
+  if (context_.map->get_feature_level() >= kRelease04FeatureLevel) {
+    reply.max_request_time = context_.store.get_max_request_time(request.pg);
+  }
+  co_return reply;
 }
 
 Task<Result<StageReply>> Membership::handle_peering_request(StageRequest request) {
   RECKON_CO_RETURN_IF_ERROR(begin_stage(request));
   if (staged_->undecided_keys) co_return StageReply{};
   RECKON_CO_RETURN_IF_ERROR(check_space());
-  RECKON_CO_RETURN_IF_ERROR(co_await fetch_request_rows(request));
+  const bool defers_rows = should_defer_request_rows(request);
+  if (!defers_rows) RECKON_CO_RETURN_IF_ERROR(co_await fetch_request_rows(request));
 
   context_.store.add_stage(request.pg,
                            {request.activation.id, request.committed, std::move(request.tail),
-                            request.record.writable.id, list_former_ends(request)});
+                            request.record.writable.id, list_former_ends(request),
+                            defers_rows ? request.max_request_time : std::nullopt});
   StageReply reply{replica_.get_intact_claims()};
   reply.ranges.add(SequenceRange{request.committed, request.activation.start_after});
   RECKON_CO_RETURN_IF_ERROR(co_await sync_stage());
@@ -178,7 +183,13 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
   return {};
 }
 
-// A store has the request rows of its whole log, so it lacks only those above its watermark.
+bool Membership::should_defer_request_rows(const StageRequest& request) const {
+  const Sequence committed = replica_.get_state().committed;
+  return request.max_request_time && context_.map->get_feature_level() >= kRelease04FeatureLevel &&
+         committed < (request.request_rows ? request.request_rows->after : request.committed);
+}
+
+// Adds the rows above the store's watermark.
 Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
   while (!staged_->running_fetch.expired()) {
     co_await sleep_for(context_.scheduler, kFetchPollInterval);
@@ -191,52 +202,24 @@ Task<Result<void>> Membership::fetch_request_rows(const StageRequest& request) {
     staged_->fetched_through = 0;
   }
   Sequence after = std::max(replica_.get_state().committed, staged_->fetched_through);
-  const auto add_rows = [&](FetchRequestRowsReply page) {
-    const Sequence end =
-        page.has_more && !page.rows.empty() ? page.rows.back().sequence : request.committed;
+  const auto add_rows = [&](Sequence end, FetchRequestRowsReply page) -> Result<void> {
+    RECKON_RETURN_IF_ERROR(check_staged(request.activation.id));
+    // A higher floor may have emptied the store, and with it the rows below `after`.
+    if (replica_.get_state().purge_floor != purge_floor) {
+      return make_error(ErrorCode::Unavailable, "the purge floor of pg {} rose", request.pg);
+    }
     std::erase_if(page.rows, [&](const RequestRow& row) { return row.sequence <= after; });
     staged_->fetched_through = after = std::max(after, end);
     context_.store.raise_request_floor(page.request_floor);
     context_.store.add_requests(request.pg, std::move(page.rows));
+    return {};
   };
   if (request.request_rows && request.request_rows->after <= after) {
     RECKON_COUNT_EVENT("pg_request_rows_staged");
-    add_rows(request.request_rows->reply);
+    co_return add_rows(request.committed, request.request_rows->reply);
   }
-  // A sequence number has at most one row, so pages that start `page_row_count` apart leave no gap.
-  size_t page_row_count = 0;
-  FetchRequestRowsRequest fetch{{request.pg, request.record, request.committed}};
-  std::deque<Future<Result<FetchRequestRowsReply>>> calls;
-  while (after < request.committed) {
-    for (fetch.after = std::max(fetch.after, after);
-         fetch.after < request.committed &&
-         calls.size() < (page_row_count > 0 ? kMaxPageCallCount : 1);
-         fetch.after += page_row_count) {
-      calls.push_back(
-          context_.call_peer(request.log_source, fetch,
-                             {.timeout = context_.options.peering_timeout,
-                              .channel = choose_channel(page_row_count * sizeof(RequestRow)),
-                              .waits_for_transfer = true}));
-    }
-    auto reply = co_await calls.front();
-    calls.pop_front();
-    RECKON_CO_RETURN_IF_ERROR(check_staged(request.activation.id));
-    if (!reply) {
-      co_return make_error(ErrorCode::Unavailable,
-                           "cannot fetch the request table from node {}: {}", request.log_source,
-                           reply.error().message);
-    }
-    // A higher floor may have emptied the store, and with it the rows below `fetch.after`.
-    if (replica_.get_state().purge_floor != purge_floor) {
-      co_return make_error(ErrorCode::Unavailable, "the purge floor of pg {} rose", request.pg);
-    }
-    if (reply->has_more && reply->rows.size() < std::exchange(page_row_count, reply->rows.size())) {
-      co_return make_error(ErrorCode::Unavailable, "node {} has reduced its page size",
-                           request.log_source);
-    }
-    add_rows(std::move(*reply));
-  }
-  co_return {};
+  const FetchRequestRowsRequest fetch{{request.pg, request.record, request.committed}, after};
+  co_return co_await fetch_request_pages(context_, request.log_source, fetch, add_rows);
 }
 
 }  // namespace reckon

@@ -59,6 +59,8 @@ class Membership {
   Result<void> check_space();
   Task<Result<void>> sync_stage();
   Task<Result<void>> wait_for_space_error();
+  // Returns whether the activation starts before this store has fetched the rows that it lacks.
+  bool should_defer_request_rows(const StageRequest& request) const;
   Task<Result<void>> fetch_request_rows(const StageRequest& request);
 
   PgContext& context_;

@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "map/feature_level.h"
 #include "pg/holder_client.h"
+#include "pg/request_row_client.h"
 #include "protocol/expiry_support.h"
 #include "protocol/object_settings.h"
 
@@ -134,6 +135,17 @@ Task<void> MutationExecutor::detect_restriction(std::list<Submission>::iterator 
   execute_or_queue(std::move(loaded));
 }
 
+Task<void> MutationExecutor::search_missing_rows(std::list<Submission>::iterator submission) {
+  const Result<std::optional<RequestRow>> row = co_await find_missing_request_row(
+      node_, context_.get_view(), submission->mutation.request_id);
+  Submission loaded = std::move(*submission);
+  loading_.erase(submission);
+  if (!row) co_return loaded.on_done(forward_error(row));
+  loaded.has_searched_missing_rows = true;
+  loaded.remote_row = *row;
+  execute_or_queue(std::move(loaded));
+}
+
 void MutationExecutor::execute_or_queue(Submission submission) {
   if (queued_.empty() && is_window_open()) return execute_submission(std::move(submission));
   queued_.push_back(std::move(submission));
@@ -148,7 +160,9 @@ bool MutationExecutor::is_window_open() const {
 
 void MutationExecutor::execute_submission(Submission submission) {
   Mutation& mutation = submission.mutation;
-  if (const auto row = node_.store.find_request(context_.get_pg(), mutation.request_id)) {
+  if (const auto row = submission.remote_row
+                           ? submission.remote_row
+                           : node_.store.find_request(context_.get_pg(), mutation.request_id)) {
     RECKON_COUNT_EVENT("pg_duplicate_request");
     MutationResult result{row->outcome, row->sequence};
     Sequence last_sequence = row->sequence;
@@ -159,6 +173,15 @@ void MutationExecutor::execute_submission(Submission submission) {
     if (last_sequence <= context_.get_committed()) return submission.on_done(result);
     commit_waiters_.emplace(last_sequence, CommitWaiter{result, 0, std::move(submission.on_done)});
     return;
+  }
+  if (const MissingRequests& missing = context_.replica.get_state().missing_requests;
+      !submission.has_searched_missing_rows &&
+      !missing
+           .list_sequences_since(
+               std::max(mutation.request_id.creation_time, node_.store.get_request_floor()))
+           .is_empty()) {
+    return tasks_.spawn(
+        search_missing_rows(loading_.insert(loading_.end(), std::move(submission))));
   }
   if (KeyReservation* const reservation = find_reservation(mutation)) {
     return reservation->waiting.push_back(std::move(submission));
@@ -292,6 +315,13 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
     return make_error(ErrorCode::RequestExpired,
                       "the request has creation_time={} s, but cluster_time={} s",
                       creation_time.time_since_epoch().count(), now.time_since_epoch().count());
+  }
+  // The floor lags after a pause or a step of the cluster time. Only after a step does a repetition
+  // of this request have a recent `start_time`.
+  if (std::max(creation_time, mutation.start_time) < now - kRequestLifetime) {
+    return make_error(ErrorCode::Unavailable,
+                      "the request seems older than {} s at cluster_time={} s",
+                      kRequestLifetime.count(), now.time_since_epoch().count());
   }
   if (mutation.lifetime) RECKON_RETURN_IF_ERROR(check_expiry_support(node_.map->get_settings()));
   if (mutation.lifetime && node_.scheduler.get_wall_time() >

@@ -42,6 +42,9 @@ class MutationExecutor {
     // Whether the mutation only makes an object private or removes metadata, which neither a quota
     // nor a full disk refuses. Unknown until one of them would.
     std::optional<bool> is_restriction;
+    // Whether the request rows that this store lacks were searched, and the one that was found.
+    bool has_searched_missing_rows = false;
+    std::optional<RequestRow> remote_row;
   };
 
   struct CommitWaiter {
@@ -63,6 +66,7 @@ class MutationExecutor {
   Task<void> load_versions(std::list<Submission>::iterator submission,
                            std::vector<std::string> keys);
   Task<void> detect_restriction(std::list<Submission>::iterator submission);
+  Task<void> search_missing_rows(std::list<Submission>::iterator submission);
   void execute_or_queue(Submission submission);
   bool is_window_open() const;
   void execute_queued_submissions();

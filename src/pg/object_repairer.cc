@@ -11,12 +11,12 @@ namespace {
 constexpr size_t kRepairBatchSize = 1024;
 // The number of an object's chunks whose headers are tried for its name.
 constexpr size_t kMaxNameSourceCount = 8;
+// Without the room that compaction needs, repairs may still take this fraction of the free space.
+constexpr uint64_t kRepairReserveDivisor = 8;
 
-// A repair leaves a full store the 1/16 of its size that compaction needs.
-bool has_room_for_repair(const Store& store, const ObjectInfo& info) {
-  const StoreUsage usage = store.get_usage();
-  const uint64_t required_bytes = usage.used_bytes / 16 + std::min(info.size_bytes, kMaxInlineSize);
-  return !usage.is_full || usage.capacity_bytes - usage.used_bytes >= required_bytes;
+// Includes the padding of a batch.
+uint64_t estimate_repair_bytes(const ObjectInfo& info) {
+  return 4 * kKiB + std::min(info.size_bytes, kMaxInlineSize);
 }
 
 }  // namespace
@@ -49,8 +49,11 @@ void ObjectRepairer::start_repairs() {
       return !context_.store.get_corrupt_keys().contains(entry.first);
     });
   }
+  std::erase_if(postponed_keys_,
+                [&](const auto& key) { return !context_.store.get_corrupt_keys().contains(key); });
   const uint64_t scrub_count = context_.store.get_statistics().completed_scrub_count;
   if (std::exchange(scrub_count_, scrub_count) != scrub_count) intact_disputed_keys_.clear();
+  if (has_room_for_replacement(context_.store, {.size_bytes = kMaxInlineSize})) reserve_bytes_ = 0;
   if (task_.get_task_count() == 0) task_.spawn(repair_objects());
 }
 
@@ -83,6 +86,13 @@ Task<bool> ObjectRepairer::examine_disputed_object(PgId pg, std::string key) {
   co_return true;
 }
 
+bool ObjectRepairer::has_room_for_repair(const ObjectInfo& info) const {
+  const StoreUsage usage = context_.store.get_usage();
+  return has_room_for_replacement(context_.store, info) ||
+         reserve_bytes_ + estimate_repair_bytes(info) <=
+             (usage.capacity_bytes - usage.used_bytes) / kRepairReserveDivisor;
+}
+
 Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {
   if (corrupt.info.is_disputed) {
     if (co_await examine_disputed_object(corrupt.pg, corrupt.key)) co_return;
@@ -90,13 +100,12 @@ Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {
   Pg* const pg = pgs_.find_pg(corrupt.pg);
   if (pg == nullptr || !pg->is_active()) co_return;
   const Sequence version = corrupt.info.sequence;
-  if (!has_room_for_repair(context_.store, corrupt.info) &&
-      context_.store.list_placeholders(corrupt.pg).contains(SequenceRange{version - 1, version})) {
+  const std::pair key(corrupt.pg, corrupt.key);
+  if (!has_room_for_repair(corrupt.info) && postponed_keys_.contains(key)) {
     co_return;
   }
   const PgView view{corrupt.pg, pg->get_membership().get_replica().get_record()};
   Result<StoredObject> object = co_await read_through_holders(context_, view, corrupt.key, {});
-  const std::pair key(corrupt.pg, corrupt.key);
   if (has_error_code(object, ErrorCode::Corrupt) && !irreparable_objects_.contains(key)) {
     DamagedObject damaged = co_await identify_object(context_, corrupt.pg, corrupt.key);
     irreparable_objects_.emplace(key, std::move(damaged));
@@ -105,10 +114,13 @@ Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {
   if (!object || object->info.sequence != version) co_return;
   co_await context_.prefetch_object(corrupt.pg, corrupt.key);
   if (context_.store.find_object(corrupt.pg, corrupt.key).sequence != version) co_return;
-  if (!has_room_for_repair(context_.store, corrupt.info)) {
-    // Compaction can then free the corrupt record, which makes room for a later attempt.
-    co_return context_.store.insert_placeholder(corrupt.pg, corrupt.key, corrupt.info,
-                                                PlaceholderCause::Corruption);
+  if (!has_room_for_repair(corrupt.info)) {
+    // The record stays, because its error may be transient and it may become the last copy.
+    postponed_keys_.insert(key);
+    co_return;
+  }
+  if (!has_room_for_replacement(context_.store, corrupt.info)) {
+    reserve_bytes_ += estimate_repair_bytes(corrupt.info);
   }
   RECKON_COUNT_EVENT("pg_object_repaired");
   spdlog::warn("pg {}: repaired corrupt version {} from another holder", corrupt.pg, version);

@@ -33,6 +33,7 @@ class ObjectRepairer {
   // The store lists a disputed version among the corrupt ones. Returns whether its record is
   // intact.
   Task<bool> examine_disputed_object(PgId pg, std::string key);
+  bool has_room_for_repair(const ObjectInfo& info) const;
   Task<void> repair_object(IndexedObject corrupt);
 
   PgContext& context_;
@@ -43,6 +44,10 @@ class ObjectRepairer {
   // reached `scrub_count_`.
   std::set<std::pair<PgId, std::string>> intact_disputed_keys_;
   uint64_t scrub_count_ = 0;
+  // The keys for whose intact copies this store had no room.
+  std::set<std::pair<PgId, std::string>> postponed_keys_;
+  // What repairs have written since the store last had the room that compaction needs.
+  uint64_t reserve_bytes_ = 0;
   TaskScope task_;
 };
 

@@ -88,6 +88,8 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
   // A record that was read before the delay may be outdated too. It rarely is, and an outdated seal
   // ends only outdated activations, so the seals do not wait for the read.
   const PgRecord known_record = membership_.get_replica().get_record();
+  TaskScope link_scope;
+  link_scope.spawn(release_admission_at_broken_link(admission));
   TaskScope seal_scope;
   auto seals = start_task(seal_scope, seal_members(known_record));
   if (is_delayed || knows_members) RECKON_CO_RETURN_IF_ERROR(co_await refresh_record());
@@ -103,6 +105,7 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
   Result<std::vector<RangeSet>> member_ranges =
       co_await stage_members(stage, *seal_replies, admission);
   RECKON_CO_RETURN_IF_ERROR(member_ranges);
+  link_scope.cancel_all();
 
   // Staging a successor seals its predecessor too.
   std::vector<Member> sealed_members = stage.activation.members;
@@ -159,6 +162,26 @@ Task<void> Peering::wait_for_admission(Admission& admission) {
     delay_end_ = admission.permit.acquire(*admission.window, context_.scheduler.get_time());
     co_await delay_end_;
     admission.grant_time = context_.scheduler.get_time();
+  }
+}
+
+// Otherwise the pgs behind a small window would find their broken links one after another, and each
+// would wait for all those searches for a relay (P9). In congestion, working links stall too.
+Task<void> Peering::release_admission_at_broken_link(Admission& admission) {
+  Transport& transport = context_.messenger.get_transport();
+  const auto is_stalled = [&](const Member& member) {
+    return member.node_id != context_.self.node_id &&
+           transport.is_stalled(
+               transport.connect(context_.get_destination(member.node_id), Channel::Data));
+  };
+  while (true) {
+    co_await sleep_for(context_.scheduler, context_.options.optional_seal_timeout);
+    if (is_urgent_ && admission.permit.is_granted() &&
+        context_.messenger.get_timeout_extension() <= CallRouter::kStallCheckDelay &&
+        std::ranges::any_of(membership_.get_members(), is_stalled)) {
+      RECKON_COUNT_EVENT("pg_peering_left_window");
+      admission.permit.release();
+    }
   }
 }
 
@@ -237,6 +260,7 @@ StageRequest Peering::plan_stage(const PgRecord& record, std::vector<SealReply>&
         std::ranges::max_element(seal_replies, {}, &SealReply::committed)->committed;
     SealReply& longest = *std::ranges::max_element(seal_replies, {}, &SealReply::get_end);
     request.log_source = longest.response.member.node_id;
+    request.max_request_time = longest.max_request_time;
     request.tail = std::move(longest.pending);
     request.tail.erase(request.tail.begin(),
                        request.tail.begin() + (request.committed - longest.committed));
@@ -274,7 +298,9 @@ StageRequest Peering::attach_request_rows(StageRequest request, NodeId receiver,
   FetchRequestRowsReply page = list_request_rows(
       context_.store, request.pg, range,
       is_connected ? context_.options.stage_request_row_count : kUnconnectedStageRowCount);
-  if (!page.has_more) request.request_rows = {range.after, std::move(page)};
+  if (!page.has_more && page.missing_sequences.is_empty()) {
+    request.request_rows = {range.after, std::move(page)};
+  }
   return request;
 }
 

@@ -36,6 +36,8 @@ class Peering {
   Task<void> wait_for_pacer();
   // Has no effect if `admission` is granted.
   Task<void> wait_for_admission(Admission& admission);
+  // Never returns.
+  Task<void> release_admission_at_broken_link(Admission& admission);
   Task<Result<SealReply>> seal_member(NodeId peer, SealRequest request);
   Task<Result<std::vector<SealReply>>> seal_members(PgRecord record);
   void ping_new_members(const std::set<NodeId>& former_ids);

@@ -99,11 +99,7 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
       pg->get_membership().get_active_member()->can_read_locally(key)) {
     Store& store = context_.store;
     if (store.is_lookup_cached(id, key)) {
-      const PgRecord& record = pg->get_membership().get_replica().get_record();
-      if (record.holders.size() == record.writable.members.size()) {
-        return store.read_object(id, key, range, std::move(on_done));
-      }
-      // After Corrupt, a client tries only the other members, but a former one has a copy too.
+      // After Corrupt, another holder may have an intact copy.
       return store.read_object(id, key, range,
                                guard_.bind([this, id, key, range, on_done = std::move(on_done)](
                                                Result<StoredObject> object) mutable {

@@ -4,10 +4,10 @@
 
 #include "common/event_counter.h"
 #include "map/feature_level.h"
-#include "map/placement.h"
 #include "pg/copy_count.h"
 #include "pg/holder_client.h"
 #include "pg/one_sided_versions.h"
+#include "protocol/holder_release.h"
 #include "runtime/backoff.h"
 
 namespace reckon {
@@ -15,8 +15,6 @@ namespace {
 
 // Bounds the time for which one page holds the loops of both nodes.
 constexpr size_t kMaxPageScale = 4;
-// Above this disk use, a substitute makes no copy that only the release of a holder needs.
-constexpr uint64_t kMaxOptionalCopyPercent = 80;
 
 }  // namespace
 
@@ -29,9 +27,12 @@ Recovery::Recovery(ActivationContext& context)
 
 void Recovery::start_due_work() {
   if (may_have_placeholders_) may_have_placeholders_ = has_placeholders();
-  if (tasks_.get_task_count() == 0 && (plan_copy() || is_report_due())) {
-    tasks_.spawn(run_recovery());
+  if (tasks_.get_task_count() > 0) return;
+  if (skipped_replacement_ && has_room_for_replacement(node_.store, *skipped_replacement_)) {
+    next_replacement_sequence_ = skipped_replacement_->sequence;
+    skipped_replacement_.reset();
   }
+  if (plan_copy() || is_report_due()) tasks_.spawn(run_recovery());
 }
 
 bool Recovery::has_placeholders() const {
@@ -68,14 +69,9 @@ std::optional<Recovery::CopyPlan> Recovery::plan_claim() const {
     return CopyPlan{missing.ranges.back(), 0, true};
   }
   const size_t copy_count = count_fewest_copies(missing);
-  const bool is_substitute = std::ranges::count(compute_target_set(*node_.map, context_.get_pg()),
-                                                node_.self.node_id) == 0;
   const StoreUsage usage = node_.store.get_usage();
-  const bool has_spare_space =
-      usage.used_bytes < usage.capacity_bytes / 100 * kMaxOptionalCopyPercent;
-  if (is_substitute && copy_count > 1 &&
-      !needs_substitute_copy(*node_.map, context_.get_pg(), context_.replica.get_record(), missing,
-                             has_spare_space)) {
+  if (!should_copy_history(*node_.map, context_.get_pg(), context_.replica.get_record(), node_.self,
+                           missing, has_spare_space(usage.used_bytes, usage.capacity_bytes))) {
     return std::nullopt;
   }
   return CopyPlan{missing.ranges.back(), copy_count, false};
@@ -160,7 +156,10 @@ Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
 Task<Result<void>> Recovery::copy_idle_page(CopyPlan plan) {
   const size_t permit_count = node_.recovery_throttle.count_permits_per_grant();
   const size_t scale = std::clamp<size_t>(permit_count / 2, 1, kMaxPageScale);
-  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan, scale * node_.options.idle_copy_page_bytes));
+  const size_t page_bytes = page_sizer_.get_page_bytes(scale * node_.options.idle_copy_page_bytes);
+  const MonotonicTime start_time = node_.scheduler.get_time();
+  RECKON_CO_RETURN_IF_ERROR(co_await copy_page(plan, page_bytes));
+  page_sizer_.record_page(page_bytes, node_.scheduler.get_time() - start_time);
   std::optional<Future<>> sync = node_.sync_store();
   if (permit_count > 1) sync.swap(pending_sync_);
   if (sync) co_await *sync;
@@ -241,10 +240,14 @@ Task<void> Recovery::store_page(CopyReply& page, CopyPlan plan) {
 
   if (!can_store_objects()) {
     if (plan.mode == CopyMode::FillPlaceholders) co_return;
-    const auto has_content = [](const StoredObject& object) {
-      return object.info.kind == ObjectKind::Inline;
-    };
-    if (std::erase_if(page.objects, has_content) > 0) plan.mode = CopyMode::ReplaceObjects;
+    for (StoredObject& object : std::exchange(page.objects, {})) {
+      if (object.info.kind == ObjectKind::Inline) {
+        plan.mode = CopyMode::ReplaceObjects;
+        store_smaller_version(std::move(object));
+      } else {
+        page.objects.push_back(std::move(object));
+      }
+    }
   }
   if (plan.mode == CopyMode::ReplaceObjects) next_replacement_sequence_ = page.after;
   if (plan.mode == CopyMode::FillPlaceholders) next_fill_sequence_ = page.after;
@@ -266,6 +269,19 @@ bool Recovery::should_store_version(const StoredObject& object, CopyMode mode) c
   // These modes never add a key, whose later deletion this store may lack or have purged.
   const ObjectInfo local = node_.store.find_object(context_.get_pg(), object.key);
   return mode == CopyMode::ReplaceObjects ? local.exists() : local.sequence == object.info.sequence;
+}
+
+void Recovery::store_smaller_version(StoredObject object) {
+  const ObjectInfo local = node_.store.find_object(context_.get_pg(), object.key);
+  if (!local.exists() || local.sequence >= object.info.sequence ||
+      local.size_bytes <= object.info.size_bytes) {
+    return;
+  }
+  if (has_room_for_replacement(node_.store, object.info)) {
+    node_.store.insert_copy(context_.get_pg(), std::move(object));
+  } else if (!skipped_replacement_ || skipped_replacement_->sequence < object.info.sequence) {
+    skipped_replacement_ = std::move(object.info);
+  }
 }
 
 void Recovery::store_version(StoredObject object) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pg/copy_page_sizer.h"
 #include "pg/page_fetcher.h"
 
 namespace reckon {
@@ -11,9 +12,8 @@ namespace reckon {
 // can be claimed only by a store that already holds everything above it. A version that is
 // corrupt on every holder is stored as a placeholder, so that copying continues below it.
 //
-// A full store copies too, because it needs the missed deletions to free space, and the whole
-// history to confirm the collection of chunks. At feature level 4, it stores objects as
-// placeholders, and copies their data once it has space.
+// A full store copies too, because it needs the missed deletions to free space. At feature level 4,
+// it stores objects as placeholders, and copies their data once it has space.
 class Recovery {
  public:
   explicit Recovery(ActivationContext& context);
@@ -62,6 +62,7 @@ class Recovery {
   Task<void> fetch_intact_copies(CopyReply& page);
   Task<void> store_page(CopyReply& page, CopyPlan plan);
   bool should_store_version(const StoredObject& object, CopyMode mode) const;
+  void store_smaller_version(StoredObject object);
   void store_version(StoredObject object);
   Task<void> report_claims();
   void apply_record(const Result<PgRecord>& record);
@@ -73,9 +74,12 @@ class Recovery {
   // The modes that claim nothing continue at these sequence numbers.
   Sequence next_replacement_sequence_ = context_.activation.start_after;
   Sequence next_fill_sequence_ = context_.activation.start_after;
+  // The newest version for which store_smaller_version() had no room.
+  std::optional<ObjectInfo> skipped_replacement_;
   MonotonicTime next_purge_report_time_;
   // Of the last page, if that was left to be written while the next one is fetched.
   std::optional<Future<>> pending_sync_;
+  CopyPageSizer page_sizer_;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "map/feature_level.h"
+#include "pg/superseded_markers.h"
 #include "runtime/backoff.h"
 
 namespace reckon {
@@ -103,11 +104,12 @@ Task<bool> ReplicaComparer::compare_members(PgId id) {
       reconciler_.start_reconciliation(request.view, differing_members[index]);
     }
   }
+  const Sequence purge_limit = co_await find_purge_limit(context_, request.view);
   active = find_activation(id);
   if (are_all_equal && is_compared_floor_enabled(*context_.map) && active != nullptr &&
       active->activation.id == request.view.record.writable.id) {
     const Sequence aged = active->replica.get_aged_watermark(context_.options.min_tombstone_age);
-    active->compared_through = std::min(request.view.committed, aged);
+    active->compared_through = std::min(purge_limit, aged);
   }
   co_return is_finished;
 }

@@ -4,6 +4,14 @@
 
 namespace reckon {
 
+// Returns whether `info` can replace a version and leave a full store the 1/16 of its size that
+// compaction needs.
+inline bool has_room_for_replacement(const Store& store, const ObjectInfo& info) {
+  const StoreUsage usage = store.get_usage();
+  const uint64_t required_bytes = usage.used_bytes / 16 + std::min(info.size_bytes, kMaxInlineSize);
+  return !usage.is_full || usage.capacity_bytes - usage.used_bytes >= required_bytes;
+}
+
 // Limits what copies add to a full store, so that half of its reserve remains for deletes and
 // compaction.
 class ReserveBudget {

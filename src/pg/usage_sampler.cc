@@ -11,6 +11,14 @@ bool has_recorded_history(const PgRecord& record, const Member& member) {
          holder->ranges.get_prefix_end() >= record.writable.start_after;
 }
 
+bool is_usage_reporter(const ActivationContext* active) {
+  const std::vector<Member>& members = active->activation.members;
+  const auto has_history =
+      std::bind_front(has_recorded_history, std::cref(active->replica.get_record()));
+  if (active->has_whole_history()) return active->is_primary() || !has_history(members.front());
+  return active->is_primary() && std::ranges::none_of(members, has_history);
+}
+
 }  // namespace
 
 UsageSampler::UsageSampler(PgContext& context, PgTable& pgs) : context_(context), pgs_(pgs) {
@@ -20,50 +28,82 @@ UsageSampler::UsageSampler(PgContext& context, PgTable& pgs) : context_(context)
   context.messenger.register_handler<SamplePgUsageRequest>(
       {Role::Monitor},
       [this](SamplePgUsageRequest, const auto& responder) { responder.send_reply(sample_pgs()); });
+  context.messenger.register_handler<ReadHolderUsageRequest>(
+      {Role::Node}, [this](const ReadHolderUsageRequest& request, const auto& responder) {
+        const PgId id = request.view.pg;
+        // That commits the last entries of this store's activation.
+        if (Pg* const pg = pgs_.find_pg(id)) pg->get_membership().apply_record(request.view.record);
+        responder.send_reply(
+            {context_.store.get_replica(id).claims, get_stored_sizes(context_.store, id)});
+      });
 }
 
-std::vector<const ActivationContext*> UsageSampler::list_complete_activations() const {
+std::vector<const ActivationContext*> UsageSampler::list_activations() const {
   std::vector<const ActivationContext*> activations;
   for (const PoolInfo& pool : context_.map->get_pools()) {
     if (pool.quota_bytes == 0) continue;
     for (const PgId id : pgs_.list_pool_pgs(pool.id)) {
       const ActiveMember* const member = pgs_.find_pg(id)->get_membership().get_active_member();
-      if (member != nullptr && member->get_context().has_whole_history()) {
-        activations.push_back(&member->get_context());
-      }
+      if (member != nullptr) activations.push_back(&member->get_context());
     }
   }
   return activations;
 }
 
-SampleUsageRequest::Reply UsageSampler::sample_pools() const {
+SampleUsageRequest::Reply UsageSampler::sample_pools() {
+  std::vector<const ActivationContext*> activations = list_activations();
+  std::erase_if(activations, std::not_fn(&ActivationContext::has_whole_history));
   SampleUsageRequest::Reply samples;
-  for (const ActivationContext* const active : list_complete_activations()) {
-    const PgContents contents = context_.store.get_contents(active->get_pg());
-    samples[active->get_pg().pool] += {1, contents.usage.size_bytes + contents.upload_bytes};
+  for (const auto& [pg, usage] : sample_activations(activations, /*accepts_estimate=*/true)) {
+    samples[pg.pool] += {1, usage.size_bytes - usage.uncollected_bytes};
   }
   return samples;
 }
 
 SamplePgUsageRequest::Reply UsageSampler::sample_pgs() {
+  std::vector<const ActivationContext*> activations = list_activations();
+  std::erase_if(activations, std::not_fn(is_usage_reporter));
+  // The leader keeps the last sample of an omitted pg.
+  return sample_activations(activations, /*accepts_estimate=*/false);
+}
+
+std::optional<PgSizes> UsageSampler::find_sizes(PgId pg) const {
+  const auto sampled = sampled_pgs_.find(pg);
+  if (sampled != sampled_pgs_.end() && sampled->second.meter) {
+    return sampled->second.meter->get_sizes();
+  }
+  return get_stored_sizes(context_.store, pg);
+}
+
+SamplePgUsageRequest::Reply UsageSampler::sample_activations(
+    const std::vector<const ActivationContext*>& activations, bool accepts_estimate) {
   const MonotonicTime now = context_.scheduler.get_time();
   std::erase_if(collection_deadlines_, [&](const auto& entry) { return entry.second < now; });
   SamplePgUsageRequest::Reply samples;
   std::map<PgId, uint64_t> delayed_upload_bytes;
-  for (const ActivationContext* const active : list_complete_activations()) {
+  std::map<PgId, SampledPg> previous_pgs = std::exchange(sampled_pgs_, {});
+  for (const ActivationContext* const active : activations) {
     const PgId pg = active->get_pg();
-    if (!active->is_primary() &&
-        has_recorded_history(active->replica.get_record(), active->activation.members.front())) {
-      continue;
+    SampledPg& sampled = sampled_pgs_[pg] = std::move(previous_pgs[pg]);
+    if (sampled.activation != active->activation.id) sampled = {active->activation.id};
+    if (active->has_whole_history()) {
+      sampled.meter.reset();
+    } else {
+      if (!sampled.meter) sampled.meter = std::make_unique<MovingUsageMeter>(context_);
+      sampled.meter->start_update(active->get_view());
     }
-    const PgContents contents = context_.store.get_contents(pg);
-    PgUsage usage{contents.usage.size_bytes + contents.upload_bytes, contents.overhead_bytes};
-    if (track_collection_delay(*active) && contents.upload_bytes > 0) {
-      delayed_upload_bytes[pg] = contents.upload_bytes;
-      // Until the first measurement, the leader keeps the pg's last sample.
-      if (!uncollected_bytes_.contains(pg)) continue;
-      usage.uncollected_bytes = std::min(contents.upload_bytes, uncollected_bytes_.at(pg));
-      usage.size_bytes -= usage.uncollected_bytes;
+    const std::optional<PgSizes> sizes = find_sizes(pg);
+    if (!sizes) continue;
+    PgUsage usage{sizes->object_bytes + sizes->upload_bytes, sizes->overhead_bytes};
+    if (!sampled.initial_bytes) sampled.initial_bytes = usage.size_bytes;
+    if (track_collection_delay(*active) && sizes->upload_bytes > 0) {
+      delayed_upload_bytes[pg] = sizes->upload_bytes;
+      if (uncollected_bytes_.contains(pg)) {
+        usage.uncollected_bytes =
+            std::min({sizes->upload_bytes, uncollected_bytes_.at(pg), *sampled.initial_bytes});
+      } else if (!accepts_estimate) {
+        continue;
+      }
     }
     samples.emplace_back(pg, usage);
   }
@@ -107,7 +147,7 @@ Task<void> UsageSampler::measure_uncollected_bytes(std::map<PgId, uint64_t> uplo
   }
   for (auto& [pg, byte_count] : upload_bytes) {
     // Uploads may have grown or completed during the scan.
-    byte_count = std::min(byte_count, context_.store.get_contents(pg).upload_bytes);
+    byte_count = std::min(byte_count, find_sizes(pg).value_or(PgSizes()).upload_bytes);
     byte_count -= std::min(byte_count, open_bytes[pg]);
   }
   uncollected_bytes_ = std::move(upload_bytes);

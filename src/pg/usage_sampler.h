@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pg/moving_usage_meter.h"
 #include "pg/pg_table.h"
 #include "protocol/quota_messages.h"
 
@@ -7,17 +8,29 @@ namespace reckon {
 
 // Reports to the monitor leader what the pgs of pools with a quota hold.
 //
-// The collection of chunks waits for members that lack the history. Meanwhile only the chunks of
-// objects and open uploads count, and a scan of the index measures the latter.
+// The collection of chunks from before an activation waits for members that lack the history.
+// Meanwhile those do not count, and a scan of the index tells them from the chunks of open uploads.
 class UsageSampler {
  public:
   UsageSampler(PgContext& context, PgTable& pgs);
 
  private:
-  // Returns the activations, in pools with a quota, in which this store has the whole history.
-  std::vector<const ActivationContext*> list_complete_activations() const;
-  SampleUsageRequest::Reply sample_pools() const;
+  struct SampledPg {
+    ActivationId activation;
+    // The objects and chunks of the activation's first sample. Any others can be collected.
+    std::optional<uint64_t> initial_bytes;
+    // Set while no member has the whole history.
+    std::unique_ptr<MovingUsageMeter> meter;
+  };
+
+  // Returns the activations of this node in pools with a quota.
+  std::vector<const ActivationContext*> list_activations() const;
+  SampleUsageRequest::Reply sample_pools();
   SamplePgUsageRequest::Reply sample_pgs();
+  // Omits a pg whose first measurement is running, unless `accepts_estimate`.
+  SamplePgUsageRequest::Reply sample_activations(
+      const std::vector<const ActivationContext*>& activations, bool accepts_estimate);
+  std::optional<PgSizes> find_sizes(PgId pg) const;
   // Returns whether the pg's collection waits, or may not yet have caught up.
   bool track_collection_delay(const ActivationContext& active);
   // `upload_bytes` is PgContents::upload_bytes of the pgs to measure.
@@ -26,6 +39,7 @@ class UsageSampler {
 
   PgContext& context_;
   PgTable& pgs_;
+  std::map<PgId, SampledPg> sampled_pgs_;
   // The pgs whose collection is delayed, and the time by which it will have caught up.
   std::map<PgId, MonotonicTime> collection_deadlines_;
   // The result of the last measurement.

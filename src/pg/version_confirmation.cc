@@ -1,6 +1,9 @@
 #include "pg/version_confirmation.h"
 
 #include "common/stored_value.h"
+#include "pg/copy_count.h"
+#include "pg/holder_client.h"
+#include "pg/transfer_options.h"
 #include "pg/version_age.h"
 
 namespace reckon {
@@ -32,23 +35,112 @@ bool has_expected_version(const Result<StoredObject>& object, const ExpectedVers
   return expected.version == (is_present ? object->info.get_version() : 0);
 }
 
+// This store's version of a key, and the unclaimed ranges in which it may have been replaced.
+struct LocalVersion {
+  Sequence sequence = 0;
+  ObjectRead read;
+  RangeSet missing;
+};
+
+// Returns a sequence number that precedes every manifest of the upload of `expected`, or 0.
+Task<Sequence> find_chunk_sequence(Store& store, PgId pg, const ExpectedVersion& expected) {
+  const ReplicaState& state = store.get_replica(pg);
+  if (!expected.upload_id || state.claims.get_prefix_end() >= state.committed) co_return 0;
+  const std::string prefix =
+      UploadKeys{get_key_hash(expected.key), *expected.upload_id}.make_chunk_prefix();
+  const KeyScanRequest request{pg.pool, {prefix, prefix}, 1};
+  const KeyScan scan = co_await store.scan_keys(request);
+  co_return scan.objects.empty() ? 0 : scan.objects.front().info.sequence;
+}
+
+// Returns whether only a lack of space keeps this store from copying `missing`.
+bool is_copy_waiting_for_space(const PgContext& context, const PgView& view,
+                               const RangeSet& missing) {
+  return context.store.get_usage().is_full &&
+         should_copy_history(*context.map, view.pg, view.record, context.self, missing,
+                             /*has_spare_space=*/false);
+}
+
+// Returns the version at `view.committed` that copying `local.missing` would give this store. Every
+// holder that is up must answer, and unless the pg has one replica, two must claim each range.
+Task<Result<StoredObject>> look_up_missing_version(PgContext& context, const PgView& view,
+                                                   const std::string& key,
+                                                   const LocalVersion& local) {
+  const ReplicaState& state = context.store.get_replica(view.pg);
+  const Sequence known_tombstones_end = get_known_tombstones_end(state.claims, state.purge_floor);
+  const LookupRequest request{view, key, {.length = 0}};
+  std::vector<Future<Result<LookupReply>>> calls;
+  for (const NodeId holder : rank_holders(context, view, local.missing)) {
+    calls.push_back(context.call_peer(
+        holder, request, make_transfer_options(context.options.transfer_timeout, Channel::Bulk)));
+  }
+  Result<StoredObject> latest = co_await local.read;
+  Sequence latest_sequence = local.sequence;
+  std::vector<LookupReply> replies;
+  for (const auto& call : calls) {
+    Result<LookupReply> reply = co_await call;
+    RECKON_CO_RETURN_IF_ERROR(reply);
+    if (reply->version > view.committed || reply->purge_floor > known_tombstones_end) {
+      co_return make_error(ErrorCode::Unavailable, "a holder of pg {} has a later state", view.pg);
+    }
+    if (reply->version > latest_sequence) {
+      latest_sequence = reply->version;
+      latest = make_error(ErrorCode::Corrupt, "version {} is corrupt", latest_sequence);
+    }
+    if (reply->version == latest_sequence && reply->object) latest = *reply->object;
+    replies.push_back(std::move(*reply));
+  }
+  const SequenceRange write{std::max<Sequence>(latest_sequence, 1) - 1, latest_sequence};
+  RangeSet claimed_once;
+  RangeSet claimed_twice;
+  for (const LookupReply& reply : replies) {
+    // A holder may have purged a tombstone, but must have any other version that it claims.
+    if (latest && latest->info.exists() && reply.version < latest_sequence &&
+        reply.claims.contains(write)) {
+      co_return make_error(ErrorCode::Unavailable, "the holders of pg {} differ", view.pg);
+    }
+    claimed_twice.add(claimed_once.get_intersection(reply.claims));
+    claimed_once.add(reply.claims);
+  }
+  const RangeSet& claimed = view.record.writable.members.size() > 1 ? claimed_twice : claimed_once;
+  if (!claimed.contains(local.missing.get_intersection({{{write.after, view.committed}}})) ||
+      (latest_sequence > local.sequence && !local.missing.contains(write) && latest &&
+       latest->info.exists())) {
+    co_return make_error(ErrorCode::Unavailable, "too few holders of pg {} agree", view.pg);
+  }
+  co_return latest;
+}
+
 Task<bool> evaluate_check(PgContext& context, VersionCheck check) {
-  const PgId pg = check.view.pg;
+  Store& store = context.store;
+  PgView& view = check.view;
+  std::vector<Sequence> chunk_sequences;
   for (const ExpectedVersion& expected : check.versions) {
-    co_await context.prefetch_object(pg, expected.key);
+    chunk_sequences.push_back(co_await find_chunk_sequence(store, view.pg, expected));
+    co_await context.prefetch_object(view.pg, expected.key);
   }
   // The claims and the versions come from one state of the store.
-  const ReplicaState& state = context.store.get_replica(pg);
-  if (state.claims.get_prefix_end() < std::max(check.view.committed, state.committed)) {
-    co_return false;
-  }
-  std::vector<ObjectRead> reads;
-  reads.reserve(check.versions.size());
+  const ReplicaState& state = store.get_replica(view.pg);
+  view.committed = std::max(view.committed, state.committed);
+  std::vector<LocalVersion> versions;
+  versions.reserve(check.versions.size());
   for (const ExpectedVersion& expected : check.versions) {
-    reads.push_back(start_read(context.store, pg, expected));
+    const Sequence sequence = store.find_object(view.pg, expected.key).sequence;
+    versions.push_back({sequence, start_read(store, view.pg, expected),
+                        state.claims.get_missing({sequence, view.committed})});
   }
-  for (size_t index = 0; index < reads.size(); ++index) {
-    if (!has_expected_version(co_await reads[index], check.versions[index])) co_return false;
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const LocalVersion& local = versions[index];
+    const ExpectedVersion& expected = check.versions[index];
+    Result<StoredObject> object;
+    if (local.missing.is_empty() || local.missing.ranges.back().through < chunk_sequences[index]) {
+      object = co_await local.read;
+    } else if (is_copy_waiting_for_space(context, view, local.missing)) {
+      object = co_await look_up_missing_version(context, view, expected.key, local);
+    } else {
+      co_return false;
+    }
+    if (!has_expected_version(object, expected)) co_return false;
   }
   co_return true;
 }

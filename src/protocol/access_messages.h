@@ -34,6 +34,8 @@ struct PropagationReport {
   ProcessSet inactive;
   // Those of `inactive.nodes` that count as stopped only because they were declared lost.
   std::set<NodeId> lost_nodes;
+  // False if the leader runs a release before 0.4, which can omit a process from `unconfirmed`.
+  bool is_complete = false;
 };
 
 // Changes nothing.

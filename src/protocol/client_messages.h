@@ -185,6 +185,10 @@ struct Mutation {
   // this is the pool's PoolLifecycle::version.
   uint64_t lifecycle_version = 0;
   std::optional<WriteFence> fence;
+  // Set once `request_id` can no longer change: the sender's current cluster time minus the age of
+  // the request. It differs from the creation time after a step of that clock. Nodes of 0.3 ignore
+  // it.
+  ClusterTime start_time;
 
   bool has_condition_on_object() const;
   // Returns whether any of the keys is written rather than deleted.

@@ -18,13 +18,13 @@ struct ExpectedVersion {
   bool is_valid() const { return is_valid_key(key); }
 };
 
-// A store confirms this if it claims the whole history, up to at least `view.committed`, and has
-// all of `versions` at one instant.
+// A store confirms this if it has all of `versions` at one instant, and claims every write that
+// could have changed them, up to at least `view.committed`. See pg/version_confirmation.cc for a
+// full store.
 struct VersionCheck {
   PgView view;
   std::vector<ExpectedVersion> versions;
-  // If set, this must also have elapsed for each version, by the member's own clocks. The store
-  // then needs to claim only the history from each version on.
+  // If set, this must also have elapsed for each version, by the member's own clocks.
   std::optional<Lifetime> lifetime;
 };
 

@@ -57,6 +57,9 @@ struct GatewayDirectory {
   std::map<std::string, AccessKey> keys;
   // Every pool by name.
   std::map<std::string, BucketInfo> buckets;
+  // Random for each leadership; 0 from a release before 0.4. Monitors that have run on outdated
+  // directories have given other contents the same `version`.
+  uint64_t leadership_id = 0;
 };
 
 // A gateway grants access for this long after it has sent a poll that the leader answered.
@@ -68,7 +71,7 @@ static_assert(2 * kMaxLeaderContactAge <= kMinLeaderOutage);
 
 struct GetDirectoryRequest {
   static constexpr MessageType kType{480};
-  // Absent unless it is newer than `known_version`.
+  // Absent if the sender has it. Fails with MapConflict if the sender has a later version.
   using Reply = std::optional<GatewayDirectory>;
 
   uint64_t known_version = 0;
@@ -84,6 +87,8 @@ struct GetDirectoryRequest {
   bool has_unique_name = false;
   // Set with `sender_host`, unless `has_unique_name`. Tells apart the processes of one name.
   uint64_t sender_connection = 0;
+  // GatewayDirectory::leadership_id of `known_version`.
+  uint64_t leadership_id = 0;
 
   bool is_valid() const { return gateway_name.size() <= kMaxLabelSize; }
 };

@@ -66,8 +66,12 @@ ExtentId get_extent_id(std::string_view key) {
   return ExtentId{key.size() == kChunkKeySize ? read_field(key, 2) : 0};
 }
 
+uint64_t get_chunk_index(std::string_view key) {
+  return key.size() == kChunkKeySize ? read_field(key, 3) : 0;
+}
+
 uint32_t get_part_number(std::string_view key) {
-  return key.size() == kChunkKeySize ? static_cast<uint32_t>(read_field(key, 3)) : 0;
+  return static_cast<uint32_t>(get_chunk_index(key));
 }
 
 }  // namespace reckon

@@ -5,7 +5,8 @@
 //   'u' hash upload                 the marker, which exists while the upload can commit
 //   'c' hash upload extent index    a chunk; its metadata is the name of the object
 //   'c' hash upload 0 number        a part of a multipart upload: a Manifest with one extent
-//   'r' hash upload                 the receipt of a completed or aborted multipart upload
+//   'c' hash upload 2 extent        the commit record of a part's extent; its tag is the part
+//   number 'r' hash upload                 the receipt of a completed or aborted multipart upload
 //   'o' name                        the Manifest
 //
 // Chunks, parts and the manifest are written only if the marker is present, and a deleted marker is
@@ -14,7 +15,8 @@
 //
 // One mutation writes the manifest and the receipt and deletes the marker, so an upload closes
 // once. One mutation writes a part and rewrites the marker, so the marker's version identifies the
-// parts.
+// parts. It also writes the commit record, which is an empty chunk to release 0.3. An extent whose
+// commit record is older than its part has been replaced, and will never be referenced either.
 
 #include "protocol/object.h"
 #include "reckon/types.h"
@@ -27,7 +29,9 @@ inline constexpr uint8_t kLargeObjectFormatVersion = 1;
 using UploadId = TaggedInteger<struct UploadIdTag, uint64_t>;
 using ExtentId = TaggedInteger<struct ExtentIdTag, uint64_t>;
 
+// The extents of data have odd ids.
 inline constexpr ExtentId kPartListExtentId{0};
+inline constexpr ExtentId kCommitListExtentId{2};
 // The tag of a multipart upload's marker.
 inline constexpr std::string_view kMultipartTag = "multipart";
 
@@ -99,6 +103,7 @@ struct UploadKeys {
 
 // Each returns 0 unless `key` has the length of a chunk key.
 ExtentId get_extent_id(std::string_view key);
+uint64_t get_chunk_index(std::string_view key);
 uint32_t get_part_number(std::string_view key);
 
 }  // namespace reckon

@@ -128,6 +128,8 @@ struct NodeReport {
   std::map<NodeId, LinkFault> link_faults;
   // No leader has confirmed the node's map within kMaxLeaderContactAge.
   bool lacks_leader_contact = false;
+  // The data directory has a quarantined store or log.
+  bool has_quarantine = false;
 };
 
 struct AccessKeySet {

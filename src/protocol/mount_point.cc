@@ -16,15 +16,16 @@ Result<void> check_mount_point(const MountPoint& current, const std::string& rec
       recorded_path, current.path);
 }
 
-Result<void> check_mount_root(const MountPoint& current, const std::string& recorded_root) {
-  if (current.is_explicit || recorded_root.empty() || current.root.size() <= recorded_root.size() ||
-      (recorded_root != "/" && !current.root.ends_with(recorded_root))) {
+Result<void> check_mount_root(const MountPoint& current, const MountPoint& recorded) {
+  if (current.path != recorded.path) return check_mount_point(current, recorded.path);
+  if (current.is_explicit || recorded.root.empty() || current.root.size() <= recorded.root.size() ||
+      (recorded.root != "/" && !current.root.ends_with(recorded.root))) {
     return {};
   }
   return make_error(ErrorCode::InvalidArgument,
                     "the mount at {0:?} shows {1:?} of its file system, and no longer {2:?}; mount "
                     "the disk behind it, or pass --mount-point {0:?} if the directory was moved",
-                    current.path, current.root, recorded_root);
+                    current.path, current.root, recorded.root);
 }
 
 }  // namespace reckon

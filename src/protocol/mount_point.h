@@ -22,8 +22,8 @@ Result<void> check_mount_point(const MountPoint& current, const std::string& rec
 
 // Behind a bind mount, as in a container, an absent disk leaves the path as it was, and prefixes
 // the root with the disk's mount point. Fails with InvalidArgument in that case, unless `current`
-// is explicit.
-Result<void> check_mount_root(const MountPoint& current, const std::string& recorded_root);
+// is explicit, and if check_mount_point() fails.
+Result<void> check_mount_root(const MountPoint& current, const MountPoint& recorded);
 
 // Checks and records the mount point of a monitor. For the leader.
 struct RegisterMonitorRequest {

@@ -90,6 +90,8 @@ struct SealReply {
   // Set only if `response.has_state`.
   Sequence committed = 0;
   std::vector<LogEntry> pending;
+  // Feature level 4: no request in the log has a later creation time.
+  std::optional<ClusterTime> max_request_time;
 
   Sequence get_end() const { return committed + pending.size(); }
   bool is_valid() const { return are_entries_consecutive(pending, committed); }
@@ -116,6 +118,8 @@ struct FetchRequestRowsReply {
   bool has_more = false;
   // Rows created before this time may be missing.
   ClusterTime request_floor;
+  // So may the rows of these sequence numbers.
+  RangeSet missing_sequences;
 };
 
 // The reply to a FetchRequestRowsRequest with `after`.
@@ -141,6 +145,9 @@ struct StageRequest {
   NodeId log_source;
   // Feature level 3: spares the receiver its first fetch, if it has every row up to `after`.
   std::optional<RequestRowsPage> request_rows;
+  // From the seal reply of `log_source`. It lets the receiver fetch the rows after the activation
+  // has started.
+  std::optional<ClusterTime> max_request_time;
 
   bool is_valid() const { return are_entries_consecutive(tail, committed); }
 };
@@ -160,6 +167,10 @@ struct FetchRequestRowsRequest {
 
   PgView view;
   Sequence after = 0;
+  // Feature level 4. Otherwise the request fails if the reply would have `missing_sequences`.
+  bool allows_missing_rows = false;
+  // Feature level 4. Selects only the row of this request.
+  std::optional<RequestId> request_id;
 };
 
 // Recovery.

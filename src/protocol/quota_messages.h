@@ -27,16 +27,16 @@ struct SampleUsageRequest {
 };
 
 struct PgUsage {
-  // What counts toward the quota.
+  // Of the objects and all other chunks.
   uint64_t size_bytes = 0;
   // See PgContents.
   uint64_t overhead_bytes = 0;
-  // Chunks whose collection is delayed. They are not in `size_bytes`.
+  // Chunks whose collection is delayed. This part of `size_bytes` does not count.
   uint64_t uncollected_bytes = 0;
 };
 
 // Replaces SampleUsageRequest at feature level 4. A pg is in the reply of its primary or, while
-// that lacks a part of the history, in those of the members that have all of it.
+// that lacks a part of the history, in those of the members that have all of it, if there are any.
 struct SamplePgUsageRequest {
   static constexpr MessageType kType{730};
   using Reply = std::vector<std::pair<PgId, PgUsage>>;

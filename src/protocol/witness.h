@@ -53,6 +53,8 @@ struct Lineage {
   bool follows_loss = false;
   // It has only the first entries of its ballots, which may never have committed.
   bool is_unused = false;
+  // The earlier lineages had committed at least up to here when it began.
+  uint64_t inherited_commit_index = 0;
 
   friend bool operator==(const Lineage&, const Lineage&) = default;
 };

@@ -120,6 +120,8 @@ class Transport : public FrameSender {
 
   // Returns whether `connection` is open, and TCP is connecting or retransmitting on it.
   virtual bool is_stalled(ConnectionId connection) const = 0;
+  // Returns for how long a stalled, established `connection` has had no acknowledgement, or else 0.
+  virtual Duration get_stall_duration(ConnectionId /*connection*/) const { return 0s; }
   // Returns whether a large frame is making progress on `connection`, in either direction.
   virtual bool is_transferring(ConnectionId /*connection*/) const { return false; }
   // Returns for how long handshakes have continuously been waiting for this process's CPU.

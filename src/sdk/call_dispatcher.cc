@@ -83,6 +83,12 @@ RequestRouter& CallDispatcher::add_stream() {
   return router;
 }
 
+void CallDispatcher::post_to_loop(Callback<ClientCore&> function) {
+  const Lock lock(mutex_);
+  post_call(*loop_, std::move(function));
+  wake_successor();
+}
+
 void CallDispatcher::discard_stream(Task<Result<void>> cleanup) {
   {
     const Lock lock(mutex_);
@@ -139,7 +145,14 @@ Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<Clie
   bool is_interrupted = false;
   while (!call.is_finished && !is_interrupted) {
     if (may_run_loop && !is_loop_running_) {
-      run_loop_for_call(lock, call, std::exchange(start, nullptr), check_time);
+      try {
+        run_loop_for_call(lock, call, std::exchange(start, nullptr), check_time);
+      } catch (const std::bad_alloc&) {
+        lock.lock();
+        abandon_loop();
+        if (--caller_count_ == 0) calls_finished_.notify_all();
+        throw;
+      }
     } else {
       wait_for_wakeup(lock, call, check_time);
     }
@@ -300,6 +313,14 @@ void CallDispatcher::abandon_call(Lock& lock, BlockingCall& call) {
   }
   if (!std::exchange(call.is_detached, true)) ++detached_call_count_;
   wake_successor();
+}
+
+// An exception leaves the loop inconsistent, so it can neither run again nor be destroyed.
+void CallDispatcher::abandon_loop() {
+  RECKON_ASSERT(caller_count_ == 1 && !needs_background_thread(),
+                "out of memory on an event loop that other calls or streams use");
+  std::ignore = loop_.release();
+  is_loop_running_ = false;
 }
 
 void CallDispatcher::wake_successor() {

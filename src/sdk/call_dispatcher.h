@@ -86,7 +86,7 @@ class CallDispatcher {
   // Keeps the loop alive and running until discard_stream() has finished.
   RequestRouter& add_stream();
   // Runs `function` on the loop. Needs a stream.
-  void post_to_loop(Callback<ClientCore&> function) { post_call(*loop_, std::move(function)); }
+  void post_to_loop(Callback<ClientCore&> function);
   // Runs `cleanup` on the loop, even after close(), and then removes the stream.
   void discard_stream(Task<Result<void>> cleanup);
 
@@ -131,6 +131,7 @@ class CallDispatcher {
   void use_loop(Lock& lock, absl::FunctionRef<void(ClientLoop&)> function);
   bool check_interruption(Lock& lock) const;
   void abandon_call(Lock& lock, BlockingCall& call);
+  void abandon_loop();
   bool needs_background_thread() const {
     return detached_call_count_ + stream_count_ > 0 || !waiting_calls_.empty();
   }

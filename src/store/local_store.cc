@@ -101,7 +101,8 @@ class LocalStore final : public Store {
       buffer_change(log_record::StageEntry{pg, std::move(entry)});
     }
     write_change(log_record::AddStage{pg, stage.activation, stage.committed, stage.tail.size(),
-                                      stage.predecessor, std::move(stage.former_ends)});
+                                      stage.predecessor, std::move(stage.former_ends),
+                                      stage.max_missing_request_time});
   }
 
   void install_stage(PgId pg, ActivationId activation) override {
@@ -136,8 +137,7 @@ class LocalStore final : public Store {
     RECKON_ASSERT(info.is_valid() && info.exists());
     const bool lacks_space = cause == PlaceholderCause::LackOfSpace;
     const ObjectRow current = objects_.find_row(pg, key).value_or(ObjectRow());
-    const bool is_replaceable =
-        current.is_placeholder() ? current.lacks_space : objects_.is_corrupt(pg, key);
+    const bool is_replaceable = current.is_placeholder() && current.lacks_space;
     if (current.info.sequence < info.sequence ||
         (current.info.sequence == info.sequence && is_replaceable && !lacks_space)) {
       write_change(log_record::InsertPlaceholder{pg, std::move(key), std::move(info), lacks_space});
@@ -165,6 +165,17 @@ class LocalStore final : public Store {
 
   void add_requests(PgId pg, std::vector<RequestRow> rows) override {
     if (!rows.empty()) write_change(log_record::AddRequests{pg, std::move(rows)});
+  }
+
+  void add_missing_requests(PgId pg, RangeSet sequences, std::vector<RequestRow> rows) override {
+    if (sequences.is_empty()) return;
+    write_change(log_record::AddRequests{pg, std::move(rows), std::move(sequences)});
+  }
+
+  ClusterTime get_max_request_time(PgId pg) const override {
+    const ReplicaTable::Replica& replica = replicas_.get_replica(pg);
+    return std::max({replica.requests.get_max_creation_time(),
+                     replica.state.missing_requests.max_creation_time, get_request_floor()});
   }
 
   ClusterTime get_request_floor() const override { return replicas_.get_request_floor(); }

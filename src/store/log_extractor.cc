@@ -5,6 +5,7 @@
 #include "common/result.h"
 #include "common/stored_value.h"
 #include "runtime/numbered_files.h"
+#include "store/log/segment_list.h"
 #include "store/store_identity.h"
 
 namespace reckon {
@@ -19,8 +20,48 @@ bool is_record_missing(LogPosition expected, LogPosition position) {
 }
 
 bool is_unwritten(File& file, uint64_t offset) {
-  const Result<Bytes> sector = file.read(offset, File::kSectorSize);
-  return sector && sector->view().find_first_not_of('\0') == std::string_view::npos;
+  for (;; offset += kMiB) {
+    const Result<Bytes> contents = file.read(offset, kMiB);
+    if (!contents || contents->view().find_first_not_of('\0') != std::string_view::npos)
+      return false;
+    if (contents->size() < kMiB) return true;
+  }
+}
+
+struct ScannedSegment {
+  uint64_t size_bytes = 0;
+  // Follows the last readable record, so it is in the next segment if this one is complete.
+  LogPosition end;
+};
+
+using ScannedSegments = std::map<SegmentNumber, ScannedSegment>;
+
+// Returns where the log may have had further records, although no byte is unreadable.
+std::set<LogPosition> list_missing_parts(const ScannedSegments& segments, const SegmentList& list) {
+  std::set<LogPosition> positions;
+  for (const auto& [number, min_end_offset] : list.min_end_offsets) {
+    const LogPosition end =
+        segments.contains(number) ? segments.at(number).end : LogPosition{number, 0};
+    if (end.segment == number && round_up_to_sector(end.offset) < min_end_offset) {
+      positions.insert(end);
+    }
+  }
+  SegmentNumber next_number = LogPosition().segment;
+  LogPosition log_end;
+  for (const auto& [number, segment] : segments) {
+    if (is_relocation_segment(number)) break;
+    if (next_number < number && !list.are_segments_removed(next_number, number - 1)) {
+      positions.insert(LogPosition{next_number, 0});
+    }
+    if (segment.end != LogPosition{number, 0} || log_end.segment == next_number)
+      log_end = segment.end;
+    next_number = number + 1;
+  }
+  // Only preallocated space after the last record shows that the log was not truncated there.
+  const auto last = segments.find(log_end.segment);
+  if (last == segments.end() || last->second.size_bytes <= log_end.offset)
+    positions.insert(log_end);
+  return positions;
 }
 
 }  // namespace
@@ -51,7 +92,8 @@ class LogExtractor::EntryReplayer {
       entries.stages[stage->activation] = {stage->committed + stage->entry_count,
                                            std::exchange(entries.next_tail, {})};
     } else if (const auto* installation = std::get_if<log_record::InstallStage>(&record)) {
-      install_stage(entries, installation->activation);
+      install_stage(*pg, entries, installation->activation);
+      entries.activation = installation->activation;
     } else if (const auto* removal = std::get_if<log_record::RemoveStages>(&record)) {
       entries.stages.erase(entries.stages.begin(), entries.stages.upper_bound(removal->through));
     } else if (std::holds_alternative<log_record::DropPg>(record)) {
@@ -66,7 +108,7 @@ class LogExtractor::EntryReplayer {
     for (LocatedRecord& change : *changes) {
       std::optional<Write> write = make_write(change);
       if (write && write->pg.pool == extractor_.pool_) {
-        extractor_.undecided_writes_.push_back(std::move(*write));
+        extractor_.undecided_tails_.push_back({.writes = {std::move(*write)}});
       }
     }
   }
@@ -80,6 +122,8 @@ class LogExtractor::EntryReplayer {
   using Writes = std::vector<Write>;
 
   struct Entries {
+    // The one that has logged `pending`, if the log still shows that.
+    std::optional<ActivationId> activation;
     Writes pending;
     Writes next_tail;
     // The end and the tail of each.
@@ -102,8 +146,7 @@ class LogExtractor::EntryReplayer {
   }
 
   void commit_write(Write write) {
-    const Sequence sequence = write.version.sequence;
-    extractor_.committed_sequences_[write.pg].add(SequenceRange{sequence - 1, sequence});
+    extractor_.histories_[write.pg].write_hashes[write.version.sequence] = write.compute_hash();
     extractor_.add_version(std::move(write));
   }
 
@@ -115,10 +158,11 @@ class LogExtractor::EntryReplayer {
     writes.erase(writes.begin(), write);
   }
 
-  void install_stage(Entries& entries, ActivationId id) {
+  void install_stage(PgId pg, Entries& entries, ActivationId id) {
     const auto stage = entries.stages.find(id);
     if (stage == entries.stages.end()) return mark_undecided(entries);
     auto& [end, tail] = stage->second;
+    extractor_.histories_[pg].activation_starts[id] = end;
     commit_writes(entries.pending, end);
     commit_writes(tail, end);
     entries.pending.clear();
@@ -126,10 +170,12 @@ class LogExtractor::EntryReplayer {
   }
 
   void mark_undecided(Entries& entries) {
-    const auto output = std::back_inserter(extractor_.undecided_writes_);
-    std::ranges::move(entries.pending, output);
-    std::ranges::move(entries.next_tail, output);
-    for (auto& [id, stage] : entries.stages) std::ranges::move(stage.second, output);
+    const auto add_tail = [&](std::optional<ActivationId> activation, Writes& writes) {
+      if (!writes.empty()) extractor_.undecided_tails_.push_back({activation, std::move(writes)});
+    };
+    add_tail(entries.activation, entries.pending);
+    add_tail(std::nullopt, entries.next_tail);
+    for (auto& [id, stage] : entries.stages) add_tail(id, stage.second);
     entries = {};
   }
 
@@ -138,14 +184,17 @@ class LogExtractor::EntryReplayer {
   std::map<PgId, Entries> entries_;
 };
 
-Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
+Result<std::set<LogPosition>> LogExtractor::add_log(FileSystem& file_system) {
   const Result<StoreIdentity> identity = read_any_identity(file_system);
   RECKON_RETURN_IF_ERROR(identity);
   const auto numbers = list_file_numbers(file_system, kSegmentFilePrefix);
   RECKON_RETURN_IF_ERROR(numbers);
+  const Result<SegmentList> segment_list = load_segment_list(file_system);
+  RECKON_RETURN_IF_ERROR(segment_list);
   Log& log = logs_.emplace_back(file_system, identity->checksum_salt);
   EntryReplayer replayer(*this, log);
-  std::vector<LogPosition> gaps;
+  std::set<LogPosition> gaps;
+  ScannedSegments scanned_segments;
   LogPosition expected;
   LogPosition gap_end{0, 0};
   SegmentNumber last_segment = 0;
@@ -155,7 +204,7 @@ Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) 
     const LogPosition position = located.location.position;
     if (position != expected) replayer.mark_all_undecided();
     if (is_record_missing(expected, position) || empty_segment) {
-      gaps.push_back(empty_segment ? LogPosition{*empty_segment, 0} : expected);
+      gaps.insert(empty_segment ? LogPosition{*empty_segment, 0} : expected);
       gap_end = position;
       empty_segment.reset();
     }
@@ -182,9 +231,11 @@ Result<std::vector<LogPosition>> LogExtractor::add_log(FileSystem& file_system) 
     if (is_relocation_segment(number)
             ? is_record_missing(end, {number, *size})
             : end.segment == number && !is_unwritten(*log.segments[number].file, end.offset)) {
-      gaps.push_back(end);
+      gaps.insert(end);
     }
+    scanned_segments[number] = {*size, end};
   }
+  gaps.merge(list_missing_parts(scanned_segments, *segment_list));
   replayer.mark_all_undecided();
   return gaps;
 }
@@ -199,17 +250,28 @@ void LogExtractor::add_version(Write write) {
   }
 }
 
-// An undecided put may have been acknowledged, unless another write has committed with its sequence
-// number. An undecided deletion may never have committed, so it hides no object.
+// A copy of a tombstone may lack the time of its deletion.
+size_t LogExtractor::Write::compute_hash() const {
+  return absl::HashOf(key, version.exists ? version.info_hash : 0);
+}
+
+bool LogExtractor::is_discarded(const Write& write, std::optional<ActivationId> activation) {
+  const PgHistory& history = histories_[write.pg];
+  const auto committed = history.write_hashes.find(write.version.sequence);
+  if (committed != history.write_hashes.end()) return committed->second != write.compute_hash();
+  if (!activation) return false;
+  const auto successor = history.activation_starts.upper_bound(*activation);
+  return successor != history.activation_starts.end() && successor->second < write.version.sequence;
+}
+
+// An undecided put may have been acknowledged, unless it or an earlier entry of its tail was
+// discarded. An undecided deletion may never have committed, so it hides no object.
 void LogExtractor::resolve_undecided_writes() {
-  for (Write& write : std::exchange(undecided_writes_, {})) {
-    const Sequence sequence = write.version.sequence;
-    const auto known = versions_.find(write.key);
-    const bool is_duplicate = known != versions_.end() && known->second.sequence == sequence &&
-                              known->second.info_hash == write.version.info_hash;
-    const bool is_superseded =
-        committed_sequences_[write.pg].contains(SequenceRange{sequence - 1, sequence});
-    if (write.version.exists && (is_duplicate || !is_superseded)) add_version(std::move(write));
+  for (Tail& tail : std::exchange(undecided_tails_, {})) {
+    for (Write& write : tail.writes) {
+      if (is_discarded(write, tail.activation)) break;
+      if (write.version.exists) add_version(std::move(write));
+    }
   }
 }
 

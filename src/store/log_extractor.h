@@ -1,6 +1,10 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
+#include <optional>
+#include <set>
 
 #include "store/log/batch_reader.h"
 
@@ -14,8 +18,8 @@ class LogExtractor {
   explicit LogExtractor(PoolId pool) : pool_(pool) {}
 
   // Scans the log in `file_system`, which must outlive this object. Returns where records are
-  // unreadable.
-  Result<std::vector<LogPosition>> add_log(FileSystem& file_system);
+  // unreadable, or where nothing shows that none is missing.
+  Result<std::set<LogPosition>> add_log(FileSystem& file_system);
 
   // These two follow the last add_log().
 
@@ -56,19 +60,35 @@ class LogExtractor {
     // Empty for an entry that changed no object.
     std::string key;
     Version version;
+
+    size_t compute_hash() const;
+  };
+
+  // Consecutive entries whose log shows neither their commit nor their removal.
+  struct Tail {
+    // The activation or peering attempt that has logged them, if known.
+    std::optional<ActivationId> activation;
+    std::vector<Write> writes;
+  };
+
+  // What any log shows to have committed.
+  struct PgHistory {
+    absl::btree_map<Sequence, size_t> write_hashes;
+    // See Activation::start_after.
+    std::map<ActivationId, Sequence> activation_starts;
   };
 
   class EntryReplayer;
 
   void add_version(Write write);
+  bool is_discarded(const Write& write, std::optional<ActivationId> activation);
   void resolve_undecided_writes();
 
   PoolId pool_;
   std::deque<Log> logs_;
   std::map<std::string, Version> versions_;
-  std::map<PgId, RangeSet> committed_sequences_;
-  // The entries whose log shows neither their commit nor their removal.
-  std::vector<Write> undecided_writes_;
+  std::map<PgId, PgHistory> histories_;
+  std::vector<Tail> undecided_tails_;
 };
 
 }  // namespace reckon

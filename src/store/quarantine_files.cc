@@ -9,6 +9,7 @@
 #include <set>
 
 #include "common/result.h"
+#include "store/log/segment_list.h"
 #include "store/log/segment_table.h"
 #include "store/store_identity.h"
 
@@ -93,7 +94,7 @@ void move_outgoing_store(const fs::path& directory) {
 
 bool is_store_file_name(const std::string& name) {
   static const std::regex pattern(
-      R"((store-(identity|identity-copy|last-sector|repair-\d+)|segment-\d+)"
+      R"((store-(identity|identity-copy|last-sector|segments|repair-\d+)|segment-\d+)"
       R"(|index(-damaged|-rebuilt|-\d+)?)(\.tmp)?)");
   return std::regex_match(name, pattern);
 }
@@ -173,7 +174,8 @@ Result<void> retain_log(const fs::path& directory, uint64_t store_id) {
       create_hard_link(directory / name, destination / link_name);
     };
     for (const std::string& name : list_names(directory)) {
-      if (name.starts_with(kSegmentFilePrefix)) link_file(name, name);
+      if (name.starts_with(kSegmentFilePrefix) || name == kSegmentListFileName)
+        link_file(name, name);
       if (std::ranges::count(kIdentityFileNames, name) > 0)
         link_file(name, kRetainedIdentityFileName);
     }

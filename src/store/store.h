@@ -25,8 +25,22 @@ struct Stage {
   // If the attempt wins, the ends of the last activations of the holders that are not its members.
   // Only a rebuild of the monitors reads them. Release 0.2 did not record them.
   ActivationEnds former_ends;
+  // Feature level 4. Set if the store lacks the request rows from its watermark to `committed`.
+  // None of them has a later creation time.
+  std::optional<ClusterTime> max_missing_request_time;
 
   Sequence get_end() const { return committed + tail.size(); }
+};
+
+// The committed entries whose request rows a store has yet to fetch. It claims none of them.
+struct MissingRequests {
+  RangeSet sequences;
+  ClusterTime max_creation_time;
+
+  // Returns the sequence numbers whose requests may have been created at or after `time`.
+  RangeSet list_sequences_since(ClusterTime time) const {
+    return time <= max_creation_time ? sequences : RangeSet();
+  }
 };
 
 // The state of one pg in one store, apart from its objects and its request table.
@@ -47,6 +61,7 @@ struct ReplicaState {
   RangeSet lost_versions;
   // From the stage of `activation`.
   ActivationEnds former_ends;
+  MissingRequests missing_requests;
 
   Sequence get_end() const { return committed + pending.size(); }
   // Returns whether the log of `activation` may once have extended past get_end().
@@ -196,8 +211,8 @@ class Store {
   // Stores a committed version from another holder. It replaces a lower version of the key, or the
   // same version if that is a placeholder or was found corrupt, and is otherwise ignored.
   virtual void insert_copy(PgId pg, StoredObject object) = 0;
-  // Replaces a lower version of `key`, or the same one if it is unreadable, with the version `info`
-  // without its data. Reads fail until insert_copy() or a later version replaces it.
+  // Replaces a lower version of `key` with the version `info` without its data. Reads fail until
+  // insert_copy() or a later version replaces it.
   virtual void insert_placeholder(PgId pg, std::string key, ObjectInfo info,
                                   PlaceholderCause cause) = 0;
   // Returns the sequence numbers of the current versions that are placeholders.
@@ -206,8 +221,8 @@ class Store {
   // Lets the store remove tombstones up to `floor` in the background.
   virtual void raise_purge_floor(PgId pg, Sequence floor) = 0;
 
-  // Request table. Each pending or committed entry has a row, which may be removed once its
-  // creation time is below the store's request floor.
+  // Request table. Each pending or committed entry outside ReplicaState::missing_requests has a
+  // row, which may be removed once its creation time is below the store's request floor.
 
   virtual std::optional<RequestRow> find_request(PgId pg, const RequestId& id) const = 0;
   // Returns the first `max_count` rows in `range`, by ascending sequence number.
@@ -216,6 +231,11 @@ class Store {
   // Adds ascending rows of committed entries that the store lacks. The pg has no pending entry.
   // Rows at or below the pg's watermark or its highest row are ignored.
   virtual void add_requests(PgId pg, std::vector<RequestRow> rows) = 0;
+  // Removes `sequences` from the pg's missing requests. `rows` are their rows, ascending.
+  virtual void add_missing_requests(PgId pg, RangeSet sequences, std::vector<RequestRow> rows) = 0;
+  // Returns an upper bound of the creation times of the pg's rows, missing and expired ones
+  // included.
+  virtual ClusterTime get_max_request_time(PgId pg) const = 0;
   virtual ClusterTime get_request_floor() const = 0;
   // This change alone starts no disk write.
   virtual void raise_request_floor(ClusterTime floor) = 0;

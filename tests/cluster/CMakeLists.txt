@@ -13,3 +13,7 @@ target_link_libraries(client_threads_test PRIVATE reckon_sdk GTest::gtest_main)
 
 add_executable(exiting_client exiting_client.cc)
 target_link_libraries(exiting_client PRIVATE reckon_sdk)
+
+add_executable(memory_limited_client memory_limited_client.cc)
+target_link_libraries(memory_limited_client PRIVATE reckon_sdk)
+target_link_options(memory_limited_client PRIVATE LINKER:--wrap=_Znwm)

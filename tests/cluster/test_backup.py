@@ -102,3 +102,11 @@ def test_conflicts_and_damage_fail_and_replace_nothing(cluster, python_client, t
     archive_path.unlink()
     run_backup(cluster, "save", "absent", archive_path, expected_exit_code=1)
     assert "incomplete" in run_backup(cluster, *restore, expected_exit_code=1)
+
+
+def test_repeated_restore_needs_no_room_in_the_quota(cluster, python_client, tmp_path):
+    python_client.put("default", "film", os.urandom(3 << 20))
+    run_backup(cluster, "save", "default", tmp_path / "pool.zip")
+    cluster.run_cli("pool", "set", "default", "--quota=2MiB")
+    cluster.wait_for_status(lambda status: "quota" in str(status["warnings"]), "the full pool")
+    run_backup(cluster, "restore", tmp_path / "pool.zip", "default", "--access=original")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known_bugs import check_promise, mark_known_bug
 from harness.processes import BUILD_DIRECTORY, run_command
 
 
@@ -52,6 +53,26 @@ def test_get_beyond_the_memory_limit_fails_and_the_client_stays_usable(run_scrip
         expect_error(reckon.UnavailableError, client.get, "default", "film", timeout=3600)
         assert client.get("default", "key", timeout=60) == b"original"
     """)
+
+
+def count_failed_allocations(cluster, object_size, min_allocation_size):
+    program = BUILD_DIRECTORY / "tests/cluster/memory_limited_client"
+    return int(run_command(program, cluster.config_path, object_size, min_allocation_size).stdout)
+
+
+@pytest.mark.parametrize("object_size, min_allocation_size", [(100, 1), (250_000, 32 << 10)],
+                         ids=["any_allocation_of_a_small_call", "data_buffers"])
+def test_client_survives_a_failed_allocation(start_cluster, object_size, min_allocation_size):
+    cluster = start_cluster(monitor_count=1, node_count=3)
+    assert count_failed_allocations(cluster, object_size, min_allocation_size) > 0
+
+
+@mark_known_bug("CLIENT-2")
+def test_stream_survives_a_failed_small_allocation(start_cluster):
+    cluster = start_cluster(monitor_count=1, node_count=3)
+    assert count_failed_allocations(cluster, 3 << 20, min_allocation_size=1 << 40) == 0
+    with check_promise():
+        count_failed_allocations(cluster, 3 << 20, min_allocation_size=1)
 
 
 @pytest.mark.parametrize("owner", ["global", "thread_local", "asynchronous"])

@@ -91,3 +91,30 @@ def test_node_exits_without_its_segment_and_is_repaired(cluster, python_client, 
     cluster.kill_daemons(other_nodes)
     for key, data in objects.items():
         assert python_client.get("default", key, timeout=60) == data
+
+
+def test_node_changes_no_file_of_a_store_that_appears_at_its_path(cluster, python_client):
+    """As when the disk is mounted over the directory on which the node has started."""
+    node = cluster.nodes[0]
+    directory = cluster.get_data_directory(node)
+
+    def write_checkpoints(checkpoint_count):
+        while cluster.read_metric(node, "store_checkpoints") < checkpoint_count:
+            python_client.put("default", "key", os.urandom(1 << 20), timeout=60)
+
+    def read_files(root):
+        return {path.relative_to(root): path.read_bytes()
+                for path in root.rglob("*") if path.is_file()}
+
+    write_checkpoints(1)
+    cluster.kill_daemons([node])
+    other_directory = shutil.copytree(directory, cluster.directory / "other")
+    expected_files = read_files(other_directory)
+    cluster.start_daemons([node])
+    write_checkpoints(8)
+    directory.rename(cluster.directory / "hidden")
+    other_directory.rename(directory)
+    # The lock is released once the node has closed its store.
+    run_command("flock", cluster.directory / "hidden", "true")
+    assert read_files(directory).keys() == expected_files.keys()
+    assert read_files(directory) == expected_files

@@ -200,16 +200,40 @@ def test_deletes_make_room_for_what_the_quarantined_log_lost(start_on_small_disk
     check_quarantine_is_removed(directory)
 
 
-@mark_known_bug("STORE-6")
-def test_store_that_takes_most_of_its_disk_is_replaced(start_on_small_disk):
-    cluster, client, directory = start_on_small_disk("ext4", 100)
+def quarantine_large_store(cluster, client, directory):
     for index in range(55):
         client.put("default", f"key-{index}", os.urandom(MIB))
     with stop_node(cluster):
         for path in directory.glob("store-identity*"):
             overwrite_bytes(path, 0, b"corrupt")
     wait_for_log_text(cluster, "moved the damaged store")
+
+
+@mark_known_bug("STORE-6")
+def test_store_that_takes_most_of_its_disk_is_replaced(start_on_small_disk):
+    cluster, client, directory = start_on_small_disk("ext4", 100)
+    quarantine_large_store(cluster, client, directory)
     check_quarantine_is_removed(directory)
+
+
+@pytest.mark.parametrize("quarantined_part", ["store", "log"])
+def test_spare_host_takes_the_copies_that_do_not_fit_beside_a_quarantine(
+        start_on_small_disk, reckon, quarantined_part):
+    cluster, client, directory = start_on_small_disk("ext4", 100)
+    if quarantined_part == "store":
+        quarantine_large_store(cluster, client, directory)
+    else:
+        for key in quarantine_log_on_full_disk(cluster, client, directory, reckon)[::2]:
+            client.delete("default", key, timeout=60)
+    cluster.wait_for_status(lambda status: "full" in str(status["warnings"]), "a full node")
+    assert (directory / "quarantine").exists()
+    objects = {key: client.get("default", key, timeout=60) for key in client.list("default")}
+
+    cluster.add_node("rack0")
+    wait_until(lambda: not (directory / "quarantine").exists(), "the removal of the quarantine")
+    cluster.wait_for_status(lambda status: status["health"] == "ok" and status["nodes"]["in"] == 4,
+                            "the return of node 0")
+    assert {key: client.get("default", key, timeout=60) for key in objects} == objects
 
 
 def test_xfs_allocates_little_beyond_the_end_of_the_segments(start_on_small_disk):

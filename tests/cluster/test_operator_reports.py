@@ -95,6 +95,10 @@ def test_pool_list_has_no_count_while_all_holders_of_a_pg_are_down(cluster):
     cluster.kill_daemons([cluster.nodes[node_id]])
     cluster.wait_for_status(lambda status: status["nodes"]["up"] == 2, "the node to be down")
     assert get_object_count() is None
+    cluster.wipe_directories([cluster.nodes[node_id]])
+    cluster.start_daemons([cluster.nodes[node_id]])
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 3, "the empty node to be up")
+    assert get_object_count() is None
 
 
 def test_stop_finds_the_processes_of_a_renamed_directory(cluster):
@@ -107,6 +111,19 @@ def test_stop_finds_the_processes_of_a_renamed_directory(cluster):
     finally:
         renamed.rename(cluster.directory)
     assert select.select(descriptors, [], [], 0)[0] == descriptors
+
+
+def test_stop_spares_a_renamed_cluster_whose_path_is_reused(cluster):
+    renamed = cluster.directory.rename(cluster.directory.with_name("renamed"))
+    try:
+        cluster.directory.mkdir()
+        for path in renamed.glob("*.toml"):
+            shutil.copy(path, cluster.directory)
+        run_command(RECKON, "cluster", "stop", "--dir", cluster.directory)
+    finally:
+        shutil.rmtree(cluster.directory)
+        renamed.rename(cluster.directory)
+    cluster.run_cli("put", "default/key", "-", stdin=b"value")
 
 
 def test_start_does_not_save_another_index_kind(cluster):

@@ -152,7 +152,10 @@ def test_an_unfinished_writer_commits_nothing(reckon, python_client, size):
         start_write().close()
     with start_write() as writer:
         writer.abort()
-    start_write()
+    with pytest.warns(RuntimeWarning, match="discarded"):
+        start_write()
+    with pytest.warns(RuntimeWarning, match="discarded"), gzip.open(start_write(), "wb") as file:
+        file.write(b"content")
     assert python_client.stat("default", "film").version == version
 
 

@@ -53,14 +53,18 @@ def start_download(gateway, head):
 def format_upload(cluster):
     """Returns a function that formats a streaming upload of a key."""
     token = cluster.run_cli("gateway", "token", "default/", "--write").stdout.decode().strip()
-    return lambda key: (
+    return lambda key, content=b"upload": (
         f"PUT /default/{key} HTTP/1.1\r\nHost: s3\r\nAuthorization: Bearer {token}\r\n"
-        "Transfer-Encoding: chunked\r\n\r\n6\r\nupload\r\n0\r\n\r\n").encode()
+        f"Transfer-Encoding: chunked\r\n\r\n{len(content):x}\r\n"
+    ).encode() + content + b"\r\n0\r\n\r\n"
 
 
-@pytest.mark.parametrize("split_index", [0, pytest.param(1, marks=mark_known_bug("S3-2"))])
-def test_pause_cancels_no_upload_of_an_unchanged_key(cluster, gateway, format_upload, split_index):
-    upload = format_upload("object")
+@pytest.mark.parametrize("split_index, padding_size", [
+    (0, 0), (1, 0), pytest.param(1, 40 * KIB, marks=mark_known_bug("S3-2"))])
+def test_pause_cancels_no_upload_of_an_unchanged_key(
+        cluster, gateway, format_upload, split_index, padding_size):
+    content = b"upload" + bytes(padding_size)
+    upload = format_upload("object", content)
     with connect_to(gateway) as connection:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.sendall(upload)
@@ -74,7 +78,18 @@ def test_pause_cancels_no_upload_of_an_unchanged_key(cluster, gateway, format_up
     count_name = 'request_duration_seconds_count{operation="PutObject"}'
     wait_until(lambda: gateway.read_metric(count_name) == 2, "the second upload")
     with check_promise():
-        assert cluster.get_object("object") == b"upload"
+        assert cluster.get_object("object") == content
+
+
+def test_first_request_does_not_date_from_the_start_of_its_connection(cluster, gateway):
+    with connect_to(gateway) as connection:
+        time.sleep(1)
+        cluster.run_cli("put", "default/object", "-", stdin=b"earlier")
+        time.sleep(1)
+        connection.sendall(format_head(gateway, "PUT", TARGET, {"Content-Length": str(MIB)}))
+        connection.sendall(bytes(MIB))
+        assert read_response(connection).status == 200
+    assert cluster.get_object("object") == bytes(MIB)
 
 
 def test_pipelined_upload_does_not_date_from_the_data_behind_it(cluster, gateway, format_upload):

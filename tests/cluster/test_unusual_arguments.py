@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 
 import pytest
 
@@ -26,13 +27,31 @@ def test_pool_name_with_an_at_sign_selects_no_pool(reckon, cluster, python_clien
     assert cluster.get_object("live/1.ts") == b"data"
 
 
-@pytest.mark.parametrize("path", ["/dev/stdout", "/dev/fd/3"])
+@pytest.mark.parametrize("path", ["/dev/stdout", "/dev/fd/3", "/proc/thread-self/fd/3"])
 def test_get_to_a_descriptor_continues_at_its_offset(cluster, tmp_path, path):
     cluster.put_object("key", b"data")
     get = f"{RECKON} get default/key {path} --config {cluster.config_path} 3>&1"
     output = tmp_path / "recording.ts"
     run_command("sh", "-ec", f"{{ printf a; {get}; printf b; }} >{output}; ({get}) >>{output}")
     assert output.read_bytes() == b"adatabdata"
+
+
+def test_get_to_an_inherited_descriptor_of_the_parent_continues_at_its_offset(cluster, tmp_path):
+    cluster.put_object("key", b"data")
+    get = f"{RECKON} get default/key /proc/$$/fd/3 --config {cluster.config_path}"
+    output = tmp_path / "recording.ts"
+    run_command("sh", "-ec", f"exec 3>{output}; printf a >&3; {get}; printf b >&3")
+    assert output.read_bytes() == b"adatab"
+
+
+def test_get_to_a_descriptor_of_another_process_appends(cluster, tmp_path):
+    cluster.put_object("key", b"data")
+    output = tmp_path / "recording.ts"
+    with output.open("ab", buffering=0) as file:
+        file.write(b"a")
+        cluster.run_cli("get", "default/key", f"/proc/{os.getpid()}/fd/{file.fileno()}")
+        file.write(b"b")
+    assert output.read_bytes() == b"adatab"
 
 
 def test_json_listing_keeps_keys_that_are_not_utf8(cluster, python_client):
@@ -52,9 +71,13 @@ def test_error_about_text_that_ends_in_incomplete_utf8(run_script):
     """)
 
 
+@pytest.mark.parametrize("has_idle_thread", [False, True])
 def test_small_writer_of_a_deleted_pool_does_not_commit_to_its_successor(
-    reckon, cluster, python_client
+    reckon, cluster, python_client, has_idle_thread
 ):
+    if has_idle_thread:
+        python_client.open_writer("default", "key").finish()
+        time.sleep(0.2)
     python_client.put("default", "key", b"")
     old_writer = python_client.open_writer("default", "old")
     old_writer.write(b"data")

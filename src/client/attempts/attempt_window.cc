@@ -1,5 +1,8 @@
 #include "client/attempts/attempt_window.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace reckon {
 namespace {
 
@@ -17,8 +20,11 @@ constexpr Duration kMaxReadTargetDelay = AttemptWindow::kMaxTimeout / 4;
 constexpr int kSyncsPerMutation = 3;
 // A node with a longer log write reports its disk as stalled.
 constexpr std::chrono::milliseconds kMaxSyncLatency = 2s;
-// A backlog of this age doubles the target delay.
-constexpr Duration kMaxBacklogAge = 2s;
+// The factors of the target delay without a backlog, and with one of half the timeout or of
+// kMaxBacklogAge. A higher maximum overflows the network's queues in a lasting overload.
+constexpr double kMinBacklogFactor = 0.5;
+constexpr double kMaxBacklogFactor = 1.5;
+constexpr Duration kMaxBacklogAge = 5s;
 // A waiter that started this long before the end of an outage belongs to its backlog.
 constexpr Duration kMinOutageWait = 1s;
 // While that backlog lasts, the limit grows as if each round trip took at least this long.
@@ -38,10 +44,15 @@ bool AttemptWindow::Permit::try_acquire() {
 
 void AttemptWindow::Permit::wait_for_grant(Callback<> on_granted) {
   on_granted_ = std::move(on_granted);
-  // An operation that returns for a new target is older than those that have not been sent.
+  // An operation that returns for a new target, or after an outage, keeps its rank by age.
   auto& waiters = window_.get_queue(kind_).waiters;
-  const bool is_oldest = !waiters.empty() && start_time_ < waiters.front().start_time_;
-  waiters.insert(is_oldest ? waiters.begin() : waiters.end(), *this);
+  const auto is_newer = [this](const Permit& other) { return other.start_time_ > start_time_; };
+  const bool is_near_front = !waiters.empty() && start_time_ - waiters.front().start_time_ <
+                                                     waiters.back().start_time_ - start_time_;
+  waiters.insert(is_near_front
+                     ? std::find_if(waiters.begin(), waiters.end(), is_newer)
+                     : std::find_if_not(waiters.rbegin(), waiters.rend(), is_newer).base(),
+                 *this);
 }
 
 void AttemptWindow::Permit::release() {
@@ -114,15 +125,15 @@ void AttemptWindow::restore_initial_limits() {
   schedule_grants();
 }
 
-// Clients without a backlog can keep a shared queue at the target delay, where no limit grows. A
-// higher target gives their capacity to the clients whose operations have waited longest.
+// All clients see the same queue, and a limit grows only while that is below the client's target.
+// So the target must rise with the backlog, at every age: otherwise clients with a short backlog
+// keep their share while the operations of others time out. See journal/bugs/SVC-4.md.
 double AttemptWindow::get_backlog_factor(const Queue& queue, MonotonicTime time) const {
-  if (queue.waiters.empty() || order_.has_overload() ||
-      queue.in_flight_count > DelayLimit::kInitialLimit)
-    return 1;
-  const Duration age =
-      time - std::max(order_.get_service_start_time(), queue.waiters.front().start_time_);
-  return 1 + std::min(1.0, 1.0 * age / kMaxBacklogAge);
+  if (queue.waiters.empty()) return kMinBacklogFactor;
+  const Permit& oldest = queue.waiters.front();
+  const Duration age = time - std::max(order_.get_service_start_time(), oldest.start_time_);
+  const Duration max_age = std::clamp<Duration>(oldest.timeout_ / 2, 1ms, kMaxBacklogAge);
+  return std::lerp(kMinBacklogFactor, kMaxBacklogFactor, std::min(1.0, 1.0 * age / max_age));
 }
 
 // After an outage all clients open their windows together, before any reply can show the queue.

@@ -72,14 +72,17 @@ std::optional<Destination> RelayTable::find_responsive_node(const ClusterMap& ma
                                                             const Query& query,
                                                             MonotonicTime time) {
   std::optional<Destination> best_node;
-  MonotonicTime best_reply_time = MonotonicTime::min();
+  std::pair best_rank(false, MonotonicTime::min());
   for (const NodeInfo& node : map.get_nodes()) {
     const MonotonicTime reply_time = health_.get_last_reply_time(node.id);
-    if (reply_time <= best_reply_time || health_.is_silent(node.id)) continue;
+    // A node that is down but answers usually lacks its links to the others.
+    const std::pair rank(reply_time >= time - kMonitorDelay && map.get_liveness(node.id).is_up,
+                         reply_time);
+    if (rank <= best_rank || health_.is_silent(node.id)) continue;
     Destination destination{node.id, node.address};
     if (!is_suitable(destination, query, time)) continue;
     best_node = std::move(destination);
-    best_reply_time = reply_time;
+    best_rank = rank;
   }
   return best_node;
 }

@@ -17,15 +17,17 @@ Task<Result<void>> DirectoryCache::refresh_directory(Scheduler& scheduler, Leade
   const uint64_t refresh_number = ++started_refresh_count_;
   const MonotonicTime send_time = scheduler.get_time();
   const bool is_poll = !gateway_name.empty();
+  const DirectoryPointer known = get_directory();
   auto reply =
-      co_await leader.call_leader(GetDirectoryRequest{.known_version = get_directory()->version,
+      co_await leader.call_leader(GetDirectoryRequest{.known_version = known->version,
                                                       .gateway_name = std::move(gateway_name),
                                                       .has_lease = true,
-                                                      .has_unique_name = true},
+                                                      .has_unique_name = true,
+                                                      .leadership_id = known->leadership_id},
                                   {timeout});
   RECKON_CO_RETURN_IF_ERROR(reply);
   const std::lock_guard lock(mutex_);
-  if (reply->body && reply->body->version > directory_->version) {
+  if (reply->body && reply->body->version >= directory_->version) {
     directory_ = std::make_shared<GatewayDirectory>(std::move(*reply->body));
   }
   // The leader knows of no lease from a request without a name.

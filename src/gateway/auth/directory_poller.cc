@@ -66,7 +66,7 @@ Task<Result<void>> DirectoryPoller::refresh_directory() {
                                : std::min(timeout_, kDirectoryLeaseDuration / 2);
   const Result<void> result =
       co_await directory_.refresh_directory(scheduler_, leader_, timeout, gateway_name_);
-  if (result) co_return {};
+  if (result || has_error_code(result, ErrorCode::MapConflict)) co_return result;
   co_return make_error(result.error().code,
                        "cannot fetch the keys and buckets, which needs a monitor quorum and a "
                        "gateway or admin key: {}",
@@ -85,6 +85,9 @@ Task<Result<void>> DirectoryPoller::refresh_map(Duration timeout) {
 Task<void> DirectoryPoller::poll_leader() {
   for (bool was_current = true;;) {
     const Result<void> result = co_await refresh_directory();
+    if (has_error_code(result, ErrorCode::MapConflict)) {
+      co_return scheduler_.stop_with_error(result.error());
+    }
     if (std::exchange(was_current, result.has_value()) && !result) {
       spdlog::warn(result.error().message);
     }
@@ -94,7 +97,10 @@ Task<void> DirectoryPoller::poll_leader() {
 
 Task<void> DirectoryPoller::poll_map() {
   while (true) {
-    std::ignore = co_await refresh_map(timeout_);
+    const Result<void> result = co_await refresh_map(timeout_);
+    if (has_error_code(result, ErrorCode::MapConflict)) {
+      co_return scheduler_.stop_with_error(result.error());
+    }
     co_await sleep_for(scheduler_, kNodePollInterval);
   }
 }

@@ -81,11 +81,26 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
 
 Task<Result<GetDirectoryRequest::Reply>> GatewayService::handle_request(
     GetDirectoryRequest request) {
+  if (leadership_id_ == 0) leadership_id_ = context_.scheduler.generate_random() | 1;
+  const uint64_t known_version = request.known_version;
+  if (known_version > get_directory_version(context_.state) ||
+      (request.leadership_id != 0 && request.leadership_id != leadership_id_)) {
+    request.known_version = 0;
+  }
   RECKON_CO_RETURN_IF_ERROR(co_await propagation_.record_poll(request));
   // A gateway concludes from the reply that a bucket does not exist.
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
-  if (get_directory_version(context_.state) <= request.known_version) co_return std::nullopt;
-  co_return build_directory(context_.state);
+  const uint64_t version = get_directory_version(context_.state);
+  if (request.has_stopped || version == request.known_version) co_return std::nullopt;
+  if (version < known_version) {
+    co_return make_error(ErrorCode::MapConflict,
+                         "the gateway has version {} of the keys and buckets, and the monitors "
+                         "only {}; they run or have run on outdated directories",
+                         known_version, version);
+  }
+  GatewayDirectory directory = build_directory(context_.state);
+  directory.leadership_id = leadership_id_;
+  co_return directory;
 }
 
 Task<Result<Epoch>> GatewayService::handle_request(UpdateBucketRequest request) {

@@ -23,6 +23,8 @@ class GatewayService {
   const MonitorContext& context_;
   ChangeExecutor& changes_;
   PropagationService& propagation_;
+  // Drawn by the first request.
+  uint64_t leadership_id_ = 0;
   Epoch awaited_epoch_;
   MonotonicTime lease_expiry_time_;
 };

@@ -151,6 +151,7 @@ Task<Result<PropagationReport>> PropagationService::handle_request(
     add_nodes(report);
   }
   tracker_.add_gateways(report, context_.scheduler.get_time(), get_extension_time());
+  report.is_complete = true;
   co_return report;
 }
 

@@ -21,7 +21,7 @@ std::string get_gateway_name(const GetDirectoryRequest& request) {
 
 PropagationTracker::PropagationTracker(const std::set<std::string>& gateway_names,
                                        MonotonicTime start_time) {
-  for (const std::string& name : gateway_names) gateways_[name][0].time = start_time;
+  for (const std::string& name : gateway_names) gateways_[name][{}].time = start_time;
 }
 
 void PropagationTracker::record_heartbeat(NodeId id, const RelayedHeartbeat& heartbeat,
@@ -36,11 +36,15 @@ void PropagationTracker::record_heartbeat(NodeId id, const RelayedHeartbeat& hea
 
 void PropagationTracker::record_poll(const GetDirectoryRequest& request, MonotonicTime time) {
   const std::string name = get_gateway_name(request);
-  std::map<uint64_t, Poll>& polls = gateways_[name];
-  if (request.has_stopped) {
-    polls.erase(request.sender_connection);
-  } else {
-    polls[request.sender_connection] = {request.known_version, time};
+  Sender sender{request.sender_connection};
+  if (!request.has_unique_name && sender.connection == 0) {
+    sender.directory_version = request.known_version;
+  }
+  std::map<Sender, Poll>& polls = gateways_[name];
+  if (!request.has_stopped) {
+    polls[sender] = {request.known_version, time};
+  } else if (!sender.directory_version) {
+    polls.erase(sender);
   }
   if (polls.empty()) gateways_.erase(name);
 }

@@ -46,15 +46,25 @@ class PropagationTracker {
     MonotonicTime return_time;
   };
 
+  // Distinguishes the processes of one name.
+  struct Sender {
+    uint64_t connection = 0;
+    // Set if a monitor of release 0.3 forwarded the poll without its connection. Each version may
+    // then come from another process.
+    std::optional<uint64_t> directory_version;
+
+    friend auto operator<=>(const Sender&, const Sender&) = default;
+  };
+
   struct Poll {
     uint64_t directory_version = 0;
     MonotonicTime time;
   };
 
   std::map<NodeId, NodeState> nodes_;
-  // The last polls by name and GetDirectoryRequest::sender_connection. Key 0 also stands for the
-  // polls to earlier leaders.
-  std::map<std::string, std::map<uint64_t, Poll>> gateways_;
+  // The last polls by name and sender. The default sender also stands for the polls to earlier
+  // leaders.
+  std::map<std::string, std::map<Sender, Poll>> gateways_;
 };
 
 }  // namespace reckon

@@ -4,6 +4,7 @@
 #include "map/placement_warnings.h"
 #include "monitor/admin/copy_survey.h"
 #include "monitor/state/suspended_access.h"
+#include "protocol/holder_release.h"
 
 namespace reckon {
 namespace {
@@ -96,6 +97,23 @@ void add_damage(ClusterStatus& status, const ClusterMap& map, const FailureDetec
   if (auto warning = describe_unknown_pools(damage)) status.warnings.push_back(std::move(*warning));
 }
 
+void add_waiting_substitutes(std::set<NodeId>& node_ids, const ClusterMap& map,
+                             const FailureDetector& detector, PgId pg, const PgRecord& record) {
+  if (!has_holder_awaiting_release(map, record)) return;
+  for (const Holder& holder : record.holders) {
+    const FailureDetector::Heartbeat* const heartbeat = detector.find_heartbeat(holder.node_id);
+    if (heartbeat == nullptr || record.writable.find_member(holder.store_id) == nullptr ||
+        holder.ranges.get_prefix_end() >= record.writable.start_after) {
+      continue;
+    }
+    const NodeUsage& usage = heartbeat->report.usage;
+    if (!has_spare_space(usage.used_bytes, usage.capacity_bytes) &&
+        std::ranges::count(compute_target_set(map, pg), holder.node_id) == 0) {
+      node_ids.insert(holder.node_id);
+    }
+  }
+}
+
 // These leave the health ok, but do not end by themselves.
 std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const ClusterMap& map) {
   std::set<NodeId> dead_nodes;
@@ -163,9 +181,16 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
                        .usage = sum_usage(*map, liveness_.get_detector()),
                        .settings = context_.state.get_settings()};
   const std::vector<std::string> node_warnings = list_node_warnings(*map);
-  status.pgs = co_await summarize_pgs(map, priority);
+  std::set<NodeId> waiting_substitutes;
+  status.pgs = co_await summarize_pgs(map, priority, waiting_substitutes);
 
   status.warnings = list_pg_warnings(status.pgs);
+  if (!waiting_substitutes.empty()) {
+    status.warnings.push_back(fmt::format(
+        "{} on {}: a substitute for a node that is down stops copying at {}% of its disk; start "
+        "the nodes that are down, free space, or add nodes",
+        kReleaseWarningPrefix, format_node_ids(waiting_substitutes), kMaxOptionalCopyPercent));
+  }
   add_damage(status, *map, liveness_.get_detector());
   for (const MonitorInfo& monitor : map->get_monitors()) {
     if (std::ranges::count(status.quorum, monitor.id) > 0) continue;
@@ -281,11 +306,13 @@ Task<void> StatusService::refresh_summary() {
   }
 }
 
-Task<PgSummary> StatusService::summarize_pgs(MapPointer map, ScanPriority priority) {
+Task<PgSummary> StatusService::summarize_pgs(MapPointer map, ScanPriority priority,
+                                             std::set<NodeId>& waiting_substitutes) {
   PgSummary summary;
   const auto add_pg = [&](PgId pg, const PgRecord& record) {
     const ClusterMap& current_map = *context_.state.get_map();
     add_pg_to_summary(summary, current_map, pg, record, observe_pg(current_map, pg, record));
+    add_waiting_substitutes(waiting_substitutes, current_map, liveness_.get_detector(), pg, record);
   };
   co_await context_.scan_pg_records(map, add_pg, priority);
   co_return summary;
@@ -362,7 +389,15 @@ std::vector<std::string> StatusService::list_node_warnings(const ClusterMap& map
     } else {
       const NodeReport& report = detector.find_heartbeat(node.id)->report;
       if (report.usage.is_full) add_condition("full and refusing puts");
+      if (report.has_quarantine && !liveness.is_in) {
+        add_condition("out until the data of a quarantine has all its copies on other nodes");
+      } else if (report.has_quarantine && report.usage.is_full) {
+        add_condition("out of space beside a quarantine; add a host or disk space");
+      }
       if (report.has_corrupt_objects) add_condition("holding corrupt objects that await repair");
+      if (report.has_corrupt_objects && report.usage.is_full) {
+        add_condition("full, so the repair of corrupt objects may wait for space");
+      }
       if (report.is_disk_stalled) add_condition("reporting a stalled disk");
     }
   }

@@ -35,7 +35,9 @@ class StatusService {
   Task<Result<PgSummary>> preview_stop(const PreviewStopRequest& request);
 
   Task<void> refresh_summary();
-  Task<PgSummary> summarize_pgs(MapPointer map, ScanPriority priority);
+  // Adds to `waiting_substitutes` those whose lack of space delays the release of a holder.
+  Task<PgSummary> summarize_pgs(MapPointer map, ScanPriority priority,
+                                std::set<NodeId>& waiting_substitutes);
   // Returns what the latest heartbeats of the pg's current replica set say about it.
   PgObservation observe_pg(const ClusterMap& map, PgId pg, const PgRecord& record) const;
   bool is_pg_peering(PgId pg, const PgRecord& record, const std::vector<Member>& members) const;

@@ -143,13 +143,21 @@ void FailureDetector::advance_time(Duration elapsed, const ClusterMap& map) {
 void FailureDetector::compute_median_latencies(const ClusterMap& map) {
   std::vector<Duration> queue_delays;
   std::vector<Duration> append_latencies;
+  std::vector<Duration> write_latencies;
   for (const auto& [id, observation] : observations_) {
     if (!observation.heartbeat || !map.get_liveness(id).is_up) continue;
     queue_delays.push_back(observation.get_queue_delay());
     append_latencies.push_back(observation.heartbeat->report.latencies.estimate_append_latency());
+    write_latencies.push_back(observation.heartbeat->report.latencies.write_latency);
   }
   median_queue_delay_ = compute_lower_median(std::move(queue_delays));
   median_append_latency_ = compute_lower_median(std::move(append_latencies));
+  median_write_latency_ = compute_lower_median(std::move(write_latencies));
+}
+
+bool FailureDetector::has_slow_disk(const Observation& observation) const {
+  return observation.heartbeat && observation.heartbeat->report.latencies.write_latency >
+                                      get_latency_limit(median_write_latency_);
 }
 
 // An exchange waits in the queue several times. A delay far above the other nodes' is a fault.
@@ -337,7 +345,8 @@ std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const Cluster
 bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
                                         const std::map<NodeId, FaultyNode>& suspected) {
   // Overload makes a few nodes suspect at a time, so recently suspected nodes count too, as do
-  // those that are already down because of reports.
+  // those that are already down because of reports. Overload slows all disks alike, so it does not
+  // explain a slow one.
   std::set<NodeId> excluded_nodes;
   std::set<NodeId> recent_nodes;
   for (auto& [id, observation] : observations_) {
@@ -346,7 +355,9 @@ bool FailureDetector::can_exclude_nodes(const ClusterMap& map,
       excluded_nodes.insert(id);
       observation.recently_suspected_until = now_ + options_.overload_duration;
     }
-    if (now_ < observation.recently_suspected_until) recent_nodes.insert(id);
+    if (now_ < observation.recently_suspected_until && !has_slow_disk(observation)) {
+      recent_nodes.insert(id);
+    }
   }
   if (is_widespread(map, recent_nodes, kWidespreadReportPercent)) {
     if (now_ >= reports_suppressed_until_) RECKON_COUNT_EVENT("monitor_reports_suppressed");

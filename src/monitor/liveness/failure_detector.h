@@ -97,6 +97,8 @@ class FailureDetector {
   void compute_median_latencies(const ClusterMap& map);
   // Returns whether load explains that exchanges with the node are slow or time out.
   bool is_busy(const Observation& observation) const;
+  // Returns whether the node's own measurements show a disk that is far slower than the others.
+  bool has_slow_disk(const Observation& observation) const;
   void evaluate_links(const ClusterMap& map);
 
   // Returns whether heartbeats are late throughout the cluster.
@@ -120,6 +122,7 @@ class FailureDetector {
   // Over the nodes that are up.
   Duration median_queue_delay_{};
   Duration median_append_latency_{};
+  Duration median_write_latency_{};
   // The nodes with a link to a node that is up, which is silent or needs a monitor as its relay.
   std::set<NodeId> nodes_with_failing_link_;
   std::map<NodeId, Observation> observations_;

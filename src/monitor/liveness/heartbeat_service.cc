@@ -68,6 +68,7 @@ void HeartbeatService::handle_relay(RelayRequest request, ConnectionId path,
   const MapPointer& map = context_.state.get_map();
   for (const auto& [node_id, heartbeat] : request.heartbeats) {
     if (map && map->get_liveness(node_id).is_up) {
+      slow_nodes_.detect_outage(node_id, heartbeat.report.latencies, context_.scheduler.get_time());
       slow_nodes_.record_heartbeat(node_id, path, heartbeat.report.latencies);
     } else {
       slow_nodes_.record_returning_node(node_id, context_.scheduler.get_time());

@@ -7,10 +7,10 @@
 namespace reckon {
 namespace {
 
-// Returns the mount point that the receiver's state has for monitor `id`, or no text.
+// Returns the mount point that the receiver's state has for monitor `id`, or an empty one.
 struct GetMountPointRequest {
   static constexpr MessageType kType{762};
-  using Reply = std::string;
+  using Reply = MountPoint;
 
   MonitorId id;
 };
@@ -19,10 +19,10 @@ void serve_mount_points(const MonitorContext& context) {
   context.messenger.register_handler<GetMountPointRequest>(
       {Role::Monitor}, [&context](GetMountPointRequest request, const auto& responder) {
         const paxos::Members& members = context.replica.get_members();
-        const auto& paths = context.state.get_cluster_record().monitor_mount_points;
-        const auto path =
-            members.contains(request.id) ? paths.find(members.at(request.id)) : paths.end();
-        responder.send_reply(path == paths.end() ? "" : path->second);
+        const ClusterRecord& record = context.state.get_cluster_record();
+        responder.send_reply(members.contains(request.id)
+                                 ? record.get_monitor_mount_point(members.at(request.id))
+                                 : MountPoint());
       });
 }
 
@@ -31,9 +31,9 @@ Task<Result<void>> check_mount_point_with_peers(const MonitorContext& context) {
   const MonitorOptions& options = context.options;
   for (const MonitorInfo& peer : options.monitors) {
     if (peer.id == options.id) continue;
-    const Result<std::string> path = co_await context.messenger.call(
+    const Result<MountPoint> recorded = co_await context.messenger.call(
         {peer.id, peer.address}, GetMountPointRequest{options.id}, {options.probe_timeout});
-    if (path) RECKON_CO_RETURN_IF_ERROR(check_mount_point(options.mount_point, *path));
+    if (recorded) RECKON_CO_RETURN_IF_ERROR(check_mount_root(options.mount_point, *recorded));
   }
   co_return {};
 }

@@ -67,10 +67,8 @@ Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
     RegisterNodeRequest request) {
   RECKON_CO_RETURN_IF_ERROR(validate_registration(*context_.state.get_map(), request));
   const NodeRecord record = context_.state.get_node_record(request.node.id);
-  RECKON_CO_RETURN_IF_ERROR(check_mount_point(request.mount_point, record.mount_point));
-  if (request.mount_point.path == record.mount_point) {
-    RECKON_CO_RETURN_IF_ERROR(check_mount_root(request.mount_point, record.mount_root));
-  }
+  RECKON_CO_RETURN_IF_ERROR(check_mount_root(
+      request.mount_point, {.path = record.mount_point, .root = record.mount_root}));
   if (const RegisterNodeRequest::Reply reply = make_reply(request);
       reply.is_registered || reply.boot_id != request.previous_boot_id) {
     co_return reply;
@@ -187,11 +185,11 @@ Task<Result<Epoch>> RegistrationService::handle_request(RegisterMonitorRequest r
     }
     // A monitor that moves to another address starts without a record.
     const Address& address = members.at(request.id);
-    const auto& paths = draft.get_cluster_record().monitor_mount_points;
-    if (const auto recorded = paths.find(address); recorded != paths.end()) {
-      if (recorded->second == request.mount_point.path) return {};
-      RECKON_RETURN_IF_ERROR(check_mount_point(request.mount_point, recorded->second));
-    }
+    const MountPoint recorded = draft.get_cluster_record().get_monitor_mount_point(address);
+    if (recorded.path == request.mount_point.path && recorded.root == request.mount_point.root)
+      return {};
+    RECKON_RETURN_IF_ERROR(check_mount_root(request.mount_point, recorded));
+    draft.edit_cluster_record().monitor_mount_roots[address] = request.mount_point.root;
     draft.edit_cluster_record().monitor_mount_points[address] = request.mount_point.path;
     return {};
   });

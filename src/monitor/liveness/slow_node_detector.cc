@@ -9,6 +9,14 @@ void SlowNodeDetector::record_heartbeat(NodeId node, ConnectionId path,
   if (!return_end_times_.contains(node)) samples_[node] = {path, latencies};
 }
 
+void SlowNodeDetector::detect_outage(NodeId node, const NodeLatencies& latencies,
+                                     MonotonicTime time) {
+  const auto [entry, is_first] = heartbeat_times_.try_emplace(node, time);
+  const bool follows_outage =
+      is_first || time - std::exchange(entry->second, time) >= kMinOutageDuration;
+  if (latencies.link_delay < kMinExcess && follows_outage) record_returning_node(node, time);
+}
+
 void SlowNodeDetector::record_returning_node(NodeId node, MonotonicTime time) {
   return_end_times_[node] = time + kReturnDuration;
 }

@@ -20,11 +20,16 @@ class SlowNodeDetector {
   static constexpr uint32_t kShareIncrease = 12;
   // A node reports the median of its recent round trips, which includes an outage for this long.
   static constexpr Duration kReturnDuration = 1s;
+  // The shortest interruption of a node's heartbeats that can raise that median.
+  static constexpr Duration kMinOutageDuration = 350ms;
   // Bounds the size of each reply to a client.
   static constexpr size_t kMaxCount = 128;
 
   // `path` identifies the monitor that received the heartbeat, whose own delay is no node's fault.
   void record_heartbeat(NodeId node, ConnectionId path, const NodeLatencies& latencies);
+  // Call this before record_heartbeat(). After an election, or while a node looks for a reachable
+  // monitor, its round-trip time describes that interruption. Only a link delay then shows a queue.
+  void detect_outage(NodeId node, const NodeLatencies& latencies, MonotonicTime time);
   // Replaces record_heartbeat() for a node that the map shows as down.
   void record_returning_node(NodeId node, MonotonicTime time);
   // Returns the slow nodes, sorted by id.
@@ -42,6 +47,7 @@ class SlowNodeDetector {
   absl::flat_hash_map<NodeId, Sample> samples_;
   // The samples of each node are ignored until its time.
   std::map<NodeId, MonotonicTime> return_end_times_;
+  absl::flat_hash_map<NodeId, MonotonicTime> heartbeat_times_;
   std::map<NodeId, SlowNode> nodes_;
   MonotonicTime next_update_time_ = MonotonicTime::min();
   std::vector<SlowNode> slow_nodes_;

@@ -11,9 +11,6 @@ namespace {
 constexpr size_t kStaleSampleCount = 2;
 // Keys, metadata and manifests may take as much as the quota, and at least this.
 constexpr uint64_t kMinOverheadLimitBytes = 16 * kMiB;
-// Chunks whose collection is delayed count beyond this multiple of the quota, because one pool
-// could otherwise fill the disks of all.
-constexpr double kMaxUncollectedRatio = 2;
 
 }  // namespace
 
@@ -90,14 +87,10 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(Ma
     if (!pg_usage_.contains(pool.id)) continue;
     PoolUsage& total = totals[pool.id];
     total.coverage = static_cast<double>(pg_usage_.at(pool.id).size()) / pool.pg_count;
-    double uncollected_bytes = 0;
     for (const auto& [index, usage] : pg_usage_.at(pool.id)) {
-      total.size_bytes += static_cast<double>(usage.size_bytes);
+      total.size_bytes += static_cast<double>(usage.size_bytes - usage.uncollected_bytes);
       total.overhead_bytes += static_cast<double>(usage.overhead_bytes);
-      uncollected_bytes += static_cast<double>(usage.uncollected_bytes);
     }
-    total.size_bytes += std::max(
-        0.0, uncollected_bytes - kMaxUncollectedRatio * static_cast<double>(pool.quota_bytes));
   }
   co_return totals;
 }

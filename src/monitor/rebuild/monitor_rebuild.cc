@@ -20,16 +20,42 @@ uint64_t get_last_change_number(const Survivor& survivor, uint64_t end = UINT64_
   return number;
 }
 
+// The first of `survivors` is that of --dir.
+Result<void> check_survivors_agree(std::span<const Survivor> survivors) {
+  const auto describe_directory = [&](const Survivor& survivor) {
+    const auto index = &survivor - survivors.data();
+    return index == 0 ? "--dir" : fmt::format("--survivor number {}", index);
+  };
+  for (const Survivor& later : survivors) {
+    for (const Survivor& earlier : survivors) {
+      if (earlier.last_position >= later.last_position ||
+          later.history.accounts_for_commit(earlier.commit_position, earlier.history.lineages)) {
+        continue;
+      }
+      return make_error(ErrorCode::Unsafe,
+                        "{} lacks commits of {}, so one of them has run on an outdated copy; omit "
+                        "that one, with an empty --dir if necessary",
+                        describe_directory(later), describe_directory(earlier));
+    }
+  }
+  return {};
+}
+
 Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
                                            std::span<FileSystem* const> directories) {
-  std::map<uint64_t, Survivor> survivors_by_rebuild;
-  Ballot promise;
+  std::vector<Survivor> survivors;
   for (FileSystem* const directory : directories) {
     Result<Survivor> survivor = load_survivor(scheduler, *directory);
     RECKON_RETURN_IF_ERROR(survivor);
-    promise = std::max(promise, survivor->promised_ballot);
-    Survivor& entry = survivors_by_rebuild[get_rebuild_number(survivor->last_position.ballot)];
-    if (survivor->last_position > entry.last_position) entry = std::move(*survivor);
+    survivors.push_back(std::move(*survivor));
+  }
+  RECKON_RETURN_IF_ERROR(check_survivors_agree(survivors));
+  std::map<uint64_t, Survivor> survivors_by_rebuild;
+  Ballot promise;
+  for (Survivor& survivor : survivors) {
+    promise = std::max(promise, survivor.promised_ballot);
+    Survivor& entry = survivors_by_rebuild[get_rebuild_number(survivor.last_position.ballot)];
+    if (survivor.last_position > entry.last_position) entry = std::move(survivor);
   }
   // The position of a rebuilt state is the highest, however old its source was.
   Survivor most_recent;
@@ -70,33 +96,37 @@ std::string describe_pgs(std::span<const PgId> pgs) {
                      fmt::join(pgs.first(std::min(pgs.size(), kMaxListedPgCount)), ", "));
 }
 
+// Names every loss, since --accept-data-loss accepts them all.
 Result<void> check_no_data_loss(const RebuildSummary& summary) {
+  std::vector<std::string> losses;
   if (!summary.quarantine_node_ids.empty()) {
-    return make_error(ErrorCode::Unsafe,
-                      "the quarantine on {} may have the last copy of some writes, which no store "
-                      "can bring back after this command; run `reckon node restore` where it "
-                      "works, copy the quarantines elsewhere, and then pass --accept-data-loss",
-                      format_node_ids(summary.quarantine_node_ids));
+    losses.push_back(fmt::format(
+        "the quarantine on {} may have the last copy of some writes, which no store can bring back "
+        "after this command; run `reckon node restore` where it works, copy the quarantines "
+        "elsewhere, and then pass --accept-data-loss",
+        format_node_ids(summary.quarantine_node_ids)));
   }
   if (!summary.incomplete_pgs.empty()) {
-    return make_error(ErrorCode::Unsafe,
-                      "no node that has reported holds all the writes of {}; start the nodes in "
-                      "--lost and those added recently, or pass --accept-data-loss to leave those "
-                      "writes unavailable for good",
-                      describe_pgs(summary.incomplete_pgs));
+    losses.push_back(fmt::format(
+        "no node that has reported holds all the writes of {}; start the nodes in --lost and those "
+        "added recently, or pass --accept-data-loss to leave those writes unavailable for good",
+        describe_pgs(summary.incomplete_pgs)));
   }
   if (!summary.unreported_pgs.empty()) {
-    return make_error(ErrorCode::Unsafe,
-                      "no node has reported {}; start the nodes that were added recently, or pass "
-                      "--accept-data-loss if these pgs have never served, to start them empty",
-                      describe_pgs(summary.unreported_pgs));
+    losses.push_back(
+        fmt::format("no node has reported {}; start the nodes that were added recently, or pass "
+                    "--accept-data-loss if these pgs have never served, to start them empty",
+                    describe_pgs(summary.unreported_pgs)));
   }
-  if (summary.undecided_pgs.empty()) return {};
-  return make_error(ErrorCode::Unsafe,
-                    "a node that failed under release 0.2 would discard its copy of the last "
-                    "writes of {}, and the others may be corrupt; copy that node's directory for "
-                    "`reckon node extract`, and then pass --accept-data-loss",
-                    describe_pgs(summary.undecided_pgs));
+  if (!summary.undecided_node_ids.empty()) {
+    losses.push_back(fmt::format(
+        "a node that failed under release 0.2 would discard its copy of its last writes, and the "
+        "others may be corrupt; copy the directory of {} for `reckon node extract`, and then pass "
+        "--accept-data-loss",
+        format_node_ids(summary.undecided_node_ids)));
+  }
+  if (losses.empty()) return {};
+  return make_error(ErrorCode::Unsafe, "{}", fmt::join(losses, "; in addition, "));
 }
 
 class MonitorRebuild {

@@ -48,8 +48,8 @@ struct RebuildSummary {
   std::vector<PgId> incomplete_pgs;
   // No store has reported these. They were never active, or are on nodes that no map lists.
   std::vector<PgId> unreported_pgs;
-  // See discards_undecided_copies().
-  std::vector<PgId> undecided_pgs;
+  // See find_undecided_copies().
+  std::set<NodeId> undecided_node_ids;
   // The nodes whose quarantines may have the last copy of some write.
   std::set<NodeId> quarantine_node_ids;
   // The pools that have had lifecycle rules. All rules are now disabled.

@@ -242,22 +242,23 @@ RebuiltPgRecord rebuild_pg_record(std::span<const ReportedReplica> replicas) {
   return result;
 }
 
-bool discards_undecided_copies(std::span<const ReportedReplica> replicas, const PgRecord& record) {
+std::set<NodeId> find_undecided_copies(std::span<const ReportedReplica> replicas,
+                                       const PgRecord& record) {
   const Activation& activation = record.writable;
   bool is_recovering = false;
-  bool discards_entries = false;
+  std::set<NodeId> node_ids;
   for (const auto& [node_id, store_id, summary] : replicas) {
     const Holder* const holder = record.find_holder(store_id);
     if (holder == nullptr) continue;
     if (holder->last_activation == activation.id) {
-      if (!get_former_ends(*summary, activation.id).empty()) return false;
+      if (!get_former_ends(*summary, activation.id).empty()) return {};
       is_recovering |= holder->ranges.get_prefix_end() < activation.start_after;
-    } else {
-      discards_entries |=
-          holder->last_activation_end < std::min(summary->pending.through, activation.start_after);
+    } else if (holder->last_activation_end <
+               std::min(summary->pending.through, activation.start_after)) {
+      node_ids.insert(node_id);
     }
   }
-  return is_recovering && discards_entries;
+  return is_recovering ? node_ids : std::set<NodeId>();
 }
 
 }  // namespace reckon

@@ -3,6 +3,8 @@
 // Derives a pg record from the stores alone. Pure. journal/monitor-rebuild.md has the argument,
 // which needs one intact, reporting member of every activation.
 
+#include <set>
+
 #include "protocol/rebuild.h"
 
 namespace reckon {
@@ -23,8 +25,9 @@ struct RebuiltPgRecord {
 // Returns the default record if no store has installed or staged an activation.
 RebuiltPgRecord rebuild_pg_record(std::span<const ReportedReplica> replicas);
 
-// Returns whether the rebuilt `record` makes a former member discard pending entries that may be
+// Returns the former members that the rebuilt `record` makes discard pending entries that may be
 // one of the R copies of committed writes. Release 0.2 did not record which they are.
-bool discards_undecided_copies(std::span<const ReportedReplica> replicas, const PgRecord& record);
+std::set<NodeId> find_undecided_copies(std::span<const ReportedReplica> replicas,
+                                       const PgRecord& record);
 
 }  // namespace reckon

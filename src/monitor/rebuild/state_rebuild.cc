@@ -138,14 +138,16 @@ Result<MapDelta> rebuild_map(const RebuildOptions& options, const Survivor& surv
                              const StoreSurvey& survey, const ReplicasByPg& replicas, Epoch epoch) {
   MapDelta newest_map = make_full_delta(*survey.get_newest_map());
   add_undefined_pools(*newest_map.settings, replicas, survey.get_lost_node_ids().size());
-  if (!survey.is_survivor_forked()) apply_logged_changes(newest_map, survivor);
+  if (!survey.is_survivor_map_superseded()) apply_logged_changes(newest_map, survivor);
   const Result<MapPointer> base = apply_delta(nullptr, newest_map);
   RECKON_RETURN_IF_ERROR(base);
 
   // The last entries of the survivor's log may be an acknowledged removal that no node has saved.
   const MapPointer& logged_map = survivor.state.get_map();
-  Result<std::vector<MonitorInfo>> monitors = select_monitors(
-      options.monitor, logged_map->get_epoch() > (*base)->get_epoch() ? *logged_map : **base);
+  const bool is_log_newer =
+      !survey.is_survivor_map_superseded() && logged_map->get_epoch() > (*base)->get_epoch();
+  Result<std::vector<MonitorInfo>> monitors =
+      select_monitors(options.monitor, is_log_newer ? *logged_map : **base);
   RECKON_RETURN_IF_ERROR(monitors);
 
   MapEditor editor(*base);
@@ -378,9 +380,8 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
         }
         is_complete = false;
       }
-      if (state.get_map()->get_feature_level() < kRelease03FeatureLevel &&
-          discards_undecided_copies(replicas[pg], record)) {
-        summary.undecided_pgs.push_back(pg);
+      if (state.get_map()->get_feature_level() < kRelease03FeatureLevel) {
+        summary.undecided_node_ids.merge(find_undecided_copies(replicas[pg], record));
       }
       if (!survey.get_lost_node_ids().empty() && has_version_without_intact_copy(replicas[pg])) {
         is_complete = false;

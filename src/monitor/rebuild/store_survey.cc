@@ -21,6 +21,15 @@ std::optional<Ballot> find_certain_fork(paxos::CommitHistory history,
   return history.find_fork(ancestors);
 }
 
+Result<void> refuse_fork(const std::set<NodeId>& node_ids, const std::set<NodeId>& other_node_ids) {
+  if (node_ids.empty() || other_node_ids.empty()) return {};
+  return make_error(
+      ErrorCode::Unsafe,
+      "monitors have run on outdated directories, so the stores of {} may conflict with those of "
+      "{}; stop the nodes that joined those monitors, and pass --lost for each",
+      format_node_ids(node_ids), format_node_ids(other_node_ids));
+}
+
 }  // namespace
 
 Result<StoreReport::Reply> StoreSurvey::handle_report(StoreReport report, std::string key_name) {
@@ -56,8 +65,14 @@ Result<void> StoreSurvey::add_page(SurveyedStore& store, InventoryPage page) {
   if (*map && store.contradicts_survivor && !fork_) {
     fork_ = fork;
     newest_map_ = *map;
-  } else if (store.contradicts_survivor == is_survivor_forked()) {
-    if (*map && (*map)->get_epoch() > newest_map_->get_epoch()) newest_map_ = *map;
+  } else if (store.contradicts_survivor == is_survivor_forked() && *map) {
+    precedes_ancestors_ |= ancestors.size() == CheckCommitRequest::kMaxLineageCount &&
+                           history_.lineages.back().last_position.ballot.generation <
+                               ancestors.front().last_position.ballot.generation;
+    if ((*map)->get_epoch() > newest_map_->get_epoch() ||
+        (precedes_ancestors_ && newest_map_ == survivor_map_)) {
+      newest_map_ = *map;
+    }
   }
   store.has_saved_map |= *map != nullptr;
   std::ranges::move(page.replicas, std::back_inserter(store.replicas));
@@ -128,7 +143,8 @@ Result<void> StoreSurvey::check_complete() const {
                       "in its configuration");
   }
   for (const auto& [id, store] : stores_) RECKON_RETURN_IF_ERROR(check_store(store));
-  return check_single_history();
+  RECKON_RETURN_IF_ERROR(check_single_history());
+  return check_stores_agree();
 }
 
 Result<void> StoreSurvey::check_single_history() const {
@@ -143,12 +159,32 @@ Result<void> StoreSurvey::check_single_history() const {
       if (ballot > *fork_ || have_same_lineage(ballot, *fork_)) following_ids.insert(id);
     }
   }
-  if (following_ids.empty()) return {};
-  return make_error(
-      ErrorCode::Unsafe,
-      "monitors have run on outdated directories, so the stores of {} may conflict with those of "
-      "{}; stop the nodes that joined those monitors, and pass --lost for each",
-      format_node_ids(contradicting_ids), format_node_ids(following_ids));
+  return refuse_fork(contradicting_ids, following_ids);
+}
+
+Result<void> StoreSurvey::check_stores_agree() const {
+  std::map<NodeId, std::span<const Lineage>> histories;
+  paxos::CommitHistory latest;
+  for (const auto& [id, store] : stores_) {
+    const std::vector<Lineage>& ancestors = store.report.ancestors;
+    if (ancestors.empty() || store.contradicts_survivor != is_survivor_forked()) continue;
+    histories[id] = ancestors;
+    if (latest.lineages.empty() ||
+        latest.lineages.back().last_position < ancestors.back().last_position) {
+      latest.lineages = ancestors;
+    }
+  }
+  std::set<NodeId> contradicting_ids;
+  std::set<NodeId> following_ids;
+  for (const auto& [id, ancestors] : histories) {
+    const PaxosPosition& commit = ancestors.back().last_position;
+    if (!latest.accounts_for_commit(commit, ancestors)) {
+      contradicting_ids.insert(id);
+    } else if (have_same_lineage(commit.ballot, latest.lineages.back().last_position.ballot)) {
+      following_ids.insert(id);
+    }
+  }
+  return refuse_fork(contradicting_ids, following_ids);
 }
 
 uint64_t StoreSurvey::get_highest_rebuild_number() const {

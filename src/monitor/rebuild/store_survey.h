@@ -45,6 +45,9 @@ class StoreSurvey {
   // Returns whether the survivor has continued from an outdated copy, without commits that a node
   // has seen. Its map and its pg records then say nothing about the stores, whatever their epoch.
   bool is_survivor_forked() const { return fork_.has_value(); }
+  // Returns whether the nodes' maps replace the survivor's, whatever their epoch: after a fork, or
+  // if its log ends before all the lineages that a node remembers, which would hide a fork.
+  bool is_survivor_map_superseded() const { return fork_ || precedes_ancestors_; }
   const MapPointer& get_newest_map() const { return newest_map_; }
   const std::set<NodeId>& get_lost_node_ids() const { return lost_node_ids_; }
   // Includes the lost nodes that run.
@@ -59,12 +62,15 @@ class StoreSurvey {
   Result<void> check_store(const SurveyedStore& store) const;
   // Fails if stores with contents are on both sides of the fork.
   Result<void> check_single_history() const;
+  // Fails if the stores whose maps count have a fork among them, which the survivor need not know.
+  Result<void> check_stores_agree() const;
 
   paxos::CommitHistory history_;
   MapPointer survivor_map_;
   MapPointer newest_map_ = survivor_map_;
   // The survivor's first lineage after the fork.
   std::optional<Ballot> fork_;
+  bool precedes_ancestors_ = false;
   std::set<NodeId> lost_node_ids_;
   // The lost nodes that nevertheless report a store with contents.
   std::set<NodeId> running_lost_node_ids_;

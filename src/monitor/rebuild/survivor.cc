@@ -42,9 +42,10 @@ Result<Survivor> load_survivor(Scheduler& scheduler, FileSystem& file_system) {
   const paxos::Options options{.snapshot_threshold_bytes = SIZE_MAX};
   paxos::Storage storage(scheduler, file_system, /*max_padding_bytes=*/0);
   paxos::Applier applier(options, storage, replayer);
-  RECKON_RETURN_IF_ERROR(storage.load());
+  RECKON_RETURN_IF_ERROR(storage.load(/*is_read_only=*/true));
   RECKON_RETURN_IF_ERROR(applier.load());
   survivor.last_position = storage.get_log().get_last_position();
+  survivor.commit_position = storage.get_log().get_position(storage.get_state().commit_index);
   survivor.promised_ballot = storage.get_state().promised_ballot;
   survivor.committed_map = survivor.state.get_map();
   survivor.history = applier.build_history();

@@ -11,6 +11,7 @@ namespace reckon {
 struct Survivor {
   // The index is 0 if the directory has no state.
   PaxosPosition last_position;
+  PaxosPosition commit_position;
   Ballot promised_ballot;
   // The last map that the monitor knew to be committed.
   MapPointer committed_map;

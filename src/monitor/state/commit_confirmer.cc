@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "map/feature_level.h"
 #include "monitor/node_caller.h"
 #include "monitor/state/witness_set.h"
@@ -41,9 +39,19 @@ Task<Result<void>> CommitConfirmer::confirm_commits(ConfirmationRule rule) {
       const size_t reporter_count = count_sufficient_reporters();
       if (rule.required_reporters.size() >= reporter_count &&
           elapsed < options.confirmation_timeout / 3) {
-        poll_witnesses(rule.required_reporters, index, reporter_count);
+        std::set<NodeId> reporters = rule.required_reporters;
+        std::erase_if(reporters, [&](NodeId id) { return !map.get_liveness(id).is_up; });
+        poll_witnesses(reporters, index, reporter_count);
       } else {
-        poll_witnesses(std::views::transform(map.get_nodes(), &NodeInfo::id), index, SIZE_MAX);
+        // A node that is held down still runs, and may be needed as a witness (P9).
+        const bool asks_down_nodes = elapsed >= options.confirmation_timeout / 3;
+        std::vector<NodeId> node_ids;
+        for (const NodeInfo& node : map.get_nodes()) {
+          const NodeLiveness liveness = map.get_liveness(node.id);
+          if (liveness.is_up || (asks_down_nodes && liveness.is_in && !liveness.is_lost))
+            node_ids.push_back(node.id);
+        }
+        poll_witnesses(node_ids, index, SIZE_MAX);
       }
     }
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
@@ -97,8 +105,8 @@ void CommitConfirmer::poll_witnesses(const NodeIds& node_ids, uint64_t index,
   size_t call_count = 0;
   for (const NodeId id : node_ids) {
     const WitnessProgress& witness = witnesses_[id];
-    if (witness.persisted_index < index && map.get_liveness(id).is_up &&
-        !witness.has_pending_call && call_count++ < max_call_count) {
+    if (witness.persisted_index < index && !witness.has_pending_call &&
+        call_count++ < max_call_count) {
       tasks_.spawn(send_commit_stamp(id, map.find_node(id)->address));
     }
   }

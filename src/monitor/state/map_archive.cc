@@ -1,50 +1,108 @@
 #include "monitor/state/map_archive.h"
 
+#include "map/feature_level.h"
+
 namespace reckon {
 namespace {
 
 constexpr size_t kMaxDeltaCount = 1000;
 
+ArchivedDelta omit_unchanged_pools(MapDelta delta, std::span<const PoolInfo> previous_pools) {
+  ArchivedDelta archived{std::move(delta)};
+  if (!archived.delta.settings) return archived;
+  std::vector<PoolInfo>& changed_pools = archived.delta.settings->pools;
+  const std::vector<PoolInfo> pools = std::exchange(changed_pools, {});
+  for (const PoolInfo& pool : pools) {
+    const auto previous = std::ranges::lower_bound(previous_pools, pool.id, {}, &PoolInfo::id);
+    if (previous == previous_pools.end() || *previous != pool) changed_pools.push_back(pool);
+  }
+  for (const PoolInfo& pool : previous_pools) {
+    if (!std::ranges::binary_search(pools, pool.id, {}, &PoolInfo::id)) {
+      archived.deleted_pool_ids.insert(pool.id);
+    }
+  }
+  return archived;
+}
+
+void apply_pool_changes(const ArchivedDelta& archived, std::vector<PoolInfo>& pools) {
+  if (!archived.delta.settings) return;
+  for (const PoolId id : archived.deleted_pool_ids) {
+    const auto deleted = std::ranges::equal_range(pools, id, {}, &PoolInfo::id);
+    pools.erase(deleted.begin(), deleted.end());
+  }
+  for (const PoolInfo& pool : archived.delta.settings->pools) {
+    const auto position = std::ranges::lower_bound(pools, pool.id, {}, &PoolInfo::id);
+    if (position != pools.end() && position->id == pool.id) {
+      *position = pool;
+    } else {
+      pools.insert(position, pool);
+    }
+  }
+}
+
+// Returns the original delta, and advances `pools` from the previous epoch to its own.
+MapDelta restore_delta(const ArchivedDelta& archived, std::vector<PoolInfo>& pools) {
+  apply_pool_changes(archived, pools);
+  MapDelta delta = archived.delta;
+  if (delta.settings) delta.settings->pools = pools;
+  return delta;
+}
+
 }  // namespace
 
+MapArchive::MapArchive(MapArchiveSnapshot snapshot) {
+  for (MapDelta& delta : snapshot.deltas) append_delta(std::move(delta));
+  for (ArchivedDelta& archived : snapshot.archived_deltas) {
+    apply_pool_changes(deltas_.emplace_back(std::move(archived)), newest_pools_);
+  }
+}
+
 void MapArchive::append_delta(MapDelta delta) {
-  deltas_.push_back(std::move(delta));
+  deltas_.push_back(omit_unchanged_pools(std::move(delta), newest_pools_));
+  apply_pool_changes(deltas_.back(), newest_pools_);
   if (oldest_map_ && deltas_.size() <= kMaxDeltaCount) return;
-  oldest_map_ = apply_delta(oldest_map_, deltas_.front()).value();
+  std::vector<PoolInfo> pools;
+  if (oldest_map_ && deltas_.front().delta.settings) pools = oldest_map_->get_settings().pools;
+  oldest_map_ = apply_delta(oldest_map_, restore_delta(deltas_.front(), pools)).value();
   deltas_.pop_front();
 }
 
-std::vector<MapDelta> MapArchive::export_deltas() const {
-  std::vector<MapDelta> deltas{make_full_delta(*oldest_map_)};
-  deltas.insert(deltas.end(), deltas_.begin(), deltas_.end());
-  return deltas;
+MapArchiveSnapshot MapArchive::make_snapshot(uint32_t feature_level) const {
+  MapArchiveSnapshot snapshot{{make_full_delta(*oldest_map_)}};
+  if (feature_level >= kRelease04FeatureLevel) {
+    snapshot.archived_deltas.assign(deltas_.begin(), deltas_.end());
+    return snapshot;
+  }
+  std::vector<PoolInfo> pools = oldest_map_->get_settings().pools;
+  for (const ArchivedDelta& archived : deltas_) {
+    snapshot.deltas.push_back(restore_delta(archived, pools));
+  }
+  return snapshot;
 }
 
 Result<MapPointer> MapArchive::build_map(Epoch epoch) const {
   MapPointer map = oldest_map_;
   // Validating the settings of thousands of pools for each epoch would delay heartbeats by seconds.
-  const MapDelta* last_settings_delta = nullptr;
-  for (const MapDelta& delta : deltas_) {
-    if (delta.stamp.epoch <= epoch && delta.settings) last_settings_delta = &delta;
+  Epoch settings_epoch;
+  for (const auto& [delta, deleted_pool_ids] : deltas_) {
+    if (delta.stamp.epoch <= epoch && delta.settings) settings_epoch = delta.stamp.epoch;
   }
-  for (const MapDelta& delta : deltas_) {
+  std::vector<PoolInfo> pools = map->get_settings().pools;
+  for (const ArchivedDelta& archived : deltas_) {
+    MapDelta delta = archived.delta;
     if (delta.stamp.epoch > epoch) break;
-    if (&delta == last_settings_delta || delta.is_full_map()) {
-      map = apply_delta(map, delta).value();
+    if (delta.stamp.epoch == settings_epoch || delta.is_full_map()) {
+      delta = restore_delta(archived, pools);
     } else {
-      map = apply_delta(map, {.cluster_id = delta.cluster_id,
-                              .base = delta.base,
-                              .stamp = delta.stamp,
-                              .retained_nodes = delta.retained_nodes,
-                              .nodes = delta.nodes,
-                              .liveness = delta.liveness})
-                .value();
+      apply_pool_changes(archived, pools);
+      delta.settings.reset();
     }
+    map = apply_delta(map, delta).value();
   }
   if (map->get_epoch() == epoch) return map;
   return make_error(ErrorCode::NotFound, "the monitors do not have epoch {}; they keep {} to {}",
                     epoch, oldest_map_->get_epoch(),
-                    deltas_.empty() ? map->get_epoch() : deltas_.back().stamp.epoch);
+                    deltas_.empty() ? map->get_epoch() : deltas_.back().delta.stamp.epoch);
 }
 
 }  // namespace reckon

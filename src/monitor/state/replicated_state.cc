@@ -20,6 +20,8 @@ struct Snapshot {
   // PgRecordTable::EncodedRecords. Encoding them separately avoids a copy of every record.
   Bytes pg_records;
   ChangeLog change_log;
+  // These follow `archive`.
+  std::vector<ArchivedDelta> archived_deltas;
 
   bool is_valid() const { return version == kSnapshotVersion; }
 };
@@ -102,12 +104,14 @@ void ReplicatedState::skip_identifiers(uint64_t count) {
 }
 
 Bytes ReplicatedState::save_snapshot() const {
+  MapArchiveSnapshot archive = archive_.make_snapshot(get_map()->get_feature_level());
   return encode_stored(Snapshot{.history = history_.make_snapshot(),
-                                .archive = archive_.export_deltas(),
+                                .archive = std::move(archive.deltas),
                                 .node_records = node_records_,
                                 .cluster_record = cluster_record_,
                                 .pg_records = encode_stored(pg_records_.get_encoded_records()),
-                                .change_log = change_log_});
+                                .change_log = change_log_,
+                                .archived_deltas = std::move(archive.archived_deltas)});
 }
 
 Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
@@ -119,7 +123,7 @@ Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
 
   ReplicatedState state(history_options_);
   RECKON_RETURN_IF_ERROR(state.history_.apply_update(snapshot->history));
-  for (MapDelta& delta : snapshot->archive) state.archive_.append_delta(std::move(delta));
+  state.archive_ = MapArchive({std::move(snapshot->archive), std::move(snapshot->archived_deltas)});
   state.pg_records_ = std::move(*pg_records);
   state.node_records_ = std::move(snapshot->node_records);
   state.cluster_record_ = std::move(snapshot->cluster_record);

@@ -7,6 +7,7 @@
 #include "monitor/state/map_archive.h"
 #include "protocol/access_messages.h"
 #include "protocol/cluster_status.h"
+#include "protocol/mount_point.h"
 
 namespace reckon {
 
@@ -67,6 +68,15 @@ struct ClusterRecord {
   uint32_t former_reporter_count = 0;
   // Feature level 4.
   ClockValues clocks;
+  // See check_mount_root().
+  std::map<Address, std::string> monitor_mount_roots;
+
+  MountPoint get_monitor_mount_point(const Address& address) const {
+    const auto find_text = [&](const std::map<Address, std::string>& texts) {
+      return texts.contains(address) ? texts.at(address) : "";
+    };
+    return {.path = find_text(monitor_mount_points), .root = find_text(monitor_mount_roots)};
+  }
 };
 
 // The new values of everything that a batch of edits has changed.

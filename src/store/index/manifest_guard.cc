@@ -1,5 +1,7 @@
 #include "store/index/manifest_guard.h"
 
+#include <fcntl.h>
+
 #include <filesystem>
 
 namespace reckon {
@@ -8,15 +10,6 @@ namespace {
 bool is_manifest(const std::filesystem::path& path) {
   return path.filename().native().starts_with("MANIFEST-");
 }
-
-// RocksDB truncates a file at its close if PrepareWrite() has counted a preallocation.
-class UntruncatedFile final : public rocksdb::FSWritableFileOwnerWrapper {
- public:
-  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
-
-  void PrepareWrite(size_t /*offset*/, size_t /*size*/, const rocksdb::IOOptions& /*options*/,
-                    rocksdb::IODebugContext* /*context*/) override {}
-};
 
 }  // namespace
 
@@ -41,16 +34,28 @@ rocksdb::IOStatus ManifestGuard::record_directory_change(rocksdb::IOStatus statu
   return status;
 }
 
+Result<void> ManifestGuard::open_directory(const std::string& path) {
+  if (directory_) return {};
+  auto directory = DiskDescriptor::open_path(path, O_PATH);
+  RECKON_RETURN_IF_ERROR(directory);
+  directory_ = std::move(*directory);
+  return {};
+}
+
+rocksdb::IOStatus ManifestGuard::check_path() const {
+  if (directory_ && directory_->count_links() > 0) return rocksdb::IOStatus::OK();
+  return rocksdb::IOStatus::IOError("the index directory was removed or replaced while in use");
+}
+
 rocksdb::IOStatus ManifestGuard::NewWritableFile(const std::string& path,
                                                  const rocksdb::FileOptions& options,
                                                  std::unique_ptr<rocksdb::FSWritableFile>* file,
                                                  rocksdb::IODebugContext* context) {
+  if (rocksdb::IOStatus status = check_path(); !status.ok()) return status;
   if (rejects_edits_ && is_manifest(path)) {
     return rocksdb::IOStatus::Corruption("the result of a merge is not verified");
   }
-  rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
-  if (status.ok()) *file = std::make_unique<UntruncatedFile>(std::move(*file));
-  return status;
+  return target()->NewWritableFile(path, options, file, context);
 }
 
 rocksdb::IOStatus ManifestGuard::NewDirectory(const std::string& path,
@@ -66,13 +71,22 @@ rocksdb::IOStatus ManifestGuard::RenameFile(const std::string& old_path,
                                             const std::string& new_path,
                                             const rocksdb::IOOptions& options,
                                             rocksdb::IODebugContext* context) {
+  if (rocksdb::IOStatus status = check_path(); !status.ok()) return status;
   return record_directory_change(target()->RenameFile(old_path, new_path, options, context));
+}
+
+rocksdb::IOStatus ManifestGuard::LinkFile(const std::string& old_path, const std::string& new_path,
+                                          const rocksdb::IOOptions& options,
+                                          rocksdb::IODebugContext* context) {
+  if (rocksdb::IOStatus status = check_path(); !status.ok()) return status;
+  return target()->LinkFile(old_path, new_path, options, context);
 }
 
 rocksdb::IOStatus ManifestGuard::DeleteFile(const std::string& path,
                                             const rocksdb::IOOptions& options,
                                             rocksdb::IODebugContext* context) {
   if (is_manifest_unknown_) return rocksdb::IOStatus::OK();
+  if (rocksdb::IOStatus status = check_path(); !status.ok()) return status;
   if (is_manifest(path)) {
     const std::string name = std::filesystem::path(path).filename();
     std::string current_name;

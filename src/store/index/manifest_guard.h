@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "disk/disk_descriptor.h"
+
 namespace reckon {
 
 // Passes RocksDB's file operations to `base`, except those after which the database could not be
@@ -15,13 +17,15 @@ namespace reckon {
 // After a failed rename or directory sync, CURRENT may name the old or the new manifest, but
 // RocksDB removes the files that only the new one lists. So it then removes no file at all.
 //
-// It keeps RocksDB from truncating a synced file to its own size. On ext4 that writes the last
-// block again, which a power loss can destroy.
+// It changes no file once the path of the database leads to another directory, as after a mount.
+// RocksDB would take the files of the index there for obsolete ones of its own.
 class ManifestGuard final : public rocksdb::FileSystemWrapper {
  public:
   explicit ManifestGuard(const std::shared_ptr<rocksdb::FileSystem>& base)
       : FileSystemWrapper(base) {}
 
+  // Must precede a writable open of the database in `path`. A repetition has no effect.
+  Result<void> open_directory(const std::string& path);
   // Call once no handle is left whose edit has failed.
   void resume_removals() { is_manifest_unknown_ = false; }
   // Makes each later edit fail with Corruption. Requires that every edit creates a manifest.
@@ -37,6 +41,9 @@ class ManifestGuard final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus RenameFile(const std::string& old_path, const std::string& new_path,
                                const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* context) override;
+  rocksdb::IOStatus LinkFile(const std::string& old_path, const std::string& new_path,
+                             const rocksdb::IOOptions& options,
+                             rocksdb::IODebugContext* context) override;
   rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* context) override;
 
@@ -44,7 +51,9 @@ class ManifestGuard final : public rocksdb::FileSystemWrapper {
   class GuardedDirectory;
 
   rocksdb::IOStatus record_directory_change(rocksdb::IOStatus status);
+  rocksdb::IOStatus check_path() const;
 
+  std::shared_ptr<DiskDescriptor> directory_;
   std::atomic<bool> is_manifest_unknown_ = false;
   std::atomic<bool> rejects_edits_ = false;
 };

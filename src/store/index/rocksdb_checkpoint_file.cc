@@ -66,7 +66,7 @@ rocksdb::Status compare_file(const rocksdb::Options& options, const std::string&
 rocksdb::Status CheckpointFile::write_rows(const rocksdb::Options& options, IndexCursor& rows) {
   // After a crash, `path_` may be a hard link to a file that the database uses.
   rocksdb::Status status = remove_file();
-  rocksdb::SstFileWriter writer({}, options, /*column_family=*/nullptr,
+  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
                                 /*invalidate_page_cache=*/false);
   if (status.ok()) status = writer.Open(path_);
   RowDigest digest;

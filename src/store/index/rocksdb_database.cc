@@ -15,7 +15,9 @@
 #include "common/units.h"
 #include "store/index/damage_marker.h"
 #include "store/index/manifest_guard.h"
+#include "store/index/rocksdb_block_checksums.h"
 #include "store/index/rocksdb_checkpoint_file.h"
+#include "store/index/rocksdb_disk_files.h"
 #include "store/index/rocksdb_merge_verifier.h"
 
 namespace reckon {
@@ -32,6 +34,8 @@ class WarningLogger final : public rocksdb::Logger {
 
   using Logger::Logv;
   void Logv(const char* format, va_list arguments) override {
+    // An ingestion opens its file once before the manifest has the id.
+    if (std::string_view(format).find("opened without unique ID") != std::string_view::npos) return;
     std::array<char, 1024> message{};
     std::vsnprintf(message.data(), message.size(), format, arguments);
     spdlog::warn("RocksDB index: {:?}", std::string_view(message.data()));
@@ -67,13 +71,11 @@ rocksdb::Options make_database_options(const RocksDbOptions& index_options) {
   // Memtables are unused.
   options.write_buffer_size = kMiB;
   options.allow_fallocate = false;
-  options.bytes_per_sync = kMiB;
   // Reads the output of a merge back, and compares it with the rows that were written.
   options.paranoid_file_checks = true;
   // Each edit writes a new manifest, because an append could tear the sector of an earlier edit.
   options.max_manifest_file_size = 1;
-  // Ingested files have no id in the manifest, about which the check would warn in every process.
-  options.verify_sst_unique_id_in_manifest = false;
+  BlockChecksumFiles::configure_options(options);
   options.info_log_level = rocksdb::WARN_LEVEL;
   options.info_log = std::make_shared<WarningLogger>();
   return options;
@@ -176,9 +178,10 @@ RocksDbDatabase::RocksDbDatabase(FileSystem& file_system, std::filesystem::path 
       directory_(std::move(directory)),
       checkpoint_file_(std::make_shared<CheckpointFile>(options.environment != nullptr
                                                             ? options.environment->GetFileSystem()
-                                                            : rocksdb::FileSystem::Default(),
+                                                            : std::make_shared<RocksDbDiskFiles>(),
                                                         directory_ / kIngestedFileName)),
-      manifest_guard_(std::make_shared<ManifestGuard>(checkpoint_file_)),
+      manifest_guard_(
+          std::make_shared<ManifestGuard>(std::make_shared<BlockChecksumFiles>(checkpoint_file_))),
       environment_(rocksdb::NewCompositeEnv(manifest_guard_)),
       options_(options) {
   options_.environment = environment_.get();
@@ -246,7 +249,8 @@ Result<void> RocksDbDatabase::open_writable(OpenMode mode) {
   RECKON_RETURN_IF_ERROR(check_thread_limit());
   // RocksDB would create it too, but only after it has logged an error.
   RECKON_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->CreateDirIfMissing(directory_)));
-  // The files contain object keys, and RocksDB creates them with mode 0644.
+  RECKON_RETURN_IF_ERROR(manifest_guard_->open_directory(directory_));
+  // The files contain object keys, and earlier releases created them with mode 0644.
   std::error_code ignored_error;
   permissions(directory_, std::filesystem::perms::owner_all, ignored_error);
   const auto error_listener = std::make_shared<ErrorListener>();
@@ -336,13 +340,19 @@ Result<void> RocksDbDatabase::verify_files() {
   const std::shared_ptr<rocksdb::DB> handle = get_handle();
   if (!handle) return {};
   for (const std::filesystem::path& name : list_table_files(*handle)) {
-    std::unique_ptr<rocksdb::RandomAccessFile> file;
+    std::unique_ptr<rocksdb::FSRandomAccessFile> file;
     // A concurrent merge removes files.
-    if (handle->GetEnv()->NewRandomAccessFile(directory_ / name, &file, {}).ok()) {
+    if (checkpoint_file_->NewRandomAccessFile(directory_ / name, {}, &file, nullptr).ok()) {
       file->InvalidateCache(0, 0).PermitUncheckedError();
     }
   }
-  return check_status(handle->VerifyChecksum());
+  RECKON_RETURN_IF_ERROR(check_status(handle->VerifyChecksum()));
+  rocksdb::TablePropertiesCollection tables;
+  RECKON_RETURN_IF_ERROR(check_status(handle->GetPropertiesOfAllTables(&tables)));
+  for (const auto& [path, properties] : tables) {
+    if (!BlockChecksumFiles::has_checksums(*properties)) return merge_files();
+  }
+  return {};
 }
 
 void RocksDbDatabase::measure_size(rocksdb::DB& handle) {

@@ -38,7 +38,8 @@ class RocksDbDatabase {
   Result<std::string> read_value(std::string_view key);
   // Rewrites the files without their replaced and erased rows.
   Result<void> merge_files();
-  // Reads every file from the disk, not from the page cache.
+  // Reads every file from the disk, not from the page cache. Then merges the files if one lacks
+  // the protection of BlockChecksumFiles.
   Result<void> verify_files();
   // Leaves `buffered_bytes` at zero.
   IndexSize get_size() const { return {disk_bytes_, unmerged_bytes_}; }

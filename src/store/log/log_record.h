@@ -89,6 +89,7 @@ struct AddStage {
   uint64_t entry_count = 0;
   ActivationId predecessor;
   ActivationEnds former_ends;
+  std::optional<ClusterTime> max_missing_request_time;
 };
 
 struct InstallStage {
@@ -126,6 +127,8 @@ struct AddRequests {
   static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   std::vector<RequestRow> rows;
+  // Not empty for Store::add_missing_requests().
+  RangeSet fetched_sequences;
 };
 
 struct DropPg {

@@ -1,6 +1,7 @@
 #include "store/log/segment_table.h"
 
 #include "common/event_counter.h"
+#include "store/log/segment_list.h"
 #include "store/store_files.h"
 
 namespace reckon {
@@ -39,6 +40,21 @@ Result<std::shared_ptr<File>> create_segment_file(FileSystem& file_system, Segme
   RECKON_RETURN_IF_ERROR((*file)->sync());
   RECKON_RETURN_IF_ERROR(file_system.sync_directory());
   return file;
+}
+
+// `remaining` lacks `files`.
+Result<void> remove_segment_files(FileSystem& file_system,
+                                  std::map<SegmentNumber, std::shared_ptr<File>> files,
+                                  const SegmentList& remaining) {
+  Result<void> saved = save_segment_list(file_system, remaining);
+  if (!has_error_code(saved, ErrorCode::NoSpace)) RECKON_RETURN_IF_ERROR(saved);
+  for (auto& [number, file] : files) {
+    file.reset();
+    RECKON_RETURN_IF_ERROR(file_system.remove_file(get_file_name(number)));
+  }
+  // Freeing space must not need any.
+  if (!saved) saved = save_segment_list(file_system, remaining);
+  return has_error_code(saved, ErrorCode::NoSpace) ? Result<void>() : saved;
 }
 
 }  // namespace
@@ -157,6 +173,7 @@ Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
   std::map<SegmentNumber, std::shared_ptr<File>> files;
   uint64_t byte_count = 0;
   uint64_t retained_bytes = 0;
+  SegmentList remaining{.last_log_segment = get_last_log_segment()};
   for (const SegmentNumber number : numbers) {
     Segment segment = std::move(segments_.extract(number).mapped());
     byte_count += segment.size_bytes;
@@ -164,17 +181,18 @@ Task<void> SegmentTable::remove_segments(std::vector<SegmentNumber> numbers) {
     if (segment.file) files[number] = std::move(segment.file);
     RECKON_COUNT_EVENT("store_segment_removed");
   }
+  for (const auto& [number, segment] : segments_) {
+    // A log segment is preallocated, so its size says nothing about its records.
+    remaining.min_end_offsets[number] =
+        std::max(segment.live_bytes, is_relocation_segment(number) ? segment.size_bytes : 0);
+  }
   // Until the next measurement, writers would otherwise count on space that stays in use.
   set_disk_space({}, disk_capacity_bytes_ - std::min(disk_capacity_bytes_, retained_bytes));
   // Closing a removed file frees its blocks, so that happens in the background too.
   const Result<void> removed = co_await compute_in_background(
-      scheduler_,
-      [&file_system = file_system_, files = std::move(files)]() mutable -> Result<void> {
-        for (auto& [number, file] : files) {
-          file.reset();
-          RECKON_RETURN_IF_ERROR(file_system.remove_file(get_file_name(number)));
-        }
-        return {};
+      scheduler_, [&file_system = file_system_, files = std::move(files),
+                   remaining = std::move(remaining)]() mutable {
+        return remove_segment_files(file_system, std::move(files), remaining);
       });
   if (!removed) scheduler_.stop_with_error(removed.error());
   total_bytes_ -= byte_count;

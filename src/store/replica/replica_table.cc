@@ -107,8 +107,13 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::DiscardPendi
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::AddStage& change) {
   RECKON_ASSERT(change.entry_count <= stage_entries_.size());
-  Stage stage{change.activation, change.committed, {}, change.predecessor, change.former_ends};
-  SavedStage saved_stage{change.committed, {}, change.predecessor, change.former_ends};
+  Stage stage{change.activation,  change.committed,   {},
+              change.predecessor, change.former_ends, change.max_missing_request_time};
+  SavedStage saved_stage{change.committed,
+                         {},
+                         change.predecessor,
+                         change.former_ends,
+                         change.max_missing_request_time};
   // Any earlier entries belong to a stage that a crash interrupted.
   for (auto& [entry, location] : std::span(stage_entries_).last(change.entry_count)) {
     stage.tail.push_back(std::move(entry));
@@ -125,6 +130,12 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::InstallStage
   const SavedStage& saved_stage = replica.saved_stages.at(change.activation);
   apply_change(replica, log_record::CommitEntries{change.pg, stage.get_end()});
   apply_change(replica, log_record::DiscardPending{change.pg});
+  if (stage.max_missing_request_time && state.committed < stage.committed) {
+    MissingRequests& missing = state.missing_requests;
+    missing = {missing.list_sequences_since(request_floor_),
+               std::max(missing.max_creation_time, *stage.max_missing_request_time)};
+    missing.sequences.add(SequenceRange{state.committed, stage.committed});
+  }
   for (size_t index = 0; index < stage.tail.size(); ++index) {
     const LogEntry& entry = stage.tail[index];
     if (entry.get_sequence() <= state.committed) continue;
@@ -154,6 +165,10 @@ void ReplicaTable::apply_change(Replica& replica, const log_record::RaisePurgeFl
 }
 
 void ReplicaTable::apply_change(Replica& replica, const log_record::AddRequests& change) {
+  if (!change.fetched_sequences.is_empty()) {
+    replica.state.missing_requests.sequences.remove(change.fetched_sequences);
+    return replica.requests.merge_rows(change.rows);
+  }
   for (const RequestRow& row : change.rows) {
     if (row.sequence > replica.state.committed) replica.requests.add_row(row);
   }
@@ -246,7 +261,8 @@ ReplicaTable::State ReplicaTable::save_state() {
             state.activation, state.committed,
             std::vector(replica.pending_locations.begin(), replica.pending_locations.end()),
             replica.saved_stages, state.claims, state.purge_floor, state.truncated_through,
-            state.lost_versions, state.former_ends});
+            state.lost_versions, state.former_ends, state.missing_requests.sequences,
+            state.missing_requests.max_creation_time});
     save_entries(pg, state.pending, replica.pending_locations, saved);
     for (const auto& [activation, stage] : state.stages) {
       save_entries(pg, stage.tail, replica.saved_stages.at(activation).tail, saved);
@@ -258,20 +274,26 @@ ReplicaTable::State ReplicaTable::save_state() {
 void ReplicaTable::restore_state(const State& state) {
   for (const auto& [pg, saved] : state.replicas) {
     Replica& replica = replicas_[pg];
-    replica.state = {.activation = saved.activation,
-                     .committed = saved.committed,
-                     .claims = saved.claims,
-                     .purge_floor = saved.purge_floor,
-                     .truncated_through = saved.truncated_through,
-                     .lost_versions = saved.lost_versions,
-                     .former_ends = saved.former_ends};
+    replica.state = {
+        .activation = saved.activation,
+        .committed = saved.committed,
+        .claims = saved.claims,
+        .purge_floor = saved.purge_floor,
+        .truncated_through = saved.truncated_through,
+        .lost_versions = saved.lost_versions,
+        .former_ends = saved.former_ends,
+        .missing_requests = {saved.missing_request_sequences, saved.max_missing_request_time}};
     replica.requests.load_rows(index_, pg);
     replica.pending_locations.assign(saved.pending.begin(), saved.pending.end());
     restore_entries(state, saved.pending, replica.state.pending);
     replica.saved_stages = saved.stages;
     for (const auto& [activation, saved_stage] : saved.stages) {
-      Stage& stage = replica.state.stages[activation] = {
-          activation, saved_stage.committed, {}, saved_stage.predecessor, saved_stage.former_ends};
+      Stage& stage = replica.state.stages[activation] = {activation,
+                                                         saved_stage.committed,
+                                                         {},
+                                                         saved_stage.predecessor,
+                                                         saved_stage.former_ends,
+                                                         saved_stage.max_missing_request_time};
       restore_entries(state, saved_stage.tail, stage.tail);
     }
     track_replica(pg, replica);

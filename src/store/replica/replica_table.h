@@ -20,6 +20,7 @@ class ReplicaTable {
     std::vector<RecordLocation> tail;
     ActivationId predecessor;
     ActivationEnds former_ends;
+    std::optional<ClusterTime> max_missing_request_time;
   };
 
   // A ReplicaState whose entries are represented by their locations.
@@ -34,6 +35,8 @@ class ReplicaTable {
     std::optional<ActivationId> truncated_through;
     RangeSet lost_versions;
     ActivationEnds former_ends;
+    RangeSet missing_request_sequences;
+    ClusterTime max_missing_request_time;
   };
 
   // The part of a checkpoint that is not in rows.

@@ -40,6 +40,18 @@ void RequestTable::add_row(const RequestRow& row) {
   valid_through_ = std::min(valid_through_, row.sequence - 1);
   const RequestId& id = row.request_id;
   rows_.push_back({id.client_id, id.number, row.sequence, id.creation_time, row.outcome});
+  max_creation_time_ = std::max(max_creation_time_, id.creation_time);
+}
+
+void RequestTable::merge_rows(const std::vector<RequestRow>& rows) {
+  if (rows.empty()) return;
+  const Sequence after = rows.front().sequence - 1;
+  std::vector<RequestRow> merged_rows;
+  std::ranges::merge(list_rows({after, kMaxSequence}, rows_.size()), rows,
+                     std::back_inserter(merged_rows), {}, &RequestRow::sequence,
+                     &RequestRow::sequence);
+  remove_rows_after(after);
+  for (const RequestRow& row : merged_rows) add_row(row);
 }
 
 void RequestTable::remove_rows_after(Sequence sequence) {

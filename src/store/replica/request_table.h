@@ -23,9 +23,13 @@ class RequestTable {
   std::optional<ClusterTime> get_lowest_row_time() const {
     return rows_.empty() ? std::nullopt : std::optional(rows_.front().creation_time);
   }
+  // Covers removed rows too.
+  ClusterTime get_max_creation_time() const { return max_creation_time_; }
 
   // Ignores `row` unless it is above the highest row.
   void add_row(const RequestRow& row);
+  // Adds ascending `rows` at any position, in time linear in the number of rows from there on.
+  void merge_rows(const std::vector<RequestRow>& rows);
   void remove_rows_after(Sequence sequence);
   // Removes the lowest rows for as long as their creation time is below `floor`.
   void expire_rows(ClusterTime floor);
@@ -70,7 +74,8 @@ class RequestTable {
 
   std::deque<PackedRow> rows_;
   RowNumber first_row_number_ = 0;
-  // Covers the first `hashed_count_` rows. Filled by find_row(), which only a primary calls.
+  ClusterTime max_creation_time_;
+  // Covers the first `hashed_count_` rows. Filled by find_row(), which mostly a primary calls.
   mutable absl::flat_hash_set<RowNumber, ById, ById> hash_set_{0, ById{this}, ById{this}};
   mutable size_t hashed_count_ = 0;
   // The last sequence number in each saved chunk, ascending.

@@ -181,13 +181,6 @@ void check_service_during_lasting_faults(CheckedCluster& cluster) {
       random.draw_bool(0.25) ? cluster.add_client() : cluster.get_clients().front();
   LastingFaults faults(cluster, client);
   ServiceChecker checker(cluster, client, faults.get_core_nodes());
-  for (const auto& [name, count] : get_event_counts()) {
-    if (count > 0 &&
-        (name == "simulator_fault_monotonic_clock_step" ||
-         (name.starts_with("simulator_fault_") && name.find("rebuild") != std::string::npos))) {
-      checker.allow_cluster_time_step();
-    }
-  }
   faults.inject_faults();
   checker.set_exemption([&faults] { return faults.may_lack_witnesses(); });
   const Duration stall = checker.check_service(random.draw_element<Duration>({6s, 6s, 6s, 25s}));

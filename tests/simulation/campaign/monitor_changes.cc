@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/checksummed_record.h"
+#include "common/stored_value.h"
+#include "map/map_update.h"
 #include "protocol/access_messages.h"
 #include "protocol/membership_messages.h"
 #include "simulation/campaign/fault_context.h"
@@ -57,19 +60,42 @@ Task<void> resize_monitors(FaultContext& context) {
   }
 }
 
+// Returns the epoch in the file "cluster-map" of `node`, without the node's own code for that file.
+Epoch read_saved_epoch(const SimulatedNode& node) {
+  struct MapFileContents {
+    uint64_t rebuild_number = 0;
+    uint64_t fingerprint = 0;
+    MapUpdate map;
+  };
+  Bytes record = Bytes::from_string(node.get_disk().take_durable_snapshot()["cluster-map"]);
+  const Result<Bytes> body = take_checksummed_record(record, 2, "cluster-map");
+  if (!body) return {};
+  const MapPointer map =
+      apply_map_update(nullptr, decode_stored<MapFileContents>(*body).value().map).value();
+  return map ? map->get_epoch() : Epoch{};
+}
+
 // Declares the stopped nodes lost, and each node for which the command then asks.
 Task<void> run_rebuild(FaultContext& context, SimulatedMonitor& survivor) {
   RebuildOptions options;
+  Epoch saved_epoch;
   for (const SimulatedNode& node : context.cluster.get_nodes()) {
-    if (!node.is_running()) options.lost_node_ids.insert(node.get_id());
+    if (!node.is_running()) {
+      options.lost_node_ids.insert(node.get_id());
+    } else if (!node.is_damaged()) {
+      saved_epoch = std::max(saved_epoch, read_saved_epoch(node));
+    }
   }
   while (true) {
     const Result<RebuildSummary> summary = co_await start_rebuild(survivor, options);
     co_await context.sleep_for(1ms);
     survivor.crash(context.draw_crash_mode());
     if (summary) {
-      RECKON_ASSERT(summary->incomplete_pgs.empty() && summary->undecided_pgs.empty(),
+      RECKON_ASSERT(summary->incomplete_pgs.empty() && summary->undecided_node_ids.empty(),
                     "P1: the rebuild gave up data");
+      RECKON_ASSERT(summary->newest_epoch >= saved_epoch,
+                    "the rebuild used epoch {}, but an intact disk has {}", summary->newest_epoch,
+                    saved_epoch);
       co_return context.history.record_lost_epochs(summary->newest_epoch);
     }
     // A pool was created just before the outage. The history shows whether it had any write.

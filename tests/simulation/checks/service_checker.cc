@@ -1,6 +1,5 @@
 #include "simulation/checks/service_checker.h"
 
-#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
@@ -42,11 +41,7 @@ Task<void> ServiceChecker::check_pg(PgId pg, std::vector<ObjectName> names, Dura
     const Duration deadline = start_time + max_stall_;
     const bool was_covered = is_covered_by_p9(pg);
     const ObjectName read_name = cluster_.get_random().draw_element(names);
-    Result<void> result = co_await write_and_read(names.front(), read_name, deadline);
-    if (!result && allows_cluster_time_step_ &&
-        absl::StrContains(result.error().message, "the request has creation_time=")) {
-      result = co_await write_and_read(names.front(), read_name, deadline);
-    }
+    const Result<void> result = co_await write_and_read(names.front(), read_name, deadline);
     if (!result && is_exempt_ && is_exempt_()) {
       RECKON_COUNT_EVENT("simulator_service_exempted");
     } else if (was_covered) {

@@ -21,10 +21,6 @@ class ServiceChecker {
   // A failure does not count if `is_exempt` then returns true, because P1 takes precedence.
   void set_exemption(std::function<bool()> is_exempt) { is_exempt_ = std::move(is_exempt); }
 
-  // Repeats a put that fails because its request id precedes a step of the cluster time, which is a
-  // known issue. Any other early error is a miss.
-  void allow_cluster_time_step() { allows_cluster_time_step_ = true; }
-
   // Runs for `duration`, and until every operation has ended. Returns the longest stall of a pg
   // that the promise covers.
   Duration check_service(Duration duration);
@@ -41,7 +37,6 @@ class ServiceChecker {
   std::set<NodeId> core_nodes_;
   Duration max_stall_;
   std::function<bool()> is_exempt_;
-  bool allows_cluster_time_step_ = false;
   Duration longest_stall_{};
   TaskScope tasks_;
 };

@@ -66,6 +66,12 @@ class FaultyIndexStore final : public Store {
   void add_requests(PgId pg, std::vector<RequestRow> rows) override {
     store_.add_requests(pg, std::move(rows));
   }
+  void add_missing_requests(PgId pg, RangeSet sequences, std::vector<RequestRow> rows) override {
+    store_.add_missing_requests(pg, std::move(sequences), std::move(rows));
+  }
+  ClusterTime get_max_request_time(PgId pg) const override {
+    return store_.get_max_request_time(pg);
+  }
   ClusterTime get_request_floor() const override { return store_.get_request_floor(); }
   void raise_request_floor(ClusterTime floor) override { store_.raise_request_floor(floor); }
   bool is_lookup_cached(PgId pg, std::string_view key) override {

@@ -44,7 +44,7 @@ void SimulatedCluster::start() {
 }
 
 void SimulatedCluster::start_monitors() {
-  ClusterSeed seed{.cluster_id = cluster_id_};
+  ClusterSeed seed{.cluster_id = cluster_id_, .feature_level = options_.feature_level};
   for (uint32_t id = 0; id < options_.monitor_count; ++id) {
     seed.monitors.push_back({MonitorId{id}, options_.node.monitor_addresses[id]});
   }

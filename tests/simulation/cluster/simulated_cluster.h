@@ -50,6 +50,7 @@ struct ClusterOptions {
                      .min_segment_bytes = 8 * kKiB,
                      .max_segment_bytes = 32 * kKiB};
   ClientCoreOptions client;
+  FeatureLevel feature_level = kMaxFeatureLevel;
 };
 
 // One logical client on its own machine.

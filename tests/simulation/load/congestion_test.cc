@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/scaled_setup.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -93,7 +92,9 @@ TEST(CutOffAtTwiceTheNormalLoad, OperationsThatWereSentDuringItPrecedeTheBacklog
   run.run_with_clients_cut_off(kRate, 5s);
   load.run_at_rate(kRate, 6s);
   load.finish_operations();
-  EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
+  const LoadSummary summary = load.summarize_interval(0s, 16s);
+  EXPECT_EQ(summary.failure_count, 0);
+  EXPECT_LT(summary.p999, kDefaultTimeout - 1s) << summary;
 }
 
 // The backlog overflows the queue, but no reply shows a delay.
@@ -169,7 +170,7 @@ TEST_F(CongestionTest, ClosedLoopOverManyClientsHasNoFailure) {
   const double rate = load.measure_closed_loop_rate(kOperationCount, 15s);
   load.finish_operations();
   EXPECT_LT(kOperationCount / rate * 1s, kDefaultTimeout / 2);
-  expect_known_bug("SVC-4", [&] { EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0); });
+  EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
 }
 
 ScaledSetup make_single_client_setup() {

@@ -149,7 +149,8 @@ TEST_F(MultipartTest, ListsOnlyOpenMultipartUploads) {
 TEST_F(MultipartTest, IdleUploadKeepsItsPartsUntilItExpires) {
   ASSERT_TRUE(put_part(1, generate_data(300)));
   cluster.run_for(kMultipartLifetime - 5s);
-  EXPECT_EQ(count_chunks(), 4);
+  // Three chunks, the part and its commit record.
+  EXPECT_EQ(count_chunks(), 5);
   cluster.run_for(2 * kScanInterval);
   EXPECT_EQ(count_chunks(), 0);
   EXPECT_EQ(complete_parts({{1}}), "not_found");

@@ -84,5 +84,15 @@ TEST_F(SlowStream, PutSucceedsIfItsLinkBecomesSlow) {
   expect_known_bug("CLIENT-11", [&] { EXPECT_EQ(get_outcome(version), "ok"); });
 }
 
+// One chunk of each stream takes half of the timeout.
+TEST_F(SlowStream, ConcurrentGetsSucceed) {
+  ASSERT_TRUE(cluster.wait_for(start_put()));
+  const std::vector<Future<Result<Object>>> reads(12);
+  for (const auto& read : reads) {
+    client.get_core().get("default", "film", {.length = 8 * kMiB}, read.get_callback());
+  }
+  for (const auto& read : reads) EXPECT_EQ(get_outcome(cluster.wait_for(read)), "ok");
+}
+
 }  // namespace
 }  // namespace reckon::simulation

@@ -2,7 +2,6 @@
 
 #include "client/multipart.h"
 #include "simulation/objects/object_cluster.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -137,7 +136,7 @@ TEST_F(UploadRemainsTest, HalfDoneCompletionOfRelease01RestoresNoPurgedKey) {
   ASSERT_TRUE(cluster.run_until(
       [&] { return store.find_object(pg, make_object_key(kKey)).sequence == 0; }, 1h));
   cluster.run_for(10s);
-  expect_known_bug("CLIENT-13", [&] { EXPECT_EQ(complete_part(), "not_found"); });
+  EXPECT_EQ(complete_part(), "not_found");
 }
 
 TEST_F(UploadRemainsTest, ChunksOfAReplacedPartAreCollected) {
@@ -145,7 +144,38 @@ TEST_F(UploadRemainsTest, ChunksOfAReplacedPartAreCollected) {
   const size_t chunk_count = count_chunks();
   put_part();
   cluster.run_for(2 * kScanInterval);
-  expect_known_bug("REC-7", [&] { EXPECT_EQ(count_chunks(), chunk_count); });
+  EXPECT_EQ(count_chunks(), chunk_count);
+}
+
+TEST_F(UploadRemainsTest, ReplacedPartIsCollectedAfterARestartButNotAPartInProgress) {
+  put_part();
+  const std::string data = generate_data(3 * kChunkSize);
+  StreamWriter slow_writer(router, upload, 1, 30s);
+  ASSERT_TRUE(write_data(slow_writer, data));
+  cluster.run_for(1s);
+  const size_t chunk_count = count_chunks();
+  put_part();
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash();
+  for (SimulatedNode& node : cluster.get_nodes()) node.start();
+  cluster.run_for(2 * kScanInterval);
+  EXPECT_EQ(count_chunks(), chunk_count);
+  ASSERT_TRUE(cluster.wait_for(slow_writer.finish({})));
+  cluster.run_for(2 * kGracePeriod);
+  ASSERT_EQ(complete_part(), "ok");
+  EXPECT_EQ(get_data(kKey), data);
+}
+
+TEST_F(UploadRemainsTest, AbortedPartWriterLeavesNoChunk) {
+  put_part();
+  const size_t chunk_count = count_chunks();
+  StreamWriter writer(router, upload, 1, 30s);
+  ASSERT_TRUE(write_data(writer, generate_data(100 * kChunkSize)));
+  TaskScope tasks;
+  tasks.spawn(writer.abort());
+  cluster.run_for(2 * kGracePeriod);
+  EXPECT_EQ(count_chunks(), chunk_count);
+  ASSERT_EQ(complete_part(), "ok");
+  EXPECT_EQ(get_data(kKey).size(), 3 * kChunkSize);
 }
 
 }  // namespace

@@ -13,6 +13,11 @@ class FrameSocket final : public SimulatedSocket {
   using SimulatedSocket::SimulatedSocket;
 
   bool is_stalled() const override;
+  Duration get_stall_duration() const override {
+    return is_established() && !packets_.empty()
+               ? events_.get_time() - packets_.front().arrival_time
+               : 0s;
+  }
   // The peer sees the disconnect after the frames in flight.
   void close_gracefully() override;
   void close_with_reset() override;

@@ -19,6 +19,8 @@ struct SimulatedDiskOptions {
   Duration max_latency = 1ms;
   // If set, returns how long a durable write waits for a shared device before that latency.
   std::function<Duration()> enqueue_sync;
+  // If set, a durable write also waits for its size divided by this.
+  std::optional<uint64_t> write_bytes_per_second;
   uint64_t capacity_bytes = 64 * kGiB;
   // A cached read completes inside File::read_async().
   double cached_read_probability = 0.5;

@@ -59,9 +59,12 @@ class SimulatedFileSystem::OpenFile final : public File,
   // Like a write with O_DSYNC, this makes no other write to the file durable.
   void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
     const auto& enqueue_sync = disk_.get_options().enqueue_sync;
-    if (!enqueue_sync) return start_durable_write(offset, data, std::move(on_done));
-    process_.start_timer(enqueue_sync(), [file = shared_from_this(), offset, data = std::move(data),
-                                          on_done = std::move(on_done)]() mutable {
+    const std::optional<uint64_t> rate = disk_.get_options().write_bytes_per_second;
+    if (!enqueue_sync && !rate) return start_durable_write(offset, data, std::move(on_done));
+    Duration delay = enqueue_sync ? enqueue_sync() : 0s;
+    if (rate) delay += Duration(1s) * data.size() / *rate;
+    process_.start_timer(delay, [file = shared_from_this(), offset, data = std::move(data),
+                                 on_done = std::move(on_done)]() mutable {
       file->start_durable_write(offset, data, std::move(on_done));
     });
   }

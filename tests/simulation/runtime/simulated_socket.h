@@ -22,6 +22,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   bool is_established() const { return peer_transport_ != nullptr; }
   // Returns whether TCP would be retransmitting. A paused peer's kernel still acknowledges packets.
   virtual bool is_stalled() const = 0;
+  // Requires is_stalled().
+  virtual Duration get_stall_duration() const = 0;
   // As Transport::is_transferring().
   virtual bool is_transferring() const { return false; }
   // Null on an outbound connection.

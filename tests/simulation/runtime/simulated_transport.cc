@@ -89,6 +89,10 @@ bool SimulatedTransport::is_stalled(ConnectionId connection) const {
   return socket != nullptr && socket->is_stalled();
 }
 
+Duration SimulatedTransport::get_stall_duration(ConnectionId connection) const {
+  return is_stalled(connection) ? find_open_socket(connection)->get_stall_duration() : 0s;
+}
+
 bool SimulatedTransport::is_transferring(ConnectionId connection) const {
   const SimulatedSocket* const socket = find_open_socket(connection);
   return socket != nullptr && socket->is_transferring();

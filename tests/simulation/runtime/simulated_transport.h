@@ -28,6 +28,7 @@ class SimulatedTransport final : public Transport {
   void close_revoked_connections() override;
   std::string get_peer_host(ConnectionId connection) const override;
   bool is_stalled(ConnectionId connection) const override;
+  Duration get_stall_duration(ConnectionId connection) const override;
   bool is_transferring(ConnectionId connection) const override;
   Duration get_handshake_delay() const override;
   void close_stalled_connections(const Destination& destination) override;

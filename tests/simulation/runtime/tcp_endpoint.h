@@ -36,6 +36,7 @@ class TcpEndpoint {
   bool is_closed() const { return state_ == State::Closed; }
   bool is_connecting() const { return state_ == State::SynSent; }
   bool is_stalled() const { return is_connecting() || retransmission_count_ > 0; }
+  Duration get_time_since_progress() const { return events_.get_time() - progress_time_; }
   // Returns whether segments are unacknowledged, and none has timed out.
   bool is_sending() const { return !segments_.empty() && retransmission_count_ == 0; }
   // Returns whether a part of one of the peer's writes has arrived recently.

@@ -12,6 +12,9 @@ class TcpSocket final : public SimulatedSocket {
   using SimulatedSocket::SimulatedSocket;
 
   bool is_stalled() const override { return !endpoint_ || endpoint_->is_stalled(); }
+  Duration get_stall_duration() const override {
+    return is_established() ? endpoint_->get_time_since_progress() : 0s;
+  }
   bool is_transferring() const override {
     return is_established() && (endpoint_->is_receiving() ||
                                 (get_channel() == Channel::Bulk && endpoint_->is_sending()));

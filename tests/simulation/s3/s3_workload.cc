@@ -7,6 +7,7 @@
 #include "gateway/operations/object_headers.h"
 #include "gateway/payload/digest.h"
 #include "http/text_encoding.h"
+#include "simulation/checks/store_inspection.h"
 
 namespace reckon::simulation {
 namespace {
@@ -61,6 +62,21 @@ S3Call make_call(const std::string& bucket, const std::string& key, const S3Oper
         operation.part_number, operation.md5_hex);
   }
   return call;
+}
+
+// Returns the ids of the uploads whose marker or tombstone a store has committed.
+std::set<std::string> list_stored_upload_ids(SimulatedCluster& cluster) {
+  std::set<std::string> upload_ids;
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (!node.is_running()) continue;
+    for (const PgId pg : node.get_store()->list_pgs()) {
+      for (const IndexedObject& object : list_all_objects(*node.get_store(), pg)) {
+        if (get_key_space(object.key) != KeySpace::Upload) continue;
+        upload_ids.insert(format_upload_id(UploadKeys::parse_key(object.key).value().upload_id));
+      }
+    }
+  }
+  return upload_ids;
 }
 
 void record_reply(const S3Reply& reply, S3Operation& operation) {
@@ -208,6 +224,7 @@ Result<void> S3Workload::remove_leftovers() {
     RECKON_RETURN_IF_ERROR(cluster_.wait_for(
         cluster_.call_admin(DeletePoolRequest{.pool = pool.id, .deletes_objects = true})));
   }
+  upload_ids_.merge(list_stored_upload_ids(cluster_));
   return abort_uploads(cluster_, cleanup_client_, {});
 }
 

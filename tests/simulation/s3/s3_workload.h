@@ -41,7 +41,7 @@ class S3Workload {
   const double crash_probability_;
   Duration end_time_{};
   std::deque<SimulatedGateway> gateways_;
-  // Of the acknowledged uploads.
+  // Of the uploads that were acknowledged, or were stored before the listing of the leftovers.
   std::set<std::string> upload_ids_;
   LifetimeGuard guard_;
   TaskScope tasks_;

@@ -152,8 +152,11 @@ class SimulatedGateway::Server {
 };
 
 SimulatedGateway::SimulatedGateway(SimulatedCluster& cluster, const std::string& name,
-                                   AccessKey key)
-    : cluster_(cluster), machine_(cluster.add_machine(name)), key_(std::move(key)) {
+                                   AccessKey key, std::optional<Duration> cluster_timeout)
+    : cluster_(cluster),
+      machine_(cluster.add_machine(name)),
+      key_(std::move(key)),
+      cluster_timeout_(cluster_timeout) {
   restart_process();
 }
 
@@ -167,9 +170,8 @@ gateway::DirectoryPoller& SimulatedGateway::get_poller() const { return server_-
 void SimulatedGateway::restart_process() {
   machine_.crash();
   SimulatedProcess& process = machine_.start_process(key_);
-  Duration timeout = cluster_.get_random().draw_element<Duration>({1s, 5s});
-  // A change of lifecycle rules waits for a whole lease.
-  if (timeout < cluster_.get_options().monitor.lease_duration) timeout = 5s;
+  const Duration timeout =
+      cluster_timeout_.value_or(cluster_.get_random().draw_element<Duration>({1s, 5s}));
   server_ = &process.create_object<Server>(process, cluster_.get_options(), timeout);
   for (const Future<S3Reply>& reply : std::exchange(replies_, {})) {
     reply.get_callback()(S3Reply{"InternalError"});

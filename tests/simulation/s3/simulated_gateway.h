@@ -40,8 +40,9 @@ struct S3Reply {
 // The production request logic of a gateway, without HTTP framing, on its own machine.
 class SimulatedGateway {
  public:
-  // The cluster must have `key`.
-  SimulatedGateway(SimulatedCluster& cluster, const std::string& name, AccessKey key);
+  // The cluster must have `key`. Without `cluster_timeout`, each process draws 1 s or 5 s.
+  SimulatedGateway(SimulatedCluster& cluster, const std::string& name, AccessKey key,
+                   std::optional<Duration> cluster_timeout = std::nullopt);
   SimulatedGateway(const SimulatedGateway&) = delete;
   ~SimulatedGateway() { machine_.crash(); }
 
@@ -58,6 +59,7 @@ class SimulatedGateway {
   SimulatedCluster& cluster_;
   SimulatedMachine& machine_;
   AccessKey key_;
+  std::optional<Duration> cluster_timeout_;
   Server* server_ = nullptr;
   std::vector<Future<S3Reply>> replies_;
 };

@@ -140,13 +140,18 @@ TEST_F(Expiry, IsNotEarlyAfterStepsOfAMonotonicClockAndEveryWallClock) {
 TEST_F(Expiry, IsNotEarlyWhenANodeReturnsWithALaterClusterTime) {
   cold_start_without_latest_time();
   const MonotonicTime expiry_time = put_through_client("value");
-  const ClusterTime earlier_floor = b.get_store()->get_request_floor();
+  const auto get_cluster_time = [&] {
+    const auto reply =
+        router.get_context().messenger.call(b.get_destination(), GetMapRequest{}, {1s});
+    return cluster.wait_for(reply).value().cluster_time;
+  };
+  const ClusterTime earlier_time = get_cluster_time();
   step_wall_clocks(48h);
   // The primary does not observe the step.
   crash_nodes({a});
   start_nodes({f});
   cluster.run_for(2s);
-  ASSERT_GT(b.get_store()->get_request_floor(), earlier_floor + 2 * kLifetime);
+  ASSERT_GT(get_cluster_time(), earlier_time + 2 * kLifetime);
   start_nodes({a});
   wait_for_activation({a, b, c});
   expect_expiry("value", expiry_time, kMaxDelay);

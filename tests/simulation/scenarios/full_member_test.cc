@@ -1,7 +1,6 @@
 // A member that is full, or becomes full, while it lacks a part of the history.
 
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -10,14 +9,16 @@ class FullMember : public Scenario {
  protected:
   static constexpr size_t kValueSize = 16 * kKiB;
 
-  FullMember()
-      : Scenario([](ClusterOptions& options) {
-          options.store.max_segment_bytes = 128 * kKiB;
-          options.client.chunk_size = kValueSize;
-          options.node.pg.chunk_grace_period = 1s;
-          options.node.pg.upload_scan_interval = 3s;
-          options.node.pg.idle_copy_page_bytes = 32 * kKiB;
-        }) {}
+  explicit FullMember(void (*change_options)(ClusterOptions&) = set_small_sizes)
+      : Scenario(change_options) {}
+
+  static void set_small_sizes(ClusterOptions& options) {
+    options.store.max_segment_bytes = 128 * kKiB;
+    options.client.chunk_size = kValueSize;
+    options.node.pg.chunk_grace_period = 1s;
+    options.node.pg.upload_scan_interval = 3s;
+    options.node.pg.idle_copy_page_bytes = 32 * kKiB;
+  }
 
   void SetUp() override {
     c.crash();
@@ -57,6 +58,29 @@ class FullMember : public Scenario {
     wait_for_activation({a, b, c});
   }
 
+  // Leaves 1 / `divisor` of the member's disk use free, with nothing to compact.
+  void limit_free_space(uint64_t divisor) {
+    c.crash();
+    start_full_member();
+    cluster.run_for(10s);
+    const uint64_t used_bytes = c.get_store()->get_usage().used_bytes;
+    c.crash();
+    c.get_store_options().capacity_bytes = used_bytes + used_bytes / divisor;
+    start_member();
+    cluster.run_for(2s);
+    ASSERT_TRUE(is_member_full());
+  }
+
+  // A second call restores the byte.
+  void corrupt_byte_after(const std::string& pattern) {
+    for (const auto& [name, contents] : c.get_disk().take_snapshot()) {
+      const size_t offset = contents.find(pattern);
+      if (name.starts_with("segment-") && offset != std::string::npos) {
+        c.corrupt_disk(name, offset + pattern.size());
+      }
+    }
+  }
+
   void put_objects(std::string_view prefix, int object_count, const std::string& contents) {
     for (int index = 0; index < object_count; ++index) {
       put_value(a, fmt::format("{}{}", prefix, index), contents);
@@ -67,6 +91,11 @@ class FullMember : public Scenario {
     for (int index = 0; index < object_count; ++index) {
       ASSERT_EQ(run_mutation(a, make_delete(fmt::format("{}{}", prefix, index))), "applied");
     }
+  }
+
+  void put_large_object(SimulatedClient& client) {
+    ASSERT_TRUE(
+        cluster.wait_for(cluster.get_history().put_object(client, {"large"}, 150 * kValueSize)));
   }
 
   void expect_recovery() {
@@ -149,7 +178,113 @@ TEST_F(FullMember, ConfirmsTheCollectionAfterMoreDeletionsThanItsReserveHolds) {
   start_member();
   ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
   cluster.run_for(1min);
-  expect_known_bug("REC-3", [&] { EXPECT_FALSE(is_member_full()); });
+  EXPECT_FALSE(is_member_full());
+}
+
+class FullMemberAfterPurge : public FullMember {
+ protected:
+  FullMemberAfterPurge()
+      : FullMember([](ClusterOptions& options) {
+          set_small_sizes(options);
+          options.node.pg.purge_interval = 2s;
+        }) {}
+};
+
+// The member has chunks of the object, but lacks the start of the history and the purged marker.
+TEST_F(FullMemberAfterPurge, ConfirmsTheCollectionDuringItsFirstCopy) {
+  c.crash();
+  change_nodes(NodeAction::Drain, {c});
+  wait_for_activation({a, b, d});
+  put_objects(std::string(1000, 'k'), 100, "value");
+  SimulatedClient& client = cluster.add_client();
+  put_large_object(client);
+  wait_until([&] { return get_record().purge_floor == get_replica(a).committed; });
+  cluster.run_for(5s);
+  e.crash();
+  e.get_disk().get_options().capacity_bytes = 160 * kValueSize;
+  e.start();
+  change_nodes(NodeAction::Drain, {d});
+  wait_for_activation({a, b, e});
+  cluster.run_for(10s);
+  ASSERT_TRUE(e.get_store()->get_usage().is_full);
+  ASSERT_EQ(get_replica(e).claims.get_prefix_end(), 0);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  wait_until([&] { return get_replica(e).claims.get_prefix_end() > 0; });
+}
+
+TEST_F(FullMember, ConfirmsNoCollectionThatAFormerHolderContradicts) {
+  fill_member();
+  stop_member();
+  SimulatedClient& client = cluster.add_client();
+  put_large_object(client);
+  put_objects("new", 20, "value");
+  start_full_member();
+  const std::string key = make_object_key("large");
+  for (SimulatedNode& node : Nodes{a, b}) {
+    node.get_faulty_store()->set_wrong_row(pg, {key}, IndexFaultScope::WholeIndex);
+  }
+  cluster.run_for(15s);
+  EXPECT_GT(count_events("pg_collection_postponed"), 0);
+  for (SimulatedNode& node : Nodes{a, b}) node.get_faulty_store()->clear_wrong_row(pg, key);
+  EXPECT_TRUE(cluster.wait_for(cluster.get_history().get_object(client, {"large"})));
+  c.crash();
+  c.get_store_options().capacity_bytes = 0;
+}
+
+class FullMemberBeforeFinalization : public FullMember {
+ protected:
+  FullMemberBeforeFinalization()
+      : FullMember([](ClusterOptions& options) {
+          set_small_sizes(options);
+          options.feature_level = kRelease03FeatureLevel;
+        }) {}
+};
+
+TEST_F(FullMemberBeforeFinalization, ConfirmsTheCollectionOfChunks) {
+  put_large_object(cluster.add_client());
+  stop_member();
+  ASSERT_EQ(run_mutation(a, make_delete("large")), "applied");
+  put_objects("new", 150, value);
+  start_member();
+  expect_recovery();
+}
+
+TEST_F(FullMemberBeforeFinalization, AppliesMissedOverwrites) {
+  const int object_count = fill_member();
+  limit_free_space(14);
+  stop_member();
+  put_objects("old", object_count, value.substr(kValueSize / 2));
+  put_objects("new", 30, value);
+  start_member();
+  expect_recovery();
+}
+
+TEST_F(FullMember, RepairsASmallObjectWithLittleFreeSpace) {
+  put_value(a, "small", "pattern and value");
+  fill_member();
+  limit_free_space(40);
+  corrupt_byte_after("pattern");
+  c.get_store()->start_scrub();
+  wait_until([&] { return count_events("pg_object_repaired") > 0; });
+}
+
+TEST_F(FullMember, KeepsARecordWithATransientErrorThatItCannotRepair) {
+  put_value(a, "small", "pattern and value");
+  fill_member();
+  c.crash();
+  start_full_member();
+  cluster.run_for(10s);
+  corrupt_byte_after("pattern");
+  c.get_store()->start_scrub();
+  wait_until([&] { return !c.get_store()->get_corrupt_keys().empty(); });
+  cluster.run_for(5s);
+  corrupt_byte_after("pattern");
+  const Future<Result<StoredObject>> read;
+  c.get_process().defer(
+      [&] { c.get_store()->read_object(pg, make_object_key("small"), {}, read.get_callback()); });
+  EXPECT_TRUE(cluster.wait_for(read));
+  c.crash();
+  c.get_store_options().capacity_bytes = 0;
 }
 
 TEST_F(FullMember, RepairsMoreCorruptObjectsThanItsReserveHolds) {

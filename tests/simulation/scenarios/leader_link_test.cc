@@ -103,6 +103,33 @@ TEST_F(LeaderLink, ReturnIsWitnessedByHalfOfTheNodesIfARequiredReporterIsUnreach
   FAIL() << "no pg is on nodes 1, 2 and 4";
 }
 
+// Only the three members are up, and 4 of 7 must witness the return.
+TEST(ReturnWitnesses, IncludeARunningNodeThatIsDown) {
+  CheckedCluster cluster(
+      1, {.node_count = 7, .rack_count = 7, .pool = {.name = "default", .pg_count = 1}}, 0);
+  const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("key"));
+  const SimulatedMachine* down_machine = nullptr;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (std::ranges::count(members, node.get_id()) > 0) continue;
+    if (down_machine == nullptr) {
+      down_machine = &node.get_machine();
+    } else {
+      node.crash();
+    }
+  }
+  cluster.get_network().set_frame_filter([&](const SentFrame& sent) {
+    const bool is_lost = sent.source == down_machine && sent.frame.type == HeartbeatRequest::kType;
+    return is_lost ? FrameAction::Drop : FrameAction::Deliver;
+  });
+  cluster.get_node(members[2]).crash();
+  cluster.run_for(4s);
+  cluster.get_monitors()[(cluster.find_leader()->get_options().id.value + 1) % 3].crash();
+  cluster.get_node(members[2]).start();
+  EXPECT_TRUE(cluster.wait_for(
+      cluster.get_history().put_object(cluster.add_client(), {"key"}, 10, {.timeout = 5s})));
+  cluster.get_network().set_frame_filter(nullptr);
+}
+
 // Nodes 0, 1 and 3 witness the return of node 0. A cold start may consult only nodes 1 to 3.
 TEST_F(LeaderLink, ReturnIsWitnessedAfterNodesWereMarkedOut) {
   const auto mark_out = [&](uint32_t id) {

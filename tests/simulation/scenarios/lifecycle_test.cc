@@ -19,12 +19,13 @@ class Lifecycle : public ExpiryScenario {
   static constexpr Duration kMaxDelay = kLifecycleDay + 12s;
   static constexpr const char* kExpiration = "<Expiration><Days>3</Days></Expiration>";
 
-  explicit Lifecycle(void (*change_options)(ClusterOptions&) = set_short_days)
+  explicit Lifecycle(void (*change_options)(ClusterOptions&) = set_short_days,
+                     std::optional<Duration> gateway_timeout = std::nullopt)
       : ExpiryScenario(change_options) {
     AccessKey key = make_test_key(Role::Gateway);
     key.name = "gateway";
     EXPECT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{key})));
-    gateway.emplace(cluster, "gateway", key);
+    gateway.emplace(cluster, "gateway", key, gateway_timeout);
     cluster.run_for(1s);
   }
 
@@ -226,15 +227,18 @@ TEST_F(LifecycleWithoutReadLeases, StillDeletes) {
 }
 
 // A node that cannot reach the monitors keeps its lease for long, and then stays up.
+// A change of the rules is answered only after a whole lease.
 class LongLeaseLifecycle : public Lifecycle {
  protected:
   LongLeaseLifecycle()
-      : Lifecycle([](ClusterOptions& options) {
-          set_short_days(options);
-          options.monitor.lease_duration = 3s;
-          options.monitor.failure_detector.heartbeat_timeout = 1h;
-          options.node.pg.transfer_timeout = 10s;
-        }) {}
+      : Lifecycle(
+            [](ClusterOptions& options) {
+              set_short_days(options);
+              options.monitor.lease_duration = 3s;
+              options.monitor.failure_detector.heartbeat_timeout = 1h;
+              options.node.pg.transfer_timeout = 10s;
+            },
+            /*gateway_timeout=*/5s) {}
 };
 
 TEST_F(LongLeaseLifecycle, PrimaryThatMissedTheRemovalDeletesNothing) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/cluster/simulated_rebuild.h"
+#include "simulation/s3/simulated_gateway.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace reckon::simulation {
@@ -266,6 +267,117 @@ TEST_F(LostCommits, RebuildRefusesStoresFromBothSidesOfAFork) {
   ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {.lost_node_ids = {added.get_id()}})));
   restart_monitors({0, 1, 2});
   EXPECT_TRUE(can_read_object());
+}
+
+TEST_P(OutdatedMonitors, RebuildRefusesTheMapOfANodeThatJoinedThem) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  create_written_pool();
+  const DiskSnapshot current_disk = monitors[0].get_disk().take_snapshot();
+  stop_servers();
+  run_monitors_on(backup, GetParam());
+  SimulatedNode& joined = cluster.get_nodes().back();
+  joined.wipe_disk();
+  joined.start();
+  cluster.run_for(5s);
+  stop_servers();
+  start_nodes();
+  for (const DiskSnapshot& survivor_disk : {backup, current_disk}) {
+    monitors[0].restore_disk(survivor_disk);
+    const auto summary = cluster.wait_for(start_rebuild(monitors[0], {}));
+    ASSERT_FALSE(summary);
+    EXPECT_THAT(summary.error().message, HasSubstr("may conflict with those of node 5"));
+  }
+  monitors[0].crash();
+  joined.crash();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {.lost_node_ids = {joined.get_id()}})));
+  restart_monitors({0, 1, 2});
+  EXPECT_TRUE(can_read_object());
+}
+
+// The parameter is the number of keys that the outdated monitors create. The current ones revoke
+// one.
+class GatewayOfOutdatedMonitors : public OutdatedMonitors {};
+INSTANTIATE_TEST_SUITE_P(KeyCounts, GatewayOfOutdatedMonitors, testing::Values(1, 2));
+
+TEST_P(GatewayOfOutdatedMonitors, DoesNotKeepTheirKeys) {
+  const AccessKey gateway_key = make_test_key(Role::Gateway);
+  AccessKey user_key = make_test_key(Role::Client);
+  user_key.name = "user";
+  for (const AccessKey& key : {gateway_key, user_key}) {
+    ASSERT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{key})));
+  }
+  cluster.run_for(1s);
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  ASSERT_TRUE(cluster.wait_for(cluster.call_admin(RevokeKeyRequest{user_key.name})));
+  cluster.run_for(1s);
+  stop_servers();
+  const DiskSnapshot current_disk = monitors[0].get_disk().take_snapshot();
+
+  run_monitors_on(backup, 1);
+  for (int index = 0; index < GetParam(); ++index) {
+    AccessKey key = user_key;
+    key.name += fmt::to_string(index);
+    ASSERT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{key})));
+  }
+  SimulatedGateway gateway(cluster, "gateway", gateway_key);
+  cluster.run_for(1s);
+  const S3Call call{.method = "GET", .path = "/", .key = user_key};
+  ASSERT_EQ(cluster.wait_for(gateway.send_call(call)).error_code, "");
+
+  run_monitors_on(current_disk, 1);
+  if (gateway.get_machine().is_running()) {
+    EXPECT_EQ(cluster.wait_for(gateway.send_call(call)).error_code, "InvalidAccessKeyId");
+  } else {
+    EXPECT_EQ(gateway.get_machine().get_process().get_stop_error().value().code,
+              ErrorCode::MapConflict);
+  }
+}
+
+TEST_F(LostCommits, ClientOfOutdatedMonitorsDeniesNoPool) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  create_written_pool();
+  stop_servers();
+  const DiskSnapshot current_disk = monitors[0].get_disk().take_snapshot();
+  run_monitors_on(backup, 0);
+  monitors[2].wipe_disk();
+  restart_monitors({0, 1, 2});
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_FALSE(cluster.wait_for(history.get_object(client, {"key"})));
+
+  run_monitors_on(current_disk, 1);
+  start_nodes();
+  ASSERT_TRUE(can_read_object());
+  const auto object = cluster.wait_for(history.get_object(client, {"key", "new"}));
+  EXPECT_TRUE(has_error_code(object, ErrorCode::Unavailable));
+}
+
+TEST_F(LostCommits, RebuildIgnoresAForkThatPrecedesTheLineagesOfTheNodes) {
+  const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
+  create_written_pool();
+  stop_servers();
+  for (size_t count = 0; count < CheckCommitRequest::kMaxLineageCount + 6; ++count) {
+    restart_monitors({0, 1, 2});
+  }
+  start_nodes();
+  cluster.run_for(10s);
+  stop_servers();
+  run_monitors_on(backup, 0);
+  monitors[2].wipe_disk();
+  restart_monitors({0, 1, 2});
+  stop_servers();
+  start_nodes();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {})));
+  restart_monitors({0, 1, 2});
+  EXPECT_TRUE(can_read_object());
+}
+
+TEST_F(LostCommits, DryRunKeepsTheRestOfACorruptLog) {
+  stop_servers();
+  monitors[0].corrupt_disk("paxos-log", File::kSectorSize + 21);
+  const std::string log = monitors[0].get_disk().take_snapshot().at("paxos-log");
+  start_nodes();
+  ASSERT_TRUE(cluster.wait_for(start_rebuild(monitors[0], {.is_dry_run = true})));
+  EXPECT_EQ(monitors[0].get_disk().take_snapshot().at("paxos-log").size(), log.size());
 }
 
 TEST_F(LostCommits, WitnessesExposeABackupWhoseBallotHasOvertakenThem) {

@@ -15,14 +15,16 @@ void repeat_until_success(SimulatedCluster& cluster, const Request& request) {
   }
 }
 
+// Two of three nodes are declared lost while they run, and the monitors grow to five. Two monitors
+// then start on disks from before that, with `started_node_ids` of the nodes that saw the growth.
 // The checkers would abort, so the cluster has none.
-TEST(LostNodesAfterGrowth, DoNotWitnessAColdStartOfTwoOldDisks) {
+bool is_read_stale_after_cold_start(const std::vector<uint32_t>& started_node_ids) {
   SimulatedCluster cluster(1, {.node_count = 3});
   History history(cluster);
   cluster.start();
   auto& monitors = cluster.get_monitors();
   auto& nodes = cluster.get_nodes();
-  ASSERT_TRUE(cluster.wait_for(history.put_object(cluster.add_client(), {"key"})));
+  EXPECT_TRUE(cluster.wait_for(history.put_object(cluster.add_client(), {"key"})));
   cluster.run_for(3s);
   for (const uint32_t id : {0, 1}) nodes[id].get_process().pause();
   cluster.run_for(3s);
@@ -48,10 +50,24 @@ TEST(LostNodesAfterGrowth, DoNotWitnessAColdStartOfTwoOldDisks) {
     monitors[id].restore_disk(old_disk);
     monitors[id].start();
   }
+  for (const uint32_t id : started_node_ids) nodes[id].start();
   cluster.run_for(20s);
   const Result<ObjectStat> stat =
       cluster.wait_for(history.stat_object(cluster.add_client(), {"key"}));
-  expect_known_bug("MON-6", [&] { EXPECT_TRUE(!stat || stat->version == version); });
+  return stat && stat->version != version;
+}
+
+TEST(LostNodesAfterGrowth, OneIntactWitnessPreventsAColdStartOfTwoOldDisks) {
+  EXPECT_FALSE(is_read_stale_after_cold_start({2}));
+}
+
+TEST(LostNodesAfterGrowth, NodeThatTheOldDisksDoNotListPreventsTheirColdStart) {
+  EXPECT_FALSE(is_read_stale_after_cold_start({3}));
+}
+
+TEST(LostNodesAfterGrowth, DoNotWitnessAColdStartOfTwoOldDisks) {
+  const bool is_stale = is_read_stale_after_cold_start({});
+  expect_known_bug("MON-6", [&] { EXPECT_FALSE(is_stale); });
 }
 
 }  // namespace

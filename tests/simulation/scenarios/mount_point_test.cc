@@ -1,5 +1,4 @@
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -40,7 +39,18 @@ TEST_F(UnmountedDisk, StopsAMonitorBehindABindMount) {
   SimulatedMonitor& monitor = cluster.get_monitors().front();
   EXPECT_TRUE(restart_on_mount(monitor, {.path = "/data", .root = "/reckon"}));
   const bool is_running = restart_on_mount(monitor, {.path = "/data", .root = "/srv/disk/reckon"});
-  expect_known_bug("OPS-11", [&] { EXPECT_FALSE(is_running); });
+  EXPECT_FALSE(is_running);
+  EXPECT_TRUE(restart_on_mount(monitor, {.path = "/data", .root = "/reckon"}));
+}
+
+TEST_F(UnmountedDisk, StopsAMonitorBehindABindMountWithoutALeader) {
+  std::deque<SimulatedMonitor>& monitors = cluster.get_monitors();
+  for (SimulatedMonitor& monitor : monitors) {
+    ASSERT_TRUE(restart_on_mount(monitor, {.path = "/data", .root = "/reckon"}));
+  }
+  monitors[1].crash();
+  EXPECT_FALSE(restart_on_mount(monitors[0], {.path = "/data", .root = "/srv/disk/reckon"}));
+  monitors[0].get_options().mount_point.root = "/reckon";
 }
 
 TEST_F(UnmountedDisk, StopsMonitorsThatHaveNoLeader) {

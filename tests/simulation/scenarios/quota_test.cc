@@ -20,6 +20,13 @@ void set_pool_quota(SimulatedCluster& cluster, uint64_t quota_bytes) {
 
 class DegradedQuota : public testing::Test {
  protected:
+  explicit DegradedQuota(FeatureLevel feature_level = kMaxFeatureLevel)
+      : cluster(1, {.node_count = 4,
+                    .rack_count = 4,
+                    .pool = {.name = "default", .pg_count = 16},
+                    .client = {.chunk_size = kQuotaChunkSize},
+                    .feature_level = feature_level}) {}
+
   void SetUp() override {
     for (int index = 0; index < 100; ++index) ASSERT_TRUE(put_object(std::to_string(index), 20));
   }
@@ -38,11 +45,13 @@ class DegradedQuota : public testing::Test {
     return cluster.get_node(id);
   }
 
-  CheckedCluster cluster{1,
-                         {.node_count = 4,
-                          .rack_count = 4,
-                          .pool = {.name = "default", .pg_count = 16},
-                          .client = {.chunk_size = kQuotaChunkSize}}};
+  uint64_t get_upload_bytes() {
+    const PgId pg = cluster.locate_key("large");
+    const NodeId primary = cluster.get_replica_set(pg).front();
+    return cluster.get_node(primary).get_store()->get_contents(pg).upload_bytes;
+  }
+
+  CheckedCluster cluster;
   SimulatedClient& client = cluster.add_client();
 };
 
@@ -73,11 +82,41 @@ TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsDoNotCount) {
 TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsAreLimited) {
   set_pool_quota(cluster, 10 * kQuotaChunkSize);
   crash_node(/*is_member=*/true);
-  for (int count = 0; put_object("large", 2 * kQuotaChunkSize); ++count) {
-    ASSERT_LT(count, 20);
+  for (int count = 0; count < 60; ++count) {
+    put_object("large", 2 * kQuotaChunkSize);
+    ASSERT_LT(get_upload_bytes(), 40 * kQuotaChunkSize);
     cluster.run_for(1s);
   }
 }
+
+TEST_F(DegradedQuota, TurnoverOfALongOutageDoesNotFillThePool) {
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  crash_node(/*is_member=*/true);
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_TRUE(put_object("large", 2 * kQuotaChunkSize)) << count;
+    cluster.run_for(6s);
+  }
+  EXPECT_LE(get_upload_bytes(), 4 * kQuotaChunkSize);
+}
+
+class DegradedQuotaAtLevel : public DegradedQuota,
+                             public testing::WithParamInterface<FeatureLevel> {
+ protected:
+  DegradedQuotaAtLevel() : DegradedQuota(GetParam()) {}
+};
+
+TEST_P(DegradedQuotaAtLevel, DeletedObjectOfAnySizeDoesNotCount) {
+  ASSERT_TRUE(put_object("large", 90 * kQuotaChunkSize));
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  crash_node(/*is_member=*/true);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  cluster.run_for(20s);
+  ASSERT_EQ(get_upload_bytes(), 90 * kQuotaChunkSize);
+  EXPECT_FALSE(is_pool_full(cluster));
+}
+
+INSTANTIATE_TEST_SUITE_P(, DegradedQuotaAtLevel,
+                         testing::Values(kRelease03FeatureLevel, kRelease04FeatureLevel));
 
 TEST_F(DegradedQuota, ReceiptsAreNoOverhead) {
   const PgId pg = cluster.locate_key("large");
@@ -86,6 +125,23 @@ TEST_F(DegradedQuota, ReceiptsAreNoOverhead) {
   RequestRouter& router = client.get_core().get_router();
   const auto upload = cluster.wait_for(create_upload(router, {"default", "large"}, {}));
   ASSERT_TRUE(cluster.wait_for(abort_upload(router, upload.value(), 10s)));
+  EXPECT_EQ(store.get_contents(pg).overhead_bytes, initial_bytes);
+}
+
+TEST_F(DegradedQuota, CompletionWithMetadataLeavesNoOverhead) {
+  const PgId pg = cluster.locate_key("large");
+  const Store& store = *cluster.get_node(cluster.get_replica_set(pg).front()).get_store();
+  const uint64_t initial_bytes = store.get_contents(pg).overhead_bytes;
+  RequestRouter& router = client.get_core().get_router();
+  const auto upload = cluster.wait_for(create_upload(router, {"default", "large"}, {})).value();
+  StreamWriter writer(router, upload, 1, 30s);
+  ASSERT_TRUE(cluster.wait_for(writer.finish({})));
+  const PutOptions options{.metadata = {{"name", std::string(2000, 'x')}},
+                           .tag = std::string(kMaxTagSize, 't')};
+  ASSERT_TRUE(cluster.wait_for(complete_upload(router, upload, {{1}}, options)));
+  ASSERT_TRUE(
+      cluster.wait_for(router.mutate_key("default", {.object = {make_object_key("large")}}, 10s)));
+  cluster.run_for(15s);
   EXPECT_EQ(store.get_contents(pg).overhead_bytes, initial_bytes);
 }
 
@@ -100,6 +156,37 @@ TEST_F(DegradedQuota, OpenUploadCounts) {
   std::ignore = cluster.wait_for(writer.finish({}));
   cluster.run_for(10s);
   EXPECT_TRUE(is_pool_full(cluster));
+}
+
+// No member has the history.
+class MovingQuota : public Scenario {
+ protected:
+  void SetUp() override {
+    for (int index = 0; index < 8; ++index) put_value(a, std::to_string(index), value);
+    set_pool_quota(cluster, 10 * value.size());
+    holds.hold_messages<CopyRequest>();
+    change_nodes(NodeAction::Drain, {a, b, c});
+    wait_for_activation({d, e, f});
+  }
+
+  bool is_full_after_samples() {
+    cluster.run_for(3s);
+    return is_pool_full(cluster);
+  }
+
+  const std::string value = std::string(kKiB, 'x');
+};
+
+TEST_F(MovingQuota, CountsPutsOverwritesAndDeletes) {
+  for (const char* const key : {"0", "1", "2", "8"}) put_value(d, key, value);
+  EXPECT_FALSE(is_full_after_samples());
+  for (const char* const key : {"0", "8"}) put_value(d, key, value);
+  EXPECT_FALSE(is_full_after_samples());
+  put_value(d, "9", value);
+  EXPECT_TRUE(is_full_after_samples());
+  crash_nodes({a, b});
+  ASSERT_EQ(run_mutation(d, make_delete("5")), "applied");
+  wait_until([&] { return !is_pool_full(cluster); });
 }
 
 using QuotaOverhead = Scenario;

@@ -7,7 +7,6 @@
 #include "paxos/messages.h"
 #include "simulation/cluster/simulated_rebuild.h"
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -266,12 +265,7 @@ TEST_P(RebuildWithCorruptClaim, KeepsTheIntactCopyThatAFormerMemberHasPending) {
 }
 
 TEST_P(RebuildWithCorruptClaim, CorruptMemberAnswersItsFirstRead) {
-  const std::string value = read_value(a, "key");
-  if (GetParam()) {
-    EXPECT_EQ(value, "acknowledged");
-  } else {
-    expect_known_bug("TEST-1", [&] { EXPECT_EQ(value, "acknowledged"); });
-  }
+  EXPECT_EQ(read_value(a, "key"), "acknowledged");
   cluster.run_for(3s);
   EXPECT_EQ(read_value(a, "key"), "acknowledged");
 }
@@ -425,6 +419,38 @@ TEST_F(Rebuild, RefusesToLoseTheLastIntactCopy) {
   EXPECT_TRUE(
       has_error_code(run_rebuild({.lost_node_ids = {b.get_id(), c.get_id()}}), ErrorCode::Unsafe));
   start_nodes({b, c});
+  destroy_and_rebuild();
+}
+
+TEST_F(Rebuild, RefusesToLoseTheLastIntactCopyOfAnUnlistedCorruptObject) {
+  put_value(a, "listed", "first value");
+  cluster.run_for(1s);
+  b.crash();
+  const DiskSnapshot old_disk = b.get_disk().take_snapshot();
+  b.start();
+  cluster.run_for(10s);
+  put_value(a, "unlisted", "second value");
+  for (int number = 0; number < 3; ++number) put_value(a, "other", "later");
+  destroy_majority();
+  c.crash();
+  b.restore_disk(old_disk);
+  b.start();
+  a.get_store_options().max_corrupt_key_count = 1;
+  for (const auto& [name, contents] : a.get_disk().take_snapshot()) {
+    for (const char* const value : {"first value", "second value"}) {
+      const size_t offset = contents.rfind(value);
+      if (offset != std::string::npos) a.corrupt_disk(name, offset);
+    }
+  }
+  restart_running_nodes();
+  for (const char* const key : {"unlisted", "listed"}) {
+    a.get_store()->read_object(pg, make_object_key(key), {}, [](const auto& /*object*/) {});
+    cluster.run_for(100ms);
+  }
+  ASSERT_THAT(a.get_store()->get_corrupt_keys(),
+              ElementsAre(std::pair(pg, make_object_key("listed"))));
+  EXPECT_TRUE(has_error_code(run_rebuild({.lost_node_ids = {c.get_id()}}), ErrorCode::Unsafe));
+  c.start();
   destroy_and_rebuild();
 }
 

@@ -6,7 +6,6 @@
 #include "paxos/messages.h"
 #include "simulation/checks/call_observer.h"
 #include "simulation/checks/checked_cluster.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -172,7 +171,7 @@ TEST_F(ServiceDelay, PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime) {
   cluster->get_network().block_link(client->get_machine(), get_member(0).get_machine());
   start_put(*client, "key");
   const int64_t latency_ms = finish_puts();
-  expect_known_bug("TIME-5", [&] { EXPECT_LE(latency_ms, 5000); });
+  EXPECT_LE(latency_ms, 5000);
 }
 
 // The client's latency estimates are high from an earlier fault when it loses most of its links.
@@ -195,6 +194,141 @@ TEST_F(ServiceDelay, ClientFindsManyBrokenLinksQuicklyAfterSlowReplies) {
   EXPECT_LE(finish_puts(), 2500);
 }
 
+// A client gives a node that the monitors list as slow several seconds before it tries a relay.
+TEST_F(ServiceDelay, InterruptedHeartbeatsDoNotDelayTheSearchForARelay) {
+  options.node_count = 12;
+  start_cluster();
+  cluster->run_for(2s);
+  SimulatedNetwork& network = cluster->get_network();
+  for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
+    network.block_link(get_member(0).get_machine(), monitor.get_machine());
+  }
+  const Epoch epoch = cluster->get_latest_map()->get_epoch();
+  cluster->run_for(450ms);
+  network.heal_partitions();
+  cluster->run_for(1s);
+  write_request_rows(1);
+  ASSERT_EQ(cluster->get_latest_map()->get_epoch(), epoch);
+
+  network.block_link(client->get_machine(), get_member(0).get_machine());
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 1000);
+}
+
+// No server calls the idle primary, so only the client can make them notice its failure.
+TEST_F(ServiceDelay, CongestedClientReportsAnUnreachablePrimaryEarly) {
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  ClientContext& context = client->get_core().get_router().get_context();
+  ASSERT_TRUE(cluster->wait_for(
+      context.messenger.call(get_member(1).get_destination(), PingRequest{}, {1s})));
+  for (const size_t rank : {2, 1, 2, 1}) {
+    const NodeId id = get_member(rank).get_id();
+    const MonotonicTime time = context.scheduler.get_time();
+    context.node_health.mark_silent(id, /*is_unreachable=*/false, time);
+    context.node_health.mark_packet_lost(id);
+    context.node_health.record_delivery(id, time, time);
+    context.node_health.record_reply(id, time);
+    cluster->run_for(1ms);
+  }
+  ASSERT_FALSE(context.has_spare_capacity(context.scheduler.get_time()));
+
+  SimulatedNetwork& network = cluster->get_network();
+  network.block_port(client->get_machine(), get_member(0).get_machine());
+  for (const SimulatedServer* server : cluster->get_servers()) {
+    network.block_port(server->get_machine(), get_member(0).get_machine());
+  }
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 3750);
+}
+
+// The primaries answer the repeated datagrams only when their pgs begin peering.
+TEST_F(ServiceDelay, ClientDoesNotTakeAFailoverForPacketLoss) {
+  options.node_count = options.rack_count = 8;
+  options.pool.pg_count = 64;
+  options.monitor.failure_detector.heartbeat_timeout = 1400ms;
+  options.monitor.failure_detector.corroborated_report_delay = 1400ms;
+  start_cluster();
+  const NodeId paused_id{0};
+  std::map<NodeId, std::string> keys_by_primary;
+  for (int index = 0; index < 256; ++index) {
+    const ReplicaSet members = cluster->get_replica_set(cluster->locate_key(fmt::to_string(index)));
+    if (members[1] == paused_id || members[2] == paused_id)
+      keys_by_primary[members[0]] = fmt::to_string(index);
+  }
+  write_request_rows(1);
+  cluster->get_node(paused_id).get_process().pause();
+  for (const auto& [primary, key] : keys_by_primary) start_put(*client, key);
+  const ClientContext& context = client->get_core().get_router().get_context();
+  EXPECT_FALSE(cluster->run_until(
+      [&] { return context.node_health.has_transient_loss(context.scheduler.get_time()); }, 4s));
+  EXPECT_LE(finish_puts(), 4000);
+}
+
+// The former primary has sent the client its latest reply, with the map in which it is down.
+TEST_F(ServiceDelay, ClientPrefersARelayThatIsUp) {
+  options.node_count = options.rack_count = 5;
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  const SimulatedMachine& former_primary = get_member(0).get_machine();
+  SimulatedNetwork& network = cluster->get_network();
+  for (const SimulatedServer* server : cluster->get_servers()) {
+    network.block_port(server->get_machine(), former_primary);
+  }
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    network.block_port(former_primary, node.get_machine());
+  }
+  network.block_link(client->get_machine(), get_member(1).get_machine());
+  size_t relayed_count = 0;
+  network.set_frame_filter([&](const SentFrame& sent) {
+    relayed_count += sent.frame.type == ForwardRequest::kType &&
+                     sent.source == &client->get_machine() && sent.destination == &former_primary;
+    return FrameAction::Deliver;
+  });
+  write_request_rows(1);
+  ASSERT_TRUE(cluster->run_until([&] { return &get_member(0).get_machine() != &former_primary; }));
+  write_request_rows(1);
+  EXPECT_EQ(relayed_count, 0);
+  network.set_frame_filter(nullptr);
+}
+
+// One node is the primary of many pgs that lose a member, and needs a relay for each other peer.
+TEST_F(ServiceDelay, PgsBehindASmallPeeringWindowFindTheirBrokenLinksTogether) {
+  options.node_count = options.rack_count = 64;
+  options.pool.pg_count = 32;
+  options.node.pg.urgent_window = {1ms, 1, 1};
+  start_cluster();
+  const SetWeightsRequest request{{{NodeId{0}, 10'000 * kUnitWeight},
+                                   {NodeId{1}, 1000 * kUnitWeight},
+                                   {NodeId{2}, 100 * kUnitWeight}}};
+  ASSERT_TRUE(cluster->wait_for(cluster->call_admin(request)));
+  cluster->wait_until(check_convergence);
+  // A node that only monitors can relay to then stays up.
+  get_follower().crash();
+  cluster->run_for(1s);
+  const SimulatedNode& primary = cluster->get_node(NodeId{0});
+  SimulatedNode& failed_node = cluster->get_node(NodeId{1});
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    if (node.get_id().value > 2)
+      cluster->get_network().block_link(primary.get_machine(), node.get_machine());
+  }
+  std::map<PgId, std::string> keys;
+  for (int index = 0; index < 64; ++index) {
+    const PgId pg = cluster->locate_key(fmt::to_string(index));
+    const ReplicaSet members = cluster->get_replica_set(pg);
+    if (members.front() == primary.get_id() &&
+        std::ranges::count(members, failed_node.get_id()) > 0) {
+      keys[pg] = fmt::to_string(index);
+    }
+  }
+  ASSERT_GE(keys.size(), 10);
+  failed_node.crash();
+  for (const auto& [pg, key] : keys) start_put(*client, key);
+  EXPECT_LE(finish_puts(), 3500);
+}
+
 TEST_F(ServiceDelay, StageThroughARelayCarriesTheRequestRows) {
   options.node.pg.stage_request_row_count = 1;
   start_cluster();
@@ -211,7 +345,7 @@ TEST_F(ServiceDelay, StageThroughARelayCarriesTheRequestRows) {
   EXPECT_EQ(send_times[FetchRequestRowsRequest::kType].size(), 0);
 }
 
-// The fetch outlasts the timeout of the stage, which the primary therefore repeats.
+// The fetch outlasts `peering_timeout` and `maintenance_interval`.
 TEST_F(ServiceDelay, SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime) {
   constexpr int kPageCount = 200;
   options.node.pg.request_page_row_count = 50;
@@ -219,9 +353,12 @@ TEST_F(ServiceDelay, SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime
   write_request_rows(50 * kPageCount);
   set_network_latency(15ms);
   get_member(2).crash();
+  const Duration start_time = cluster->get_time();
   start_put(*client, "key");
   EXPECT_LE(finish_puts(), 5000);
-  EXPECT_EQ(send_times[FetchRequestRowsRequest::kType].size(), kPageCount);
+  cluster->run_for(10s);
+  ASSERT_EQ(send_times[FetchRequestRowsRequest::kType].size(), kPageCount);
+  EXPECT_LE((send_times[FetchRequestRowsRequest::kType].back() - start_time) / 1ms, 4500);
 }
 
 TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTable) {
@@ -233,7 +370,7 @@ TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTable) {
   start_put(*client, "key", 1, 30s);
   const int64_t latency_ms = finish_puts();
   EXPECT_LT(latency_ms, 30'000);
-  expect_known_bug("SVC-6", [&] { EXPECT_LE(latency_ms, 5000); });
+  EXPECT_LE(latency_ms, 5000);
 }
 
 TEST_F(ServiceDelay, MonitorFetchesSeveralPartsOfASnapshotInEachRoundTrip) {
@@ -273,7 +410,7 @@ TEST_F(ServiceDelay, FailoverMeetsTheBoundIfTheMajorityNeedsALaggingMonitor) {
   start_put(*client, "key");
   const int64_t latency_ms = finish_puts();
   EXPECT_FALSE(send_times[paxos::FetchRequest::kType].empty());
-  expect_known_bug("SVC-1", [&] { EXPECT_LE(latency_ms, 5000); });
+  EXPECT_LE(latency_ms, 5000);
 }
 
 TEST_F(ServiceDelay, PutsSucceedIfEachSyncOutlastsTheTimeoutOfAnAppend) {
@@ -320,9 +457,7 @@ TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
     cluster->run_for(2ms);
   }
   const MapPointer map = cluster->get_latest_map();
-  expect_known_bug("SVC-7", [&] {
-    for (const NodeId id : slow_ids) EXPECT_FALSE(map->get_liveness(id).is_up);
-  });
+  for (const NodeId id : slow_ids) EXPECT_FALSE(map->get_liveness(id).is_up);
   finish_puts();
 }
 

@@ -22,5 +22,22 @@ TEST_F(SlowLinkRecovery, CopiesPagesThatTakeLongerThanTheTimeout) {
   wait_until([&] { return get_stored_version(d, "0") > 0; });
 }
 
+// A page of the configured size holds one object and takes 1.2 s.
+class HighLatencyRecovery : public Scenario {
+ protected:
+  HighLatencyRecovery()
+      : Scenario([](ClusterOptions& options) {
+          options.network.bulk_latency = 300ms;
+          options.node.pg.idle_copy_page_bytes = kKiB;
+          options.node.pg.recovery_concurrency = 1;
+        }) {}
+};
+
+TEST_F(HighLatencyRecovery, EnlargesItsPages) {
+  for (int index = 0; index < 600; ++index) put_value(a, std::to_string(index), "value");
+  change_nodes(NodeAction::Drain, {c});
+  wait_until([&] { return get_stored_version(d, "0") > 0; });
+}
+
 }  // namespace
 }  // namespace reckon::simulation

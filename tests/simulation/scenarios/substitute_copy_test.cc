@@ -1,7 +1,6 @@
 // When a substitute copies the history, while a member of the target set stays down and in.
 
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -59,9 +58,15 @@ TEST_F(SubstituteCopy, ForADrainDoesNotFillTheSubstitute) {
   change_nodes(NodeAction::Drain, {b});
   cluster.run_for(30s);
   put_value(a, "key", "value");
-  expect_known_bug("REC-5", [&] {
-    EXPECT_EQ(get_record().find_holder(b.get_store()->get_store_id()), nullptr);
-  });
+  // Only `a` and `d` have the other copies.
+  const StoreId drained_store = b.get_store()->get_store_id();
+  EXPECT_NE(get_record().find_holder(drained_store), nullptr);
+  const ClusterStatus status = cluster.wait_for(cluster.call_admin(GetStatusRequest{})).value();
+  const std::string warnings = fmt::format("{}", fmt::join(status.warnings, "\n"));
+  EXPECT_NE(warnings.find(fmt::format("waits for space on node {}", e.get_id())), std::string::npos)
+      << warnings;
+  change_nodes(NodeAction::Drain, {e});
+  wait_until([&] { return get_record().find_holder(drained_store) == nullptr; });
 }
 
 }  // namespace

@@ -184,6 +184,21 @@ TEST_F(Retries, PutIsRefusedOnceItsRequestRowHasExpired) {
   EXPECT_EQ(read_value(a, "key"), "second");
 }
 
+TEST_F(Retries, RequestsFromBeforeAStepOfThePrimarysClockAreAppliedOnce) {
+  Mutation applied_put = make_put("key", "first");
+  Mutation lost_put = make_put("key", "second");
+  ASSERT_EQ(run_mutation(a, applied_put), "applied");
+  a.get_machine().get_clock().advance_time(2 * kRequestLifetime);
+  cluster.run_for(5s);
+  EXPECT_EQ(run_mutation(a, lost_put), "unavailable") << "its sender may have given up long ago";
+
+  applied_put.start_time = lost_put.start_time =
+      lost_put.request_id.creation_time + 2 * kRequestLifetime;
+  EXPECT_EQ(run_mutation(a, lost_put), "applied");
+  EXPECT_EQ(run_mutation(a, applied_put), "applied");
+  EXPECT_EQ(read_value(a, "key"), "second");
+}
+
 TEST_F(Retries, RequestTableEmptiesAfterRepeatedDivergence) {
   constexpr int kRoundCount = 10;
   for (int round = 0; round < kRoundCount; ++round) {
@@ -195,6 +210,7 @@ TEST_F(Retries, RequestTableEmptiesAfterRepeatedDivergence) {
     wait_for_activation({a, b, c});
   }
   ASSERT_EQ(count_events("pg_pending_entries_discarded"), kRoundCount);
+  wait_until([&] { return get_replica(a).missing_requests.sequences.is_empty(); });
   const auto count_rows = [&] { return a.get_store()->list_requests(pg, {0, 1000}, 1000).size(); };
   EXPECT_EQ(count_rows(), kRoundCount);
 

@@ -8,7 +8,6 @@
 #include "simulation/checks/store_inspection.h"
 #include "simulation/runtime/outcome_name.h"
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -252,12 +251,6 @@ TEST_F(WrongIndex, LostRowIsNotDisputedWhileAMemberDoesNotVote) {
   expect_value({a, b, c}, "new");
 }
 
-TEST_F(WrongIndex, ReadBeforeTheNextComparisonIsRight) {
-  set_wrong_row(c, write_history(RowFault::Outdated));
-  expect_known_bug("STORE-20", [&] { expect_value({c}, "new"); });
-  c.get_faulty_store()->clear_wrong_row(pg, make_object_key("key"));
-}
-
 TEST_F(WrongIndex, StartingMembersDoNotConfirmThatThePoolIsEmpty) {
   change_nodes(NodeAction::Drain, {d, e, f});
   put_value(a, "key", "value");
@@ -321,6 +314,24 @@ TEST_F(Dispute, IsRecordedAndSettledAtTheQuota) {
   expect_value({a, b, c}, "corrupt");
   EXPECT_EQ(restore_objects("key", /*is_prefix=*/false), 1);
   expect_value({a, b, c}, "old");
+}
+
+TEST_F(Dispute, OverwriteIsFencedOnTheVersionThatAProbeReturns) {
+  resurrect_purged_key(c);
+  Mutation probe = make_delete("key");
+  probe.conditions = {{.kind = ConditionKind::HasVersion, .version = 0}};
+  probe.fence = WriteFence{.is_unconditional = true};
+  const FenceConflict conflict =
+      cluster.wait_for(start_mutation(a, probe)).value().body.conflict.value();
+  const auto put_fenced_value = [&](const std::string& value) {
+    Mutation put = make_put("key", value);
+    put.conditions = {{.kind = ConditionKind::HasVersion, .version = conflict.original_version}};
+    put.fence = probe.fence;
+    return run_mutation(a, put);
+  };
+  EXPECT_EQ(put_fenced_value("later"), "applied");
+  EXPECT_EQ(put_fenced_value("abandoned"), "condition_failed");
+  expect_value({a, b, c}, "later");
 }
 
 TEST_F(Dispute, ObjectWithoutItsChunksIsNotRestored) {

@@ -155,5 +155,25 @@ TEST_F(AttemptWindowTest, PermitsAreGrantedInOrderAndNeverInsideARelease) {
   EXPECT_THAT(granted_indexes, testing::ElementsAre(5, 1, 3, 4));
 }
 
+TEST_F(AttemptWindowTest, ReturningOperationsKeepTheirRankByAge) {
+  add_clients(1);
+  AttemptWindow& window = windows_[0];
+  window.record_overload(RequestKind::Read, process_.get_time());
+  std::deque<AttemptWindow::Permit> permits;
+  std::vector<int> granted_ages;
+  for (const int age : {0, 4, 2, 1, 9, 7, 8, 3}) {
+    auto& permit =
+        permits.emplace_back(window, RequestKind::Read, process_.get_time() - age * 1ms, kTimeout);
+    if (permit.try_acquire()) continue;
+    permit.wait_for_grant([&, age] {
+      granted_ages.push_back(age);
+      permit.release();
+    });
+  }
+  permits.front().release();
+  simulation_.run_for(1ms);
+  EXPECT_THAT(granted_ages, testing::ElementsAre(9, 8, 7, 4, 3, 2, 1));
+}
+
 }  // namespace
 }  // namespace reckon

@@ -108,6 +108,69 @@ TEST_F(MutationTest, UnansweredWriteEndsAtOnceAfterAStepOfTheClusterTime) {
   }
 }
 
+TEST_F(MutationTest, RestampsARequestOnceTheLastOfTwoPendingSendsIsRefused) {
+  ASSERT_TRUE(put_key());
+  ScriptedNode& primary = get_primary();
+  cluster_time += 10 * kRequestLifetime;
+  primary.reply_delay = 3s;
+  const auto put = start_put();
+  ASSERT_TRUE(simulation.run_until([&] { return primary.request_ids.size() == 3; }));
+  ASSERT_EQ(primary.request_ids[1], primary.request_ids[2]);
+  primary.reply_delay = 0s;
+  EXPECT_TRUE(simulation.wait_for(put));
+}
+
+TEST_F(MutationTest, IdleClientDoesNotRelyOnAStepOfTheClusterTime) {
+  ASSERT_TRUE(put_key());
+  cluster_time += 2 * kRequestLifetime;
+  ASSERT_TRUE(get_key());
+  cluster_time -= 2 * kRequestLifetime;
+  simulation.run_for(2s);
+  get_primary().request_ids.clear();
+  ASSERT_TRUE(put_key());
+  EXPECT_EQ(get_primary().request_ids.front().creation_time, cluster_time);
+}
+
+// Mutations whose first primary is silent for 3 s, and whose second is behind a broken link (P9).
+class LateFailoverTest : public ScriptedClusterTest {
+ protected:
+  // Returns the time from the failover until the client asks a relay, in ms.
+  int64_t measure_relay_delay(bool is_successor_slow) {
+    const ReplicaSet members = get_members();
+    for (ScriptedNode& node : nodes) {
+      node.edit_header = [=](ReplyHeader& header) {
+        if (is_successor_slow) header.slow_nodes = {{members[1], 1}};
+      };
+    }
+    get_primary().reply_delay = 1h;
+    std::ignore = start_put();
+    simulation.run_for(3s);
+    SimulatedNetwork& network = simulation.get_network();
+    network.block_link(process.get_machine(), *nodes[members[1].value].machine);
+    set_node_up(members[0], false);
+    const Duration start_time = simulation.get_time();
+    bool has_asked_relay = false;
+    network.set_frame_filter([&](const SentFrame& sent) {
+      has_asked_relay |= sent.frame.type == ForwardRequest::kType;
+      return FrameAction::Deliver;
+    });
+    EXPECT_TRUE(simulation.run_until([&] { return has_asked_relay; }));
+    network.set_frame_filter(nullptr);
+    return (simulation.get_time() - start_time) / 1ms;
+  }
+};
+
+TEST_F(LateFailoverTest, SlowSuccessorGetsNoFurtherSendTimeout) {
+  ASSERT_TRUE(put_key());
+  EXPECT_LE(measure_relay_delay(/*is_successor_slow=*/true), 1250);
+}
+
+TEST_F(LateFailoverTest, EarlierSlowRepliesDoNotDelayTheRelay) {
+  get_primary().reply_delay = 900ms;
+  for (int count = 0; count < 4; ++count) ASSERT_TRUE(put_key());
+  EXPECT_LE(measure_relay_delay(/*is_successor_slow=*/false), 900);
+}
+
 TEST_F(MutationTest, RestampsARequestThatWasOnlyRefused) {
   ASSERT_TRUE(put_key());
   cluster_time += 10 * kRequestLifetime;

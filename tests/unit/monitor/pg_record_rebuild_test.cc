@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "unit/known_bug.h"
-
 namespace reckon {
 namespace {
 
@@ -64,12 +62,9 @@ TEST(PgRecordRebuild, FindsPendingCopiesWhoseOutcomeRelease02DidNotRecord) {
   for (uint32_t index = 0; index < summaries.size(); ++index) {
     replicas[index] = {NodeId{index}, StoreId{index}, &summaries[index]};
   }
-  EXPECT_TRUE(discards_undecided_copies(replicas, rebuild_from(summaries).record));
-  expect_known_bug("OPS-3", [&] {
-    EXPECT_EQ(rebuild_from(summaries).record.find_holder(StoreId{0})->last_activation_end, 5);
-  });
+  EXPECT_EQ(find_undecided_copies(replicas, rebuild_from(summaries).record), std::set{NodeId{0}});
   summaries[1].former_ends = {{make_id(1), 5}};
-  EXPECT_FALSE(discards_undecided_copies(replicas, rebuild_from(summaries).record));
+  EXPECT_TRUE(find_undecided_copies(replicas, rebuild_from(summaries).record).empty());
 }
 
 TEST(PgRecordRebuild, StageOfRelease01IsChosenOrReportedIfItExtendsTheLog) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "map/feature_level.h"
 #include "map/placement.h"
 #include "map/synthetic_map.h"
 #include "monitor/pg_records/pg_health.h"
@@ -219,6 +220,41 @@ TEST_F(ReplicatedStateTest, SnapshotSizeIsFlatAcrossEpochs) {
   };
   const size_t early_size = measure_after_epochs(2'000);
   EXPECT_LT(measure_after_epochs(10'000), early_size * 1.05);
+}
+
+TEST_F(ReplicatedStateTest, ArchiveStoresOnlyThePoolsThatChange) {
+  std::vector<MapPointer> maps;
+  const auto edit_map = [&](const auto& edit) {
+    StateDraft draft(state_);
+    ASSERT_TRUE(edit(draft.edit_map()));
+    apply_command(draft.build_change().value());
+    maps.push_back(state_.get_map());
+  };
+  const auto check_restored_maps = [&] {
+    ReplicatedState restored;
+    ASSERT_TRUE(restored.load_snapshot(state_.save_snapshot()));
+    for (size_t index = maps.size() - 1000; index < maps.size(); index += 37) {
+      const MapPointer map = restored.get_archive().build_map(maps[index]->get_epoch()).value();
+      EXPECT_EQ(map->get_settings(), maps[index]->get_settings());
+    }
+  };
+  for (int index = 0; index < 300; ++index) {
+    for (const char* const prefix : {"deleted", "kept"}) {
+      const PoolInfo pool{.name = fmt::format("{}{}", prefix, index), .pg_count = 1};
+      edit_map([&](MapEditor& editor) { return editor.create_pool(pool); });
+    }
+    const PoolId id = state_.get_map()->find_pool(fmt::format("deleted{}", index))->id;
+    edit_map([&](MapEditor& editor) { return editor.delete_pool(id); });
+    PoolInfo pool = state_.get_map()->get_pools()[index / 2];
+    ++pool.quota_bytes;
+    edit_map([&](MapEditor& editor) { return editor.update_pool(pool); });
+  }
+  ASSERT_LT(state_.get_map()->get_feature_level(), kRelease04FeatureLevel);
+  check_restored_maps();
+
+  edit_map([](MapEditor& editor) { return editor.set_feature_level(kRelease04FeatureLevel); });
+  check_restored_maps();
+  EXPECT_LT(state_.save_snapshot().size(), kMiB);
 }
 
 TEST_F(ReplicatedStateTest, SkipAdvancesEveryCounter) {

@@ -195,9 +195,18 @@ TEST_F(StorageNodeTest, IgnoresMonitorsThatAColdStartHasSuperseded) {
 
 TEST_F(StorageNodeTest, RaisesTheRequestFloorWithTheClusterTime) {
   start_node_and_wait_for_lease();
-  simulation_.run_for(10500ms);
-  EXPECT_EQ(last_heartbeat_.cluster_time, cluster_time_ + 10s);
-  EXPECT_EQ(store_->get_request_floor(), cluster_time_ + 10s - kRequestLifetime);
+  simulation_.run_for(70500ms);
+  EXPECT_EQ(last_heartbeat_.cluster_time, cluster_time_ + 70s);
+  EXPECT_EQ(store_->get_request_floor(), cluster_time_ + 70s - kRequestLifetime);
+}
+
+TEST_F(StorageNodeTest, KeepsTheClusterTimeThroughAPowerLossWhileItsStoreIsIdle) {
+  start_node_and_wait_for_lease();
+  simulation_.run_for(2 * kRequestLifetime);
+  const ClusterTime last_time = last_heartbeat_.cluster_time;
+  machine_.crash(CrashMode::PowerLoss);
+  start_node_and_wait_for_lease();
+  EXPECT_GE(last_heartbeat_.cluster_time, last_time - 10s);
 }
 
 TEST_F(StorageNodeTest, ReportsItsOwnStalledDisk) {

@@ -39,6 +39,18 @@ TEST(PaxosCommitHistory, ColdStartAccountsForALostLineageButNotForAnEarlierFork)
   }
 }
 
+TEST(PaxosCommitHistory, ColdStartAccountsForNoLineageThatDroppedACommit) {
+  const Ballot shared = make_lineage_ballot(1, 7);
+  CommitHistory history{{Lineage{{shared, 40}}}};
+  history.record_entry(41, {make_lineage_ballot(11, 3),
+                            LeaderStart{.may_have_lost_commits = true, .commit_index = 38}});
+  const PaxosPosition commit{make_lineage_ballot(6, 1), 50};
+  EXPECT_FALSE(history.accounts_for_commit(commit, std::vector<Lineage>{{{shared, 37}}, {commit}}));
+  EXPECT_TRUE(history.accounts_for_commit(commit, std::vector<Lineage>{{{shared, 38}}, {commit}}));
+  EXPECT_TRUE(history.accounts_for_commit(
+      commit, std::vector<Lineage>{{{shared, 37}}, {commit, /*follows_loss=*/true}}));
+}
+
 // A snapshot of release 0.3 has only its own position.
 TEST(PaxosCommitHistory, AcceptsEveryLineageBeforeItsFirst) {
   const CommitHistory history{{Lineage{{make_lineage_ballot(6, 9), 50}}}};

@@ -206,6 +206,30 @@ TEST(PaxosStorage, TornWriteSparesEarlierRecords) {
   EXPECT_GT(durable_index, 100);
 }
 
+TEST(PaxosStorage, StaleSectorMakesTheLogAnOldOne) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("monitor");
+  SimulatedProcess& process = machine.start_process();
+  Storage& storage = process.create_object<Storage>(process, process.get_file_system(), kMiB);
+  ASSERT_TRUE(storage.load());
+  for (int count = 0; count < 6; ++count) {
+    storage.append({});
+    storage.sync([] {});
+    simulation.run_for(100ms);
+  }
+  machine.crash(CrashMode::Kill);
+  DiskSnapshot files = machine.get_disk().take_snapshot();
+  std::string& log = files.at(kLogFileName);
+  log.replace(4 * File::kSectorSize, File::kSectorSize,
+              log.substr(File::kSectorSize, File::kSectorSize));
+  machine.get_disk().restore_snapshot(files);
+
+  const auto contents = read_directory(machine.start_process().get_file_system());
+  ASSERT_TRUE(contents);
+  EXPECT_EQ(contents->log.get_last_index(), 2);
+  EXPECT_EQ(contents->append_offset, 5 * File::kSectorSize);
+}
+
 TEST(PaxosDirectory, RefusesAnEvenMemberCountAndASecondCreation) {
   Simulation simulation;
   FileSystem& file_system = simulation.add_machine("monitor").start_process().get_file_system();

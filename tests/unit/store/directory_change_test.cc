@@ -3,7 +3,6 @@
 #include "disk/disk_descriptor.h"
 #include "disk/posix_file_system.h"
 #include "net/event_loop.h"
-#include "unit/known_bug.h"
 #include "unit/temporary_directory.h"
 
 namespace reckon {
@@ -46,8 +45,7 @@ TEST_F(DirectoryChangeTest, RaisedQuotaMakesSpaceAvailable) {
   std::ignore = make_file_error(EDQUOT, "write", "old");
   ASSERT_EQ(file_system->get_space().value().available_bytes, 0);
   ASSERT_TRUE(file->resize(1 << 20));
-  expect_known_bug("STORE-12",
-                   [&] { EXPECT_GT(file_system->get_space().value().available_bytes, 0); });
+  EXPECT_GT(file_system->get_space().value().available_bytes, 0);
 }
 
 }  // namespace

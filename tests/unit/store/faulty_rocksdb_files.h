@@ -8,12 +8,14 @@
 #include <mutex>
 #include <optional>
 
+#include "store/index/rocksdb_disk_files.h"
+
 namespace reckon {
 
 // Passes RocksDB's file operations to the real file system, and fails some as a disk would.
 class FaultyRocksDbFiles final : public rocksdb::FileSystemWrapper {
  public:
-  FaultyRocksDbFiles() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  FaultyRocksDbFiles() : FileSystemWrapper(std::make_shared<RocksDbDiskFiles>()) {}
 
   // Reads of that byte fail with `error_number`, until the next call. A later file of the same
   // name is not affected.

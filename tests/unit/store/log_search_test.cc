@@ -4,7 +4,6 @@
 #include "store/log/version_search.h"
 #include "store/log_extractor.h"
 #include "store/store_identity.h"
-#include "unit/known_bug.h"
 #include "unit/store/simulated_store_test.h"
 
 namespace reckon {
@@ -44,6 +43,7 @@ class LogSearchTest : public SimulatedStoreTest {
     std::string contents(location.header_size, '\0');
     make_codec().encode_header(record, data.view(), location, contents.data());
     contents += data.view();
+    contents.resize(round_up_to_sector(contents.size()));
     ASSERT_TRUE(replace_file(get_file_system(), get_segment_name(segment), contents));
   }
 
@@ -126,11 +126,59 @@ TEST_F(LogSearchTest, DiscardedOrUndecidedDeletionHidesNoObject) {
   EXPECT_TRUE(extract_object(object.key) == object);
 }
 
+// The log of a failed primary ends with entries 1 to 3, and `survivor` has another member's log.
+class UndecidedTailTest : public LogSearchTest {
+ protected:
+  void SetUp() override {
+    LogSearchTest::SetUp();
+    ASSERT_TRUE(survivor.restart_store());
+    start_activation(get_store(), Epoch{1}, /*committed=*/0);
+    for (const StoredObject& object : tail)
+      get_store().append_entry(kTestPg, make_test_entry(object));
+    stop_store();
+  }
+
+  static void start_activation(Store& store, Epoch epoch, Sequence committed) {
+    store.add_stage(kTestPg, {.activation = {epoch, 1}, .committed = committed});
+    store.install_stage(kTestPg, {epoch, 1});
+  }
+
+  Result<StoredObject> extract_from_both_logs() {
+    survivor.sync_changes();
+    LogExtractor extractor(kTestPg.pool);
+    EXPECT_TRUE(extractor.add_log(get_file_system()));
+    EXPECT_TRUE(extractor.add_log(survivor.machine.get_process().get_file_system()));
+    return extractor.read_object(tail[0].key);
+  }
+
+  const std::vector<StoredObject> tail{make_test_object("key", 1, 10),
+                                       make_test_object("key", 2, 20),
+                                       make_test_object("key", 3, 30)};
+  SimulatedStoreHarness survivor;
+};
+
+TEST_F(UndecidedTailTest, EndsWhereAnotherWriteHasCommitted) {
+  const StoredObject committed = make_test_object("key", 1, 100);
+  survivor.get_store().insert_copy(kTestPg, committed);
+  EXPECT_TRUE(extract_from_both_logs() == committed);
+}
+
+TEST_F(UndecidedTailTest, EndsWhereALaterActivationStarts) {
+  start_activation(survivor.get_store(), Epoch{2}, /*committed=*/2);
+  EXPECT_TRUE(extract_from_both_logs() == tail[1]);
+}
+
+TEST_F(UndecidedTailTest, ContinuesAfterEntriesThatHaveCommitted) {
+  survivor.get_store().insert_copy(kTestPg, tail[0]);
+  survivor.get_store().insert_copy(kTestPg, tail[1]);
+  EXPECT_TRUE(extract_from_both_logs() == tail[2]);
+}
+
 TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
   const StoredObject object = put_object("overwritten", 100);
   sync_changes();
   const StoredObject overwrite = put_object("overwritten", 200);
-  for (int count = 0; count < 2; ++count) {
+  for (int count = 0; count < 3; ++count) {
     sync_changes();
     put_object("other", 10);
   }
@@ -138,7 +186,7 @@ TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
   const std::string name = get_segment_name(1);
   disk.corrupt_byte(name, disk.take_snapshot().at(name).rfind(overwrite.data.view()) - 1);
   EXPECT_TRUE(has_error_code(extract_object(object.key), ErrorCode::Corrupt));
-  EXPECT_EQ(LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size(), 1);
+  EXPECT_THAT(LogExtractor(kTestPg.pool).add_log(get_file_system()).value(), testing::SizeIs(1));
 }
 
 TEST_F(LogSearchTest, ReportsASegmentWithoutRecordsAndGarbageAtTheEnd) {
@@ -161,7 +209,7 @@ TEST_F(LogSearchTest, ReportsATruncatedLastSegment) {
   stop_store();
   ASSERT_TRUE(replace_file(get_file_system(), get_segment_name(1), ""));
   const size_t gap_count = LogExtractor(kTestPg.pool).add_log(get_file_system()).value().size();
-  expect_known_bug("OPS-9", [&] { EXPECT_EQ(gap_count, 1); });
+  EXPECT_EQ(gap_count, 1);
 }
 
 // Nothing orders the two records, and the copy may be of a pg that was dropped before the entry.

@@ -1,5 +1,6 @@
 #include "common/event_counter.h"
 #include "store/log/segment_table.h"
+#include "store/log_extractor.h"
 #include "store/store_files.h"
 #include "unit/store/disk_store_harness.h"
 #include "unit/store/faulty_rocksdb_files.h"
@@ -52,6 +53,42 @@ TEST_F(RelocationTest, LongLivedObjectsAreCopiedAboutOnce) {
   const std::vector<StoredObject> kept = put_short_lived_objects(*this, 5000);
   EXPECT_LE(get_store().get_statistics().relocated_bytes, 1.1 * kept.size() * 16 * kKiB);
   expect_objects(kept);
+}
+
+TEST_F(RelocationTest, ExtractionTellsCompactedSegmentsFromDeletedAndTruncatedOnes) {
+  ASSERT_TRUE(restart_store());
+  const std::vector<StoredObject> kept = put_short_lived_objects(*this, 400);
+  machine.crash(CrashMode::Kill);
+  machine.start_process();
+  FileSystem& file_system = machine.get_process().get_file_system();
+  const auto list_gaps = [&] { return LogExtractor(kTestPg.pool).add_log(file_system).value(); };
+  // The sources of the latest relocations still exist.
+  const auto has_unreported_loss = [&] {
+    LogExtractor extractor(kTestPg.pool);
+    return extractor.add_log(file_system).value().empty() &&
+           std::ranges::any_of(kept, [&](const StoredObject& object) {
+             return !extractor.read_object(object.key);
+           });
+  };
+  ASSERT_THAT(list_relocation_segments(), testing::Not(testing::IsEmpty()));
+  ASSERT_GT(list_file_numbers(file_system, kSegmentFilePrefix).value().front(), 1);
+  EXPECT_THAT(list_gaps(), testing::IsEmpty());
+
+  for (const auto& [name, contents] : disk.take_snapshot()) {
+    const size_t last_offset = contents.find_last_not_of('\0');
+    if (!name.starts_with(kSegmentFilePrefix) || last_offset == std::string::npos) continue;
+    ASSERT_TRUE(file_system.remove_file(name));
+    EXPECT_FALSE(has_unreported_loss()) << name;
+    for (const size_t size : {size_t{0}, last_offset / 2, round_down_to_sector(last_offset)}) {
+      ASSERT_TRUE(replace_file(file_system, name, contents.substr(0, size)));
+      EXPECT_FALSE(has_unreported_loss()) << name << " size=" << size;
+    }
+    ASSERT_TRUE(replace_file(file_system, name, contents));
+  }
+  EXPECT_THAT(list_gaps(), testing::IsEmpty());
+  // As in a directory of release 0.3.
+  ASSERT_TRUE(file_system.remove_file("store-segments"));
+  EXPECT_FALSE(list_gaps().empty());
 }
 
 TEST_F(RelocationTest, CopiesStayInTheLogUntilTheDirectoryHasFeatureLevel3) {

@@ -7,6 +7,7 @@
 #include <rocksdb/sst_file_writer.h>
 
 #include <fstream>
+#include <map>
 
 #include "common/result.h"
 #include "disk/posix_file_system.h"
@@ -37,6 +38,19 @@ class RocksDbDatabaseTest : public testing::Test {
     for (const char* key : {"a", "b", "c"}) rows.add_change(key, value);
     rows.sort_last_run();
     return database_->ingest_rows(*rows.open_cursor(""));
+  }
+
+  // Replaces the database with one whose table file lists no checksums, as in release 0.3.
+  void create_unprotected_database(const std::vector<std::string>& keys, const std::string& value) {
+    database_.reset();
+    remove_all(index_path_);
+    rocksdb::Options options;
+    options.create_if_missing = true;
+    rocksdb::DB* handle = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(options, index_path_, &handle).ok());
+    for (const std::string& key : keys) EXPECT_TRUE(handle->Put({}, key, value).ok());
+    ASSERT_TRUE(std::unique_ptr<rocksdb::DB>(handle)->Flush({}).ok());
+    ASSERT_TRUE(reopen_database());
   }
 
   std::filesystem::path find_table_file() const {
@@ -122,18 +136,110 @@ std::string make_data_block(const rocksdb::Options& options, const std::string& 
 }
 
 TEST_F(RocksDbDatabaseTest, MergeThatMissesRowsIsNotCommitted) {
+  create_unprotected_database({"a", "b", "c"}, "old");
   const std::filesystem::path first_file = find_table_file();
-  const rocksdb::Options options = database_->get_handle()->GetOptions();
+  const rocksdb::Options options;
   rocksdb::SstFileReader reader(options);
   ASSERT_TRUE(reader.Open(first_file).ok());
   // A misdirected write: a checksum of RocksDB 7.8 does not cover the position of its block.
   std::fstream(first_file, std::ios::in | std::ios::out) << make_data_block(
       options, directory_.get_path() / "other", reader.GetTableProperties()->data_size);
   ASSERT_TRUE(ingest_value("new"));
-  EXPECT_TRUE(database_->verify_files());
+  EXPECT_TRUE(database_->get_handle()->VerifyChecksum().ok());
 
   EXPECT_TRUE(has_error_code(database_->merge_files(), ErrorCode::Corrupt));
   EXPECT_TRUE(exists(first_file));
+}
+
+// The disk returns valid bytes of another position, after a misdirected or lost write.
+class MisplacedBlockTest : public RocksDbDatabaseTest {
+ protected:
+  // Returns the new table file. Each of its rows takes one data block, and all have the same size.
+  std::filesystem::path ingest_blocks(char value_byte) {
+    ChangeBuffer rows;
+    for (const char* key : {"a", "b"}) rows.add_change(key, make_value(value_byte));
+    rows.sort_last_run();
+    EXPECT_TRUE(database_->ingest_rows(*rows.open_cursor("")));
+    std::vector<rocksdb::LiveFileMetaData> files;
+    database_->get_handle()->GetLiveFilesMetaData(&files);
+    return index_path_ /
+           std::ranges::max(files, {}, &rocksdb::LiveFileMetaData::file_number).relative_filename;
+  }
+
+  static std::string make_value(char value_byte) {
+    std::string value(RocksDbOptions().block_bytes, value_byte);
+    return value;
+  }
+
+  static std::string read_block(const std::filesystem::path& path, int64_t block_index) {
+    rocksdb::SstFileReader reader({});
+    EXPECT_TRUE(reader.Open(path).ok());
+    std::string block(reader.GetTableProperties()->data_size / 2, '\0');
+    std::ifstream(path).seekg(block_index * std::ssize(block)).read(block.data(), block.size());
+    return block;
+  }
+
+  void expect_damage(const std::filesystem::path& path, const std::string& first_block) {
+    std::fstream(path, std::ios::in | std::ios::out) << first_block;
+    ASSERT_TRUE(reopen_database());
+    rocksdb::SstFileReader reader({});
+    ASSERT_TRUE(reader.Open(path).ok() && reader.VerifyChecksum().ok());
+
+    EXPECT_TRUE(has_error_code(database_->read_value("a"), ErrorCode::Corrupt));
+    EXPECT_TRUE(has_damage_marker(*file_system_));
+    EXPECT_TRUE(has_error_code(database_->verify_files(), ErrorCode::Corrupt));
+    EXPECT_TRUE(database_->read_value("b") == make_value('2'));
+  }
+};
+
+TEST_F(MisplacedBlockTest, BlockOfAnOlderFileIsDamage) {
+  const std::string old_block = read_block(ingest_blocks('1'), 0);
+  expect_damage(ingest_blocks('2'), old_block);
+}
+
+TEST_F(MisplacedBlockTest, OtherBlockOfAMergedFileIsDamage) {
+  ingest_blocks('2');
+  ChangeBuffer erasure;
+  erasure.add_change("c", "");
+  erasure.sort_last_run();
+  ASSERT_TRUE(database_->ingest_rows(*erasure.open_cursor("")));
+  ASSERT_TRUE(database_->merge_files());
+  ASSERT_TRUE(reopen_database());
+  expect_damage(find_table_file(), read_block(find_table_file(), 1));
+}
+
+TEST_F(MisplacedBlockTest, WholeOlderFileIsDamage) {
+  // The size of a file varies slightly with its id and its checksums.
+  std::map<uint64_t, std::filesystem::path> copies_by_size;
+  database_->get_handle()->PauseBackgroundWork().PermitUncheckedError();
+  for (char value_byte = 'A';; ++value_byte) {
+    const std::filesystem::path path = ingest_blocks(value_byte);
+    const auto [copy, is_new] =
+        copies_by_size.try_emplace(file_size(path), directory_.get_path() / path.filename());
+    if (is_new) {
+      copy_file(path, copy->second);
+      continue;
+    }
+    copy_file(copy->second, path, std::filesystem::copy_options::overwrite_existing);
+    break;
+  }
+  EXPECT_TRUE(has_error_code(reopen_database(), ErrorCode::Corrupt));
+}
+
+TEST_F(MisplacedBlockTest, ScrubProtectsTheFilesOfAnEarlierRelease) {
+  create_unprotected_database({"a", "b"}, make_value('2'));
+  ASSERT_TRUE(database_->verify_files());
+  ASSERT_TRUE(reopen_database());
+  expect_damage(find_table_file(), read_block(find_table_file(), 1));
+}
+
+// RocksDB logs "Stopping writes" from 36 files on, as when a full disk has no room for a merge.
+TEST_F(RocksDbDatabaseTest, CheckpointsContinueWithoutMerges) {
+  ASSERT_TRUE(database_->get_handle()->PauseBackgroundWork().ok());
+  for (int index = 0; index < 40; ++index) ASSERT_TRUE(ingest_value(std::to_string(index)));
+  uint64_t is_stopped = 0;
+  ASSERT_TRUE(database_->get_handle()->GetIntProperty("rocksdb.is-write-stopped", &is_stopped));
+  EXPECT_EQ(is_stopped, 1);
 }
 
 }  // namespace

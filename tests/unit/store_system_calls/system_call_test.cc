@@ -15,7 +15,6 @@
 #include "common/event_counter.h"
 #include "common/stored_value.h"
 #include "store/store_identity.h"
-#include "unit/known_bug.h"
 #include "unit/store_system_calls/fault_injector.h"
 #include "unit/store_system_calls/reference_workload.h"
 
@@ -49,17 +48,10 @@ pid_t start_child(const std::function<void()>& run_child) {
   ::_exit(result.total_part_count() > initial_failure_count ? 1 : 0);
 }
 
-void run_in_child(const std::function<void()>& run_child, bool may_abort = false) {
+void run_in_child(const std::function<void()>& run_child) {
   int status = 0;
   ::waitpid(start_child(run_child), &status, 0);
-  if (may_abort && WIFSIGNALED(status) && WTERMSIG(status) == SIGABRT) return;
   EXPECT_EQ(status, 0);
-}
-
-// RocksDB asserts that these succeed. With them it tests, before it writes to a new file, whether
-// the file system supports sync_file_range().
-bool is_feature_probe(const std::string& call_kind) {
-  return call_kind.starts_with("statfs ./index") || call_kind.starts_with("sync_file_range");
 }
 
 // A copy of a store's directory, which several processes open in turn.
@@ -87,29 +79,27 @@ class Trial {
 
   // Opens the store in a new process and runs `steps`. If `may_stop`, a fault may end them early.
   void run_process(const Fault& fault, bool may_stop, const Steps& steps) {
-    run_in_child(
-        [&] {
-          // Never destroyed, because its thread runs until the process exits.
-          static const auto& injector = *new FaultInjector(options_.directory, fault);
-          try {
-            ReferenceWorkload workload(options_, *progress_);
-            workload.waits_for_space = !fault.fills_disk || !may_stop;
-            workload.may_have_corrupt_object = may_have_corrupt_object;
-            workload.open_store();
-            // An index in memory would wait for the free space of the real file system to grow.
-            ASSERT_TRUE(fault.fills_disk || get_event_counter("store_index_rebuilt_in_memory") == 0)
-                << "a single failed call left the rebuilt index in memory";
-            steps(workload, injector);
-          } catch (const ReferenceWorkload::StoreStopped& stopped) {
-            if (!may_stop || !injector.has_injected_fault()) throw;
-            std::printf("stopped: %s\n", stopped.error.message.c_str());
-          }
-          std::ofstream calls(get_path("calls"));
-          for (const auto& [kind, count] : injector.get_call_counts()) {
-            calls << count.count << ' ' << count.needs_space << ' ' << kind << '\n';
-          }
-        },
-        may_abort_in_probe && is_feature_probe(fault.call_kind));
+    run_in_child([&] {
+      // Never destroyed, because its thread runs until the process exits.
+      static const auto& injector = *new FaultInjector(options_.directory, fault);
+      try {
+        ReferenceWorkload workload(options_, *progress_);
+        workload.waits_for_space = !fault.fills_disk || !may_stop;
+        workload.may_have_corrupt_object = may_have_corrupt_object;
+        workload.open_store();
+        // An index in memory would wait for the free space of the real file system to grow.
+        ASSERT_TRUE(fault.fills_disk || get_event_counter("store_index_rebuilt_in_memory") == 0)
+            << "a single failed call left the rebuilt index in memory";
+        steps(workload, injector);
+      } catch (const ReferenceWorkload::StoreStopped& stopped) {
+        if (!may_stop || !injector.has_injected_fault()) throw;
+        std::printf("stopped: %s\n", stopped.error.message.c_str());
+      }
+      std::ofstream calls(get_path("calls"));
+      for (const auto& [kind, count] : injector.get_call_counts()) {
+        calls << count.count << ' ' << count.needs_space << ' ' << kind << '\n';
+      }
+    });
   }
 
   // Returns the calls of the last process.
@@ -125,7 +115,6 @@ class Trial {
   }
 
   bool may_have_corrupt_object = false;
-  bool may_abort_in_probe = true;
 
  private:
   TemporaryDirectory root_;
@@ -281,20 +270,17 @@ TEST_P(SystemCallTest, StoreMatchesTheReferenceMapAfterEachFailedCall) {
   while (::wait(&status) > 0) EXPECT_EQ(status, 0);
 }
 
+// RocksDB's own writable files make this call, and assert that it succeeds.
 TEST(FeatureProbe, FailureStopsTheStoreWithAnError) {
   Trial trial({.min_segment_bytes = 32 * kKiB, .checkpoint_interval_bytes = 8 * kKiB}, {});
   create_directory(trial.get_options().directory);
-  trial.may_abort_in_probe = false;
   const auto write_checkpoint = [](ReferenceWorkload& workload, const auto&) {
     const rlimit no_core_dump{};
     ::setrlimit(RLIMIT_CORE, &no_core_dump);
     workload.write_checkpoint();
   };
   trial.run_process({}, /*may_stop=*/false, write_checkpoint);
-  expect_known_bug("STORE-9", [&] {
-    trial.run_process({"statfs ./index/checkpoint.tmp", 0, EIO}, /*may_stop=*/true,
-                      write_checkpoint);
-  });
+  trial.run_process({"statfs ./index/checkpoint.tmp", 0, EIO}, /*may_stop=*/true, write_checkpoint);
 }
 
 INSTANTIATE_TEST_SUITE_P(

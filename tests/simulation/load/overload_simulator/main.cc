@@ -35,6 +35,7 @@ int run_program(int argument_count, char** arguments) {
   ScaledSetup setup = kSetupA;
   uint64_t seed = 1;
   double load_factor = 2;
+  size_t closed_loop_count = 0;
   unsigned warmup_seconds = 5;
   unsigned overload_seconds = 15;
   unsigned cut_off_seconds = 0;
@@ -51,6 +52,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--warmup", warmup_seconds, "Seconds at the normal rate");
   app.add_option("--overload", overload_seconds, "Then, seconds at --load times the capacity");
   app.add_option("--load", load_factor)->check(CLI::PositiveNumber);
+  app.add_option("--closed-loop", closed_loop_count, "Operations in flight, instead of --load");
   app.add_option("--cut-off", cut_off_seconds, "Then, seconds in which no client reaches anything");
   app.add_option("--recovery", recovery_seconds, "Then, seconds at the normal rate");
   app.add_option("--interval", interval_seconds, "Seconds for each row")
@@ -96,7 +98,11 @@ int run_program(int argument_count, char** arguments) {
   }
   if (!is_steady) run.get_cluster().schedule_event(3s, [&run] { run.start_flapping_rack(); });
   load.run_at_rate(setup.normal_rate, warmup_seconds * 1s);
-  load.run_at_rate(load_factor * setup.capacity, overload_seconds * 1s);
+  if (closed_loop_count > 0) {
+    load.measure_closed_loop_rate(closed_loop_count, overload_seconds * 1s);
+  } else {
+    load.run_at_rate(load_factor * setup.capacity, overload_seconds * 1s);
+  }
   run.run_with_clients_cut_off(setup.normal_rate, cut_off_seconds * 1s);
   load.run_at_rate(setup.normal_rate, recovery_seconds * 1s);
   const Duration end_time = load.get_time();

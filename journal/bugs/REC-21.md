@@ -1,0 +1,14 @@
+# REC-21: a quota ignored pgs that had moved to a wholly new replica set
+
+**Found by.** A model tester of the core. During growth, a pool took 10.7 MiB beyond its quota.
+
+**Cause.** Only members with the whole history reported usage, and since REC-6 the leader kept the last sample of
+any other pg.
+
+**Fix.** The primary of such a pg starts from the sizes of a former member, and corrects them for each key that has a later
+version in its own store. Puts, overwrites and deletes all count.
+
+**Cost.** A new message at feature level 4. In pools with a quota, one lookup and about 32 bytes for each key written
+during the move. `reckon pool list` still shows the most complete replica, and so lags until the copy ends.
+
+**Test.** `MovingQuota.CountsPutsOverwritesAndDeletes`.

@@ -1,0 +1,10 @@
+# REC-22: receipts kept an empty pool at its quota
+
+**Found by.** A model tester of the core, after 8,100 completed and deleted uploads with 2,000 bytes of metadata each.
+
+**Cause.** `complete_upload()` copied its metadata into the receipt. Since KEY-7 a receipt over 256 bytes counts as
+overhead, and no user can delete one.
+
+**Fix.** The library omits that metadata, which only the gateway reads back.
+
+**Test.** `DegradedQuota.CompletionWithMetadataLeavesNoOverhead`.

@@ -1,0 +1,101 @@
+#include "pg/moving_usage_meter.h"
+
+#include "map/placement.h"
+#include "pg/holder_client.h"
+#include "pg/transfer_options.h"
+
+namespace reckon {
+namespace {
+
+constexpr size_t kMaxUsageLookupCount = 128;
+
+}  // namespace
+
+PgSizes get_stored_sizes(const Store& store, PgId pg) {
+  const PgContents contents = store.get_contents(pg);
+  return {contents.usage.size_bytes, contents.upload_bytes, contents.overhead_bytes};
+}
+
+void MovingUsageMeter::start_update(PgView view) {
+  if (task_.get_task_count() == 0) task_.spawn(update_sizes(std::move(view)));
+}
+
+MovingUsageMeter::ContentSizes MovingUsageMeter::get_content_sizes(std::string_view key,
+                                                                   const ObjectInfo& info) {
+  return {info.exists() && get_key_space(key) == KeySpace::Object ? info.size_bytes : 0,
+          info.kind == ObjectKind::Inline ? info.size_bytes : 0};
+}
+
+Task<void> MovingUsageMeter::update_sizes(PgView view) {
+  if (!baseline_) baseline_ = co_await fetch_baseline(view);
+  if (!baseline_) co_return;
+  RangeSet uncounted = context_.store.get_replica(view.pg).claims;
+  uncounted.remove(baseline_->counted_ranges);
+  for (SequenceRange range : uncounted.ranges) {
+    while (!range.is_empty()) {
+      co_await sleep_for(context_.scheduler, 0s);
+      const SequenceScan scan =
+          co_await context_.store.scan_sequences(view.pg, range, kMaxUsageLookupCount);
+      if (const bool is_counted = co_await count_versions(view, scan.objects); !is_counted) {
+        co_return baseline_.reset();
+      }
+      range = scan.remainder;
+    }
+  }
+  baseline_->counted_ranges.add(uncounted);
+  const ContentSizes& total = baseline_->total;
+  sizes_ = {
+      total.object_bytes, total.inline_bytes - std::min(total.inline_bytes, total.object_bytes),
+      std::max(baseline_->overhead_bytes, context_.store.get_contents(view.pg).overhead_bytes)};
+}
+
+Task<std::unique_ptr<MovingUsageMeter::Baseline>> MovingUsageMeter::fetch_baseline(
+    const PgView& view) {
+  const RangeSet missing =
+      context_.store.get_replica(view.pg).claims.get_missing({0, view.committed});
+  const ReadHolderUsageRequest request{view};
+  for (const NodeId holder : rank_holders(context_, view, missing)) {
+    if (std::ranges::count(view.record.writable.members, holder, &Member::node_id) > 0) continue;
+    const Result<ReadHolderUsageRequest::Reply> reply = co_await context_.call_peer(
+        holder, request, make_transfer_options(context_.options.transfer_timeout, Channel::Data));
+    if (!reply || reply->claims.get_prefix_end() == 0) continue;
+    const PgSizes& sizes = reply->sizes;
+    co_return std::make_unique<Baseline>(
+        Baseline{holder,
+                 reply->claims,
+                 sizes.overhead_bytes,
+                 reply->claims,
+                 {sizes.object_bytes, sizes.object_bytes + sizes.upload_bytes}});
+  }
+  co_return nullptr;
+}
+
+Task<bool> MovingUsageMeter::count_versions(const PgView& view,
+                                            const std::vector<IndexedObject>& versions) {
+  std::map<uint64_t, Future<Result<LookupReply>>> lookups;
+  for (const IndexedObject& version : versions) {
+    const uint64_t hash = hash_object_name(version.key);
+    if (baseline_->corrected_keys.contains(hash)) continue;
+    lookups[hash] =
+        context_.call_peer(baseline_->holder, LookupRequest{view, version.key, {.length = 0}},
+                           make_transfer_options(context_.options.transfer_timeout, Channel::Data));
+  }
+  for (const IndexedObject& version : versions) {
+    const uint64_t hash = hash_object_name(version.key);
+    if (!baseline_->corrected_keys.contains(hash)) {
+      const Result<LookupReply> reply = co_await lookups.at(hash);
+      if (!reply || reply->claims != baseline_->holder_claims) co_return false;
+      if (reply->version >= version.info.sequence) continue;
+      // The size of a corrupt version is unknown, so it still counts.
+      baseline_->corrected_keys[hash] =
+          get_content_sizes(version.key, reply->object.value_or(StoredObject()).info);
+    }
+    const ContentSizes sizes = get_content_sizes(version.key, version.info);
+    const ContentSizes previous = std::exchange(baseline_->corrected_keys.at(hash), sizes);
+    baseline_->total.object_bytes += sizes.object_bytes - previous.object_bytes;
+    baseline_->total.inline_bytes += sizes.inline_bytes - previous.inline_bytes;
+  }
+  co_return true;
+}
+
+}  // namespace reckon

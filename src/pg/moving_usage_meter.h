@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "pg/pg_context.h"
+#include "protocol/holder_usage_messages.h"
+
+namespace reckon {
+
+PgSizes get_stored_sizes(const Store& store, PgId pg);
+
+// Measures a pg of which no member has the whole history, for one activation on its primary. It
+// starts from the sizes of a former member, which no longer change, and corrects them for each key
+// that has a later version in this store.
+class MovingUsageMeter {
+ public:
+  explicit MovingUsageMeter(PgContext& context) : context_(context) {}
+
+  // Accounts for the versions up to `view.committed`, unless the last update is still running.
+  void start_update(PgView view);
+  // Returns nothing until an update has completed.
+  const std::optional<PgSizes>& get_sizes() const { return sizes_; }
+
+ private:
+  // Modulo 2^64.
+  struct ContentSizes {
+    uint64_t object_bytes = 0;
+    // Of small objects and chunks.
+    uint64_t inline_bytes = 0;
+  };
+
+  struct Baseline {
+    NodeId holder;
+    RangeSet holder_claims;
+    uint64_t overhead_bytes = 0;
+    // The sequence numbers that `total` accounts for.
+    RangeSet counted_ranges;
+    ContentSizes total;
+    // What `total` includes for each corrected key, by a hash of the stored key.
+    absl::flat_hash_map<uint64_t, ContentSizes> corrected_keys;
+  };
+
+  static ContentSizes get_content_sizes(std::string_view key, const ObjectInfo& info);
+  Task<void> update_sizes(PgView view);
+  Task<std::unique_ptr<Baseline>> fetch_baseline(const PgView& view);
+  // Returns false if the holder does not answer, or its claims have changed.
+  Task<bool> count_versions(const PgView& view, const std::vector<IndexedObject>& versions);
+
+  PgContext& context_;
+  std::unique_ptr<Baseline> baseline_;
+  std::optional<PgSizes> sizes_;
+  TaskScope task_;
+};
+
+}  // namespace reckon

@@ -1,0 +1,35 @@
+#pragma once
+
+// A former member is released once every member has the history. A substitute copies it for that
+// purpose only while it has spare space.
+
+#include <algorithm>
+
+#include "protocol/pg_record.h"
+
+namespace reckon {
+
+inline constexpr uint64_t kMaxOptionalCopyPercent = 80;
+// Starts the status warning about substitutes above that limit.
+inline constexpr std::string_view kReleaseWarningPrefix = "a drain or move of data waits for space";
+
+inline bool has_spare_space(uint64_t used_bytes, uint64_t capacity_bytes) {
+  return used_bytes < capacity_bytes / 100 * kMaxOptionalCopyPercent;
+}
+
+// Returns whether placement may assign data to the store of `holder` once its node is up.
+inline bool is_store_in(const ClusterMap& map, const Holder& holder) {
+  return !is_store_lost(map, holder.node_id, holder.store_id) &&
+         map.get_liveness(holder.node_id).is_in && map.find_node(holder.node_id)->weight > 0;
+}
+
+// A former substitute has too little data to justify the copy, unless its node is being drained.
+inline bool has_holder_awaiting_release(const ClusterMap& map, const PgRecord& record) {
+  return std::ranges::any_of(record.holders, [&](const Holder& holder) {
+    return record.writable.find_member(holder.store_id) == nullptr &&
+           is_store_up(map, holder.node_id, holder.store_id) &&
+           (holder.ranges.get_prefix_end() > 0 || !is_store_in(map, holder));
+  });
+}
+
+}  // namespace reckon
