@@ -21,5 +21,6 @@ timeout began before the call.
 ## Still open
 
 If the link becomes ten times slower while eight chunks are in flight, they still time out together.
-A fix must extend the deadline of a request while its bytes move. A model tester also found that a
+A fix must give the chunks of a stream one deadline, which each completed chunk extends, and pass it
+through `RequestRouter`. A model tester also found that a
 short first piece of a range opened the window fully, which is fixed.

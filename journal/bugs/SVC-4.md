@@ -1,20 +1,30 @@
 # SVC-4: calls time out in a closed loop over many clients
 
 Found by a reproduction with 300 clients and 6,000 operations in flight ([simulated-congestion.md](../simulated-congestion.md)).
-**It is still open.**
+Two of three causes are fixed.
 
-**Cause.** Clients without a backlog keep the shared queue near the target delay, so a client whose window has closed never regains its share.
+**Causes and fixes.** All clients see the same queue, so those with a short backlog kept their share while the operations of others timed
+out. The target delay now rises from half its value to 1.5 times, at a backlog of 5 s. Second, lost datagrams shared two transmissions a
+second with polls and pings, and waited up to 10 s. In congestion they are now repeated through the window after 2 s.
 
-| Variant | Failed calls of 400,000 to 600,000, in each run on a busy machine |
+```sh
+reckon_overload_simulator --warmup 0 --overload 15 --recovery 0 --steady --closed-loop 12000
+```
+
+| Variant | Failures of about 125,000, by seed |
 |---|---|
-| Unchanged | 971 |
-| The target delay grows with the oldest waiter's age, to twice its value at 2 s | 0 |
-| The same, but only with at most 8 in flight and no recent overload (in the product) | 1,061, 837, 997 |
+| Before: 1 to 2 times the target at 2 s, only for small windows and without overload | 56, 105, 82, 129 |
+| The same without the two conditions | 173 |
+| 1 to 3 times at 5 s | 6, 0, 0 |
+| 0.5 to 1.5 times at 5 s | 0, 0, 2, 2, 6, 0 |
+| Also repetitions through the window (kept) | 0 in six seeds |
 
-The two conditions were meant to keep an open-loop overload from doubling the network's queues. They remove the whole gain, and it is
-not known which of them does. The second row has not run on setups A and F, and is the next thing to check.
+At five times the capacity, the new target changed the goodput of setups A and F by +1% and +2%. A maximum of 2 lowered that of A.
 
-Weighting the window's increase and decrease by the age did not help in the simulator. There, about 200 operations fail with and without
-the change in the product, and those of the unchanged version all started in the first 7 s of 450 new clients.
+**Cost.** A client without a backlog closes its window at half the former queue delay.
 
-**Test.** The expected failure `CongestionTest.ClosedLoopOverManyClientsHasNoFailure`, which had been left out (TEST-3).
+**Still open.** On real processes and a busy machine, three runs had 0, 127 and 1,260 failures of about 450,000 before, and 6, 65 and 70
+after. Only writes fail now. A trace shows single writes of 2 to 6 s among others of 200 ms. Each closes the window that the client has for
+all nodes. No fix for that has been tried.
+
+**Tests.** `CongestionTest.ClosedLoopOverManyClientsHasNoFailure`, and the expected failure `SlowMachine.FailsNoOperationOfAClosedLoop`.

@@ -25,9 +25,15 @@ busy clients must leave that state sooner.
 On real processes, one run of the script had no failure in 210,000 calls. An earlier run with 100 ms, on an overloaded machine, had 257,
 against 8,452 beside it without these changes.
 
-**Still open.** Some seeds lose one or two operations, also in setup F. Sends per success are 1.25, against a target of 1.2.
+**The last failures** were the oldest operations. One that returned to the window went to the end of its queue, unless it was older than
+every waiter. The queue is now sorted by age. Four seeds each of the command above and of setup F at twice its normal rate then had no
+failure, nor had the script in 210,000 calls. In F, the p99.9 latency fell from 9.2 to 9.6 s to 7.0 to 7.8 s.
+
+**Still open.** Sends per success are about 1.25, against a target of 1.2. That target allows a client 18 extra sends. Its start takes 2, and the
+budget that P9 needs takes 6 of credit and 10 at the floor, which leaves none for first attempts. No call fails because of it.
 
 **Cost.** For up to 3 s after a cut-off or repeated loss, a read is hedged only after 1 s.
 
-**Tests.** `CongestionTest.CutOffBeforeAShortQueueCausesNoCollapse`. The limit of 1.2 is an expected failure in
+**Tests.** `CongestionTest.CutOffBeforeAShortQueueCausesNoCollapse`, `CutOffAtTwiceTheNormalLoad.*` and
+`AttemptWindowTest.ReturningOperationsKeepTheirRankByAge`. The limit of 1.2 is an expected failure in
 `ClientsThatAreCutOffForFiveSecondsHaveNoFailure` (TEST-3).

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/scaled_setup.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -171,6 +172,30 @@ TEST_F(CongestionTest, ClosedLoopOverManyClientsHasNoFailure) {
   load.finish_operations();
   EXPECT_LT(kOperationCount / rate * 1s, kDefaultTimeout / 2);
   EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
+}
+
+// The late replies of one machine shrink the window that a client uses for all of them.
+TEST(SlowMachine, FailsNoOperationOfAClosedLoop) {
+  constexpr size_t kOperationCount = 4000;
+  ScaledSetup setup = kSetupA;
+  setup.client_count = 150;
+  setup.capacity = 1000;
+  setup.slow_link_factor = 0.4;
+  ScaledRun run(setup);
+  OpenLoopLoad& load = run.get_load();
+  const double rate = load.measure_closed_loop_rate(kOperationCount, 12s);
+  load.finish_operations();
+  EXPECT_LT(kOperationCount / rate * 1s, kDefaultTimeout / 2);
+  expect_known_bug("SVC-4", [&] { EXPECT_EQ(load.summarize_interval(0s, 13s).failure_count, 0); });
+}
+
+TEST(SlowMachine, StaysUpInAnOverload) {
+  ScaledSetup setup = kSetupA;
+  setup.slow_link_factor = 0.15;
+  ScaledRun run(setup);
+  run.get_load().run_at_rate(2 * setup.capacity, 6s);
+  run.get_load().finish_operations();
+  expect_known_bug("SVC-7", [&] { EXPECT_EQ(run.get_counters().back().marked_down_count, 0); });
 }
 
 ScaledSetup make_single_client_setup() {
