@@ -1,4 +1,4 @@
-reckon_add_unit_test(load SHARD_COUNT 4 reckon_simulation_checks)
+reckon_add_unit_test(load SHARD_COUNT 8 reckon_simulation_checks)
 
 find_package(CLI11 REQUIRED)
 add_executable(reckon_overload_simulator overload_simulator/main.cc open_loop_load.cc

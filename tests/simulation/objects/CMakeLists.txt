@@ -1,1 +1,1 @@
-reckon_add_unit_test(simulated_objects SHARD_COUNT 4 reckon_simulation_s3)
+reckon_add_unit_test(simulated_objects SHARD_COUNT 8 reckon_simulation_s3)

@@ -1,1 +1,1 @@
-reckon_add_unit_test(scenario SHARD_COUNT 4 reckon_simulation_s3)
+reckon_add_unit_test(scenario SHARD_COUNT 16 reckon_simulation_s3)

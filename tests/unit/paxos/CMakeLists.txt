@@ -1,1 +1,1 @@
-reckon_add_unit_test(paxos SHARD_COUNT 4 reckon_paxos reckon_simulation_runtime)
+reckon_add_unit_test(paxos SHARD_COUNT 8 reckon_paxos reckon_simulation_runtime)
