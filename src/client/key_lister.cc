@@ -55,7 +55,8 @@ class PageBuilder {
         continue;
       }
       RECKON_COUNT_EVENT("client_list_retry");
-      if (error_->code == ErrorCode::Timeout) request_timeout_ *= 2;
+      if (error_->code == ErrorCode::Timeout)
+        request_timeout_ = schedule_.double_timeout(request_timeout_);
       session_.map_tracker.poll_once(schedule_.get_start_time());
       co_await sleep_for(context_.scheduler, schedule_.get_next_delay());
     }

@@ -168,7 +168,7 @@ void Operation::handle_call_error(uint32_t number, const Error& error) {
         error.code == ErrorCode::ConnectFailed || error.code == ErrorCode::ConnectionLost;
     get_context().node_health.mark_silent(attempt.node, is_unreachable, time);
   }
-  if (error.code == ErrorCode::Timeout) send_timeout_ *= 2;
+  if (error.code == ErrorCode::Timeout) send_timeout_ = schedule_.double_timeout(send_timeout_);
   handle_failure(attempt,
                  {error.code, fmt::format("storage node {}: {}", attempt.node, error.message)}, 0s,
                  time);

@@ -347,7 +347,7 @@ std::optional<NodeId> Operation::find_timed_out_target(const ReplicaSet& targets
         !get_context().node_health.try_select_node(node, time)) {
       continue;
     }
-    send_timeout_ *= 2;
+    send_timeout_ = schedule_.double_timeout(send_timeout_);
     return node;
   }
   return std::nullopt;

@@ -36,6 +36,11 @@ class RetrySchedule {
     return std::min(apply_jitter(context_.scheduler, delay), std::max(deadline_, time) - time);
   }
 
+  // Returns twice the `timeout` of a request, limited to the timeout of the whole operation.
+  Duration double_timeout(Duration timeout) const {
+    return std::max(timeout, std::min(2 * timeout, deadline_ - start_time_));
+  }
+
   // Returns whether a retry after `error` is pointless, whatever the operation.
   bool is_permanent_error(const Error& error) const {
     if (error.code != ErrorCode::AccessDenied) {

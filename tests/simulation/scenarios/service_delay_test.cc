@@ -3,9 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include "client/key_lister.h"
 #include "paxos/messages.h"
 #include "simulation/checks/call_observer.h"
 #include "simulation/checks/checked_cluster.h"
+#include "simulation/scenarios/frame_holds.h"
 
 namespace reckon::simulation {
 namespace {
@@ -161,6 +163,27 @@ TEST_F(ServiceDelay, IdleClientTakesTheClusterTimeFromAMonitorAfterAnOutage) {
   write_request_rows(1);
   EXPECT_EQ(send_times[BootstrapRequest::kType].size(), 1);
   EXPECT_EQ(send_times[MutateRequest::kType].size(), 1) << "the first request id was refused";
+}
+
+// Each round of the listing times out, and doubles the time for which it awaits a silent node.
+TEST_F(ServiceDelay, ListingAwaitsASlowScanAfterALongOutage) {
+  start_cluster();
+  write_request_rows(1);
+  for (SimulatedServer* server : cluster->get_servers()) server->crash();
+  const Future<Result<ListPage>> page;
+  RequestRouter& router = client->get_core().get_router();
+  router.run_task(list_objects(router, "default", {.timeout = 1h}), page.get_callback());
+  cluster->run_for(200s);
+  FrameHolds holds(cluster->get_network());
+  FrameHold& replies = holds.hold_replies<ListRequest>();
+  for (SimulatedServer* server : cluster->get_servers()) server->start();
+  cluster->wait_until(check_convergence);
+  cluster->run_for(5s);
+  send_times.clear();
+  cluster->run_for(10s);
+  EXPECT_LE(send_times[ListRequest::kType].size(), 3);
+  holds.release_frames(replies);
+  EXPECT_TRUE(cluster->wait_for(page));
 }
 
 TEST_F(ServiceDelay, PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime) {
