@@ -19,7 +19,7 @@ These were compared by their interleavings; only the last was built.
 
 - **Absent keys.** "Put times out, client deletes the key to clean up" changed no version, since a delete
   of an absent key wrote nothing. The condition `AbsentSince` compares tombstones too, and a delete that
-  has it writes one. Nodes of 0.2 do not know it, so until `cluster finalize` the fence is `Absent`.
+  has it writes one. Nodes of 0.2 do not know it, so until `cluster finalize` the gateway sends `Absent` ([bugs/S3-23.md](bugs/S3-23.md)).
 - **Edits that change nothing.** PutObjectAcl `private` on a private object returned without a write, so
   an abandoned `public-read` could still commit. It now always writes.
 - **Bucket settings** have their own version from feature level 3. The version of the whole directory
@@ -71,8 +71,8 @@ gateway. The test showed that a long body is enough, because the floor rose to c
 | Tombstones stay for 5 s, and the upload reads its key three times in that period | Chosen. Each read proves that no deletion was missed since the previous one. |
 
 The primary reports a compared floor only up to a watermark that it had 5 s earlier. So any replica knows that age
-of the floor, even directly after a restart, when such uploads used to be cancelled. Below feature level 3 no fence
-covers an absent key, and the former rule remains.
+of the floor, even directly after a restart, when such uploads used to be cancelled. Below feature level 3 a tombstone
+can be purged at once, and the former rule remains.
 
 In the first version, the poll and the commit could both await the first read. A `Future` has one waiter, so the commit
 never resumed. A review found that, and `FinishAlthoughLaterReadsOvertakeTheFirst` reproduces it.

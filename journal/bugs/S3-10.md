@@ -10,18 +10,24 @@ its version before it entered the gateway's queue, whose earlier entries replace
 
 ## Fix
 
-A plain write counts as overwritten ([S3-4](S3-4.md)). For the others, the primary reserves the key after a
-conflict: other mutations of it wait for the gateway's next attempt, at most 250 ms. Edits and copies onto
-themselves read during their turn.
+A plain write counts as overwritten ([S3-4](S3-4.md)). For the others, the first read reserves the key at the
+primary, and mutations with a later start time wait. A gateway's queue has the same order, so no two writes wait for
+each other. A reservation ends with its write, or after 0.5 s; it is renewed only while the write waits for an earlier
+one. Edits and copies onto themselves read during their turn.
 
-The first version left the reservation to expire when the gateway gave up, and did not answer the waiting
-mutations when the pg began to peer.
+| Failed attempt | Fault |
+|---|---|
+| Reserve the key after a conflict, for 250 ms | An edit or a completion that waited over 0.5 s in the gateway's queue got 503 if a later write had committed from elsewhere. |
+| Leave the reservation to expire when the gateway gives up | Each refused write delayed the next. |
+| Queue a write without a start time behind all that have one | It starves on a busy key. It now waits only for those that entered before it. |
 
-Open: an edit or a completion that waits over 0.5 s in the gateway's queue gets 503 if a later write has
-committed from elsewhere, because it may have been abandoned.
+The first version also did not answer the waiting mutations when the pg began to peer.
+
+Cost: a delete, an edit or a conditional write, also of a library, waits for the S3 writes of its key that began
+before it: up to 0.5 s for a slow body or a dead gateway, and otherwise for their commits.
 
 ## Test
 
-`OverlappingWrites.NoneStarvesBesideALibraryClient`, `EditDoesNotStarveInTheQueueOfItsKey` and
-`PeeringAnswersTheMutationsBehindAReservation`. `EditSucceedsAfterALongWaitOnABusyKey` is the expected
-failure.
+`OverlappingWrites.NoneStarvesBesideALibraryClient`, `EditDoesNotStarveInTheQueueOfItsKey`,
+`EditSucceedsAfterALongWaitOnABusyKey`, `PutWithoutAStartTimeDoesNotStarveInTheQueueOfItsKey` and
+`PeeringAnswersTheMutationsBehindAReservation`

@@ -10,8 +10,7 @@ Python's asyncio withholds its FIN until the alert is answered, and the gateway 
 ## Fix
 
 If a TLS connection has unread input, the check peeks at it, and remembers the alert; a tester found that the
-first version saw it only once. An alert behind pipelined requests stays hidden, and falls under the rule of
-[S3-4](S3-4.md).
+first version saw it only once. An alert behind pipelined requests stays hidden; see [S3-22](S3-22.md).
 
 ## Test
 

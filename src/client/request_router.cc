@@ -81,7 +81,12 @@ class ReadOperation final : public Operation {
 
  private:
   ReplicaSet get_targets(const RoutingMap& map) const override {
-    if (get_session().context.options.reads_only_from_primary) return select_primary(map, get_pg());
+    const ClientContext& context = get_session().context;
+    const bool needs_primary = request_.intent && context.scheduler.get_time() - get_start_time() <
+                                                      WriteIntent::kMaxStartTimeError;
+    if (needs_primary || context.options.reads_only_from_primary) {
+      return select_primary(map, get_pg());
+    }
     return map.get_read_order(get_pg(), member_selector_);
   }
 
@@ -271,8 +276,9 @@ void RequestRouter::send_read(std::string_view pool, ReadRequest request, CallOp
   uint64_t member_selector =
       get_key_space(request.key) == KeySpace::Chunk ? hash_object_name(request.key) : key_hash;
   const PgId pg = get_pg(*pool_info, key_hash);
-  // Only the stamps of one member are comparable.
-  if (!request.is_for_fence) {
+  if (request.is_for_fence) {
+    member_selector = request.member_index;
+  } else {
     if (get_context().hot_keys.record_read(member_selector)) {
       member_selector = get_context().scheduler.generate_random();
     }

@@ -39,6 +39,9 @@ class ClientSocket {
   // Returns whether the client has ended its side of the stream. Unread input hides only a TLS
   // close_notify that no FIN has followed.
   bool is_closed_by_peer();
+  bool uses_tls() const { return tls_ != nullptr; }
+  // Asks the kernel and OpenSSL.
+  bool has_unread_input() const;
   // Returns when the kernel last received data, which may still be unread.
   MonotonicTime get_last_input_time() const;
   // The data of the last read_some() reached this host no earlier, apart from one kernel tick.
@@ -66,8 +69,6 @@ class ClientSocket {
   Progress record_progress(ssize_t result, uint32_t event);
   Task<Result<void>> wait_for_event(uint32_t event);
   void handle_events(uint32_t events);
-  // Asks the kernel and OpenSSL.
-  bool has_unread_input() const;
   void detect_empty_input();
   // No input was unread at `time`.
   void record_empty_input(MonotonicTime time);

@@ -161,6 +161,8 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   RECKON_CO_RETURN_IF_ERROR(request);
 
   request->is_connection_closed = [this] { return socket_.is_closed_by_peer(); };
+  request->has_unread_input = [this] { return socket_.has_unread_input(); };
+  request->uses_tls = socket_.uses_tls();
   request->connection_id = id_;
   request->arrival_time = arrival_time;
   request->get_last_input_time = [this] { return socket_.get_last_input_time(); };

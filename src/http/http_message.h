@@ -68,6 +68,9 @@ struct HttpRequest {
   // Absent for a chunked body.
   std::optional<uint64_t> body_size = 0;
   std::function<bool()> is_connection_closed = [] { return false; };
+  // Such input can hide a close that follows it.
+  std::function<bool()> has_unread_input = [] { return false; };
+  bool uses_tls = false;
   // Unique in this process.
   uint64_t connection_id = 0;
   // This host received the start of the request no earlier, even if the process was paused then.

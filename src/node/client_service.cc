@@ -40,7 +40,7 @@ void add_version_age(ReadResult& result, const Replica* replica, const PgOptions
   const Sequence sequence = result.info.sequence;
   if (sequence == 0) result.purge_floor = replica->get_max_purge_floor();
   const Sequence last_write = std::max(sequence, result.purge_floor);
-  result.min_age = replica->get_min_age(last_write);
+  result.min_age = replica->get_min_write_age(last_write);
   // This bound survives a restart.
   if (last_write <= replica->get_record().compared_floor) {
     result.min_age = std::max(result.min_age, options.min_tombstone_age);
@@ -49,30 +49,45 @@ void add_version_age(ReadResult& result, const Replica* replica, const PgOptions
 
 }  // namespace
 
-void ClientService::execute_request(const PoolInfo& pool, const AccessKey& /*key*/,
+void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
                                     ReadRequest& request, auto on_done) {
   const PgId pg = get_pg(pool, get_key_hash(request.key));
-  pg_host_->read_object(pg, std::move(request.key), request.range,
-                        [this, pg, is_for_fence = request.is_for_fence,
-                         on_done = std::move(on_done)](Result<StoredObject> object) {
-                          if (!object) return on_done(forward_error(object));
-                          if (object->info.is_disputed) return on_done(make_dispute_error());
-                          statistics_.reads.data_bytes += object->data.size();
-                          ReadResult result{std::move(object->info), std::move(object->metadata),
-                                            std::move(object->data)};
-                          if (is_for_fence) {
-                            add_version_age(result, pg_host_->find_replica(pg), options_.pg);
-                            if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
-                            result.stamp = {*clock_id_, scheduler_.get_time()};
-                          }
-                          on_done(std::move(result));
-                        });
+  std::optional<MonotonicTime> fence_time;
+  if (request.is_for_fence) {
+    stamp_time_ = std::max(scheduler_.get_time(), stamp_time_ + 1ns);
+    fence_time = stamp_time_;
+  }
+  if (request.intent && key.role != Role::Client &&
+      key.has_pool_access(pool.name, PoolAccess::Write)) {
+    pg_host_->record_write_intent(pg, request.key, *request.intent, stamp_time_);
+  }
+  pg_host_->read_object(
+      pg, std::move(request.key), request.range,
+      [this, pg, fence_time, on_done = std::move(on_done)](Result<StoredObject> object) {
+        if (!object) return on_done(forward_error(object));
+        if (object->info.is_disputed) return on_done(make_dispute_error());
+        statistics_.reads.data_bytes += object->data.size();
+        ReadResult result{std::move(object->info), std::move(object->metadata),
+                          std::move(object->data)};
+        if (fence_time) {
+          add_version_age(result, pg_host_->find_replica(pg), options_.pg);
+          if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
+          result.stamp = {*clock_id_, *fence_time};
+        }
+        on_done(std::move(result));
+      });
 }
 
 void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
                                     MutateRequest& request, auto on_done) {
   const PgId pg = get_pg(pool, get_key_hash(request.mutation.object.key));
   statistics_.mutations.data_bytes += request.mutation.object.data.size();
+  // The times of another process order nothing here.
+  if (std::optional<WriteFence>& fence = request.mutation.fence;
+      fence && fence->read_stamp &&
+      (fence->read_stamp->boot_id != clock_id_ || fence->read_stamp->time > stamp_time_)) {
+    fence->read_stamp.reset();
+  }
   // The responder in `on_done` owns `key`. Only a fenced mutation makes an S3 write visible.
   auto check_access = [this, &key, pool_name = pool.name,
                        user_name = request.mutation.fence ? request.header.user_name

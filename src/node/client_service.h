@@ -89,6 +89,8 @@ class ClientService {
   PgHost* pg_host_ = nullptr;
   // For ReadStamp. It is random, because the boot ids of the monitors recur on other nodes.
   std::optional<BootId> clock_id_;
+  // Of the last ReadStamp. Two writes with equal times would not wait for each other.
+  MonotonicTime stamp_time_ = MonotonicTime::min();
   ReplyHeaderBuilder headers_;
   ClientStatistics statistics_;
   RequestTracker tracker_;

@@ -51,6 +51,7 @@ void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> r
   for (LogEntry& entry : request.entries) {
     if (entry.get_sequence() != end + 1) continue;
     store.append_entry(request.pg, std::move(entry));
+    context_.replica.record_append();
     ++end;
   }
   // Committed entries are already durable, in the log or in a stage.

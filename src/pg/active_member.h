@@ -29,6 +29,11 @@ class ActiveMember {
   void submit_mutation(Mutation mutation, MutationExecutor::Completion on_done,
                        AccessCheck check_access = {});
 
+  void record_write_intent(const std::string& key, const WriteIntent& intent,
+                           MonotonicTime read_time) {
+    if (executor_) executor_->record_write_intent(key, intent, read_time);
+  }
+
   void handle_append(AppendRequest request, Responder<AppendReply> responder);
   void handle_confirm(const ConfirmRequest& request, const Responder<ConfirmReply>& responder);
 

@@ -1,5 +1,7 @@
 #include "pg/mutation_executor.h"
 
+#include <ranges>
+
 #include "common/event_counter.h"
 #include "map/feature_level.h"
 #include "pg/holder_client.h"
@@ -10,8 +12,6 @@
 namespace reckon {
 namespace {
 
-// Covers the commit of the failed attempt, and the round trips before the next.
-constexpr Duration kKeyReservationTimeout = 250ms;
 // For each pg. Bounds the part of a full store's reserve that deletes of absent keys take.
 constexpr size_t kMaxReserveTombstoneCount = 64;
 // A modification time that is further in the future does not affect the key's next version.
@@ -81,7 +81,13 @@ MutationExecutor::MutationExecutor(ActivationContext& context)
 void MutationExecutor::submit_mutation(Mutation mutation, Completion on_done,
                                        AccessCheck check_access) {
   std::vector<std::string> keys = list_input_keys(mutation);
-  Submission submission{std::move(mutation), std::move(on_done), std::move(check_access)};
+  if (mutation.fence && is_object_write(mutation) && !mutation.conditions.empty() &&
+      mutation.conditions.back().kind == ConditionKind::Absent) {
+    mutation.conditions.back().kind = ConditionKind::AbsentSince;
+  }
+  const MonotonicTime order_time = choose_order_time(mutation);
+  Submission submission{std::move(mutation), std::move(on_done), std::move(check_access),
+                        order_time};
   if (keys.empty() && !is_object_write(submission.mutation)) {
     return execute_or_queue(std::move(submission));
   }
@@ -167,7 +173,8 @@ void MutationExecutor::execute_submission(Submission submission) {
     MutationResult result{row->outcome, row->sequence};
     Sequence last_sequence = row->sequence;
     if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
-      result.conflict = describe_conflict(get_latest_version(submission, mutation.object.key));
+      result.conflict =
+          describe_conflict(get_latest_version(submission, mutation.object.key), *mutation.fence);
       last_sequence = std::max(last_sequence, result.conflict->sequence);
     }
     if (last_sequence <= context_.get_committed()) return submission.on_done(result);
@@ -183,8 +190,11 @@ void MutationExecutor::execute_submission(Submission submission) {
     return tasks_.spawn(
         search_missing_rows(loading_.insert(loading_.end(), std::move(submission))));
   }
-  if (KeyReservation* const reservation = find_reservation(mutation)) {
-    return reservation->waiting.push_back(std::move(submission));
+  if (const std::string* const reserved_key =
+          reservations_.find_blocking_key(mutation, submission.order_time)) {
+    RECKON_COUNT_EVENT("pg_key_reserved");
+    std::list<Submission>& blocked = blocked_[*reserved_key];
+    return blocked.push_back(std::move(submission));
   }
   if (submission.check_access) {
     if (const Result<void> access = submission.check_access(); !access) {
@@ -212,18 +222,20 @@ void MutationExecutor::execute_submission(Submission submission) {
   if (mutation.lifetime) info.expiry_time = info.modified_time + *mutation.lifetime;
   MutationResult result{decide_outcome(submission), context_.replica.get_state().get_end() + 1};
   const std::string key = mutation.object.key;
-  const bool ends_reservation = reservations_.contains(key);
+  std::optional<uint64_t> finished_intent_id;
+  if (mutation.fence) finished_intent_id = mutation.fence->intent_id;
   if (result.outcome == MutationOutcome::Applied) {
     if (const Result<void> admission = admit_tombstone(submission, result.sequence); !admission) {
       return submission.on_done(forward_error(admission));
     }
-    recent_writes_.record_write(mutation, result.sequence, node_.scheduler.get_time());
+    recent_writes_.record_write(mutation, result.sequence, node_.scheduler.get_time(),
+                                submission.order_time);
   } else if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
-    const ObjectInfo latest = get_latest_version(submission, key);
-    result.conflict = describe_conflict(latest);
-    if (mutation.fence->reserves_key && !ends_reservation &&
-        !mutation.conditions.back().is_met(latest)) {
-      reserve_key(key, mutation.request_id.client_id);
+    const WriteFence& fence = *mutation.fence;
+    result.conflict = describe_conflict(get_latest_version(submission, key), fence);
+    if (fence.reserves_key) {
+      reservations_.reserve_key(key, fence.intent_id, submission.order_time);
+      finished_intent_id.reset();
     }
   }
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
@@ -240,40 +252,62 @@ void MutationExecutor::execute_submission(Submission submission) {
   pending_bytes_ += entry_bytes;
   commit_waiters_.emplace_hint(commit_waiters_.end(), result.sequence,
                                CommitWaiter{result, entry_bytes, std::move(submission.on_done)});
-  if (ends_reservation) release_key(key);
+  if (finished_intent_id) release_key(key, *finished_intent_id);
 }
 
-MutationExecutor::KeyReservation* MutationExecutor::find_reservation(const Mutation& mutation) {
-  auto entry = reservations_.find(mutation.object.key);
-  for (const StoredObject& companion : mutation.companions) {
-    if (entry == reservations_.end()) entry = reservations_.find(companion.key);
-  }
-  if (entry == reservations_.end()) return nullptr;
-  const bool is_next_attempt = mutation.fence && entry->first == mutation.object.key &&
-                               entry->second.client_id == mutation.request_id.client_id;
-  return is_next_attempt ? nullptr : &entry->second;
+void MutationExecutor::record_write_intent(const std::string& key, const WriteIntent& intent,
+                                           MonotonicTime read_time) {
+  if (intent.is_finished) return release_key(key, intent.id);
+  if (intent.is_renewal) return reservations_.renew_reservation(key, intent.id);
+  reservations_.reserve_key(key, intent.id, read_time - intent.request_age,
+                            intent.can_be_overwritten);
 }
 
-void MutationExecutor::reserve_key(const std::string& key, uint64_t client_id) {
-  RECKON_COUNT_EVENT("pg_key_reserved");
-  KeyReservation& reservation =
-      reservations_.try_emplace(key, node_.scheduler, client_id).first->second;
-  reservation.timer.start(kKeyReservationTimeout, [this, key = key] { release_key(key); });
+MonotonicTime MutationExecutor::choose_order_time(const Mutation& mutation) const {
+  const MonotonicTime time = node_.scheduler.get_time();
+  const std::optional<WriteFence>& fence = mutation.fence;
+  if (!fence) return time;
+  if (fence->read_stamp) return fence->read_stamp->time;
+  return reservations_.find_start_time(mutation.object.key, fence->intent_id)
+      .value_or(time - fence->request_age);
 }
 
-void MutationExecutor::release_key(const std::string& key) {
-  queued_.splice(queued_.begin(), reservations_.extract(key).mapped().waiting);
+void MutationExecutor::release_key(const std::string& key, uint64_t intent_id) {
+  if (!reservations_.release_key(key, intent_id) || !blocked_.contains(key)) return;
+  queued_.splice(queued_.begin(), blocked_.extract(key).mapped());
   execute_queued_submissions();
 }
 
-FenceConflict MutationExecutor::describe_conflict(const ObjectInfo& latest) const {
+void MutationExecutor::handle_reservation_timeout(const std::string& key, uint64_t intent_id) {
+  const std::optional<MonotonicTime> start_time = reservations_.find_start_time(key, intent_id);
+  const auto has_owner = [&](const std::list<Submission>& submissions) {
+    return std::ranges::any_of(submissions, [&](const Submission& submission) {
+      return submission.mutation.fence && submission.mutation.fence->intent_id == intent_id &&
+             submission.order_time <= start_time;
+    });
+  };
+  if (std::ranges::none_of(std::views::values(blocked_), has_owner)) {
+    return release_key(key, intent_id);
+  }
+  // The write waits for an earlier reservation. So the earliest one always expires.
+  reservations_.renew_reservation(key, intent_id);
+}
+
+bool MutationExecutor::is_earlier_write(const ObjectInfo& latest, const WriteFence& fence) const {
+  const RecentWrites::Entry* const write = recent_writes_.find_entry(latest.sequence);
+  return write != nullptr && fence.read_stamp && write->order_time <= fence.read_stamp->time;
+}
+
+FenceConflict MutationExecutor::describe_conflict(const ObjectInfo& latest,
+                                                  const WriteFence& fence) const {
   FenceConflict conflict{latest.sequence, latest.kind, latest.original_version,
-                         context_.replica.get_min_age(latest.sequence),
+                         context_.replica.get_min_write_age(latest.sequence),
                          latest.sequence <= initial_end_};
   if (const RecentWrites::Entry* const write = recent_writes_.find_entry(latest.sequence)) {
     conflict.min_age = node_.scheduler.get_time() - write->start_time;
     conflict.overwrite_sequence = write->overwrite_sequence;
     conflict.overwrite_stamp = write->overwrite_stamp;
+    conflict.precedes_request = is_earlier_write(latest, fence);
   }
   return conflict;
 }
@@ -396,7 +430,17 @@ MutationOutcome MutationExecutor::decide_outcome(const Submission& submission) {
     ObjectInfo info = get_latest_version(submission, get_condition_key(mutation, condition));
     // The key may have had a tombstone up to that floor.
     if (info.sequence == 0) info.sequence = context_.replica.get_max_purge_floor();
-    if (!condition.is_met(info)) return MutationOutcome::ConditionFailed;
+    if (condition.is_met(info)) continue;
+    // A full store has admitted a restriction for one version only. A delete of an absent key needs
+    // AbsentSince to write its tombstone.
+    const bool can_overwrite = mutation.fence && mutation.fence->is_overwrite() &&
+                               condition.key.empty() && !submission.is_restriction.has_value() &&
+                               (info.exists() || mutation.object.info.exists());
+    if (!can_overwrite ||
+        !is_earlier_write(get_latest_version(submission, mutation.object.key), *mutation.fence)) {
+      return MutationOutcome::ConditionFailed;
+    }
+    RECKON_COUNT_EVENT("pg_earlier_write_replaced");
   }
   if (!mutation.object.info.exists() &&
       !get_latest_version(submission, mutation.object.key).exists()) {
@@ -432,11 +476,14 @@ void MutationExecutor::handle_commit(Sequence watermark) {
 }
 
 void MutationExecutor::execute_queued_submissions() {
+  // Each mutation of a key can release the next, which must not recurse.
+  if (std::exchange(is_executing_queue_, true)) return;
   while (!queued_.empty() && is_window_open()) {
     Submission submission = std::move(queued_.front());
     queued_.pop_front();
     execute_submission(std::move(submission));
   }
+  is_executing_queue_ = false;
 }
 
 void MutationExecutor::fail_mutations() {
@@ -447,8 +494,7 @@ void MutationExecutor::fail_mutations() {
         make_error(ErrorCode::Sealed, "pg {} began peering before the mutation committed", pg));
   }
   queued_.splice(queued_.end(), loading_);
-  for (auto& [key, reservation] : reservations_) queued_.splice(queued_.end(), reservation.waiting);
-  reservations_.clear();
+  for (auto& [key, blocked] : std::exchange(blocked_, {})) queued_.splice(queued_.end(), blocked);
   for (Submission& submission : std::exchange(queued_, {})) {
     submission.on_done(make_error(ErrorCode::Unavailable, "pg {} is peering", pg));
   }

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "pg/key_reservations.h"
 #include "pg/recent_writes.h"
 #include "pg/replicator.h"
 #include "protocol/client_messages.h"
@@ -20,12 +21,12 @@ class MutationExecutor {
   explicit MutationExecutor(ActivationContext& context);
 
   void submit_mutation(Mutation mutation, Completion on_done, AccessCheck check_access);
+  void record_write_intent(const std::string& key, const WriteIntent& intent,
+                           MonotonicTime read_time);
 
   // Whether every submitted mutation has its result.
   bool is_idle() const {
-    return loading_.empty() && queued_.empty() && commit_waiters_.empty() &&
-           std::ranges::all_of(reservations_,
-                               [](const auto& entry) { return entry.second.waiting.empty(); });
+    return loading_.empty() && queued_.empty() && commit_waiters_.empty() && blocked_.empty();
   }
   const Replicator& get_replicator() const { return replicator_; }
 
@@ -37,6 +38,8 @@ class MutationExecutor {
     Mutation mutation;
     Completion on_done;
     AccessCheck check_access;
+    // Orders it among the S3 writes of its key. The request began no later.
+    MonotonicTime order_time;
     // The committed versions of the keys that the result depends on, as read in this activation.
     std::map<std::string, ObjectInfo> loaded_versions;
     // Whether the mutation only makes an object private or removes metadata, which neither a quota
@@ -54,15 +57,6 @@ class MutationExecutor {
     Completion on_done;
   };
 
-  // Lets a gateway repeat a fenced mutation on a key that other clients write continuously.
-  struct KeyReservation {
-    KeyReservation(Scheduler& scheduler, uint64_t owner) : client_id(owner), timer(scheduler) {}
-
-    uint64_t client_id;
-    Timer timer;
-    std::list<Submission> waiting;
-  };
-
   Task<void> load_versions(std::list<Submission>::iterator submission,
                            std::vector<std::string> keys);
   Task<void> detect_restriction(std::list<Submission>::iterator submission);
@@ -71,11 +65,12 @@ class MutationExecutor {
   bool is_window_open() const;
   void execute_queued_submissions();
   void execute_submission(Submission submission);
-  // Returns the reservation for which `mutation` must wait, or null.
-  KeyReservation* find_reservation(const Mutation& mutation);
-  void reserve_key(const std::string& key, uint64_t client_id);
-  void release_key(const std::string& key);
-  FenceConflict describe_conflict(const ObjectInfo& latest) const;
+  MonotonicTime choose_order_time(const Mutation& mutation) const;
+  void release_key(const std::string& key, uint64_t intent_id);
+  void handle_reservation_timeout(const std::string& key, uint64_t intent_id);
+  // Returns whether the write of `latest` is ordered before the one with `fence`.
+  bool is_earlier_write(const ObjectInfo& latest, const WriteFence& fence) const;
+  FenceConflict describe_conflict(const ObjectInfo& latest, const WriteFence& fence) const;
   WallTime choose_modified_time(const Submission& submission);
   // Gives `entry` the next sequence number. Returns its size.
   size_t append_entry(LogEntry entry);
@@ -97,7 +92,11 @@ class MutationExecutor {
   // The end of the log when the activation began.
   const Sequence initial_end_ = context_.replica.get_state().get_end();
   RecentWrites recent_writes_;
-  std::map<std::string, KeyReservation> reservations_;
+  KeyReservations reservations_{
+      node_.scheduler, std::bind_front(&MutationExecutor::handle_reservation_timeout, this)};
+  // By key, the mutations that wait for a reservation.
+  std::map<std::string, std::list<Submission>> blocked_;
+  bool is_executing_queue_ = false;
   // The unpurged tombstones that added a row while a member was full.
   std::vector<Sequence> reserve_tombstones_;
   TaskScope tasks_;

@@ -32,6 +32,13 @@ class PgHost {
                    Callback<Result<StoredObject>> on_done);
   void mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done,
                      AccessCheck check_access = {});
+  // Has no effect unless this node is the primary of a writable activation.
+  void record_write_intent(PgId id, const std::string& key, const WriteIntent& intent,
+                           MonotonicTime read_time) {
+    if (Pg* const pg = pgs_.find_pg(id); pg != nullptr && pg->is_active()) {
+      pg->get_membership().get_active_member()->record_write_intent(key, intent, read_time);
+    }
+  }
   void list_keys(ListRequest request, Callback<Result<ListResult>> on_done);
   // Returns a view that covers every write to `key`, or to kAllKeys, acknowledged before this call.
   void pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>> on_done);

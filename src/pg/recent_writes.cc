@@ -9,11 +9,34 @@ constexpr size_t kMaxRecentKeyCount = 64;
 
 }  // namespace
 
-void RecentWrites::record_write(const Mutation& mutation, Sequence sequence, MonotonicTime time) {
+void RecentWrites::record_write(const Mutation& mutation, Sequence sequence, MonotonicTime time,
+                                MonotonicTime order_time) {
   const std::optional<WriteFence>& fence = mutation.fence;
-  if (!fence && get_key_space(mutation.object.key) != KeySpace::Object) return;
   const MonotonicTime start_time = fence ? time - fence->request_age : time;
-  Entry entry{.key_hash = hash_object_name(mutation.object.key), .start_time = start_time};
+  // A part renews the marker of its upload, which an abort deletes.
+  for (Sequence companion_sequence = sequence;
+       const StoredObject& companion : mutation.companions) {
+    ++companion_sequence;
+    if (companion.info.exists()) {
+      update_entry(companion.key, companion_sequence, start_time, order_time);
+    }
+  }
+  if (!fence && get_key_space(mutation.object.key) != KeySpace::Object) return;
+  Entry& entry = update_entry(mutation.object.key, sequence, start_time, order_time);
+  if (fence && fence->is_overwrite()) entry.overwrite_stamp = fence->read_stamp;
+  if (!mutation.object.info.exists()) {
+    // Once a tombstone is purged, a read of its key no longer shows that it followed that put.
+    entry.overwrite_sequence = 0;
+  } else if (!mutation.has_condition_on_object()) {
+    entry.overwrite_sequence = sequence;
+  }
+}
+
+RecentWrites::Entry& RecentWrites::update_entry(const std::string& key, Sequence sequence,
+                                                MonotonicTime start_time,
+                                                MonotonicTime order_time) {
+  Entry entry{
+      .key_hash = hash_object_name(key), .start_time = start_time, .order_time = order_time};
   if (const auto previous = std::ranges::find(entries_, entry.key_hash, &Entry::key_hash);
       previous != entries_.end()) {
     entry = *previous;
@@ -23,15 +46,8 @@ void RecentWrites::record_write(const Mutation& mutation, Sequence sequence, Mon
   }
   entry.sequence = sequence;
   entry.start_time = std::max(entry.start_time, start_time);
-  if (fence && fence->is_unconditional && fence->read_stamp)
-    entry.overwrite_stamp = fence->read_stamp;
-  if (!mutation.object.info.exists()) {
-    // Once a tombstone is purged, a read of its key no longer shows that it followed that put.
-    entry.overwrite_sequence = 0;
-  } else if (!mutation.has_condition_on_object()) {
-    entry.overwrite_sequence = sequence;
-  }
-  entries_.push_back(entry);
+  entry.order_time = std::max(entry.order_time, order_time);
+  return entries_.emplace_back(entry);
 }
 
 const RecentWrites::Entry* RecentWrites::find_entry(Sequence sequence) const {

@@ -17,17 +17,23 @@ class RecentWrites {
     Sequence sequence = 0;
     // No recorded write of the key began later.
     MonotonicTime start_time;
+    // The latest start time by which the primary has ordered a write of the key.
+    MonotonicTime order_time;
     // See FenceConflict.
     Sequence overwrite_sequence = 0;
     std::optional<ReadStamp> overwrite_stamp;
   };
 
-  // `mutation` is applied as `sequence` at `time`.
-  void record_write(const Mutation& mutation, Sequence sequence, MonotonicTime time);
+  // `mutation` is applied as `sequence` at `time`, and is ordered by `order_time`.
+  void record_write(const Mutation& mutation, Sequence sequence, MonotonicTime time,
+                    MonotonicTime order_time);
   // Returns null unless `sequence` is the latest recorded write of its key.
   const Entry* find_entry(Sequence sequence) const;
 
  private:
+  Entry& update_entry(const std::string& key, Sequence sequence, MonotonicTime start_time,
+                      MonotonicTime order_time);
+
   // By ascending `sequence`.
   std::vector<Entry> entries_;
 };

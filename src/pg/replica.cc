@@ -18,6 +18,13 @@ void Replica::record_commit_time() {
   if (clock_ != nullptr) commit_times_.record_watermark(get_state().committed, clock_->get_time());
 }
 
+Duration Replica::get_min_write_age(Sequence sequence) const {
+  const Duration age = get_min_age(sequence);
+  return sequence != 0 && sequence <= former_end_
+             ? std::max(age, clock_->get_time() - former_end_time_)
+             : age;
+}
+
 bool Replica::has_stage_decided_by(const PgRecord& record) const {
   return !get_state().stages.empty() && get_state().stages.begin()->first <= record.writable.id;
 }
@@ -25,6 +32,12 @@ bool Replica::has_stage_decided_by(const PgRecord& record) const {
 void Replica::resolve_pending_entries() {
   const Holder* const holder = record_.find_holder(store_.get_store_id());
   if (holder != nullptr && get_state().stages.contains(holder->last_activation)) {
+    const Stage& stage = get_state().stages.at(holder->last_activation);
+    if (const std::optional<MonotonicTime> time = std::exchange(last_append_time_, std::nullopt);
+        time && stage.predecessor == get_state().activation) {
+      former_end_ = std::min(get_state().get_end(), stage.get_end());
+      former_end_time_ = *time;
+    }
     store_.install_stage(pg_, holder->last_activation);
   }
   if (has_stage_decided_by(record_)) {

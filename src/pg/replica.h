@@ -9,7 +9,7 @@ namespace reckon {
 // One store's copy of a pg, kept consistent with the newest pg record that this process has seen.
 class Replica {
  public:
-  // Only get_min_age() and get_aged_watermark() need `clock`.
+  // Only the functions for ages need `clock`.
   Replica(Store& store, PgId pg, const Scheduler* clock = nullptr)
       : store_(store), pg_(pg), clock_(clock) {}
 
@@ -31,6 +31,11 @@ class Replica {
   Duration get_min_age(Sequence sequence) const {
     return commit_times_.get_min_age(sequence, clock_->get_time());
   }
+  // Call it after each new pending entry.
+  void record_append() { last_append_time_ = clock_->get_time(); }
+  // Returns a lower bound of the time since the committed write `sequence` began. Unlike
+  // get_min_age(), it includes the time for which a failover kept the entry pending.
+  Duration get_min_write_age(Sequence sequence) const;
   // Returns a sequence number that was committed at least `min_age` ago, or 0.
   Sequence get_aged_watermark(Duration min_age) const {
     return commit_times_.get_watermark_at(clock_->get_time() - min_age);
@@ -62,6 +67,11 @@ class Replica {
   const Scheduler* clock_;
   PgRecord record_;
   CommitTimes commit_times_;
+  // In the activation of the last installed stage.
+  std::optional<MonotonicTime> last_append_time_;
+  // The entries up to `former_end_` had been appended by that time, in an earlier activation.
+  Sequence former_end_ = 0;
+  MonotonicTime former_end_time_;
 };
 
 }  // namespace reckon

@@ -32,6 +32,7 @@ Replicator::Replicator(ActivationContext& context, Callback<Sequence> on_commit)
 
 void Replicator::append_entry(LogEntry entry) {
   node_.store.append_entry(context_.get_pg(), std::move(entry));
+  context_.replica.record_append();
   if (!std::exchange(is_flush_scheduled_, true)) {
     node_.scheduler.defer(guard_.bind([this] { flush_entries(); }));
   }

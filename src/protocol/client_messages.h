@@ -91,6 +91,29 @@ struct ReadResult {
   std::optional<ReadStamp> stamp;
 };
 
+// Tells the primary that an S3 write of a key has begun or ended; see pg/key_reservations.h. Nodes
+// of 0.3 ignore it.
+struct WriteIntent {
+  static constexpr Duration kMaxRequestAge = 24h;
+  static constexpr Duration kReservationTimeout = 500ms;
+  // A start time is late by the delay of the read, of which only the round trip is known. Beyond
+  // this error it orders nothing. See journal/bugs/S3-4.md.
+  static constexpr Duration kMaxStartTimeError = 100ms;
+
+  // Random for each write.
+  uint64_t id = 0;
+  // The request began at least this long before the read. ReadResult::stamp minus this age is the
+  // write's start time.
+  Duration request_age{};
+  // It is a put or delete that a later unconditional write makes unnecessary.
+  bool can_be_overwritten = false;
+  // With either of these, only `id` is used.
+  bool is_renewal = false;
+  bool is_finished = false;
+
+  bool is_valid() const { return request_age >= 0s && request_age <= kMaxRequestAge; }
+};
+
 // Served by any member. A stat is a read of zero bytes.
 struct ReadRequest {
   static constexpr MessageType kType{101};
@@ -101,6 +124,10 @@ struct ReadRequest {
   std::string key;
   ByteRange range;
   bool is_for_fence = false;
+  // Such a read goes to another member only after WriteIntent::kMaxStartTimeError.
+  std::optional<WriteIntent> intent;
+  // With `is_for_fence`, the member that the client prefers. Nodes ignore it.
+  uint8_t member_index = 0;
 
   bool is_valid() const { return is_valid_key(key); }
 };
@@ -134,18 +161,25 @@ struct Condition {
 
 // Describes the S3 request behind a mutation that a gateway has made conditional on the version of
 // its key; see gateway/payload/fenced_commit.h. Nodes of 0.3 ignore it.
+//
+// The gateway's condition is the last. Its kind Absent means AbsentSince, which 0.2 would refuse.
 struct WriteFence {
-  static constexpr Duration kMaxRequestAge = 24h;
+  static constexpr Duration kMaxRequestAge = WriteIntent::kMaxRequestAge;
 
   // The request began at least this long before the mutation was sent.
   Duration request_age{};
-  // Of the request's first read, if the client had not abandoned the request by then.
+  // The write's start time, if the gateway knows that it is close to the request's arrival.
   std::optional<ReadStamp> read_stamp;
   // The request itself has no condition on the key.
   bool is_unconditional = false;
   // After a conflict, other mutations of the key wait briefly for the sender's next attempt.
   bool reserves_key = false;
+  // WriteIntent::id.
+  uint64_t intent_id = 0;
+  // The gateway's condition also holds for any version with a start time up to `read_stamp`.
+  bool overwrites_earlier_writes = false;
 
+  bool is_overwrite() const { return overwrites_earlier_writes && read_stamp; }
   bool is_valid() const { return request_age >= 0s && request_age <= kMaxRequestAge; }
 };
 
@@ -163,6 +197,8 @@ struct FenceConflict {
   Sequence overwrite_sequence = 0;
   // WriteFence::read_stamp of a recent unconditional write of the key.
   std::optional<ReadStamp> overwrite_stamp;
+  // Its start time is no later than the WriteFence::read_stamp of the failed mutation.
+  bool precedes_request = false;
 };
 
 // A put, or a delete if `object.info.kind` is Tombstone.

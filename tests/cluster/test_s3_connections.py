@@ -109,6 +109,17 @@ def test_pipelined_upload_does_not_date_from_the_data_behind_it(cluster, gateway
     assert cluster.get_object("kept") == b"later"
 
 
+def test_data_behind_an_upload_does_not_hide_its_close(cluster, gateway, format_upload):
+    """The FIN waits in the client's kernel, behind the data that exceeds the receive window."""
+    with pause_gateway(gateway):
+        with connect_to(gateway) as connection:
+            connection.sendall(format_upload("playlist") + format_upload("segment", bytes(MIB)))
+        cluster.run_cli("put", "default/playlist", "-", stdin=b"later")
+    count_name = 'request_duration_seconds_count{operation="PutObject"}'
+    wait_until(lambda: gateway.read_metric(count_name), "the first upload")
+    assert cluster.get_object("playlist") == b"later"
+
+
 def test_chunked_delete_keeps_its_connection(gateway):
     with connect_to(gateway) as connection:
         head = format_head(gateway, "DELETE", TARGET, {"Transfer-Encoding": "chunked"})
@@ -162,6 +173,23 @@ def test_close_notify_without_a_fin_abandons_a_write(cluster, tmp_path):
             connection.unwrap()
         wait_until(lambda: gateway.read_metric("gateway_request_abandoned") == 2, "cancellations")
     assert len(cluster.query_json("list", "default")["objects"]) == 2
+
+
+def test_request_behind_a_put_does_not_hide_a_close_notify(cluster, tmp_path):
+    gateway = Gateway(cluster, *create_certificate(tmp_path, "-nodes"))
+    context = ssl.create_default_context(cafile=tmp_path / "chain.pem")
+    with context.wrap_socket(connect_to(gateway), server_hostname="127.0.0.1") as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with pause_gateway(gateway):
+            connection.sendall(format_head(gateway, "PUT", TARGET, {"Content-Length": "1"}) + b"x")
+            connection.sendall(format_head(gateway, "HEAD", TARGET, {}))
+            connection.setblocking(False)
+            with pytest.raises(ssl.SSLWantReadError):
+                connection.unwrap()
+            cluster.run_cli("put", "default/object", "-", stdin=b"later")
+        count_name = 'request_duration_seconds_count{operation="PutObject"}'
+        wait_until(lambda: gateway.read_metric(count_name), "the put")
+    assert cluster.get_object("object") == b"later"
 
 
 def test_encrypted_private_key_is_an_error_and_no_prompt(cluster, tmp_path):

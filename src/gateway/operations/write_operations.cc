@@ -119,24 +119,7 @@ ResponseTask copy_onto_itself(const S3Request& request, FencedCommit& commit, Co
   co_return co_await describe_copy(request, *digests);
 }
 
-}  // namespace
-
-ResponseTask handle_put_object(const S3Request& request) {
-  S3Result<PayloadReader> payload = open_upload_payload(request);
-  RECKON_CO_RETURN_IF_ERROR(payload);
-  FencedCommit commit(request);
-  S3Result<PutOptions> options = co_await prepare_put(request);
-  RECKON_CO_RETURN_IF_ERROR(options);
-  RECKON_CO_RETURN_IF_ERROR(co_await store_object(request, commit, *payload, std::move(*options),
-                                                  request.http.headers.find_value("if-match")));
-  HttpResponse response = make_upload_response(payload->get_digests());
-  if (payload->get_digests().checksum) response.headers.add_field(kChecksumTypeName, "FULL_OBJECT");
-  co_return response;
-}
-
-ResponseTask handle_copy_object(const S3Request& request) {
-  FencedCommit commit(request);
-  if (is_copy_onto_itself(request)) RECKON_CO_RETURN_IF_ERROR(co_await commit.wait_for_turn());
+ResponseTask copy_object(const S3Request& request, FencedCommit& commit) {
   S3Result<PutOptions> options = co_await prepare_put(request);
   RECKON_CO_RETURN_IF_ERROR(options);
   S3Result<CopySource> source = co_await open_copy_source(request);
@@ -154,6 +137,33 @@ ResponseTask handle_copy_object(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(
       co_await store_object(request, commit, source->payload, std::move(*options), etags));
   co_return co_await describe_copy(request, source->payload.get_digests());
+}
+
+}  // namespace
+
+ResponseTask handle_put_object(const S3Request& request) {
+  S3Result<PayloadReader> payload = open_upload_payload(request);
+  RECKON_CO_RETURN_IF_ERROR(payload);
+  FencedCommit commit(request);
+  S3Result<PutOptions> options = co_await prepare_put(request);
+  RECKON_CO_RETURN_IF_ERROR(options);
+  RECKON_CO_RETURN_IF_ERROR(co_await store_object(request, commit, *payload, std::move(*options),
+                                                  request.http.headers.find_value("if-match")));
+  HttpResponse response = make_upload_response(payload->get_digests());
+  if (payload->get_digests().checksum) response.headers.add_field(kChecksumTypeName, "FULL_OBJECT");
+  co_return response;
+}
+
+ResponseTask handle_copy_object(const S3Request& request) {
+  FencedCommit commit(request);
+  if (!is_copy_onto_itself(request)) co_return co_await copy_object(request, commit);
+  RECKON_CO_RETURN_IF_ERROR(co_await commit.wait_for_turn());
+  S3Result<HttpResponse> response = co_await copy_object(request, commit);
+  if (response || response.error().code != kConditionalRequestConflict) co_return response;
+  // An earlier write of another gateway may have replaced the version that the copy read.
+  RECKON_CO_RETURN_IF_ERROR(co_await commit.wait_for_turn());
+  RECKON_CO_RETURN_IF_ERROR(co_await commit.probe_version());
+  co_return co_await copy_object(request, commit);
 }
 
 }  // namespace reckon::gateway

@@ -4,24 +4,33 @@
 
 #include <list>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "runtime/callback.h"
+#include "runtime/scheduler.h"
 
 namespace reckon::gateway {
 
-// Lets one request at a time commit a write to each key, in the order of their entries.
-// Thread-safe.
+// Makes a write of a key wait for those with an earlier start time. It never waits for a later one,
+// which may be waiting for it at the primary. A write without a start time waits for all that
+// entered before it. Thread-safe.
 class CommitQueue {
-  using Waiters = std::list<Callback<>>;
+  struct Waiter {
+    std::optional<MonotonicTime> start_time;
+    // Null once it has the turn.
+    Callback<> on_first;
+  };
+  using Waiters = std::list<Waiter>;
 
  public:
   // Is in the queue of `name` until its destruction.
   class Entry {
    public:
-    // Unless is_first(), `on_first` runs once all earlier entries are destroyed, on any thread and
+    // Unless is_first(), `on_first` runs once all predecessors are destroyed, on any thread and
     // under the queue's mutex.
-    Entry(CommitQueue& queue, std::string name, Callback<> on_first);
+    Entry(CommitQueue& queue, std::string name, std::optional<MonotonicTime> start_time,
+          Callback<> on_first);
     Entry(const Entry&) = delete;
     ~Entry();
 

@@ -2,6 +2,7 @@
 
 #include "client/stored_object.h"
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 
 namespace reckon::gateway {
 namespace {
@@ -12,11 +13,14 @@ tl::unexpected<Error> cancel_request() {
                     "the request was cancelled, because the client closed its connection");
 }
 
-tl::unexpected<Error> make_later_write_error() {
+tl::unexpected<Error> make_later_write_error(const ObservedVersion& current) {
   RECKON_COUNT_EVENT("gateway_later_write_kept");
   return make_error(ErrorCode::Unavailable,
                     "the write was not applied, because its key has a version that may be from a "
-                    "later request; send it again to replace that version");
+                    "later request{}; send it again to replace that version",
+                    current.conflict && current.conflict->precedes_activation
+                        ? ", and a failover has erased its age"
+                        : "");
 }
 
 bool has_version_condition(const Mutation& mutation) {
@@ -50,7 +54,6 @@ Task<Result<MutationResult>> FencedCommit::commit_mutation(Mutation mutation) {
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_turn());
   const Result<MutationResult> result =
       co_await run_attempts(/*is_edit=*/false, std::move(mutation));
-  co_await release_key();
   end_turn();
   co_return result;
 }
@@ -59,34 +62,44 @@ Task<Result<void>> FencedCommit::edit_metadata(std::function<void(Metadata&)> ed
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_turn());
   const Result<Duration> timeout = get_remaining_time();
   RECKON_CO_RETURN_IF_ERROR(timeout);
-  const Result<void> result = co_await update_metadata(
+  co_return co_await update_metadata(
       request_.router, request_.path, std::move(edit), *timeout,
       std::bind_front(&FencedCommit::run_attempts, this, /*is_edit=*/true));
-  co_await release_key();
-  co_return result;
 }
 
-// Without the queue, N concurrent writes to one key would need about N * N / 2 attempts. Earlier
-// entries have earlier deadlines, which bounds the wait.
+// Without the queue, the mutations that wait at the primary would fill the client's window, and a
+// closed upload would lack the UploadHistory of earlier commits. Earlier entries have earlier
+// deadlines, which bounds the wait.
 Task<Result<void>> FencedCommit::wait_for_turn() {
   if (queue_entry_) co_return {};
   Services& services = request_.services;
   deadline_ = services.loop.get_time() + services.get_timeout();
-  const Future<> turn;
-  queue_entry_.emplace(
-      services.shared.commits, request_.path.pool + "/" + order_.get_key(),
-      [&services, on_turn = turn.get_callback()] { services.post_callback(on_turn); });
   if (!std::exchange(has_used_first_read_, true)) {
     // A read that failed while the body was still arriving is repeated.
     const bool was_pending = !order_.get_first_read().is_ready();
+    // Closed uploads keep their order, however their reads are answered.
+    if (order_.is_streaming_upload() && order_.is_closed()) enter_queue(std::nullopt);
     Result<ObservedVersion> initial = co_await order_.get_first_read();
     if (was_pending) RECKON_CO_RETURN_IF_ERROR(initial);
     if (initial) current_ = std::move(*initial);
   }
+  const std::optional<ReadStamp> start = queue_entry_ ? std::nullopt : order_.find_start_stamp();
+  if (!queue_entry_) enter_queue(start ? std::optional(start->time) : std::nullopt);
   if (queue_entry_->is_first()) co_return {};
-  co_await turn;
-  current_.reset();
+  TaskScope renewal;
+  if (start) renewal.spawn(order_.renew_reservation());
+  co_await turn_;
+  // Otherwise the primary compares the start times, which saves a read and a probe.
+  if (!start || order_.is_streaming_upload()) current_.reset();
   co_return {};
+}
+
+void FencedCommit::enter_queue(std::optional<MonotonicTime> start_time) {
+  Services& services = request_.services;
+  turn_ = {};
+  queue_entry_.emplace(
+      services.shared.commits, request_.path.pool + "/" + order_.get_key(), start_time,
+      [&services, on_turn = turn_.get_callback()] { services.post_callback(on_turn); });
 }
 
 Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation mutation) {
@@ -100,10 +113,10 @@ Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation m
       current_ = std::move(*version);
     }
     RECKON_CO_RETURN_IF_ERROR(co_await request_.grant.confirm_access());
-    const bool is_closed = request_.http.is_connection_closed();
+    const bool is_closed = order_.is_closed();
     if (is_closed && !order_.is_streaming_upload()) co_return cancel_request();
     if (!are_object_conditions_met(mutation, current_->info)) {
-      if (is_edit) RECKON_CO_RETURN_IF_ERROR(co_await probe_version(/*reserves_key=*/true));
+      if (is_edit && !has_probed) RECKON_CO_RETURN_IF_ERROR(co_await probe_version());
       co_return MutationResult{MutationOutcome::ConditionFailed};
     }
     const bool can_replace = order_.can_replace_version(*current_, is_closed);
@@ -118,13 +131,17 @@ Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation m
     if (!can_replace) {
       // A read shows only when the version was committed; the primary knows when its write began.
       if (!current_->conflict && !std::exchange(has_probed, true)) {
-        RECKON_CO_RETURN_IF_ERROR(co_await probe_version(/*reserves_key=*/false));
+        RECKON_CO_RETURN_IF_ERROR(co_await probe_version());
         continue;
       }
-      co_return is_closed ? cancel_request() : make_later_write_error();
+      const Result<bool> are_others_met = co_await check_other_keys(mutation);
+      RECKON_CO_RETURN_IF_ERROR(are_others_met);
+      if (!*are_others_met) co_return MutationResult{MutationOutcome::ConditionFailed};
+      co_return request_.http.is_connection_closed() ? cancel_request()
+                                                     : make_later_write_error(*current_);
     }
 
-    const Result<MutationResult> result = co_await send_mutation(mutation, is_edit);
+    const Result<MutationResult> result = co_await send_mutation(mutation);
     RECKON_CO_RETURN_IF_ERROR(result);
     if (result->outcome != MutationOutcome::ConditionFailed) co_return result;
     record_conflict(*result);
@@ -136,20 +153,15 @@ Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation m
   }
 }
 
-Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation, bool is_edit) {
+Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation) {
   const Result<Duration> timeout = get_remaining_time();
   RECKON_CO_RETURN_IF_ERROR(timeout);
   const bool is_unconditional = !mutation.has_condition_on_object();
-  // The first conflict of a plain write usually shows that it is overwritten.
-  const bool will_retry =
-      is_edit || (is_unconditional && (conflict_sequence_ != 0 || !is_plain_write(mutation)));
   const UploadHistory::Writer writer = order_.describe_writer(*current_);
-  mutation.fence = order_.make_fence(writer, is_unconditional, will_retry);
-  may_hold_reservation_ = mutation.fence->reserves_key;
+  mutation.fence = order_.make_fence(writer, is_unconditional);
   if (!has_version_condition(mutation)) mutation.conditions.push_back(make_condition(*current_));
   const Result<MutationResult> result =
       co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
-  may_hold_reservation_ &= result && result->conflict;
   if (result && result->outcome == MutationOutcome::Applied) {
     order_.record_commit(result->sequence, writer);
   }
@@ -173,20 +185,14 @@ Task<Result<bool>> FencedCommit::check_other_keys(const Mutation& mutation) cons
   co_return true;
 }
 
-Task<Result<void>> FencedCommit::probe_version(bool reserves_key) {
+Task<Result<void>> FencedCommit::probe_version() {
   const Result<Duration> timeout = get_remaining_time();
   RECKON_CO_RETURN_IF_ERROR(timeout);
   const Result<MutationResult> result =
-      co_await probe_primary(request_, order_.get_key(), reserves_key, *timeout);
-  may_hold_reservation_ = reserves_key && result;
+      co_await probe_primary(request_, order_.get_key(), order_.make_probe_fence(), *timeout);
   RECKON_CO_RETURN_IF_ERROR(result);
   record_conflict(*result);
   co_return {};
-}
-
-Task<void> FencedCommit::release_key() {
-  // The reservation also expires, so a failure costs only time.
-  if (may_hold_reservation_) std::ignore = co_await probe_version(/*reserves_key=*/false);
 }
 
 void FencedCommit::record_conflict(const MutationResult& result) {
@@ -203,10 +209,13 @@ Condition FencedCommit::make_condition(const ObservedVersion& current) const {
   if (info.exists()) return {.kind = ConditionKind::HasVersion, .version = info.get_version()};
   const MapPointer map = request_.services.client.get_map();
   const PoolInfo* const pool = map->find_pool(request_.bucket.pool);
-  if (pool == nullptr || !order_.has_fence_for_absent_key()) return {.kind = ConditionKind::Absent};
+  if (pool == nullptr || get_key_space(order_.get_key()) != KeySpace::Object) {
+    return {.kind = ConditionKind::Absent};
+  }
   // Replicas purge a tombstone at different times, so this can fail without a conflict.
   return {
-      .kind = ConditionKind::AbsentSince,
+      .kind = map->get_feature_level() >= kRelease03FeatureLevel ? ConditionKind::AbsentSince
+                                                                 : ConditionKind::Absent,
       .version = std::max({current.get_max_sequence(), conflict_sequence_, pool->version_floor})};
 }
 

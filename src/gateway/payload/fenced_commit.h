@@ -24,11 +24,13 @@ class FencedCommit {
   explicit FencedCommit(const S3Request& request)
       : FencedCommit(request, make_object_key(request.path.key)) {}
 
-  // During the turn, the gateway commits no other write of the key. A commit takes and ends it by
-  // itself. A write that depends on the current version takes it before it reads that version,
-  // which the earlier writes in the queue would replace.
+  // Returns once this gateway has committed the earlier writes of the key. A commit takes and ends
+  // the turn by itself. A write that depends on the current version takes it before it reads that
+  // version, which those writes would replace.
   Task<Result<void>> wait_for_turn();
   void end_turn() { queue_entry_.reset(); }
+  // Requires the turn. Returns once the primary has executed the earlier writes of all gateways.
+  Task<Result<void>> probe_version();
 
   Task<Result<MutationResult>> commit_mutation(Mutation mutation);
   CommitFunction get_commit_function() {
@@ -42,13 +44,12 @@ class FencedCommit {
   bool was_overwritten() const { return was_overwritten_; }
 
  private:
+  void enter_queue(std::optional<MonotonicTime> start_time);
   // `is_edit` means that the caller follows a failed condition with a new mutation.
   Task<Result<MutationResult>> run_attempts(bool is_edit, Mutation mutation);
-  Task<Result<MutationResult>> send_mutation(Mutation mutation, bool is_edit);
+  Task<Result<MutationResult>> send_mutation(Mutation mutation);
   Task<Result<ObservedVersion>> read_version(std::string key) const;
   Task<Result<bool>> check_other_keys(const Mutation& mutation) const;
-  Task<Result<void>> probe_version(bool reserves_key);
-  Task<void> release_key();
   void record_conflict(const MutationResult& result);
   Condition make_condition(const ObservedVersion& current) const;
   Result<Duration> get_remaining_time() const;
@@ -57,13 +58,12 @@ class FencedCommit {
   WriteOrder order_;
   bool has_used_first_read_ = false;
   std::optional<CommitQueue::Entry> queue_entry_;
+  Future<> turn_;
   MonotonicTime deadline_;
   // The latest known version. Absent if the key must be read again.
   std::optional<ObservedVersion> current_;
   // Of the last attempt whose condition failed, or 0.
   Sequence conflict_sequence_ = 0;
-  // The primary may be delaying other writes of the key for another attempt.
-  bool may_hold_reservation_ = false;
   bool was_overwritten_ = false;
 };
 

@@ -17,13 +17,20 @@ bool ObservedVersion::is_older_than(MonotonicTime time) const {
 }
 
 Task<Result<ObservedVersion>> observe_version(const S3Request& request, std::string key,
-                                              Duration timeout) {
+                                              Duration timeout, std::optional<WriteIntent> intent,
+                                              uint8_t member_index) {
   const Scheduler& loop = request.services.loop;
-  const ReadRequest read{.key = key, .range = {.length = 0}, .is_for_fence = true};
+  const ReadRequest read{.key = key,
+                         .range = {.length = 0},
+                         .is_for_fence = true,
+                         .intent = intent,
+                         .member_index = member_index};
   Result<ReadResult> stored = co_await request.router.read_key(request.path.pool, read, {timeout});
   if (has_error_code(stored, ErrorCode::Corrupt)) {
+    // With this age, the probe waits for no reservation.
+    const WriteFence fence{.request_age = WriteFence::kMaxRequestAge};
     const Result<MutationResult> probe =
-        co_await probe_primary(request, std::move(key), /*reserves_key=*/false, timeout);
+        co_await probe_primary(request, std::move(key), fence, timeout);
     RECKON_CO_RETURN_IF_ERROR(probe);
     if (probe->conflict) {
       co_return ObservedVersion::from_conflict(*probe->conflict, loop.get_time());
@@ -35,11 +42,12 @@ Task<Result<ObservedVersion>> observe_version(const S3Request& request, std::str
 }
 
 Task<Result<MutationResult>> probe_primary(const S3Request& request, std::string key,
-                                           bool reserves_key, Duration timeout) {
+                                           WriteFence fence, Duration timeout) {
+  fence.is_unconditional = true;
   // No object has version 0.
   Mutation probe{.object = {.key = std::move(key)},
                  .conditions = {{.kind = ConditionKind::HasVersion, .version = 0}},
-                 .fence = WriteFence{.is_unconditional = true, .reserves_key = reserves_key}};
+                 .fence = fence};
   Result<MutationResult> result =
       co_await request.router.mutate_key(request.path.pool, std::move(probe), timeout);
   if (has_error_code(result, ErrorCode::OutcomeUnknown)) {

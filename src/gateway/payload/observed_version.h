@@ -26,10 +26,12 @@ struct ObservedVersion {
 
 // `key` is a stored key. Also works for a corrupt or disputed object.
 Task<Result<ObservedVersion>> observe_version(const S3Request& request, std::string key,
-                                              Duration timeout);
+                                              Duration timeout,
+                                              std::optional<WriteIntent> intent = std::nullopt,
+                                              uint8_t member_index = 0);
 
 // Sends a mutation whose condition always fails, to get the FenceConflict of `key`.
 Task<Result<MutationResult>> probe_primary(const S3Request& request, std::string key,
-                                           bool reserves_key, Duration timeout);
+                                           WriteFence fence, Duration timeout);
 
 }  // namespace reckon::gateway

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 
+#include "gateway/payload/object_writing.h"
 #include "map/feature_level.h"
 #include "protocol/tombstone_age.h"
 
@@ -9,11 +10,8 @@ namespace reckon::gateway {
 namespace {
 
 constexpr Duration kVersionPollInterval = kMinTombstoneAge / 3;
-// On an open connection, a write that began within this time of the arrival counts as concurrent.
-// Without it, a version from just before the arrival could not be told from a later one.
-constexpr Duration kArrivalTolerance = 500ms;
-// Applies instead if the pg has peered since that write, because its age is then unknown.
-constexpr Duration kArrivalToleranceAfterPeering = 10s;
+// Bounds the clock drift in a start time. An older request gets none.
+constexpr Duration kMaxIntentAge = 5s;
 
 Duration subtract_drift_margin(Duration duration) {
   return duration - (add_drift_margin(duration) - duration);
@@ -25,6 +23,22 @@ bool is_streaming_request(const S3Request& request) {
          !(request.identity.verifier && headers.contains("authorization"));
 }
 
+bool is_plain_request(const S3Request& request) {
+  const HttpRequest& http = request.http;
+  const FieldList& query = http.target.query;
+  return !http.headers.contains("if-match") && !http.headers.contains("if-none-match") &&
+         !query.contains("uploadId") && !query.contains("acl") && !query.contains("tagging") &&
+         !(http.headers.contains("x-amz-copy-source") && is_copy_onto_itself(request));
+}
+
+WriteIntent make_write_intent(const S3Request& request, MonotonicTime max_arrival_time) {
+  Scheduler& loop = request.services.loop;
+  const Duration age = loop.get_time() - max_arrival_time - kInputTimeError;
+  return {.id = loop.generate_random(),
+          .request_age = std::clamp<Duration>(age, 0s, kMaxIntentAge),
+          .can_be_overwritten = is_plain_request(request)};
+}
+
 }  // namespace
 
 WriteOrder::WriteOrder(const S3Request& request, std::string key)
@@ -33,18 +47,64 @@ WriteOrder::WriteOrder(const S3Request& request, std::string key)
       is_streaming_upload_(is_streaming_request(request) &&
                            key_ == make_object_key(request.path.key)),
       max_arrival_time_(
-          std::min(request.services.loop.get_time(), request.http.get_last_input_time())) {
+          std::min(request.services.loop.get_time(), request.http.get_last_input_time())),
+      intent_(make_write_intent(request, max_arrival_time_)) {
   first_read_ = start_task(tasks_, read_initial_version());
   tasks_.spawn(poll_version());
 }
 
+WriteOrder::~WriteOrder() {
+  if (may_hold_reservation_) send_intent({.id = intent_.id, .is_finished = true});
+}
+
+Task<void> WriteOrder::renew_reservation() const {
+  while (true) {
+    co_await sleep_for(request_.services.loop, WriteIntent::kReservationTimeout / 3);
+    send_intent({.id = intent_.id, .is_renewal = true});
+  }
+}
+
+// A failure costs only progress.
+void WriteOrder::send_intent(WriteIntent intent) const {
+  const ReadRequest read{.key = key_, .range = {.length = 0}, .intent = intent};
+  std::ignore =
+      request_.router.read_key(request_.path.pool, read, {WriteIntent::kReservationTimeout});
+}
+
+std::optional<ReadStamp> WriteOrder::find_start_stamp() const {
+  std::optional<ReadStamp> stamp = has_start_time() ? initial_version_->stamp : std::nullopt;
+  if (stamp) stamp->time -= intent_.request_age;
+  return stamp;
+}
+
 Task<Result<ObservedVersion>> WriteOrder::read_initial_version() {
   Result<ObservedVersion> version =
-      co_await observe_version(request_, key_, request_.services.get_timeout());
+      co_await observe_version(request_, key_, request_.services.get_timeout(), intent_);
   RECKON_CO_RETURN_IF_ERROR(version);
   initial_version_ = *version;
+  is_initial_version_earlier_ = precedes_arrival(*version, 0s);
+  if (version->info.sequence != 0) co_await ask_members_for_age();
   verify_version(*version, request_.http.arrival_time);
   co_return version;
+}
+
+Task<void> WriteOrder::ask_members_for_age() {
+  const MapPointer map = request_.services.client.get_map();
+  const PoolInfo* const pool = map->find_pool(request_.bucket.pool);
+  const size_t member_count = pool == nullptr ? 0 : pool->replica_count;
+  for (size_t index = 0; index < member_count && !is_initial_version_earlier_; ++index) {
+    const Duration delay = request_.services.loop.get_time() - initial_version_->reply_time;
+    const Result<ObservedVersion> version = co_await observe_version(
+        request_, key_, request_.services.get_timeout(), std::nullopt, static_cast<uint8_t>(index));
+    if (!version || version->info.sequence != initial_version_->info.sequence) co_return;
+    is_initial_version_earlier_ = precedes_arrival(*version, delay);
+  }
+}
+
+bool WriteOrder::precedes_arrival(const ObservedVersion& version, Duration delay) const {
+  return (!is_ordered_by_primary() || version.min_age >= intent_.request_age + delay) &&
+         version.reply_time - version.min_age <
+             request_.http.arrival_time + WriteIntent::kMaxStartTimeError;
 }
 
 Task<void> WriteOrder::poll_version() {
@@ -65,17 +125,28 @@ void WriteOrder::verify_version(const ObservedVersion& version, MonotonicTime ti
   verified_sequence_ = std::max(verified_sequence_, version.get_max_sequence());
 }
 
-bool WriteOrder::has_fence_for_absent_key() const {
-  return request_.services.client.get_map()->get_feature_level() >= kRelease03FeatureLevel &&
-         get_key_space(key_) == KeySpace::Object;
+bool WriteOrder::is_closed() const {
+  const HttpRequest& http = request_.http;
+  return http.is_connection_closed() || (is_streaming_upload_ && http.has_unread_input());
+}
+
+bool WriteOrder::may_have_unread_close_notify() const {
+  return request_.http.uses_tls && request_.http.has_unread_input();
+}
+
+bool WriteOrder::has_start_time() const {
+  if (!initial_version_) return false;
+  const Duration known_delay = is_ordered_by_primary() ? intent_.request_age : 0s;
+  return initial_version_->reply_time - known_delay <
+         request_.http.arrival_time + WriteIntent::kMaxStartTimeError;
 }
 
 bool WriteOrder::may_have_missed_deletion(const ObservedVersion& current,
                                           MonotonicTime time) const {
   if (current.purge_floor <= verified_sequence_) return false;
   // Below feature level 3, a tombstone can be purged at once.
-  if (!has_fence_for_absent_key()) {
-    return request_.http.is_connection_closed() &&
+  if (request_.services.client.get_map()->get_feature_level() < kRelease03FeatureLevel) {
+    return (is_closed() || may_have_unread_close_notify()) &&
            !current.is_older_than(request_.http.get_last_input_time());
   }
   return !current.is_older_than(std::max(time, verified_time_));
@@ -83,10 +154,10 @@ bool WriteOrder::may_have_missed_deletion(const ObservedVersion& current,
 
 bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_closed) const {
   const HttpRequest& http = request_.http;
-  const bool has_peered = current.conflict && current.conflict->precedes_activation;
-  const Duration tolerance = has_peered ? kArrivalToleranceAfterPeering : kArrivalTolerance;
-  const MonotonicTime max_start_time = http.arrival_time + (is_closed ? 0s : tolerance);
+  const MonotonicTime max_start_time = http.arrival_time;
   const Sequence sequence = current.info.sequence;
+  // The tombstone of an upload's marker or part is no write of a client that could be lost.
+  if (!current.info.exists() && get_key_space(key_) != KeySpace::Object) return true;
   if (sequence == 0) return !may_have_missed_deletion(current, max_start_time);
 
   if (const auto writer = request_.services.shared.uploads.find_writer(make_version_id(sequence))) {
@@ -105,7 +176,14 @@ bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_clo
   // A node that has restarted since the first read no longer knows the age.
   const bool is_initial = initial_version_ && initial_version_->info.sequence == sequence;
   if (is_initial && initial_version_->is_older_than(max_start_time)) return true;
-  return current.is_older_than(max_start_time);
+  if (current.is_older_than(max_start_time)) return true;
+  if (is_closed) return false;
+  // Such an alert is the last input.
+  if (may_have_unread_close_notify()) return current.is_older_than(http.get_last_input_time());
+  if (is_initial &&
+      (is_initial_version_earlier_ || (!has_start_time() && precedes_arrival(current, 0s))))
+    return true;
+  return current.conflict && current.conflict->precedes_request;
 }
 
 // An S3 write that was already in flight must not count, because its client may have abandoned it
@@ -118,8 +196,7 @@ bool WriteOrder::is_overwritten(const ObservedVersion& current) const {
 }
 
 bool WriteOrder::can_overwrite_others() const {
-  return !is_streaming_upload_ && initial_version_ &&
-         initial_version_->reply_time < request_.http.arrival_time + kArrivalTolerance;
+  return !is_streaming_upload_ && has_start_time() && !may_have_unread_close_notify();
 }
 
 UploadHistory::Writer WriteOrder::describe_writer(const ObservedVersion& current) const {
@@ -139,19 +216,26 @@ UploadHistory::Writer WriteOrder::describe_writer(const ObservedVersion& current
   return writer;
 }
 
-WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_unconditional,
-                                  bool will_retry) const {
-  const MonotonicTime time = request_.services.loop.get_time();
-  const MonotonicTime max_start_time = request_.http.arrival_time + kArrivalTolerance;
-  const Duration age = std::min(time - writer.arrival_time, WriteFence::kMaxRequestAge);
-  WriteFence fence{.request_age = age,
-                   .is_unconditional = is_unconditional,
-                   .reserves_key = will_retry && time < max_start_time};
-  if (can_overwrite_others()) fence.read_stamp = initial_version_->stamp;
+WriteFence WriteOrder::make_probe_fence() {
+  may_hold_reservation_ = true;
+  const Duration age = request_.services.loop.get_time() - max_arrival_time_;
+  return {.request_age = std::min(age, WriteFence::kMaxRequestAge),
+          .read_stamp = find_start_stamp(),
+          .reserves_key = true,
+          .intent_id = intent_.id};
+}
+
+WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_unconditional) {
+  WriteFence fence = make_probe_fence();
+  fence.request_age =
+      std::min(request_.services.loop.get_time() - writer.arrival_time, WriteFence::kMaxRequestAge);
+  fence.is_unconditional = is_unconditional;
+  fence.overwrites_earlier_writes = is_unconditional && can_overwrite_others();
   return fence;
 }
 
-void WriteOrder::record_commit(Sequence sequence, UploadHistory::Writer writer) const {
+void WriteOrder::record_commit(Sequence sequence, UploadHistory::Writer writer) {
+  may_hold_reservation_ = false;
   writer.was_closed = !writer.may_follow_later_write && is_streaming_upload_ &&
                       request_.http.is_connection_closed();
   request_.services.shared.uploads.add_writer(make_version_id(sequence), writer);

@@ -27,6 +27,7 @@ struct S3Call {
   std::optional<Stream> stream;
   // For which a call without `stream` has waited in the gateway's kernel.
   Duration kernel_delay{};
+  bool has_unread_tls_input = false;
 };
 
 struct S3Reply {

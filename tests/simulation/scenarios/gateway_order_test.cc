@@ -25,6 +25,21 @@ class OverlappingWrites : public StreamingUploads {
     return reply;
   }
 
+  // Sends kPut through the second gateway while the first read of `call` is in the network.
+  std::string send_overtaken_call(const S3Call& call) {
+    // Opens the first gateway's connections.
+    EXPECT_EQ(send_upload(kPut), "");
+    expect_success(kDelete);
+    cluster.run_for(100ms);
+    hold_requests_after(0);
+    const Future<S3Reply> reply = gateways.front().send_call(call);
+    wait_until([&] { return network.get_held_frame_count() > 0; });
+    cluster.run_for(30ms);
+    later_put_time = cluster.get_time();
+    expect_success(kPut);
+    return finish_stalled_call(reply);
+  }
+
   // Returns the S3 error code, or no text.
   std::string finish_stalled_call(const Future<S3Reply>& reply) {
     network.set_frame_filter(nullptr);
@@ -64,6 +79,7 @@ class OverlappingWrites : public StreamingUploads {
     ASSERT_EQ(run_mutation(a, make_put("report", value)), "no_space");
   }
 
+  Duration later_put_time{};
   const S3Call earlier_put{.method = "PUT", .path = kPath, .body = "earlier"};
   const S3Call earlier_large_put{.method = "PUT", .path = kPath, .body = kLargeContent};
 };
@@ -89,7 +105,7 @@ TEST_F(OverlappingWrites, LaterPutReplacesAnEarlierOneThatCommitsDuringIt) {
   wait_until([&] { return get_replica(a).get_end() > initial_end + 1; });
   EXPECT_EQ(finish_stalled_call(earlier_reply), "");
   EXPECT_EQ(cluster.wait_for(later_reply).error_code, "");
-  EXPECT_EQ(count_events("gateway_fence_conflict"), 1);
+  EXPECT_EQ(count_events("pg_earlier_write_replaced"), 1);
   EXPECT_EQ(count_events("gateway_write_overwritten"), 0);
   EXPECT_EQ(read_object(), kLargeContent);
 }
@@ -98,8 +114,202 @@ TEST_F(OverlappingWrites, PutIsNotOrderedBeforeAConditionalOne) {
   const std::string etag = expect_success({"PUT", kPath, {}, {}, "initial"}).etag;
   const Future<S3Reply> reply = start_stalled_call(earlier_put);
   expect_success({"PUT", kPath, {}, {{"if-match", etag}}, "conditional"});
-  EXPECT_EQ(finish_stalled_call(reply), "");
+  EXPECT_EQ(finish_stalled_call(reply), "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "conditional");
+}
+
+TEST_F(OverlappingWrites, NoKindOfWriteReplacesOneThatBeganAfterItsFirstRead) {
+  const std::function<S3Call()> make_calls[] = {
+      [this] { return earlier_put; }, [] { return kDelete; },
+      [] { return S3Call{"PUT", kPath, kAclQuery, kPublic}; },
+      [this] {
+        const std::string upload_id = create_upload();
+        return make_completion(upload_id, expect_success(make_part(upload_id, "part")).etag);
+      }};
+  const S3Call later_calls[] = {
+      {"PUT", kPath, {}, kPrivate, "private"},
+      {"PUT", kPath, {}, {{"if-match", "*"}}, "conditional"},
+      {"PUT", kPath, kAclQuery, kPrivate},
+      {.method = "PUT", .path = kPath, .body = "stream", .stream = {{1}}}};
+  for (const auto& make_call : make_calls) {
+    for (const S3Call& later : later_calls) {
+      SCOPED_TRACE(fmt::format("calls {} and {}", &make_call - make_calls, &later - later_calls));
+      expect_success(kPut);
+      const Future<S3Reply> reply = start_stalled_call(make_call());
+      expect_success(later);
+      const std::pair expected(read_object(), read_anonymously(kPath));
+      finish_stalled_call(reply);
+      cluster.run_for(1s);
+      EXPECT_EQ(std::pair(read_object(), read_anonymously(kPath)), expected);
+    }
+  }
+}
+
+TEST_F(OverlappingWrites, PutDoesNotReplaceALaterOneAcrossAFailover) {
+  const Duration arrival_time = cluster.get_time() - 1s;
+  expect_success(kPut);
+  a.crash();
+  wait_for_activation({b, c, d});
+  S3Call call = earlier_put;
+  call.kernel_delay = cluster.get_time() - arrival_time;
+  EXPECT_EQ(send_upload(call), "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "later");
+}
+
+TEST_F(OverlappingWrites, FailoversRefuseNoPutThatFollowsAnother) {
+  AccessKey key = make_test_key(Role::Gateway);
+  key.pool_rights.clear();
+  gateways.emplace_front(cluster, "third", key, /*cluster_timeout=*/10s);
+  gateways.emplace_back(cluster, "fourth", key, /*cluster_timeout=*/10s);
+  cluster.run_for(1s);
+  for (SimulatedNode& node : Nodes{a, b, c}) {
+    expect_success(kPut);
+    node.crash();
+    EXPECT_EQ(send_upload(earlier_put), "") << node.get_name();
+    expect_success(kPut);
+    const Duration arrival_time = cluster.get_time();
+    node.start();
+    wait_for_activation({a, b, c});
+    S3Call call = earlier_put;
+    call.kernel_delay = cluster.get_time() - arrival_time;
+    EXPECT_EQ(send_upload(call), "") << node.get_name();
+    cluster.run_for(5s);
+  }
+}
+
+TEST_F(OverlappingWrites, AbortSucceedsBesideParts) {
+  const std::string upload_id = create_upload();
+  std::vector<Future<S3Reply>> replies;
+  for (int number = 1; number <= 20; ++number) {
+    S3Call call = make_part(upload_id, "part");
+    call.query["partNumber"] = std::to_string(number);
+    if (number == 10) call = {"DELETE", kPath, {{"uploadId", upload_id}}};
+    replies.push_back(gateways[number % 2].send_call(call));
+    cluster.run_for(100us);
+  }
+  EXPECT_EQ(cluster.wait_for(replies[9]).error_code, "");
+  cluster.run_for(1s);
+}
+
+TEST_F(OverlappingWrites, PutInAPausedGatewayReplacesTheOneDirectlyBeforeIt) {
+  S3Call call = earlier_put;
+  for (const Duration delay : {0ms, 15ms, 60ms, 200ms, 900ms}) {
+    expect_success(kPut);
+    cluster.run_for(delay);
+    call.kernel_delay = delay;
+    EXPECT_EQ(send_upload(call), "") << delay / 1ms;
+    EXPECT_EQ(read_object(), "earlier");
+  }
+}
+
+TEST_F(OverlappingWrites, PutWhoseFirstReadIsOvertakenDoesNotReplaceALaterOne) {
+  send_overtaken_call(earlier_put);
+  expect_known_bug("S3-4", [&] { EXPECT_EQ(read_object(), "later"); });
+}
+
+TEST_F(OverlappingWrites, PutBeforeUnreadTlsInputDoesNotReplaceALaterOne) {
+  S3Call call = earlier_put;
+  call.has_unread_tls_input = true;
+  EXPECT_EQ(send_overtaken_call(call), "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "later");
+  cluster.run_for(50ms);
+  EXPECT_EQ(send_upload(call), "");
   EXPECT_EQ(read_object(), "earlier");
+}
+
+TEST_F(OverlappingWrites, OvertakenWriteDoesNotHideALaterPutFromAClosedUpload) {
+  for (S3Call call : {earlier_put, S3Call{"DELETE", kPath, {{"tagging", ""}}}}) {
+    for (const uint64_t connection_id : {1, 2}) {
+      call.stream = {1};
+      ASSERT_EQ(send_overtaken_call(call), "");
+      const Duration delay = cluster.get_time() - later_put_time + 5ms;
+      EXPECT_EQ(send_upload(make_upload("abandoned", {connection_id, delay, delay})),
+                "ServiceUnavailable");
+      EXPECT_NE(read_object(), "abandoned");
+    }
+  }
+}
+
+TEST_F(OverlappingWrites, PutWithoutAStartTimeIsNotOverwrittenByAnEarlierOne) {
+  expect_success(kPut);
+  const Future<S3Reply> earlier_reply = start_stalled_call(earlier_put);
+  cluster.run_for(300ms);
+  // Its arrival is known only to 200 ms.
+  const Future<S3Reply> later_reply = gateways.back().send_call(
+      {.method = "PUT",
+       .path = kPath,
+       .headers = {{"expect", "100-continue"}},
+       .body = "last",
+       .stream = {{.connection_id = 1, .start_delay = 200ms, .body_duration = 100ms}}});
+  cluster.run_for(20ms);
+  EXPECT_EQ(finish_stalled_call(earlier_reply), "");
+  const bool is_acknowledged = cluster.wait_for(later_reply).error_code.empty();
+  EXPECT_EQ(read_object(), is_acknowledged ? "last" : "earlier");
+}
+
+TEST_F(OverlappingWrites, PutWithoutAStartTimeDoesNotStarveInTheQueueOfItsKey) {
+  expect_success(kPut);
+  cluster.run_for(1s);
+  TaskScope writers;
+  for (int index = 0; index < 8; ++index) writers.spawn(repeat_put());
+  cluster.run_for(20ms);
+  S3Call call = earlier_put;
+  call.headers["expect"] = "100-continue";
+  call.stream = {.connection_id = 1, .start_delay = 200ms};
+  const Future<S3Reply> reply = gateways.back().send_call(call);
+  cluster.run_for(400ms);
+  EXPECT_TRUE(reply.is_ready());
+  writers.cancel_all();
+  cluster.run_for(1s);
+}
+
+TEST_F(OverlappingWrites, PutWhoseFirstReadIsLateDoesNotReplaceALaterOne) {
+  network.set_frame_filter([this](const SentFrame& sent) {
+    const bool is_read =
+        sent.frame.type == ReadRequest::kType || sent.frame.type == ForwardRequest::kType;
+    return is_read && sent.source == &gateways.front().get_machine() ? FrameAction::Hold
+                                                                     : FrameAction::Deliver;
+  });
+  const Future<S3Reply> reply = gateways.front().send_call(earlier_put);
+  wait_until([&] { return network.get_held_frame_count() > 0; });
+  cluster.run_for(110ms);
+  expect_success(kPut);
+  ASSERT_FALSE(reply.is_ready());
+  EXPECT_EQ(finish_stalled_call(reply), "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "later");
+}
+
+TEST_F(OverlappingWrites, NeitherASlowNorARefusedWriteDelaysAPut) {
+  expect_success(kPut);
+  const Future<S3Reply> reply = gateways.front().send_call(
+      {.method = "PUT", .path = kPath, .stream = {{.connection_id = 1, .body_duration = 1s}}});
+  EXPECT_EQ(send_upload({"PUT", kPath, {}, {{"if-none-match", "*"}}}), "PreconditionFailed");
+  const Duration start_time = cluster.get_time();
+  expect_success(kPut);
+  put_value(a, "object", "library");
+  EXPECT_LT(cluster.get_time() - start_time, 100ms);
+  EXPECT_EQ(cluster.wait_for(reply).error_code, "");
+  EXPECT_EQ(read_object(), "library");
+}
+
+TEST_F(OverlappingWrites, ConcurrentPutsAndEditsAllSucceed) {
+  expect_success(kPut);
+  const S3Call calls[] = {
+      earlier_large_put,
+      {"PUT", kPath, kAclQuery, kPrivate},
+      kPut,
+      {"PUT", kPath, {}, {{"x-amz-copy-source", kPath}, {"x-amz-metadata-directive", "REPLACE"}}},
+      {.method = "PUT", .path = kPath, .stream = {{.body_duration = 20ms}}}};
+  std::vector<Future<S3Reply>> replies;
+  for (size_t index = 0; index < 20; ++index) {
+    S3Call call = calls[index % std::size(calls)];
+    if (call.stream) call.stream->connection_id = index;
+    replies.push_back(gateways[index % 2].send_call(call));
+  }
+  for (const Future<S3Reply>& reply : replies) {
+    const S3Reply result = cluster.wait_for(reply);
+    EXPECT_EQ(result.error_code, "") << &reply - replies.data() << ": " << result.body;
+  }
 }
 
 TEST_F(OverlappingWrites, ReadsOfTwoMembersAreNotOrdered) {
@@ -168,7 +378,7 @@ TEST_F(OverlappingWrites, PutThatWaitedOnlyBrieflyDoesNotReplaceALaterOne) {
   S3Call call = earlier_put;
   call.stream = {1, 200ms, 200ms};
   send_upload(call);
-  expect_known_bug("S3-4", [&] { EXPECT_EQ(read_object(), "later"); });
+  EXPECT_EQ(read_object(), "later");
 }
 
 TEST_F(OverlappingWrites, EditDoesNotHideALaterPutFromAClosedUpload) {
@@ -178,7 +388,7 @@ TEST_F(OverlappingWrites, EditDoesNotHideALaterPutFromAClosedUpload) {
                            .path = kPath,
                            .query = {{"tagging", ""}},
                            .stream = {{1, 300ms, 300ms}}}),
-              "");
+              "ServiceUnavailable");
     EXPECT_EQ(send_upload(make_upload("abandoned", {connection_id, 150ms, 150ms})),
               "ServiceUnavailable");
     EXPECT_EQ(read_object(), "later");
@@ -189,7 +399,7 @@ TEST_F(OverlappingWrites, PutDoesNotHideALaterPutFromAClosedUpload) {
   expect_success(kPut);
   S3Call call = earlier_put;
   call.stream = {1, 300ms, 300ms};
-  EXPECT_EQ(send_upload(call), "");
+  EXPECT_EQ(send_upload(call), "ServiceUnavailable");
   EXPECT_EQ(send_upload(make_upload("abandoned", {2, 150ms, 150ms})), "ServiceUnavailable");
 }
 
@@ -251,10 +461,49 @@ TEST_F(OverlappingWrites, EditDoesNotStarveInTheQueueOfItsKey) {
 }
 
 TEST_F(OverlappingWrites, EditSucceedsAfterALongWaitOnABusyKey) {
+  AccessKey key = make_test_key(Role::Gateway);
+  key.pool_rights.clear();
+  gateways.emplace_back(cluster, "third", key, /*cluster_timeout=*/30s);
+  cluster.run_for(1s);
+  expect_success(kPut);
+  const std::string upload_id = create_upload();
+  const S3Call completion =
+      make_completion(upload_id, expect_success(make_part(upload_id, "part")).etag);
+  std::vector<Future<S3Reply>> replies;
+  while (replies.size() < 8) replies.push_back(gateways.back().send_call(kPut));
+  // Each commit takes 100 ms.
+  network.set_frame_filter([](const SentFrame& sent) {
+    return sent.frame.type == AppendRequest::kType ? FrameAction::Hold : FrameAction::Deliver;
+  });
+  for (const S3Call& call : {S3Call{"PUT", kPath, kAclQuery, kPrivate},
+                             {"DELETE", kPath, {{"tagging", ""}}},
+                             {"PUT", kPath, kAclQuery, kPublic},
+                             completion}) {
+    replies.push_back(gateways.back().send_call(call));
+  }
+  const Duration start_time = cluster.get_time();
+  std::vector<MutateFuture> library_puts;
+  while (!std::ranges::all_of(replies, &Future<S3Reply>::is_ready)) {
+    library_puts.push_back(start_mutation(a, make_put("object", "library")));
+    cluster.run_for(100ms);
+    network.release_held_frames();
+  }
+  EXPECT_GT(cluster.get_time() - start_time, 600ms);
+  network.set_frame_filter(nullptr);
+  network.release_held_frames();
+  for (const Future<S3Reply>& reply : replies) {
+    const S3Reply result = cluster.wait_for(reply);
+    EXPECT_EQ(result.error_code, "") << &reply - replies.data() << ": " << result.body;
+  }
+  for (const MutateFuture& put : library_puts) EXPECT_EQ(wait_for_outcome(put), "applied");
+}
+
+TEST_F(OverlappingWrites, EditThatWaitedInAPausedGatewayDoesNotChangeALaterPut) {
   put_value(a, "object", "library");
-  const std::string error_code = send_upload(
+  const Sequence version = get_stored_version(a, "object");
+  send_upload(
       {.method = "DELETE", .path = kPath, .query = {{"tagging", ""}}, .stream = {{1, 1s, 1s}}});
-  expect_known_bug("S3-10", [&] { EXPECT_EQ(error_code, ""); });
+  EXPECT_EQ(get_stored_version(a, "object"), version);
 }
 
 TEST_F(OverlappingWrites, PeeringAnswersTheMutationsBehindAReservation) {
@@ -328,6 +577,18 @@ TEST_F(OverlappingWrites, AbandonedRepairOfACorruptObjectIsFenced) {
   finish_stalled_call(reply);
   cluster.run_for(1s);
   EXPECT_EQ(read_object(), "later");
+}
+
+TEST_F(OverlappingWrites, ConditionOfFeatureLevel2FencesAnAbsentKey) {
+  Mutation put = make_put("object", "abandoned");
+  Mutation deletion = make_put("object", "");
+  deletion.object = {.key = put.object.key};
+  for (Mutation* mutation : {&put, &deletion}) {
+    mutation->conditions = {{.kind = ConditionKind::Absent}};
+    mutation->fence = {.is_unconditional = true};
+  }
+  run_mutation(a, deletion);
+  EXPECT_EQ(run_mutation(a, put), "condition_failed");
 }
 
 using PinnedNames = Scenario;
