@@ -96,8 +96,9 @@ rocksdb::IOStatus RocksDbDiskFiles::ReopenWritableFile(
     const std::string& path, const rocksdb::FileOptions& options,
     std::unique_ptr<rocksdb::FSWritableFile>* file, rocksdb::IODebugContext* context) {
   uint64_t size_bytes = 0;
-  const rocksdb::IOStatus status = GetFileSize(path, options.io_options, &size_bytes, context);
-  return status.ok() ? open_disk_file(path, /*flags=*/0, size_bytes, *file) : status;
+  rocksdb::IOStatus status = GetFileSize(path, options.io_options, &size_bytes, context);
+  if (!status.ok()) return status;
+  return open_disk_file(path, /*flags=*/0, size_bytes, *file);
 }
 
 }  // namespace reckon
