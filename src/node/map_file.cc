@@ -80,7 +80,10 @@ Result<void> write_contents(FileSystem& file_system, const FileContents& content
 
   const auto spare = file_system.open_file(kSpareFileName, OpenMode::CreateIfAbsent);
   RECKON_RETURN_IF_ERROR(spare);
-  RECKON_RETURN_IF_ERROR((*spare)->write(0, record.view()));
+  // A write of part of a sector reads the rest, and so fails if the sector is unreadable.
+  std::string sectors(record.view());
+  sectors.resize(round_up_to_sector(sectors.size()));
+  RECKON_RETURN_IF_ERROR((*spare)->write(0, sectors));
   RECKON_RETURN_IF_ERROR((*spare)->sync());
   return file_system.sync_directory();
 }
