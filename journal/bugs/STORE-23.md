@@ -8,9 +8,15 @@ should, but index files of the other store are gone.
 **Cause.** RocksDB uses paths. When it closes, it lists its directory and removes every table file that it does not use.
 A running merge would likewise have written its output and manifest there.
 
-**Fix.** `ManifestGuard` refuses to create, link, rename or remove a file unless the path still leads to the directory
-that was opened. The removal of the quarantine checks the path too.
+**Failed attempt.** `ManifestGuard` checked the path before each change. The test still failed in 3 of 8 runs. A checkpoint
+removed `checkpoint.tmp` below the guard, and a read of the other index looked like damage, so the node restarted on
+the other store and rebuilt that. A check before each use of a path is also a race. The guard remains for a replaced `index`.
 
-**Cost.** One descriptor, and two system calls for each such operation.
+**Fix.** No change goes through the given path. A daemon opens and locks its directory once, also across the restart for
+a rebuild. Its file system uses `openat`, `renameat` and `unlinkat`. RocksDB, the rebuild, the quarantine, the status
+files and `node restore` use `/proc/self/fd/N`, which messages show as the real path.
 
-**Test.** `test_node_changes_no_file_of_a_store_that_appears_at_its_path`.
+**Cost.** Daemons need `/proc`, and say so.
+
+**Tests.** `test_node_changes_no_file_of_a_store_that_appears_at_its_path`, and
+`test_running_checkpoint_changes_no_file_of_a_store_that_appears`, which holds a checkpoint at a FIFO.

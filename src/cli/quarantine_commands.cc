@@ -36,11 +36,17 @@ struct ExtractArguments {
 };
 
 // Also locks the directory, so it fails while a node runs there.
-Result<std::unique_ptr<FileSystem>> open_existing_directory(EventLoop& loop, const fs::path& path) {
+Result<std::shared_ptr<DiskDescriptor>> lock_existing_directory(const fs::path& path) {
   if (std::error_code error; !is_directory(path, error)) {
     return make_error(ErrorCode::NotFound, "{} is not a directory", path.string());
   }
-  return open_posix_file_system(loop, path, {DiskBackend::Threads});
+  return lock_directory(path);
+}
+
+Result<std::unique_ptr<FileSystem>> open_existing_directory(EventLoop& loop, const fs::path& path) {
+  const auto directory = lock_existing_directory(path);
+  RECKON_RETURN_IF_ERROR(directory);
+  return open_posix_file_system(loop, *directory, {DiskBackend::Threads});
 }
 
 Result<std::string> select_store(const QuarantineRestoreArguments& arguments) {
@@ -88,10 +94,11 @@ Result<void> check_quarantine_owner(const fs::path& directory) {
                     directory.string(), status.st_uid);
 }
 
-Result<void> run_restore(const QuarantineRestoreArguments& arguments) {
-  RECKON_RETURN_IF_ERROR(check_quarantine_owner(arguments.directory));
+Result<void> exchange_stores(QuarantineRestoreArguments arguments,
+                             const std::shared_ptr<DiskDescriptor>& directory) {
+  arguments.directory = directory->get_stable_path();
   EventLoop loop;
-  const auto current = open_existing_directory(loop, arguments.directory);
+  const auto current = open_posix_file_system(loop, directory, {DiskBackend::Threads});
   RECKON_RETURN_IF_ERROR(current);
   const bool is_interrupted = has_interrupted_restore(arguments.directory);
   RECKON_RETURN_IF_ERROR(finish_store_moves(arguments.directory));
@@ -111,6 +118,15 @@ Result<void> run_restore(const QuarantineRestoreArguments& arguments) {
       "restored {}, and quarantined the one that replaced it; start the node, and wait for "
       "recovery before restoring another\n",
       is_interrupted ? "the store of the interrupted command" : "store " + *name);
+  return {};
+}
+
+Result<void> run_restore(const QuarantineRestoreArguments& arguments) {
+  RECKON_RETURN_IF_ERROR(check_quarantine_owner(arguments.directory));
+  const auto directory = lock_existing_directory(arguments.directory);
+  RECKON_RETURN_IF_ERROR(directory);
+  const Result<void> exchanged = exchange_stores(arguments, *directory);
+  if (!exchanged) return tl::unexpected(resolve_stable_paths(exchanged.error()));
   return {};
 }
 

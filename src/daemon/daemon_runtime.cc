@@ -10,13 +10,16 @@
 
 namespace reckon {
 
-Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(std::string_view role,
-                                                           const DaemonArguments& arguments,
-                                                           const DaemonConfig& config) {
+Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(
+    std::string_view role, const DaemonArguments& arguments, const DaemonConfig& config,
+    std::shared_ptr<DiskDescriptor> directory) {
   configure_logging(config.log, fmt::format("{}-{}", role, arguments.id));
   ignore_disconnection_signals();
   std::unique_ptr<DaemonRuntime> runtime(new DaemonRuntime(arguments));
-  auto file_system = open_posix_file_system(runtime->loop_, arguments.directory, config.disk);
+  const auto locked = directory ? std::move(directory) : lock_directory(arguments.directory);
+  RECKON_RETURN_IF_ERROR(locked);
+  runtime->directory_ = *locked;
+  auto file_system = open_posix_file_system(runtime->loop_, *locked, config.disk);
   RECKON_RETURN_IF_ERROR(file_system);
   RECKON_RETURN_IF_ERROR(check_directory_contents(role, arguments.directory));
   runtime->file_system_ = std::move(*file_system);
@@ -65,11 +68,11 @@ void DaemonRuntime::add_transport_metrics(MetricSet& metrics) const {
 // The file describes a running process, so it is replaced atomically but need not be durable. A
 // failure is not fatal, because a node on a full disk must still start, serve reads and delete.
 void DaemonRuntime::write_status_file(const std::string& name, const std::string& line) const {
-  const std::string path = std::filesystem::path(arguments_.directory) / name;
+  const std::string path = directory_->get_stable_path() + "/" + name;
   const std::string temporary_path = path + ".new";
   if (!(std::ofstream(temporary_path) << line << '\n').flush() ||
       std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    spdlog::warn("cannot write {}: {}", path, std::strerror(errno));
+    spdlog::warn("cannot write {}/{}: {}", arguments_.directory, name, std::strerror(errno));
   }
 }
 

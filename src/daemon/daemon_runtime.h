@@ -3,6 +3,7 @@
 #include "daemon/daemon_config.h"
 #include "daemon/reserve_file.h"
 #include "daemon/run_daemon.h"
+#include "disk/disk_descriptor.h"
 #include "metrics/metrics_server.h"
 #include "net/tls_transport.h"
 #include "rpc/messenger.h"
@@ -13,9 +14,10 @@ namespace reckon {
 class DaemonRuntime {
  public:
   // Configures the log, and creates and locks the data directory. `role` is "node" or "monitor".
-  static Result<std::unique_ptr<DaemonRuntime>> open(std::string_view role,
-                                                     const DaemonArguments& arguments,
-                                                     const DaemonConfig& config);
+  // `directory` is null, or the result of an earlier lock_directory() for `arguments.directory`.
+  static Result<std::unique_ptr<DaemonRuntime>> open(
+      std::string_view role, const DaemonArguments& arguments, const DaemonConfig& config,
+      std::shared_ptr<DiskDescriptor> directory = nullptr);
 
   EventLoop& get_loop() { return loop_; }
   Transport& get_transport() { return *transport_; }
@@ -31,6 +33,7 @@ class DaemonRuntime {
   void write_status_file(const std::string& name, const std::string& line) const;
 
   DaemonArguments arguments_;
+  std::shared_ptr<DiskDescriptor> directory_;
   EventLoop loop_;
   std::optional<TlsTransport> transport_;
   std::unique_ptr<FileSystem> file_system_;

@@ -126,7 +126,6 @@ Result<NodeConfig> build_config(const NodeArguments& arguments) {
   node.rack = arguments.rack;
   node.host = arguments.host.value_or(get_host_name());
   node.weight = std::lround(arguments.weight * kUnitWeight);
-  config->store.directory = arguments.daemon.directory;
   const Result<MountPoint> mount_point = find_mount_point(arguments.daemon);
   RECKON_RETURN_IF_ERROR(mount_point);
   node.mount_point = *mount_point;
@@ -147,8 +146,9 @@ Task<void> watch_store_files(Scheduler& scheduler, Store& store) {
 
 enum class NodeExit : uint8_t { Stopped, FoundIndexDamage };
 
-Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& config) {
-  const auto runtime = DaemonRuntime::open("node", arguments, config.daemon);
+Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& config,
+                          const std::shared_ptr<DiskDescriptor>& directory) {
+  const auto runtime = DaemonRuntime::open("node", arguments, config.daemon, directory);
   RECKON_RETURN_IF_ERROR(runtime);
   EventLoop& loop = (*runtime)->get_loop();
   FileSystem& file_system = (*runtime)->get_file_system();
@@ -195,9 +195,13 @@ Result<NodeExit> run_node(const DaemonArguments& arguments, const NodeConfig& co
 Result<void> run_node_daemon(const NodeArguments& arguments) {
   Result<NodeConfig> config = build_config(arguments);
   RECKON_RETURN_IF_ERROR(config);
+  // A restart continues in this directory, even if another one has appeared at its path.
+  const auto directory = lock_directory(arguments.daemon.directory);
+  RECKON_RETURN_IF_ERROR(directory);
+  config->store.directory = (*directory)->get_stable_path();
   while (true) {
-    const Result<NodeExit> exit = run_node(arguments.daemon, *config);
-    RECKON_RETURN_IF_ERROR(exit);
+    const Result<NodeExit> exit = run_node(arguments.daemon, *config, *directory);
+    if (!exit) return tl::unexpected(resolve_stable_paths(exit.error()));
     if (*exit == NodeExit::Stopped) return {};
     spdlog::warn("restarting to rebuild the index");
     config->store.is_index_damaged = true;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "disk/disk_descriptor.h"
 #include "pg/former_stores.h"
 #include "runtime/background.h"
 #include "store/open_store.h"
@@ -15,18 +16,18 @@ Result<std::unique_ptr<Store>> open_or_replace_store(Scheduler& scheduler, FileS
   RECKON_RETURN_IF_ERROR(finish_store_moves(options.directory));
   auto store = open_store(scheduler, file_system, options);
   if (!has_error_code(store, ErrorCode::Corrupt)) return store;
-  spdlog::error("the store cannot be repaired: {}", store.error().message);
+  spdlog::error("the store cannot be repaired: {}", resolve_stable_paths(store.error().message));
   const Result<std::string> name = quarantine_store(options.directory);
   RECKON_RETURN_IF_ERROR(name);
   RECKON_COUNT_EVENT("store_quarantined");
   spdlog::error("moved the damaged store to {}; a new one copies the objects from other nodes",
-                (options.directory / kQuarantineDirectoryName / *name).string());
+                resolve_stable_paths(options.directory / kQuarantineDirectoryName / *name));
   return open_store(scheduler, file_system, options);
 }
 
 Task<void> remove_redundant_quarantine(Scheduler& scheduler, StorageNode& node,
                                        FileSystem& file_system, std::filesystem::path directory) {
-  const std::string path = directory / kQuarantineDirectoryName;
+  const std::string path = resolve_stable_paths(directory / kQuarantineDirectoryName);
   if (const auto entries = list_quarantine_entries(directory); !entries || entries->empty())
     co_return;
   spdlog::warn(
@@ -37,7 +38,7 @@ Task<void> remove_redundant_quarantine(Scheduler& scheduler, StorageNode& node,
   while (node.get_pg_host() == nullptr) co_await sleep_for(scheduler, 1s);
   co_await wait_until_former_stores_are_redundant(node.get_pg_host()->get_context());
   const Future<Result<void>> removal = compute_in_background(scheduler, [&file_system, directory] {
-    // The listing fails if `directory` now leads to another disk.
+    // The listing fails if the data directory was replaced, after which the node changes nothing.
     return file_system.list_files().and_then(
         [&](const auto& /*names*/) { return remove_quarantine_entries(directory); });
   });

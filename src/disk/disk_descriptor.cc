@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <filesystem>
 #include <system_error>
 
 #include "runtime/file_system.h"
@@ -14,7 +15,16 @@
 namespace reckon {
 namespace {
 
+constexpr std::string_view kStablePathPrefix = "/proc/self/fd/";
+
 std::atomic<uint64_t> quota_error_count = 0;
+
+Result<std::shared_ptr<DiskDescriptor>> open_relative_path(int directory_number, const char* name,
+                                                           const std::string& path, int flags) {
+  const int number = ::openat(directory_number, name, flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (number < 0) return make_file_error(errno, "open", path);
+  return std::make_shared<DiskDescriptor>(number, path, (flags & O_DIRECT) != 0);
+}
 
 }  // namespace
 
@@ -33,10 +43,35 @@ tl::unexpected<Error> make_file_error(int error_number, std::string_view operati
                     std::generic_category().message(error_number), error_number);
 }
 
-Result<std::shared_ptr<DiskDescriptor>> DiskDescriptor::open_path(std::string path, int flags) {
-  const int number = ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (number < 0) return make_file_error(errno, "open", path);
-  return std::make_shared<DiskDescriptor>(number, std::move(path), (flags & O_DIRECT) != 0);
+std::string resolve_stable_paths(std::string text) {
+  for (size_t start = 0; (start = text.find(kStablePathPrefix, start)) != std::string::npos;
+       ++start) {
+    const size_t size =
+        text.find_first_not_of("0123456789", start + kStablePathPrefix.size()) - start;
+    std::error_code error;
+    const std::string path = std::filesystem::read_symlink(text.substr(start, size), error);
+    if (!error) text.replace(start, size, path);
+  }
+  return text;
+}
+
+Error resolve_stable_paths(Error error) {
+  error.message = resolve_stable_paths(std::move(error.message));
+  return error;
+}
+
+Result<std::shared_ptr<DiskDescriptor>> DiskDescriptor::open_path(const std::string& path,
+                                                                  int flags) {
+  return open_relative_path(AT_FDCWD, path.c_str(), path, flags);
+}
+
+Result<std::shared_ptr<DiskDescriptor>> DiskDescriptor::open_entry(const std::string& name,
+                                                                   int flags) const {
+  return open_relative_path(get_number(), name.c_str(), path_ + "/" + name, flags);
+}
+
+std::string DiskDescriptor::get_stable_path() const {
+  return fmt::format("{}{}", kStablePathPrefix, get_number());
 }
 
 Result<void> DiskDescriptor::check_status(int64_t status, std::string_view operation) const {

@@ -16,17 +16,28 @@ tl::unexpected<Error> make_file_error(int error_number, std::string_view operati
 // Returns how often this process has passed EDQUOT to make_file_error().
 uint64_t count_quota_errors();
 
+// Replaces each DiskDescriptor::get_stable_path() in `text` with the current path of that
+// directory.
+std::string resolve_stable_paths(std::string text);
+Error resolve_stable_paths(Error error);
+
 // Owns an open file or directory. All methods block and are thread-safe.
 class DiskDescriptor {
  public:
   // `flags` are those of open(2). A created file is accessible to its owner alone.
-  static Result<std::shared_ptr<DiskDescriptor>> open_path(std::string path, int flags);
+  static Result<std::shared_ptr<DiskDescriptor>> open_path(const std::string& path, int flags);
 
   DiskDescriptor(int number, std::string path, bool is_direct)
       : descriptor_(number), path_(std::move(path)), is_direct_(is_direct) {}
 
+  // As open_path(), for the entry `name` of this directory.
+  Result<std::shared_ptr<DiskDescriptor>> open_entry(const std::string& name, int flags) const;
+
   int get_number() const { return descriptor_.get(); }
   const std::string& get_path() const { return path_; }
+  // Returns a path in /proc that leads to this directory for as long as this object exists, even
+  // after a mount or a rename has put another directory at get_path().
+  std::string get_stable_path() const;
   // Returns whether the file was opened with O_DIRECT.
   bool is_direct() const { return is_direct_; }
 

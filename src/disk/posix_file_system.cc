@@ -111,7 +111,7 @@ class PosixFileSystem final : public FileSystem {
   Result<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
     const int flags = O_RDWR | (mode == OpenMode::CreateIfAbsent ? O_CREAT : 0);
     RECKON_RETURN_IF_ERROR(check_path());
-    auto descriptor = DiskDescriptor::open_path(get_path(name), flags);
+    auto descriptor = directory_->open_entry(name, flags);
     RECKON_RETURN_IF_ERROR(check_path());
     RECKON_RETURN_IF_ERROR(descriptor);
     // Callers read exactly what they need, so readahead would waste disk bandwidth.
@@ -138,15 +138,15 @@ class PosixFileSystem final : public FileSystem {
   Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
     RECKON_RETURN_IF_ERROR(check_path());
     const std::string old_path = get_path(old_name);
-    const std::string new_path = get_path(new_name);
-    if (::rename(old_path.c_str(), new_path.c_str()) == 0) return {};
+    const int number = directory_->get_number();
+    if (::renameat(number, old_name.c_str(), number, new_name.c_str()) == 0) return {};
     return make_file_error(errno, "rename", old_path);
   }
 
   Result<void> remove_file(const std::string& name) override {
     RECKON_RETURN_IF_ERROR(check_path());
     const std::string path = get_path(name);
-    if (::unlink(path.c_str()) == 0) return {};
+    if (::unlinkat(directory_->get_number(), name.c_str(), /*flags=*/0) == 0) return {};
     return make_file_error(errno, "unlink", path);
   }
 
@@ -179,7 +179,7 @@ class PosixFileSystem final : public FileSystem {
 
   std::shared_ptr<DiskDescriptor> directory_;
   PageCacheAdmission admission_;
-  DirectoryQuota quota_{directory_->get_path()};
+  DirectoryQuota quota_{directory_->get_stable_path()};
   // Destroyed first, so that no write is in flight when the lock is released.
   std::unique_ptr<DiskQueue> queue_;
 };
@@ -198,9 +198,7 @@ Result<void> create_directory_durably(const std::filesystem::path& directory) {
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> open_posix_file_system(PollingScheduler& scheduler,
-                                                           const std::filesystem::path& directory,
-                                                           const PosixFileSystemOptions& options) {
+Result<std::shared_ptr<DiskDescriptor>> lock_directory(const std::filesystem::path& directory) {
   RECKON_RETURN_IF_ERROR(create_directory_durably(std::filesystem::current_path() / directory));
   auto descriptor = DiskDescriptor::open_path(directory, O_DIRECTORY);
   RECKON_RETURN_IF_ERROR(descriptor);
@@ -211,10 +209,31 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(PollingScheduler& sch
                       directory.native());
   }
   RECKON_RETURN_IF_ERROR((*descriptor)->check_status(status, "flock"));
+  // A store would take an unreachable index for a lost one.
+  if (const std::string path = (*descriptor)->get_stable_path();
+      ::access(path.c_str(), F_OK) != 0) {
+    return make_error(ErrorCode::IoError,
+                      "cannot reach data directory {} through /proc; mount /proc",
+                      directory.native());
+  }
+  return descriptor;
+}
+
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(
+    PollingScheduler& scheduler, std::shared_ptr<DiskDescriptor> directory,
+    const PosixFileSystemOptions& options) {
   auto queue = options.backend == DiskBackend::IoUring ? create_uring_queue(scheduler)
                                                        : create_thread_queue(scheduler);
   RECKON_RETURN_IF_ERROR(queue);
-  return std::make_unique<PosixFileSystem>(std::move(*descriptor), std::move(*queue));
+  return std::make_unique<PosixFileSystem>(std::move(directory), std::move(*queue));
+}
+
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(PollingScheduler& scheduler,
+                                                           const std::filesystem::path& directory,
+                                                           const PosixFileSystemOptions& options) {
+  auto descriptor = lock_directory(directory);
+  RECKON_RETURN_IF_ERROR(descriptor);
+  return open_posix_file_system(scheduler, std::move(*descriptor), options);
 }
 
 }  // namespace reckon

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "disk/disk_descriptor.h"
 #include "runtime/descriptor_poller.h"
 #include "runtime/file_system.h"
 
@@ -20,8 +21,16 @@ struct PosixFileSystemOptions {
 };
 
 // Opens `directory`, creating it for its owner alone if it is absent, and locks it. Returns
-// AlreadyExists if another process holds the lock. `scheduler` must outlive the file system, and
-// the file system must outlive all calls to its files.
+// AlreadyExists if another process holds the lock. Code that changes its files by path must use the
+// stable path of the result.
+Result<std::shared_ptr<DiskDescriptor>> lock_directory(const std::filesystem::path& directory);
+
+// `directory` is a result of lock_directory(). `scheduler` must outlive the file system, and the
+// file system must outlive all calls to its files.
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(
+    PollingScheduler& scheduler, std::shared_ptr<DiskDescriptor> directory,
+    const PosixFileSystemOptions& options = {});
+// As above, after lock_directory().
 Result<std::unique_ptr<FileSystem>> open_posix_file_system(
     PollingScheduler& scheduler, const std::filesystem::path& directory,
     const PosixFileSystemOptions& options = {});

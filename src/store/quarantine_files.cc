@@ -9,6 +9,7 @@
 #include <set>
 
 #include "common/result.h"
+#include "disk/disk_descriptor.h"
 #include "store/log/segment_list.h"
 #include "store/log/segment_table.h"
 #include "store/store_identity.h"
@@ -29,7 +30,8 @@ std::invoke_result_t<Operation> run_file_operations(Operation operation) {
     return operation();
   } catch (const fs::filesystem_error& error) {
     const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
-    return make_error(is_full ? ErrorCode::NoSpace : ErrorCode::IoError, "{}", error.what());
+    return make_error(is_full ? ErrorCode::NoSpace : ErrorCode::IoError, "{}",
+                      resolve_stable_paths(error.what()));
   }
 }
 
@@ -181,7 +183,7 @@ Result<void> retain_log(const fs::path& directory, uint64_t store_id) {
     }
     sync_directory(destination);
     spdlog::warn("keeping the log in {} until every pg of this node has all its copies",
-                 destination.string());
+                 resolve_stable_paths(destination));
     return {};
   });
 }

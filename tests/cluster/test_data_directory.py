@@ -3,6 +3,7 @@
 import os
 import shutil
 import stat
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -93,6 +94,10 @@ def test_node_exits_without_its_segment_and_is_repaired(cluster, python_client, 
         assert python_client.get("default", key, timeout=60) == data
 
 
+def read_files(root):
+    return {path.relative_to(root): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
 def test_node_changes_no_file_of_a_store_that_appears_at_its_path(cluster, python_client):
     """As when the disk is mounted over the directory on which the node has started."""
     node = cluster.nodes[0]
@@ -101,10 +106,6 @@ def test_node_changes_no_file_of_a_store_that_appears_at_its_path(cluster, pytho
     def write_checkpoints(checkpoint_count):
         while cluster.read_metric(node, "store_checkpoints") < checkpoint_count:
             python_client.put("default", "key", os.urandom(1 << 20), timeout=60)
-
-    def read_files(root):
-        return {path.relative_to(root): path.read_bytes()
-                for path in root.rglob("*") if path.is_file()}
 
     write_checkpoints(1)
     cluster.kill_daemons([node])
@@ -117,4 +118,38 @@ def test_node_changes_no_file_of_a_store_that_appears_at_its_path(cluster, pytho
     # The lock is released once the node has closed its store.
     run_command("flock", cluster.directory / "hidden", "true")
     assert read_files(directory).keys() == expected_files.keys()
+    assert read_files(directory) == expected_files
+
+
+def test_running_checkpoint_changes_no_file_of_a_store_that_appears(cluster, python_client, reckon):
+    node = cluster.nodes[0]
+    directory = cluster.get_data_directory(node)
+    python_client.put("default", "key", os.urandom(1 << 20))
+    wait_until(lambda: cluster.read_metric(node, "store_checkpoints"), "a checkpoint")
+    cluster.kill_daemons([node])
+    other_directory = shutil.copytree(directory, cluster.directory / "other")
+    (other_directory / "index/checkpoint.tmp").write_bytes(b"other contents")
+    expected_files = read_files(other_directory)
+    cluster.start_daemons([node])
+    cluster.wait_until_healthy()
+
+    # The next checkpoint blocks when it creates its manifest, until that FIFO has a reader.
+    manifest_number = int((directory / "index/CURRENT").read_text().removeprefix("MANIFEST-"))
+    fifo_names = [f"index/MANIFEST-{manifest_number + offset:06}" for offset in range(1, 20)]
+    for name in fifo_names:
+        os.mkfifo(directory / name)
+
+    def put_and_poll():
+        # Writes wait for a checkpoint that falls behind.
+        with suppress(reckon.UnavailableError, reckon.OutcomeUnknownError):
+            python_client.put("default", "key", os.urandom(1 << 18), timeout=1)
+        return (directory / "index/checkpoint.tmp").exists()
+
+    wait_until(put_and_poll, "the next checkpoint")
+    hidden_directory = directory.rename(cluster.directory / "hidden")
+    other_directory.rename(directory)
+    with ExitStack() as readers:
+        for name in fifo_names:
+            readers.callback(os.close, os.open(hidden_directory / name, os.O_RDWR | os.O_CREAT))
+        run_command("flock", hidden_directory, "true")
     assert read_files(directory) == expected_files

@@ -13,6 +13,7 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "disk/disk_descriptor.h"
 #include "store/index/damage_marker.h"
 #include "store/index/manifest_guard.h"
 #include "store/index/rocksdb_block_checksums.h"
@@ -38,7 +39,7 @@ class WarningLogger final : public rocksdb::Logger {
     if (std::string_view(format).find("opened without unique ID") != std::string_view::npos) return;
     std::array<char, 1024> message{};
     std::vsnprintf(message.data(), message.size(), format, arguments);
-    spdlog::warn("RocksDB index: {:?}", std::string_view(message.data()));
+    spdlog::warn("RocksDB index: {:?}", resolve_stable_paths(message.data()));
   }
 
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
@@ -104,7 +105,7 @@ Result<void> convert_status(const rocksdb::Status& status) {
     return status.ToString().ends_with(std::generic_category().message(number));
   });
   return make_error(status.IsNoSpace() || is_shortage ? ErrorCode::NoSpace : ErrorCode::IoError,
-                    "RocksDB index: {}", status.ToString());
+                    "RocksDB index: {}", resolve_stable_paths(status.ToString()));
 }
 
 // A writable open starts threads for merges, flushes and timers. If that fails, RocksDB throws an
@@ -293,7 +294,7 @@ void RocksDbDatabase::remove_unused_files() {
 }
 
 Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
-  // RocksDB uses paths, and this fails if they now lead to another directory.
+  // Fails if the data directory was removed or replaced.
   RECKON_RETURN_IF_ERROR(file_system_.list_files());
   RECKON_RETURN_IF_ERROR(close_failed_handle());
   if (!error_listener_) {
@@ -305,7 +306,8 @@ Result<void> RocksDbDatabase::ingest_rows(IndexCursor& rows) {
   rocksdb::Status written = checkpoint_file_->write_rows(handle_->GetOptions(), rows);
   // The database is unchanged and the second attempt writes a new file, so the node need not stop.
   if (!written.ok() && !written.IsNoSpace()) {
-    spdlog::warn("RocksDB index: {}; writing the checkpoint again", written.ToString());
+    spdlog::warn("RocksDB index: {}; writing the checkpoint again",
+                 resolve_stable_paths(written.ToString()));
     written = checkpoint_file_->write_rows(handle_->GetOptions(), rows);
   }
   Result<void> ingested = convert_status(written).and_then([&] {

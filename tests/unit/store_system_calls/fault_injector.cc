@@ -69,6 +69,7 @@ constexpr auto kCallTypes = std::to_array<CallType>({
     {SYS_link, "link", Target::Path, Effect::Allocates},
     {SYS_mkdir, "mkdir", Target::Path, Effect::Allocates},
     {SYS_rename, "rename", Target::Path, Effect::Changes},
+    {SYS_renameat, "rename", Target::RelativePath, Effect::Changes},
     {SYS_rmdir, "rmdir", Target::Path},
     {SYS_unlink, "unlink", Target::Path},
 #endif
