@@ -9,6 +9,7 @@ RocksDB's `Stopping writes because we have 64 level-0 files` came from the test'
 for a merge. It is harmless: only memtable writes stop, and the index has none.
 
 **Fix.** The tests choose among the files that the manifest lists. `test_running_node_rebuilds_an_index_with_a_corrupt_block`
-also repeats the damage if a merge has removed the file unread.
+could also lose its damage to a merge that had the intact block in memory. It now damages the index once, between two
+requested scrubs, whose checkpoints are too few to start a merge.
 
 **Test.** The same two, with unchanged assertions, and `RocksDbDatabaseTest.CheckpointsContinueWithoutMerges`.

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-from contextlib import suppress
 
 import pytest
 
@@ -12,8 +11,7 @@ from harness.processes import RECKON, run_command, wait_until
 CHECKPOINT_INTERVAL = "--set=store.checkpoint_interval=1MiB"
 
 
-def put_objects(reckon, cluster):
-    """Returns the objects once node 0 has a checkpoint."""
+def put_random_objects(reckon, cluster):
     objects = {os.urandom(200).hex(): os.urandom(500) for _ in range(1500)}
 
     async def put_all():
@@ -22,6 +20,12 @@ def put_objects(reckon, cluster):
                                    for item in objects.items()))
 
     asyncio.run(put_all())
+    return objects
+
+
+def put_objects(reckon, cluster):
+    """Returns the objects once node 0 has a checkpoint."""
+    objects = put_random_objects(reckon, cluster)
     wait_until(lambda: cluster.read_metric(cluster.nodes[0], "store_checkpoints"), "a checkpoint")
     return objects
 
@@ -50,36 +54,26 @@ def destroy_index_and_restart(cluster, node):
 
 
 def corrupt_object_row(directory, keys):
-    """Returns the path of the damaged table file."""
-    path = find_largest_table_file(directory)
-    with path.open("r+b") as file:
+    with find_largest_table_file(directory).open("r+b") as file:
         # A key occurs first in its object row, and then in its sequence row.
         contents = file.read()
         key = next(key.encode() for key in keys if contents.count(key.encode()) == 2)
         file.seek(contents.find(key))
         file.write(b"damage")
-    return path
 
 
 def test_running_node_rebuilds_an_index_with_a_corrupt_block(start_cluster, reckon):
-    cluster = start_cluster(CHECKPOINT_INTERVAL, "--set=store.scrub_interval=1s", node_count=3)
-    objects = put_objects(reckon, cluster)
+    # Only the start and the end of a scrub write a checkpoint here. The index thus stays below the
+    # six files that start a merge, which could replace the damaged block from the block cache.
+    cluster = start_cluster(node_count=3)
+    objects = put_random_objects(reckon, cluster)
     node = cluster.nodes[0]
     pid = cluster.get_pid(node)
-    damaged_path = None
+    cluster.run_cli("scrub", "start")
+    wait_until(lambda: cluster.read_metric(node, "store_checkpoints") == 2, "the first scrub")
+    corrupt_object_row(cluster.get_data_directory(node), objects)
+    cluster.run_cli("scrub", "start")
 
-    def damage_and_poll():
-        nonlocal damaged_path
-        is_removed = damaged_path is None or not damaged_path.exists()
-        if "the index is damaged" in cluster.get_log_path(node).read_text():
-            return True
-        # A merge that has the intact block in memory replaces the file without noticing the damage.
-        if is_removed:
-            with suppress(FileNotFoundError):
-                damaged_path = corrupt_object_row(cluster.get_data_directory(node), objects)
-        return False
-
-    wait_until(damage_and_poll, "the detection of the damage")
     wait_until(lambda: "rebuilt the index" in cluster.get_log_path(node).read_text(), "a rebuild")
     wait_until(lambda: cluster.get_log_path(node).read_text().count("registered node") == 2,
                "the second registration")

@@ -1,5 +1,6 @@
 # A program of its own, because it forks, and a child would lack the threads that RocksDB started.
-reckon_add_unit_test(store_system_calls SHARD_COUNT 3 reckon_disk reckon_net reckon_simulation_runtime
+# SHARD_COUNT equals kPartCount, so that each shard runs one part of every case.
+reckon_add_unit_test(store_system_calls SHARD_COUNT 6 reckon_disk reckon_net reckon_simulation_runtime
                      reckon_store)
 target_sources(store_system_calls_test PRIVATE ../store/store_harness.cc)
 

@@ -23,6 +23,8 @@ namespace {
 
 // Most of a trial is spent waiting.
 constexpr size_t kConcurrentTrialCount = 8;
+// The faults of one activity and kind are divided among this many tests.
+constexpr size_t kPartCount = 6;
 
 enum class Activity : uint8_t { Creation, Merge, Rebuild, Migration };
 enum class FaultKind : uint8_t { IoError, NoDescriptor, NoSpace, FullDisk };
@@ -122,7 +124,7 @@ class Trial {
   WorkloadProgress* progress_;
 };
 
-class SystemCallTest : public testing::TestWithParam<std::tuple<Activity, FaultKind>> {
+class SystemCallTest : public testing::TestWithParam<std::tuple<Activity, FaultKind, size_t>> {
  protected:
   static StoreOptions make_options() {
     return {.cluster_id = {7},
@@ -186,7 +188,9 @@ class SystemCallTest : public testing::TestWithParam<std::tuple<Activity, FaultK
   std::vector<Fault> list_faults(const CallCounts& counts) const {
     std::vector<Fault> faults;
     for (const auto& [kind, calls] : counts) {
-      for (uint32_t index = 0; index < calls.count; ++index) {
+      // The part of a call does not depend on the counts, which vary with the order of threads.
+      const uint32_t first_index = (std::hash<std::string>()(kind) + part_index_) % kPartCount;
+      for (uint32_t index = first_index; index < calls.count; index += kPartCount) {
         if (fault_kind_ == FaultKind::IoError) {
           faults.push_back({kind, index, EIO});
         } else if (fault_kind_ == FaultKind::NoDescriptor) {
@@ -244,6 +248,7 @@ class SystemCallTest : public testing::TestWithParam<std::tuple<Activity, FaultK
 
   const Activity activity_ = std::get<Activity>(GetParam());
   const FaultKind fault_kind_ = std::get<FaultKind>(GetParam());
+  const size_t part_index_ = std::get<size_t>(GetParam());
   Trial original_{make_options(), {}};
 };
 
@@ -283,16 +288,19 @@ TEST(FeatureProbe, FailureStopsTheStoreWithAnError) {
   trial.run_process({"statfs ./index/checkpoint.tmp", 0, EIO}, /*may_stop=*/true, write_checkpoint);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Activities, SystemCallTest,
-    testing::Combine(testing::Values(Activity::Creation, Activity::Merge, Activity::Rebuild,
-                                     Activity::Migration),
-                     testing::Values(FaultKind::IoError, FaultKind::NoDescriptor,
-                                     FaultKind::NoSpace, FaultKind::FullDisk)),
-    [](const auto& test) {
-      return fmt::format("{}{}", kActivityNames.at(static_cast<size_t>(std::get<0>(test.param))),
-                         kFaultKindNames.at(static_cast<size_t>(std::get<1>(test.param))));
-    });
+INSTANTIATE_TEST_SUITE_P(Activities, SystemCallTest,
+                         testing::Combine(testing::Values(Activity::Creation, Activity::Merge,
+                                                          Activity::Rebuild, Activity::Migration),
+                                          testing::Values(FaultKind::IoError,
+                                                          FaultKind::NoDescriptor,
+                                                          FaultKind::NoSpace, FaultKind::FullDisk),
+                                          testing::Range<size_t>(0, kPartCount)),
+                         [](const auto& test) {
+                           return fmt::format(
+                               "Part{}{}{}", std::get<2>(test.param),
+                               kActivityNames.at(static_cast<size_t>(std::get<0>(test.param))),
+                               kFaultKindNames.at(static_cast<size_t>(std::get<1>(test.param))));
+                         });
 
 }  // namespace
 }  // namespace reckon
