@@ -17,8 +17,8 @@ tl::unexpected<Error> make_corruption_error(const ClusterMap& map, const PgView&
                         view.pg, holder.node_id);
     }
   }
-  return make_error(ErrorCode::Corrupt, "no node of pg {} has an intact copy of the object",
-                    view.pg);
+  return make_error(ErrorCode::Corrupt,
+                    "the object is corrupt, and no node of pg {} has an intact copy", view.pg);
 }
 
 }  // namespace
