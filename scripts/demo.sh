@@ -12,7 +12,7 @@ control_cluster() {
 }
 
 remove_cluster() {
-    jobs -pr | xargs --no-run-if-empty kill -KILL
+    jobs -pr | xargs --no-run-if-empty kill -KILL || true # The job may have just exited.
     [[ ! -e $RECKON_CONFIG ]] || control_cluster stop
     rm -r "$directory"
 }

@@ -18,7 +18,7 @@ control_cluster() {
 }
 
 remove_cluster() {
-    jobs -pr | xargs --no-run-if-empty kill
+    jobs -pr | xargs --no-run-if-empty kill || true # A job may have just exited.
     [[ ! -e $RECKON_CONFIG ]] || control_cluster stop
     rm -r "$directory"
 }

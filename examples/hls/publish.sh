@@ -14,7 +14,8 @@ shift
 authorization="Authorization: Bearer ${RECKON_TOKEN:?set it to the output of reckon gateway token}"
 directory=$(mktemp --directory --tmpdir reckon-publish.XXXXXX)
 playlist_path=$directory/${playlist_url##*/}
-trap 'jobs -pr | xargs --no-run-if-empty kill; wait; rm -r "$directory"' EXIT
+# `kill` fails if ffmpeg has just exited.
+trap 'jobs -pr | xargs --no-run-if-empty kill || true; wait; rm -r "$directory"' EXIT
 
 upload_file() { # PATH URL CONTENT_TYPE
     local status

@@ -62,3 +62,16 @@ def test_publisher_fails_with_a_redirect(cluster):
         exit_code, _ = publish_stream(cluster, proxy, "default/")
         server.shutdown()
     assert exit_code == 1
+
+
+def test_publisher_cleans_up_if_ffmpeg_exits_before_the_signal(cluster, gateway, tmp_path,
+                                                               monkeypatch):
+    kill_path = tmp_path / "bin/kill"
+    kill_path.parent.mkdir()
+    kill_path.write_text('#!/bin/sh\nkill "$@"\necho "No such process" >&2\nexit 1\n')
+    kill_path.chmod(0o755)
+    monkeypatch.setenv("PATH", str(kill_path.parent), prepend=":")
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    exit_code, _ = publish_stream(cluster, gateway, "default/index.m3u8", "-vf", "realtime")
+    assert exit_code == 22  # curl's code for the refused segment
+    assert not list(tmp_path.glob("reckon-publish.*"))
