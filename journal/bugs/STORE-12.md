@@ -11,11 +11,14 @@ full, as if another program had filled the disk. EDQUOT in RocksDB's error text 
 A trial allocation in an unnamed file then raises the limit, by 1/64 of the directory at a time, and is repeated 10 s
 after a failure. A raised quota therefore needs no restart, if the file system has `O_TMPFILE` and `fallocate`.
 
-**Still open.** The limit is unknown until it is reached, so only the 4 MiB reserve is left for deletes and puts in
-progress. `store.capacity` below the quota keeps the whole reserve. Probing before the first error was rejected: every
-node would briefly allocate its whole reserve, which fails the writes of others on a nearly full disk. Reading the quota
-takes another interface for each file system, and was not attempted.
+**Second fix.** That left only the 4 MiB reserve file. Under a quota of 400 MiB, deleting a ninth of the objects did not
+let puts resume. The limit of the directory's btrfs subvolume is now read from sysfs, so the store keeps its whole reserve.
 
-**Cost.** After EDQUOT, each measurement of the free space lists the directory, and a probe can make a write wait.
+**Still open.** Other hidden limits are unknown until they are reached: a parent quota group, which only root can find, a subvolume
+that other directories fill, and user, group and NFS quotas. `quotactl` would show the user and group quotas, but the test kernel has no quota
+format. `store.capacity` below the quota keeps the whole reserve. Probing before the first error was rejected: every
+node would briefly allocate its whole reserve, which fails the writes of others on a nearly full disk.
 
-**Test.** `DirectoryChangeTest.*Quota*` and `test_file_system_quota.py`, which has the expected failure.
+**Cost.** Under a known quota, each measurement of the free space lists the directory, and a probe can make a write wait.
+
+**Test.** `DirectoryChangeTest.*Quota*` and `test_file_system_quota.py`, whose expected failure uses a parent group.

@@ -39,6 +39,17 @@ uint64_t measure_directory_bytes(const std::filesystem::path& directory) {
 }  // namespace
 
 uint64_t DirectoryQuota::measure_available_bytes() {
+  return std::min(measure_subvolume_bytes(), infer_available_bytes());
+}
+
+// Ignores the kernel's count of the used bytes, which includes removed files for up to 30 s.
+uint64_t DirectoryQuota::measure_subvolume_bytes() const {
+  const std::optional<uint64_t> limit_bytes = btrfs_quota_.read_limit_bytes();
+  if (!limit_bytes) return UINT64_MAX;
+  return *limit_bytes - std::min(*limit_bytes, measure_directory_bytes(directory_));
+}
+
+uint64_t DirectoryQuota::infer_available_bytes() {
   const std::lock_guard lock(mutex_);
   const uint64_t error_count = count_quota_errors();
   const bool has_new_error = std::exchange(error_count_, error_count) != error_count;

@@ -179,7 +179,7 @@ class PosixFileSystem final : public FileSystem {
 
   std::shared_ptr<DiskDescriptor> directory_;
   PageCacheAdmission admission_;
-  DirectoryQuota quota_{directory_->get_stable_path()};
+  DirectoryQuota quota_{*directory_};
   // Destroyed first, so that no write is in flight when the lock is released.
   std::unique_ptr<DiskQueue> queue_;
 };

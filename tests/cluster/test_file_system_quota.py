@@ -12,10 +12,17 @@ from harness.known_bugs import check_promise, mark_known_bug
 from harness.processes import run_command, wait_until
 
 QUOTA_BYTES = 40 << 20
+SUBVOLUME_GROUP = "0/5"
+# Only root can find the parents of a group, so a node learns their limits from errors.
+PARENT_GROUP = "1/0"
+
+
+def set_quota(cluster, group, quota_bytes):
+    run_command("btrfs", "qgroup", "limit", quota_bytes, group, cluster.directory / "mount")
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def cluster(start_cluster, group):
     if not can_create_faulty_disk() or not shutil.which("mkfs.btrfs"):
         pytest.skip("this needs root and btrfs-progs")
     cluster = start_cluster(monitor_count=1, node_count=1)
@@ -26,7 +33,10 @@ def cluster(start_cluster):
     run_command("mount", "-o", "loop", image_path, mount_path)
     cluster.callback(run_command, "umount", "--lazy", mount_path)
     run_command("btrfs", "quota", "enable", mount_path)
-    run_command("btrfs", "qgroup", "limit", QUOTA_BYTES, mount_path)
+    run_command("btrfs", "quota", "rescan", "-w", mount_path)
+    run_command("btrfs", "qgroup", "create", PARENT_GROUP, mount_path)
+    run_command("btrfs", "qgroup", "assign", SUBVOLUME_GROUP, PARENT_GROUP, mount_path)
+    set_quota(cluster, group, QUOTA_BYTES)
     cluster.kill_daemons(cluster.nodes)
     directory = cluster.get_data_directory(cluster.nodes[0])
     directory.symlink_to(shutil.move(directory, mount_path))
@@ -35,18 +45,37 @@ def cluster(start_cluster):
     return cluster
 
 
-def test_puts_resume_after_the_quota_is_raised(cluster, python_client, reckon):
+def fill_store(cluster, client, reckon):
+    """Returns the number of objects."""
     with suppress(reckon.Error):
         for index in itertools.count():
-            python_client.put("default", f"key-{index}", os.urandom(1 << 18))
+            client.put("default", f"key-{index}", os.urandom(1 << 18))
     wait_until(lambda: cluster.read_metric(cluster.nodes[0], "store_full"), "a full store")
-    run_command("btrfs", "qgroup", "limit", 4 * QUOTA_BYTES, cluster.directory / "mount")
+    return index
+
+
+@pytest.mark.parametrize("group", [SUBVOLUME_GROUP, PARENT_GROUP])
+def test_puts_resume_after_the_quota_is_raised(cluster, python_client, reckon, group):
+    fill_store(cluster, python_client, reckon)
+    set_quota(cluster, group, 4 * QUOTA_BYTES)
     wait_until(lambda: cluster.read_metric(cluster.nodes[0], "store_capacity_bytes") > QUOTA_BYTES
                and not cluster.read_metric(cluster.nodes[0], "store_full"), "a higher capacity")
     python_client.put("default", "new", b"data", timeout=60)
 
 
-@mark_known_bug("STORE-12")
+@pytest.mark.parametrize("group", [SUBVOLUME_GROUP])
+def test_deletes_free_space_at_the_quota(cluster, python_client, reckon, group):
+    # The later segments of such a store are larger than the reserve file.
+    set_quota(cluster, group, 10 * QUOTA_BYTES)
+    object_count = fill_store(cluster, python_client, reckon)
+    for index in range(object_count * 2 // 3, object_count, 3):
+        python_client.delete("default", f"key-{index}", timeout=60)
+    wait_until(lambda: not cluster.read_metric(cluster.nodes[0], "store_full"), "free space")
+    python_client.put("default", "new", b"data", timeout=60)
+
+
+@pytest.mark.parametrize("group", [
+    SUBVOLUME_GROUP, pytest.param(PARENT_GROUP, marks=mark_known_bug("STORE-12"))])
 def test_reserve_for_deletes_lies_within_the_quota(cluster):
     capacity_bytes = cluster.read_metric(cluster.nodes[0], "store_capacity_bytes")
     with check_promise():

@@ -1,0 +1,41 @@
+#include "disk/btrfs_quota.h"
+
+#include <fmt/format.h>
+#include <linux/btrfs.h>
+#include <linux/btrfs_tree.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <fstream>
+#include <span>
+
+namespace reckon {
+
+BtrfsQuota::BtrfsQuota(const DiskDescriptor& directory) {
+  btrfs_ioctl_fs_info_args file_system{};
+  // This form of the lookup returns only the id of the subvolume, and needs no privilege.
+  btrfs_ioctl_ino_lookup_args subvolume{.objectid = BTRFS_FIRST_FREE_OBJECTID};
+  if (::ioctl(directory.get_number(), BTRFS_IOC_FS_INFO, &file_system) != 0 ||
+      ::ioctl(directory.get_number(), BTRFS_IOC_INO_LOOKUP, &subvolume) != 0) {
+    return;
+  }
+  const auto join_bytes = [&](size_t offset, size_t count) {
+    return fmt::join(std::span(file_system.fsid).subspan(offset, count), "");
+  };
+  group_path_ = fmt::format("/sys/fs/btrfs/{:02x}-{:02x}-{:02x}-{:02x}-{:02x}/qgroups/0_{}",
+                            join_bytes(0, 4), join_bytes(4, 2), join_bytes(6, 2), join_bytes(8, 2),
+                            join_bytes(10, 6), subvolume.treeid);
+}
+
+std::optional<uint64_t> BtrfsQuota::read_limit_bytes() const {
+  if (group_path_.empty()) return std::nullopt;
+  std::optional<uint64_t> lowest_bytes;
+  for (const char* const name : {"max_referenced", "max_exclusive"}) {
+    uint64_t limit_bytes = 0;
+    std::ifstream(group_path_ / name) >> limit_bytes;
+    if (limit_bytes > 0) lowest_bytes = std::min(limit_bytes, lowest_bytes.value_or(limit_bytes));
+  }
+  return lowest_bytes;
+}
+
+}  // namespace reckon
