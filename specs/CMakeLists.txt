@@ -29,6 +29,9 @@ reckon_add_model_test(monitor_membership from_three holds FIRST_MEMBERS=3 ENTRIE
 reckon_add_model_test(monitor_membership from_five holds FIRST_MEMBERS=5 ENTRIES=3)
 reckon_add_rule_tests(monitor_membership "FIRST_MEMBERS=3;ENTRIES=3" SINGLE_CHANGE CHANGE_WITNESSES
                       EVERY_WITNESS)
+set(lost_witnesses FIRST_MEMBERS=3 ENTRIES=4 WITH_LOST_WITNESSES)
+reckon_add_model_test(monitor_membership lost_witnesses holds ${lost_witnesses})
+reckon_add_rule_tests(monitor_membership "${lost_witnesses}" GROWTH_CHECK)
 
 reckon_add_model_test(cold_start_history current_rules holds ENTRIES=6)
 reckon_add_rule_tests(cold_start_history ENTRIES=6 HISTORY_CHECK CLUSTER_ID ADDRESS_CHECK

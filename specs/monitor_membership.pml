@@ -49,8 +49,21 @@ hidden byte i, latest;
   (COUNT(monitors) >= 3 && (COUNT(monitors) < MONITORS || lowest_stamp == LAST))
 #endif
 /* Without an intact disk, the recovered map may be so old that most of its nodes are in the other half. */
+#ifdef WITH_LOST_WITNESSES
+/* Nodes that were declared lost have witnessed nothing since, and may still run. */
+#define OLDEST_STAMP 0
+#else
+#define OLDEST_STAMP lowest_stamp
+#endif
 #define REPORTED_STAMP(monitors) \
-  (IS_SUBSET(monitors, damaged_monitors) -> lowest_stamp : witness_stamp)
+  (IS_SUBSET(monitors, damaged_monitors) -> OLDEST_STAMP : witness_stamp)
+/* A process that has entry `e` does not follow a cold start from the log `latest`. */
+#ifdef WITHOUT_GROWTH_CHECK
+#define REFUSES_COLD_START(e) false
+#else
+#define REFUSES_COLD_START(e) \
+  (!HAS(prefix[latest], e) && COUNT(members[latest]) <= 3 && COUNT(members[e]) == MONITORS)
+#endif
 #define IS_CONFIRMED(monitors) (HAS(committed, LAST) && ARE_CURRENT(monitors) && IS_WITNESSED)
 
 inline append_entry(parent, changed_monitors) {
@@ -110,7 +123,17 @@ end:
         :: !(monitors & damaged_monitors) || monitors == members[latest] -> start_ballot(committed)
         :: else ->
           if
-          :: REPORTED_STAMP(monitors) <= latest -> start_ballot(confirmed)
+          :: REPORTED_STAMP(monitors) <= latest ->
+#ifdef WITH_LOST_WITNESSES
+            /* A refused cold start replaces no log and no store of the other side. */
+            if
+            :: REFUSES_COLD_START(witness_stamp)
+            :: else -> start_ballot(confirmed)
+            fi
+#else
+            assert(!REFUSES_COLD_START(LAST));
+            start_ballot(confirmed)
+#endif
           :: else
           fi
         fi

@@ -28,3 +28,6 @@ the call, and is then repeated within 200 ms. If only monitors of 0.3 answer, th
 
 **Tests.** `PaxosReplacedProcess.*`, `MonitorMembership.ReplacementNeedsWitnesses`, and `cold_start_history.pml` without
 `ADDRESS_CHECK`.
+
+The tester's script `replaced_monitor_bypasses_witnesses.py` expects `key revoke` to exit 0 while a monitor is stopped, which [KEY-1](KEY-1.md) ended.
+`test_replaced_process_bypasses_no_witness` in `test_monitor_faults.py` replaces it, with `[old]` for its option `--old-disk`.

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "monitor/state/suspended_access.h"
+#include "protocol/rebuild.h"
 
 namespace reckon {
 namespace {
@@ -26,6 +27,20 @@ Task<void> run_request(Task<Result<Reply>> task, Callback<Result<Reply>> on_done
 // Keys of these roles can read secrets or change rights.
 bool is_privileged(const AccessKey& key) {
   return key.role == Role::Admin || key.role == Role::Gateway;
+}
+
+// The nodes ignore such a leader, so none of its changes would take effect.
+Result<void> check_no_later_rebuild(const MonitorContext& context, const RelayRequest& request) {
+  const uint64_t rebuild_number = get_rebuild_number(context.state.get_map()->get_epoch());
+  for (const auto& [id, heartbeat] : request.heartbeats) {
+    if (get_rebuild_number(heartbeat.applied_epoch) <= rebuild_number) continue;
+    return make_error(ErrorCode::Unsafe,
+                      "storage node {} has epoch {}, so the directory of monitor {} is from before "
+                      "the last `reckon monitor recover`; start the monitors on their current "
+                      "directories, or run that command again",
+                      id, heartbeat.applied_epoch, context.options.id);
+  }
+  return {};
 }
 
 }  // namespace
@@ -120,6 +135,10 @@ void LeaderRouter::check_forwarding_leader() {
 void LeaderRouter::route_relay(RelayRequest request,
                                Callback<Result<RelayRequest::Reply>> on_done) {
   if (!leadership_) return on_done(make_not_leader_error());
+  if (const Result<void> checked = check_no_later_rebuild(context_, request); !checked) {
+    on_done(make_not_leader_error());
+    return context_.scheduler.stop_with_error(checked.error());
+  }
   leadership_->propagation.record_heartbeats(request);
   leadership_->requests.spawn(run_request<RelayRequest::Reply>(
       leadership_->liveness.handle_request(std::move(request)), guard_.bind(std::move(on_done))));

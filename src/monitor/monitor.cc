@@ -165,10 +165,9 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
     if (key != keys.end() && key->name == name) return std::make_shared<AccessKey>(*key);
     // Such a key may read the status. The handlers of all other admin requests refuse it.
     const AccessKey* const suspended = find_suspended_key(state_.get_cluster_record(), name);
-    // An empty or old disk lacks keys that are valid.
-    if (suspended == nullptr && !context_.check_recovered()) return get_undecided_key();
-    return suspended && suspended->role == Role::Admin ? std::make_shared<AccessKey>(*suspended)
-                                                       : nullptr;
+    if (suspended && suspended->role == Role::Admin) return std::make_shared<AccessKey>(*suspended);
+    // A monitor on an empty or old disk, or outside the quorum, lacks keys that are valid.
+    return replica_.get_status().is_current ? nullptr : get_undecided_key();
   }
 
   // Without a quorum, `key` may be an admin key whose revocation this monitor lacks. The witnesses

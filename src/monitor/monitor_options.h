@@ -3,6 +3,7 @@
 #include "map/map_history.h"
 #include "paxos/options.h"
 #include "protocol/mount_point.h"
+#include "protocol/propagation_delay.h"
 #include "runtime/transport.h"
 
 namespace reckon {
@@ -52,7 +53,7 @@ struct MonitorOptions {
   // The minimum write stall after a failure. Must be the same on every monitor.
   Duration lease_duration = 300ms;
   // A change of keys or buckets is confirmed after this long, when nodes and gateways have it.
-  Duration propagation_delay = 400ms;
+  Duration propagation_delay = kPropagationDelay;
   // Heartbeats that arrive within this interval share one message to the leader.
   Duration heartbeat_batch_interval = 10ms;
   Duration probe_timeout = 300ms;

@@ -26,6 +26,8 @@ struct RelayRequest {
     std::set<NodeId> absent_peers;
     std::vector<SlowNode> slow_nodes;
     std::optional<ClusterTime> expiry_time;
+    // The relaying monitor passes on `lease` only with keys of at least this version.
+    uint64_t access_key_version = 0;
   };
 
   ClusterTime cluster_time;

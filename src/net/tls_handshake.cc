@@ -174,10 +174,7 @@ std::optional<PskSecret> TlsHandshake::find_client_secret(std::string_view ident
   const std::optional<std::string_view> ticket_key_name = parse_ticket_key_name(identity);
   session_.uses_ticket_ = ticket_key_name.has_value();
   session_.peer_key_ = (*session_.key_lookup_)(ticket_key_name.value_or(identity));
-  if (session_.peer_key_ == get_undecided_key()) {
-    session_.peer_key_.reset();
-    refuse_client(GNUTLS_A_INTERNAL_ERROR, {ErrorCode::Unavailable, "the keys are not yet loaded"});
-  }
+  if (session_.peer_key_ == get_undecided_key()) session_.peer_key_.reset();
   if (!session_.peer_key_) return std::nullopt;
   if (!session_.uses_ticket_) return parse_psk_secret(session_.peer_key_->secret);
   if (session_.tickets_ == nullptr) return std::nullopt;
@@ -236,6 +233,11 @@ Result<void> TlsHandshake::process_input(std::string_view& input, std::string& o
   input = input_;
   if (status == GNUTLS_E_AGAIN) return {};
   if (status == 0) return finish_handshake();
+  // A client whose ticket is denied repeats the handshake with its key.
+  if (status == GNUTLS_E_RECEIVED_ILLEGAL_PARAMETER && session_.is_server() &&
+      !session_.uses_ticket_ && has_undecided_keys(*session_.key_lookup_)) {
+    refuse_client(GNUTLS_A_INTERNAL_ERROR, {ErrorCode::Unavailable, "the keys may be outdated"});
+  }
   if (refusal_) {
     gnutls_alert_send(state_, GNUTLS_AL_FATAL, refusal_alert_);
   } else if (status != GNUTLS_E_FATAL_ALERT_RECEIVED) {
@@ -270,7 +272,9 @@ Error TlsHandshake::describe_failure(int status) const {
         return {ErrorCode::AccessDenied,
                 fmt::format("key {:?} may not open this channel", session_.own_key_->name)};
       case GNUTLS_A_INTERNAL_ERROR:
-        return {ErrorCode::Unavailable, "the server cannot verify the key until it has recovered"};
+        return {ErrorCode::Unavailable,
+                "the server cannot verify the key until it has recovered, or has contact with a "
+                "monitor quorum"};
       // RFC 8446 allows either for a wrong PSK binder.
       case GNUTLS_A_ILLEGAL_PARAMETER:
       case GNUTLS_A_DECRYPT_ERROR:

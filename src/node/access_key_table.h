@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/monitor_messages.h"
+#include "protocol/propagation_delay.h"
 
 namespace reckon {
 
@@ -35,11 +35,22 @@ class AccessKeyTable {
     return entry == keys_.end() ? nullptr : entry->second;
   }
 
+  // The table has every change that was committed before `time`.
+  void record_confirmation(MonotonicTime time) {
+    confirmation_time_ = std::max(confirmation_time_.value_or(time), time);
+  }
+
+  // Returns false if the table may lack a key or a right that was acknowledged before `time`.
+  bool is_current(MonotonicTime time) const {
+    return confirmation_time_ && has_acknowledged_changes(*confirmation_time_, time);
+  }
+
   // 0 before the first set.
   uint64_t get_version() const { return version_; }
 
  private:
   uint64_t version_ = 0;
+  std::optional<MonotonicTime> confirmation_time_;
   std::map<std::string, std::shared_ptr<const AccessKey>, std::less<>> keys_;
 };
 

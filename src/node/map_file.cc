@@ -24,6 +24,13 @@ struct FileContents {
   MapUpdate map;
 };
 
+// A rebuild learns from a node that is in again that its drain was cancelled.
+bool has_node_come_in(const ClusterMap& previous_map, const ClusterMap& map) {
+  return std::ranges::any_of(map.get_nodes(), [&](const NodeInfo& node) {
+    return map.get_liveness(node.id).is_in && !previous_map.get_liveness(node.id).is_in;
+  });
+}
+
 uint64_t compute_fingerprint(const ClusterMap& map) {
   const Bytes settings = encode(map.get_settings());
   const Bytes nodes = encode(map.get_shared_topology()->nodes);
@@ -121,6 +128,7 @@ void MapFile::save_map(const MapPointer& map) {
     const uint64_t previous_fingerprint = std::exchange(fingerprint_, compute_fingerprint(*map));
     change_count_ += fingerprint_ != previous_fingerprint;
   }
+  change_count_ += previous_map && has_node_come_in(*previous_map, *map);
   const bool needs_write =
       fingerprint_ != saved_fingerprint_ || written_change_count_ < change_count_;
   if (needs_write && write_task_.get_task_count() == 0) write_task_.spawn(write_changed_maps());

@@ -56,6 +56,7 @@ Task<void> MonitorClient::verify_lineage(CommitStamp stamp) {
     std::ignore = witness_.admit_verified_stamp(stamp);
     co_return;
   }
+  if (!co_await do_members_run_earlier_release(std::move(request))) co_return;
   scheduler_.stop_with_error(
       {ErrorCode::Unsafe,
        fmt::format("storage node {} has seen feature level {}, but the monitors run an earlier "
@@ -64,24 +65,37 @@ Task<void> MonitorClient::verify_lineage(CommitStamp stamp) {
                    options_.node_id, feature_level_)});
 }
 
+Task<bool> MonitorClient::do_members_run_earlier_release(CheckCommitRequest request) {
+  const LeaderRequest<CheckCommitRequest> message{std::move(request)};
+  std::map<Address, Future<Result<LeaderRequest<CheckCommitRequest>::Reply>>> calls;
+  for (const Address& address : member_addresses_) {
+    calls[address] = messenger_.call(address, message, {options_.leader_timeout});
+  }
+  size_t earlier_count = 0;
+  for (const auto& [address, call] : calls) {
+    const auto reply = co_await call;
+    if (reply) leader_.set_monitor(address);
+    earlier_count += has_error_code(reply, ErrorCode::ProtocolError);
+  }
+  co_return 2 * earlier_count > calls.size();
+}
+
 Result<void> MonitorClient::add_report_addresses(const MapUpdate& saved_map) {
   const Result<MapPointer> map = apply_map_update(nullptr, saved_map);
   RECKON_RETURN_IF_ERROR(map);
   if (!*map) return {};
   feature_level_ = (*map)->get_feature_level();
-  for (const MonitorInfo& monitor : (*map)->get_monitors())
-    saved_addresses_.insert(monitor.address);
+  member_addresses_ = list_monitor_addresses(**map);
   return {};
 }
 
 void MonitorClient::update_addresses(const ClusterMap& map) {
-  saved_addresses_.clear();
+  member_addresses_ = list_monitor_addresses(map);
   feature_level_ = map.get_feature_level();
   // A node that is new, or comes from release 0.3, has not changed its lineage yet.
   if (!witness_.has_current_ancestors()) start_verification(witness_.get_state().highest_commit);
-  if (std::ranges::equal(map.get_monitors(), addresses_, {}, &MonitorInfo::address)) return;
-  addresses_.clear();
-  for (const MonitorInfo& monitor : map.get_monitors()) addresses_.push_back(monitor.address);
+  if (addresses_ == member_addresses_) return;
+  addresses_ = member_addresses_;
   leader_.set_monitor_addresses(addresses_);
 }
 
@@ -156,7 +170,7 @@ void MonitorClient::schedule_witness_reports() {
 Task<void> MonitorClient::report_witness_state() {
   co_await witness_.sync_state();
   const WitnessReport report{options_.node_id, store_id_, witness_.get_durable_state()};
-  std::set<Address> addresses = saved_addresses_;
+  std::set<Address> addresses(member_addresses_.begin(), member_addresses_.end());
   addresses.insert(addresses_.begin(), addresses_.end());
   for (const Address& address : addresses) {
     messenger_.call(address, report, {options_.leader_timeout, Channel::Control},

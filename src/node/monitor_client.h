@@ -63,6 +63,9 @@ class MonitorClient {
   // Moves to the leader's lineage if it accounts for the highest commit. A monitor has sent
   // `stamp`.
   Task<void> verify_lineage(CommitStamp stamp);
+  // Returns whether a majority of the members does not know `request`. One process that does not
+  // may have been removed before the upgrade. Directs the next attempt to a member that knows it.
+  Task<bool> do_members_run_earlier_release(CheckCommitRequest request);
   Task<void> report_witness_state();
   void handle_witness_reply(const WitnessReply& reply);
 
@@ -73,8 +76,8 @@ class MonitorClient {
   WitnessFile& witness_;
   uint64_t process_nonce_;
   std::vector<Address> addresses_;
-  std::set<Address> saved_addresses_;
-  // Of the saved map, and later of the current one.
+  // Both are of the saved map, and later of the current one.
+  std::vector<Address> member_addresses_;
   FeatureLevel feature_level_ = 0;
   LeaderConnection leader_;
   Timer report_timer_;

@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "protocol/latency_limit.h"
+#include "runtime/undecided_key.h"
 
 namespace reckon {
 
@@ -129,12 +130,19 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   }
   maps_.apply_update(reply.map_update);
   if (!maps_.verify_stamp(reply.map_stamp)) return;
+  // A later map may have come from a peer, and from another lineage.
+  if (get_map() && get_map()->get_stamp() == reply.map_stamp) {
+    witness_.record_monitor_count(get_map()->get_monitors().size());
+  }
   if (reply.access_keys) replace_access_keys(*reply.access_keys);
   if (reply.access_key_delta && keys_.apply_delta(*reply.access_key_delta)) {
     messenger_.get_transport().close_revoked_connections();
   }
   for (const NodeId peer : reply.absent_peers) links_.remove_link(peer);
-  if (reply.has_reached_leader) clients_.set_slow_nodes(reply.slow_nodes);
+  if (reply.has_reached_leader) {
+    clients_.set_slow_nodes(reply.slow_nodes);
+    if (keys_.get_version() > 0) keys_.record_confirmation(send_time);
+  }
   if (reply.lease) {
     maps_.record_current_epoch(reply.lease->epoch, send_time);
     lease_.add_lease(*reply.lease, send_time);
@@ -159,10 +167,11 @@ void StorageNode::replace_access_keys(const AccessKeySet& key_set) {
 Task<void> StorageNode::join_cluster() {
   // Callers take ProtocolError for the answer of an earlier release.
   messenger_.set_unhandled_error({ErrorCode::Unavailable, "the storage node is starting"});
-  // A node that listened before it had the keys would refuse valid clients with AccessDenied.
   const Result<void> listening = messenger_.get_transport().listen(
-      {options_.node_id, options_.listen_address},
-      [this](std::string_view name) { return keys_.find_key(name); });
+      {options_.node_id, options_.listen_address}, [this](std::string_view name) {
+        const std::shared_ptr<const AccessKey> key = keys_.find_key(name);
+        return key || keys_.is_current(scheduler_.get_time()) ? key : get_undecided_key();
+      });
   if (!listening) co_return scheduler_.stop_with_error(listening.error());
 
   // A monitor cold start can undo a registration before its map arrives.

@@ -110,6 +110,19 @@ bool WitnessFile::has_current_ancestors() const {
          have_same_lineage(ancestors_.back().last_position.ballot, state_.highest_commit.ballot);
 }
 
+void WitnessFile::record_monitor_count(uint32_t count) {
+  if (!has_current_ancestors() ||
+      std::exchange(ancestors_.back().last_member_count, count) == count)
+    return;
+  tasks_.spawn(save_ancestors());
+}
+
+// A write that is in progress has the previous ones.
+Task<void> WitnessFile::save_ancestors() {
+  if (is_writing_) co_await rewrite_state();
+  start_write();
+}
+
 void WitnessFile::raise_min_generation(uint64_t generation) {
   state_.min_generation = std::max(state_.min_generation, generation);
 }

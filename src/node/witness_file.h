@@ -39,6 +39,8 @@ class WitnessFile {
   bool has_current_ancestors() const;
   // They reach the disk with the next write.
   void set_ancestors(std::vector<Lineage> ancestors) { ancestors_ = std::move(ancestors); }
+  // `count` is that of a map in the lineage of the highest commit.
+  void record_monitor_count(uint32_t count);
   void raise_min_generation(uint64_t generation);
 
   // The file also keeps the cluster time, to within a few seconds. A restart of all servers could
@@ -57,6 +59,7 @@ class WitnessFile {
   }
 
  private:
+  Task<void> save_ancestors();
   void start_write();
   Task<void> write_slot();
 

@@ -154,6 +154,7 @@ void Acceptor::handle_request(AcceptRequest request, Callback<AcceptReply> on_re
   }
   raise_promise(request.ballot);
   record_leader_contact();
+  announced_commit_index_ = request.commit_stamp.index;
   context_.storage.merge_incarnations(request.incarnations);
   // A fetch must be the only writer of the log: its snapshot would discard accepted entries.
   if (catch_up_scope_.get_task_count() > 0) return on_reply(make_accept_reply());

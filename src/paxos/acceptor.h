@@ -30,6 +30,10 @@ class Acceptor {
   // Notes that the proposer of the promised ballot is leading.
   void record_leader_contact();
   std::optional<MonitorId> get_leader() const;
+  // Returns whether the leader's last message announced no commit that this monitor lacks.
+  bool has_announced_commits() const {
+    return context_.storage.get_state().commit_index >= announced_commit_index_;
+  }
   // Returns the number of ticks since the proposer of the promised ballot was last heard.
   uint64_t get_silent_tick_count() const { return silent_tick_count_; }
 
@@ -72,6 +76,7 @@ class Acceptor {
   std::set<MonitorId> lost_members_;
   bool waives_witnesses_ = false;
   bool is_proposer_leading_ = false;
+  uint64_t announced_commit_index_ = 0;
   uint64_t silent_tick_count_;
   uint32_t unsynced_promise_count_ = 0;
   ReturnPathChecker return_paths_{context_};

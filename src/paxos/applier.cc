@@ -70,6 +70,7 @@ std::vector<WitnessSet> Applier::list_witness_sets() const {
 Result<void> Applier::load_snapshot(const Snapshot& snapshot) {
   history_ = {snapshot.lineages};
   if (history_.lineages.empty()) history_.lineages.push_back({snapshot.position});
+  history_.lineages.back().last_member_count = snapshot.members.size();
   members_ = snapshot.members;
   skipped_generation_ = snapshot.skipped_generation;
   applied_index_ = snapshot.position.index;

@@ -147,7 +147,9 @@ Task<Result<void>> Candidate::run_election(Ballot ballot) {
   // The most recent log of a majority of voters contains every entry that can have been chosen.
   std::erase_if(promises,
                 [this](const StateReply& reply) { return !acceptor_.is_countable(reply.vote); });
-  RECKON_CO_RETURN_IF_ERROR(co_await adopt_log(find_most_recent(promises), ballot));
+  const StateReply& source = find_most_recent(promises);
+  RECKON_CO_RETURN_IF_ERROR(check_common_history(source, promises));
+  RECKON_CO_RETURN_IF_ERROR(co_await adopt_log(source, ballot));
   co_return start_leading(ballot, {});
 }
 

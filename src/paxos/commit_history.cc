@@ -1,5 +1,7 @@
 #include "paxos/commit_history.h"
 
+#include "paxos/options.h"
+
 namespace reckon::paxos {
 namespace {
 
@@ -18,15 +20,28 @@ bool has_dropped_commit(std::span<const Lineage> lineages, std::span<const Linea
   return false;
 }
 
+// Every node witnesses the fourth member before a fifth is added. Three members can therefore have
+// lost that only on two old disks, with nodes that were declared lost as their witnesses.
+bool has_dropped_growth(const Lineage& lineage, std::span<const Lineage> ancestors) {
+  return !ancestors.empty() && ancestors.back().last_member_count == kMaxMemberCount &&
+         lineage.first_member_count > 0 && lineage.first_member_count < kMaxMemberCount - 1;
+}
+
 }  // namespace
 
 void CommitHistory::record_entry(uint64_t index, const Entry& entry) {
   const auto* const start = std::get_if<LeaderStart>(&entry.payload);
   if (lineages.empty() || !have_same_lineage(lineages.back().last_position.ballot, entry.ballot)) {
+    const uint32_t member_count = lineages.empty() ? 0 : lineages.back().last_member_count;
     lineages.push_back(
         {.follows_loss = start != nullptr && start->may_have_lost_commits && !start->is_complete,
          .is_unused = true,
-         .inherited_commit_index = start != nullptr ? start->commit_index : 0});
+         .inherited_commit_index = start != nullptr ? start->commit_index : 0,
+         .first_member_count = member_count,
+         .last_member_count = member_count});
+  }
+  if (const auto* const membership = std::get_if<Membership>(&entry.payload)) {
+    lineages.back().last_member_count = membership->members.size();
   }
   lineages.back().last_position = {entry.ballot, index};
   lineages.back().is_unused &= start != nullptr;
@@ -39,7 +54,8 @@ bool CommitHistory::accounts_for_commit(const PaxosPosition& commit,
     return ballot > commit.ballot && !have_same_lineage(ballot, commit.ballot);
   });
   if (commit.index == 0 || next == lineages.begin()) return true;
-  const bool may_be_lost = next != lineages.end() && next->follows_loss;
+  const bool may_be_lost =
+      next != lineages.end() && next->follows_loss && !has_dropped_growth(*next, ancestors);
   const PaxosPosition& previous = std::prev(next)->last_position;
   if (have_same_lineage(previous.ballot, commit.ballot)) return commit <= previous || may_be_lost;
   // A cold start does not account for a fork that precedes it.

@@ -227,6 +227,8 @@ Status Replica::get_status() const {
                 .applied_index = context_->storage.get_state().commit_index,
                 .waiting_for = candidate_->get_waiting_reason(),
                 .is_disk_stalled = context_->is_disk_stalled()};
+  status.is_current =
+      is_leader() || (acceptor_->is_voter() && status.leader && acceptor_->has_announced_commits());
   if (status.is_disk_stalled) status.waiting_for = "waiting for its disk, which is full or stalled";
   if (is_leader()) {
     status.role = ReplicaRole::Leader;

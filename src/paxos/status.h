@@ -22,6 +22,8 @@ struct Status {
   // What a recovery or an election waits for, as a sentence for the operator; otherwise empty.
   std::string waiting_for;
   bool is_disk_stalled = false;
+  // This monitor votes, hears a leader, and has applied every commit that the leader has announced.
+  bool is_current = false;
 };
 
 }  // namespace reckon::paxos

@@ -55,6 +55,9 @@ struct Lineage {
   bool is_unused = false;
   // The earlier lineages had committed at least up to here when it began.
   uint64_t inherited_commit_index = 0;
+  // The number of monitors at its first and at its last entry; 0 if unknown.
+  uint32_t first_member_count = 0;
+  uint32_t last_member_count = 0;
 
   friend bool operator==(const Lineage&, const Lineage&) = default;
 };

@@ -1,5 +1,7 @@
 #include "rpc/leader_connection.h"
 
+#include <algorithm>
+
 #include "common/assertion.h"
 
 namespace reckon {
@@ -19,6 +21,11 @@ LeaderConnection::LeaderConnection(Scheduler& scheduler, Messenger& messenger,
 
 void LeaderConnection::set_monitor_addresses(std::vector<Address> monitor_addresses) {
   RECKON_ASSERT(!monitor_addresses.empty());
+  // Former members may still have a quorum, on directories from before their replacement.
+  if (std::ranges::count(monitor_addresses_, presumed_leader_) > 0 &&
+      std::ranges::count(monitor_addresses, presumed_leader_) == 0) {
+    presumed_leader_ = monitor_addresses.front();
+  }
   monitor_addresses_ = std::move(monitor_addresses);
 }
 

@@ -46,14 +46,19 @@ S3Result<void> check_bucket_permission(const S3Request& request, Permission perm
 }
 
 // The directory may have changed since the request was authenticated.
-S3Result<void> check_key_unchanged(const S3Request& request) {
+S3Result<void> check_key_unchanged(const S3Request& request, Permission permission,
+                                   const ObjectPath& path) {
   const AccessKey* const key = request.identity.access_key.get();
   if (key == nullptr) return {};
   const DirectoryPointer directory = request.services.shared.directory.get_directory();
   const auto entry = directory->keys.find(key->name);
   if (entry != directory->keys.end() && (&entry->second == key || entry->second == *key)) return {};
-  return make_http_error(kAccessDenied, "key {:?} was changed or revoked during the request",
-                         key->name);
+  const bool keeps_permission =
+      entry != directory->keys.end() && entry->second.secret == key->secret &&
+      Identity{{directory, &entry->second}, request.identity.token}.has_permission(
+          permission, path.pool, path.key);
+  return make_http_error(keeps_permission ? kServiceUnavailable : kAccessDenied,
+                         "key {:?} was changed or revoked during the request", key->name);
 }
 
 }  // namespace
@@ -75,7 +80,7 @@ Task<S3Result<BucketInfo>> open_bucket(const S3Request& request, Permission perm
   }
   const S3Result<BucketInfo> bucket = co_await find_bucket(request.services, name);
   RECKON_CO_RETURN_IF_ERROR(bucket);
-  RECKON_CO_RETURN_IF_ERROR(check_key_unchanged(request));
+  RECKON_CO_RETURN_IF_ERROR(check_key_unchanged(request, permission, path));
   RECKON_CO_RETURN_IF_ERROR(check_bucket_permission(request, permission, path, *bucket));
   name = pin_pool_name(name, bucket->pool);
   co_return bucket;

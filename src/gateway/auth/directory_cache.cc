@@ -1,5 +1,7 @@
 #include "gateway/auth/directory_cache.h"
 
+#include "protocol/rebuild.h"
+
 namespace reckon::gateway {
 
 DirectoryPointer DirectoryCache::get_directory() const {
@@ -9,7 +11,7 @@ DirectoryPointer DirectoryCache::get_directory() const {
 
 DirectoryLease DirectoryCache::get_lease() const {
   const std::lock_guard lock(mutex_);
-  return lease_;
+  return rebuild_number_ >= min_rebuild_number_ ? lease_ : DirectoryLease();
 }
 
 Task<Result<void>> DirectoryCache::refresh_directory(Scheduler& scheduler, LeaderConnection& leader,
@@ -27,13 +29,27 @@ Task<Result<void>> DirectoryCache::refresh_directory(Scheduler& scheduler, Leade
                                   {timeout});
   RECKON_CO_RETURN_IF_ERROR(reply);
   const std::lock_guard lock(mutex_);
+  const uint64_t rebuild_number = get_rebuild_number(reply->commit_stamp.ballot);
+  if (rebuild_number < min_rebuild_number_) {
+    co_return make_error(
+        ErrorCode::Unavailable,
+        "the monitors run on directories from before the last `reckon monitor recover`");
+  }
   if (reply->body && reply->body->version >= directory_->version) {
     directory_ = std::make_shared<GatewayDirectory>(std::move(*reply->body));
   }
+  rebuild_number_ = std::max(rebuild_number_.load(), rebuild_number);
   // The leader knows of no lease from a request without a name.
   if (is_poll) lease_.record_confirmation(send_time);
   finished_refresh_number_ = std::max(finished_refresh_number_.load(), refresh_number);
   co_return {};
+}
+
+void DirectoryCache::record_epoch(Epoch epoch) {
+  const uint64_t rebuild_number = get_rebuild_number(epoch);
+  if (rebuild_number <= min_rebuild_number_) return;
+  const std::lock_guard lock(mutex_);
+  min_rebuild_number_ = std::max(min_rebuild_number_.load(), rebuild_number);
 }
 
 void DirectoryCache::record_node_answers(const NodeAnswers& answers) {

@@ -24,6 +24,11 @@ class DirectoryCache {
   // `gateway_name`.
   Task<Result<void>> refresh_directory(Scheduler& scheduler, LeaderConnection& leader,
                                        Duration timeout, std::string gateway_name = {});
+  // Returns that of the leader that last confirmed the directory.
+  uint64_t get_confirmed_rebuild_number() const { return rebuild_number_; }
+  // `epoch` is that of a map. The directory has no lease while it is from before the rebuild that
+  // `epoch` follows, because the storage nodes keep serving beside such monitors.
+  void record_epoch(Epoch epoch);
   // See DirectoryLease.
   void record_node_answers(const NodeAnswers& answers);
   // Waits for a poll or two, as after a pause of the process. Fails with Unavailable.
@@ -44,6 +49,9 @@ class DirectoryCache {
   mutable std::mutex mutex_;
   DirectoryPointer directory_ = std::make_shared<GatewayDirectory>();
   DirectoryLease lease_;
+  // These change only under `mutex_`. The second is the highest one of any map.
+  std::atomic<uint64_t> rebuild_number_ = 0;
+  std::atomic<uint64_t> min_rebuild_number_ = 0;
   std::vector<Address> monitor_addresses_;
 };
 

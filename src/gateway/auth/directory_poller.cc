@@ -77,6 +77,7 @@ Task<Result<void>> DirectoryPoller::refresh_map(Duration timeout) {
   const Future<Result<void>> result;
   client_.refresh_map(timeout, result.get_callback());
   RECKON_CO_RETURN_IF_ERROR(co_await result);
+  directory_.record_epoch(client_.get_map_stamp().epoch);
   directory_.set_monitor_addresses(list_monitor_addresses(*client_.get_map()));
   directory_.update_monitor_addresses(leader_);
   co_return {};

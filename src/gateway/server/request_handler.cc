@@ -6,6 +6,8 @@
 #include "gateway/s3/xml_requests.h"
 #include "gateway/s3/xml_writer.h"
 #include "gateway/server/routes.h"
+#include "protocol/propagation_delay.h"
+#include "protocol/rebuild.h"
 
 namespace reckon::gateway {
 namespace {
@@ -13,6 +15,8 @@ namespace {
 constexpr std::string_view kSignatureParameters[] = {"X-Amz-Algorithm", "X-Amz-Credential",
                                                      "X-Amz-Date",      "X-Amz-Expires",
                                                      "X-Amz-Signature", "X-Amz-SignedHeaders"};
+
+constexpr Duration kDenialConfirmationTimeout = 1s;
 
 // An absolute name, which ends in a period, denotes the same host.
 std::string normalize_host_name(std::string_view name) {
@@ -158,6 +162,19 @@ std::span<const CorsRule> find_cors_rules(const GatewayDirectory& directory,
   return bucket->second.settings.cors_rules;
 }
 
+// Fails unless the leader confirms `directory`, which may otherwise lack a new key, right or rule.
+Task<S3Result<void>> confirm_denial(Services& services, DirectoryPointer directory,
+                                    std::string denial_message) {
+  const DirectoryCache& cache = services.shared.directory;
+  if (co_await cache.wait_until_current(services.loop, kDenialConfirmationTimeout) &&
+      cache.get_directory()->version == directory->version) {
+    co_return {};
+  }
+  co_return make_http_error(kServiceUnavailable,
+                            "the gateway's keys and buckets may be outdated; by them, {}",
+                            denial_message);
+}
+
 }  // namespace
 
 ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& body,
@@ -165,14 +182,35 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
   S3Result<ObjectPath> path = parse_object_path(http, services.shared.options.domain);
   RECKON_CO_RETURN_IF_ERROR(path);
   RECKON_CO_RETURN_IF_ERROR(co_await services.shared.directory.wait_for_lease(services.loop));
+  const uint64_t rebuild_number = services.shared.directory.get_confirmed_rebuild_number();
+  const bool is_directory_current = has_acknowledged_changes(
+      services.shared.directory.get_lease().get_confirmation_time(), services.loop.get_time());
   const DirectoryPointer directory = services.shared.directory.get_directory();
   const std::span<const CorsRule> cors_rules = find_cors_rules(*directory, path->pool);
-  if (http.method == "OPTIONS") {
+  const bool is_preflight = http.method == "OPTIONS";
+  S3Result<HttpResponse> result;
+  if (is_preflight) {
     context.operation_name = "Preflight";
-    co_return answer_preflight(cors_rules, http);
+    result = answer_preflight(cors_rules, http);
+  } else {
+    result = co_await execute_request(services, http, body, std::move(*path), context);
   }
-  S3Result<HttpResponse> result =
-      co_await execute_request(services, http, body, std::move(*path), context);
+  // The reply of a node can be the first sign of a rebuild that the monitors lack. Nodes themselves
+  // check the key of a write.
+  const Epoch epoch = services.client.get_map_stamp().epoch;
+  services.shared.directory.record_epoch(epoch);
+  if (get_rebuild_number(epoch) > rebuild_number &&
+      (http.method == "GET" || http.method == "HEAD")) {
+    co_return make_http_error(
+        kServiceUnavailable,
+        "the gateway's keys and buckets are from before the last `reckon monitor recover`");
+  }
+  if (!is_directory_current && !result && result.error().code.http_status == 403) {
+    const S3Result<void> denial =
+        co_await confirm_denial(services, directory, result.error().message);
+    if (!denial) result = forward_error(denial);
+  }
+  if (is_preflight) co_return result;
   for (const auto& [name, value] : make_cors_headers(cors_rules, http)) {
     if (result) {
       result->headers.add_field(name, value);

@@ -114,8 +114,10 @@ Task<void> HeartbeatService::relay_batch(RelayRequest request,
       (co_await send_to_leader(std::move(request))).value_or(RelayRequest::Reply{});
   clock_.advance_time(grant.cluster_time);
 
-  // A lease is useless without its epoch, which a follower learns slightly after the leader.
-  while (context_.state.get_map()->get_epoch() < grant.lease.epoch) {
+  // A lease is useless without its epoch, which a follower learns slightly after the leader. The
+  // node also concludes from the leader's answer that its keys are current.
+  while (context_.state.get_map()->get_epoch() < grant.lease.epoch ||
+         context_.state.get_cluster_record().access_keys.version < grant.access_key_version) {
     co_await sleep_for(context_.scheduler, context_.options.heartbeat_batch_interval / 4);
     if (context_.scheduler.get_time() >= deadline) grant = {};
   }

@@ -65,7 +65,9 @@ Task<Result<RelayRequest::Reply>> LivenessService::handle_request(RelayRequest r
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
 
   const ClusterMap& map = *context_.state.get_map();
-  RelayRequest::Reply reply{.lease = {map.get_epoch(), context_.options.lease_duration}};
+  RelayRequest::Reply reply{
+      .lease = {map.get_epoch(), context_.options.lease_duration},
+      .access_key_version = context_.state.get_cluster_record().access_keys.version};
   for (const auto& [id, heartbeat] : request.heartbeats) {
     reply.absent_peers.merge(detector_.list_absent_peers(id, map));
     if (is_current_process(id, heartbeat.boot_id) && map.get_liveness(id).is_up &&

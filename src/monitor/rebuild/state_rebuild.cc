@@ -103,6 +103,13 @@ bool is_node_removed(const StoreSurvey& survey, NodeId id) {
          survey.is_outside_cluster(store->second);
 }
 
+// A drained node is out, so a map after the survivor's in which it is in follows a cancellation.
+bool is_drain_cancelled(const Survivor& survivor, const StoreSurvey& survey, NodeId id) {
+  const ClusterMap& map = *survey.get_newest_map();
+  return map.get_liveness(id).is_in && (survey.is_survivor_map_superseded() ||
+                                        map.get_epoch() > survivor.state.get_map()->get_epoch());
+}
+
 // A configuration file keeps the entries of removed monitors, so it supplies only the addresses.
 Result<std::vector<MonitorInfo>> select_monitors(const MonitorOptions& options,
                                                  const ClusterMap& map) {
@@ -260,7 +267,8 @@ Result<StateChange> rebuild_admin_state(const RebuildOptions& options, const Sur
   for (const NodeInfo& node : map.nodes) {
     const NodeRecord record = survivor.state.get_node_record(node.id);
     change.node_records[node.id] = {
-        .is_drained = record.is_drained || is_node_removed(survey, node.id),
+        .is_drained = (record.is_drained && !is_drain_cancelled(survivor, survey, node.id)) ||
+                      is_node_removed(survey, node.id),
         .mount_point = record.mount_point};
   }
   change.map_delta = std::move(map);

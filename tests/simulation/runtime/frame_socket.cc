@@ -55,10 +55,10 @@ void FrameSocket::attempt_handshake() {
       !std::exchange(has_started_key_exchange_, true)) {
     return exchange_keys(*listener);
   }
-  if (listener->key_lookup_(transport_.key_.name) == get_undecided_key()) {
+  std::shared_ptr<const AccessKey> key = listener->authenticate_key(transport_.key_, channel_);
+  if (!key && has_undecided_keys(listener->key_lookup_)) {
     return fail_handshake(ErrorCode::ConnectFailed, "the server cannot verify the key yet");
   }
-  std::shared_ptr<const AccessKey> key = listener->authenticate_key(transport_.key_, channel_);
   if (!key) return fail_handshake(ErrorCode::AccessDenied, "the key was rejected");
   const std::shared_ptr<FrameSocket> peer = listener->create_socket<FrameSocket>();
   peer->connection_number_ = connection_number_;

@@ -1,5 +1,6 @@
 #include "simulation/runtime/tcp_socket.h"
 
+#include "runtime/undecided_key.h"
 #include "simulation/runtime/simulated_machine.h"
 
 namespace reckon {
@@ -125,6 +126,9 @@ void TcpSocket::send_server_hello(const ClientHello& hello) {
     return refuse_connection(ErrorCode::ConnectFailed, "the address reaches another server");
   }
   peer_key_ = transport_.authenticate_key(hello.transport->key_, channel_);
+  if (!peer_key_ && has_undecided_keys(transport_.key_lookup_)) {
+    return refuse_connection(ErrorCode::ConnectFailed, "the server cannot verify the key yet");
+  }
   if (!peer_key_) return refuse_connection(ErrorCode::AccessDenied, "the key was rejected");
   peer_transport_ = hello.transport;
   write_to_peer(kHelloSize, [&listener = transport_,

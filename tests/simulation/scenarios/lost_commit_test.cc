@@ -333,6 +333,100 @@ TEST_P(GatewayOfOutdatedMonitors, DoesNotKeepTheirKeys) {
   }
 }
 
+class MonitorsFromBeforeARebuild : public LostCommits {
+ protected:
+  MonitorsFromBeforeARebuild() {
+    user_key.name = "user";
+    for (const AccessKey& key : {gateway_key, user_key}) {
+      EXPECT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{key})));
+    }
+    create_written_pool();
+    backup = monitors[0].get_disk().take_snapshot();
+    EXPECT_TRUE(cluster.wait_for(cluster.call_admin(RevokeKeyRequest{user_key.name})));
+    stop_servers();
+    start_nodes();
+    EXPECT_TRUE(cluster.wait_for(
+        start_rebuild(monitors[0], {.restored_keys = {gateway_key, make_test_key(Role::Admin),
+                                                      make_test_key(Role::Client)}})));
+    restart_monitors({0, 1, 2});
+  }
+
+  const AccessKey gateway_key = make_test_key(Role::Gateway);
+  AccessKey user_key = make_test_key(Role::Client);
+  DiskSnapshot backup;
+};
+
+TEST_F(MonitorsFromBeforeARebuild, ExitWhenANodeReachesThem) {
+  run_monitors_on(backup, 1);
+  EXPECT_FALSE(
+      cluster.wait_for(cluster.call_admin(CreatePoolRequest{.name = "lost", .pg_count = 1})));
+  const auto stopped = std::ranges::find(monitors, false, &SimulatedMonitor::is_running);
+  ASSERT_NE(stopped, monitors.end());
+  EXPECT_THAT(stopped->get_process().get_stop_error().value().message,
+              HasSubstr("reckon monitor recover"));
+}
+
+TEST_F(MonitorsFromBeforeARebuild, GiveAGatewayNoKeyForTheNodes) {
+  for (const SimulatedMonitor& monitor : monitors) {
+    for (const SimulatedNode& node : cluster.get_nodes()) {
+      cluster.get_network().partition_machines({&monitor.get_machine()}, {&node.get_machine()});
+    }
+  }
+  run_monitors_on(backup, 1);
+  SimulatedGateway gateway(cluster, "gateway", gateway_key);
+  for (int count = 0; count < 30; ++count) {
+    cluster.run_for(100ms);
+    const S3Call call{.method = "GET", .path = "/new/key", .key = user_key};
+    ASSERT_EQ(cluster.wait_for(gateway.send_call(call)).error_code, "ServiceUnavailable");
+  }
+}
+
+TEST_F(LostCommits, LeaderConnectionLeavesAMonitorThatIsNoLongerListed) {
+  SimulatedProcess& process = cluster.get_admin_process();
+  auto& leader = process.create_object<LeaderConnection>(
+      process, process.get_messenger(), list_monitor_addresses(*cluster.get_latest_map()));
+  ASSERT_TRUE(cluster.wait_for(leader.call_leader(ListKeysRequest{}, {})));
+  leader.set_monitor_addresses({cluster.add_machine("moved").get_address()});
+  EXPECT_FALSE(cluster.wait_for(leader.call_leader(ListKeysRequest{}, {1s})));
+}
+
+class MonitorOfRelease03 : public LostCommits {
+ protected:
+  // The process answers heartbeats from the first lineage, and knows no CheckCommitRequest.
+  static void start_old_monitor(SimulatedMachine& machine, MonitorId id) {
+    SimulatedProcess& process = machine.start_process(make_test_key(Role::Monitor));
+    process.get_messenger().register_handler<HeartbeatRequest>(
+        {Role::Node}, [](const HeartbeatRequest& /*request*/, const auto& responder) {
+          responder.send_reply({.commit_stamp = {Ballot{}, 2}});
+        });
+    ASSERT_TRUE(process.get_transport().listen({id, machine.get_address()}, [](std::string_view) {
+      return std::make_shared<const AccessKey>(make_test_key(Role::Node));
+    }));
+  }
+};
+
+TEST_F(MonitorOfRelease03, StopsNoFinalizedNodeIfItIsNoMember) {
+  create_written_pool();
+  stop_servers();
+  SimulatedMachine& machine = cluster.add_machine("removed");
+  start_old_monitor(machine, MonitorId{3});
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    std::vector<Address>& addresses = node.get_options().monitor_addresses;
+    addresses.insert(addresses.begin(), machine.get_address());
+  }
+  start_nodes();
+  cluster.run_for(3s);
+  restart_monitors({0, 1, 2});
+  for (const SimulatedNode& node : cluster.get_nodes()) EXPECT_TRUE(node.is_running());
+  EXPECT_TRUE(can_read_object());
+}
+
+TEST_F(MonitorOfRelease03, StopsFinalizedNodesAsAMajority) {
+  for (SimulatedMonitor& monitor : monitors) monitor.crash();
+  for (const uint32_t id : {1, 2}) start_old_monitor(monitors[id].get_machine(), MonitorId{id});
+  expect_nodes_stopped();
+}
+
 TEST_F(LostCommits, ClientOfOutdatedMonitorsDeniesNoPool) {
   const DiskSnapshot backup = monitors[0].get_disk().take_snapshot();
   create_written_pool();

@@ -522,6 +522,28 @@ TEST_F(Rebuild, RemovedNodeStaysDrained) {
   EXPECT_FALSE(cluster.get_latest_map()->get_liveness(f.get_id()).is_in);
 }
 
+TEST_F(Rebuild, KeepsTheCancellationOfADrainThatTheSurvivorHas) {
+  survivor.start();
+  change_nodes(NodeAction::Drain, {f});
+  cluster.run_for(3s);
+  survivor.crash();
+  change_nodes(NodeAction::CancelDrain, {f});
+  cluster.run_for(1s);
+  destroy_and_rebuild();
+  EXPECT_TRUE(cluster.get_latest_map()->get_liveness(f.get_id()).is_in);
+}
+
+TEST_F(Rebuild, KeepsADrainThatTheSurvivorHas) {
+  survivor.start();
+  change_nodes(NodeAction::Drain, {f});
+  cluster.run_for(3s);
+  survivor.crash();
+  ASSERT_TRUE(
+      cluster.wait_for(cluster.call_admin(CreatePoolRequest{.name = "new", .pg_count = 1})));
+  destroy_and_rebuild();
+  EXPECT_FALSE(cluster.get_latest_map()->get_liveness(f.get_id()).is_in);
+}
+
 TEST_F(Rebuild, RestartedNodeOutlastsTheKeyDenialsOfEmptyMonitors) {
   destroy_majority();
   restart_running_nodes();

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "paxos/messages.h"
+#include "protocol/link_messages.h"
 #include "protocol/membership_messages.h"
 #include "rpc/access_propagation.h"
 #include "simulation/cluster/simulated_rebuild.h"
@@ -140,6 +141,43 @@ TEST_F(Revocation, ConnectedProcessesConfirm) {
   for (SimulatedGateway& gateway : gateways) {
     EXPECT_EQ(get_object(gateway, user_key), "InvalidAccessKeyId");
   }
+}
+
+TEST_F(Revocation, GatewayWithoutMonitorsDeniesNoNewKeyOrRight) {
+  call_admin(UpdateKeyRequest{user_key.name, {{"other", true}}});
+  call_admin(UpdateBucketRequest{.pool = pg.pool, .is_public = false});
+  SimulatedGateway& gateway = gateways.back();
+  cut_from_monitors(gateway.get_machine());
+  const AccessKey new_key = make_key("new", Role::Client);
+  call_admin(CreateKeyRequest{new_key});
+  EXPECT_EQ(get_object(gateway, new_key), "ServiceUnavailable");
+  call_admin(UpdateKeyRequest{user_key.name, user_key.pool_rights});
+  EXPECT_EQ(get_object(gateway, user_key), "ServiceUnavailable");
+  call_admin(UpdateBucketRequest{.pool = pg.pool, .is_public = true});
+  EXPECT_EQ(get_object(gateway, std::nullopt), "ServiceUnavailable");
+}
+
+TEST_F(Revocation, ServerWithoutAQuorumDeniesNoNewKey) {
+  SimulatedMonitor& follower = find_follower();
+  SimulatedNode& node = f;
+  cut_from_monitors(node.get_machine());
+  for (const SimulatedMonitor& monitor : monitors) {
+    if (&monitor == &follower) continue;
+    cluster.get_network().partition_machines({&follower.get_machine()}, {&monitor.get_machine()});
+  }
+  cluster.run_for(1s);
+  const AccessKey new_key = make_key("new", Role::Client);
+  call_admin(CreateKeyRequest{new_key});
+  const auto call_server = [&](const AccessKey& key, const SimulatedServer& server) {
+    Messenger& messenger = cluster.add_machine("caller").start_process(key).get_messenger();
+    return cluster.wait_for(messenger.call(server.get_destination(), PingRequest{}, {}));
+  };
+  EXPECT_TRUE(has_error_code(call_server(new_key, node), ErrorCode::ConnectFailed));
+  EXPECT_TRUE(has_error_code(call_server(new_key, follower), ErrorCode::ConnectFailed));
+  const AccessKey unknown_key = make_key("unknown", Role::Client);
+  EXPECT_TRUE(has_error_code(call_server(unknown_key, a), ErrorCode::AccessDenied));
+  EXPECT_TRUE(
+      has_error_code(call_server(unknown_key, *cluster.find_leader()), ErrorCode::AccessDenied));
 }
 
 TEST_F(Revocation, GatewayFollowsTheMonitorsToNewAddresses) {

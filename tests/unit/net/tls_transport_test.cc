@@ -112,10 +112,14 @@ TEST_F(TlsTransportTest, RefusesUnknownKeysAndWrongSecrets) {
 
 TEST_F(TlsTransportTest, UndecidedKeyFailsTheConnectionWithoutADenial) {
   const RecordingPeer& server = add_server();
-  const Error error = get_send_error(add_client(make_key("undecided", 'a')));
-  EXPECT_EQ(error.code, ErrorCode::ConnectFailed);
-  EXPECT_THAT(error.message, HasSubstr("until it has recovered"));
+  has_undecided_keys_ = true;
+  for (const AccessKey& key : {make_key("undecided", 'a'), make_key("alice", 'x')}) {
+    const Error error = get_send_error(add_client(key));
+    EXPECT_EQ(error.code, ErrorCode::ConnectFailed);
+    EXPECT_THAT(error.message, HasSubstr("until it has recovered"));
+  }
   EXPECT_TRUE(server.frames.empty());
+  exchange_frames(add_client());
 }
 
 TEST_F(TlsTransportTest, ClosesOnlyConnectionsWhoseKeyWasRevokedOrChanged) {

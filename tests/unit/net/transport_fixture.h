@@ -61,9 +61,9 @@ class TransportFixture : public testing::Test {
                             AccessKey key = make_key("alice", 'a')) {
     RecordingPeer& server = add_client(std::move(key));
     const KeyLookup find_key = [this](std::string_view name) {
-      if (name == "undecided") return get_undecided_key();
       const auto key = std::ranges::find(keys_, name, &AccessKey::name);
-      return key == keys_.end() ? nullptr : std::make_shared<const AccessKey>(*key);
+      if (key != keys_.end()) return std::make_shared<const AccessKey>(*key);
+      return has_undecided_keys_ ? get_undecided_key() : nullptr;
     };
     run_until([&] {
       address_ = fmt::format("{}:{}", host, 31000 + loop_.generate_random() % 1000);
@@ -105,6 +105,7 @@ class TransportFixture : public testing::Test {
   EventLoop loop_;
   TlsTransportOptions options_{.connect_timeout = 60s, .dead_peer_timeout = 60s};
   std::vector<AccessKey> keys_{make_key("alice", 'a'), make_key("bob", 'b')};
+  bool has_undecided_keys_ = false;
   Address address_;
   std::list<RecordingPeer> peers_;
 };

@@ -1,0 +1,26 @@
+# KEY-20: a server that lacked a new key denied it
+
+**Found by** a model tester of the operator's tools; release 0.3 has it too. After `key create` had exited 0, a node that was cut off from the
+monitors answered `access_denied`, which clients take as final. Reading found the same for a widened right, for a name that was revoked and
+created again, in a monitor outside the quorum, and in a gateway during its lease of 5 s, there also for a bucket that had become public.
+
+**Cause.** Each server decided from its own copy, however old.
+
+**Fix.** The leader acknowledges such a change 400 ms after its commit. A copy that a leader confirmed less than 400 ms ago therefore has every
+acknowledged change, and only such a copy justifies a denial.
+
+| Server | Without a confirmation |
+|---|---|
+| Node | The handshake fails as for a recovering monitor, and a missing right gives `unavailable`. A monitor passes on the leader's answer only once it has the leader's keys. |
+| Monitor | The same handshake, unless it hears a leader and has the commits that the leader has announced. |
+| Gateway | It waits up to 1 s for a poll, and answers 503 instead of 403 unless that confirms its copy. |
+
+A request whose key was changed during its wait for a poll got 403 even if the key kept the right. It now gets 503.
+
+**Elsewhere.** `pool_not_found` and `NoSuchBucket` already need a confirmed map or directory.
+
+**Rejected.** Making `key create` wait for every node would fail whenever one is down, and leave the denial wrong.
+
+**Cost.** During a monitor outage, a request with a wrong key or without the right ends in `unavailable` at its timeout, or in 503 after 1 s.
+
+**Tests.** `test_new_keys.py`, `Revocation.*DeniesNoNewKey*` and `TlsTransportTest.UndecidedKey*`.
