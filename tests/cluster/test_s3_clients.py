@@ -115,7 +115,8 @@ def test_md5_is_computed_only_for_small_objects_of_the_library(python_client, s3
     etag = s3.upload_part(**upload, PartNumber=1, Body=content)["ETag"]
     s3.complete_multipart_upload(
         **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
-    small_metadata = {"md5chksum": b64encode(md5(content).digest()).decode()}
+    small_metadata = dict.fromkeys(("md5chksum", "md5chksum-computed"),
+                                   b64encode(md5(content).digest()).decode())
     for key, metadata in {"small": small_metadata, "large": {}, "multipart": {}}.items():
         assert s3.head_object(Bucket="default", Key=key)["Metadata"] == metadata
 

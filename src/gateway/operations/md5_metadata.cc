@@ -7,11 +7,17 @@ namespace reckon::gateway {
 namespace {
 
 constexpr const char* kRcloneMd5Name = "md5chksum";
+// Has the same value if that is from a gateway, and not from the object's writer.
+constexpr const char* kComputedMd5Name = "md5chksum-computed";
 // From this size, the AWS SDKs upload in parts.
 constexpr uint64_t kMaxComputedMd5Size = 8 * kMiB;
 
 std::string format_md5_entry(std::string_view md5_hex) {
   return encode_base64(decode_hex(md5_hex).value_or(""));
+}
+
+void set_computed_md5(Metadata& metadata, std::string_view md5_hex) {
+  metadata[kRcloneMd5Name] = metadata[kComputedMd5Name] = format_md5_entry(md5_hex);
 }
 
 // A multipart object has no MD5 in S3 either.
@@ -34,7 +40,7 @@ Task<S3Result<ObjectStat>> stat_with_computed_md5(const S3Request& request) {
     RECKON_CO_RETURN_IF_ERROR(piece);
     if (piece->empty()) break;
   }
-  object->stat.metadata[kRcloneMd5Name] = format_md5_entry(payload->get_digests().md5_hex);
+  set_computed_md5(object->stat.metadata, payload->get_digests().md5_hex);
   co_return std::move(object->stat);
 }
 
@@ -49,10 +55,20 @@ Task<S3Result<ObjectStat>> stat_with_md5(const S3Request& request, bool may_read
 
 Metadata correct_md5_metadata(const ObjectStat& stat) {
   Metadata metadata = stat.metadata;
-  if (has_content_md5(stat) && metadata.contains(kRcloneMd5Name)) {
-    metadata[kRcloneMd5Name] = format_md5_entry(stat.tag);
+  if (const auto entry = metadata.find(kRcloneMd5Name);
+      entry != metadata.end() && has_content_md5(stat) &&
+      entry->second != format_md5_entry(stat.tag)) {
+    set_computed_md5(metadata, stat.tag);
   }
   return metadata;
+}
+
+void remove_computed_md5(Metadata& metadata) {
+  const auto computed = metadata.extract(kComputedMd5Name);
+  const auto entry = metadata.find(kRcloneMd5Name);
+  if (computed && entry != metadata.end() && entry->second == computed.mapped()) {
+    metadata.erase(entry);
+  }
 }
 
 Task<S3Result<void>> remove_previous_md5(const S3Request& request, Metadata& metadata) {

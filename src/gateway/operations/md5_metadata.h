@@ -15,6 +15,9 @@ Task<S3Result<ObjectStat>> stat_with_md5(const S3Request& request, bool may_read
 // Returns the metadata of `stat`, in which the entry never contradicts an MD5 in the tag.
 Metadata correct_md5_metadata(const ObjectStat& stat);
 
+// For the metadata of a write. Removes the entry if a gateway has computed it, for any content.
+void remove_computed_md5(Metadata& metadata);
+
 // For a multipart upload, whose MD5 is never known. Removes the entry if it is the MD5 of the
 // object that the upload will replace.
 Task<S3Result<void>> remove_previous_md5(const S3Request& request, Metadata& metadata);

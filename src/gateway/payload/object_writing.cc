@@ -3,6 +3,7 @@
 #include "gateway/auth/authorized_body.h"
 #include "gateway/auth/bucket_access.h"
 #include "gateway/auth/public_access.h"
+#include "gateway/operations/md5_metadata.h"
 #include "gateway/operations/object_headers.h"
 #include "gateway/s3/xml_requests.h"
 
@@ -62,6 +63,7 @@ S3Result<Metadata> parse_object_settings(const S3Request& request) {
                            storage_class);
   }
   S3Result<Metadata> metadata = parse_metadata(request.http.headers);
+  if (metadata) remove_computed_md5(*metadata);
   if (metadata && *is_public == false) mark_object_private(*metadata);
   return metadata;
 }
