@@ -22,6 +22,11 @@ Open: for a request of several segments the kernel has no earlier time (`SO_TIME
 it merges them). Such a closed upload is cancelled if its key was written earlier in the same pause. Cost: 100
 timer events a second in each thread that has a connection.
 
+The gateway cannot decide that case. In one execution, a client sends an upload, closes, and puts the key elsewhere;
+the upload's end arrives after that put, because it waited in the client's kernel or the network. In another, the put
+comes first, and the upload arrives all at once. The paused gateway then finds the same bytes with the same time. It
+must cancel the first, so it cancels both. Only a small request that arrives alone counts from its last segment.
+
 ## Test
 
 `test_s3_connections.py::test_pipelined_upload_does_not_date_from_the_data_behind_it`, and

@@ -18,10 +18,15 @@ alert would be.
 Decrypting all the input to find the alert was rejected: each read opens the receive window, so the buffer would have
 no bound.
 
+Without the tolerance, a put got 503 after a failover if an earlier upload had waited in a pipeline: the upload
+counted from the connection's last input, which followed the put. A plain socket now notes when it first sees unread
+input. Over TLS the put is still refused.
+
 Cost: such a write gets 503 if another connection wrote its key within about 10 ms before that input.
 
 ## Test
 
 `test_s3_connections.py::test_data_behind_an_upload_does_not_hide_its_close`,
+`test_data_behind_a_queued_upload_does_not_refuse_a_later_put`,
 `test_request_behind_a_put_does_not_hide_a_close_notify` and
 `OverlappingWrites.PutBeforeUnreadTlsInputDoesNotReplaceALaterOne`

@@ -205,6 +205,7 @@ ClientSocket::Progress ClientSocket::try_read(std::span<char> buffer) {
   if (progress.size_bytes > 0) {
     record_new_input();
     min_arrival_time_ = empty_time_;
+    max_arrival_time_ = std::exchange(unread_input_time_, MonotonicTime::max());
   }
   if (tls_) {
     if (progress.awaited_event == EPOLLIN && SSL_has_pending(tls_.get()) == 0) {
@@ -272,7 +273,14 @@ Task<Result<void>> ClientSocket::wait_for_event(uint32_t event) {
 void ClientSocket::handle_events(uint32_t events) {
   if ((events & (EPOLLERR | EPOLLHUP)) != 0) events |= EPOLLIN | EPOLLOUT | EPOLLRDHUP;
   ready_events_ |= events;
-  if ((events & EPOLLIN) != 0) record_new_input();
+  if ((events & EPOLLIN) != 0) {
+    record_new_input();
+    // A waiting read takes the input at once. A TLS record need not have data.
+    if (!on_wait_done_ && !tls_ && unread_input_time_ == MonotonicTime::max() &&
+        has_unread_input()) {
+      unread_input_time_ = loop_.get_time();
+    }
+  }
   // The resumed task may destroy this socket.
   if (on_wait_done_ && (events & awaited_event_) != 0) std::exchange(on_wait_done_, nullptr)(true);
 }

@@ -46,6 +46,8 @@ class ClientSocket {
   MonotonicTime get_last_input_time() const;
   // The data of the last read_some() reached this host no earlier, apart from one kernel tick.
   MonotonicTime get_min_arrival_time() const { return min_arrival_time_; }
+  // The first byte of that data had arrived by this time, which is the maximum if it is unknown.
+  MonotonicTime get_max_arrival_time() const { return max_arrival_time_; }
   // Returns when the last byte of that data arrived. Absent if get_min_arrival_time() is recent, or
   // if more input has followed, because the kernel keeps only the latest time.
   std::optional<MonotonicTime> find_delayed_arrival_time() const;
@@ -92,6 +94,9 @@ class ClientSocket {
   // The number of data segments that had arrived before the unread input, if it is known.
   std::optional<uint32_t> empty_segment_count_;
   MonotonicTime min_arrival_time_;
+  // The next unread byte had arrived by this time.
+  MonotonicTime unread_input_time_ = MonotonicTime::max();
+  MonotonicTime max_arrival_time_ = MonotonicTime::max();
 
   const Duration timeout_;
   Duration remaining_time_;

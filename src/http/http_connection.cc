@@ -34,6 +34,10 @@ bool starts_with_line_end(const auto& input) {
   return first == '\r' || first == '\n';
 }
 
+std::string format_chunk(std::string_view data) {
+  return fmt::format("{:x}\r\n{}\r\n", data.size(), data);
+}
+
 // Returns whether `data` is one complete request, with nothing behind it.
 bool is_single_request(boost::asio::const_buffer data) {
   http::request_parser<http::string_body> parser;
@@ -99,6 +103,7 @@ Task<HttpResult<void>> HttpConnection::receive_input() {
         size.error().message);
   }
   input.commit(*size);
+  last_read_size_ = *size;
   ungated_input_bytes_ += *size;
   if (transfer_gate_ && ungated_input_bytes_ >= kMinGatedSize) {
     co_await transfer_gate_(std::exchange(ungated_input_bytes_, 0));
@@ -149,7 +154,11 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   piece_size_ = kPieceSize;
   transfer_gate_ = nullptr;
   ungated_input_bytes_ = 0;
+  started_text_size_.reset();
   const MonotonicTime arrival_time = get_arrival_time();
+  const MonotonicTime max_arrival_time = parser_->input.size() == last_read_size_
+                                             ? socket_.get_max_arrival_time()
+                                             : MonotonicTime::max();
   auto& parser = parser_->request.emplace();
   parser.header_limit(kMaxHeadSize);
   // Each operation has its own limit.
@@ -165,6 +174,7 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
   request->uses_tls = socket_.uses_tls();
   request->connection_id = id_;
   request->arrival_time = arrival_time;
+  request->max_arrival_time = max_arrival_time;
   request->get_last_input_time = [this] { return socket_.get_last_input_time(); };
   request->set_transfer_gate = [this](TransferGate gate) { transfer_gate_ = std::move(gate); };
   request->body_size = parser.content_length().value_or(0);
@@ -207,16 +217,49 @@ std::string HttpConnection::format_head(const HttpResponse& response) const {
   for (const auto& [name, value] : response.headers) {
     head.append(name).append(": ").append(value).append("\r\n");
   }
-  if (response.status != 204 && response.status != 304) {
+  if (started_text_size_) {
+    head += "Transfer-Encoding: chunked\r\n";
+  } else if (response.status != 204 && response.status != 304) {
     head += fmt::format("Content-Length: {}\r\n", response.text.size() + response.stream_size);
   }
   return head += "\r\n";
 }
 
-Task<HttpResult<void>> HttpConnection::write_response(HttpResponse response) {
-  socket_.restart_timeout();
+void HttpConnection::check_request_end() {
   // After an unanswered Expect, botocore 1.29 misreads the next response on the connection.
   if (!parser_->request->is_done() || expects_continue_) is_reusable_ = false;
+}
+
+Task<void> HttpConnection::write_keep_alive(HttpResponse start) {
+  if (parser_->request->get().version() < 11) co_return;
+  socket_.restart_timeout();
+  std::string output = format_chunk(" ");
+  if (!started_text_size_) {
+    check_request_end();
+    started_text_size_ = start.text.size();
+    output = format_head(start) + format_chunk(start.text);
+  }
+  co_await write_data(output);
+}
+
+Task<void> HttpConnection::finish_started_response(const HttpResponse& response) {
+  std::string output = format_chunk(response.text.substr(*started_text_size_));
+  if (response.status == 200) {
+    output += format_chunk("");
+  } else {
+    is_reusable_ = false;
+  }
+  body_bytes_ += response.text.size();
+  co_await write_data(output);
+}
+
+Task<HttpResult<void>> HttpConnection::write_response(HttpResponse response) {
+  socket_.restart_timeout();
+  if (started_text_size_) {
+    co_await finish_started_response(response);
+    co_return {};
+  }
+  check_request_end();
   std::string output = format_head(response);
   if (is_head_request_) response = {};
   output += response.text;

@@ -23,6 +23,12 @@ class HttpConnection final : public ByteSource {
     piece_size_ = std::min(piece_size_, size_bytes);
   }
 
+  // Keeps the client from timing out. The first call for a request sends `start`, which has the
+  // status 200 and the start of the body, and later calls send a space. The final response must
+  // have a `text` with that start. If it has another status, the body is left incomplete, so that
+  // no client takes it for a success. Does nothing for HTTP/1.0, which has no chunks.
+  Task<void> write_keep_alive(HttpResponse start);
+
   // Fails if `response.stream` fails. The client then sees a body shorter than Content-Length.
   Task<HttpResult<void>> write_response(HttpResponse response);
   // Makes the next response the last.
@@ -45,6 +51,8 @@ class HttpConnection final : public ByteSource {
   // Runs the parser once, and receives more input if it needs some.
   Task<HttpResult<void>> advance_parser();
   std::string format_head(const HttpResponse& response) const;
+  void check_request_end();
+  Task<void> finish_started_response(const HttpResponse& response);
   // Returns whether the data was sent.
   Task<bool> write_data(std::string_view data);
 
@@ -57,6 +65,10 @@ class HttpConnection final : public ByteSource {
   TransferGate transfer_gate_;
   // Received since `transfer_gate_` was last passed.
   size_t ungated_input_bytes_ = 0;
+  // While the parser's input has this size, it starts with the data of the last read.
+  size_t last_read_size_ = 0;
+  // Set once write_keep_alive() has sent this many bytes of the response's text.
+  std::optional<size_t> started_text_size_;
   bool is_head_request_ = false;
   bool expects_continue_ = false;
   bool is_reusable_ = true;

@@ -75,8 +75,13 @@ struct HttpRequest {
   uint64_t connection_id = 0;
   // This host received the start of the request no earlier, even if the process was paused then.
   MonotonicTime arrival_time;
+  // It received that start no later.
+  MonotonicTime max_arrival_time = MonotonicTime::max();
   // Returns when it last received data on the connection.
   std::function<MonotonicTime()> get_last_input_time = [] { return MonotonicTime(); };
+  // An operation that can outlast the client's read timeout calls it after each step. The status
+  // of its response may then be sent early, as 200.
+  std::function<Task<void>()> report_progress = []() -> Task<void> { co_return; };
   // Applies to the body of this request and to that of its response.
   std::function<void(TransferGate)> set_transfer_gate = [](const TransferGate&) {};
 };

@@ -8,6 +8,7 @@ import subprocess
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from http.client import HTTPResponse, IncompleteRead
+from xml.etree import ElementTree
 
 import pytest
 
@@ -27,6 +28,18 @@ def pause_gateway(gateway):
         yield
     finally:
         gateway.process.send_signal(signal.SIGCONT)
+
+
+@contextmanager
+def pause_nodes(cluster):
+    pids = [cluster.get_pid(node) for node in cluster.nodes]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def create_certificate(directory, *key_options):
@@ -118,6 +131,57 @@ def test_data_behind_an_upload_does_not_hide_its_close(cluster, gateway, format_
     count_name = 'request_duration_seconds_count{operation="PutObject"}'
     wait_until(lambda: gateway.read_metric(count_name), "the first upload")
     assert cluster.get_object("playlist") == b"later"
+
+
+def test_data_behind_a_queued_upload_does_not_refuse_a_later_put(cluster, gateway, format_upload):
+    """The upload counts from its own arrival, which precedes the put."""
+    with connect_to(gateway) as uploads, connect_to(gateway) as connection:
+        uploads.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        uploads.sendall(format_upload("first"))
+        assert read_response(uploads).status == 200
+        with pause_nodes(cluster):
+            for sender, data in (
+                    (uploads, format_upload("second")), (uploads, format_upload("object")),
+                    (connection, format_head(gateway, "PUT", TARGET, {"Content-Length": "5"})),
+                    (uploads, format_upload("last"))):
+                sender.sendall(data)
+                time.sleep(0.5)
+        wait_until(lambda: cluster.query_json("list", "default")["objects"][3:], "the uploads")
+        connection.sendall(b"later")
+        assert read_response(connection).status == 200
+    assert cluster.get_object("object") == b"later"
+
+
+@pytest.mark.parametrize("target, headers, is_successful", [
+    (TARGET, {}, True), (TARGET, {"If-None-Match": "*"}, False),
+    ("/default/source", {"x-amz-checksum-algorithm": "CRC32"}, True)])
+def test_slow_copy_sends_its_status_early(cluster, target, headers, is_successful):
+    """A client's read timeout would cancel a copy that sends nothing."""
+    gateway = Gateway(cluster, "gateway.client_timeout=3s")
+    s3 = gateway.create_client()
+    s3.put_bucket_cors(Bucket="default", CORSConfiguration={
+        "CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["PUT"]}]})
+    content = os.urandom(3 * MIB)
+    s3.put_object(Bucket="default", Key="source", Body=content)
+    s3.put_object(Bucket="default", Key="object", Body=b"old")
+    headers = {**headers, "x-amz-copy-source": "default/source", "Origin": "http://site"}
+    with connect_to(gateway) as connection:
+        with pause_nodes(cluster):
+            connection.sendall(format_head(gateway, "PUT", target, headers))
+            time.sleep(2)
+        response = HTTPResponse(connection)
+        response.begin()
+        assert (response.status, response.chunked) == (200, True)
+        assert response.headers["Access-Control-Allow-Origin"] == "*"
+        if is_successful:
+            assert ElementTree.fromstring(response.read()).tag.endswith("CopyObjectResult")
+            connection.sendall(format_head(gateway, "GET", target, {}))
+            assert read_response(connection).content == content
+        else:
+            with pytest.raises(IncompleteRead) as caught:
+                response.read()
+            assert ElementTree.fromstring(caught.value.partial)[0].text == "PreconditionFailed"
+            assert cluster.get_object("object") == b"old"
 
 
 def test_chunked_delete_keeps_its_connection(gateway):

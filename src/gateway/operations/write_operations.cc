@@ -82,6 +82,7 @@ Task<S3Result<PayloadDigests>> resolve_digests(const S3Request& request, FencedC
     const HttpResult<Bytes> piece = co_await source.payload.read_piece();
     RECKON_CO_RETURN_IF_ERROR(piece);
     if (piece->empty()) co_return source.payload.get_digests();
+    co_await request.http.report_progress();
     RECKON_CO_RETURN_IF_ERROR(check_client_connected(request.http));
   }
 }

@@ -141,6 +141,7 @@ Task<S3Result<void>> write_payload(const S3Request& request, PayloadReader& payl
       Result<void> written = co_await writer.write(std::move(*piece));
       // An upload's body ends with its grant or its connection anyway.
       if (written && is_copy) written = co_await request.grant.confirm_access();
+      if (written && is_copy) co_await request.http.report_progress();
       if (written && is_copy) written = check_client_connected(request.http);
       if (written) continue;
       piece = tl::unexpected<HttpError>(S3Error(written.error()));

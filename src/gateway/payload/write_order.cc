@@ -46,8 +46,8 @@ WriteOrder::WriteOrder(const S3Request& request, std::string key)
       key_(std::move(key)),
       is_streaming_upload_(is_streaming_request(request) &&
                            key_ == make_object_key(request.path.key)),
-      max_arrival_time_(
-          std::min(request.services.loop.get_time(), request.http.get_last_input_time())),
+      max_arrival_time_(std::min({request.services.loop.get_time(), request.http.max_arrival_time,
+                                  request.http.get_last_input_time()})),
       intent_(make_write_intent(request, max_arrival_time_)) {
   first_read_ = start_task(tasks_, read_initial_version());
   tasks_.spawn(poll_version());

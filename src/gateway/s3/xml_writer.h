@@ -11,6 +11,8 @@ bool is_xml_text(std::string_view text);
 // unescaped, which a parser reads as a line feed, so a listing would name the wrong key.
 class XmlWriter {
  public:
+  // Every document starts with it.
+  static constexpr std::string_view kDeclaration = R"(<?xml version="1.0" encoding="UTF-8"?>)";
   static constexpr std::string_view kS3Namespace =
       R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/")";
 
@@ -33,7 +35,7 @@ class XmlWriter {
   HttpResponse finish_response();
 
  private:
-  std::string document_ = R"(<?xml version="1.0" encoding="UTF-8"?>)";
+  std::string document_{kDeclaration};
   std::vector<std::string_view> open_names_;
 };
 

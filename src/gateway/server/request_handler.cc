@@ -187,6 +187,7 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
       services.shared.directory.get_lease().get_confirmation_time(), services.loop.get_time());
   const DirectoryPointer directory = services.shared.directory.get_directory();
   const std::span<const CorsRule> cors_rules = find_cors_rules(*directory, path->pool);
+  context.cors_headers = make_cors_headers(cors_rules, http);
   const bool is_preflight = http.method == "OPTIONS";
   S3Result<HttpResponse> result;
   if (is_preflight) {
@@ -211,7 +212,7 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
     if (!denial) result = forward_error(denial);
   }
   if (is_preflight) co_return result;
-  for (const auto& [name, value] : make_cors_headers(cors_rules, http)) {
+  for (const auto& [name, value] : context.cors_headers) {
     if (result) {
       result->headers.add_field(name, value);
     } else {

@@ -12,6 +12,8 @@ struct RequestContext {
   std::string_view operation_name = "Unknown";
   // Empty until the request is authenticated.
   std::string key_name;
+  // Those of the response, from the start of the operation.
+  FieldList cors_headers;
   // Set once the request counts against its user's share of the connections.
   std::optional<Reservation> admission;
 };

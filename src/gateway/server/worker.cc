@@ -4,6 +4,7 @@
 
 #include "common/assertion.h"
 #include "common/event_counter.h"
+#include "gateway/s3/xml_writer.h"
 
 namespace reckon::gateway {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kMinEvictionAge = 1s;
 constexpr size_t kProtectedShareDivisor = 8;
 // A request may take a further `slow_request_threshold` for each such part of its bodies.
 constexpr uint64_t kBytesPerSlowThreshold = 16 * kMiB;
+// The read timeout of the AWS SDKs is 30 s or more.
+constexpr Duration kMaxKeepAliveInterval = 20s;
 
 // The workers' clients share the descriptors that HTTP connections may not take.
 size_t get_node_connection_limit(const GatewayOptions& options) {
@@ -136,6 +139,23 @@ Task<void> Worker::serve_connection(FileDescriptor descriptor, uint64_t id, Addr
   --services_.shared.connection_count;
 }
 
+void Worker::add_common_headers(FieldList& headers, const std::string& request_id) const {
+  headers.add_field("Date", format_http_date(to_http_time(loop_.get_wall_time())));
+  headers.add_field("x-amz-request-id", request_id);
+}
+
+Task<void> Worker::send_keep_alive(HttpConnection& connection, const RequestContext& context,
+                                   const std::string& request_id, MonotonicTime& output_time) {
+  const Duration interval =
+      std::min(kMaxKeepAliveInterval, services_.shared.options.client_timeout / 3);
+  if (loop_.get_time() - output_time < interval) co_return;
+  output_time = loop_.get_time();
+  HttpResponse start{.headers = context.cors_headers, .text = std::string(XmlWriter::kDeclaration)};
+  start.headers.add_field("Content-Type", "application/xml");
+  add_common_headers(start.headers, request_id);
+  co_await connection.write_keep_alive(std::move(start));
+}
+
 Task<void> Worker::serve_request(const ClientSocket& socket, HttpConnection& connection,
                                  RequestContext& context) {
   const MonotonicTime start_time = loop_.get_time();
@@ -146,6 +166,12 @@ Task<void> Worker::serve_request(const ClientSocket& socket, HttpConnection& con
   context.operation_name = RequestContext().operation_name;
   context.key_name.clear();
   HttpResult<HttpRequest> request = co_await connection.read_request();
+  MonotonicTime output_time = loop_.get_time();
+  if (request) {
+    request->report_progress = [&] {
+      return send_keep_alive(connection, context, request_id, output_time);
+    };
+  }
   S3Result<HttpResponse> result =
       request ? co_await handle_request(services_, *request, connection, context)
               : forward_error(request);
@@ -153,8 +179,7 @@ Task<void> Worker::serve_request(const ClientSocket& socket, HttpConnection& con
   HttpResponse response =
       result ? std::move(*result)
              : make_error_response(result.error(), request_id, request ? request->target.path : "");
-  response.headers.add_field("Date", format_http_date(to_http_time(loop_.get_wall_time())));
-  response.headers.add_field("x-amz-request-id", request_id);
+  add_common_headers(response.headers, request_id);
   const unsigned status = response.status;
   if (is_stopping_) connection.disable_reuse();
   const MonotonicTime response_start_time = get_server_time();

@@ -45,6 +45,10 @@ class Worker {
   Task<void> serve_connection(FileDescriptor descriptor, uint64_t id, Address peer_address);
   Task<void> serve_request(const ClientSocket& socket, HttpConnection& connection,
                            RequestContext& context);
+  void add_common_headers(FieldList& headers, const std::string& request_id) const;
+  // Sends nothing if `output_time`, which it updates, is recent.
+  Task<void> send_keep_alive(HttpConnection& connection, const RequestContext& context,
+                             const std::string& request_id, MonotonicTime& output_time);
   Task<void> stop_when_idle();
 
   ClientLoop client_;

@@ -177,6 +177,21 @@ TEST_F(OverlappingWrites, FailoversRefuseNoPutThatFollowsAnother) {
   }
 }
 
+TEST_F(OverlappingWrites, ClosedUploadOfAnUnchangedKeySurvivesARestartOfAllMembers) {
+  expect_success(kPut);
+  cluster.run_for(10s);
+  const Duration arrival_time = cluster.get_time();
+  crash_nodes({a, b, c});
+  cluster.run_for(1s);
+  start_nodes({a, b, c});
+  wait_for_activation({a, b, c});
+  const Duration delay = cluster.get_time() - arrival_time;
+  send_upload(make_upload("streamed", {1, delay, delay}));
+  const std::string content = read_object();
+  ASSERT_TRUE(content == "later" || content == "streamed") << content;
+  expect_known_bug("S3-25", [&] { EXPECT_EQ(content, "streamed"); });
+}
+
 TEST_F(OverlappingWrites, AbortSucceedsBesideParts) {
   const std::string upload_id = create_upload();
   std::vector<Future<S3Reply>> replies;
