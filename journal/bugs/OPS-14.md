@@ -6,7 +6,8 @@
 the log was deleted or rotated, the path in its command line must. Both work for processes of earlier releases.
 
 **Failed attempt.** The first fix accepted either, and a second model tester stopped a renamed cluster through a new one at its
-former path.
+former path. The second took the parent of any directory `logs` for a cluster, so a third tester's `cluster stop` found nothing once `logs` was
+a link. That parent must now have a `cluster.toml`.
 
-**Tests.** `test_stop_finds_the_processes_of_a_renamed_directory` and `test_stop_spares_a_renamed_cluster...`. The other namespace
+**Tests.** `test_stop_finds_the_processes_*` and `test_stop_spares_a_renamed_cluster...`. The other namespace
 was run only by the tester's script.

@@ -125,10 +125,18 @@ std::optional<std::string> LocalLayout::identify_daemon(pid_t pid,
   const std::filesystem::path process_directory = fmt::format("/proc/{}", pid);
   std::error_code error;
   const std::filesystem::path log = read_symlink(process_directory / "fd/2", error);
+  const auto resolve_path = [&](const std::filesystem::path& absolute_path) {
+    return process_directory / "root" / absolute_path.relative_path();
+  };
   const std::filesystem::path log_owner = log.parent_path().parent_path();
+  // `logs` may be a link to a directory elsewhere.
+  const bool is_in_cluster = log == log_owner / "logs" / (name + ".log") &&
+                             exists(resolve_path(log_owner) / kLayoutFileName, error);
   const std::filesystem::path cluster_path =
-      log == log_owner / "logs" / (name + ".log") ? log_owner : path.parent_path();
-  if (equivalent(process_directory / "root" / cluster_path.relative_path(), directory, error)) {
+      resolve_path(is_in_cluster ? log_owner : path.parent_path());
+  if (exists(cluster_path, error)
+          ? equivalent(cluster_path, directory, error)
+          : equivalent(process_directory / "fd/2", directory / "logs" / (name + ".log"), error)) {
     return name;
   }
   return {};

@@ -46,9 +46,12 @@ MovementPreview preview_movement(const NodeListing& listing, const ClusterMap& p
   preview.moved_bytes = replica_bytes * preview.estimate.moved_replica_count;
   for (const auto& [id, movement] : preview.estimate.nodes) {
     const NodeUsage& usage = listing.statuses.at(id).report.usage;
+    // A node that is out holds only pgs that it gets back.
+    const uint64_t received_count =
+        listing.map->get_liveness(id).is_in ? movement.received_count : 0;
     // The second term includes the data of earlier changes that has yet to arrive.
     const double peak_bytes =
-        usage.used_bytes + std::max(replica_bytes * movement.received_count,
+        usage.used_bytes + std::max(replica_bytes * received_count,
                                     replica_bytes * movement.count_after - usage.live_bytes);
     if (movement.received_count > 0 && usage.capacity_bytes > 0 &&
         100 * peak_bytes / usage.capacity_bytes > kMaxFillPercent) {

@@ -113,6 +113,24 @@ def test_stop_finds_the_processes_of_a_renamed_directory(cluster):
     assert select.select(descriptors, [], [], 0)[0] == descriptors
 
 
+@pytest.mark.parametrize("name", ["cluster-0", "renamed"])
+def test_stop_finds_the_processes_whose_logs_are_behind_a_link(cluster, tmp_path, name):
+    descriptors = [os.pidfd_open(cluster.get_pid(daemon)) for daemon in cluster.daemons]
+    for descriptor in descriptors:
+        cluster.callback(os.close, descriptor)
+    (cluster.directory / "logs").rename(tmp_path / "logs")
+    (cluster.directory / "logs").symlink_to(tmp_path / "logs")
+    renamed = cluster.directory.rename(cluster.directory.with_name(name))
+    try:
+        run_command(RECKON, "cluster", "stop", "--dir", renamed)
+    finally:
+        renamed.rename(cluster.directory)
+    exited_descriptors = select.select(descriptors, [], [], 0)[0]
+    for descriptor in set(descriptors) - set(exited_descriptors):
+        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+    assert exited_descriptors == descriptors
+
+
 def test_stop_spares_a_renamed_cluster_whose_path_is_reused(cluster):
     renamed = cluster.directory.rename(cluster.directory.with_name("renamed"))
     try:
@@ -157,6 +175,19 @@ def test_consecutive_drains_count_the_data_that_is_still_moving(start_cluster, r
     results = [cluster.run_cli("node", "drain", node_id, "--no-wait", expected_exit_code=None)
                for node_id in (3, 4, 5)]
     assert any(b"more than 90% full" in result.stderr for result in results)
+
+
+def test_cancelled_drain_counts_the_data_of_its_node_once(start_cluster, reckon):
+    cluster = start_cluster("--set=store.capacity=100MiB", "--racks=6", monitor_count=1)
+    with reckon.Client(cluster.config_path) as client:
+        for index in range(400):
+            client.put("default", str(index), bytes(250_000))
+    cluster.wait_for_status(lambda status: status["usage"]["live_bytes"] >= 300_000_000,
+                            "the usage of every node")
+    fullest_node = max(cluster.query_json("node", "list"),
+                       key=lambda node: node["usage"]["used_bytes"])
+    cluster.run_cli("node", "drain", fullest_node["id"], "--no-wait")
+    cluster.run_cli("node", "drain", fullest_node["id"], "--cancel")
 
 
 @pytest.fixture
