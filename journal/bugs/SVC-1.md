@@ -49,9 +49,17 @@ Found by tracing the misses and the longest stalls of further campaigns. A seed 
 
 `*DespiteAShortLinkDelay` stalled for 2.44 to 2.82 s with 60 seeds, against its limit of 3 s.
 
-**Still open.** The goal of no miss in 4,000 seeds was not reached. In seed 55002024, a put waited in the client's window during
-an election and ten failovers, and was shed at 4.2 s without being sent. No scripted scenario reproduces
-it yet. The other long stalls that were traced add up an election
+## A put that was never sent
+
+In seed 55002024, ten nodes failed during an election, and the pgs served again after about 4.1 s. The client shed a put at 4.2 s.
+
+| Cause | Change | Test in `ServiceDelay` |
+|---|---|---|
+| Two late commits had closed the window. Only refusals followed, which provide no latency, so it passed ten puts a second. | A refusal for peering restores the window, unless reads show a queue. | `PutsThatWaitedInTheWindow*`: 4.6 s without it |
+| Those commits had also raised the expected latency to 1 s, and an operation with less time left was shed. | That needs a high queue delay within the last second, or a cut-off. | The same: puts fail without it |
+| A write that started its pg's peering counted that time as a queue delay, so the pgs peered one by one. | A reply reports the wait in `peering_delay`, and the client subtracts it. Release 0.3 ignores the field. | `PeeringOnDemand*`: 0.7 s instead of 2.2 s |
+
+The other long stalls that were traced add up an election
 (up to 1 s), a search for a relay (0.7 s) and the detection of an unreachable port (1.9 s), each of which can recur for a substitute.
 
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.

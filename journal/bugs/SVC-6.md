@@ -16,5 +16,9 @@ copies a range only once it has its rows, so releasing a holder never removes th
 **Cost.** New fields in the seal, the stage and the log. For about 2 s after a primary joins, each write needs one more round
 trip. Until `cluster finalize`, writes still wait, because release 0.3 would ignore the missing range and execute a request twice.
 
-**Tests.** `ServiceDelay.WritesContinueWhileASubstituteFetchesALargeRequestTable`, `MissingRequestRows.*` for P3, and
+**Open before `cluster finalize`.** No fix without the new log record is known: a member that starts without its rows must remember that
+through a restart, also as release 0.3. The expected failure is `ServiceDelay.WritesContinueWhile*BeforeFinalize`.
+
+**Tests.** `BlockingRowFetch.*` and `ServiceDelay.StageFetchesEachPage*` at feature level 3. At level 4,
+`ServiceDelay.WritesContinueWhileASubstituteFetchesALargeRequestTable`, `MissingRequestRows.*` for P3, `BackgroundRowFetch.*` and
 `ServiceDelay.SubstituteFetchesEachPageOfRequestRowsOnceAndSeveralAtATime`.

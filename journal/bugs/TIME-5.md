@@ -13,13 +13,20 @@ monitor reported 0.
 
 A client that has had no reply for 30 s polls before it sends a mutation, which costs one round
 trip. At feature level 4 the monitors commit the cluster time with the expiry clock, so a restart
-takes it back by at most 5 s and a restarted monitor knows it. Those two cases remain until `cluster
-finalize`.
+takes it back by at most 5 s and a restarted monitor knows it.
 
 Ten seeds with `--deployment-faults` (168, 234, 440, 581, 656, 807, 962, 978, 1007 and 1268) still
 failed after an outage of over 60 s. In the one that was traced, a monitor answered that poll, and the
 client kept its own estimate because it was higher. It now does so only if that estimate is recent,
 or the monitor has no time.
+
+### A monitor without a time
+
+A model tester of the clients saw the failure again after an outage in a cluster's first 5 s, when the monitors had committed no time
+from a node. They counted from 0 instead, as they always did before `cluster finalize`, and a client took their reply for a recent time.
+A monitor's clock now stays at 0 until it learns a time. A client ignores any time below 60 s, which no node has, and a mutation waits for a
+real one. The event loops of one client also passed on an extrapolated time as if it were new; it now keeps its age.
+The tests are `MonitorsWithoutClusterTime.*` and `SharedClientState.ClusterTimeKeepsItsAge*`.
 
 ### Steps of the cluster time
 

@@ -3,6 +3,7 @@
 #include "client/attempts/relayed_call.h"
 #include "client/map_tracker.h"
 #include "common/event_counter.h"
+#include "protocol/cluster_clock.h"
 
 namespace reckon {
 namespace {
@@ -135,10 +136,9 @@ void MapTracker::handle_monitor_reply(Poll& poll, Result<BootstrapRequest::Reply
   const bool had_map = routing_map_ != nullptr;
   const BootstrapRequest::Seed seed = reply->seeds.front();
   if (reply->header) {
-    // A monitor that has had no heartbeat has not learned the cluster time. Any other replaces an
-    // old estimate, which is ahead by the duration of an outage.
+    // A monitor's time may lag, but replaces an old estimate, which is ahead after an outage.
     ClusterTime& monitor_time = reply->header->cluster_time;
-    if (had_map && (is_cluster_time_recent(time) || monitor_time == ClusterTime{})) {
+    if (is_known_time(monitor_time) && is_cluster_time_recent(time)) {
       monitor_time = std::max(monitor_time, get_cluster_time(time));
     }
     handle_poll_reply(poll, *reply->header);

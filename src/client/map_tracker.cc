@@ -3,6 +3,7 @@
 #include "client/pool_name.h"
 #include "common/event_counter.h"
 #include "map/map_update.h"
+#include "protocol/cluster_clock.h"
 
 namespace reckon {
 
@@ -32,13 +33,27 @@ Error MapTracker::make_pool_not_found_error(std::string_view name) const {
 }
 
 ClusterTime MapTracker::get_cluster_time(MonotonicTime time) const {
-  return cluster_time_ + std::chrono::duration_cast<ClusterTime::duration>(time - last_reply_time_);
+  if (!is_known_time(time_sample_.cluster_time)) return {};
+  return time_sample_.cluster_time +
+         std::chrono::duration_cast<ClusterTime::duration>(time - time_sample_.reply_time);
 }
 
 bool MapTracker::is_cluster_time_recent(MonotonicTime time) const {
   // A step is undone if its node fails before another server has learned of it.
-  const bool may_step_back = last_step_time_ > last_reply_time_ - kRequestLifetime / 2;
-  return time - last_reply_time_ < (may_step_back ? Duration(1s) : kRequestLifetime / 2);
+  const bool may_step_back = last_step_time_ > time_sample_.reply_time - kRequestLifetime / 2;
+  return is_known_time(time_sample_.cluster_time) &&
+         time - time_sample_.reply_time < (may_step_back ? Duration(1s) : kRequestLifetime / 2);
+}
+
+void MapTracker::record_time_sample(TimeSample sample) {
+  if (!is_known_time(sample.cluster_time)) return;
+  if (is_known_time(time_sample_.cluster_time)) {
+    if (sample.reply_time < time_sample_.reply_time) return;
+    const auto [earlier, later] =
+        std::minmax({sample.cluster_time, get_cluster_time(sample.reply_time)});
+    if (later - earlier > kRequestLifetime / 4) last_step_time_ = sample.reply_time;
+  }
+  time_sample_ = sample;
 }
 
 void MapTracker::handle_header(const ReplyHeader& header, MonotonicTime time) {
@@ -46,9 +61,7 @@ void MapTracker::handle_header(const ReplyHeader& header, MonotonicTime time) {
   if (fatal_error_ || header.map_stamp.epoch == Epoch{}) return;
   // The end of an outage would otherwise bring every client's handshake to the monitors.
   if (time - last_reply_time_ >= RelayTable::kMonitorDelay) monitor_calls_.clear();
-  const auto [earlier, later] = std::minmax({header.cluster_time, get_cluster_time(time)});
-  if (routing_map_ && later - earlier > kRequestLifetime / 4) last_step_time_ = time;
-  cluster_time_ = header.cluster_time;
+  record_time_sample({header.cluster_time, time});
   last_reply_time_ = time;
   poll_error_.reset();
   context_.node_health.set_slow_nodes(header.slow_nodes);
@@ -85,6 +98,12 @@ Task<Result<void>> MapTracker::refresh_map(MonotonicTime time, RetrySchedule sch
   return poll_until(
       schedule, [this, time] { return refresh_time_ >= time; },
       [] { return "no reply from the cluster"; });
+}
+
+Task<Result<void>> MapTracker::refresh_cluster_time(RetrySchedule schedule) {
+  return poll_until(
+      schedule, [this] { return is_cluster_time_recent(context_.scheduler.get_time()); },
+      [] { return "no storage node has reported the cluster time"; });
 }
 
 Task<Result<void>> MapTracker::confirm_map(RetrySchedule schedule) {

@@ -13,6 +13,12 @@ namespace reckon {
 // only at start-up and when no node answers.
 class MapTracker {
  public:
+  // The cluster time of a reply, which is 0 if no server has had one.
+  struct TimeSample {
+    ClusterTime cluster_time;
+    MonotonicTime reply_time;
+  };
+
   // `on_map_change` runs after each increase of the epoch.
   MapTracker(ClientContext& context, Callback<> on_map_change);
 
@@ -26,6 +32,9 @@ class MapTracker {
   ClusterTime get_cluster_time(MonotonicTime time) const;
   // The cluster time stops during an outage, so an older estimate may be too far ahead for a node.
   bool is_cluster_time_recent(MonotonicTime time) const;
+  TimeSample get_time_sample() const { return time_sample_; }
+  // Ignores a `sample` without a known time, or from before the last one.
+  void record_time_sample(TimeSample sample);
 
   // Takes the map update and the cluster time from any reply of a server.
   void handle_header(const ReplyHeader& header, MonotonicTime time);
@@ -42,6 +51,8 @@ class MapTracker {
 
   // Polls until a server has answered a poll that was sent at or after `time`.
   Task<Result<void>> refresh_map(MonotonicTime time, RetrySchedule schedule);
+  // Polls until is_cluster_time_recent().
+  Task<Result<void>> refresh_cluster_time(RetrySchedule schedule);
   // Polls until the map includes every change that was committed before `schedule` started.
   Task<Result<void>> confirm_map(RetrySchedule schedule);
   // Returns the pool `name`, polling if it is not in the map or is being deleted. Only a confirmed
@@ -107,7 +118,7 @@ class MapTracker {
   Callback<> on_map_change_;
   RoutingMapPointer routing_map_;
   MapStamp stamp_;
-  ClusterTime cluster_time_;
+  TimeSample time_sample_;
   // When a reply last contradicted the estimate of the cluster time.
   MonotonicTime last_step_time_ = MonotonicTime::min();
   MonotonicTime last_reply_time_;

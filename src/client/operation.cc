@@ -112,15 +112,27 @@ void Operation::record_reply(const Attempt& attempt, const ReplyHeader& header,
   }
   // Any other refusal may have waited for a failover, which is no queue.
   if (!header.error) {
-    record_host_speed(attempt, /*is_answered=*/true, time);
-    if (!is_isolated_delay(attempt, time)) {
-      get_window().record_reply(kind_, time - attempt.send_time, attempt.opens_connection, time,
-                                header.sync_latency);
+    // Nor is the wait for peering. A smaller window would only make the pgs peer one by one (P9).
+    Attempt served_attempt = attempt;
+    served_attempt.send_time +=
+        std::clamp(header.peering_delay, 0ms,
+                   std::chrono::floor<std::chrono::milliseconds>(time - attempt.send_time));
+    record_host_speed(served_attempt, /*is_answered=*/true, time);
+    if (!is_isolated_delay(served_attempt, time)) {
+      get_window().record_reply(kind_, time - served_attempt.send_time, attempt.opens_connection,
+                                time, header.sync_latency);
     }
   } else if (header.error->code == ErrorCode::Overloaded) {
     get_window().record_overload(kind_, time);
+  } else if (is_peering_error(header.error) && get_context().has_spare_capacity(time)) {
+    // The failover explains the recent delays, and refusals alone would never open the window.
+    get_window().restore_initial_limits();
   }
   get_context().record_answer(attempt.send_time, time);
+}
+
+bool Operation::is_peering_error(const std::optional<Error>& error) {
+  return error && (error->code == ErrorCode::Unavailable || error->code == ErrorCode::Sealed);
 }
 
 void Operation::record_host_speed(const Attempt& attempt, bool is_answered, MonotonicTime time) {

@@ -106,6 +106,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void handle_call_error(uint32_t number, const Error& error);
   Attempt finish_attempt(uint32_t number);
   void record_reply(const Attempt& attempt, const ReplyHeader& header, MonotonicTime time);
+  static bool is_peering_error(const std::optional<Error>& error);
   // Returns whether `attempt` is late only because of its own target or path.
   bool is_isolated_delay(const Attempt& attempt, MonotonicTime time) const;
   // `attempt` has taken until `time`, or longer unless `is_answered`.

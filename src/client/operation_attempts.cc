@@ -29,10 +29,6 @@ Duration get_expected_silence(const NodeHealth& health, NodeId node) {
   return 4 * health.get_timeout_extension(node);
 }
 
-bool is_peering_error(const std::optional<Error>& error) {
-  return error && (error->code == ErrorCode::Unavailable || error->code == ErrorCode::Sealed);
-}
-
 bool is_pending_datagram(const Attempt& attempt) {
   return attempt.is_datagram && attempt.is_pending;
 }
@@ -111,11 +107,13 @@ void Operation::handle_permit() {
   if (fail_if_final(time)) return;
   const Duration remaining_time = schedule_.get_deadline() - time;
   // Otherwise a client that is cut off would send every operation just before its deadline.
+  const bool is_cut_off = get_context().relays.is_cut_off(time);
   const Duration expected_latency =
-      get_context().relays.is_cut_off(time)
-          ? get_context().options.send_timeout
-          : get_window().get_timeout(kind_, /*opens_connection=*/false);
-  if (remaining_time < expected_latency && remaining_time < time - get_start_time()) {
+      is_cut_off ? get_context().options.send_timeout
+                 : get_window().get_timeout(kind_, /*opens_connection=*/false);
+  // Without a recent queue, the estimate may be from a fault that has ended (P9).
+  if ((is_cut_off || !get_window().has_low_queue_delay(kind_, time)) &&
+      remaining_time < expected_latency && remaining_time < time - get_start_time()) {
     return fail_operation(schedule_.make_timeout_error(make_backlog_error()));
   }
   send_first_attempt(get_current_targets(), time);

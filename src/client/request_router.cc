@@ -223,7 +223,7 @@ Task<Result<MutationResult>> mutate_after_poll(RequestRouter& router, std::strin
   const RetrySchedule schedule(router.get_context(), timeout);
   if (needs_cluster_time(router)) {
     RECKON_CO_RETURN_IF_ERROR(
-        co_await router.get_session().map_tracker.refresh_map(schedule.get_start_time(), schedule));
+        co_await router.get_session().map_tracker.refresh_cluster_time(schedule));
   }
   if (request.mutation.lifetime) {
     RECKON_CO_RETURN_IF_ERROR(co_await confirm_expiry_support(router, schedule));

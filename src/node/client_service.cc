@@ -61,21 +61,21 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
       key.has_pool_access(pool.name, PoolAccess::Write)) {
     pg_host_->record_write_intent(pg, request.key, *request.intent, stamp_time_);
   }
-  pg_host_->read_object(
-      pg, std::move(request.key), request.range,
-      [this, pg, fence_time, on_done = std::move(on_done)](Result<StoredObject> object) {
-        if (!object) return on_done(forward_error(object));
-        if (object->info.is_disputed) return on_done(make_dispute_error());
-        statistics_.reads.data_bytes += object->data.size();
-        ReadResult result{std::move(object->info), std::move(object->metadata),
-                          std::move(object->data)};
-        if (fence_time) {
-          add_version_age(result, pg_host_->find_replica(pg), options_.pg);
-          if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
-          result.stamp = {*clock_id_, *fence_time};
-        }
-        on_done(std::move(result));
-      });
+  pg_host_->read_object(pg, std::move(request.key), request.range,
+                        [this, pg, fence_time, start_time = scheduler_.get_time(),
+                         on_done = std::move(on_done)](Result<StoredObject> object) {
+                          if (!object) return on_done(forward_error(object));
+                          if (object->info.is_disputed) return on_done(make_dispute_error());
+                          statistics_.reads.data_bytes += object->data.size();
+                          ReadResult result{std::move(object->info), std::move(object->metadata),
+                                            std::move(object->data)};
+                          if (fence_time) {
+                            add_version_age(result, pg_host_->find_replica(pg), options_.pg);
+                            if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
+                            result.stamp = {*clock_id_, *fence_time};
+                          }
+                          on_done(std::move(result), pg_host_->get_peering_delay(pg, start_time));
+                        });
 }
 
 void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
@@ -95,8 +95,14 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
     RECKON_RETURN_IF_ERROR(check_key_rights(key, pool_name, PoolAccess::Write));
     return check_gateway_user(user_name, pool_name);
   };
-  pg_host_->mutate_object(pg, std::move(request.mutation), std::move(on_done),
-                          std::move(check_access));
+  pg_host_->mutate_object(
+      pg, std::move(request.mutation),
+      [this, pg, start_time = scheduler_.get_time(),
+       on_done = std::move(on_done)](Result<MutationResult> result) mutable {
+        const Duration peering_delay = result ? pg_host_->get_peering_delay(pg, start_time) : 0s;
+        on_done(std::move(result), peering_delay);
+      },
+      std::move(check_access));
 }
 
 void ClientService::execute_request(const PoolInfo& /*pool*/, const AccessKey& /*key*/,
@@ -107,9 +113,11 @@ void ClientService::execute_request(const PoolInfo& /*pool*/, const AccessKey& /
 template <typename Body>
 void ClientService::send_result(const RequestHeader& request,
                                 const Responder<ClientReply<Body>>& responder,
-                                std::type_identity_t<Result<Body>> result, Duration queue_delay) {
+                                std::type_identity_t<Result<Body>> result, Duration queue_delay,
+                                Duration peering_delay) {
   ClientReply<Body> reply{headers_.build_header(request, responder.get_connection())};
   reply.header.queue_delay = std::chrono::floor<std::chrono::milliseconds>(queue_delay);
+  reply.header.peering_delay = std::chrono::floor<std::chrono::milliseconds>(peering_delay);
   if (result) {
     reply.body = std::move(*result);
   } else {
@@ -148,13 +156,14 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
   pg_host_->get_context().recovery_throttle.record_client_request();
   auto on_done = [this, &request_class, header = RequestHeader{header.map_stamp, header.client_id},
                   size_bytes, start_time, trace, responder = std::move(responder)](
-                     Result<decltype(Request::Reply::body)> result, Duration queue_delay = 0s) {
+                     Result<decltype(Request::Reply::body)> result, Duration peering_delay = 0s,
+                     Duration queue_delay = 0s) {
     request_class.admission.release_request(size_bytes);
     const MonotonicTime time = scheduler_.get_time();
     request_class.statistics.record_latency(time - start_time);
     tracker_.finish_request(trace, time,
                             result ? std::optional(get_read_size(*result)) : std::nullopt);
-    send_result(header, responder, std::move(result), queue_delay);
+    send_result(header, responder, std::move(result), queue_delay, peering_delay);
   };
   if (fair_scheduler_.detect_key_contention(key_name, start_time) ||
       &request_class == &bulk_mutations_) {
@@ -181,14 +190,14 @@ void ClientService::schedule_request(RequestClass& request_class, Request reques
                 request = std::move(request),
                 on_done = std::move(on_done)](RequestScheduler::Grant grant) mutable {
     tracker_.end_queue_wait(trace, grant.queue_delay);
-    if (!grant.id) return on_done(make_expiry_error(grant.queue_delay), grant.queue_delay);
-    auto finish = [&, grant, key_name = std::move(key_name),
-                   on_done = std::move(on_done)](Result<decltype(Request::Reply::body)> result) {
+    if (!grant.id) return on_done(make_expiry_error(grant.queue_delay), 0s, grant.queue_delay);
+    auto finish = [&, grant, key_name = std::move(key_name), on_done = std::move(on_done)](
+                      Result<decltype(Request::Reply::body)> result, Duration peering_delay = 0s) {
       request_class.scheduler.finish_request(*grant.id, result.has_value());
       if constexpr (std::is_same_v<Request, ReadRequest>) {
         if (result) fair_scheduler_.record_read_size(key_name, result->data.size());
       }
-      on_done(std::move(result), grant.queue_delay);
+      on_done(std::move(result), peering_delay, grant.queue_delay);
     };
     // The map may have changed during the wait.
     const Result<const PoolInfo*> pool =

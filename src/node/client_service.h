@@ -55,8 +55,10 @@ class ClientService {
                      Duration map_delay = 0s);
   template <typename Body>
   void send_result(const RequestHeader& request, const Responder<ClientReply<Body>>& responder,
-                   std::type_identity_t<Result<Body>> result, Duration queue_delay = 0s);
-  // Calls `on_done` with the Result of the reply's body and the time that `request` has waited.
+                   std::type_identity_t<Result<Body>> result, Duration queue_delay = 0s,
+                   Duration peering_delay = 0s);
+  // Calls `on_done` with the Result of the reply's body, and the times for which `request` has
+  // waited for peering and in the scheduler.
   template <typename Request, typename Function>
   void schedule_request(RequestClass& request_class, Request request, const AccessKey& key,
                         RequestTracker::TraceHandle trace, Function on_done);

@@ -31,6 +31,8 @@ class Pg {
     return is_member() && membership_.get_members().front() == context_.self;
   }
   bool is_active() const { return membership_.get_active_member() != nullptr; }
+  // When the pg last became active or inactive, or got other members.
+  MonotonicTime get_last_change_time() const { return last_change_time_; }
   bool is_joining() const { return is_member() && !is_active() && !membership_.is_retained(); }
   tl::unexpected<Error> make_peering_error() const;
 

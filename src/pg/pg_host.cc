@@ -262,6 +262,12 @@ bool PgHost::is_primary(PgId id) const {
   return pg != nullptr && pg->is_primary();
 }
 
+Duration PgHost::get_peering_delay(PgId id, MonotonicTime start_time) const {
+  const Pg* const pg = pgs_.find_pg(id);
+  if (pg == nullptr || !pg->is_active()) return 0s;
+  return std::max(pg->get_last_change_time(), start_time) - start_time;
+}
+
 Task<void> PgHost::run_maintenance() {
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.maintenance_interval);

@@ -50,6 +50,8 @@ class PgHost {
   size_t count_assigned_pgs() const { return pgs_.get_roles().member_count; }
   uint64_t count_primary_activations() const { return pgs_.get_roles().primary_activation_count; }
   bool is_primary(PgId id) const;
+  // Returns how long a request from `start_time` has waited for the activation that serves it.
+  Duration get_peering_delay(PgId id, MonotonicTime start_time) const;
   // These return null if this node has no replica of `id`.
   Pg* find_pg(PgId id) const { return pgs_.find_pg(id); }
   const Replica* find_replica(PgId id) const {

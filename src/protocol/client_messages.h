@@ -36,6 +36,8 @@ struct ReplyHeader {
   std::vector<SlowNode> slow_nodes;
   // About how long the node's recent log writes took. Zero if that is negligible.
   std::chrono::milliseconds sync_latency{};
+  // How long a read or mutation waited for the activation of its pg.
+  std::chrono::milliseconds peering_delay{};
 };
 
 template <typename Body>

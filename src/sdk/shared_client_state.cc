@@ -26,21 +26,22 @@ void SharedClientState::publish_updates(ClientLoop& loop) {
   }
   if (has_newer_map()) {
     map_ = loop.core.get_map();
-    publication_time_ = loop.event_loop.get_time();
-    cluster_time_ = tracker.get_cluster_time(publication_time_);
+    time_sample_ = tracker.get_time_sample();
     epoch_ = tracker.get_stamp().epoch.value;
     node_count_ = map_->get_nodes().size();
   }
 }
 
-// The loop receives the map in the form in which a node would send it.
+// The loop receives the map in the form in which a node would send it. The cluster time keeps its
+// age, since the cluster may have had an outage meanwhile.
 void SharedClientState::install_map(ClientLoop& loop) {
   std::unique_lock lock(mutex_);
-  const MonotonicTime time = loop.event_loop.get_time();
-  const auto age = std::chrono::duration_cast<ClusterTime::duration>(time - publication_time_);
-  const ReplyHeader header{map_->get_stamp(), encode_full_map(*map_), cluster_time_ + age};
+  const ReplyHeader header{map_->get_stamp(), encode_full_map(*map_)};
+  const MapTracker::TimeSample time_sample = time_sample_;
   lock.unlock();
-  loop.core.get_router().get_session().map_tracker.handle_header(header, time);
+  MapTracker& tracker = loop.core.get_router().get_session().map_tracker;
+  tracker.record_time_sample(time_sample);
+  tracker.handle_header(header, loop.event_loop.get_time());
 }
 
 void SharedClientState::install_ticket(ClientLoop& loop) {

@@ -31,9 +31,7 @@ class SharedClientState {
   // Guards the members below. The atomic ones may be read without it.
   std::mutex mutex_;
   MapPointer map_;
-  // The cluster time at `publication_time_`.
-  ClusterTime cluster_time_;
-  MonotonicTime publication_time_;
+  MapTracker::TimeSample time_sample_;
   net::Ticket ticket_;
   std::atomic<uint64_t> epoch_ = 0;
   std::atomic<size_t> node_count_ = 0;

@@ -8,6 +8,7 @@
 #include "simulation/checks/call_observer.h"
 #include "simulation/checks/checked_cluster.h"
 #include "simulation/scenarios/frame_holds.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -164,6 +165,45 @@ TEST_F(ServiceDelay, IdleClientTakesTheClusterTimeFromAMonitorAfterAnOutage) {
   EXPECT_EQ(send_times[BootstrapRequest::kType].size(), 1);
   EXPECT_EQ(send_times[MutateRequest::kType].size(), 1) << "the first request id was refused";
 }
+
+// The monitors have not committed a cluster time, and return long before the nodes.
+class MonitorsWithoutClusterTime : public ServiceDelay,
+                                   public testing::WithParamInterface<FeatureLevel> {};
+
+TEST_P(MonitorsWithoutClusterTime, GiveNoClientATimeThatTheNodesRefuse) {
+  options.feature_level = GetParam();
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  if (GetParam() == kRelease03FeatureLevel) cluster->run_for(3 * kRequestLifetime);
+  for (SimulatedServer* server : cluster->get_servers()) server->crash();
+  cluster->run_for(2 * kRequestLifetime);
+  for (SimulatedMonitor& monitor : cluster->get_monitors()) monitor.start();
+  cluster->run_for(GetParam() == kRelease03FeatureLevel ? 70s : 5s);
+
+  std::vector<ClusterTime> creation_times;
+  cluster->get_network().set_frame_filter([&](const SentFrame& sent) {
+    if (const auto request = decode_message<MutateRequest>(sent)) {
+      creation_times.push_back(request->mutation.request_id.creation_time);
+    }
+    return FrameAction::Deliver;
+  });
+  for (SimulatedClient* sender : {client, &cluster->add_client()})
+    start_put(*sender, "key", 1, 20s);
+  cluster->run_for(5s);
+  EXPECT_TRUE(creation_times.empty());
+  for (SimulatedNode& node : cluster->get_nodes()) node.start();
+  EXPECT_LE(finish_puts(), 10'000);
+  const MapTracker& tracker = client->get_core().get_router().get_session().map_tracker;
+  const ClusterTime cluster_time = tracker.get_time_sample().cluster_time;
+  ASSERT_FALSE(creation_times.empty());
+  EXPECT_GE(std::ranges::min(creation_times), cluster_time - 20s);
+  EXPECT_LE(std::ranges::max(creation_times), cluster_time + 1s);
+  cluster->get_network().set_frame_filter(nullptr);
+}
+
+INSTANTIATE_TEST_SUITE_P(FeatureLevels, MonitorsWithoutClusterTime,
+                         testing::Values(kRelease03FeatureLevel, kRelease04FeatureLevel));
 
 // Each round of the listing times out, and doubles the time for which it awaits a silent node.
 TEST_F(ServiceDelay, ListingAwaitsASlowScanAfterALongOutage) {
@@ -352,6 +392,52 @@ TEST_F(ServiceDelay, PgsBehindASmallPeeringWindowFindTheirBrokenLinksTogether) {
   EXPECT_LE(finish_puts(), 3500);
 }
 
+// A pg that has lost a member peers when a write waits for it, which takes syncs of the monitors.
+TEST_F(ServiceDelay, PeeringOnDemandDoesNotCloseTheWindow) {
+  options.pool.pg_count = 128;
+  options.node.pg.idle_peering_interval = 1s;
+  options.client.uses_datagrams = false;
+  start_cluster();
+  std::map<PgId, std::string> keys;
+  for (int index = 0; keys.size() < options.pool.pg_count; ++index) {
+    keys[cluster->locate_key(fmt::to_string(index))] = fmt::to_string(index);
+  }
+  std::erase_if(keys, [&](const auto& entry) {
+    return std::ranges::count(cluster->get_replica_set(entry.first), NodeId{0}) == 0;
+  });
+  write_request_rows(1);
+  for (const SimulatedMonitor& monitor : cluster->get_monitors()) {
+    monitor.get_machine().get_disk().get_options().enqueue_sync = [] { return 200ms; };
+  }
+  cluster->get_node(NodeId{0}).get_process().pause();
+  for (int count = 0; count < 8; ++count) start_put(*client, keys.extract(keys.begin()).mapped());
+  EXPECT_LE(finish_puts(), 5000);
+  for (const auto& [pg, key] : keys) start_put(*client, key, 1, 5s);
+  EXPECT_LE(finish_puts(), 1250);
+}
+
+// Late commits close the client's window and raise its latency estimate. Then the pg peers for most
+// of the bound, and its refusals provide no latency that would correct either.
+TEST_F(ServiceDelay, PutsThatWaitedInTheWindowAreSentOnceThePgServes) {
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  FrameHolds holds(cluster->get_network());
+  for (int count = 0; count < 4; ++count) {
+    FrameHold& appends = holds.hold_messages<AppendRequest>();
+    start_put(*client, "key");
+    cluster->run_for(450ms);
+    holds.release_frames(appends);
+    ASSERT_LE(finish_puts(), 500);
+  }
+  FrameHold& stages = holds.hold_messages<StageRequest>();
+  get_member(2).crash();
+  for (int index = 0; index < 256; ++index) start_put(*client, "key", 1, 5s);
+  cluster->run_for(4300ms);
+  holds.release_frames(stages);
+  EXPECT_LE(finish_puts(), 4500);
+}
+
 TEST_F(ServiceDelay, StageThroughARelayCarriesTheRequestRows) {
   options.node.pg.stage_request_row_count = 1;
   start_cluster();
@@ -394,6 +480,32 @@ TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTable) {
   const int64_t latency_ms = finish_puts();
   EXPECT_LT(latency_ms, 30'000);
   EXPECT_LE(latency_ms, 5000);
+}
+
+TEST_F(ServiceDelay, StageFetchesEachPageOfRequestRowsOnceAndSeveralAtATimeBeforeFinalize) {
+  constexpr int kPageCount = 200;
+  options.feature_level = kRelease03FeatureLevel;
+  options.node.pg.request_page_row_count = 50;
+  start_cluster();
+  write_request_rows(50 * kPageCount);
+  set_network_latency(15ms);
+  get_member(2).crash();
+  start_put(*client, "key");
+  EXPECT_LE(finish_puts(), 5000);
+  EXPECT_EQ(send_times[FetchRequestRowsRequest::kType].size(), kPageCount);
+}
+
+TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTableBeforeFinalize) {
+  options.feature_level = kRelease03FeatureLevel;
+  options.node.pg.request_page_row_count = 8;
+  start_cluster();
+  write_request_rows(10'000);
+  set_network_latency(15ms);
+  get_member(2).crash();
+  start_put(*client, "key", 1, 30s);
+  const int64_t latency_ms = finish_puts();
+  ASSERT_LT(latency_ms, 30'000);
+  expect_known_bug("SVC-6", [&] { EXPECT_LE(latency_ms, 5000); });
 }
 
 TEST_F(ServiceDelay, MonitorFetchesSeveralPartsOfASnapshotInEachRoundTrip) {

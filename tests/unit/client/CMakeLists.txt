@@ -1,1 +1,1 @@
-reckon_add_unit_test(client reckon_client reckon_simulation_runtime)
+reckon_add_unit_test(client reckon_sdk reckon_simulation_runtime)

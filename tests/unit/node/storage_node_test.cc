@@ -195,9 +195,21 @@ TEST_F(StorageNodeTest, IgnoresMonitorsThatAColdStartHasSuperseded) {
 
 TEST_F(StorageNodeTest, RaisesTheRequestFloorWithTheClusterTime) {
   start_node_and_wait_for_lease();
-  simulation_.run_for(70500ms);
-  EXPECT_EQ(last_heartbeat_.cluster_time, cluster_time_ + 70s);
-  EXPECT_EQ(store_->get_request_floor(), cluster_time_ + 70s - kRequestLifetime);
+  const auto is_admitted = [&](ClusterTime creation_time) {
+    MutateRequest request = make_put_request("data");
+    request.mutation.request_id.creation_time = creation_time;
+    return !call_node(request).value().header.error;
+  };
+  simulation_.run_for(500ms);
+  for (ClusterTime time = cluster_time_ + 10s; time <= cluster_time_ + 80s; time += 10s) {
+    simulation_.run_for(10s);
+    EXPECT_EQ(last_heartbeat_.cluster_time, time);
+    // The floor stays until the node has run for kRequestLifetime. The admission does not wait.
+    const ClusterTime floor = time - kRequestLifetime;
+    EXPECT_EQ(store_->get_request_floor(), floor < cluster_time_ ? ClusterTime() : floor);
+    EXPECT_FALSE(is_admitted(floor - 1s));
+    EXPECT_TRUE(is_admitted(floor));
+  }
 }
 
 TEST_F(StorageNodeTest, KeepsTheClusterTimeThroughAPowerLossWhileItsStoreIsIdle) {
