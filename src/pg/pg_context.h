@@ -26,7 +26,7 @@ struct PgContext {
   // The peers whose last append reply reported a full store, and the time of that reply.
   absl::flat_hash_map<NodeId, MonotonicTime> full_peers;
   RecoveryThrottle recovery_throttle{scheduler, options};
-  ReserveBudget reserve_budget{store};
+  ReserveBudget reserve_budget{scheduler, store};
   PeeringPacer peering_pacer{scheduler, options};
   AppendPacer append_pacer{scheduler, options};
   // Bound the peering attempts for which a request waits, and all other work at the monitors.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "runtime/scheduler.h"
+#include "runtime/space_wait.h"
 #include "store/store.h"
 
 namespace reckon {
@@ -16,7 +18,7 @@ inline bool has_room_for_replacement(const Store& store, const ObjectInfo& info)
 // compaction.
 class ReserveBudget {
  public:
-  explicit ReserveBudget(const Store& store) : store_(store) {}
+  ReserveBudget(Scheduler& scheduler, const Store& store) : store_(store), timer_(scheduler) {}
 
   bool is_exhausted() {
     const StoreUsage usage = store_.get_usage();
@@ -27,6 +29,7 @@ class ReserveBudget {
   // Counts a new version of `key` with `data_bytes` of data and metadata.
   void charge_version(std::string_view key, uint64_t data_bytes) {
     spent_bytes_ += kVersionOverheadBytes + kKeyCopyCount * key.size() + data_bytes;
+    if (!timer_.is_running()) poll_for_space();
   }
 
  private:
@@ -34,9 +37,18 @@ class ReserveBudget {
   static constexpr uint64_t kVersionOverheadBytes = 512;
   static constexpr uint64_t kKeyCopyCount = 8;
 
+  // A node without missing history never calls is_exhausted(), so that alone could miss the space.
+  void poll_for_space() {
+    timer_.start(kSpacePollInterval, [this] {
+      if (store_.get_usage().is_full) return poll_for_space();
+      spent_bytes_ = 0;
+    });
+  }
+
   const Store& store_;
   // Since the store became full.
   uint64_t spent_bytes_ = 0;
+  Timer timer_;
 };
 
 }  // namespace reckon

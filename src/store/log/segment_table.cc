@@ -219,6 +219,8 @@ Task<void> SegmentTable::free_preallocation(SegmentNumber number) {
 }
 
 Task<void> SegmentTable::check_files() {
+  // Another program may fill the disk while this store is idle.
+  request_space_measurement();
   const auto link_counts = compute_in_background(scheduler_, [segments = segments_]() mutable {
     std::map<SegmentNumber, uint64_t> counts;
     for (const auto& [number, segment] : std::exchange(segments, {})) {

@@ -93,6 +93,17 @@ TEST_F(StoreMaintenanceTest, ResumesPutsAfterDeletesOnAFullDisk) {
   check_recovery_from_full_disk();
 }
 
+TEST_F(StoreMaintenanceTest, IdleStoreNoticesThatAnotherProgramHasFilledTheDisk) {
+  put_object("first", 100);
+  sync_changes();
+  run_for(10s);
+  disk.get_options().capacity_bytes = disk.get_used_bytes();
+  TaskScope tasks;
+  tasks.spawn(get_store().check_files());
+  run_for(2s);
+  EXPECT_TRUE(get_store().get_usage().is_full);
+}
+
 TEST_F(StoreMaintenanceTest, WaitsWhileAnotherProgramHasFilledTheDisk) {
   const StoredObject first = put_object("first", 100);
   sync_changes();
