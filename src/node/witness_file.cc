@@ -150,7 +150,6 @@ Future<> WitnessFile::rewrite_state() {
 void WitnessFile::start_write() {
   if (is_writing_) return;
   is_writing_ = true;
-  write_start_time_ = scheduler_.get_time();
   write_timer_.cancel();
   tasks_.spawn(write_slot());
 }
@@ -158,15 +157,16 @@ void WitnessFile::start_write() {
 Task<void> WitnessFile::write_slot() {
   const SlotContent content{write_number_ + 1, state_, ancestors_, cluster_time_};
   while (true) {
+    write_start_time_ = scheduler_.get_time();
     const Future<Result<void>> write;
     file_->write_durably_async(content.write_number % kSlotCount * kSlotSize,
                                Bytes::from_string(encode_slot(content)), write.get_callback());
     const Result<void> written = co_await write;
+    last_write_latency_ = scheduler_.get_time() - *std::exchange(write_start_time_, std::nullopt);
     if (written) break;
     co_await wait_for_space_or_stop(scheduler_, written.error());
   }
   is_writing_ = false;
-  last_write_latency_ = scheduler_.get_time() - write_start_time_;
   ++write_number_;
   durable_state_ = content.state;
   durable_cluster_time_ = content.cluster_time;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "protocol/object.h"
 #include "protocol/witness.h"
 #include "runtime/file_system.h"
@@ -55,7 +57,7 @@ class WitnessFile {
   // Returns the duration of the last write, or of the write in progress if that is longer.
   Duration get_write_latency() const {
     return std::max(last_write_latency_,
-                    is_writing_ ? scheduler_.get_time() - write_start_time_ : 0s);
+                    write_start_time_ ? scheduler_.get_time() - *write_start_time_ : 0s);
   }
 
  private:
@@ -74,7 +76,8 @@ class WitnessFile {
   // The number of the write that holds `durable_state_`. Its parity selects the slot.
   uint64_t write_number_ = 0;
   bool is_writing_ = false;
-  MonotonicTime write_start_time_;
+  // Empty between the attempts of a write that waits for free space, too.
+  std::optional<MonotonicTime> write_start_time_;
   Duration last_write_latency_{};
   std::vector<Callback<>> write_waiters_;
   Callback<const CommitStamp&> lineage_listener_ = [](const CommitStamp&) {};

@@ -55,6 +55,21 @@ TEST(WitnessFile, StartsOnAFullDiskAndWaitsForFreeSpace) {
   EXPECT_EQ(start_witness(machine).get_state().highest_commit.index, 7);
 }
 
+TEST(WitnessFile, WaitForFreeSpaceIsNoWriteLatency) {
+  Simulation simulation;
+  SimulatedMachine& machine = simulation.add_machine("node");
+  machine.get_disk().get_options().capacity_bytes = 0;
+  WitnessFile& witness = start_witness(machine);
+  ASSERT_TRUE(witness.admit_stamp({.index = 7}));
+  simulation.run_for(10500ms);
+  EXPECT_LT(witness.get_write_latency(), 100ms);
+
+  machine.get_disk().get_options() = {};
+  simulation.run_for(2s);
+  ASSERT_EQ(witness.get_durable_state().highest_commit.index, 7);
+  EXPECT_LT(witness.get_write_latency(), 100ms);
+}
+
 TEST(WitnessFile, WritesAnUnawaitedStampAfterTheDelay) {
   Simulation simulation;
   SimulatedMachine& machine = simulation.add_machine("node");
