@@ -16,17 +16,17 @@ preallocation.
 The removal of a linked segment also counted as free space until the next measurement, in which time recovery filled the
 disk. It now lowers the capacity at once.
 
-**A node whose copies do not fit.** Heartbeats report the quarantine. The leader marks a full node that has one out, if
-R other hosts are up and would stay below 90% full. The node remains a holder, and other nodes get the copies. The
-unchanged rule then removes the quarantine, and the leader marks the node in. It does so earlier if writes need its host.
+**Still open: a node whose copies do not fit.** The quarantine stays until the node's pgs have all their copies (D6), and a
+full node is not marked out (F1), so one of those copies belongs on this node. With 55 MiB of data on a disk of 100 MiB, no
+order of copies and removals satisfies both. Only a new store that shared the old one's blocks could, and it would have to
+trust the files that failed. Heartbeats report the quarantine, so `reckon status` names the cause. The operator drains the
+node, which checks the space of the others first, or moves the quarantine.
 
-**Still open, with only R hosts.** The last copy can only be on this node, and the quarantine must stay until that copy
-exists. With 55 MiB of data on a disk of 100 MiB, no order of steps satisfies both. `reckon status` names the cause.
-
-**Failed attempt.** Removing the quarantine of a full node at two other complete copies ended the hang, but weakened
+**Failed attempts.** Removing the quarantine of a full node at two other complete copies ended the hang, but weakened
 the promise that a quarantine stays until its pgs have all their copies. It was reverted.
 
-**Cost.** The node's data moves twice. Marking it out needs feature level 4, since a leader of 0.3 would not mark it in.
+The leader then marked such a node out, if the weights suggested that its peers had room. That contradicts F1, and a model tester
+showed why F1 exists: with racks of unequal size a healthy node filled up, and 198 of 200 puts failed. It was reverted too.
 
 **Test.** `tests/cluster/test_full_disk_repair.py`: the two `test_deletes_*` that pass, `test_spare_host_*`, and two
-expected failures with three hosts. `QuarantineDrain.*` has the conditions.
+expected failures with three hosts. `QuarantineDrain.*` checks F1.

@@ -32,7 +32,7 @@ Task<void> remove_redundant_quarantine(Scheduler& scheduler, StorageNode& node,
     co_return;
   spdlog::warn(
       "{} stays until every pg of this node has all its copies; if the disk has no room for them, "
-      "another host must take them; if some pgs remain blocked, see "
+      "drain this node and then cancel the drain; if some pgs remain blocked, see "
       "`reckon node restore --help`",
       path);
   while (node.get_pg_host() == nullptr) co_await sleep_for(scheduler, 1s);

@@ -160,6 +160,12 @@ def test_deletes_free_space_while_the_rebuilt_index_is_unsaved(start_on_small_di
 
 def quarantine_log_on_full_disk(cluster, client, directory, reckon):
     """Returns the keys of the objects that fill the disk."""
+    # Without a second link, the full store compacts its first segment and writes a checkpoint.
+    link_path = cluster.directory / "mount/first-segment"
+    cluster.kill_daemons(cluster.nodes[:1])
+    link_path.hardlink_to(min(directory.glob("segment-*")))
+    cluster.start_daemons(cluster.nodes[:1])
+    cluster.wait_until_healthy()
     keys = []
     with suppress(reckon.NoSpaceError):
         for key in map("key-{:04}".format, itertools.count()):
@@ -168,6 +174,8 @@ def quarantine_log_on_full_disk(cluster, client, directory, reckon):
             for index in range(3):  # Each of these batches takes one sector.
                 client.put("default", f"{key}/{index}", b"x")
     with stop_node(cluster):
+        assert not (directory / "index").exists(), "replay would skip the damage"
+        link_path.unlink()
         path, offset = find_in_log(directory, f"{keys[-20]}/0".encode())
         overwrite_bytes(path, offset - offset % SECTOR_SIZE, os.urandom(2 * SECTOR_SIZE))
     wait_for_log_text(cluster, "keeping the log")
@@ -230,7 +238,11 @@ def test_spare_host_takes_the_copies_that_do_not_fit_beside_a_quarantine(
     objects = {key: client.get("default", key, timeout=60) for key in client.list("default")}
 
     cluster.add_node("rack0")
+    cluster.wait_for_status(lambda status: status["nodes"]["up"] == 4, "the spare host")
+    cluster.run_cli("node", "drain", 0, "--no-wait")
     wait_until(lambda: not (directory / "quarantine").exists(), "the removal of the quarantine")
+    wait_until(lambda: cluster.run_cli("node", "drain", 0, "--cancel", expected_exit_code=None)
+               .returncode == 0, "node 0 to report the freed space")
     cluster.wait_for_status(lambda status: status["health"] == "ok" and status["nodes"]["in"] == 4,
                             "the return of node 0")
     assert {key: client.get("default", key, timeout=60) for key in objects} == objects

@@ -389,10 +389,8 @@ std::vector<std::string> StatusService::list_node_warnings(const ClusterMap& map
     } else {
       const NodeReport& report = detector.find_heartbeat(node.id)->report;
       if (report.usage.is_full) add_condition("full and refusing puts");
-      if (report.has_quarantine && !liveness.is_in) {
-        add_condition("out until the data of a quarantine has all its copies on other nodes");
-      } else if (report.has_quarantine && report.usage.is_full) {
-        add_condition("out of space beside a quarantine; add a host or disk space");
+      if (report.has_quarantine && report.usage.is_full) {
+        add_condition("out of space beside a quarantine; drain and cancel, or add disk space");
       }
       if (report.has_corrupt_objects) add_condition("holding corrupt objects that await repair");
       if (report.has_corrupt_objects && report.usage.is_full) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
-#include "monitor/liveness/quarantine_drain.h"
 #include "monitor/pg_records/pg_health.h"
 
 namespace reckon {
@@ -125,7 +124,6 @@ Task<void> LivenessService::run_ticks() {
     for (const NodeInfo& node : map.get_nodes()) evaluate_return(map, node, elapsed);
     mark_suspects_down(map);
     if (!map.get_settings().is_in_maintenance) mark_absent_nodes_out(map, elapsed);
-    update_quarantine_drains(map);
   }
 }
 
@@ -197,30 +195,6 @@ void LivenessService::mark_absent_nodes_out(const ClusterMap& map, Duration elap
       spdlog::warn("marking node {} out: it has been down for longer than out_timeout", id);
       tasks_.spawn(commit_node_edit(id, [id](StateDraft& draft) { draft.mark_node_out(id); }));
     }
-  }
-}
-
-void LivenessService::update_quarantine_drains(const ClusterMap& map) {
-  for (const NodeInfo& node : map.get_nodes()) {
-    NodeLiveness liveness = map.get_liveness(node.id);
-    if (!liveness.is_up || should_drain_for_quarantine(map, detector_, node) != liveness.is_in ||
-        get_node_state(node.id).has_edit_in_flight ||
-        context_.state.get_node_record(node.id).is_drained) {
-      continue;
-    }
-    liveness.is_in = !liveness.is_in;
-    tasks_.spawn(commit_node_edit(node.id, [id = node.id, liveness](StateDraft& draft) {
-      // An earlier edit may have drained this node or another one.
-      if (draft.get_node_record(id).is_drained ||
-          (!liveness.is_in && !has_enough_hosts(*draft.get_map().build_map(), {id}))) {
-        return;
-      }
-      RECKON_COUNT_EVENT("monitor_quarantine_drain_changed");
-      spdlog::warn(
-          "marking node {} {}", id,
-          liveness.is_in ? "in again" : "out: its copies do not fit beside its quarantine");
-      draft.set_liveness(id, liveness);
-    }));
   }
 }
 

@@ -46,8 +46,6 @@ class LivenessService {
   void evaluate_return(const ClusterMap& map, const NodeInfo& node, Duration elapsed);
   void mark_suspects_down(const ClusterMap& map);
   void mark_absent_nodes_out(const ClusterMap& map, Duration elapsed);
-  // See should_drain_for_quarantine().
-  void update_quarantine_drains(const ClusterMap& map);
 
   // Ends the hold-down of nodes without which some pg cannot serve.
   Task<void> release_needed_nodes();
