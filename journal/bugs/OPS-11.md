@@ -7,9 +7,10 @@
 - Only the leader checked mount points, and monitors without their disks prevent a leader. An empty monitor now asks
   each other one.
 - Behind a bind mount, the path of the mount does not change. The monitors also record its root for each daemon, to which
-  an absent disk adds a prefix.
+  an absent disk adds a prefix. A leader of 0.3 does not, as a second tester found after a rolling upgrade, so a monitor
+  registers with each new leader.
 
 **Cost.** A replacement disk in a container with a new host name needs `node replace`.
 
 **Tests.** `RegistrationTest.RefusesAnotherServer...`, `UnmountedDisk.StopsMonitors...` and
-`UnmountedDisk.*BehindABindMount*`.
+`UnmountedDisk.StopsA*`.

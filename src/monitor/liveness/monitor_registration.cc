@@ -44,23 +44,29 @@ Task<void> register_monitor(const MonitorContext& context) {
   const MonitorOptions& options = context.options;
   const LeaderRequest<RegisterMonitorRequest> request{{options.id, options.mount_point}};
   serve_mount_points(context);
+  // A leader of release 0.3 records no root, so the registration is repeated with each leader.
+  std::optional<Ballot> accepted_ballot;
   while (true) {
     co_await sleep_for(context.scheduler, options.paxos.tick_interval);
     if (!context.state.get_map()) {
       const Result<void> result = co_await check_mount_point_with_peers(context);
       if (!result) co_return context.scheduler.stop_with_error(result.error());
     }
-    const std::optional<MonitorId> leader = context.replica.get_status().leader;
+    const paxos::Status status = context.replica.get_status();
+    const std::optional<MonitorId>& leader = status.leader;
     const paxos::Members& members = context.replica.get_members();
-    if (!leader || !members.contains(*leader)) continue;
+    if (!leader || !members.contains(*leader) || status.promised_ballot == accepted_ballot)
+      continue;
 
     const auto reply = co_await context.messenger.call(members.at(*leader), request, {});
     if (has_error_code(reply, ErrorCode::InvalidArgument)) {
       co_return context.scheduler.stop_with_error(reply.error());
     }
-    if (reply && !std::holds_alternative<LeaderRedirect>(*reply)) break;
+    if (!reply || std::holds_alternative<LeaderRedirect>(*reply)) continue;
+    if (!std::exchange(accepted_ballot, status.promised_ballot)) {
+      spdlog::info("the monitors accepted mount_point={:?}", options.mount_point.path);
+    }
   }
-  spdlog::info("the monitors accepted mount_point={:?}", options.mount_point.path);
 }
 
 }  // namespace reckon

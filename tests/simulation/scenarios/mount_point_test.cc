@@ -53,6 +53,26 @@ TEST_F(UnmountedDisk, StopsAMonitorBehindABindMountWithoutALeader) {
   monitors[0].get_options().mount_point.root = "/reckon";
 }
 
+TEST_F(UnmountedDisk, StopsAMonitorWhoseRootAnEarlierLeaderDidNotRecord) {
+  SimulatedMonitor& leader = *cluster.find_leader();
+  std::deque<SimulatedMonitor>& monitors = cluster.get_monitors();
+  SimulatedMonitor& monitor = &leader == &monitors[0] ? monitors[1] : monitors[0];
+  ASSERT_TRUE(restart_on_mount(monitor, {.path = "/data", .root = "/reckon"}));
+  // What a leader of release 0.3 records.
+  const LeaderRequest<RegisterMonitorRequest> request{
+      {monitor.get_options().id, {.path = "/data", .is_explicit = true}}};
+  SimulatedProcess& process =
+      cluster.add_machine("script").start_process(make_test_key(Role::Monitor));
+  ASSERT_TRUE(
+      cluster.wait_for(process.get_messenger().call(leader.get_destination(), request, {})));
+  leader.crash();
+  cluster.run_for(3s);
+  leader.start();
+  cluster.run_for(3s);
+  EXPECT_FALSE(restart_on_mount(monitor, {.path = "/data", .root = "/srv/disk/reckon"}));
+  monitor.get_options().mount_point.root = "/reckon";
+}
+
 TEST_F(UnmountedDisk, StopsMonitorsThatHaveNoLeader) {
   std::deque<SimulatedMonitor>& monitors = cluster.get_monitors();
   for (SimulatedMonitor& monitor : monitors) ASSERT_TRUE(restart_on_mount(monitor, {"/srv/disk"}));
