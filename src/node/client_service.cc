@@ -315,8 +315,12 @@ Result<void> ClientService::check_key_rights(const AccessKey& key, const std::st
   if (current && current->secret == key.secret && current->has_pool_access(pool_name, access)) {
     return {};
   }
-  return make_error(ErrorCode::AccessDenied, "key {:?} may not {} pool {:?}", key.name,
-                    access == PoolAccess::Read ? "read" : "write", pool_name);
+  const auto denial = make_error(ErrorCode::AccessDenied, "key {:?} may not {} pool {:?}", key.name,
+                                 access == PoolAccess::Read ? "read" : "write", pool_name);
+  if (keys_.is_current(scheduler_.get_time())) return denial;
+  return make_error(ErrorCode::Unavailable,
+                    "storage node {} cannot confirm its keys with the monitors; by them, {}",
+                    options_.node_id, denial.value().message);
 }
 
 // The error is not AccessDenied, because a gateway can learn of a new key before this node.

@@ -17,7 +17,7 @@ class ClusterWithLongHeartbeatTimeout(RoutedCluster):
 
 
 @pytest.mark.skipif(not can_create_namespaces(), reason="needs user and network namespaces")
-@pytest.mark.parametrize("change", ["create", "recreate"])
+@pytest.mark.parametrize("change", ["create", "recreate", "update"])
 def test_nodes_without_monitors_deny_no_new_right(start_cluster, tmp_path, change):
     cluster = start_cluster(cluster_type=ClusterWithLongHeartbeatTimeout, node_count=3)
     cluster.put_object("key", b"value")
