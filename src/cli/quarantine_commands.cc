@@ -192,8 +192,13 @@ Result<void> copy_objects(LogExtractor& extractor, const ExtractArguments& argum
   uint64_t copied_count = 0;
   uint64_t existing_count = 0;
   uint64_t corrupt_count = 0;
+  uint64_t ambiguous_count = 0;
   for (const std::string& key : extractor.list_keys()) {
     if (get_key_space(key) != KeySpace::Object) continue;
+    if (extractor.is_ambiguous(key)) {
+      ++ambiguous_count;
+      fmt::print(stderr, "{:?}: the logs end with different writes of this key\n", key.substr(1));
+    }
     const Result<Version> version = copy_object(extractor, key, **client, arguments);
     if (version) {
       ++copied_count;
@@ -211,6 +216,7 @@ Result<void> copy_objects(LogExtractor& extractor, const ExtractArguments& argum
     print_json({{"copied_count", copied_count},
                 {"existing_count", existing_count},
                 {"corrupt_count", corrupt_count},
+                {"ambiguous_count", ambiguous_count},
                 {"log_gap_count", gap_count}});
   } else {
     fmt::print("copied {} objects and skipped {} that exist; some may have been deleted earlier\n",
@@ -218,6 +224,12 @@ Result<void> copy_objects(LogExtractor& extractor, const ExtractArguments& argum
   }
   if (corrupt_count > 0) {
     return make_error(ErrorCode::Corrupt, "{} objects have no intact copy", corrupt_count);
+  }
+  if (ambiguous_count > 0) {
+    return make_error(ErrorCode::Corrupt,
+                      "{} objects may have a write that a failover discarded; check them, or omit "
+                      "the directory of the node that failed first",
+                      ambiguous_count);
   }
   if (gap_count == 0) return {};
   return make_error(ErrorCode::Corrupt,

@@ -267,12 +267,55 @@ bool LogExtractor::is_discarded(const Write& write, std::optional<ActivationId> 
 // An undecided put may have been acknowledged, unless it or an earlier entry of its tail was
 // discarded. An undecided deletion may never have committed, so it hides no object.
 void LogExtractor::resolve_undecided_writes() {
-  for (Tail& tail : std::exchange(undecided_tails_, {})) {
-    for (Write& write : tail.writes) {
-      if (is_discarded(write, tail.activation)) break;
-      if (write.version.exists) add_version(std::move(write));
+  std::vector<Tail> tails = std::exchange(undecided_tails_, {});
+  std::map<std::pair<PgId, Sequence>, std::set<size_t>> hashes;
+  for (auto& [activation, writes] : tails) {
+    const auto first_discarded = std::ranges::find_if(
+        writes, [&, id = activation](const Write& write) { return is_discarded(write, id); });
+    writes.erase(first_discarded, writes.end());
+    for (const Write& write : writes) {
+      hashes[{write.pg, write.version.sequence}].insert(write.compute_hash());
     }
   }
+  std::map<std::string, std::vector<ConflictingPut>> conflicts;
+  for (const Tail& tail : tails) {
+    bool has_conflict = false;
+    for (const Write& write : tail.writes) {
+      has_conflict |= hashes.at({write.pg, write.version.sequence}).size() > 1;
+      if (!write.version.exists || write.key.empty()) continue;
+      if (has_conflict) {
+        conflicts[write.key].push_back({&tail, &write});
+      } else {
+        add_version(write);
+      }
+    }
+  }
+  for (const auto& [key, puts] : conflicts) resolve_conflict(key, puts);
+}
+
+// Prefers a known activation, because compaction has more likely removed the earlier one's record.
+void LogExtractor::resolve_conflict(const std::string& key,
+                                    const std::vector<ConflictingPut>& puts) {
+  const Tail* const preferred_tail =
+      std::ranges::max(puts, {}, [](const ConflictingPut& put) {
+        return std::pair(put.tail->activation, put.write->version.sequence);
+      }).tail;
+  const auto get_identity = [](const Write& write) {
+    return std::pair(write.version.sequence, write.compute_hash());
+  };
+  const Sequence undisputed_sequence = versions_.contains(key) ? versions_.at(key).sequence : 0;
+  for (const auto& [tail, write] : puts) {
+    if (std::ranges::count(preferred_tail->writes, get_identity(*write), get_identity) > 0) {
+      add_version(*write);
+    } else if (write->version.sequence > undisputed_sequence) {
+      ambiguous_keys_.insert(key);
+    }
+  }
+}
+
+bool LogExtractor::is_ambiguous(const std::string& key) {
+  resolve_undecided_writes();
+  return ambiguous_keys_.contains(key);
 }
 
 std::vector<std::string> LogExtractor::list_keys() {

@@ -21,13 +21,15 @@ class LogExtractor {
   // unreadable, or where nothing shows that none is missing.
   Result<std::set<LogPosition>> add_log(FileSystem& file_system);
 
-  // These two follow the last add_log().
+  // These three follow the last add_log().
 
   // Returns the stored keys whose highest version is not a tombstone, in the order of their
   // records.
   std::vector<std::string> list_keys();
   // Returns the highest version of `key`. Fails with Corrupt if no log has an intact copy of it.
   Result<StoredObject> read_object(const std::string& key);
+  // Returns whether tails of different activations wrote `key`, and no log shows which is later.
+  bool is_ambiguous(const std::string& key);
 
  private:
   struct Log {
@@ -78,17 +80,25 @@ class LogExtractor {
     std::map<ActivationId, Sequence> activation_starts;
   };
 
+  // A put at or after a sequence number for which another tail has another write.
+  struct ConflictingPut {
+    const Tail* tail;
+    const Write* write;
+  };
+
   class EntryReplayer;
 
   void add_version(Write write);
   bool is_discarded(const Write& write, std::optional<ActivationId> activation);
   void resolve_undecided_writes();
+  void resolve_conflict(const std::string& key, const std::vector<ConflictingPut>& puts);
 
   PoolId pool_;
   std::deque<Log> logs_;
   std::map<std::string, Version> versions_;
   std::map<PgId, PgHistory> histories_;
   std::vector<Tail> undecided_tails_;
+  std::set<std::string> ambiguous_keys_;
 };
 
 }  // namespace reckon

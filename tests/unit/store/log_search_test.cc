@@ -132,7 +132,7 @@ class UndecidedTailTest : public LogSearchTest {
   void SetUp() override {
     LogSearchTest::SetUp();
     ASSERT_TRUE(survivor.restart_store());
-    start_activation(get_store(), Epoch{1}, /*committed=*/0);
+    if (has_activation_record) start_activation(get_store(), Epoch{1}, /*committed=*/0);
     for (const StoredObject& object : tail)
       get_store().append_entry(kTestPg, make_test_entry(object));
     stop_store();
@@ -145,7 +145,6 @@ class UndecidedTailTest : public LogSearchTest {
 
   Result<StoredObject> extract_from_both_logs() {
     survivor.sync_changes();
-    LogExtractor extractor(kTestPg.pool);
     EXPECT_TRUE(extractor.add_log(get_file_system()));
     EXPECT_TRUE(extractor.add_log(survivor.machine.get_process().get_file_system()));
     return extractor.read_object(tail[0].key);
@@ -155,6 +154,8 @@ class UndecidedTailTest : public LogSearchTest {
                                        make_test_object("key", 2, 20),
                                        make_test_object("key", 3, 30)};
   SimulatedStoreHarness survivor;
+  LogExtractor extractor{kTestPg.pool};
+  bool has_activation_record = true;
 };
 
 TEST_F(UndecidedTailTest, EndsWhereAnotherWriteHasCommitted) {
@@ -172,6 +173,42 @@ TEST_F(UndecidedTailTest, ContinuesAfterEntriesThatHaveCommitted) {
   survivor.get_store().insert_copy(kTestPg, tail[0]);
   survivor.get_store().insert_copy(kTestPg, tail[1]);
   EXPECT_TRUE(extract_from_both_logs() == tail[2]);
+}
+
+// As after compaction has removed the record that started the failed primary's activation.
+class UnknownActivationTest : public UndecidedTailTest {
+ protected:
+  UnknownActivationTest() { has_activation_record = false; }
+
+  const StoredObject acknowledged = make_test_object("key", 1, 100);
+};
+
+TEST_F(UnknownActivationTest, TailOfAKnownActivationIsPreferredAndTheKeyIsReported) {
+  start_activation(survivor.get_store(), Epoch{2}, /*committed=*/0);
+  survivor.get_store().append_entry(kTestPg, make_test_entry(acknowledged));
+  EXPECT_TRUE(extract_from_both_logs() == acknowledged);
+  EXPECT_TRUE(extractor.is_ambiguous(acknowledged.key));
+}
+
+TEST_F(UnknownActivationTest, KeyOfTwoSuchTailsIsReported) {
+  survivor.get_store().append_entry(kTestPg, make_test_entry(acknowledged));
+  EXPECT_TRUE(extract_from_both_logs());
+  EXPECT_TRUE(extractor.is_ambiguous(acknowledged.key));
+}
+
+TEST_F(UnknownActivationTest, KeyOfOnlyOneTailIsKept) {
+  start_activation(survivor.get_store(), Epoch{2}, /*committed=*/0);
+  survivor.get_store().append_entry(kTestPg, make_test_entry(make_test_object("other", 1, 100)));
+  EXPECT_TRUE(extract_from_both_logs() == tail[2]);
+  EXPECT_EQ(extractor.list_keys().size(), 2);
+  EXPECT_FALSE(extractor.is_ambiguous(tail[2].key));
+}
+
+TEST_F(UnknownActivationTest, ShorterCopyOfTheTailIsNoConflict) {
+  start_activation(survivor.get_store(), Epoch{1}, /*committed=*/0);
+  survivor.get_store().append_entry(kTestPg, make_test_entry(tail[0]));
+  EXPECT_TRUE(extract_from_both_logs() == tail[2]);
+  EXPECT_FALSE(extractor.is_ambiguous(tail[2].key));
 }
 
 TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
