@@ -97,10 +97,9 @@ void MutationExecutor::submit_mutation(Mutation mutation, Completion on_done,
 
 Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submission,
                                            std::vector<std::string> keys) {
-  // For choose_modified_time(). An unconditional put must not wait for the holders.
-  if (keys.empty()) {
-    co_await node_.prefetch_object(context_.get_pg(), submission->mutation.object.key);
-  }
+  // An unconditional put needs the previous version only for choose_modified_time().
+  const bool is_optional = keys.empty();
+  if (is_optional) keys.push_back(submission->mutation.object.key);
   Result<StoredObject> object;
   for (const std::string& key : keys) {
     if (context_.has_whole_history()) {
@@ -120,7 +119,7 @@ Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submi
   }
   Submission loaded = std::move(*submission);
   loading_.erase(submission);
-  if (object) {
+  if (object || is_optional) {
     execute_or_queue(std::move(loaded));
   } else {
     loaded.on_done(forward_error(object));

@@ -667,6 +667,22 @@ TEST_F(ObjectTimes, IncreaseOnAPrimaryThatLacksThePreviousVersion) {
   put_value(a, "key", "second");
   const WallTime second_time = get_modified_time();
   ASSERT_NE(second_time, first_time);
+  EXPECT_GT(second_time, first_time);
+}
+
+TEST_F(ObjectTimes, IncreaseWhileNoHolderOfThePreviousVersionAnswers) {
+  a.crash();
+  wait_for_activation({b, c, d});
+  b.get_machine().get_clock().step_wall_time(2min);
+  put_value(b, "key", "first");
+  const WallTime first_time = get_modified_time();
+  holds.hold_messages<CopyRequest>();
+  holds.hold_messages<LookupRequest>();
+  a.start();
+  wait_for_activation({a, b, c});
+  put_value(a, "key", "second");
+  const WallTime second_time = get_modified_time();
+  ASSERT_NE(second_time, first_time);
   expect_known_bug("S3-6", [&] { EXPECT_GT(second_time, first_time); });
 }
 

@@ -214,10 +214,12 @@ class RepeatedDivergence : public Scenario {
       a.crash();
       wait_for_activation({b, c, d});
       put_value(b, "key", "acknowledged");
+      // A released holder may discard its copy of a committed entry at other times.
+      const uint64_t discard_count = count_events("pg_pending_entries_discarded");
       a.start();
       wait_for_activation({a, b, c});
+      ASSERT_EQ(count_events("pg_pending_entries_discarded"), discard_count + 1);
     }
-    ASSERT_EQ(count_events("pg_pending_entries_discarded"), kRoundCount);
   }
 
   size_t count_rows() const { return a.get_store()->list_requests(pg, {0, 1000}, 1000).size(); }
