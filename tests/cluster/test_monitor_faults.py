@@ -95,14 +95,17 @@ def test_replaced_process_bypasses_no_witness(start_routed_cluster, tmp_path, da
     start_monitor_0(replaced, old_config_path)
     change_state_without_monitor_2(cluster, "leaked")
 
+    # After a power loss, no connection to the successor is refused.
+    partition_hosts(cluster, [successor], [replaced, damaged, lagging, *cluster.nodes])
     cluster.kill_daemons([successor, damaged])
     cluster.wipe_directories([damaged])
     if damage == "old":
         shutil.copytree(tmp_path / "backup", cluster.get_data_directory(damaged))
     cluster.start_daemons([damaged, lagging])
-    # The replaced process would lead a cold start 1 s after the others have answered it.
-    cluster.run_cli("key", "list", "--timeout=4s", expected_exit_code=ExitCode.UNAVAILABLE)
+    # The replaced process would lead a cold start once it has waited 7 s for monitor 2 to do so.
+    cluster.run_cli("key", "list", "--timeout=11s", expected_exit_code=ExitCode.UNAVAILABLE)
 
+    cluster.network.unblock_all_links()
     start_monitor_0(successor, cluster.directory / "monitor.toml")
     cluster.wait_until_healthy()
     check_state_is_kept(cluster, revoked_config_path)
