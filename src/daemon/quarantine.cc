@@ -6,6 +6,7 @@
 #include "disk/disk_descriptor.h"
 #include "pg/former_stores.h"
 #include "runtime/background.h"
+#include "runtime/backoff.h"
 #include "store/open_store.h"
 #include "store/quarantine_files.h"
 
@@ -36,18 +37,23 @@ Task<void> remove_redundant_quarantine(Scheduler& scheduler, StorageNode& node,
       "`reckon node restore --help`",
       path);
   while (node.get_pg_host() == nullptr) co_await sleep_for(scheduler, 1s);
-  co_await wait_until_former_stores_are_redundant(node.get_pg_host()->get_context());
-  const Future<Result<void>> removal = compute_in_background(scheduler, [&file_system, directory] {
-    // The listing fails if the data directory was replaced, after which the node changes nothing.
-    return file_system.list_files().and_then(
-        [&](const auto& /*names*/) { return remove_quarantine_entries(directory); });
-  });
-  if (const Result<void> removed = co_await removal) {
-    node.record_quarantine_removal();
-    spdlog::info("removed {}, because every pg of this node has all its copies", path);
-  } else {
-    spdlog::warn("cannot remove {}: {}", path, removed.error().message);
+  Backoff backoff(1s, 1min);
+  while (true) {
+    co_await wait_until_former_stores_are_redundant(node.get_pg_host()->get_context());
+    const Future<Result<void>> removal =
+        compute_in_background(scheduler, [&file_system, directory] {
+          // The listing fails if the data directory was replaced, after which the node changes
+          // nothing.
+          return file_system.list_files().and_then(
+              [&](const auto& /*names*/) { return remove_quarantine_entries(directory); });
+        });
+    const Result<void> removed = co_await removal;
+    if (removed) break;
+    spdlog::warn("cannot remove {}: {}; retrying until it succeeds", path, removed.error().message);
+    co_await sleep_for(scheduler, backoff.get_next_delay(scheduler));
   }
+  node.record_quarantine_removal();
+  spdlog::info("removed {}, because every pg of this node has all its copies", path);
 }
 
 }  // namespace reckon

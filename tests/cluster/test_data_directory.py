@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.faulty_disk import can_create_faulty_disk
 from harness.processes import ExitCode, run_command, wait_until
 
 
@@ -54,6 +55,22 @@ def test_removal_of_the_quarantine_keeps_files_of_other_programs(cluster):
     cluster.start_daemons([node])
     wait_until(lambda: "because every pg" in cluster.get_log_path(node).read_text(), "the removal")
     assert all(path.exists() for path in paths)
+
+
+def test_failed_removal_of_the_quarantine_is_repeated(cluster):
+    if not can_create_faulty_disk():
+        pytest.skip("a mount needs root")
+    node = cluster.nodes[0]
+    quarantine_path = cluster.get_data_directory(node) / "quarantine"
+    cluster.kill_daemons([node])
+    (mount_path := quarantine_path / "1234567890").mkdir(parents=True)
+    run_command("mount", "-t", "tmpfs", "tmpfs", mount_path)
+    try:
+        cluster.start_daemons([node])
+        wait_until(lambda: "cannot remove" in cluster.get_log_path(node).read_text(), "EBUSY")
+    finally:
+        run_command("umount", "--lazy", mount_path)
+    wait_until(lambda: not quarantine_path.exists(), "the removal")
 
 
 def test_only_the_owner_can_read_the_index(cluster, python_client):
