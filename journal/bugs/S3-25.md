@@ -19,6 +19,7 @@ Cancelling is the safe choice, and no stored time can replace the age.
 | `modified_time` | Depends on the wall clocks of two hosts. |
 | `write_time`, from the expiry clock | A change of the ACL or the tags keeps it, so an upload would undo a later change to private. |
 | The compared floor, which was 5 s old when it was raised | Already used. It covers only older versions, and outages of under 5 s. |
+| A tolerance for open connections, as before | An abandoned write behind a proxy replaces a later one, which is worse than a 503 whose retry succeeds. |
 | Store samples of the watermark with the kernel's boot id and monotonic time | Would work for a restart without a reboot. It needs a new record in the store's log, and was not built. |
 
 After a purge, nothing shows which key a tombstone had. So an execution in which the key was deleted after the upload's
@@ -26,4 +27,5 @@ arrival equals one in which another key was.
 
 ## Test
 
-`OverlappingWrites.ClosedUploadOfAnUnchangedKeySurvivesARestartOfAllMembers` is the expected failure.
+`OverlappingWrites.ClosedUploadOfAnUnchangedKeySurvivesARestartOfAllMembers` and
+`PutOfAnUnchangedKeySurvivesARestartOfAllMembers` are the expected failures.
