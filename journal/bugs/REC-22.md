@@ -7,4 +7,7 @@ overhead, and no user can delete one.
 
 **Fix.** The library omits that metadata, which only the gateway reads back.
 
-**Test.** `DegradedQuota.CompletionWithMetadataLeavesNoOverhead`.
+**Elsewhere.** With a SHA-256 checksum, a gateway's receipt had 260 bytes. It now stores only the checksum itself. Raising the
+limit instead would have left the receipts of existing stores counted for good.
+
+**Test.** `DegradedQuota.CompletionWithMetadataLeavesNoOverhead`, `GatewayQuota.*`.

@@ -31,12 +31,17 @@ row.
 **Second fix.** A store that lacked more keys than its reserve holds, or any put before `cluster finalize`, still
 confirmed no collection. A member now votes from its own index on each key whose later writes it claims. For the other
 keys, a full store that would otherwise copy the history looks up the version that this copy would give it. Every
-holder that is up must answer, former members included; two must claim each missing range, and none may contradict.
-That is stricter than the copy itself, and all R members still vote. Before `finalize`, a full store also applies
+holder that is up must answer, former members included; none may contradict, and REC-30 says how many must agree.
+All R members still vote. Before `finalize`, a full store also applies
 overwrites that are smaller than its version. The cost is up to two lookups on each holder for each upload.
 
-**Limits.** With two replicas and one remaining holder, a full new member confirms nothing, because that holder's
-index would decide alone (D7). A primary collects only the chunks that it stores, so those written during the absence
+**Open.** A new member is full before it has the start of the history, the former holder is gone, and the upload's marker has
+been purged. Only R-1 indexes then show that the marker is absent, and the chunks wait until the member has room. No fix can keep R
+confirmations: the member and its peers are in the same state if the upload is open, has acknowledged parts, and those R-1
+indexes lack its marker. With two replicas that is one wrong index, which D7 must tolerate. The expected failure is
+`FullMemberAfterPurge.ConfirmsTheCollectionDuringItsFirstCopyWithoutTheFormerHolder`.
+
+A primary collects only the chunks that it stores, so those written during the absence
 of a full primary wait until deletes of its other objects make room for the copy.
 
 **Test.** `FullMember.*`, `FullMemberAfterPurge.*`, `FullMemberBeforeFinalization.*`.

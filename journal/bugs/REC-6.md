@@ -19,7 +19,7 @@ turnover.
 
 **Second fix.** A substitute has every write of an upload that began after it joined, so it confirms that upload's
 collection from its own index. All R members still confirm, and only chunks from before the activation wait. A pg
-exempts at most what it held at the activation's first sample, which covers all of those and needs no other limit.
+exempts at most what it held at the activation's first sample, which covers all of those. REC-31 adds a limit.
 The exemption also applies below feature level 4.
 
 **Cost.** A new message at feature level 4; below it the estimate remains. The leader's work each second grows with

@@ -10,9 +10,13 @@ chunks of a replaced part from those of a part in progress.
 extent whose commit record is older than its part is collected, once all R members confirm both versions. A part writer
 that is aborted, or refused for lack of space, deletes its own chunks.
 
+A refusal for lack of space is definite only if no earlier send can commit; otherwise the result is `OutcomeUnknown`,
+and the chunks stay. Release 0.3 takes a commit record for an unreferenced chunk, and deletes it once the upload closes.
+
 **Rejected.** Remembering the replaced record on the primary loses it in a failover.
 
 **Cost.** One more record for each part until the upload closes. Parts from clients of 0.3, and the chunks of a part
 writer whose process died, stay until then; the latter look like those of a slow writer.
 
-**Test.** `UploadRemainsTest.*ReplacedPart*`, `UploadRemainsTest.AbortedPartWriterLeavesNoChunk`.
+**Test.** `UploadRemainsTest.*ReplacedPart*`, `UploadRemainsTest.AbortedPartWriterLeavesNoChunk`, `UnansweredPartTest.*`,
+`test_replaced_parts_beside_the_previous_release`.

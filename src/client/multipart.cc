@@ -79,40 +79,6 @@ Task<Result<Version>> attempt_completion(RequestRouter& router, const MultipartU
                                          std::move(receipt));
 }
 
-Task<Result<UploadReceipt>> run_completion(RequestRouter& router, MultipartUpload upload,
-                                           std::vector<SelectedPart> parts, PutOptions options,
-                                           UploadReceipt receipt, CommitFunction commit) {
-  RECKON_CO_RETURN_IF_ERROR(validate_parts(parts));
-  const Scheduler& scheduler = router.get_context().scheduler;
-  const MonotonicTime start_time = scheduler.get_time();
-
-  Result<Version> version;
-  for (Version marker_version = 0;;) {
-    Result<Upload> opened = co_await Upload::open(router, upload, options.timeout);
-    if (has_error_code(opened, ErrorCode::NotFound)) {
-      co_return co_await Upload::read_receipt(router, upload, receipt.request_digest,
-                                              options.timeout);
-    }
-    RECKON_CO_RETURN_IF_ERROR(opened);
-    // The upload has not changed during the last attempt, so the arguments caused its failure.
-    if (opened->get_marker_version() == marker_version) co_return forward_error(version);
-    if (marker_version != 0 && scheduler.get_time() - start_time > options.timeout) {
-      co_return make_error(ErrorCode::Unavailable, "the parts of upload {} keep changing",
-                           upload.upload_id);
-    }
-    marker_version = opened->get_marker_version();
-    opened->set_commit_function(commit);
-    version = co_await attempt_completion(router, upload, *opened, parts, options, receipt);
-    if (!has_error_code(version, ErrorCode::ConditionFailed) &&
-        !has_error_code(version, ErrorCode::InvalidArgument)) {
-      break;
-    }
-  }
-  RECKON_CO_RETURN_IF_ERROR(version);
-  receipt.version = *version;
-  co_return receipt;
-}
-
 }  // namespace
 
 Task<Result<MultipartUpload>> create_upload(RequestRouter& router, ObjectPath path,
@@ -176,13 +142,37 @@ uint64_t compute_request_digest(const Bytes& request) {
 
 Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, MultipartUpload upload,
                                                  std::vector<SelectedPart> parts,
-                                                 PutOptions options, uint64_t request_digest,
+                                                 PutOptions options, UploadReceipt receipt,
                                                  CommitFunction commit) {
-  const Result<Bytes> metadata = encode_metadata(options.metadata);
-  RECKON_CO_RETURN_IF_ERROR(metadata);
-  UploadReceipt receipt{request_digest, options.tag, *metadata};
-  co_return co_await run_completion(router, std::move(upload), std::move(parts), std::move(options),
-                                    std::move(receipt), std::move(commit));
+  RECKON_CO_RETURN_IF_ERROR(validate_parts(parts));
+  const Scheduler& scheduler = router.get_context().scheduler;
+  const MonotonicTime start_time = scheduler.get_time();
+
+  Result<Version> version;
+  for (Version marker_version = 0;;) {
+    Result<Upload> opened = co_await Upload::open(router, upload, options.timeout);
+    if (has_error_code(opened, ErrorCode::NotFound)) {
+      co_return co_await Upload::read_receipt(router, upload, receipt.request_digest,
+                                              options.timeout);
+    }
+    RECKON_CO_RETURN_IF_ERROR(opened);
+    // The upload has not changed during the last attempt, so the arguments caused its failure.
+    if (opened->get_marker_version() == marker_version) co_return forward_error(version);
+    if (marker_version != 0 && scheduler.get_time() - start_time > options.timeout) {
+      co_return make_error(ErrorCode::Unavailable, "the parts of upload {} keep changing",
+                           upload.upload_id);
+    }
+    marker_version = opened->get_marker_version();
+    opened->set_commit_function(commit);
+    version = co_await attempt_completion(router, upload, *opened, parts, options, receipt);
+    if (!has_error_code(version, ErrorCode::ConditionFailed) &&
+        !has_error_code(version, ErrorCode::InvalidArgument)) {
+      break;
+    }
+  }
+  RECKON_CO_RETURN_IF_ERROR(version);
+  receipt.version = *version;
+  co_return receipt;
 }
 
 Task<Result<Version>> complete_upload(RequestRouter& router, MultipartUpload upload,
@@ -193,8 +183,8 @@ Task<Result<Version>> complete_upload(RequestRouter& router, MultipartUpload upl
   RECKON_CO_RETURN_IF_ERROR(encode_metadata(options.metadata));
   // Only a gateway reads the metadata of a receipt, which would count toward the quota.
   UploadReceipt receipt{request_digest, options.tag};
-  const Result<UploadReceipt> result = co_await run_completion(
-      router, std::move(upload), std::move(parts), std::move(options), std::move(receipt), {});
+  const Result<UploadReceipt> result = co_await complete_upload_once(
+      router, std::move(upload), std::move(parts), std::move(options), std::move(receipt));
   co_return result.map(&UploadReceipt::version);
 }
 

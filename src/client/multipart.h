@@ -32,9 +32,10 @@ Task<Result<UploadState>> read_upload_state(RequestRouter& router, MultipartUplo
                                             Duration timeout);
 // `request` is an encoding of all arguments of a completion.
 uint64_t compute_request_digest(const Bytes& request);
+// Stores `receipt`, and returns it with its version, or the one of an earlier equal request.
 Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, MultipartUpload upload,
                                                  std::vector<SelectedPart> parts,
-                                                 PutOptions options, uint64_t request_digest,
+                                                 PutOptions options, UploadReceipt receipt,
                                                  CommitFunction commit = {});
 
 }  // namespace reckon

@@ -8,19 +8,26 @@ namespace {
 
 size_t count_fewest_holders(const PgRecord& record, const RangeSet& ranges,
                             const auto& is_counted) {
-  // Element n is the part of `ranges` that has at least n counted holders.
-  std::vector<RangeSet> coverage{ranges};
+  std::vector<RangeSet> copies;
   for (const Holder& holder : record.holders) {
-    if (!is_counted(holder)) continue;
+    if (is_counted(holder)) copies.push_back(holder.ranges);
+  }
+  return count_fewest_copies(ranges, copies);
+}
+
+}  // namespace
+
+size_t count_fewest_copies(const RangeSet& ranges, const std::vector<RangeSet>& copies) {
+  // Element n is the part of `ranges` that has at least n copies.
+  std::vector<RangeSet> coverage{ranges};
+  for (const RangeSet& copy : copies) {
     coverage.emplace_back();
     for (size_t count = coverage.size() - 1; count > 0; --count) {
-      coverage[count].add(coverage[count - 1].get_intersection(holder.ranges));
+      coverage[count].add(coverage[count - 1].get_intersection(copy));
     }
   }
   return std::ranges::count(coverage, ranges) - 1;
 }
-
-}  // namespace
 
 size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, StoreId self,
                                 const RangeSet& ranges) {

@@ -6,6 +6,9 @@
 
 namespace reckon {
 
+// Returns the fewest elements of `copies` that contain any one part of `ranges`.
+size_t count_fewest_copies(const RangeSet& ranges, const std::vector<RangeSet>& copies);
+
 // Returns the fewest holders, other than `self`, that are up and have any one part of `ranges`.
 size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, StoreId self,
                                 const RangeSet& ranges);

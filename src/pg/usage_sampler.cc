@@ -55,7 +55,7 @@ SampleUsageRequest::Reply UsageSampler::sample_pools() {
   std::erase_if(activations, std::not_fn(&ActivationContext::has_whole_history));
   SampleUsageRequest::Reply samples;
   for (const auto& [pg, usage] : sample_activations(activations, /*accepts_estimate=*/true)) {
-    samples[pg.pool] += {1, usage.size_bytes - usage.uncollected_bytes};
+    samples[pg.pool] += {1, usage.size_bytes - usage.uncollected_bytes, usage.uncollected_bytes};
   }
   return samples;
 }

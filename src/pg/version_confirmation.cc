@@ -23,16 +23,15 @@ ObjectRead start_read(Store& store, PgId pg, const ExpectedVersion& expected) {
   return read;
 }
 
-bool has_expected_version(const Result<StoredObject>& object, const ExpectedVersion& expected) {
-  if (!object) return false;
-  bool is_present = object->info.exists();
-  if (expected.upload_id) is_present = object->info.kind == ObjectKind::Manifest;
+bool has_expected_version(const StoredObject& object, const ExpectedVersion& expected) {
+  bool is_present = object.info.exists();
+  if (expected.upload_id) is_present = object.info.kind == ObjectKind::Manifest;
   if (expected.upload_id && is_present) {
-    const Result<Manifest> manifest = decode_stored<Manifest>(object->data);
+    const Result<Manifest> manifest = decode_stored<Manifest>(object.data);
     if (!manifest) return false;
     is_present = manifest->upload_id == expected.upload_id;
   }
-  return expected.version == (is_present ? object->info.get_version() : 0);
+  return expected.version == (is_present ? object.info.get_version() : 0);
 }
 
 // This store's version of a key, and the unclaimed ranges in which it may have been replaced.
@@ -40,6 +39,12 @@ struct LocalVersion {
   Sequence sequence = 0;
   ObjectRead read;
   RangeSet missing;
+};
+
+struct KnownVersion {
+  StoredObject object;
+  // If false, `object` was a version of the key, but fewer than R stores show that none followed.
+  bool is_latest = true;
 };
 
 // Returns a sequence number that precedes every manifest of the upload of `expected`, or 0.
@@ -62,8 +67,8 @@ bool is_copy_waiting_for_space(const PgContext& context, const PgView& view,
 }
 
 // Returns the version at `view.committed` that copying `local.missing` would give this store. Every
-// holder that is up must answer, and unless the pg has one replica, two must claim each range.
-Task<Result<StoredObject>> look_up_missing_version(PgContext& context, const PgView& view,
+// holder that is up must answer.
+Task<Result<KnownVersion>> look_up_missing_version(PgContext& context, const PgView& view,
                                                    const std::string& key,
                                                    const LocalVersion& local) {
   const ReplicaState& state = context.store.get_replica(view.pg);
@@ -90,25 +95,37 @@ Task<Result<StoredObject>> look_up_missing_version(PgContext& context, const PgV
     if (reply->version == latest_sequence && reply->object) latest = *reply->object;
     replies.push_back(std::move(*reply));
   }
+  RECKON_CO_RETURN_IF_ERROR(latest);
   const SequenceRange write{std::max<Sequence>(latest_sequence, 1) - 1, latest_sequence};
-  RangeSet claimed_once;
-  RangeSet claimed_twice;
-  for (const LookupReply& reply : replies) {
-    // A holder may have purged a tombstone, but must have any other version that it claims.
-    if (latest && latest->info.exists() && reply.version < latest_sequence &&
-        reply.claims.contains(write)) {
-      co_return make_error(ErrorCode::Unavailable, "the holders of pg {} differ", view.pg);
-    }
-    claimed_twice.add(claimed_once.get_intersection(reply.claims));
-    claimed_once.add(reply.claims);
+  // A store may have purged a tombstone, but must have any other version that it claims.
+  bool is_contradicted = latest_sequence > local.sequence && !local.missing.contains(write);
+  std::vector<RangeSet> claims;
+  for (LookupReply& reply : replies) {
+    is_contradicted |= reply.version < latest_sequence && reply.claims.contains(write);
+    claims.push_back(std::move(reply.claims));
   }
-  const RangeSet& claimed = view.record.writable.members.size() > 1 ? claimed_twice : claimed_once;
-  if (!claimed.contains(local.missing.get_intersection({{{write.after, view.committed}}})) ||
-      (latest_sequence > local.sequence && !local.missing.contains(write) && latest &&
-       latest->info.exists())) {
-    co_return make_error(ErrorCode::Unavailable, "too few holders of pg {} agree", view.pg);
+  if (is_contradicted && latest->info.exists()) {
+    co_return make_error(ErrorCode::Unavailable, "the holders of pg {} differ", view.pg);
   }
-  co_return latest;
+  const RangeSet later_writes = local.missing.get_intersection({{{write.after, view.committed}}});
+  co_return KnownVersion{std::move(*latest), count_fewest_copies(later_writes, claims) >=
+                                                 view.record.writable.members.size()};
+}
+
+// Returns whether `objects`, the possibly outdated results of `versions`, prove that an upload was
+// closed and its manifest then absent. Neither can change again, and a wrong index can hide a
+// version but not invent one. This store has every write up to `prefix_end`.
+bool is_upload_discarded(const std::vector<ExpectedVersion>& versions,
+                         const std::vector<StoredObject>& objects, Sequence chunk_sequence,
+                         Sequence prefix_end) {
+  if (versions.size() != 2 || get_key_space(versions[0].key) != KeySpace::Upload ||
+      !versions[1].upload_id || versions[0].version != 0 || versions[1].version != 0) {
+    return false;
+  }
+  const Sequence closing_sequence = objects[0].info.sequence;
+  // The marker preceded the chunk, so its tombstone has been purged.
+  if (closing_sequence == 0) return chunk_sequence > 0 && chunk_sequence <= prefix_end;
+  return closing_sequence <= std::max(objects[1].info.sequence, prefix_end);
 }
 
 Task<bool> evaluate_check(PgContext& context, VersionCheck check) {
@@ -129,20 +146,28 @@ Task<bool> evaluate_check(PgContext& context, VersionCheck check) {
     versions.push_back({sequence, start_read(store, view.pg, expected),
                         state.claims.get_missing({sequence, view.committed})});
   }
+  const Sequence prefix_end = state.claims.get_prefix_end();
+  std::vector<StoredObject> objects;
+  bool are_latest = true;
   for (size_t index = 0; index < versions.size(); ++index) {
     const LocalVersion& local = versions[index];
     const ExpectedVersion& expected = check.versions[index];
-    Result<StoredObject> object;
+    Result<KnownVersion> known;
     if (local.missing.is_empty() || local.missing.ranges.back().through < chunk_sequences[index]) {
-      object = co_await local.read;
+      const Result<StoredObject> object = co_await local.read;
+      if (!object) co_return false;
+      known->object = *object;
     } else if (is_copy_waiting_for_space(context, view, local.missing)) {
-      object = co_await look_up_missing_version(context, view, expected.key, local);
+      known = co_await look_up_missing_version(context, view, expected.key, local);
     } else {
       co_return false;
     }
-    if (!has_expected_version(object, expected)) co_return false;
+    if (!known || !has_expected_version(known->object, expected)) co_return false;
+    are_latest &= known->is_latest;
+    objects.push_back(std::move(known->object));
   }
-  co_return true;
+  co_return are_latest ||
+      is_upload_discarded(check.versions, objects, chunk_sequences.back(), prefix_end);
 }
 
 MemberVote vote_on_expiry(PgContext& context, const PgView& view, const ExpectedVersion& expected,

@@ -5,8 +5,8 @@
 //   'u' hash upload                 the marker, which exists while the upload can commit
 //   'c' hash upload extent index    a chunk; its metadata is the name of the object
 //   'c' hash upload 0 number        a part of a multipart upload: a Manifest with one extent
-//   'c' hash upload 2 extent        the commit record of a part's extent; its tag is the part
-//   number 'r' hash upload                 the receipt of a completed or aborted multipart upload
+//   'c' hash upload 2 extent        the commit record of an extent; its tag is the part number
+//   'r' hash upload                 the receipt of a completed or aborted multipart upload
 //   'o' name                        the Manifest
 //
 // Chunks, parts and the manifest are written only if the marker is present, and a deleted marker is

@@ -11,10 +11,13 @@ namespace reckon {
 struct UsageSample {
   uint64_t replica_count = 0;
   uint64_t size_bytes = 0;
+  // Chunks whose collection is delayed. They are not in `size_bytes`.
+  uint64_t uncollected_bytes = 0;
 
   UsageSample& operator+=(const UsageSample& other) {
     replica_count += other.replica_count;
     size_bytes += other.size_bytes;
+    uncollected_bytes += other.uncollected_bytes;
     return *this;
   }
 };
@@ -31,7 +34,7 @@ struct PgUsage {
   uint64_t size_bytes = 0;
   // See PgContents.
   uint64_t overhead_bytes = 0;
-  // Chunks whose collection is delayed. This part of `size_bytes` does not count.
+  // Chunks whose collection is delayed. This part of `size_bytes` counts only beyond a limit.
   uint64_t uncollected_bytes = 0;
 };
 

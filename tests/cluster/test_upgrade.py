@@ -3,6 +3,7 @@
 import os
 import re
 import tomllib
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -175,6 +176,52 @@ def test_background_work_beside_daemons_of_release_0_2(start_cluster):
     cluster.run_cli("cluster", "finalize")
     assert list_warnings() == []
     for key, content in objects.items():
+        assert cluster.get_object(key) == content
+
+
+@pytest.mark.parametrize("downgrades", [False, True])
+def test_replaced_parts_beside_the_previous_release(start_cluster, downgrades):
+    previous = ROOT / "build-release-0.3/reckon"
+    cluster = start_released_cluster(start_cluster, previous, node_count=3)
+    s3_clients = [Gateway(cluster, program=program).create_client()
+                  for program in (previous, RECKON)]
+
+    def restart_nodes(nodes, program):
+        for node in nodes:
+            restart_daemon(cluster, node, program)
+        cluster.wait_until_healthy()
+
+    def start_upload(key, writers):
+        """Each of `writers` replaces the only part. Returns a function that completes it."""
+        upload = {"Bucket": "default", "Key": key}
+        upload["UploadId"] = s3_clients[0].create_multipart_upload(**upload)["UploadId"]
+        for s3 in writers:
+            content = os.urandom(1 << 20) + b"x"
+            etag = s3.upload_part(**upload, PartNumber=1, Body=content)["ETag"]
+        contents[key] = content
+        return lambda s3: s3.complete_multipart_upload(
+            **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+
+    def count_collected_chunks():
+        return sum(cluster.read_metric(node, "pg_chunk_collected") for node in cluster.nodes)
+
+    restart_nodes(cluster.nodes[:2], RECKON)
+    keys = list(islice((key for key in map(str, range(100))
+                        if cluster.locate_replicas(key)[0] != cluster.nodes[2]), 4))
+    contents = {}
+    completions = [start_upload(key, [s3_clients[1], s3_clients[index // 2]])
+                   for index, key in enumerate(keys)]
+    if downgrades:
+        restart_nodes(cluster.nodes[:2], previous)
+    else:
+        # A primary of this release collects each first part, and a member of 0.3 confirms that.
+        wait_until(lambda: count_collected_chunks() == 2 * len(keys), "the replaced parts to go")
+    for index, complete_upload in enumerate(completions):
+        complete_upload(s3_clients[index % 2])
+    if downgrades:
+        # Release 0.3 deletes at least the part record and one commit record of each upload.
+        wait_until(lambda: count_collected_chunks() >= 2 * len(keys), "the part records to go")
+    for key, content in contents.items():
         assert cluster.get_object(key) == content
 
 

@@ -114,6 +114,8 @@ S3Result<void> check_expected_object(const CompletionRequest& completion,
 struct CompletionPlan {
   std::vector<SelectedPart> parts;
   PutOptions options;
+  // Only the checksum, because a larger receipt would count toward the quota.
+  Metadata receipt_metadata;
 };
 
 // The plan names the tag of each part and the version of the object, so it cannot commit once
@@ -129,11 +131,14 @@ Task<S3Result<CompletionPlan>> plan_completion(const S3Request& request,
   S3Result<PutOptions> options = co_await resolve_write_conditions(request);
   RECKON_CO_RETURN_IF_ERROR(options);
   options->tag = selection->object_tag;
+  Metadata receipt_metadata;
   if (checksum) {
+    receipt_metadata[checksum->header_name] = selection->object_checksum;
     store_checksum(options->metadata, {checksum->header_name, selection->object_checksum},
                    options->tag);
   }
-  co_return CompletionPlan{std::move(selection->parts), std::move(*options)};
+  co_return CompletionPlan{std::move(selection->parts), std::move(*options),
+                           std::move(receipt_metadata)};
 }
 
 Task<S3Result<UploadReceipt>> attempt_completion(const S3Request& request,
@@ -142,9 +147,12 @@ Task<S3Result<UploadReceipt>> attempt_completion(const S3Request& request,
   FencedCommit commit(request);
   S3Result<CompletionPlan> plan = co_await plan_completion(request, completion);
   RECKON_CO_RETURN_IF_ERROR(plan);
+  const Result<Bytes> metadata = encode_metadata(plan->receipt_metadata);
+  RECKON_CO_RETURN_IF_ERROR(metadata);
+  const UploadReceipt new_receipt{digest, plan->options.tag, *metadata};
   const Result<UploadReceipt> receipt =
       co_await complete_upload_once(request.router, get_upload(request), std::move(plan->parts),
-                                    plan->options, digest, commit.get_commit_function());
+                                    plan->options, new_receipt, commit.get_commit_function());
   if (has_error_code(receipt, ErrorCode::InvalidArgument)) {
     co_return make_http_error(kInvalidPart, "{}", receipt.error().message);
   }

@@ -42,10 +42,12 @@ Task<void> QuotaEnforcer::enforce_quotas() {
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.quota_interval);
     const MapPointer map = context_.state.get_map();
-    std::erase_if(pg_usage_, [&](const auto& entry) {
+    const auto lacks_quota = [&](const auto& entry) {
       const PoolInfo* const pool = map->find_pool(entry.first);
       return pool == nullptr || pool->quota_bytes == 0;
-    });
+    };
+    std::erase_if(pg_usage_, lacks_quota);
+    std::erase_if(histories_, lacks_quota);
     if (std::ranges::none_of(map->get_pools(), &PoolInfo::quota_bytes)) {
       missed_sample_counts_.clear();
       continue;
@@ -53,14 +55,31 @@ Task<void> QuotaEnforcer::enforce_quotas() {
     Task<std::map<PoolId, PoolUsage>> measurement =
         map->get_feature_level() < kRelease04FeatureLevel ? estimate_usage(map)
                                                           : measure_usage(map);
-    const std::map<PoolId, PoolUsage> usage_by_pool = co_await measurement;
-    for (const auto& [id, usage] : usage_by_pool) {
+    std::map<PoolId, PoolUsage> usage_by_pool = co_await measurement;
+    for (auto& [id, usage] : usage_by_pool) {
       const PoolInfo* const pool = context_.state.get_map()->find_pool(id);
-      if (pool != nullptr && pool->has_reached_quota != usage.has_reached_quota(*pool)) {
+      if (pool == nullptr) continue;
+      limit_uncollected_bytes(*pool, usage);
+      if (pool->has_reached_quota != usage.has_reached_quota(*pool)) {
         co_await update_pool(*pool, usage);
       }
     }
   }
+}
+
+// Each activation exempts the chunks that it finds, so without this limit, a pool whose members
+// keep changing could fill the disks of all pools.
+void QuotaEnforcer::limit_uncollected_bytes(const PoolInfo& pool, PoolUsage& usage) {
+  UsageHistory& history = histories_[pool.id];
+  const double stored_bytes = usage.size_bytes + usage.uncollected_bytes;
+  const double written_bytes =
+      std::max(0.0, stored_bytes - std::exchange(history.stored_bytes, stored_bytes));
+  history.peak_bytes =
+      std::min(stored_bytes, std::max(history.peak_bytes, history.live_bytes + written_bytes));
+  history.live_bytes = std::min(usage.size_bytes, history.live_bytes + written_bytes);
+  const auto quota_bytes = static_cast<double>(pool.quota_bytes);
+  const double limit_bytes = std::max(history.peak_bytes, quota_bytes) + quota_bytes;
+  usage.size_bytes += std::max(0.0, usage.uncollected_bytes - limit_bytes);
 }
 
 Task<void> QuotaEnforcer::update_pool(PoolInfo pool, PoolUsage usage) {
@@ -89,6 +108,7 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(Ma
     total.coverage = static_cast<double>(pg_usage_.at(pool.id).size()) / pool.pg_count;
     for (const auto& [index, usage] : pg_usage_.at(pool.id)) {
       total.size_bytes += static_cast<double>(usage.size_bytes - usage.uncollected_bytes);
+      total.uncollected_bytes += static_cast<double>(usage.uncollected_bytes);
       total.overhead_bytes += static_cast<double>(usage.overhead_bytes);
     }
   }
@@ -106,8 +126,12 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::estimate_usage(M
   for (const PoolInfo& pool : map->get_pools()) {
     const UsageSample& sum = sums[pool.id];
     if (sum.replica_count == 0) continue;
-    estimates[pool.id].size_bytes = static_cast<double>(sum.size_bytes) * pool.pg_count /
-                                    static_cast<double>(sum.replica_count);
+    const auto scale_sum = [&](uint64_t byte_count) {
+      return static_cast<double>(byte_count) * pool.pg_count /
+             static_cast<double>(sum.replica_count);
+    };
+    estimates[pool.id] = {.size_bytes = scale_sum(sum.size_bytes),
+                          .uncollected_bytes = scale_sum(sum.uncollected_bytes)};
   }
   co_return estimates;
 }

@@ -19,13 +19,26 @@ class QuotaEnforcer {
   struct PoolUsage {
     double size_bytes = 0;
     double overhead_bytes = 0;
+    // Chunks whose collection is delayed. They are not in `size_bytes`.
+    double uncollected_bytes = 0;
     // The fraction of the pool's pgs that the sums cover.
     double coverage = 1;
 
     bool has_reached_quota(const PoolInfo& pool) const;
   };
 
+  struct UsageHistory {
+    // With the uncollected bytes, in the last sample.
+    double stored_bytes = 0;
+    // Without them. It rises only with `stored_bytes`, because a new member counts every chunk.
+    double live_bytes = 0;
+    // The highest `live_bytes`, but at most `stored_bytes`.
+    double peak_bytes = 0;
+  };
+
   Task<void> enforce_quotas();
+  // Adds the uncollected bytes beyond the pool's limit to `usage.size_bytes`.
+  void limit_uncollected_bytes(const PoolInfo& pool, PoolUsage& usage);
   Task<void> update_pool(PoolInfo pool, PoolUsage usage);
   Task<std::map<PoolId, PoolUsage>> measure_usage(MapPointer map);
   // For nodes of release 0.3.
@@ -40,6 +53,7 @@ class QuotaEnforcer {
   std::map<NodeId, size_t> missed_sample_counts_;
   // The last sample of each pg, by pool and pg index.
   std::map<PoolId, std::map<uint32_t, PgUsage>> pg_usage_;
+  std::map<PoolId, UsageHistory> histories_;
   TaskScope tasks_;
 };
 

@@ -178,5 +178,46 @@ TEST_F(UploadRemainsTest, AbortedPartWriterLeavesNoChunk) {
   EXPECT_EQ(get_data(kKey).size(), 3 * kChunkSize);
 }
 
+// The commit of a part gets no reply, and its repetitions meet a quota.
+class UnansweredPartTest : public UploadRemainsTest, public testing::WithParamInterface<bool> {
+ protected:
+  void set_quota(uint64_t quota_bytes) {
+    ASSERT_TRUE(cluster.wait_for(
+        cluster.call_admin(UpdatePoolRequest{.pool = pg.pool, .quota_bytes = quota_bytes})));
+    cluster.run_for(3s);
+  }
+};
+
+TEST_P(UnansweredPartTest, KeepsItsChunks) {
+  const bool holds_request = GetParam();
+  SimulatedNetwork& network = cluster.get_network();
+  const std::string data = generate_data(3 * kChunkSize);
+  StreamWriter writer(router, upload, 1, 30s);
+  ASSERT_TRUE(write_data(writer, data));
+  bool has_sent_commit = false;
+  network.set_frame_filter([&](const SentFrame& sent) {
+    const auto request = decode_message<MutateRequest>(sent);
+    has_sent_commit |= request && !request->mutation.companions.empty();
+    const bool is_held = has_sent_commit && sent.frame.type == MutateRequest::kType &&
+                         request.has_value() == holds_request;
+    return is_held ? FrameAction::Hold : FrameAction::Deliver;
+  });
+  TaskScope tasks;
+  const Future<Result<Version>> version = start_task(tasks, writer.finish({}));
+  set_quota(1);
+  ASSERT_GT(network.get_held_frame_count(), 0);
+  network.set_frame_filter(nullptr);
+  EXPECT_EQ(get_outcome(cluster.wait_for(version)), holds_request ? "outcome_unknown" : "ok");
+  tasks.spawn(writer.abort());
+
+  set_quota(0);
+  network.release_held_frames();
+  cluster.run_for(2 * kGracePeriod);
+  ASSERT_EQ(complete_part(), "ok");
+  EXPECT_EQ(get_data(kKey), data);
+}
+
+INSTANTIATE_TEST_SUITE_P(HoldsRequest, UnansweredPartTest, testing::Bool());
+
 }  // namespace
 }  // namespace reckon::simulation

@@ -1,6 +1,7 @@
 // A member that is full, or becomes full, while it lacks a part of the history.
 
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -56,6 +57,11 @@ class FullMember : public Scenario {
     c.start();
     ASSERT_TRUE(is_member_full());
     wait_for_activation({a, b, c});
+  }
+
+  void lift_member_capacity() {
+    c.crash();
+    c.get_store_options().capacity_bytes = 0;
   }
 
   // Leaves 1 / `divisor` of the member's disk use free, with nothing to compact.
@@ -188,47 +194,114 @@ class FullMemberAfterPurge : public FullMember {
           set_small_sizes(options);
           options.node.pg.purge_interval = 2s;
         }) {}
+
+  // `e` gets chunks of "large", but lacks the start of the history and the purged marker.
+  void fill_new_member() {
+    c.crash();
+    change_nodes(NodeAction::Drain, {c});
+    wait_for_activation({a, b, d});
+    put_objects(std::string(1000, 'k'), 100, "value");
+    put_large_object(client);
+    wait_until([&] { return get_record().purge_floor == get_replica(a).committed; });
+    cluster.run_for(5s);
+    e.crash();
+    e.get_disk().get_options().capacity_bytes = 160 * kValueSize;
+    e.start();
+    change_nodes(NodeAction::Drain, {d});
+    wait_for_activation({a, b, e});
+    cluster.run_for(10s);
+    ASSERT_TRUE(e.get_store()->get_usage().is_full);
+    ASSERT_EQ(get_replica(e).claims.get_prefix_end(), 0);
+  }
+
+  void remove_large_object() {
+    ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  }
+
+  SimulatedClient& client = cluster.add_client();
 };
 
-// The member has chunks of the object, but lacks the start of the history and the purged marker.
 TEST_F(FullMemberAfterPurge, ConfirmsTheCollectionDuringItsFirstCopy) {
-  c.crash();
-  change_nodes(NodeAction::Drain, {c});
-  wait_for_activation({a, b, d});
-  put_objects(std::string(1000, 'k'), 100, "value");
-  SimulatedClient& client = cluster.add_client();
-  put_large_object(client);
-  wait_until([&] { return get_record().purge_floor == get_replica(a).committed; });
-  cluster.run_for(5s);
-  e.crash();
-  e.get_disk().get_options().capacity_bytes = 160 * kValueSize;
-  e.start();
-  change_nodes(NodeAction::Drain, {d});
-  wait_for_activation({a, b, e});
-  cluster.run_for(10s);
-  ASSERT_TRUE(e.get_store()->get_usage().is_full);
-  ASSERT_EQ(get_replica(e).claims.get_prefix_end(), 0);
-  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  ASSERT_NO_FATAL_FAILURE(fill_new_member());
+  remove_large_object();
   wait_until([&] { return get_replica(e).claims.get_prefix_end() > 0; });
 }
 
-TEST_F(FullMember, ConfirmsNoCollectionThatAFormerHolderContradicts) {
+// Only two indexes show that the upload has no marker.
+TEST_F(FullMemberAfterPurge, ConfirmsTheCollectionDuringItsFirstCopyWithoutTheFormerHolder) {
+  ASSERT_NO_FATAL_FAILURE(fill_new_member());
+  d.crash();
+  remove_large_object();
+  cluster.run_for(15s);
+  ASSERT_GT(count_events("pg_collection_postponed") + count_events("pg_chunk_collected"), 0);
+  expect_known_bug("REC-3", [&] { EXPECT_EQ(a.get_store()->get_contents(pg).upload_bytes, 0); });
+}
+
+TEST_F(FullMemberAfterPurge, ConfirmsTheCollectionOfAnOldObjectWithoutTheFormerHolder) {
+  put_large_object(client);
+  wait_until([&] { return get_replica(c).purge_floor == get_replica(a).committed; });
   fill_member();
   stop_member();
-  SimulatedClient& client = cluster.add_client();
-  put_large_object(client);
   put_objects("new", 20, "value");
+  d.crash();
   start_full_member();
-  const std::string key = make_object_key("large");
-  for (SimulatedNode& node : Nodes{a, b}) {
-    node.get_faulty_store()->set_wrong_row(pg, {key}, IndexFaultScope::WholeIndex);
+  remove_large_object();
+  wait_until([&] { return !is_member_full(); });
+  lift_member_capacity();
+}
+
+// The member is too full to copy "large", which `a`, `b` and the former holder `d` have.
+class FullMemberWithoutTheObject : public FullMember {
+ protected:
+  void SetUp() override {
+    FullMember::SetUp();
+    fill_member();
+    stop_member();
+    put_large_object(client);
+    put_objects("new", 20, "value");
+    start_full_member();
   }
-  cluster.run_for(15s);
-  EXPECT_GT(count_events("pg_collection_postponed"), 0);
-  for (SimulatedNode& node : Nodes{a, b}) node.get_faulty_store()->clear_wrong_row(pg, key);
-  EXPECT_TRUE(cluster.wait_for(cluster.get_history().get_object(client, {"large"})));
-  c.crash();
-  c.get_store_options().capacity_bytes = 0;
+
+  void TearDown() override {
+    lift_member_capacity();
+    FullMember::TearDown();
+  }
+
+  void expect_object_despite_wrong_rows(const StoredObject& row) {
+    for (SimulatedNode& node : Nodes{a, b}) {
+      node.get_faulty_store()->set_wrong_row(pg, row, IndexFaultScope::WholeIndex);
+    }
+    cluster.run_for(15s);
+    EXPECT_GT(count_events("pg_collection_postponed"), 0);
+    for (SimulatedNode& node : Nodes{a, b}) node.get_faulty_store()->clear_wrong_row(pg, row.key);
+    EXPECT_TRUE(cluster.wait_for(cluster.get_history().get_object(client, {"large"})));
+  }
+
+  SimulatedClient& client = cluster.add_client();
+};
+
+TEST_F(FullMemberWithoutTheObject, ConfirmsNoCollectionThatAFormerHolderContradicts) {
+  expect_object_despite_wrong_rows({make_object_key("large")});
+}
+
+TEST_F(FullMemberWithoutTheObject, ConfirmsNoCollectionFromTwoMissingRows) {
+  d.crash();
+  cluster.run_for(2s);
+  expect_object_despite_wrong_rows({make_object_key("large")});
+}
+
+TEST_F(FullMemberWithoutTheObject, ConfirmsNoCollectionFromTwoOutdatedRows) {
+  d.crash();
+  cluster.run_for(2s);
+  // A deletion that came after the last chunk, and before the manifest.
+  const Sequence sequence = get_stored_version(a, "large") - 1;
+  expect_object_despite_wrong_rows({make_object_key("large"), {.sequence = sequence}});
+}
+
+TEST_F(FullMemberWithoutTheObject, ConfirmsTheCollectionWithoutTheFormerHolder) {
+  d.crash();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  wait_until([&] { return a.get_store()->get_contents(pg).upload_bytes == 0; });
 }
 
 class FullMemberBeforeFinalization : public FullMember {
@@ -283,8 +356,7 @@ TEST_F(FullMember, KeepsARecordWithATransientErrorThatItCannotRepair) {
   c.get_process().defer(
       [&] { c.get_store()->read_object(pg, make_object_key("small"), {}, read.get_callback()); });
   EXPECT_TRUE(cluster.wait_for(read));
-  c.crash();
-  c.get_store_options().capacity_bytes = 0;
+  lift_member_capacity();
 }
 
 TEST_F(FullMember, RepairsMoreCorruptObjectsThanItsReserveHolds) {

@@ -1,6 +1,7 @@
 #include "client/multipart.h"
 #include "client/stream_writer.h"
-#include "simulation/scenarios/scenario.h"
+#include "protocol/confirmation_messages.h"
+#include "simulation/scenarios/gateway_scenario.h"
 
 namespace reckon::simulation {
 namespace {
@@ -82,6 +83,18 @@ TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsDoNotCount) {
 TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsAreLimited) {
   set_pool_quota(cluster, 10 * kQuotaChunkSize);
   crash_node(/*is_member=*/true);
+  FrameHolds holds(cluster.get_network());
+  holds.hold_messages<ConfirmVersionsRequest>();
+  for (int count = 0; put_object("large", 2 * kQuotaChunkSize); ++count) {
+    ASSERT_LT(count, 20);
+    cluster.run_for(1s);
+  }
+  EXPECT_TRUE(is_pool_full(cluster));
+}
+
+TEST_F(DegradedQuota, ChunksFromDuringAnOutageAreLimited) {
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  crash_node(/*is_member=*/true);
   for (int count = 0; count < 60; ++count) {
     put_object("large", 2 * kQuotaChunkSize);
     ASSERT_LT(get_upload_bytes(), 40 * kQuotaChunkSize);
@@ -113,6 +126,24 @@ TEST_P(DegradedQuotaAtLevel, DeletedObjectOfAnySizeDoesNotCount) {
   cluster.run_for(20s);
   ASSERT_EQ(get_upload_bytes(), 90 * kQuotaChunkSize);
   EXPECT_FALSE(is_pool_full(cluster));
+}
+
+// Each activation exempts the chunks that it finds.
+TEST_P(DegradedQuotaAtLevel, ChunksWhoseCollectionWaitsAreLimitedAcrossActivations) {
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  FrameHolds holds(cluster.get_network());
+  holds.hold_messages<ConfirmVersionsRequest>();
+  SimulatedNode& member = cluster.get_node(cluster.get_replica_set(cluster.locate_key("large"))[1]);
+  for (int count = 1; count <= 60; ++count) {
+    if (count % 5 == 0) {
+      member.crash();
+      member.start();
+    }
+    put_object("large", 2 * kQuotaChunkSize);
+    ASSERT_LT(get_upload_bytes(), 40 * kQuotaChunkSize);
+    cluster.run_for(1s);
+  }
+  EXPECT_TRUE(is_pool_full(cluster));
 }
 
 INSTANTIATE_TEST_SUITE_P(, DegradedQuotaAtLevel,
@@ -187,6 +218,27 @@ TEST_F(MovingQuota, CountsPutsOverwritesAndDeletes) {
   crash_nodes({a, b});
   ASSERT_EQ(run_mutation(d, make_delete("5")), "applied");
   wait_until([&] { return !is_pool_full(cluster); });
+}
+
+using GatewayQuota = gateway_tests::GatewayWrites;
+
+TEST_F(GatewayQuota, CompletionWithMetadataAndAChecksumLeavesNoOverhead) {
+  // The SHA-256 of "part".
+  const std::string checksum = "N6aAEzvQk0L5NK+43Sx9nhtiTaXzXjo4rbED43wFXtE=";
+  const std::string upload_id = create_upload(
+      {{"x-amz-checksum-algorithm", "SHA256"}, {"x-amz-meta-name", std::string(2000, 'x')}});
+  S3Call part = make_part(upload_id, "part");
+  part.headers["x-amz-checksum-sha256"] = checksum;
+  expect_success(part);
+  S3Call completion = make_completion(upload_id, "f4c9385f1902f7334b00b9b4ecd164de");
+  completion.body.insert(completion.body.find("</Part>"),
+                         "<ChecksumSHA256>" + checksum + "</ChecksumSHA256>");
+  const std::string result = expect_success(completion).body;
+  EXPECT_NE(result.find("<ChecksumSHA256>"), std::string::npos);
+  expect_success(gateway_tests::kDelete);
+  cluster.run_for(15s);
+  EXPECT_EQ(a.get_store()->get_contents(pg).overhead_bytes, 0);
+  EXPECT_EQ(expect_success(completion).body, result);
 }
 
 using QuotaOverhead = Scenario;
