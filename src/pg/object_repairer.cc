@@ -86,10 +86,11 @@ Task<bool> ObjectRepairer::examine_disputed_object(PgId pg, std::string key) {
   co_return true;
 }
 
-bool ObjectRepairer::has_room_for_repair(const ObjectInfo& info) const {
+bool ObjectRepairer::has_room_for_repair(const IndexedObject& corrupt) const {
   const StoreUsage usage = context_.store.get_usage();
-  return has_room_for_replacement(context_.store, info) ||
-         reserve_bytes_ + estimate_repair_bytes(info) <=
+  return has_room_for_replacement(context_.store, corrupt.info) ||
+         context_.store.does_repair_free_space(corrupt.pg, corrupt.key) ||
+         reserve_bytes_ + estimate_repair_bytes(corrupt.info) <=
              (usage.capacity_bytes - usage.used_bytes) / kRepairReserveDivisor;
 }
 
@@ -97,13 +98,12 @@ Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {
   if (corrupt.info.is_disputed) {
     if (co_await examine_disputed_object(corrupt.pg, corrupt.key)) co_return;
   }
+  co_await context_.prefetch_object(corrupt.pg, corrupt.key);
   Pg* const pg = pgs_.find_pg(corrupt.pg);
   if (pg == nullptr || !pg->is_active()) co_return;
   const Sequence version = corrupt.info.sequence;
   const std::pair key(corrupt.pg, corrupt.key);
-  if (!has_room_for_repair(corrupt.info) && postponed_keys_.contains(key)) {
-    co_return;
-  }
+  if (postponed_keys_.contains(key) && !has_room_for_repair(corrupt)) co_return;
   const PgView view{corrupt.pg, pg->get_membership().get_replica().get_record()};
   Result<StoredObject> object = co_await read_through_holders(context_, view, corrupt.key, {});
   if (has_error_code(object, ErrorCode::Corrupt) && !irreparable_objects_.contains(key)) {
@@ -114,7 +114,7 @@ Task<void> ObjectRepairer::repair_object(IndexedObject corrupt) {
   if (!object || object->info.sequence != version) co_return;
   co_await context_.prefetch_object(corrupt.pg, corrupt.key);
   if (context_.store.find_object(corrupt.pg, corrupt.key).sequence != version) co_return;
-  if (!has_room_for_repair(corrupt.info)) {
+  if (!has_room_for_repair(corrupt)) {
     // The record stays, because its error may be transient and it may become the last copy.
     postponed_keys_.insert(key);
     co_return;

@@ -33,7 +33,8 @@ class ObjectRepairer {
   // The store lists a disputed version among the corrupt ones. Returns whether its record is
   // intact.
   Task<bool> examine_disputed_object(PgId pg, std::string key);
-  bool has_room_for_repair(const ObjectInfo& info) const;
+  // Requires that the key of `corrupt` is prefetched.
+  bool has_room_for_repair(const IndexedObject& corrupt) const;
   Task<void> repair_object(IndexedObject corrupt);
 
   PgContext& context_;

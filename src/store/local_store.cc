@@ -250,6 +250,12 @@ class LocalStore final : public Store {
     return objects_.list_corrupt_objects(max_count);
   }
 
+  bool does_repair_free_space(PgId pg, std::string_view key) override {
+    const std::optional<ObjectRow> row = objects_.find_row(pg, key);
+    return row && !row->is_placeholder() &&
+           compactor_.can_repair_segment(row->location.position.segment);
+  }
+
   void set_manifest_listener(Callback<PgId, std::string_view> listener) override {
     objects_.set_manifest_listener(std::move(listener));
   }

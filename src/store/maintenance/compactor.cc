@@ -11,6 +11,8 @@ constexpr Duration kCheckInterval = 50ms;
 constexpr uint64_t kWriterSharePercent = 75;
 // Fewer copies wait for the next write or checkpoint, because the padding of a write is garbage.
 constexpr uint64_t kMinCopyWriteSize = 64 * File::kSectorSize;
+// For the zero fill of the log, and the checkpoint that removes a repaired segment.
+constexpr uint64_t kRepairMarginBytes = 512 * kKiB;
 
 // The gain must exceed the padding that the copies add, or compaction would never end.
 bool exceeds_garbage_threshold(const Segment& segment) {
@@ -39,6 +41,19 @@ void Compactor::request_check() {
     update_throttle(/*freed_bytes=*/0);
     check_due_.get_callback()();
   }));
+}
+
+// The segments with fewer live bytes come first. Repairs in all of them at once could take the free
+// space before any is empty.
+bool Compactor::can_repair_segment(SegmentNumber number) const {
+  if (!damaged_segments_.contains(number)) return false;
+  const std::pair rank(state_.segments.get_live_bytes(number), number);
+  uint64_t required_bytes = std::min(state_.options.min_segment_bytes, kRepairMarginBytes);
+  for (const SegmentNumber other : damaged_segments_) {
+    const uint64_t live_bytes = state_.segments.get_live_bytes(other);
+    if (std::pair(live_bytes, other) <= rank) required_bytes += live_bytes + File::kSectorSize;
+  }
+  return required_bytes <= state_.segments.get_available_disk_bytes();
 }
 
 Task<void> Compactor::run_check() {
@@ -106,6 +121,8 @@ Task<void> Compactor::merge_index() {
 }
 
 Compactor::SegmentSurvey Compactor::survey_segments() {
+  std::erase_if(damaged_segments_,
+                [&](SegmentNumber number) { return state_.segments.get_live_bytes(number) == 0; });
   SegmentSurvey survey;
   double lowest_utilization = 1;
   const bool has_room_for_second_log =
@@ -113,7 +130,6 @@ Compactor::SegmentSurvey Compactor::survey_segments() {
   for (const auto& [number, segment] : checkpointer_.list_reclaimable_segments()) {
     if (segment.live_bytes == 0) {
       survey.unused_bytes += segment.size_bytes;
-      damaged_segments_.erase(number);
     } else if (exceeds_garbage_threshold(segment) && !damaged_segments_.contains(number) &&
                (!segment.is_retained || has_room_for_second_log)) {
       survey.garbage_bytes += segment.size_bytes - segment.live_bytes;

@@ -23,6 +23,8 @@ class Compactor {
   uint64_t get_record_overhead_bytes() const {
     return is_reserve_exhausted_ ? File::kSectorSize : 0;
   }
+  // Returns whether only corrupt records keep the segment, and their copies fit on the disk.
+  bool can_repair_segment(SegmentNumber number) const;
 
  private:
   struct SegmentSurvey {

@@ -92,6 +92,9 @@ class FaultyIndexStore final : public Store {
   std::vector<IndexedObject> list_corrupt_objects(size_t max_count) override {
     return store_.list_corrupt_objects(max_count);
   }
+  bool does_repair_free_space(PgId pg, std::string_view key) override {
+    return store_.does_repair_free_space(pg, key);
+  }
   void set_manifest_listener(Callback<PgId, std::string_view> listener) override {
     store_.set_manifest_listener(std::move(listener));
   }

@@ -359,6 +359,37 @@ TEST_F(FullMember, KeepsARecordWithATransientErrorThatItCannotRepair) {
   lift_member_capacity();
 }
 
+// Compaction keeps each segment until its corrupt record is repaired.
+TEST_F(FullMember, CompactsDamagedSegmentsWithLittleFreeSpace) {
+  constexpr int kObjectCount = 200;
+  c.crash();
+  c.get_disk().get_options().capacity_bytes = 16 * kMiB;
+  start_member();
+  for (int index = 0; index < kObjectCount; ++index) {
+    put_value(a, std::to_string(index), (index % 4 == 0 ? "pattern" : "") + value + value);
+  }
+  cluster.run_for(5s);
+  const uint64_t used_bytes = c.get_store()->get_usage().used_bytes;
+  c.crash();
+  for (const auto& [name, contents] : c.get_disk().take_snapshot()) {
+    for (size_t offset = 0; (offset = contents.find("pattern", offset)) != std::string::npos;) {
+      c.corrupt_disk(name, offset++);
+    }
+  }
+  c.get_disk().get_options().capacity_bytes = used_bytes + used_bytes / 24;
+  start_member();
+  ASSERT_TRUE(is_member_full());
+  std::vector<MutateFuture> deletions;
+  for (int index = 1; index < kObjectCount; index += 2) {
+    deletions.push_back(start_mutation(a, make_delete(std::to_string(index))));
+  }
+  for (const MutateFuture& deletion : deletions) ASSERT_EQ(wait_for_outcome(deletion), "applied");
+  wait_until([&] { return !is_member_full(); });
+  c.get_store()->start_scrub();
+  cluster.run_for(5s);
+  wait_until([&] { return c.get_store()->get_statistics().corrupt_object_count == 0; });
+}
+
 TEST_F(FullMember, RepairsMoreCorruptObjectsThanItsReserveHolds) {
   const int object_count = fill_member();
   for (const auto& [name, contents] : c.get_disk().take_snapshot()) {
