@@ -8,7 +8,10 @@ any other pg.
 **Fix.** The primary of such a pg starts from the sizes of a former member, and corrects them for each key that has a later
 version in its own store. Puts, overwrites and deletes all count.
 
+**Second fix.** A model tester of the core found that open uploads counted as 0 during such a move: the primary lacked their
+markers, and exempted them as uncollected chunks. It now exempts none of the former member's unreferenced chunks.
+
 **Cost.** A new message at feature level 4. In pools with a quota, one lookup and about 32 bytes for each key written
 during the move. `reckon pool list` still shows the most complete replica, and so lags until the copy ends.
 
-**Test.** `MovingQuota.CountsPutsOverwritesAndDeletes`.
+**Test.** `MovingQuota.*`.

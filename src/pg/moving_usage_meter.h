@@ -20,6 +20,8 @@ class MovingUsageMeter {
   void start_update(PgView view);
   // Returns nothing until an update has completed.
   const std::optional<PgSizes>& get_sizes() const { return sizes_; }
+  // Returns the former member's PgSizes::upload_bytes, whose markers this store may lack.
+  uint64_t get_inherited_upload_bytes() const { return inherited_upload_bytes_; }
 
  private:
   // Modulo 2^64.
@@ -49,6 +51,7 @@ class MovingUsageMeter {
   PgContext& context_;
   std::unique_ptr<Baseline> baseline_;
   std::optional<PgSizes> sizes_;
+  uint64_t inherited_upload_bytes_ = 0;
   TaskScope task_;
 };
 

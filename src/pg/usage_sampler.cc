@@ -99,8 +99,11 @@ SamplePgUsageRequest::Reply UsageSampler::sample_activations(
     if (track_collection_delay(*active) && sizes->upload_bytes > 0) {
       delayed_upload_bytes[pg] = sizes->upload_bytes;
       if (uncollected_bytes_.contains(pg)) {
-        usage.uncollected_bytes =
-            std::min({sizes->upload_bytes, uncollected_bytes_.at(pg), *sampled.initial_bytes});
+        uint64_t byte_count = std::min(sizes->upload_bytes, uncollected_bytes_.at(pg));
+        if (sampled.meter) {
+          byte_count -= std::min(byte_count, sampled.meter->get_inherited_upload_bytes());
+        }
+        usage.uncollected_bytes = std::min(byte_count, *sampled.initial_bytes);
       } else if (!accepts_estimate) {
         continue;
       }

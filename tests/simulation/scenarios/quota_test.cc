@@ -195,6 +195,9 @@ class MovingQuota : public Scenario {
   void SetUp() override {
     for (int index = 0; index < 8; ++index) put_value(a, std::to_string(index), value);
     set_pool_quota(cluster, 10 * value.size());
+  }
+
+  void start_move() {
     holds.hold_messages<CopyRequest>();
     change_nodes(NodeAction::Drain, {a, b, c});
     wait_for_activation({d, e, f});
@@ -208,7 +211,20 @@ class MovingQuota : public Scenario {
   const std::string value = std::string(kKiB, 'x');
 };
 
+TEST_F(MovingQuota, CountsOpenUploads) {
+  RequestRouter& router = cluster.add_client().get_core().get_router();
+  const auto upload = cluster.wait_for(create_upload(router, {"default", "large"}, {})).value();
+  StreamWriter writer(router, upload, 1, 30s);
+  ASSERT_TRUE(cluster.wait_for(writer.write(Bytes::copy_from(value))));
+  ASSERT_TRUE(cluster.wait_for(writer.finish({})));
+  start_move();
+  EXPECT_FALSE(is_full_after_samples());
+  put_value(d, "8", value);
+  EXPECT_TRUE(is_full_after_samples());
+}
+
 TEST_F(MovingQuota, CountsPutsOverwritesAndDeletes) {
+  start_move();
   for (const char* const key : {"0", "1", "2", "8"}) put_value(d, key, value);
   EXPECT_FALSE(is_full_after_samples());
   for (const char* const key : {"0", "8"}) put_value(d, key, value);
