@@ -3,10 +3,12 @@
 **Found by.** A model tester of the core. While a node joined at 25 Mbit/s, 3 of 108 puts of 200 kB timed out at 10 s.
 Release 0.3 does the same.
 
-**Cause.** From reading: up to 32 copy pages are in flight, whatever the link's rate, and they share the bulk connection
-with large appends.
+**Cause.** Up to 32 copy pages were in flight, whatever the link's rate, and large appends wait behind them on the bulk
+connection.
 
-**Open.** No fix was tried. `RecoveryThrottle` could lower its limit while pages take longer than a second. With
-`node.recovery_concurrency = 4`, the tester's slowest put took 1.2 s.
+**Fix.** `RecoveryThrottle` starts with 4 pages, and adds one for each full page that arrives. It lowers the count, to no fewer than 2,
+so that a page takes at most 500 ms plus twice the shortest time of a page. A long round trip therefore does not count as a queue.
 
-**Test.** `SlowLinkRecoveryOfManyPgs.DelaysNoLargePut`, an expected failure.
+**Cost.** A node reaches 32 pages in flight only after about 14 MiB.
+
+**Test.** `SlowLinkRecoveryOfManyPgs.DelaysNoLargePut`.

@@ -172,8 +172,12 @@ Task<Result<void>> Recovery::copy_page(CopyPlan plan, uint32_t max_bytes) {
     const StoreUsage usage = node_.store.get_usage();
     max_bytes = std::min<uint64_t>(max_bytes, (usage.capacity_bytes - usage.used_bytes) / 32);
   }
+  const MonotonicTime start_time = node_.scheduler.get_time();
+  const size_t page_count = node_.recovery_throttle.get_granted_count();
   Result<FetchedPage> fetched = co_await fetch_page(context_, plan.gap, max_bytes);
   RECKON_CO_RETURN_IF_ERROR(fetched);
+  node_.recovery_throttle.record_page(get_encoded_size(fetched->page), page_count,
+                                      node_.scheduler.get_time() - start_time);
   co_await fetch_intact_copies(fetched->page);
   if (plan.mode == CopyMode::ClaimRange && !fetched->one_sided_sequences.is_empty()) {
     RECKON_CO_RETURN_IF_ERROR(co_await dispute_one_sided_versions(*fetched));

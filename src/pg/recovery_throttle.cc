@@ -4,6 +4,8 @@ namespace reckon {
 namespace {
 
 constexpr Duration kClientTrafficWindow = 200ms;
+// How long a page may wait for the others.
+constexpr Duration kPageQueueDelay = 500ms;
 
 }  // namespace
 
@@ -30,9 +32,25 @@ bool RecoveryThrottle::has_client_traffic() {
   return now < busy_until_;
 }
 
+void RecoveryThrottle::record_page(uint64_t page_bytes, size_t page_count, Duration duration) {
+  min_page_duration_ = std::min(min_page_duration_, duration);
+  // The count at which a page takes the target time, if the link's rate limits them.
+  const double target_count = static_cast<double>(std::max(page_count, granted_count_)) *
+                              (kPageQueueDelay + 2 * min_page_duration_) /
+                              std::max<Duration>(duration, 1ns);
+  // A small page says little about that rate.
+  const double increase =
+      std::min(1.0, static_cast<double>(page_bytes) / options_.idle_copy_page_bytes);
+  permit_limit_ =
+      std::max(kMinPermitCount, std::min({permit_limit_ + increase, target_count,
+                                          static_cast<double>(options_.recovery_concurrency)}));
+  schedule_grants();
+}
+
 bool RecoveryThrottle::can_grant_permit() {
   const size_t weight = has_client_traffic() ? options_.busy_copy_page_weight : 1;
-  return !queue_.empty() && granted_count_ * weight < options_.recovery_concurrency;
+  return !queue_.empty() && granted_count_ < get_permit_limit() &&
+         granted_count_ * weight < options_.recovery_concurrency;
 }
 
 // Grants run from a timer, because a permit may be destroyed while its task is being cancelled.

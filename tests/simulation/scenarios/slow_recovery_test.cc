@@ -39,5 +39,31 @@ TEST_F(HighLatencyRecovery, EnlargesItsPages) {
   wait_until([&] { return get_stored_version(d, "0") > 0; });
 }
 
+TEST(SlowLinkRecoveryOfManyPgs, DelaysNoLargePut) {
+  ClusterOptions options{
+      .node_count = 3, .rack_count = 3, .pool = {.name = "default", .pg_count = 32}};
+  options.network.tcp.emplace();
+  options.node_links = {options.node_count, {.max_queue_delay = 100ms}};
+  CheckedCluster cluster(1, options);
+  SimulatedClient& client = cluster.add_client();
+  const auto put_object = [&](const std::string& key) {
+    return cluster.wait_for(cluster.get_history().put_object(client, {key}, 128 * kKiB));
+  };
+  for (int index = 0; index < 64; ++index) ASSERT_TRUE(put_object(std::to_string(index)));
+  SimulatedNode& node = cluster.get_node(cluster.get_replica_set(cluster.locate_key("key")).back());
+  node.crash();
+  node.wipe_disk();
+  node.get_machine().get_link()->get_options().bytes_per_second = 500e3;
+  node.start();
+  cluster.run_for(2s);
+  for (int count = 0; count < 4; ++count) {
+    const Duration start_time = cluster.get_time();
+    ASSERT_TRUE(put_object("key"));
+    ASSERT_LE((cluster.get_time() - start_time) / 1ms, 5000);
+  }
+  ASSERT_LT(node.get_store()->get_statistics().copied_bytes, 64 * (128 * kKiB));
+  cluster.wait_until(check_convergence);
+}
+
 }  // namespace
 }  // namespace reckon::simulation
