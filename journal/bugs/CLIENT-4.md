@@ -16,6 +16,9 @@ That first fix missed `/proc/thread-self/fd/N` and `/proc/PID/fd/N`, as a model 
 to any descriptor link now uses the command's own descriptor N if that is the same file, and
 otherwise appends. Input from another process's descriptor starts at the file's beginning.
 
+Another model tester found that a link without a target, such as `/dev/stdout` with a closed descriptor, was
+replaced by a regular file. Such a link is now refused.
+
 ## Test
 
-`test_unusual_arguments.py::test_get_to_*descriptor*`
+`test_unusual_arguments.py::test_get_to_*`

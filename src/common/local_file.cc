@@ -145,6 +145,10 @@ Result<void> OutputFile::open_for_replacement() {
     if (::access(path_.c_str(), W_OK) != 0) return make_file_error("write", path_);
     // The target of a symbolic link is replaced, not the link.
     path_ = std::filesystem::canonical(path_);
+  } else if (::lstat(path_.c_str(), &status) == 0) {
+    return make_error(ErrorCode::IoError,
+                      "cannot write {:?}: it is a symbolic link whose target does not exist",
+                      path_);
   }
   const int descriptor =
       create_temporary_file(std::filesystem::path(path_).replace_filename(".reckon-get-XXXXXX"));

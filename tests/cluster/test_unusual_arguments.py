@@ -36,6 +36,15 @@ def test_get_to_a_descriptor_continues_at_its_offset(cluster, tmp_path, path):
     assert output.read_bytes() == b"adatabdata"
 
 
+def test_get_to_a_dangling_link_keeps_the_link(cluster, tmp_path):
+    cluster.put_object("key", b"data")
+    link = tmp_path / "current.ts"
+    link.symlink_to(tmp_path / "absent.ts")
+    result = cluster.run_cli("get", "default/key", link, expected_exit_code=ExitCode.ERROR)
+    assert "symbolic link" in result.stderr.decode()
+    assert link.is_symlink() and not link.exists()
+
+
 def test_get_to_an_inherited_descriptor_of_the_parent_continues_at_its_offset(cluster, tmp_path):
     cluster.put_object("key", b"data")
     get = f"{RECKON} get default/key /proc/$$/fd/3 --config {cluster.config_path}"
