@@ -14,13 +14,13 @@ A stream starts with one chunk in flight, and then has as many as arrived last i
 timeout. That costs the latency of one chunk for each large object. A call repeats a chunk whose
 timeout began before the call.
 
+If the link became ten times slower while eight chunks were in flight, they still timed out together. So did those of a
+gateway's threads, which share a link but no window. The timeout of a chunk now restarts while its connection transfers data,
+until an attempt fails and for at most eight timeouts. The cost is that a chunk which gets no answer on a busy connection can
+take that long to fail.
+
+A model tester also found that a short first piece of a range opened the window fully, which is fixed.
+
 ## Test
 
 `SlowStream.*`, `IdleStreamTest.*`
-
-## Still open
-
-If the link becomes ten times slower while eight chunks are in flight, they still time out together.
-A fix must give the chunks of a stream one deadline, which each completed chunk extends, and pass it
-through `RequestRouter`. A model tester also found that a
-short first piece of a range opened the window fully, which is fixed.

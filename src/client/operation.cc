@@ -20,6 +20,8 @@ Operation::Operation(ClientSession& session, RequestKind kind, PgId pg, CallOpti
       request_size_bytes_(request_size_bytes),
       send_timeout_(session.context.options.send_timeout),
       schedule_(session.context, options.timeout),
+      transfer_timeout_(options.waits_for_transfer ? schedule_.get_deadline() - get_start_time()
+                                                   : 0s),
       timer_(session.context.scheduler),
       permit_(get_window(), kind, get_start_time(), schedule_.get_deadline() - get_start_time()) {}
 

@@ -42,7 +42,9 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   void cancel();
 
  protected:
-  // `request_size_bytes` is the size of the data that each attempt sends.
+  // `request_size_bytes` is the size of the data that each attempt sends. With
+  // `options.waits_for_transfer`, the timeout restarts while an attempt's connection transfers
+  // data.
   Operation(ClientSession& session, RequestKind kind, PgId pg, CallOptions options,
             size_t request_size_bytes = 0);
 
@@ -138,6 +140,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
 
   // Further attempts.
   void handle_timer();
+  void extend_deadline_during_transfer(MonotonicTime time);
   // Returns false if the latest attempt is still being transferred.
   bool mark_overdue_attempts(MonotonicTime time);
   void close_dead_connections(MonotonicTime time);
@@ -196,6 +199,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   const size_t request_size_bytes_;
   Duration send_timeout_;
   RetrySchedule schedule_;
+  // The timeout that a transfer restarts, or 0.
+  const Duration transfer_timeout_;
   Timer timer_;
   AttemptWindow::Permit permit_;
   // Of the attempt that holds `permit_`.

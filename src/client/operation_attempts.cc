@@ -153,6 +153,7 @@ void Operation::handle_timer() {
   const boost::intrusive_ptr<Operation> self = self_;
   ClientContext& context = get_context();
   const MonotonicTime time = context.scheduler.get_time();
+  extend_deadline_during_transfer(time);
   if (fail_if_final(time)) return;
   if (permit_.is_waiting()) return start_timer(context.options.max_retry_delay, time);
   if (try_restart_after_outage(time)) return;
@@ -174,6 +175,21 @@ void Operation::handle_timer() {
   if (try_repeat_in_window(time)) return;
   start_timer(permit_.is_granted() ? schedule_.get_next_delay() : context.options.max_retry_delay,
               time);
+}
+
+// The chunks of a window share the link, so each may have to wait for all the others.
+void Operation::extend_deadline_during_transfer(MonotonicTime time) {
+  // After a failed attempt, the link is not what delays the operation.
+  if (transfer_timeout_ == 0s || last_error_) return;
+  const ClientContext& context = get_context();
+  const auto is_transferring = [&](const Attempt& attempt) {
+    return attempt.is_pending && !attempt.is_datagram &&
+           context.messenger.get_transport().is_transferring(attempt.connection);
+  };
+  if (std::ranges::none_of(attempts_.get_attempts(), is_transferring)) return;
+  const auto chunk_count = static_cast<int64_t>(context.options.chunk_window);
+  schedule_.extend_deadline(
+      std::min(time + transfer_timeout_, get_start_time() + chunk_count * transfer_timeout_));
 }
 
 bool Operation::mark_overdue_attempts(MonotonicTime time) {
@@ -598,7 +614,9 @@ Duration Operation::get_remaining_queue_time(MonotonicTime time) const {
 }
 
 CallOptions Operation::make_call_options() const {
-  return {.timeout = kCallTimeoutFactor * send_timeout_, .channel = channel_};
+  return {.timeout = kCallTimeoutFactor * send_timeout_,
+          .channel = channel_,
+          .waits_for_transfer = transfer_timeout_ > 0s};
 }
 
 void Operation::send_attempt(NodeId node, bool is_first, MonotonicTime time) {

@@ -30,6 +30,12 @@ uint64_t avoid_long_queue(ClientSession& session, PgId pg, uint64_t selector) {
   return is_long ? selector + 1 : selector;
 }
 
+CallOptions add_transfer_wait(CallOptions options, std::string_view key) {
+  options.waits_for_transfer =
+      options.channel == Channel::Bulk && get_key_space(key) == KeySpace::Chunk;
+  return options;
+}
+
 // The pool of an operation: the name that the caller gave, and what it resolved to.
 struct PoolBinding {
   std::string name;
@@ -43,7 +49,8 @@ class ReadOperation final : public Operation {
  public:
   ReadOperation(RequestRouter& router, PoolBinding pool, PgId pg, uint64_t member_selector,
                 ReadRequest request, CallOptions options, Callback<Result<ReadResult>> on_done)
-      : Operation(router.get_session(), RequestKind::Read, pg, options),
+      : Operation(router.get_session(), RequestKind::Read, pg,
+                  add_transfer_wait(options, request.key)),
         router_(router),
         pool_(std::move(pool)),
         request_(std::move(request)),
@@ -122,7 +129,8 @@ class MutateOperation final : public Operation {
  public:
   MutateOperation(RequestRouter& router, PoolBinding pool, PgId pg, MutateRequest request,
                   CallOptions options, Callback<Result<MutationResult>> on_done)
-      : Operation(router.get_session(), RequestKind::Mutation, pg, options,
+      : Operation(router.get_session(), RequestKind::Mutation, pg,
+                  add_transfer_wait(options, request.mutation.object.key),
                   request.mutation.object.data.size()),
         router_(router),
         pool_(std::move(pool)),

@@ -25,6 +25,8 @@ class RetrySchedule {
     deadline_ += time - std::exchange(start_time_, time);
   }
 
+  void extend_deadline(MonotonicTime deadline) { deadline_ = std::max(deadline_, deadline); }
+
   // Short while a failover is likely to be in progress, and longer in an outage. Never ends after
   // the deadline.
   Duration get_next_delay() {

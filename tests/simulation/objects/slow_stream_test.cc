@@ -2,7 +2,6 @@
 
 #include "client/stream_reader.h"
 #include "simulation/objects/object_cluster.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -80,8 +79,27 @@ TEST_F(SlowStream, PutSucceedsIfItsLinkBecomesSlow) {
   cluster.run_for(1s);
   ASSERT_FALSE(put.is_ready());
   reduce_link_rate();
-  const Result<Version> version = cluster.wait_for(put);
-  expect_known_bug("CLIENT-11", [&] { EXPECT_EQ(get_outcome(version), "ok"); });
+  EXPECT_EQ(get_outcome(cluster.wait_for(put)), "ok");
+}
+
+TEST_F(SlowStream, GetSucceedsIfItsLinkBecomesSlow) {
+  ASSERT_TRUE(cluster.wait_for(start_put()));
+  const Future<Result<Object>> read;
+  client.get_core().get("default", "film", {}, read.get_callback());
+  cluster.run_for(1s);
+  ASSERT_FALSE(read.is_ready());
+  reduce_link_rate();
+  EXPECT_EQ(get_outcome(cluster.wait_for(read)), "ok");
+}
+
+TEST_F(SlowStream, PutFailsOneTimeoutAfterItsLinkStops) {
+  const Future<Result<Version>> put = start_put();
+  cluster.run_for(1s);
+  client.get_machine().get_link()->get_options().is_up = false;
+  const Duration start_time = cluster.get_time();
+  EXPECT_EQ(get_outcome(cluster.wait_for(put)), "unavailable");
+  // The writer then tries to delete its marker for one send timeout.
+  EXPECT_LE((cluster.get_time() - start_time) / 1ms, (kDefaultTimeout + 3s) / 1ms);
 }
 
 // One chunk of each stream takes half of the timeout.
