@@ -16,13 +16,14 @@ also covers the daemons. A get checks the allocation of its buffer.
 
 Any other failed allocation still aborted the process, or left the loop marked as running, so that
 the next call hung. A connection without memory for a frame or buffer now closes, and its calls are
-repeated. A writer without memory for its buffer fails with `Unavailable`. If a blocking call is the
+repeated. A writer without memory for its buffer fails with `Unavailable`, and a thread without memory for
+its datagram buffers drops the datagram, so that the call continues on a connection. If a blocking call is the
 loop's only user, it passes `std::bad_alloc` on, and the next call gets a new loop. The old one leaks,
 with its descriptors.
 
 ## Still open
 
-A failed allocation of a few bytes terminates the process inside a coroutine, or on a loop that
+A failed allocation of a few bytes, or of the entries of a listing, terminates the process inside a coroutine, or on a loop that
 other calls or streams share. A fix is possible, but none of these was built:
 
 | Option | Obstacle |

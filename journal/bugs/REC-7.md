@@ -8,10 +8,12 @@ chunks of a replaced part from those of a part in progress.
 
 **Fix.** The mutation that writes a part also writes a commit record for its extent, which is an empty chunk. An
 extent whose commit record is older than its part is collected, once all R members confirm both versions. A part writer
-that is aborted, or refused for lack of space, deletes its own chunks.
+that is aborted, or whose commit is refused, deletes its own chunks.
 
-A refusal for lack of space is definite only if no earlier send can commit; otherwise the result is `OutcomeUnknown`,
-and the chunks stay. Release 0.3 takes a commit record for an unreferenced chunk, and deletes it once the upload closes.
+A refusal is definite only if no earlier send can commit; otherwise the result is `OutcomeUnknown`, and the chunks stay. Each
+deletion also has the condition that the upload is open and the extent has no commit record. At first only a lack of space counted
+as a refusal; a model tester of the core showed that the parts which a gateway cancels stayed too.
+Release 0.3 takes a commit record for an unreferenced chunk, and deletes it once the upload closes.
 
 **Rejected.** Remembering the replaced record on the primary loses it in a failover.
 

@@ -3,6 +3,7 @@
 #include "client/map_queries.h"
 #include "client/object_requests.h"
 #include "client/pool_name.h"
+#include "common/allocation_failure.h"
 
 namespace reckon {
 
@@ -18,11 +19,11 @@ StreamWriter::StreamWriter(RequestRouter& router, MultipartUpload upload, uint32
   part_ = {std::move(upload.upload_id), part_number};
 }
 
-void StreamWriter::pin_pool() {
-  if (pinning_ && !part_) pinning_->spawn(resolve_pool());
+void StreamWriter::pin_pool(std::shared_ptr<void> guard) {
+  if (pinning_ && !part_) pinning_->spawn(resolve_pool(std::move(guard)));
 }
 
-Task<void> StreamWriter::resolve_pool() {
+Task<void> StreamWriter::resolve_pool([[maybe_unused]] std::shared_ptr<void> guard) {
   MapTracker& map_tracker = router_.get_session().map_tracker;
   const RetrySchedule schedule(router_.get_context(), options_.timeout);
   // The cached map may have a predecessor of the pool. Without a reply, it is the best evidence.
@@ -80,8 +81,13 @@ Task<Result<void>> StreamWriter::append_data(Bytes data) {
     if (get_buffered_size() == extent_.chunk_size) {
       RECKON_CO_RETURN_IF_ERROR(co_await send_buffer());
     }
-    copied_data_ += last_piece_.view();
-    last_piece_ = data.slice(0, extent_.chunk_size - copied_data_.size());
+    RECKON_CO_RETURN_IF_ERROR(catch_allocation_failure([&] {
+      copied_data_ += last_piece_.view();
+      last_piece_ = data.slice(0, extent_.chunk_size - copied_data_.size());
+      // So that take_buffer() allocates no buffer.
+      if (!copied_data_.empty()) copied_data_.reserve(get_buffered_size());
+      return Result<void>();
+    }));
     data = data.slice(last_piece_.size());
   }
   co_return {};
@@ -172,7 +178,7 @@ Task<Result<Version>> StreamWriter::commit_data() {
     const Extent extent = std::exchange(extent_, {});
     const Result<Version> version =
         co_await upload_->write_part(part_->number, extent, options_.tag, part_->is_private);
-    if (has_error_code(version, ErrorCode::NoSpace)) extent_ = extent;
+    if (!version && version.error().code != ErrorCode::OutcomeUnknown) extent_ = extent;
     co_return version;
   }
   co_return co_await upload_->commit_stream(std::move(*mutation), extent_);

@@ -22,7 +22,8 @@ class StreamWriter {
 
   // Pins the pool's name in the background, unless the first request comes sooner. A writer that
   // has sent nothing then fails after a re-creation of its pool, as one with an upload marker does.
-  void pin_pool();
+  // `guard` is released when that work ends.
+  void pin_pool(std::shared_ptr<void> guard);
 
   // Returns when the window of chunks in flight has room.
   Task<Result<void>> write(Bytes data);
@@ -44,7 +45,7 @@ class StreamWriter {
     Bytes data;
   };
 
-  Task<void> resolve_pool();
+  Task<void> resolve_pool(std::shared_ptr<void> guard);
   Task<Result<void>> append_data(Bytes data);
   Task<Result<Version>> commit_data();
   Task<Result<void>> open_upload();

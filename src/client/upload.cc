@@ -212,11 +212,16 @@ Task<Result<Version>> Upload::write_part(uint32_t part_number, Extent extent, st
 Task<void> Upload::try_delete_extent(Extent extent) {
   constexpr size_t kDeletionWindow = 64;
   const Duration timeout = std::min(timeout_, router_->get_context().options.send_timeout);
+  // The chunks of a committed part stay, whatever the caller assumes.
+  const std::vector<Condition> conditions{
+      {keys_.make_marker_key(), ConditionKind::Present},
+      {keys_.make_chunk_key(kCommitListExtentId, extent.id.value), ConditionKind::Absent}};
   std::deque<Future<Result<MutationResult>>> deletions;
   for (uint64_t index = 0;; deletions.pop_front()) {
     while (deletions.size() < kDeletionWindow && index * extent.chunk_size < extent.size_bytes) {
       deletions.push_back(router_->mutate_key(
-          pool_, {.object = {keys_.make_chunk_key(extent.id, index++)}}, timeout));
+          pool_, {.object = {keys_.make_chunk_key(extent.id, index++)}, .conditions = conditions},
+          timeout));
     }
     if (deletions.empty()) co_return;
     if (const Result<MutationResult> result = co_await deletions.front(); !result) co_return;

@@ -1,7 +1,39 @@
 #include "sdk/stream_adapters.h"
 
+#include <pthread.h>
+
+#include <atomic>
+#include <thread>
+
 namespace reckon {
 namespace {
+
+// Delays fork() while it exists. The application may fork between its calls, and must not then copy
+// a lock that background work holds, such as that of a static initializer or of getaddrinfo().
+class ForkDelay {
+ public:
+  ForkDelay() {
+    [[maybe_unused]] static const int result =
+        ::pthread_atfork(wait_for_instances, nullptr, [] { instance_count = 0; });
+    ++instance_count;
+  }
+  ForkDelay(const ForkDelay&) = delete;
+  ForkDelay& operator=(const ForkDelay&) = delete;
+  ~ForkDelay() { --instance_count; }
+
+ private:
+  // After this long, the work is waiting for the network.
+  static constexpr Duration kMaxDelay = 1s;
+
+  static void wait_for_instances() {
+    const auto deadline = std::chrono::steady_clock::now() + kMaxDelay;
+    while (instance_count > 0 && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+
+  static inline std::atomic<int> instance_count = 0;
+};
 
 // Owns a stream that is used, and finally destroyed, only by the thread that runs the loop.
 template <typename Stream>
@@ -10,7 +42,8 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
   StreamHandle(CallDispatcher& dispatcher, Stream stream)
       : dispatcher_(dispatcher), stream_(std::make_unique<Stream>(std::move(stream))) {
     if constexpr (std::is_same_v<Stream, StreamWriter>) {
-      dispatcher.post_to_loop([writer = stream_.get()](ClientCore&) { writer->pin_pool(); });
+      dispatcher.post_to_loop([writer = stream_.get(), delay = std::make_shared<ForkDelay>()](
+                                  ClientCore&) { writer->pin_pool(delay); });
     }
   }
 

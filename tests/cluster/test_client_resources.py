@@ -55,13 +55,29 @@ def test_get_beyond_the_memory_limit_fails_and_the_client_stays_usable(run_scrip
     """)
 
 
+def test_calls_beside_a_stream_survive_without_memory_for_datagrams(run_script):
+    run_script("""
+        import resource, time
+
+        reader = client.open_reader("default", "key")
+        # A background thread takes over the loop, and has yet to receive a datagram.
+        time.sleep(0.2)
+        used_kib = next(line for line in open("/proc/self/status") if "VmData" in line).split()[1]
+        limits = resource.getrlimit(resource.RLIMIT_DATA)
+        resource.setrlimit(resource.RLIMIT_DATA, ((int(used_kib) + 1536) << 10, limits[1]))
+        for index in range(8):
+            client.put("default", str(index), b"data", timeout=60)
+    """)
+
+
 def count_failed_allocations(cluster, object_size, min_allocation_size):
     program = BUILD_DIRECTORY / "tests/cluster/memory_limited_client"
     return int(run_command(program, cluster.config_path, object_size, min_allocation_size).stdout)
 
 
-@pytest.mark.parametrize("object_size, min_allocation_size", [(100, 1), (250_000, 32 << 10)],
-                         ids=["any_allocation_of_a_small_call", "data_buffers"])
+@pytest.mark.parametrize("object_size, min_allocation_size", [(100, 1), (250_000, 32 << 10),
+                                                              (3 << 20, 256 << 10)],
+                         ids=["any_allocation_of_a_small_call", "data_buffers", "stream_buffers"])
 def test_client_survives_a_failed_allocation(start_cluster, object_size, min_allocation_size):
     cluster = start_cluster(monitor_count=1, node_count=3)
     assert count_failed_allocations(cluster, object_size, min_allocation_size) > 0

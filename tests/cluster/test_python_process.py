@@ -62,6 +62,28 @@ def test_parent_and_children_use_one_client_after_fork(run_script):
     """)
 
 
+def test_child_that_is_forked_directly_after_open_writer_can_call(run_script):
+    # The writer's background request must be the first of its process.
+    run_script("""
+        import subprocess
+
+        program = '''if True:
+            import os, signal, sys, time, reckon
+            client = reckon.Client(sys.argv[1])
+            with client.open_writer("default", "film"):
+                for _ in range(8):
+                    if os.fork() == 0:
+                        signal.alarm(30)
+                        client.put("default", "key", b"data", timeout=20)
+                        os._exit(0)
+                    time.sleep(0.0005)
+                assert [os.wait()[1] for _ in range(8)] == [0] * 8
+        '''
+        for _ in range(10):
+            subprocess.run([sys.executable, "-c", program, sys.argv[1]], check=True)
+    """)
+
+
 def test_datagrams_of_parent_and_children_stay_distinct_after_fork(run_script, cluster):
     # Equal request ids would be dropped as duplicates, and a shared socket would mix up replies.
     run_script("""

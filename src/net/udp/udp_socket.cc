@@ -168,8 +168,13 @@ Result<void> UdpSocket::bind(Endpoint endpoint) {
 void UdpSocket::receive_batch() {
   // The receiver may run another loop on this thread, which then allocates its own batch.
   auto& idle_batch = get_thread_object<std::unique_ptr<ReceiveBatch>>();
-  std::unique_ptr<ReceiveBatch> batch =
-      idle_batch ? std::move(idle_batch) : std::make_unique_for_overwrite<ReceiveBatch>();
+  std::unique_ptr<ReceiveBatch> batch = std::move(idle_batch);
+  if (!batch) batch.reset(new (std::nothrow) ReceiveBatch);
+  if (!batch) {
+    // The datagram is lost, and its sender then uses a connection.
+    ::recv(socket_.get(), nullptr, 0, 0);
+    return;
+  }
   const int count =
       ::recvmmsg(socket_.get(), batch->headers.data(), kDatagramsPerBatch, 0, nullptr);
   for (int index = 0; index < count; ++index) {

@@ -178,6 +178,33 @@ TEST_F(UploadRemainsTest, AbortedPartWriterLeavesNoChunk) {
   EXPECT_EQ(get_data(kKey).size(), 3 * kChunkSize);
 }
 
+TEST_F(UploadRemainsTest, PartWhoseCommitIsCancelledLeavesNoChunk) {
+  StreamWriter writer(router, upload, 1, 30s);
+  writer.set_commit_function([](Mutation) -> Task<Result<MutationResult>> {
+    co_return make_error(ErrorCode::Unavailable, "the client closed its connection");
+  });
+  ASSERT_TRUE(write_data(writer, generate_data(3 * kChunkSize)));
+  ASSERT_EQ(get_outcome(cluster.wait_for(writer.finish({}))), "unavailable");
+  cluster.run_for(kGracePeriod);
+  EXPECT_EQ(count_chunks(), 0);
+}
+
+Task<Result<MutationResult>> commit_and_refuse(RequestRouter& router, std::string pool,
+                                               Mutation mutation) {
+  std::ignore = co_await router.mutate_key(pool, std::move(mutation), 30s);
+  co_return make_error(ErrorCode::NoSpace, "the pool is full");
+}
+
+TEST_F(UploadRemainsTest, CommittedPartKeepsItsChunksAfterAWrongRefusal) {
+  StreamWriter writer(router, upload, 1, 30s);
+  writer.set_commit_function(std::bind_front(commit_and_refuse, std::ref(router), kPool));
+  const std::string data = generate_data(3 * kChunkSize);
+  ASSERT_TRUE(write_data(writer, data));
+  ASSERT_EQ(get_outcome(cluster.wait_for(writer.finish({}))), "no_space");
+  ASSERT_EQ(complete_part(), "ok");
+  EXPECT_EQ(get_data(kKey), data);
+}
+
 // The commit of a part gets no reply, and its repetitions meet a quota.
 class UnansweredPartTest : public UploadRemainsTest, public testing::WithParamInterface<bool> {
  protected:
