@@ -294,6 +294,7 @@ void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeat
   std::map<NodeId, FaultyNode> suspected;
   if (!are_heartbeats_late) suspected = find_suspected_nodes(map);
   if (!suspected.empty() && !can_exclude_nodes(map, suspected)) suspected.clear();
+  exempt_needed_nodes(map, suspected);
 
   for (auto& [id, observation] : observations_) {
     if (suspected.contains(id)) continue;
@@ -340,6 +341,29 @@ std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const Cluster
     suspected[node.id] = node;
   }
   return suspected;
+}
+
+void FailureDetector::exempt_needed_nodes(const ClusterMap& map,
+                                          std::map<NodeId, FaultyNode>& suspected) {
+  std::set<NodeId> recent_nodes;
+  for (const auto& [id, observation] : observations_) {
+    if (!observation.process_fault && now_ < observation.recently_suspected_until) {
+      recent_nodes.insert(id);
+    }
+  }
+  slow_disk_suspects_.clear();
+  if (!is_widespread(map, recent_nodes, kWidespreadReportPercent)) {
+    dispensable_nodes_.clear();
+    return;
+  }
+  for (const NodeId id : recent_nodes) {
+    if (map.get_liveness(id).is_up && has_slow_disk(observations_.at(id))) {
+      slow_disk_suspects_.insert(id);
+    }
+  }
+  std::erase_if(dispensable_nodes_, [&](NodeId id) { return !map.get_liveness(id).is_up; });
+  std::erase_if(suspected,
+                [&](const auto& entry) { return !dispensable_nodes_.contains(entry.first); });
 }
 
 bool FailureDetector::can_exclude_nodes(const ClusterMap& map,

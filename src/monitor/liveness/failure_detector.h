@@ -29,6 +29,13 @@ class FailureDetector {
   // that a monitor relays is then no reason to mark a node down, unless exchanges over it are slow.
   void set_monitor_missing(bool is_missing) { is_monitor_missing_ = is_missing; }
 
+  // Suspects in several racks may hold every copy of a pg. Reports then mark down only the nodes
+  // that this returns, which are up and have slow disks, and only once they are dispensable.
+  const std::set<NodeId>& get_slow_disk_suspects() const { return slow_disk_suspects_; }
+  void set_dispensable_nodes(std::set<NodeId> node_ids) {
+    dispensable_nodes_ = std::move(node_ids);
+  }
+
   // Evaluates every node of `map`. The timeout of a node starts when it first appears.
   void advance_time(Duration elapsed, const ClusterMap& map);
 
@@ -109,6 +116,8 @@ class FailureDetector {
 
   void evaluate_reports(const ClusterMap& map, bool are_heartbeats_late);
   std::map<NodeId, FaultyNode> find_suspected_nodes(const ClusterMap& map) const;
+  // Removes the nodes that must stay up from `suspected`, if the recent suspects are widespread.
+  void exempt_needed_nodes(const ClusterMap& map, std::map<NodeId, FaultyNode>& suspected);
   // Returns whether the cluster is better off with the `suspected` nodes down.
   bool can_exclude_nodes(const ClusterMap& map, const std::map<NodeId, FaultyNode>& suspected);
   // Returns the nodes that complete no write, as opposed to completing them slowly.
@@ -125,6 +134,8 @@ class FailureDetector {
   Duration median_write_latency_{};
   // The nodes with a link to a node that is up, which is silent or needs a monitor as its relay.
   std::set<NodeId> nodes_with_failing_link_;
+  std::set<NodeId> slow_disk_suspects_;
+  std::set<NodeId> dispensable_nodes_;
   std::map<NodeId, Observation> observations_;
 };
 

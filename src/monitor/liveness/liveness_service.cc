@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "map/map_editor.h"
 #include "monitor/pg_records/pg_health.h"
 
 namespace reckon {
@@ -46,6 +47,7 @@ LivenessService::LivenessService(const MonitorContext& context, EditQueue& edits
       return_limiter_(options_) {
   tasks_.spawn(run_ticks());
   tasks_.spawn(release_needed_nodes());
+  tasks_.spawn(find_dispensable_nodes());
   tasks_.spawn(save_node_states());
 }
 
@@ -223,6 +225,42 @@ Task<void> LivenessService::release_needed_nodes() {
       mark_node_up(id, options_.overload_duration);
     }
   }
+}
+
+Task<void> LivenessService::find_dispensable_nodes() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, options_.heartbeat_timeout / 2);
+    std::set<NodeId> node_ids = detector_.get_slow_disk_suspects();
+    for (size_t count = 0; !node_ids.empty() && node_ids.size() != count;) {
+      count = node_ids.size();
+      for (const NodeId id : co_await select_needed_nodes(node_ids)) node_ids.erase(id);
+    }
+    detector_.set_dispensable_nodes(std::move(node_ids));
+  }
+}
+
+Task<std::set<NodeId>> LivenessService::select_needed_nodes(std::set<NodeId> node_ids) {
+  const MapPointer map = context_.state.get_map();
+  MapEditor editor(map);
+  for (const NodeId id : node_ids) {
+    NodeLiveness liveness = editor.get_liveness(id);
+    liveness.is_up = false;
+    // A node that has just been removed is in no record.
+    std::ignore = editor.set_liveness(id, liveness);
+  }
+  const MapPointer reduced_map = editor.build_map();
+  std::set<NodeId> selected_ids;
+  const auto select_node = [&](PgId /*pg*/, const PgRecord& record) {
+    if (!has_holder_among(*map, record, node_ids)) return;
+    std::set<NodeId> needed_ids = assess_availability(*reduced_map, record).needed_nodes;
+    std::erase_if(needed_ids, [&](NodeId id) { return !node_ids.contains(id); });
+    const auto is_selected = [&](NodeId id) { return selected_ids.contains(id); };
+    if (!needed_ids.empty() && std::ranges::none_of(needed_ids, is_selected)) {
+      selected_ids.insert(*needed_ids.begin());
+    }
+  };
+  co_await context_.scan_pg_records(map, select_node, ScanPriority::Background);
+  co_return selected_ids;
 }
 
 Task<void> LivenessService::save_node_states() {

@@ -579,6 +579,38 @@ TEST_F(ServiceDelay, PendingLargePutsAreStagedOnceOnASlowLink) {
   EXPECT_EQ(send_times[StageRequest::kType].size(), 2);
 }
 
+// Without all three, their pg has no copy, so the leader would have to mark them up again.
+TEST_F(ServiceDelay, LastSlowDiskOfAPgIsMarkedDownOnlyOnceItsDataIsCopied) {
+  options.node_count = options.rack_count = 7;
+  options.pool.pg_count = 128;
+  start_cluster();
+  write_request_rows(1);
+  const ReplicaSet slow_ids = cluster->get_replica_set(cluster->locate_key("key"));
+  for (const NodeId id : slow_ids) {
+    cluster->get_node(id).get_disk().get_options().enqueue_sync = [] { return 700ms; };
+  }
+  const Epoch epoch = cluster->get_latest_map()->get_epoch();
+  SimulatedClient& reader = cluster->add_client();
+  Duration max_read_latency{};
+  size_t read_count = 0;
+  constexpr size_t kRoundCount = 1000;
+  for (size_t index = 0; index < kRoundCount; ++index) {
+    start_put(*client, fmt::to_string(index), 1, 30s);
+    reader.get_core().get(
+        "default", "key", {}, [&, start_time = cluster->get_time()](const Result<Object>& object) {
+          ++read_count;
+          EXPECT_TRUE(object);
+          max_read_latency = std::max(max_read_latency, cluster->get_time() - start_time);
+        });
+    cluster->run_for(20ms);
+  }
+  ASSERT_TRUE(cluster->run_until([&] { return read_count == kRoundCount; }));
+  EXPECT_LT(finish_puts(), 30'000);
+  EXPECT_LE(max_read_latency / 1ms, 100);
+  EXPECT_LE(cluster->get_latest_map()->get_epoch().value, epoch.value + slow_ids.size());
+  for (const NodeId id : slow_ids) EXPECT_FALSE(cluster->get_latest_map()->get_liveness(id).is_up);
+}
+
 TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
   options.node_count = 24;
   options.pool.pg_count = 128;
