@@ -6,7 +6,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | Id | State in 0.4 | Bug |
 |---|---|---|
 | [CLIENT-1](CLIENT-1.md) | Fixed | An interrupted Python stream accepted a repeated call |
-| [CLIENT-2](CLIENT-2.md) | Fixed | Aborts, hangs and late writes without threads or memory |
+| [CLIENT-2](CLIENT-2.md) | Partly fixed | Aborts, hangs and late writes without threads or memory |
 | [CLIENT-3](CLIENT-3.md) | Fixed | A pool name with `@` selected another pool |
 | [CLIENT-4](CLIENT-4.md) | Fixed | `get KEY /dev/stdout >> file` replaced the file |
 | [CLIENT-5](CLIENT-5.md) | Fixed | `create_upload` returned `unavailable`, and the upload existed |
@@ -15,9 +15,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-8](CLIENT-8.md) | Fixed | An error about a key that ends in incomplete UTF-8 aborted |
 | [CLIENT-9](CLIENT-9.md) | Fixed | A put from a destructor used freed memory |
 | [CLIENT-10](CLIENT-10.md) | Fixed | `close()` waited for calls that began after it |
-| [CLIENT-11](CLIENT-11.md) | Partly fixed | Transfers that never stalled timed out |
+| [CLIENT-11](CLIENT-11.md) | Fixed | Transfers that never stalled timed out |
 | [CLIENT-12](CLIENT-12.md) | Fixed | `BufferError` from a failed put, and chunks left by `close()` |
-| [CLIENT-13](CLIENT-13.md) | Partly fixed | A half-done completion of release 0.1 replaced a later write |
+| [CLIENT-13](CLIENT-13.md) | Fixed | A half-done completion of release 0.1 replaced a later write |
+| [CLIENT-20](CLIENT-20.md) | Fixed | A silent first address of a name blocks its other addresses |
+| [CLIENT-21](CLIENT-21.md) | Fixed | Concurrent large gets timed out on a steady link |
+| [CLIENT-30](CLIENT-30.md) | Fixed | A child that was forked directly after `open_writer()` hung |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
@@ -26,6 +29,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [KEY-6](KEY-6.md) | Fixed | A key without rights stalls a node and holds unbounded memory |
 | [KEY-7](KEY-7.md) | Fixed | Forged manifests bypassed a quota |
 | [KEY-8](KEY-8.md) | Fixed | Queued puts of a revoked key committed |
+| [KEY-9](KEY-9.md) | Fixed | A gateway kept the keys of monitors on outdated directories |
+| [KEY-20](KEY-20.md) | Fixed | A server that lacked a new key denied it |
+| [KEY-21](KEY-21.md) | Fixed | Monitors from before a rebuild supplied a gateway's keys |
 | [MON-1](MON-1.md) | Fixed | Monitors on outdated directories erase every node |
 | [MON-2](MON-2.md) | Fixed | Another cluster's directory overwrites the monitors |
 | [MON-3](MON-3.md) | Fixed | A replaced process leads a cold start |
@@ -39,40 +45,58 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [MON-11](MON-11.md) | Fixed | Unusual values in admin commands |
 | [MON-12](MON-12.md) | Fixed | A key change floods the monitors |
 | [MON-13](MON-13.md) | Fixed | A monitor with a stalled disk counts as healthy |
+| [MON-14](MON-14.md) | Fixed | Thousands of pools caused elections |
+| [MON-15](MON-15.md) | Fixed | A stale sector in the log stopped a monitor at each start |
+| [MON-16](MON-16.md) | Fixed | A witnessed cold start admitted a node of outdated monitors |
+| [MON-20](MON-20.md) | Fixed | A leftover monitor of 0.3 stopped finalized nodes |
 | [OPS-1](OPS-1.md) | Fixed | `node lost`, `replace`, `drain` and `remove` gave up the last intact copy |
 | [OPS-2](OPS-2.md) | Fixed | `monitor recover` omitted nodes and pools that arrived while the disks were full |
-| [OPS-3](OPS-3.md) | Partly fixed | `monitor recover` gave up quarantines and pending copies, and accepted a former disk |
+| [OPS-3](OPS-3.md) | Fixed | `monitor recover` gave up quarantines and pending copies, and accepted a former disk |
 | [OPS-4](OPS-4.md) | Fixed | A pool id recurred after `monitor recover` |
 | [OPS-5](OPS-5.md) | Fixed | The documented backup and restore was not exact |
 | [OPS-6](OPS-6.md) | Fixed | `monitor recover` undid revocations and admin changes |
 | [OPS-7](OPS-7.md) | Fixed | Drains stopped all writes or filled the other nodes |
 | [OPS-8](OPS-8.md) | Fixed | `ok-to-stop` approved a stop that ended the service |
-| [OPS-9](OPS-9.md) | Partly fixed | `node extract` and `node restore` reported false success |
+| [OPS-9](OPS-9.md) | Fixed | `node extract` and `node restore` reported false success |
 | [OPS-10](OPS-10.md) | Fixed | Health checks and alerts reported a damaged cluster as sound |
-| [OPS-11](OPS-11.md) | Partly fixed | A duplicate id evicted a node, and unmounted disks went unnoticed |
+| [OPS-11](OPS-11.md) | Fixed | A duplicate id evicted a node, and unmounted disks went unnoticed |
 | [OPS-12](OPS-12.md) | Fixed | A stalled log reader blocked a daemon's exit |
 | [OPS-13](OPS-13.md) | Fixed | A failed `cluster finalize` prevented the downgrade |
 | [OPS-14](OPS-14.md) | Fixed | `cluster stop` selected processes by the text of a path |
-| [OPS-15](OPS-15.md) | Partly fixed | Smaller faults of the operator's tools |
+| [OPS-15](OPS-15.md) | Fixed | Smaller faults of the operator's tools |
 | [OPS-16](OPS-16.md) | Fixed | `node extract` applied discarded entries |
 | [OPS-17](OPS-17.md) | Fixed | An object over 5 GiB stopped `node extract` |
 | [OPS-18](OPS-18.md) | Fixed | `pool list` reported 0 objects while the holders were down |
 | [OPS-19](OPS-19.md) | Fixed | A node that stayed down after a rebuild was not reported |
 | [OPS-20](OPS-20.md) | Fixed | `monitor recover` lost a put that release 0.1 had staged |
 | [OPS-21](OPS-21.md) | Fixed | `monitor recover` reduced the replica count of a pool of 0.1 |
+| [OPS-22](OPS-22.md) | Fixed | `monitor recover` took the map of a node that had joined outdated monitors |
+| [OPS-23](OPS-23.md) | Fixed | A dry run of `monitor recover` truncated a corrupt log |
+| [OPS-40](OPS-40.md) | Fixed | `node extract` preferred a discarded tail to later writes |
+| [OPS-50](OPS-50.md) | Fixed | After compaction, `node extract` still preferred a discarded tail |
+| [OPS-60](OPS-60.md) | Fixed | `monitor recover` reinstated a cancelled drain |
+| [OPS-61](OPS-61.md) | Fixed | `node drain --cancel` was refused for a half full node |
 | [REC-1](REC-1.md) | Fixed | A lost substitute's copies were never rebuilt |
 | [REC-2](REC-2.md) | Fixed | A quota blocked disputes and `scrub restore` |
 | [REC-3](REC-3.md) | Partly fixed | A full node never copied the deletions that it had missed |
 | [REC-4](REC-4.md) | Fixed | One undecided write made every listing fail |
-| [REC-5](REC-5.md) | Partly fixed | A drain never ended while a rack was down |
-| [REC-6](REC-6.md) | Partly fixed | One failed node made quotas wrong |
-| [REC-7](REC-7.md) | Open | Replaced parts stay until their upload closes |
+| [REC-5](REC-5.md) | Fixed | A drain never ended while a rack was down |
+| [REC-6](REC-6.md) | Fixed | One failed node made quotas wrong |
+| [REC-7](REC-7.md) | Fixed | Replaced parts stayed until their upload closed |
 | [REC-8](REC-8.md) | Fixed | Recovery made no progress on a slow link |
 | [REC-9](REC-9.md) | Fixed | The read of a corrupt object did not name the down node |
 | [REC-10](REC-10.md) | Fixed | Irreparable chunks, markers and receipts could not be removed |
 | [REC-11](REC-11.md) | Fixed | A restarting node confirmed that a pool with objects was empty |
 | [REC-12](REC-12.md) | Fixed | `scrub restore` reported success for a large object without chunks |
 | [REC-20](REC-20.md) | Fixed | A confirmation round could outlive its activation |
+| [REC-21](REC-21.md) | Fixed | A quota ignored pgs that had moved to a wholly new replica set |
+| [REC-22](REC-22.md) | Fixed | Receipts kept an empty pool at its quota |
+| [REC-23](REC-23.md) | Fixed | A node with under 6% free never repaired a corrupt object |
+| [REC-24](REC-24.md) | Fixed | A repair without room discarded an intact record |
+| [REC-25](REC-25.md) | Fixed | Large puts time out while a node recovers over a slow link |
+| [REC-30](REC-30.md) | Fixed | Two wrong indexes could delete referenced chunks beside a full member |
+| [REC-31](REC-31.md) | Fixed | Each activation exempted more chunks from the quota |
+| [REC-32](REC-32.md) | Fixed | Corrupt records stopped the compaction of a full node for good |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
 | [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |
@@ -82,7 +106,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [S3-7](S3-7.md) | Fixed | A library overwrite kept the S3 checksum |
 | [S3-8](S3-8.md) | Fixed | A steady slow download was truncated |
 | [S3-9](S3-9.md) | Fixed | Boto3 misread the response after a refused empty put |
-| [S3-10](S3-10.md) | Partly fixed | S3 writes starved on a busy key |
+| [S3-10](S3-10.md) | Fixed | S3 writes starved on a busy key |
 | [S3-11](S3-11.md) | Fixed | SIGTERM hung or cut requests, and a passphrase hung the gateway |
 | [S3-12](S3-12.md) | Fixed | `publish.sh` exited with 0 after redirects |
 | [S3-13](S3-13.md) | Fixed | Two valid requests were refused |
@@ -93,6 +117,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [S3-18](S3-18.md) | Fixed | GetObjectAnnotation returned the object |
 | [S3-19](S3-19.md) | Fixed | A chunked delete dropped the uploads behind it |
 | [S3-20](S3-20.md) | Fixed | Presigned uploads of the JavaScript SDK got BadDigest |
+| [S3-21](S3-21.md) | Fixed | A first request dated from the start of its connection |
+| [S3-22](S3-22.md) | Fixed | Pipelined data hid a client's close |
+| [S3-23](S3-23.md) | Fixed | Below feature level 3, an abandoned put created a deleted key |
+| [S3-24](S3-24.md) | Fixed | A copy of over 60 s never succeeded |
+| [S3-25](S3-25.md) | Partly fixed | A restart of all members cancels closed streaming uploads |
+| [S3-40](S3-40.md) | Fixed | `publish.sh` skipped its clean-up when ffmpeg had just exited |
 | [STORE-1](STORE-1.md) | Fixed | A scrub forgot corrupt objects beyond 65,536 |
 | [STORE-2](STORE-2.md) | Fixed | A new node destroyed the operator's files |
 | [STORE-3](STORE-3.md) | Fixed | A node acknowledged writes into deleted segments |
@@ -101,38 +131,48 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [STORE-6](STORE-6.md) | Partly fixed | After a repair on a nearly full disk, deletes freed nothing |
 | [STORE-7](STORE-7.md) | Fixed | Disk use reached 2.8 times the data on XFS |
 | [STORE-8](STORE-8.md) | Fixed | Other local users could read the keys in the index |
-| [STORE-9](STORE-9.md) | Partly fixed | A daemon exited without a descriptor for a data file |
+| [STORE-9](STORE-9.md) | Fixed | A daemon exited without a descriptor for a data file |
 | [STORE-10](STORE-10.md) | Fixed | Index scans livelocked on one large row |
 | [STORE-11](STORE-11.md) | Fixed | A mount change under a running node split its store |
 | [STORE-12](STORE-12.md) | Partly fixed | At a file system quota, puts stopped all deletes |
 | [STORE-13](STORE-13.md) | Fixed | A node aborted at its thread limit |
 | [STORE-14](STORE-14.md) | Fixed | A power loss during a checkpoint could cost the whole store |
 | [STORE-15](STORE-15.md) | Fixed | A restart forgot the corrupt objects that reads had found |
-| [STORE-20](STORE-20.md) | Open | A read trusts one index |
+| [STORE-20](STORE-20.md) | Fixed | A misplaced index block gave stale reads |
 | [STORE-21](STORE-21.md) | Fixed | A burst of overwrites could exceed the space bound |
-| [SVC-1](SVC-1.md) | Partly fixed | P9 is missed when several faults coincide |
+| [STORE-22](STORE-22.md) | Fixed | Two tests damaged an index file that the node did not use |
+| [STORE-23](STORE-23.md) | Fixed | A node deleted the index of a disk that was mounted over its directory |
+| [STORE-30](STORE-30.md) | Fixed | A full node stopped at an unreadable sector of its spare map file |
+| [STORE-31](STORE-31.md) | Fixed | A node without writes never noticed that its disk was full |
+| [STORE-32](STORE-32.md) | Fixed | A full store's budget for copies stayed spent from an earlier shortage |
+| [STORE-33](STORE-33.md) | Fixed | A full copy-on-write file system was reported as a slow disk |
+| [STORE-34](STORE-34.md) | Fixed | A failed removal of the quarantine was never repeated |
+| [SVC-1](SVC-1.md) | Fixed | P9 is missed when several faults coincide |
 | [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
-| [SVC-4](SVC-4.md) | Open | Calls time out in a closed loop over many clients |
+| [SVC-4](SVC-4.md) | Partly fixed | Calls time out in a closed loop over many clients |
 | [SVC-5](SVC-5.md) | Partly fixed | Calls fail after a cut-off of 5 s |
 | [SVC-6](SVC-6.md) | Partly fixed | A returning node stalls writes on a slow link |
 | [SVC-7](SVC-7.md) | Partly fixed | Overload marks healthy nodes down, and several slow disks stay up |
 | [SVC-8](SVC-8.md) | Fixed | Peering resends pending large puts without end |
 | [SVC-9](SVC-9.md) | Fixed | Unanswered host names block all other lookups |
-| [SVC-10](SVC-10.md) | Partly fixed | Large puts time out after a firewall forgets idle connections |
-| [SVC-11](SVC-11.md) | Partly fixed | 32 idle connections block `/health` |
-| [TEST-1](TEST-1.md) | Partly fixed | `RebuildWithCorruptClaim` discarded its first read |
+| [SVC-10](SVC-10.md) | Fixed | Large puts time out after a firewall forgets idle connections |
+| [SVC-11](SVC-11.md) | Fixed | 32 idle connections block `/health` |
+| [SVC-20](SVC-20.md) | Fixed | A doubling timeout overflowed |
+| [SVC-21](SVC-21.md) | Fixed | Slow disks in three racks made reads time out |
+| [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
-| [TEST-4](TEST-4.md) | Partly fixed | Three cases had no test |
-| [TEST-5](TEST-5.md) | Partly fixed | Two tests repeated what had failed |
+| [TEST-4](TEST-4.md) | Fixed | Three cases had no test |
+| [TEST-5](TEST-5.md) | Fixed | Two tests repeated what had failed |
 | [TEST-6](TEST-6.md) | Fixed | No test noticed a removed monitor in the majority |
-| [TEST-7](TEST-7.md) | Partly fixed | Two seeds did not converge |
+| [TEST-7](TEST-7.md) | Fixed | Two seeds did not converge |
 | [TEST-9](TEST-9.md) | Fixed | The simulator left a late upload open |
 | [TIME-1](TIME-1.md) | Fixed | A step of the cluster time deleted uploads and receipts |
 | [TIME-2](TIME-2.md) | Fixed | Objects expired early after an outage with slow wall clocks |
 | [TIME-3](TIME-3.md) | Fixed | Uploads were created already expired |
 | [TIME-4](TIME-4.md) | Fixed | The longest lifetime overflowed to 1 s |
-| [TIME-5](TIME-5.md) | Partly fixed | The first put after a restart failed at once |
+| [TIME-5](TIME-5.md) | Fixed | The first put after a restart failed at once |
 | [TIME-6](TIME-6.md) | Fixed | Deletions were late by up to the object's age |
 | [FUTURE-WAITER](FUTURE-WAITER.md) | Fixed | A second waiter replaced the first on a `Future` |
 | [refused-membership-change](refused-membership-change.md) | Fixed | A refused membership change executes later |
+| [suspected-pg-faults](suspected-pg-faults.md) | Verdicts | Suspected faults in the pg layer |
