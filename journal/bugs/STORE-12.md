@@ -8,8 +8,8 @@ no code for EDQUOT.
 **Fix.** After EDQUOT, the size of the directory counts as its limit. The store is then
 full, as if another program had filled the disk. EDQUOT in RocksDB's error text counts as a lack of space.
 
-A trial allocation in an unnamed file then raises the limit, by 1/64 of the directory at a time, and is repeated 10 s
-after a failure. A raised quota therefore needs no restart, if the file system has `O_TMPFILE` and `fallocate`.
+Trial allocations in an unnamed file then search for a higher limit, and are repeated 10 s after a failure. They first rose
+by only 1/64 of the directory each second, so a model tester's puts were refused at a third of a raised quota. A raised quota therefore needs no restart, if the file system has `O_TMPFILE` and `fallocate`.
 
 **Second fix.** That left only the 4 MiB reserve file. Under a quota of 400 MiB, deleting a ninth of the objects did not
 let puts resume. The limit of the directory's btrfs subvolume is now read from sysfs, so the store keeps its whole reserve.

@@ -11,5 +11,5 @@ replaces its writable files with ones that make no such probe and return every e
 
 **Cost.** None.
 
-**Test.** `FeatureProbe.*`, and `*SystemCallTest.*`, which no longer tolerates an abort. The wait has
+**Test.** `IndexFileFault.*`, and `*SystemCallTest.*`, which no longer tolerates an abort. The wait has
 `test_node_that_cannot_open_a_file_waits_with_the_cause_and_loses_nothing`.

@@ -11,8 +11,13 @@ namespace reckon {
 namespace {
 
 constexpr std::chrono::seconds kQuotaProbeInterval{10};
-// A probe raises the limit by this fraction of the directory's size.
+// A probe finds the limit to within this fraction of the directory's size.
 constexpr uint64_t kQuotaStepDivisor = 64;
+// It looks this far ahead: twice a store's reserve, and more than is written between two probes.
+constexpr uint64_t kMaxProbeDivisor = 4;
+constexpr uint64_t kProbeMarginBytes = kGiB;
+// Above the reserve of the smallest store.
+constexpr uint64_t kMinProbeRoomBytes = 16 * kMiB;
 
 // The file has no name, so closing it frees its blocks, also after a crash.
 bool can_allocate_bytes(const std::filesystem::path& directory, uint64_t size_bytes) {
@@ -68,14 +73,26 @@ uint64_t DirectoryQuota::infer_available_bytes() {
 
 void DirectoryQuota::probe_higher_limit(uint64_t used_bytes) {
   const uint64_t step_bytes = std::max<uint64_t>(used_bytes / kQuotaStepDivisor, kMiB);
-  const uint64_t available_bytes = *limit_bytes_ - used_bytes;
-  // No store reserves more than its own size.
-  if (available_bytes >= kQuotaStepDivisor * step_bytes) return;
-  if (can_allocate_bytes(directory_, available_bytes + step_bytes)) {
-    *limit_bytes_ += step_bytes;
-  } else {
-    next_probe_time_ = std::chrono::steady_clock::now() + kQuotaProbeInterval;
+  const uint64_t max_bytes = used_bytes / kMaxProbeDivisor + kProbeMarginBytes;
+  uint64_t available_bytes = *limit_bytes_ - used_bytes;
+  if (available_bytes + step_bytes >= max_bytes) return;
+  // A probe at the limit can fail concurrent writes, so it waits until the store is nearly full.
+  if (has_probe_failed_ && available_bytes > used_bytes / kMaxProbeDivisor + kMinProbeRoomBytes) {
+    return;
   }
+  // Doubles the increment until an allocation fails, and then halves it.
+  has_probe_failed_ = false;
+  for (uint64_t increment = step_bytes; increment >= step_bytes && available_bytes < max_bytes;
+       increment = has_probe_failed_ ? increment / 2 : increment * 2) {
+    const uint64_t size_bytes = std::min(available_bytes + increment, max_bytes);
+    if (can_allocate_bytes(directory_, size_bytes)) {
+      available_bytes = size_bytes;
+    } else {
+      has_probe_failed_ = true;
+    }
+  }
+  limit_bytes_ = used_bytes + available_bytes;
+  if (has_probe_failed_) next_probe_time_ = std::chrono::steady_clock::now() + kQuotaProbeInterval;
   // A write that the probe has made fail is repeated, and says nothing about the limit.
   error_count_ = count_quota_errors();
 }

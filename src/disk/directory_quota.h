@@ -30,6 +30,7 @@ class DirectoryQuota {
   std::mutex mutex_;
   uint64_t error_count_ = count_quota_errors();
   std::optional<uint64_t> limit_bytes_;
+  bool has_probe_failed_ = false;
   std::chrono::steady_clock::time_point next_probe_time_;
 };
 

@@ -63,6 +63,18 @@ def test_puts_resume_after_the_quota_is_raised(cluster, python_client, reckon, g
     python_client.put("default", "new", b"data", timeout=60)
 
 
+@pytest.mark.parametrize("group", [PARENT_GROUP])
+def test_no_put_is_refused_far_below_a_raised_quota(cluster, python_client, reckon, group):
+    fill_store(cluster, python_client, reckon)
+    set_quota(cluster, group, 15 * QUOTA_BYTES)
+    wait_until(lambda: cluster.read_metric(cluster.nodes[0], "store_capacity_bytes") > QUOTA_BYTES,
+               "a higher capacity")
+    wait_until(lambda: cluster.run_cli("put", "default/new", "-", expected_exit_code=None)
+               .returncode == 0, "puts to resume")
+    for index in range(4 * QUOTA_BYTES >> 20):
+        python_client.put("default", f"new-{index}", os.urandom(1 << 20), timeout=60)
+
+
 @pytest.mark.parametrize("group", [SUBVOLUME_GROUP])
 def test_deletes_free_space_at_the_quota(cluster, python_client, reckon, group):
     # The later segments of such a store are larger than the reserve file.

@@ -14,6 +14,7 @@
 #include "common/checksummed_record.h"
 #include "common/event_counter.h"
 #include "common/stored_value.h"
+#include "store/index/rocksdb_disk_files.h"
 #include "store/store_identity.h"
 #include "unit/store_system_calls/fault_injector.h"
 #include "unit/store_system_calls/reference_workload.h"
@@ -276,7 +277,7 @@ TEST_P(SystemCallTest, StoreMatchesTheReferenceMapAfterEachFailedCall) {
 }
 
 // RocksDB's own writable files make this call, and assert that it succeeds.
-TEST(FeatureProbe, FailureStopsTheStoreWithAnError) {
+TEST(IndexFileFault, CheckpointCompletesWhileStatfsFails) {
   Trial trial({.min_segment_bytes = 32 * kKiB, .checkpoint_interval_bytes = 8 * kKiB}, {});
   create_directory(trial.get_options().directory);
   const auto write_checkpoint = [](ReferenceWorkload& workload, const auto&) {
@@ -285,7 +286,25 @@ TEST(FeatureProbe, FailureStopsTheStoreWithAnError) {
     workload.write_checkpoint();
   };
   trial.run_process({}, /*may_stop=*/false, write_checkpoint);
-  trial.run_process({"statfs ./index/checkpoint.tmp", 0, EIO}, /*may_stop=*/true, write_checkpoint);
+  trial.run_process({"statfs ./index/checkpoint.tmp", 0, EIO}, /*may_stop=*/false,
+                    write_checkpoint);
+}
+
+// An index file makes this call after each MiB.
+TEST(IndexFileFault, FailedSyncFileRangeIsReturned) {
+  const TemporaryDirectory directory;
+  run_in_child([&] {
+    const rlimit no_core_dump{};
+    ::setrlimit(RLIMIT_CORE, &no_core_dump);
+    static const auto& injector =
+        *new FaultInjector(directory.get_path(), {"sync_file_range ./table", 0, EIO});
+    std::unique_ptr<rocksdb::FSWritableFile> file;
+    ASSERT_TRUE(RocksDbDiskFiles()
+                    .NewWritableFile(directory.get_path() / "table", {}, &file, nullptr)
+                    .ok());
+    EXPECT_TRUE(file->Append(std::string(kMiB, 'x'), rocksdb::IOOptions(), nullptr).IsIOError());
+    EXPECT_TRUE(injector.has_injected_fault());
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Activities, SystemCallTest,
