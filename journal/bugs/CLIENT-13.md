@@ -17,11 +17,15 @@ Once the tombstone was purged, nothing showed the deletion. The collector now de
 and until then the primary keeps the compared floor below the key's version. The cost is a read of
 the pg's multipart markers in each comparison.
 
-Treating any later purge floor as a deletion failed the test of 0.1's fixture, because floors rise
-without deletions. So a tombstone that an earlier release has already purged cannot be accounted
-for: the store is then identical to one whose upload was never completed, and which must accept the
-completion. Such a marker expires within 14 days.
+## Still open
+
+No fix exists for a tombstone that an earlier release has already purged. In one execution, 0.1 writes the manifest and dies, and
+the object is deleted. In another, the upload is never completed, and another key is put and deleted at the same sequence
+numbers. After the purge both have the same marker, parts, purge floor and absent key. The first must refuse the completion, and the
+second must accept it, or it loses acknowledged parts. Treating any later purge floor as a deletion accordingly failed the test of
+0.1's fixture. Such a marker expires within 14 days.
 
 ## Test
 
-`UploadRemainsTest.HalfDoneCompletionOfRelease01*`, `Release01Upload.*`
+`UploadRemainsTest.HalfDoneCompletionOfRelease01*`, `Release01Upload.*`. The expected failure is
+`UploadRemainsTest.HalfDoneCompletionOfRelease01RestoresNoKeyThatRelease03Purged`.

@@ -12,6 +12,10 @@ version in its own store. Puts, overwrites and deletes all count.
 markers, and exempted them as uncollected chunks. It now exempts none of the former member's unreferenced chunks.
 
 **Cost.** A new message at feature level 4. In pools with a quota, one lookup and about 32 bytes for each key written
-during the move. `reckon pool list` still shows the most complete replica, and so lags until the copy ends.
+during the move.
+
+**Open.** `reckon pool list` shows the most complete replica, and so lags until the copy ends; a fix would run the meter in every pool
+(`MovingQuota.SomeReplicaReportsTheCurrentObjectCount`). A new leader counts nothing for a pg whose members are all down, because
+samples are kept only in memory; a fix would commit them (`QuotaAfterElection.CountsAPgWhoseMembersAreDown`).
 
 **Test.** `MovingQuota.*`.

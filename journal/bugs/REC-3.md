@@ -35,13 +35,14 @@ holder that is up must answer, former members included; none may contradict, and
 All R members still vote. Before `finalize`, a full store also applies
 overwrites that are smaller than its version. The cost is up to two lookups on each holder for each upload.
 
+**Third fix.** A primary collected only the chunks that it stores, so those written in the absence of a full primary stayed on the
+other members. While the primary lacks history, the first member that has it collects too, with the same confirmations, and sends
+its deletions to the primary. That costs one message type, and duplicate deletions of the chunks that both have.
+
 **Open.** A new member is full before it has the start of the history, the former holder is gone, and the upload's marker has
 been purged. Only R-1 indexes then show that the marker is absent, and the chunks wait until the member has room. No fix can keep R
 confirmations: the member and its peers are in the same state if the upload is open, has acknowledged parts, and those R-1
 indexes lack its marker. With two replicas that is one wrong index, which D7 must tolerate. The expected failure is
 `FullMemberAfterPurge.ConfirmsTheCollectionDuringItsFirstCopyWithoutTheFormerHolder`.
-
-A primary collects only the chunks that it stores, so those written during the absence
-of a full primary wait until deletes of its other objects make room for the copy.
 
 **Test.** `FullMember.*`, `FullMemberAfterPurge.*`, `FullMemberBeforeFinalization.*`.

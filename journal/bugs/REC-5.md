@@ -20,4 +20,10 @@ cause, so `reckon status` and the waiting command now name the substitute and th
 demanded the release with two copies left; its replacement requires the third copy, the warning, and the end of the
 drain once a node with room takes over.
 
+The warning first advised freeing space. A model tester of the core showed that deleting large objects frees none, because their
+collection waits for the same substitute. It now advises draining the substitute.
+
+**Open.** Another node may have room for the copy, but placement knows no free space, and only members copy. The expected failure
+is `SubstituteCopy.ForADrainGoesToANodeWithRoom`.
+
 **Test.** `SubstituteCopy.LetsADrainEnd`, `SubstituteCopy.ForADrainDoesNotFillTheSubstitute`.

@@ -17,8 +17,11 @@ Release 0.3 takes a commit record for an unreferenced chunk, and deletes it once
 
 **Rejected.** Remembering the replaced record on the primary loses it in a failover.
 
-**Cost.** One more record for each part until the upload closes. Parts from clients of 0.3, and the chunks of a part
-writer whose process died, stay until then; the latter look like those of a slow writer.
+**Cost.** One more record for each part until the upload closes. Parts from clients of 0.3 stay until then.
+
+**Open.** So do the chunks of a part writer whose process died, which look like those of a slow writer. A fix needs a marker for each
+part writer, on which its commit depends, and extent ids that tell such writers from those of 0.3. It was not built: it costs two more
+writes for each part, and a mistake in it would delete parts. The expected failure is `UploadRemainsTest.ChunksOfADeadPartWriterAreCollected`.
 
 **Test.** `UploadRemainsTest.*ReplacedPart*`, `UploadRemainsTest.AbortedPartWriterLeavesNoChunk`, `UnansweredPartTest.*`,
 `test_replaced_parts_beside_the_previous_release`.

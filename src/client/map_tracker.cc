@@ -106,9 +106,10 @@ Task<Result<void>> MapTracker::refresh_cluster_time(RetrySchedule schedule) {
       [] { return "no storage node has reported the cluster time"; });
 }
 
-Task<Result<void>> MapTracker::confirm_map(RetrySchedule schedule) {
+Task<Result<void>> MapTracker::confirm_map(RetrySchedule schedule, Duration max_age) {
   return poll_until(
-      schedule, [this, time = schedule.get_start_time()] { return confirmation_time_ >= time; },
+      schedule,
+      [this, time = schedule.get_start_time() - max_age] { return confirmation_time_ >= time; },
       [] { return "no monitor quorum has confirmed the cluster map"; });
 }
 

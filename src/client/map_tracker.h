@@ -53,8 +53,9 @@ class MapTracker {
   Task<Result<void>> refresh_map(MonotonicTime time, RetrySchedule schedule);
   // Polls until is_cluster_time_recent().
   Task<Result<void>> refresh_cluster_time(RetrySchedule schedule);
-  // Polls until the map includes every change that was committed before `schedule` started.
-  Task<Result<void>> confirm_map(RetrySchedule schedule);
+  // Polls until the map includes every change that was committed `max_age` before `schedule`
+  // started.
+  Task<Result<void>> confirm_map(RetrySchedule schedule, Duration max_age = 0s);
   // Returns the pool `name`, polling if it is not in the map or is being deleted. Only a confirmed
   // map can cause PoolNotFound.
   Task<Result<PoolInfo>> wait_for_pool(std::string name, RetrySchedule schedule);

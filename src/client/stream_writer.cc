@@ -26,8 +26,11 @@ void StreamWriter::pin_pool(std::shared_ptr<void> guard) {
 Task<void> StreamWriter::resolve_pool([[maybe_unused]] std::shared_ptr<void> guard) {
   MapTracker& map_tracker = router_.get_session().map_tracker;
   const RetrySchedule schedule(router_.get_context(), options_.timeout);
-  // The cached map may have a predecessor of the pool. Without a reply, it is the best evidence.
+  // The cached map may have a predecessor of the pool. Without a confirmation, it is the best
+  // evidence.
   std::ignore = co_await map_tracker.refresh_map(schedule.get_start_time(), schedule);
+  // The reply may be from an isolated node. A full confirmation could outlast the pool's deletion.
+  std::ignore = co_await map_tracker.confirm_map(schedule, /*max_age=*/500ms);
   if (const PoolInfo* const pool = map_tracker.find_pool(path_.pool)) {
     path_.pool = pin_pool_name(pool->name, pool->id);
   }

@@ -1,5 +1,7 @@
 #include "pg/chunk_balance.h"
 
+#include "pg/copy_count.h"
+
 namespace reckon {
 namespace {
 
@@ -25,11 +27,23 @@ Task<void> visit_rows(PgHost& host, PoolId pool, KeySpace space,
 
 }  // namespace
 
+bool is_chunk_collector(const PgHost& host, PgId pg) {
+  Pg* const state = host.find_pg(pg);
+  if (state == nullptr) return false;
+  if (state->is_primary()) return true;
+  if (!state->is_active()) return false;
+  const PgRecord& record = state->get_membership().get_replica().get_record();
+  const std::vector<Member>& members = record.writable.members;
+  const auto first =
+      std::ranges::find_if(members, std::bind_front(has_recorded_history, std::cref(record)));
+  return first != members.end() && *first == host.get_context().self;
+}
+
 Task<std::vector<uint64_t>> find_unbalanced_objects(PgHost& host, PoolId pool) {
   // Sorted by `key_hash`, as chunk keys are.
   std::deque<ChunkBalance> balances;
   const auto add_chunk = [&balances, &host](const IndexedObject& row) {
-    if (!host.is_primary(row.pg)) return;
+    if (!is_chunk_collector(host, row.pg)) return;
     const uint64_t key_hash = get_key_hash(row.key);
     if (balances.empty() || balances.back().key_hash != key_hash) balances.push_back({key_hash});
     // The record of an empty part has `size_bytes` 0, and must be collected too.

@@ -4,7 +4,11 @@
 
 namespace reckon {
 
-// Returns the key hashes, in the pgs of `pool` whose primary is this node, whose chunks do not add
+// Returns whether this node is the primary of `pg`, or its first member with the whole history. A
+// full primary may never get the chunks that were written in its absence. Does not call the store.
+bool is_chunk_collector(const PgHost& host, PgId pg);
+
+// Returns the key hashes, in the pgs of `pool` that this node collects, whose chunks do not add
 // up to the size of their object. Those have unreferenced chunks, an open upload, or a write during
 // the scan. Reads only the index, and pauses for `upload_scan_step_delay` after each step.
 Task<std::vector<uint64_t>> find_unbalanced_objects(PgHost& host, PoolId pool);

@@ -67,6 +67,12 @@ ChunkCollector::ChunkCollector(PgHost& host)
       batches_(kMaxBatchCount) {
   context_.store.set_manifest_listener(
       std::bind_front(&ChunkCollector::handle_replaced_manifest, this));
+  context_.messenger.register_handler<CollectKeyRequest>(
+      {Role::Node}, [this](CollectKeyRequest request, const auto& responder) {
+        execute_deletion(std::move(request), [responder](const Result<MutationResult>& result) {
+          responder.send_result(result);
+        });
+      });
   scan_tasks_.spawn(scan_chunks_periodically());
   scan_tasks_.spawn(scan_markers_periodically(KeySpace::Upload));
   scan_tasks_.spawn(scan_markers_periodically(KeySpace::Receipt));
@@ -75,7 +81,7 @@ ChunkCollector::ChunkCollector(PgHost& host)
 ChunkCollector::~ChunkCollector() { context_.store.set_manifest_listener(nullptr); }
 
 void ChunkCollector::handle_replaced_manifest(PgId pg, std::string_view key) {
-  if (!host_.is_primary(pg)) return;
+  if (!is_chunk_collector(host_, pg)) return;
   // Every part replaces the marker, so examining the parts then would take quadratic time.
   add_candidate(pg.pool, get_key_hash(key), get_key_space(key) == KeySpace::Chunk);
 }
@@ -127,7 +133,7 @@ Task<void> ChunkCollector::scan_markers(PoolId pool, KeySpace space) {
     const std::vector<IndexedObject> rows = co_await list_next_rows(pool, range);
     if (rows.empty()) co_return;
     for (const IndexedObject& row : rows) {
-      if (!host_.is_primary(row.pg)) continue;
+      if (!is_chunk_collector(host_, row.pg)) continue;
       const Result<StoredObject> stored = co_await read_key(row.pg, row.key);
       bool is_superseded = false;
       if (stored) is_superseded = co_await find_superseding_sequence(context_, row.pg, *stored) > 0;
@@ -396,10 +402,22 @@ Task<Result<StoredObject>> ChunkCollector::read_key(PgId pg, std::string key) {
 
 Future<Result<MutationResult>> ChunkCollector::delete_key(PgId pg, std::string key,
                                                           std::vector<Condition> conditions) {
+  CollectKeyRequest request{pg, std::move(key), std::move(conditions)};
+  if (Pg* const state = host_.find_pg(pg); state && state->is_member() && !state->is_primary()) {
+    return context_.call_peer(state->get_membership().get_members().front().node_id, request,
+                              {.timeout = context_.options.transfer_timeout});
+  }
   Future<Result<MutationResult>> result;
-  host_.mutate_object(pg, {context_.make_request_id(), {std::move(key)}, std::move(conditions)},
-                      make_deferred_callback(context_.scheduler, result));
+  execute_deletion(std::move(request), make_deferred_callback(context_.scheduler, result));
   return result;
+}
+
+void ChunkCollector::execute_deletion(CollectKeyRequest request,
+                                      Callback<Result<MutationResult>> on_done) {
+  host_.mutate_object(
+      request.pg,
+      {context_.make_request_id(), {std::move(request.key)}, std::move(request.conditions)},
+      std::move(on_done));
 }
 
 }  // namespace reckon

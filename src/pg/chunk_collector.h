@@ -10,7 +10,7 @@
 namespace reckon {
 
 // Deletes expired upload markers and receipts, and the chunks that no object references or ever can
-// (protocol/large_object.h), in the pgs whose primary is this node.
+// (protocol/large_object.h), in the pgs for which is_chunk_collector() holds.
 //
 // This node's reads only suggest candidates. Before a deletion gets a sequence number, all R
 // members confirm its reason from their own indexes, so neither a wrong index nor a second
@@ -85,6 +85,8 @@ class ChunkCollector {
   Task<Result<StoredObject>> read_key(PgId pg, std::string key);
   Future<Result<MutationResult>> delete_key(PgId pg, std::string key,
                                             std::vector<Condition> conditions);
+
+  void execute_deletion(CollectKeyRequest request, Callback<Result<MutationResult>> on_done);
 
   PgHost& host_;
   PgContext& context_;

@@ -36,6 +36,12 @@ size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, S
   });
 }
 
+bool has_recorded_history(const PgRecord& record, const Member& member) {
+  const Holder* const holder = record.find_holder(member.store_id);
+  return record.writable.find_member(member.store_id) != nullptr && holder != nullptr &&
+         holder->ranges.get_prefix_end() >= record.writable.start_after;
+}
+
 bool should_copy_history(const ClusterMap& map, PgId pg, const PgRecord& record,
                          const Member& member, const RangeSet& missing, bool has_spare_space) {
   const ReplicaSet target_set = compute_target_set(map, pg);

@@ -13,6 +13,9 @@ size_t count_fewest_copies(const RangeSet& ranges, const std::vector<RangeSet>& 
 size_t count_fewest_live_copies(const ClusterMap& map, const PgRecord& record, StoreId self,
                                 const RangeSet& ranges);
 
+// Returns whether `member` is in the writable activation, and recorded with all that precedes it.
+bool has_recorded_history(const PgRecord& record, const Member& member);
+
 // Returns whether `member` must copy `missing`. A substitute does so only if a range has one live
 // holder, the return of the absent nodes would not restore every copy, or a former member awaits
 // its release and the substitute `has_spare_space`.

@@ -1,15 +1,10 @@
 #include "pg/usage_sampler.h"
 
+#include "pg/copy_count.h"
 #include "protocol/large_object.h"
 
 namespace reckon {
 namespace {
-
-bool has_recorded_history(const PgRecord& record, const Member& member) {
-  const Holder* const holder = record.find_holder(member.store_id);
-  return record.writable.find_member(member.store_id) != nullptr && holder != nullptr &&
-         holder->ranges.get_prefix_end() >= record.writable.start_after;
-}
 
 bool is_usage_reporter(const ActivationContext* active) {
   const std::vector<Member>& members = active->activation.members;

@@ -3,6 +3,7 @@
 // Messages between storage nodes that keep one store's index from deciding for the other replicas.
 // See docs/guarantees.md, "Irreversible actions". A node of release 0.2 answers each with an error.
 
+#include "protocol/client_messages.h"
 #include "protocol/large_object.h"
 #include "protocol/peer_messages.h"
 
@@ -39,6 +40,20 @@ struct ConfirmVersionsRequest {
   };
 
   std::vector<VersionCheck> checks;
+};
+
+// From a member that collects chunks to its primary, once all members have confirmed the reason.
+// Release 0.3 answers with an error.
+struct CollectKeyRequest {
+  static constexpr MessageType kType{235};
+  using Reply = MutationResult;
+
+  PgId pg;
+  // Of a chunk, marker or receipt.
+  std::string key;
+  std::vector<Condition> conditions;
+
+  bool is_valid() const { return is_valid_key(key) && get_key_space(key) != KeySpace::Object; }
 };
 
 // Asks a holder which versions a CopyRequest for `range` would return. It reads no object.

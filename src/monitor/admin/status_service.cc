@@ -188,7 +188,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
   if (!waiting_substitutes.empty()) {
     status.warnings.push_back(fmt::format(
         "{} on {}: a substitute for a node that is down stops copying at {}% of its disk; start "
-        "the nodes that are down, free space, or add nodes",
+        "the nodes that are down, drain the substitute, or add nodes",
         kReleaseWarningPrefix, format_node_ids(waiting_substitutes), kMaxOptionalCopyPercent));
   }
   add_damage(status, *map, liveness_.get_detector());

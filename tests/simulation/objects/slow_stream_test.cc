@@ -2,6 +2,7 @@
 
 #include "client/stream_reader.h"
 #include "simulation/objects/object_cluster.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -110,6 +111,42 @@ TEST_F(SlowStream, ConcurrentGetsSucceed) {
     client.get_core().get("default", "film", {.length = 8 * kMiB}, read.get_callback());
   }
   for (const auto& read : reads) EXPECT_EQ(get_outcome(cluster.wait_for(read)), "ok");
+}
+
+// The clients share a link, as the threads of a gateway do. One chunk of each stream takes half of
+// the timeout.
+size_t count_failed_gets_of_several_clients(uint64_t seed) {
+  constexpr size_t kChunkSize = 128 * kKiB;
+  constexpr size_t kClientCount = 8;
+  constexpr size_t kStreamCount = 2 * kClientCount;
+  ClusterOptions options;
+  options.network.tcp.emplace();
+  options.client.chunk_size = kChunkSize;
+  options.client_links = {1, {.bytes_per_second = kStreamCount * kChunkSize / 5.0}};
+  CheckedCluster cluster(seed, options);
+  std::vector<ClientCore*> clients(kClientCount);
+  for (ClientCore*& client : clients) client = &cluster.add_client().get_core();
+  const Future<Result<Version>> put;
+  clients.front()->put("default", "film", Bytes::from_string(std::string(10 * kChunkSize, 'x')), {},
+                       put.get_callback());
+  EXPECT_TRUE(cluster.wait_for(put));
+  const std::vector<Future<Result<Object>>> reads(kStreamCount);
+  for (size_t index = 0; index < kStreamCount; ++index) {
+    clients[index % kClientCount]->get("default", "film", {}, reads[index].get_callback());
+    cluster.run_for(200ms);
+  }
+  size_t failure_count = 0;
+  for (const auto& read : reads) failure_count += cluster.wait_for(read) ? 0 : 1;
+  return failure_count;
+}
+
+TEST(SlowStreamsOfSeveralClients, ConcurrentGetsSucceed) {
+  size_t failure_count = 0;
+  // The order in which the streams get their first chunks decides which of them read ahead.
+  for (uint64_t seed = 1; seed <= 12 && failure_count == 0; ++seed) {
+    failure_count += count_failed_gets_of_several_clients(seed);
+  }
+  expect_known_bug("CLIENT-21", [&] { EXPECT_EQ(failure_count, 0); });
 }
 
 }  // namespace

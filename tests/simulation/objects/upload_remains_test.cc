@@ -2,6 +2,7 @@
 
 #include "client/multipart.h"
 #include "simulation/objects/object_cluster.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -137,6 +138,32 @@ TEST_F(UploadRemainsTest, HalfDoneCompletionOfRelease01RestoresNoPurgedKey) {
       [&] { return store.find_object(pg, make_object_key(kKey)).sequence == 0; }, 1h));
   cluster.run_for(10s);
   EXPECT_EQ(complete_part(), "not_found");
+}
+
+TEST_F(UploadRemainsTest, HalfDoneCompletionOfRelease01RestoresNoKeyThatRelease03Purged) {
+  put_part();
+  write_marker_of_release_01();
+  ASSERT_TRUE(put_data(kKey, "later"));
+  const Version tombstone = remove_key(kKey).value();
+  cluster.run_for(50ms);
+  for (const NodeId id : cluster.get_replica_set(pg)) {
+    cluster.get_node(id).get_store()->raise_purge_floor(pg, tombstone);
+  }
+  cluster.run_for(1s);
+  ASSERT_EQ(get_primary().get_store()->find_object(pg, make_object_key(kKey)).sequence, 0);
+  const std::string_view outcome = complete_part();
+  expect_known_bug("CLIENT-13", [&] { EXPECT_EQ(outcome, "not_found"); });
+}
+
+TEST_F(UploadRemainsTest, ChunksOfADeadPartWriterAreCollected) {
+  {
+    StreamWriter writer(router, upload, 1, 30s);
+    ASSERT_TRUE(write_data(writer, generate_data(3 * kChunkSize)));
+  }
+  cluster.run_for(1s);
+  ASSERT_GT(count_chunks(), 0);
+  cluster.run_for(kStreamLifetime + 2 * kScanInterval);
+  expect_known_bug("REC-7", [&] { EXPECT_EQ(count_chunks(), 0); });
 }
 
 TEST_F(UploadRemainsTest, ChunksOfAReplacedPartAreCollected) {

@@ -304,6 +304,24 @@ TEST_F(FullMemberWithoutTheObject, ConfirmsTheCollectionWithoutTheFormerHolder) 
   wait_until([&] { return a.get_store()->get_contents(pg).upload_bytes == 0; });
 }
 
+TEST_F(FullMember, ChunksThatAFullPrimaryLacksAreCollected) {
+  a.crash();
+  wait_for_activation({b, c, d});
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_TRUE(
+      cluster.wait_for(cluster.get_history().put_object(client, {"large"}, 4 * kValueSize)));
+  for (int index = 0; index < 20; ++index) put_value(b, std::to_string(index), "value");
+  a.get_store_options().capacity_bytes = 1;
+  a.start();
+  wait_for_activation({a, b, c});
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  cluster.run_for(10s);
+  ASSERT_EQ(a.get_store()->get_contents(pg).upload_bytes, 0);
+  EXPECT_EQ(b.get_store()->get_contents(pg).upload_bytes, 0);
+  a.crash();
+  a.get_store_options().capacity_bytes = 0;
+}
+
 class FullMemberBeforeFinalization : public FullMember {
  protected:
   FullMemberBeforeFinalization()

@@ -325,5 +325,23 @@ TEST_F(PoolRecreation, PinnedNameNeverReachesTheNewPool) {
   EXPECT_EQ(put_object(), "unavailable");
 }
 
+TEST_F(PoolDeletion, NewWriterUsesTheNewPoolDespiteAnIsolatedNode) {
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_TRUE(cluster.wait_for(history.put_object(client, {"key"}, 20)));
+  isolate_from_servers(a);
+  wait_for_activation({b, c, d});
+  recreate_pool();
+  for (const SimulatedServer* const server : cluster.get_servers()) {
+    if (server == &a) continue;
+    cluster.get_network().partition_machines({&client.get_machine()}, {&server->get_machine()});
+  }
+  StreamWriter writer(client.get_core().get_router(), {"default", "key"}, {});
+  writer.pin_pool(nullptr);
+  cluster.run_for(4s);
+  cluster.get_network().heal_partitions();
+  cluster.run_for(2s);
+  EXPECT_EQ(wait_for_result(writer.finish({})), "ok");
+}
+
 }  // namespace
 }  // namespace reckon::simulation

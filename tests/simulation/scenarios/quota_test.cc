@@ -1,7 +1,9 @@
 #include "client/multipart.h"
 #include "client/stream_writer.h"
 #include "protocol/confirmation_messages.h"
+#include "protocol/scrub_messages.h"
 #include "simulation/scenarios/gateway_scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -86,7 +88,7 @@ TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsAreLimited) {
   FrameHolds holds(cluster.get_network());
   holds.hold_messages<ConfirmVersionsRequest>();
   for (int count = 0; put_object("large", 2 * kQuotaChunkSize); ++count) {
-    ASSERT_LT(count, 20);
+    ASSERT_LT(count, 10);
     cluster.run_for(1s);
   }
   EXPECT_TRUE(is_pool_full(cluster));
@@ -234,6 +236,70 @@ TEST_F(MovingQuota, CountsPutsOverwritesAndDeletes) {
   crash_nodes({a, b});
   ASSERT_EQ(run_mutation(d, make_delete("5")), "applied");
   wait_until([&] { return !is_pool_full(cluster); });
+}
+
+// `reckon pool list` shows the replica that claims the most.
+TEST_F(MovingQuota, SomeReplicaReportsTheCurrentObjectCount) {
+  start_move();
+  put_value(d, "8", value);
+  cluster.run_for(3s);
+  uint64_t object_count = 0;
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    const auto reply = cluster.get_admin_process().get_messenger().call(
+        node.get_destination(), ListReplicaUsageRequest{}, {10s});
+    object_count =
+        std::max<uint64_t>(object_count, cluster.wait_for(reply).value().at(pg).usage.object_count);
+  }
+  ASSERT_GE(object_count, 8);
+  expect_known_bug("REC-21", [&] { EXPECT_EQ(object_count, 9); });
+}
+
+TEST(QuotaAfterElection, CountsAPgWhoseMembersAreDown) {
+  CheckedCluster cluster(1, {.node_count = 6,
+                             .rack_count = 6,
+                             .pool = {.name = "default", .pg_count = 64},
+                             .client = {.chunk_size = kQuotaChunkSize}});
+  SimulatedClient& client = cluster.add_client();
+  const auto put_object = [&](const std::string& key) {
+    return cluster.wait_for(cluster.get_history().put_object(client, {key}, 6 * kQuotaChunkSize));
+  };
+  ASSERT_TRUE(put_object("large"));
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("large"));
+  std::string key = "key";
+  while (std::ranges::is_permutation(cluster.get_replica_set(cluster.locate_key(key)), members)) {
+    key += 'x';
+  }
+  for (const NodeId id : members) cluster.get_node(id).crash();
+  SimulatedMonitor& leader = *cluster.find_leader();
+  leader.crash();
+  leader.start();
+  cluster.run_for(10s);
+  ASSERT_TRUE(put_object(key));
+  cluster.run_for(5s);
+  expect_known_bug("REC-21", [&] { EXPECT_TRUE(is_pool_full(cluster)); });
+}
+
+class ReachedQuota : public Scenario {
+ protected:
+  void SetUp() override {
+    put_value(a, "key", "value");
+    set_pool_quota(cluster, 1);
+    ASSERT_EQ(run_mutation(a, make_put("key", "value")), "no_space");
+  }
+};
+
+TEST_F(ReachedQuota, ReplacedPrimaryDoesNotReportARemovedQuota) {
+  isolate_from_servers(a);
+  wait_for_activation({b, c, d});
+  set_pool_quota(cluster, 0);
+  EXPECT_EQ(run_mutation(a, make_put("key", "value")), "unavailable");
+}
+
+TEST_F(ReachedQuota, IsReportedWithoutMonitors) {
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.crash();
+  cluster.run_for(2s);
+  EXPECT_EQ(run_mutation(a, make_put("key", "value")), "no_space");
 }
 
 using GatewayQuota = gateway_tests::GatewayWrites;

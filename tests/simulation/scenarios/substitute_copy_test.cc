@@ -1,6 +1,7 @@
 // When a substitute copies the history, while a member of the target set stays down and in.
 
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -16,6 +17,18 @@ class SubstituteCopy : public Scenario {
     c.crash();
     wait_for_activation({a, b, d});
     put_value(a, "new", "value");
+  }
+
+  void drain_onto_small_substitute() {
+    for (int index = 0; index < 200; ++index) {
+      put_value(a, std::to_string(index), std::string(16 * kKiB, 'x'));
+    }
+    e.crash();
+    e.get_disk().get_options().capacity_bytes = 2 * kMiB;
+    e.start();
+    cluster.run_for(5s);
+    change_nodes(NodeAction::Drain, {b});
+    cluster.run_for(30s);
   }
 };
 
@@ -48,15 +61,7 @@ TEST_F(SubstituteCopy, LetsADrainEnd) {
 }
 
 TEST_F(SubstituteCopy, ForADrainDoesNotFillTheSubstitute) {
-  for (int index = 0; index < 200; ++index) {
-    put_value(a, std::to_string(index), std::string(16 * kKiB, 'x'));
-  }
-  e.crash();
-  e.get_disk().get_options().capacity_bytes = 2 * kMiB;
-  e.start();
-  cluster.run_for(5s);
-  change_nodes(NodeAction::Drain, {b});
-  cluster.run_for(30s);
+  drain_onto_small_substitute();
   put_value(a, "key", "value");
   // Only `a` and `d` have the other copies.
   const StoreId drained_store = b.get_store()->get_store_id();
@@ -67,6 +72,13 @@ TEST_F(SubstituteCopy, ForADrainDoesNotFillTheSubstitute) {
       << warnings;
   change_nodes(NodeAction::Drain, {e});
   wait_until([&] { return get_record().find_holder(drained_store) == nullptr; });
+}
+
+// `f` has room for the third copy.
+TEST_F(SubstituteCopy, ForADrainGoesToANodeWithRoom) {
+  drain_onto_small_substitute();
+  ASSERT_GT(get_stored_version(d, "old"), 0);
+  expect_known_bug("REC-5", [&] { EXPECT_GT(get_stored_version(f, "old"), 0); });
 }
 
 }  // namespace

@@ -1,0 +1,12 @@
+# REC-33: a replaced primary kept reporting a quota that had been removed
+
+**Found by.** A review of the refusals that nodes give from their own map. A primary that was cut off from the other servers
+answered `no_space` after `pool set --quota 0`. That error is final, so its clients never asked another node.
+
+**Cause.** The refusal needed neither a lease nor a confirmation.
+
+**Fix.** In a pool at its quota, a put first passes the read barrier.
+
+**Cost.** Without a lease, such a put takes one more round trip.
+
+**Test.** `ReachedQuota.*`.
