@@ -63,5 +63,4 @@ The other long stalls that were traced add up an election
 (up to 1 s), a search for a relay (0.7 s) and the detection of an unreachable port (1.9 s), each of which can recur for a substitute.
 
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
-Hot keys near capacity may fail more calls, because a relay to a slow node is tried after 2 s: in six runs of
-248,000 calls, 0 to 904 failed, against 1 to 1,053 without that rule, whose median is far lower ([SVC-7](SVC-7.md)).
+The earlier relays also made more calls to hot keys fail, which has been corrected ([SVC-7](SVC-7.md)).

@@ -12,8 +12,13 @@ request ended the use of a relay, and the bulk connections to the relays were de
 
 An operation closes a bulk connection, to its target or a relay, that has had no acknowledgement for
 1 s although a later request had a timely answer. A congested or cut-off client gets no such answer,
-so it opens no further connection. Small requests already took a relay or another member in time.
+so it opens no further connection.
+
+Small requests took a relay in time, but left the dead connection open. A second model tester had the firewall forget the
+connections four times in 20 s, which used up the paths: a put took 7 s. Once a relay has served a request, the client now closes the
+stalled connections of its other attempts, and that put takes 2.2 s.
 
 ## Test
 
-`test_idle_connections.py`: only large puts, large and small ones, and chunks with every connection dead
+`test_idle_connections.py`: only large puts, large and small ones, and chunks with every connection dead.
+`ServiceDelay.ClientClosesAStalledConnectionOnce*` for small requests.

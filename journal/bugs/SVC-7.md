@@ -29,3 +29,29 @@ The command of [hot-keys.md](../hot-keys.md), for 12 s at a load of 2.3:
 | Also SVC-1's earlier relays and SVC-4's repetitions (in the product) | 146, 11, 467, 891, 29, 130 |
 | The same, with no repetition to a slow node | 414, 60, 224, 904, 0, 24 |
 | That, and `is_past_send_timeout()` always false, which P9 needs to be true | 1,053, 4, 10, 2, 1, 1 |
+
+## The regression with hot keys
+
+Nearly all failures were reads of one key, whose three machines got up to twice the packets that their links carry. Most began when one of
+them returned: the pg could not peer over those links, and each refused read was repeated after 80 ms. The monitors list the fullest link last,
+because its heartbeats are lost, so clients also took it for broken and sent up to 3,500 pings a second through relays.
+
+**Fix.** If any target of an operation is listed with a long link delay, that explains the silence of all, and a failed attempt is repeated
+only after about that timeout extension, at most 2 s.
+
+| Variant | Failures, seeds 1 to 6 | Seeds 7 to 11 |
+|---|---|---|
+| Before | 784, 59, 45, 1,407, 3, 42 | |
+| Without five of the changes for SVC-1 and SVC-4, as before the regression | 16, 13, 0, 224, 6, 18 | 5, 0, 0, 0, 47 |
+| Without SVC-1's earlier relays, pings and short timeouts alone | 269, 442, 308, 0, 1, 17 | |
+| A second window for the operations of slow nodes | 492, 22, 306, 0, 0, 50 | |
+| An overdue attempt to a slow node leaves the window | 386, 11, 1,340, 0, 265, 87 | |
+| Interrupted heartbeats count as slow | 0, 0, 24, 952, 10, 407 | |
+| The fix, but a majority of the targets must be listed | 220 with seed 3 | 0, 42, 3, 14, 75 |
+| The fix (kept) | 0, 0, 256, 0, 0, 0 | 3, 0, 0, 0, 2 |
+
+With seed 3 the hottest key alone keeps its three links full while the backlog of the start drains, which remains open.
+
+**Cost.** In a pg with a congested member, a read is hedged only after 1 s, also away from a member that has failed.
+
+**Tests.** `CongestedMember.*`.

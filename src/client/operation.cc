@@ -159,6 +159,8 @@ bool Operation::is_isolated_delay(const Attempt& attempt, MonotonicTime time) co
 void Operation::record_success(const Attempt& attempt, size_t data_size_bytes, MonotonicTime time) {
   AttemptBudget& budget = get_context().budget;
   const bool has_spare_capacity = get_context().has_spare_capacity(time);
+  if (attempt.relay && has_spare_capacity && channel_ == Channel::Data)
+    close_bypassed_connections();
   // In congestion, a pending attempt will be answered too.
   if (attempt.cost > 0 && (has_spare_capacity || !attempts_.has_pending_attempt())) {
     budget.record_useful_send(attempt.cost);
@@ -200,6 +202,9 @@ void Operation::handle_failure(const Attempt& attempt, const Error& error, Durat
       attempts_.has_pending_attempt(get_current_targets(), get_map()) ||
       budget_waiter_.is_linked()) {
     return;
+  }
+  if (const Duration delay = draw_congestion_delay(); delay > 0s) {
+    return start_timer(std::max(min_retry_delay, delay), time);
   }
   // A node holds a request while its pg peers. A further delay could outlast the peering.
   const bool was_held = error.code != ErrorCode::Overloaded &&

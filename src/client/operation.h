@@ -144,10 +144,14 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Returns false if the latest attempt is still being transferred.
   bool mark_overdue_attempts(MonotonicTime time);
   void close_dead_connections(MonotonicTime time);
+  // Closes the stalled connections of the pending attempts, after a relay has served the request.
+  void close_bypassed_connections();
   // Returns how long `node` has left this operation unanswered.
   Duration get_silence_duration(NodeId node, MonotonicTime time) const;
   // Returns whether a broken link explains the silence of `node` better than a queue does.
   bool may_be_broken_link(NodeId node, MonotonicTime time) const;
+  // Returns the longest time by which the queue on the link of a target extends the wait for it.
+  Duration get_max_timeout_extension() const;
   // Returns whether a queue at `node` may explain its late replies.
   bool may_have_queue(NodeId node, MonotonicTime time) const;
   // Returns whether the attempts to all targets together have taken the send timeout.
@@ -155,6 +159,8 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
   // Returns whether the operation uses short timeouts and delays to meet the bound of P9.
   bool is_urgent(MonotonicTime time) const;
   Duration get_retry_delay(MonotonicTime time);
+  // Returns the least delay after a failed attempt, so that retries do not fill a target's link.
+  Duration draw_congestion_delay() const;
   void release_overdue_permit(MonotonicTime time);
   void take_next_path();
   std::optional<NodeId> find_timed_out_target(const ReplicaSet& targets, MonotonicTime time);

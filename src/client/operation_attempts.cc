@@ -238,6 +238,17 @@ void Operation::close_dead_connections(MonotonicTime time) {
   }
 }
 
+// If a firewall has forgotten such a connection, it would cost the client a path for another 30 s.
+void Operation::close_bypassed_connections() {
+  Transport& transport = get_context().messenger.get_transport();
+  for (const Attempt& attempt : attempts_.get_attempts()) {
+    if (attempt.is_pending && transport.get_stall_duration(attempt.connection) > 0s) {
+      RECKON_COUNT_EVENT("client_bypassed_connection_closed");
+      transport.close(attempt.connection);
+    }
+  }
+}
+
 Duration Operation::get_silence_duration(NodeId node, MonotonicTime time) const {
   const Attempt* const attempt = attempts_.find_oldest_pending_attempt(node, get_map());
   return attempt == nullptr ? 0s : time - attempt->send_time;
@@ -255,11 +266,19 @@ bool Operation::may_be_broken_link(NodeId node, MonotonicTime time) const {
          timeout + get_expected_silence(context.node_health, node);
 }
 
-// Heartbeats are late during a partition too, so the monitors then list nodes with a short link
-// delay as slow.
+Duration Operation::get_max_timeout_extension() const {
+  Duration extension{};
+  for (const NodeId node : get_current_targets()) {
+    extension = std::max(extension, get_context().node_health.get_timeout_extension(node));
+  }
+  return extension;
+}
+
+// A hot key fills the links of all its members, and the monitors learn last of the fullest.
+// Heartbeats are late during a partition too, so they then list nodes with a short link delay.
 bool Operation::may_have_queue(NodeId node, MonotonicTime time) const {
   const NodeHealth& health = get_context().node_health;
-  if (health.get_timeout_extension(node) > kBrokenLinkTimeout) return true;
+  if (get_max_timeout_extension() > kBrokenLinkTimeout) return true;
   return health.is_slow(node) && !get_context().has_broken_link(time) &&
          !is_past_send_timeout(time);
 }
@@ -283,6 +302,15 @@ Duration Operation::get_retry_delay(MonotonicTime time) {
   const Duration delay = schedule_.get_next_delay();
   const bool was_overloaded = last_error_ && last_error_->code == ErrorCode::Overloaded;
   return is_urgent(time) && !was_overloaded ? std::min(delay, kBrokenLinkTimeout) : delay;
+}
+
+// The other nodes' replies refill the budget, so it does not limit the retries for one hot pg,
+// whose peering needs the same links.
+Duration Operation::draw_congestion_delay() const {
+  const Duration extension = get_max_timeout_extension();
+  if (extension <= kBrokenLinkTimeout) return 0s;
+  return apply_jitter(get_context().scheduler,
+                      std::min(extension, get_context().options.send_timeout));
 }
 
 // While nothing is answered, the attempts stay in the window and hold back the other operations.

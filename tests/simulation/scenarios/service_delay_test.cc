@@ -172,7 +172,6 @@ class MonitorsWithoutClusterTime : public ServiceDelay,
 
 TEST_P(MonitorsWithoutClusterTime, GiveNoClientATimeThatTheNodesRefuse) {
   options.feature_level = GetParam();
-  options.client.uses_datagrams = false;
   start_cluster();
   write_request_rows(1);
   if (GetParam() == kRelease03FeatureLevel) cluster->run_for(3 * kRequestLifetime);
@@ -192,9 +191,10 @@ TEST_P(MonitorsWithoutClusterTime, GiveNoClientATimeThatTheNodesRefuse) {
     start_put(*sender, "key", 1, 20s);
   cluster->run_for(5s);
   EXPECT_TRUE(creation_times.empty());
+  const MapTracker& tracker = client->get_core().get_router().get_session().map_tracker;
+  EXPECT_FALSE(tracker.is_cluster_time_recent(client->get_process().get_time()));
   for (SimulatedNode& node : cluster->get_nodes()) node.start();
   EXPECT_LE(finish_puts(), 10'000);
-  const MapTracker& tracker = client->get_core().get_router().get_session().map_tracker;
   const ClusterTime cluster_time = tracker.get_time_sample().cluster_time;
   ASSERT_FALSE(creation_times.empty());
   EXPECT_GE(std::ranges::min(creation_times), cluster_time - 20s);
@@ -235,6 +235,19 @@ TEST_F(ServiceDelay, PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime) {
   start_put(*client, "key");
   const int64_t latency_ms = finish_puts();
   EXPECT_LE(latency_ms, 5000);
+}
+
+// A firewall may have forgotten only that connection, which would cost a path for another 30 s.
+TEST_F(ServiceDelay, ClientClosesAStalledConnectionOnceARelayHasServedItsRequest) {
+  options.client.uses_datagrams = false;
+  start_cluster();
+  write_request_rows(1);
+  const Transport& transport = client->get_process().get_transport();
+  const Destination primary = get_member(0).get_destination();
+  ASSERT_TRUE(transport.is_connected(primary, Channel::Data));
+  cluster->get_network().block_link(client->get_machine(), get_member(0).get_machine());
+  write_request_rows(1);
+  EXPECT_FALSE(transport.is_connected(primary, Channel::Data));
 }
 
 // The client's latency estimates are high from an earlier fault when it loses most of its links.

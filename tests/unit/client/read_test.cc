@@ -89,6 +89,38 @@ TEST_F(ReadTest, ClientWithLittleTrafficDoesNotAmplifyOverload) {
   EXPECT_LT(count_reads() + context.counters.map_poll_count, 1250);
 }
 
+// The monitors list one member of the key with a long queue on its link.
+class CongestedMember : public ReadTest {
+ protected:
+  void SetUp() override {
+    for (ScriptedNode& node : nodes) {
+      node.edit_header = [id = get_members().front()](ReplyHeader& header) {
+        header.slow_nodes = {{id, SlowNode::kWholeShare, 300ms}};
+      };
+    }
+    read_at_rate(100, 1ms);
+  }
+
+  // Returns the reads and polls that one get of the key causes in `duration`.
+  size_t count_sends(Duration duration) {
+    const auto get_total = [&] { return count_reads() + context.counters.map_poll_count; };
+    const size_t initial_count = get_total();
+    EXPECT_EQ(get_outcome(simulation.wait_for(start_get(kKey, duration))), "unavailable");
+    return get_total() - initial_count;
+  }
+};
+
+TEST_F(CongestedMember, RefusedReadIsRepeatedAtMostOnceASecond) {
+  for (ScriptedNode& node : nodes) node.error_code = ErrorCode::Unavailable;
+  // One first attempt for each member, and a poll with each repetition.
+  EXPECT_LE(count_sends(5s), 3 + 2 * 5);
+}
+
+TEST_F(CongestedMember, LateReadIsNotHedgedWithinASecond) {
+  for (const NodeId id : get_members()) nodes[id.value].reply_delay = 1h;
+  EXPECT_EQ(count_sends(900ms), 1);
+}
+
 TEST_F(ReadTest, ObjectIsCorruptOnlyIfEveryMemberSaysSo) {
   const ReplicaSet members = get_members();
   nodes[members[0].value].error_code = nodes[members[1].value].error_code = ErrorCode::Corrupt;
