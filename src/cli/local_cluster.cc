@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 constexpr Duration kAdminRequestTimeout = 2s;
 
 // Serializes the commands that change cluster.toml, until the descriptor is closed.
-Result<FileDescriptor> lock_directory(const fs::path& directory) {
+Result<FileDescriptor> lock_cluster_directory(const fs::path& directory) {
   FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (descriptor.is_open() && flock(descriptor.get(), LOCK_EX) == 0) return descriptor;
   return make_error(errno == ENOENT ? ErrorCode::NotFound : ErrorCode::IoError,
@@ -87,7 +87,7 @@ Result<LocalLayout> start_local_cluster(const fs::path& directory, const LocalCl
                                         const std::vector<std::string>& overrides,
                                         Duration timeout) {
   const Result<fs::path> path = ensure_directory(directory);
-  const Result<FileDescriptor> lock = path.and_then(lock_directory);
+  const Result<FileDescriptor> lock = path.and_then(lock_cluster_directory);
   RECKON_RETURN_IF_ERROR(lock);
   Result<LocalLayout> layout = LocalLayout::load(*path);
   if (has_error_code(layout, ErrorCode::NotFound)) layout = create_cluster(*path, shape);
@@ -120,7 +120,7 @@ Result<LocalLayout> start_local_cluster(const fs::path& directory, const LocalCl
 
 Result<NodeId> add_local_node(const fs::path& directory, const std::string& rack,
                               const std::vector<std::string>& overrides, Duration timeout) {
-  const Result<FileDescriptor> lock = lock_directory(directory);
+  const Result<FileDescriptor> lock = lock_cluster_directory(directory);
   RECKON_RETURN_IF_ERROR(lock);
   Result<LocalLayout> layout = LocalLayout::load(directory);
   RECKON_RETURN_IF_ERROR(layout);
