@@ -177,3 +177,4 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 | [load-generator](load-generator.md) | Derive content from the key and a value id, and pace sends by replies | Every reply is verified, and the open loop survives its own backlog |
 | [promise-audit](promise-audit.md) | Models that did not write the product check histories against its promises | No history showed a lost write; directed tests found defects, and some runs missed P9 |
 | [ci-duration](ci-duration.md) | Unity builds, and no clang-tidy run for unchanged inputs | About 100 translation units instead of 641 |
+| [cost-of-fixes](cost-of-fixes.md) | Keep the fixes of 0.4, and do not tune | Gets and puts are level with 0.3, and `video` is 6% slower |
