@@ -13,8 +13,9 @@ by only 1/64 of the directory each second, so a model tester's puts were refused
 
 **Second fix.** That left only the 4 MiB reserve file. Under a quota of 400 MiB, deleting a ninth of the objects did not
 let puts resume. The limit of the directory's btrfs subvolume is now read from sysfs, so the store keeps its whole reserve.
+The first version also read the exclusive limit, which made a model tester's node full although a snapshot shared all its data.
 
-**Still open.** Other hidden limits are unknown until they are reached: a parent quota group, which only root can find, a subvolume
+**Still open.** Other hidden limits are unknown until they are reached: an exclusive limit, a parent quota group, which only root can find, a subvolume
 that other directories fill, and user, group and NFS quotas. `quotactl` would show the user and group quotas, but the test kernel has no quota
 format. `store.capacity` below the quota keeps the whole reserve. Probing before the first error was rejected: every
 node would briefly allocate its whole reserve, which fails the writes of others on a nearly full disk.

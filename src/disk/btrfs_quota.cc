@@ -5,7 +5,6 @@
 #include <linux/btrfs_tree.h>
 #include <sys/ioctl.h>
 
-#include <algorithm>
 #include <fstream>
 #include <span>
 
@@ -29,13 +28,11 @@ BtrfsQuota::BtrfsQuota(const DiskDescriptor& directory) {
 
 std::optional<uint64_t> BtrfsQuota::read_limit_bytes() const {
   if (group_path_.empty()) return std::nullopt;
-  std::optional<uint64_t> lowest_bytes;
-  for (const char* const name : {"max_referenced", "max_exclusive"}) {
-    uint64_t limit_bytes = 0;
-    std::ifstream(group_path_ / name) >> limit_bytes;
-    if (limit_bytes > 0) lowest_bytes = std::min(limit_bytes, lowest_bytes.value_or(limit_bytes));
-  }
-  return lowest_bytes;
+  uint64_t limit_bytes = 0;
+  // max_exclusive does not limit the size of the files, because a snapshot may share their blocks.
+  std::ifstream(group_path_ / "max_referenced") >> limit_bytes;
+  if (limit_bytes == 0) return std::nullopt;
+  return limit_bytes;
 }
 
 }  // namespace reckon

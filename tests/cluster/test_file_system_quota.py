@@ -86,6 +86,20 @@ def test_deletes_free_space_at_the_quota(cluster, python_client, reckon, group):
     python_client.put("default", "new", b"data", timeout=60)
 
 
+@pytest.mark.parametrize("group", [SUBVOLUME_GROUP])
+def test_data_in_a_snapshot_does_not_count_toward_an_exclusive_limit(
+        cluster, python_client, reckon, group):
+    node, mount_path = cluster.nodes[0], cluster.directory / "mount"
+    fill_store(cluster, python_client, reckon)
+    cluster.kill_daemons([node])
+    set_quota(cluster, group, "none")
+    run_command("btrfs", "subvolume", "snapshot", "-r", mount_path, mount_path / "snapshot")
+    run_command("btrfs", "quota", "rescan", "-w", mount_path)
+    run_command("btrfs", "qgroup", "limit", "-e", QUOTA_BYTES * 3 // 4, group, mount_path)
+    cluster.start_daemons([node])
+    python_client.put("default", "new", b"data", timeout=60)
+
+
 @pytest.mark.parametrize("group", [
     SUBVOLUME_GROUP, pytest.param(PARENT_GROUP, marks=mark_known_bug("STORE-12"))])
 def test_reserve_for_deletes_lies_within_the_quota(cluster):
