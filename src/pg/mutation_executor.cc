@@ -195,6 +195,13 @@ void MutationExecutor::execute_submission(Submission submission) {
     std::list<Submission>& blocked = blocked_[*reserved_key];
     return blocked.push_back(std::move(submission));
   }
+  // A mutation without a fence would replace any write that overtook it.
+  if (const auto blocked = blocked_.find(mutation.object.key);
+      blocked != blocked_.end() && std::ranges::any_of(blocked->second, [&](const auto& waiting) {
+        return !waiting.mutation.fence && waiting.order_time <= submission.order_time;
+      })) {
+    return blocked->second.push_back(std::move(submission));
+  }
   if (submission.check_access) {
     if (const Result<void> access = submission.check_access(); !access) {
       return submission.on_done(forward_error(access));

@@ -322,6 +322,25 @@ TEST_F(OverlappingWrites, NeitherASlowNorARefusedWriteDelaysAPut) {
   EXPECT_EQ(read_object(), "library");
 }
 
+TEST_F(OverlappingWrites, NoPutOvertakesALibraryDeleteThatWaits) {
+  for (const bool is_library_put : {true, false}) {
+    expect_success(kPut);
+    const Future<S3Reply> slow_reply = gateways.front().send_call(
+        {.method = "PUT", .path = kPath, .stream = {{.connection_id = 1, .body_duration = 1s}}});
+    cluster.run_for(50ms);
+    const MutateFuture deletion = start_mutation(a, make_delete("object"));
+    cluster.run_for(50ms);
+    if (is_library_put) {
+      put_value(a, "object", "later");
+    } else {
+      expect_success(kPut);
+    }
+    EXPECT_EQ(wait_for_outcome(deletion), "applied");
+    EXPECT_EQ(cluster.wait_for(slow_reply).error_code, "") << is_library_put;
+    EXPECT_EQ(read_object(), "later") << is_library_put;
+  }
+}
+
 TEST_F(OverlappingWrites, ConcurrentPutsAndEditsAllSucceed) {
   expect_success(kPut);
   const S3Call calls[] = {
