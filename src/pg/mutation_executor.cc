@@ -14,6 +14,8 @@ namespace {
 
 // For each pg. Bounds the part of a full store's reserve that deletes of absent keys take.
 constexpr size_t kMaxReserveTombstoneCount = 64;
+// A client whose condition fails after a longer wait retries ahead of the key's reservations.
+constexpr Duration kMaxFailedWaitTime = 50ms;
 // A modification time that is further in the future does not affect the key's next version.
 constexpr Duration kMaxWallClockLead = 24h;
 
@@ -189,8 +191,13 @@ void MutationExecutor::execute_submission(Submission submission) {
     return tasks_.spawn(
         search_missing_rows(loading_.insert(loading_.end(), std::move(submission))));
   }
+  const uint64_t client_id = mutation.request_id.client_id;
+  const bool is_unfenced_swap = !mutation.fence && mutation.has_condition_on_object();
+  const bool has_priority =
+      is_unfenced_swap && reservations_.find_start_time(mutation.object.key, client_id);
   if (const std::string* const reserved_key =
-          reservations_.find_blocking_key(mutation, submission.order_time)) {
+          reservations_.find_blocking_key(mutation, submission.order_time);
+      reserved_key != nullptr && !has_priority) {
     RECKON_COUNT_EVENT("pg_key_reserved");
     std::list<Submission>& blocked = blocked_[*reserved_key];
     return blocked.push_back(std::move(submission));
@@ -230,6 +237,7 @@ void MutationExecutor::execute_submission(Submission submission) {
   const std::string key = mutation.object.key;
   std::optional<uint64_t> finished_intent_id;
   if (mutation.fence) finished_intent_id = mutation.fence->intent_id;
+  if (has_priority) finished_intent_id = client_id;
   if (result.outcome == MutationOutcome::Applied) {
     if (const Result<void> admission = admit_tombstone(submission, result.sequence); !admission) {
       return submission.on_done(forward_error(admission));
@@ -243,6 +251,11 @@ void MutationExecutor::execute_submission(Submission submission) {
       reservations_.reserve_key(key, fence.intent_id, submission.order_time);
       finished_intent_id.reset();
     }
+  } else if (result.outcome == MutationOutcome::ConditionFailed && is_unfenced_swap &&
+             node_.scheduler.get_time() - submission.order_time > kMaxFailedWaitTime) {
+    // With this start time, the reservation delays no other write.
+    reservations_.reserve_key(key, client_id, MonotonicTime::max());
+    finished_intent_id.reset();
   }
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
   if (result.outcome != MutationOutcome::Applied) {

@@ -22,6 +22,10 @@ void RecentWrites::record_write(const Mutation& mutation, Sequence sequence, Mon
     }
   }
   if (!fence && get_key_space(mutation.object.key) != KeySpace::Object) return;
+  // Such a delete may replace the tombstone of a later write, which `start_time` includes.
+  if (fence && !fence->is_overwrite() && !mutation.object.info.exists()) {
+    order_time = std::max(order_time, start_time);
+  }
   Entry& entry = update_entry(mutation.object.key, sequence, start_time, order_time);
   if (fence && fence->is_overwrite()) entry.overwrite_stamp = fence->read_stamp;
   if (!mutation.object.info.exists()) {

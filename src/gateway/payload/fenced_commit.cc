@@ -119,7 +119,9 @@ Task<Result<MutationResult>> FencedCommit::run_attempts(bool is_edit, Mutation m
       if (is_edit && !has_probed) RECKON_CO_RETURN_IF_ERROR(co_await probe_version());
       co_return MutationResult{MutationOutcome::ConditionFailed};
     }
-    const bool can_replace = order_.can_replace_version(*current_, is_closed);
+    const bool repeats_deletion =
+        is_plain_write(mutation) && !mutation.object.info.exists() && !current_->info.exists();
+    const bool can_replace = repeats_deletion || order_.can_replace_version(*current_, is_closed);
     // Streaming uploads are in the order of their arrivals, and other writes in that of their first
     // reads.
     was_overwritten_ = !(can_replace && order_.is_streaming_upload()) && is_plain_write(mutation) &&
@@ -159,6 +161,11 @@ Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation) {
   const bool is_unconditional = !mutation.has_condition_on_object();
   const UploadHistory::Writer writer = order_.describe_writer(*current_);
   mutation.fence = order_.make_fence(writer, is_unconditional);
+  // The primary then orders a repeated deletion by the write that it follows.
+  if (!mutation.object.info.exists() &&
+      !order_.can_replace_version(*current_, order_.is_closed())) {
+    mutation.fence->overwrites_earlier_writes = false;
+  }
   if (!has_version_condition(mutation)) mutation.conditions.push_back(make_condition(*current_));
   const Result<MutationResult> result =
       co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);

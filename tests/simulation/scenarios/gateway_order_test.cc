@@ -341,6 +341,48 @@ TEST_F(OverlappingWrites, NoPutOvertakesALibraryDeleteThatWaits) {
   }
 }
 
+TEST_F(OverlappingWrites, DeleteSucceedsAfterALaterOneWhoseOrderIsForgotten) {
+  expect_success(kPut);
+  const Future<S3Reply> reply = start_stalled_call(kDelete);
+  // The repeated deletion must not hide the later one from this put.
+  const Future<S3Reply> put_reply =
+      gateways.back().send_call({.method = "PUT",
+                                 .path = kPath,
+                                 .headers = {{"expect", "100-continue"}},
+                                 .stream = {{.connection_id = 1, .body_duration = 800ms}}});
+  cluster.run_for(50ms);
+  expect_success(kDelete);
+  for (int index = 0; index < 64; ++index) put_value(a, std::to_string(index), "value");
+  EXPECT_EQ(finish_stalled_call(reply), "");
+  ASSERT_FALSE(put_reply.is_ready());
+  cluster.wait_for(put_reply);
+  EXPECT_EQ(read_object(), "NoSuchKey");
+}
+
+TEST_F(OverlappingWrites, RetryOfAConditionalLibraryPutDoesNotWaitAgain) {
+  expect_success(kPut);
+  uint64_t connection_id = 0;
+  const auto start_slow_put = [&] {
+    const Future<S3Reply> reply = gateways.front().send_call(
+        {.method = "PUT",
+         .path = kPath,
+         .stream = {{.connection_id = ++connection_id, .body_duration = 300ms}}});
+    cluster.run_for(50ms);
+    return reply;
+  };
+  RequestRouter& router = cluster.add_client().get_core().get_router();
+  for (const bool is_retry : {false, true, false}) {
+    const Future<S3Reply> reply = start_slow_put();
+    Mutation put = make_put("object", "library");
+    put.request_id = {};
+    put.conditions = {
+        {.kind = ConditionKind::HasVersion, .version = get_stored_version(a, "object")}};
+    EXPECT_EQ(cluster.wait_for(router.mutate_key("default", put, 10s)).value().outcome,
+              is_retry ? MutationOutcome::Applied : MutationOutcome::ConditionFailed);
+    EXPECT_EQ(cluster.wait_for(reply).error_code, is_retry ? "ServiceUnavailable" : "");
+  }
+}
+
 TEST_F(OverlappingWrites, ConcurrentPutsAndEditsAllSucceed) {
   expect_success(kPut);
   const S3Call calls[] = {
