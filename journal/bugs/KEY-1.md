@@ -12,7 +12,7 @@
 | A node sends heartbeats but gets no lease | The leader took it for one that extends no gateway's lease. | A node that is down does not count, and a heartbeat says whether a lease has arrived recently. |
 | A bucket request refreshes the directory while the poller is cut off | That extended the lease, unknown to the leader. | Only a named poll does. |
 | An inactive gateway reaches the nodes late in a monitor outage | The drift margin on their outage hid that it had missed a leader. | An expired lease is revived only if no node can have had a leader after its end. |
-| The leader runs 0.2 or 0.3 | The command trusted its report, or only warned. | Exit code 5. |
+| The leader runs 0.2 or 0.3 | The command trusted its report, or only warned. | Exit code 5. A gateway answers 503 to a change that reduces a bucket's access; a later tester found that it still trusted the report. |
 | Old gateways of one name behind a monitor of 0.3 | It forwards no connection number, so one poll confirmed for all. | Each version that such polls report counts as a process of its own. |
 
 The majority is that of the gateway's map, which may be smaller than the leader's, so the monitors keep the

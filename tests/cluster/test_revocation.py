@@ -68,3 +68,17 @@ def test_monitor_of_release_0_3_confirms_no_revocation(start_cluster):
                                      node_count=3)
     refusal = cluster.run_cli("access", "check", expected_exit_code=ExitCode.UNAVAILABLE)
     assert b"runs a release before 0.4" in refusal.stderr
+
+
+def test_gateway_confirms_no_private_bucket_under_a_monitor_of_release_0_3(start_cluster):
+    cluster = start_released_cluster(start_cluster, ROOT / "build-release-0.3/reckon",
+                                     node_count=3)
+    gateway = Gateway(cluster)
+    s3 = gateway.create_client()
+    s3.put_object(**OBJECT, Body=b"value")
+    gateway.publish_bucket(cluster, "default")
+    assert gateway.send_request("GET", "/default/object").status == 200
+    s3.delete_bucket_lifecycle(Bucket="default")
+    with expect_error("ServiceUnavailable"):
+        s3.put_bucket_acl(Bucket="default", ACL="private")
+    assert gateway.send_request("GET", "/default/object").status == 403

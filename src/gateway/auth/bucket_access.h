@@ -43,7 +43,10 @@ Task<Result<void>> change_bucket(const S3Request& request, Change change) {
   std::ignore = co_await services.shared.directory.refresh_directory(services.loop, services.leader,
                                                                      services.get_timeout());
   if constexpr (std::is_same_v<Change, UpdateBucketRequest>) {
-    if (change.is_public != true) co_return co_await wait_for_other_gateways(services);
+    if (change.is_public != true) {
+      co_return co_await wait_for_other_gateways(
+          services, change.is_public.has_value() || change.cors_rules.has_value());
+    }
   }
   co_return {};
 }
