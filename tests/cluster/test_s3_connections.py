@@ -31,8 +31,8 @@ def pause_gateway(gateway):
 
 
 @contextmanager
-def pause_nodes(cluster):
-    pids = [cluster.get_pid(node) for node in cluster.nodes]
+def pause_nodes(cluster, nodes=None):
+    pids = [cluster.get_pid(node) for node in nodes or cluster.nodes]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     try:
@@ -182,6 +182,39 @@ def test_slow_copy_sends_its_status_early(cluster, target, headers, is_successfu
                 response.read()
             assert ElementTree.fromstring(caught.value.partial)[0].text == "PreconditionFailed"
             assert cluster.get_object("object") == b"old"
+
+
+def test_last_chunk_of_a_delete_does_not_count_as_a_close(cluster, gateway, format_upload):
+    put = format_head(gateway, "PUT", TARGET, {"Content-Length": "1"}) + b"x"
+    upload = format_upload("object")
+    delete_head = upload[:upload.index(b"\r\n\r\n") + 4].replace(b"PUT", b"DELETE", 1)
+    with connect_to(gateway) as connection, connection.makefile("rb") as responses:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        assert gateway.send_signed_request("PUT", "/default/other", b"").status == 200
+        # The put cannot commit before the last chunk has arrived.
+        with pause_nodes(cluster, cluster.locate_replicas("object")[1:2]):
+            connection.sendall(put + delete_head)
+            time.sleep(0.2)
+            connection.sendall(b"0\r\n\r\n")
+        statuses = (line.split()[1] for line in responses if line.startswith(b"HTTP/1.1"))
+        assert (next(statuses), next(statuses)) == (b"200", b"204")
+
+
+@mark_known_bug("S3-34")
+def test_pipelined_upload_replaces_the_plain_put_before_it(cluster, gateway, format_upload):
+    put = format_head(gateway, "PUT", TARGET, {"Content-Length": "1"}) + b"x"
+    uploads = format_upload("object") + format_upload("end", bytes(40 * KIB))
+    # Under load the first put can lack a start time, which hides the bug.
+    second_statuses = set()
+    for _ in range(10):
+        with connect_to(gateway) as connection, connection.makefile("rb") as responses:
+            connection.sendall(put + uploads)
+            statuses = (line.split()[1] for line in responses if line.startswith(b"HTTP/1.1"))
+            assert next(statuses) == b"200"
+            second_statuses.add(next(statuses))
+        time.sleep(0.1)
+    with check_promise():
+        assert second_statuses == {b"200"}
 
 
 def test_chunked_delete_keeps_its_connection(gateway):

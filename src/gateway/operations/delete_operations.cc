@@ -35,14 +35,14 @@ Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
 }  // namespace
 
 ResponseTask handle_delete_object(const S3Request& request) {
-  const S3Result<void> result =
-      co_await delete_object(request, request.path, request.http.headers.find_value("if-match"));
-  // An unread last chunk would end the connection, and with it the uploads pipelined behind it.
+  // An unread last chunk would count as input that hides a close. It would also end the connection,
+  // and with it the uploads pipelined behind it.
   if (!request.http.body_size) {
     request.body.limit_piece_size(kKiB);
     std::ignore = co_await request.body.read_piece();
   }
-  RECKON_CO_RETURN_IF_ERROR(result);
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await delete_object(request, request.path, request.http.headers.find_value("if-match")));
   co_return HttpResponse{.status = 204};
 }
 
