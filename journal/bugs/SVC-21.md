@@ -13,6 +13,10 @@ the substitutes have copied its data. In the original script the third node was 
 
 **Failed attempt.** Keeping all holders of such a pg up served the reads, but an open loop of 50 puts a second timed out.
 
+**Regression.** At first only suspects with slow disks were checked, so a node with a network fault beside two slow disks was
+never marked down, as a model tester of the core found. Every suspect is now checked. A stalled disk also stayed up as
+a last holder, and blocked its other pgs. It is now marked down without the check.
+
 **Cost.** Such nodes are marked down up to 350 ms later, plus two scans of the pg records.
 
-**Test.** `ServiceDelay.LastSlowDiskOfAPgIsMarkedDownOnlyOnceItsDataIsCopied`.
+**Tests.** `ServiceDelay.LastSlowDiskOfAPgIsMarkedDownOnlyOnceItsDataIsCopied` and `*IsMarkedDownBesideTwoSlowDisks`.

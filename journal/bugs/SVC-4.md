@@ -25,6 +25,8 @@ At five times the capacity, the new target changed the goodput of setups A and F
 
 **Still open.** On real processes and a busy machine, three runs had 0, 127 and 1,260 failures of about 450,000 before, and 6, 65 and 70
 after. Only writes fail now. A trace shows single writes of 2 to 6 s among others of 200 ms. Each closes the window that the client has for
-all nodes. No fix for that has been tried.
+all nodes. In the simulator, with one machine at 40% of the others' packet rate, 135 to 276 of 25,000 calls fail. In one traced run, 98 of
+138 were writes that had been sent, nearly all to pgs of that machine, and 33 were shed. A second window for the operations of slow nodes was
+tried only with hot keys, where it gained little ([SVC-7](SVC-7.md)).
 
 **Tests.** `CongestionTest.ClosedLoopOverManyClientsHasNoFailure`, and the expected failure `SlowMachine.FailsNoOperationOfAClosedLoop`.

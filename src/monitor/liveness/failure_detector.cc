@@ -351,19 +351,21 @@ void FailureDetector::exempt_needed_nodes(const ClusterMap& map,
       recent_nodes.insert(id);
     }
   }
-  slow_disk_suspects_.clear();
-  if (!is_widespread(map, recent_nodes, kWidespreadReportPercent)) {
+  widespread_suspects_.clear();
+  if (now_ < reports_suppressed_until_ ||
+      !is_widespread(map, recent_nodes, kWidespreadReportPercent)) {
     dispensable_nodes_.clear();
     return;
   }
   for (const NodeId id : recent_nodes) {
-    if (map.get_liveness(id).is_up && has_slow_disk(observations_.at(id))) {
-      slow_disk_suspects_.insert(id);
-    }
+    if (map.get_liveness(id).is_up) widespread_suspects_.insert(id);
   }
   std::erase_if(dispensable_nodes_, [&](NodeId id) { return !map.get_liveness(id).is_up; });
-  std::erase_if(suspected,
-                [&](const auto& entry) { return !dispensable_nodes_.contains(entry.first); });
+  // A pg that needs a stalled disk has nothing to lose.
+  std::erase_if(suspected, [&](const auto& entry) {
+    return !dispensable_nodes_.contains(entry.first) &&
+           !observations_.at(entry.first).heartbeat->report.is_disk_stalled;
+  });
 }
 
 bool FailureDetector::can_exclude_nodes(const ClusterMap& map,

@@ -30,8 +30,8 @@ class FailureDetector {
   void set_monitor_missing(bool is_missing) { is_monitor_missing_ = is_missing; }
 
   // Suspects in several racks may hold every copy of a pg. Reports then mark down only the nodes
-  // that this returns, which are up and have slow disks, and only once they are dispensable.
-  const std::set<NodeId>& get_slow_disk_suspects() const { return slow_disk_suspects_; }
+  // that this returns, which are up, and only once they are dispensable.
+  const std::set<NodeId>& get_widespread_suspects() const { return widespread_suspects_; }
   void set_dispensable_nodes(std::set<NodeId> node_ids) {
     dispensable_nodes_ = std::move(node_ids);
   }
@@ -134,7 +134,7 @@ class FailureDetector {
   Duration median_write_latency_{};
   // The nodes with a link to a node that is up, which is silent or needs a monitor as its relay.
   std::set<NodeId> nodes_with_failing_link_;
-  std::set<NodeId> slow_disk_suspects_;
+  std::set<NodeId> widespread_suspects_;
   std::set<NodeId> dispensable_nodes_;
   std::map<NodeId, Observation> observations_;
 };

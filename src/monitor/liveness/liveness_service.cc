@@ -230,7 +230,7 @@ Task<void> LivenessService::release_needed_nodes() {
 Task<void> LivenessService::find_dispensable_nodes() {
   while (true) {
     co_await sleep_for(context_.scheduler, options_.heartbeat_timeout / 2);
-    std::set<NodeId> node_ids = detector_.get_slow_disk_suspects();
+    std::set<NodeId> node_ids = detector_.get_widespread_suspects();
     for (size_t count = 0; !node_ids.empty() && node_ids.size() != count;) {
       count = node_ids.size();
       for (const NodeId id : co_await select_needed_nodes(node_ids)) node_ids.erase(id);

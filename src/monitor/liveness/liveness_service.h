@@ -49,7 +49,7 @@ class LivenessService {
 
   // Ends the hold-down of nodes without which some pg cannot serve.
   Task<void> release_needed_nodes();
-  // Tells the detector which suspects with slow disks can be down together and block no pg.
+  // Tells the detector which suspects can be down together and block no pg.
   Task<void> find_dispensable_nodes();
   // Returns one of `node_ids` for each pg that would need some of them if all were down.
   Task<std::set<NodeId>> select_needed_nodes(std::set<NodeId> node_ids);

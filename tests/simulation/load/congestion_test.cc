@@ -174,7 +174,8 @@ TEST_F(CongestionTest, ClosedLoopOverManyClientsHasNoFailure) {
   EXPECT_EQ(load.summarize_interval(0s, 16s).failure_count, 0);
 }
 
-// The late replies of one machine shrink the window that a client uses for all of them.
+// Writes cannot avoid the slow machine, whose link stays full. Its late replies also shrink the
+// window that a client uses for all machines.
 TEST(SlowMachine, FailsNoOperationOfAClosedLoop) {
   constexpr size_t kOperationCount = 4000;
   ScaledSetup setup = kSetupA;

@@ -187,12 +187,13 @@ TEST_P(MonitorsWithoutClusterTime, GiveNoClientATimeThatTheNodesRefuse) {
     }
     return FrameAction::Deliver;
   });
-  for (SimulatedClient* sender : {client, &cluster->add_client()})
-    start_put(*sender, "key", 1, 20s);
+  SimulatedClient& new_client = cluster->add_client();
+  for (SimulatedClient* sender : {client, &new_client}) start_put(*sender, "key", 1, 20s);
   cluster->run_for(5s);
   EXPECT_TRUE(creation_times.empty());
-  const MapTracker& tracker = client->get_core().get_router().get_session().map_tracker;
-  EXPECT_FALSE(tracker.is_cluster_time_recent(client->get_process().get_time()));
+  const MapTracker& tracker = new_client.get_core().get_router().get_session().map_tracker;
+  ASSERT_TRUE(tracker.get_routing_map());
+  EXPECT_FALSE(tracker.is_cluster_time_recent(new_client.get_process().get_time()));
   for (SimulatedNode& node : cluster->get_nodes()) node.start();
   EXPECT_LE(finish_puts(), 10'000);
   const ClusterTime cluster_time = tracker.get_time_sample().cluster_time;
@@ -622,6 +623,56 @@ TEST_F(ServiceDelay, LastSlowDiskOfAPgIsMarkedDownOnlyOnceItsDataIsCopied) {
   EXPECT_LE(max_read_latency / 1ms, 100);
   EXPECT_LE(cluster->get_latest_map()->get_epoch().value, epoch.value + slow_ids.size());
   for (const NodeId id : slow_ids) EXPECT_FALSE(cluster->get_latest_map()->get_liveness(id).is_up);
+}
+
+TEST_F(ServiceDelay, NodeWithoutPeerLinksIsMarkedDownBesideTwoSlowDisks) {
+  options.node_count = options.rack_count = 9;
+  options.pool.pg_count = 32;
+  start_cluster();
+  const auto is_up = [&](uint32_t id) {
+    return cluster->get_latest_map()->get_liveness(NodeId{id}).is_up;
+  };
+  const auto run_puts = [&] {
+    for (int index = 0; index < 250; ++index) {
+      start_put(*client, fmt::to_string(index));
+      cluster->run_for(20ms);
+    }
+  };
+  for (const uint32_t id : {0, 1}) {
+    cluster->get_node(NodeId{id}).get_disk().get_options().enqueue_sync = [] { return 400ms; };
+  }
+  run_puts();
+  ASSERT_FALSE(is_up(0) || is_up(1));
+  const SimulatedMachine& machine = cluster->get_node(NodeId{2}).get_machine();
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    if (&node.get_machine() != &machine)
+      cluster->get_network().partition_machines({&machine}, {&node.get_machine()});
+  }
+  run_puts();
+  EXPECT_FALSE(is_up(2));
+  EXPECT_LE(finish_puts(), 5000);
+}
+
+// As the last holder of one pg, the node would block the writes of all its others.
+TEST_F(ServiceDelay, StalledDiskIsMarkedDownBesideTwoSlowDisks) {
+  options.node_count = options.rack_count = 9;
+  options.pool.pg_count = 32;
+  start_cluster();
+  write_request_rows(1);
+  const ReplicaSet ids = cluster->get_replica_set(cluster->locate_key("key"));
+  FrameHolds holds(cluster->get_network());
+  holds.hold_messages<CopyRequest>();
+  for (const auto& [rank, latency] : {std::pair(1, 400ms), {2, 400ms}, {0, 600'000ms}}) {
+    cluster->get_node(ids[rank]).get_disk().get_options().enqueue_sync = [latency] {
+      return latency;
+    };
+    for (int index = 0; index < 250; ++index) {
+      start_put(*client, fmt::to_string(index));
+      cluster->run_for(20ms);
+    }
+    EXPECT_FALSE(cluster->get_latest_map()->get_liveness(ids[rank]).is_up) << "rank " << rank;
+  }
+  finish_puts();
 }
 
 TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
