@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kMaxEpochLead = 1'000'000'000'000;
 // Keeps a deadline from overflowing.
 constexpr std::chrono::milliseconds kMaxRemainingTime = 1h;
+constexpr Duration kKeyConfirmationTimeout = 1s;
 
 size_t get_request_size(const ReadRequest& request) { return request.key.size(); }
 
@@ -92,7 +93,8 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
   auto check_access = [this, &key, pool_name = pool.name,
                        user_name = request.mutation.fence ? request.header.user_name
                                                           : ""]() -> Result<void> {
-    RECKON_RETURN_IF_ERROR(check_key_rights(key, pool_name, PoolAccess::Write));
+    RECKON_RETURN_IF_ERROR(
+        check_key_rights(key, pool_name, PoolAccess::Write, scheduler_.get_time()));
     return check_gateway_user(user_name, pool_name);
   };
   pg_host_->mutate_object(
@@ -127,6 +129,27 @@ void ClientService::send_result(const RequestHeader& request,
   responder.send_reply(reply);
 }
 
+// On a slow link every confirmation of the keys is too old when it arrives, but a later one covers
+// this request.
+template <typename Body>
+Task<void> ClientService::refuse_after_key_confirmation(RequestHeader header, PoolId pool,
+                                                        PoolAccess access,
+                                                        Responder<ClientReply<Body>> responder) {
+  const MonotonicTime arrival_time = scheduler_.get_time();
+  while (!keys_.is_current(arrival_time) &&
+         scheduler_.get_time() < arrival_time + kKeyConfirmationTimeout) {
+    co_await sleep_for(scheduler_, options_.heartbeat_interval / 2);
+  }
+  key_waits_.release_request(0);
+  const Result<const PoolInfo*> result =
+      authorize_request(header.map_stamp, pool, responder.get_peer_key(), access, arrival_time);
+  send_result(header, responder,
+              result ? make_error(ErrorCode::Unavailable,
+                                  "storage node {} has just received the key's rights; retry",
+                                  options_.node_id)
+                     : forward_error(result));
+}
+
 template <typename Request>
 void ClientService::serve_request(RequestClass& request_class, Request& request,
                                   ResponderOf<Request>& responder, Duration map_delay) {
@@ -143,7 +166,13 @@ void ClientService::serve_request(RequestClass& request_class, Request& request,
     send_result(header, responder, std::move(error), queue_delay);
   };
   const Result<const PoolInfo*> pool =
-      authorize_request(header.map_stamp, request.pool, key, request_class.access);
+      authorize_request(header.map_stamp, request.pool, key, request_class.access, start_time);
+  if (has_error_code(pool, ErrorCode::Unavailable) && key_waits_.admit_request(0)) {
+    tracker_.finish_request(trace, start_time, std::nullopt);
+    return tasks_.spawn(refuse_after_key_confirmation({header.map_stamp, header.client_id},
+                                                      request.pool, request_class.access,
+                                                      std::move(responder)));
+  }
   if (!pool) return refuse_request(forward_error(pool), 0s);
 
   const size_t size_bytes = get_request_size(request);
@@ -200,8 +229,8 @@ void ClientService::schedule_request(RequestClass& request_class, Request reques
       on_done(std::move(result), peering_delay, grant.queue_delay);
     };
     // The map may have changed during the wait.
-    const Result<const PoolInfo*> pool =
-        authorize_request(request.header.map_stamp, request.pool, key, request_class.access);
+    const Result<const PoolInfo*> pool = authorize_request(
+        request.header.map_stamp, request.pool, key, request_class.access, scheduler_.get_time());
     if (!pool) return finish(forward_error(pool));
     execute_request(**pool, key, request, std::move(finish));
   };
@@ -297,27 +326,27 @@ Result<void> ClientService::check_client_stamp(MapStamp stamp) const {
 }
 
 Result<const PoolInfo*> ClientService::authorize_request(MapStamp stamp, PoolId pool_id,
-                                                         const AccessKey& key,
-                                                         PoolAccess access) const {
+                                                         const AccessKey& key, PoolAccess access,
+                                                         MonotonicTime time) const {
   RECKON_RETURN_IF_ERROR(check_client_stamp(stamp));
   const PoolInfo* const pool = maps_.get_map()->find_pool(pool_id);
   if (pool == nullptr) {
     return make_error(ErrorCode::PoolNotFound, "pool id {} does not exist at epoch {}", pool_id,
                       maps_.get_epoch());
   }
-  RECKON_RETURN_IF_ERROR(check_key_rights(key, pool->name, access));
+  RECKON_RETURN_IF_ERROR(check_key_rights(key, pool->name, access, time));
   return pool;
 }
 
 Result<void> ClientService::check_key_rights(const AccessKey& key, const std::string& pool_name,
-                                             PoolAccess access) const {
+                                             PoolAccess access, MonotonicTime time) const {
   const std::shared_ptr<const AccessKey> current = keys_.find_key(key.name);
   if (current && current->secret == key.secret && current->has_pool_access(pool_name, access)) {
     return {};
   }
   const auto denial = make_error(ErrorCode::AccessDenied, "key {:?} may not {} pool {:?}", key.name,
                                  access == PoolAccess::Read ? "read" : "write", pool_name);
-  if (keys_.is_current(scheduler_.get_time())) return denial;
+  if (keys_.is_current(time)) return denial;
   return make_error(ErrorCode::Unavailable,
                     "storage node {} cannot confirm its keys with the monitors; by them, {}",
                     options_.node_id, denial.value().message);

@@ -50,6 +50,9 @@ class ClientService {
   template <typename Request>
   Task<void> serve_after_catch_up(RequestClass& request_class, Request request,
                                   ResponderOf<Request> responder);
+  template <typename Body>
+  Task<void> refuse_after_key_confirmation(RequestHeader header, PoolId pool, PoolAccess access,
+                                           Responder<ClientReply<Body>> responder);
   template <typename Request>
   void serve_request(RequestClass& request_class, Request& request, ResponderOf<Request>& responder,
                      Duration map_delay = 0s);
@@ -74,10 +77,11 @@ class ClientService {
   void handle_get_map(const GetMapRequest& request, const Responder<ReplyHeader>& responder);
   Result<void> check_client_stamp(MapStamp stamp) const;
   Result<const PoolInfo*> authorize_request(MapStamp stamp, PoolId pool_id, const AccessKey& key,
-                                            PoolAccess access) const;
-  // `key` authenticated the request, and may have been changed or revoked since.
+                                            PoolAccess access, MonotonicTime time) const;
+  // `key` authenticated the request, and may have been changed or revoked since. A denial is
+  // Unavailable unless the keys have every change that was acknowledged before `time`.
   Result<void> check_key_rights(const AccessKey& key, const std::string& pool_name,
-                                PoolAccess access) const;
+                                PoolAccess access, MonotonicTime time) const;
   Result<void> check_gateway_user(const std::string& user_name, const std::string& pool_name) const;
   tl::unexpected<Error> make_overload_error(const AdmissionCounter& admission) const;
   tl::unexpected<Error> make_expiry_error(Duration queue_delay) const;
@@ -101,6 +105,7 @@ class ClientService {
   RequestClass mutations_;
   RequestClass bulk_mutations_;
   AdmissionCounter map_waits_;
+  AdmissionCounter key_waits_{options_.map_wait_limits};
   TaskScope tasks_;
 };
 

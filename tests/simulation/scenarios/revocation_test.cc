@@ -157,6 +157,23 @@ TEST_F(Revocation, GatewayWithoutMonitorsDeniesNoNewKeyOrRight) {
   EXPECT_EQ(get_object(gateway, std::nullopt), "ServiceUnavailable");
 }
 
+TEST_F(Revocation, NodeOnSlowLinksDeniesAMissingRight) {
+  call_admin(UpdateKeyRequest{user_key.name, {{"other", true}}});
+  SimulatedNetworkOptions& options = cluster.get_network().get_options();
+  const SimulatedNetworkOptions original_options = options;
+  Messenger& messenger = cluster.add_machine("caller").start_process(user_key).get_messenger();
+  ASSERT_TRUE(cluster.wait_for(messenger.call(a.get_destination(), PingRequest{}, {})));
+  // The leader's heartbeat round alone makes a confirmation older than kPropagationDelay.
+  options.min_latency = options.max_latency = 100ms;
+  cluster.run_for(3s);
+  const ReadRequest request{
+      .header = {a.get_map()->get_stamp()}, .pool = pg.pool, .key = make_put("key", "").object.key};
+  const auto reply = cluster.wait_for(messenger.call(a.get_destination(), request, {5s}));
+  options = original_options;
+  ASSERT_TRUE(reply && reply->header.error);
+  EXPECT_EQ(reply->header.error->code, ErrorCode::AccessDenied) << reply->header.error->message;
+}
+
 TEST_F(Revocation, ServerWithoutAQuorumDeniesNoNewKey) {
   SimulatedMonitor& follower = find_follower();
   SimulatedNode& node = f;
