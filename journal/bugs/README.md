@@ -17,9 +17,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-10](CLIENT-10.md) | Fixed | `close()` waited for calls that began after it |
 | [CLIENT-11](CLIENT-11.md) | Fixed | Transfers that never stalled timed out |
 | [CLIENT-12](CLIENT-12.md) | Fixed | `BufferError` from a failed put, and chunks left by `close()` |
-| [CLIENT-13](CLIENT-13.md) | Fixed | A half-done completion of release 0.1 replaced a later write |
+| [CLIENT-13](CLIENT-13.md) | Partly fixed | A half-done completion of release 0.1 replaced a later write |
 | [CLIENT-20](CLIENT-20.md) | Fixed | A silent first address of a name blocks its other addresses |
-| [CLIENT-21](CLIENT-21.md) | Fixed | Concurrent large gets timed out on a steady link |
+| [CLIENT-21](CLIENT-21.md) | Partly fixed | Concurrent large gets timed out on a steady link |
 | [CLIENT-30](CLIENT-30.md) | Fixed | A child that was forked directly after `open_writer()` hung |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
@@ -80,16 +80,16 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-2](REC-2.md) | Fixed | A quota blocked disputes and `scrub restore` |
 | [REC-3](REC-3.md) | Partly fixed | A full node never copied the deletions that it had missed |
 | [REC-4](REC-4.md) | Fixed | One undecided write made every listing fail |
-| [REC-5](REC-5.md) | Fixed | A drain never ended while a rack was down |
+| [REC-5](REC-5.md) | Partly fixed | A drain never ended while a rack was down |
 | [REC-6](REC-6.md) | Fixed | One failed node made quotas wrong |
-| [REC-7](REC-7.md) | Fixed | Replaced parts stayed until their upload closed |
+| [REC-7](REC-7.md) | Partly fixed | Replaced parts stayed until their upload closed |
 | [REC-8](REC-8.md) | Fixed | Recovery made no progress on a slow link |
 | [REC-9](REC-9.md) | Fixed | The read of a corrupt object did not name the down node |
 | [REC-10](REC-10.md) | Fixed | Irreparable chunks, markers and receipts could not be removed |
 | [REC-11](REC-11.md) | Fixed | A restarting node confirmed that a pool with objects was empty |
 | [REC-12](REC-12.md) | Fixed | `scrub restore` reported success for a large object without chunks |
 | [REC-20](REC-20.md) | Fixed | A confirmation round could outlive its activation |
-| [REC-21](REC-21.md) | Fixed | A quota ignored pgs that had moved to a wholly new replica set |
+| [REC-21](REC-21.md) | Partly fixed | A quota ignored pgs that had moved to a wholly new replica set |
 | [REC-22](REC-22.md) | Fixed | Receipts kept an empty pool at its quota |
 | [REC-23](REC-23.md) | Fixed | A node with under 6% free never repaired a corrupt object |
 | [REC-24](REC-24.md) | Fixed | A repair without room discarded an intact record |
@@ -97,6 +97,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-30](REC-30.md) | Fixed | Two wrong indexes could delete referenced chunks beside a full member |
 | [REC-31](REC-31.md) | Fixed | Each activation exempted more chunks from the quota |
 | [REC-32](REC-32.md) | Fixed | Corrupt records stopped the compaction of a full node for good |
+| [REC-33](REC-33.md) | Fixed | A replaced primary kept reporting a quota that had been removed |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
 | [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |
@@ -122,6 +123,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [S3-23](S3-23.md) | Fixed | Below feature level 3, an abandoned put created a deleted key |
 | [S3-24](S3-24.md) | Fixed | A copy of over 60 s never succeeded |
 | [S3-25](S3-25.md) | Partly fixed | A restart of all members cancels closed streaming uploads |
+| [S3-30](S3-30.md) | Fixed | A put overtook a library's delete that waited for an S3 write |
+| [S3-31](S3-31.md) | Fixed | Overlapping DeleteObjects requests reported errors |
+| [S3-32](S3-32.md) | Fixed | A library's conditional put starved beside slow S3 puts |
+| [S3-33](S3-33.md) | Fixed | A chunked delete directly after a put got 503 |
+| [S3-34](S3-34.md) | Fixed | A pipelined streaming upload gets 503 after a plain put of its key |
 | [S3-40](S3-40.md) | Fixed | `publish.sh` skipped its clean-up when ffmpeg had just exited |
 | [STORE-1](STORE-1.md) | Fixed | A scrub forgot corrupt objects beyond 65,536 |
 | [STORE-2](STORE-2.md) | Fixed | A new node destroyed the operator's files |
