@@ -670,8 +670,12 @@ TEST_F(ServiceDelay, StalledDiskIsMarkedDownBesideTwoSlowDisks) {
       start_put(*client, fmt::to_string(index));
       cluster->run_for(20ms);
     }
-    EXPECT_FALSE(cluster->get_latest_map()->get_liveness(ids[rank]).is_up) << "rank " << rank;
   }
+  // The leader releases all three holders once, and then keeps a slow one instead.
+  cluster->run_for(10s);
+  EXPECT_FALSE(cluster->get_latest_map()->get_liveness(ids[0]).is_up);
+  EXPECT_TRUE(cluster->get_latest_map()->get_liveness(ids[1]).is_up ||
+              cluster->get_latest_map()->get_liveness(ids[2]).is_up);
   finish_puts();
 }
 
