@@ -127,7 +127,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [S3-31](S3-31.md) | Fixed | Overlapping DeleteObjects requests reported errors |
 | [S3-32](S3-32.md) | Fixed | A library's conditional put starved beside slow S3 puts |
 | [S3-33](S3-33.md) | Fixed | A chunked delete directly after a put got 503 |
-| [S3-34](S3-34.md) | Fixed | A pipelined streaming upload gets 503 after a plain put of its key |
+| [S3-34](S3-34.md) | Open | A pipelined streaming upload gets 503 after a plain put of its key |
 | [S3-40](S3-40.md) | Fixed | `publish.sh` skipped its clean-up when ffmpeg had just exited |
 | [STORE-1](STORE-1.md) | Fixed | A scrub forgot corrupt objects beyond 65,536 |
 | [STORE-2](STORE-2.md) | Fixed | A new node destroyed the operator's files |
