@@ -9,7 +9,8 @@ any other pg.
 version in its own store. Puts, overwrites and deletes all count.
 
 **Second fix.** A model tester of the core found that open uploads counted as 0 during such a move: the primary lacked their
-markers, and exempted them as uncollected chunks. It now exempts none of the former member's unreferenced chunks.
+markers, and exempted them as uncollected chunks. The former member now reports the size of its open uploads. A first
+attempt counted all its unreferenced chunks, and so objects that were deleted just before the move, as another model tester found.
 
 **Cost.** A new message at feature level 4. In pools with a quota, one lookup and about 32 bytes for each key written
 during the move.

@@ -60,7 +60,7 @@ Task<std::unique_ptr<MovingUsageMeter::Baseline>> MovingUsageMeter::fetch_baseli
         holder, request, make_transfer_options(context_.options.transfer_timeout, Channel::Data));
     if (!reply || reply->claims.get_prefix_end() == 0) continue;
     const PgSizes& sizes = reply->sizes;
-    inherited_upload_bytes_ = sizes.upload_bytes;
+    inherited_upload_bytes_ = reply->open_upload_bytes;
     co_return std::make_unique<Baseline>(
         Baseline{holder,
                  reply->claims,

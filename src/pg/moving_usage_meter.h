@@ -20,7 +20,7 @@ class MovingUsageMeter {
   void start_update(PgView view);
   // Returns nothing until an update has completed.
   const std::optional<PgSizes>& get_sizes() const { return sizes_; }
-  // Returns the former member's PgSizes::upload_bytes, whose markers this store may lack.
+  // Returns the size of the former member's open uploads, whose markers this store may lack.
   uint64_t get_inherited_upload_bytes() const { return inherited_upload_bytes_; }
 
  private:

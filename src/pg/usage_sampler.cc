@@ -28,9 +28,18 @@ UsageSampler::UsageSampler(PgContext& context, PgTable& pgs) : context_(context)
         const PgId id = request.view.pg;
         // That commits the last entries of this store's activation.
         if (Pg* const pg = pgs_.find_pg(id)) pg->get_membership().apply_record(request.view.record);
-        responder.send_reply(
-            {context_.store.get_replica(id).claims, get_stored_sizes(context_.store, id)});
+        holder_tasks_.spawn(forward_result(read_holder_usage(id),
+                                           [responder](const ReadHolderUsageRequest::Reply& reply) {
+                                             responder.send_reply(reply);
+                                           }));
       });
+}
+
+Task<ReadHolderUsageRequest::Reply> UsageSampler::read_holder_usage(PgId pg) {
+  std::set<PgId> pgs{pg};
+  std::map<PgId, uint64_t> open_bytes = co_await measure_open_uploads(std::move(pgs));
+  co_return ReadHolderUsageRequest::Reply{context_.store.get_replica(pg).claims,
+                                          get_stored_sizes(context_.store, pg), open_bytes[pg]};
 }
 
 std::vector<const ActivationContext*> UsageSampler::list_activations() const {
@@ -125,13 +134,13 @@ bool UsageSampler::track_collection_delay(const ActivationContext& active) {
          (active.activation.start_after > 0 && now < active.start_time + catch_up_duration);
 }
 
-Task<void> UsageSampler::measure_uncollected_bytes(std::map<PgId, uint64_t> upload_bytes) {
+Task<std::map<PgId, uint64_t>> UsageSampler::measure_open_uploads(std::set<PgId> pgs) {
   std::set<PoolId> pools;
-  for (const auto& [pg, byte_count] : upload_bytes) pools.insert(pg.pool);
+  for (const PgId pg : pgs) pools.insert(pg.pool);
   std::vector<std::pair<PgId, UploadKeys>> open_uploads;
   const auto add_upload = [&](const IndexedObject& marker) {
     const std::optional<UploadKeys> keys = UploadKeys::parse_key(marker.key);
-    if (keys && upload_bytes.contains(marker.pg)) open_uploads.emplace_back(marker.pg, *keys);
+    if (keys && pgs.contains(marker.pg)) open_uploads.emplace_back(marker.pg, *keys);
   };
   for (const PoolId pool : pools) {
     co_await visit_keys(pool, std::string(1, static_cast<char>(KeySpace::Upload)), add_upload);
@@ -143,6 +152,13 @@ Task<void> UsageSampler::measure_uncollected_bytes(std::map<PgId, uint64_t> uplo
   for (const auto& [pg, keys] : open_uploads) {
     co_await visit_keys(pg.pool, keys.make_chunk_prefix(), add_chunk);
   }
+  co_return open_bytes;
+}
+
+Task<void> UsageSampler::measure_uncollected_bytes(std::map<PgId, uint64_t> upload_bytes) {
+  std::set<PgId> pgs;
+  for (const auto& [pg, byte_count] : upload_bytes) pgs.insert(pg);
+  std::map<PgId, uint64_t> open_bytes = co_await measure_open_uploads(std::move(pgs));
   for (auto& [pg, byte_count] : upload_bytes) {
     // Uploads may have grown or completed during the scan.
     byte_count = std::min(byte_count, find_sizes(pg).value_or(PgSizes()).upload_bytes);

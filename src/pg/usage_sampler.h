@@ -35,6 +35,8 @@ class UsageSampler {
   bool track_collection_delay(const ActivationContext& active);
   // `upload_bytes` is PgContents::upload_bytes of the pgs to measure.
   Task<void> measure_uncollected_bytes(std::map<PgId, uint64_t> upload_bytes);
+  Task<std::map<PgId, uint64_t>> measure_open_uploads(std::set<PgId> pgs);
+  Task<ReadHolderUsageRequest::Reply> read_holder_usage(PgId pg);
   Task<void> visit_keys(PoolId pool, std::string prefix, Callback<IndexedObject> visit_key);
 
   PgContext& context_;
@@ -45,6 +47,7 @@ class UsageSampler {
   // The result of the last measurement.
   std::map<PgId, uint64_t> uncollected_bytes_;
   TaskScope measurement_task_;
+  TaskScope holder_tasks_;
 };
 
 }  // namespace reckon

@@ -18,6 +18,8 @@ struct ReadHolderUsageRequest {
     // The ranges that `sizes` accounts for.
     RangeSet claims;
     PgSizes sizes;
+    // The part of `sizes.upload_bytes` that is in open uploads.
+    uint64_t open_upload_bytes = 0;
   };
 
   PgView view;

@@ -225,6 +225,17 @@ TEST_F(MovingQuota, CountsOpenUploads) {
   EXPECT_TRUE(is_full_after_samples());
 }
 
+TEST_F(MovingQuota, OmitsAnObjectThatWasDeletedJustBeforeTheMove) {
+  set_pool_quota(cluster, 0);
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, {"large"}, kMiB + 1)));
+  set_pool_quota(cluster, kMiB);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  start_move();
+  cluster.run_for(3s);
+  EXPECT_FALSE(is_full_after_samples());
+}
+
 TEST_F(MovingQuota, CountsPutsOverwritesAndDeletes) {
   start_move();
   for (const char* const key : {"0", "1", "2", "8"}) put_value(d, key, value);
