@@ -255,7 +255,7 @@ TEST_F(OverlappingWrites, OvertakenWriteDoesNotHideALaterPutFromAClosedUpload) {
       const Duration delay = cluster.get_time() - later_put_time + 5ms;
       EXPECT_EQ(send_upload(make_upload("abandoned", {connection_id, delay, delay})),
                 "ServiceUnavailable");
-      EXPECT_NE(read_object(), "abandoned");
+      EXPECT_EQ(read_object(), call.method == "PUT" ? "earlier" : "later");
     }
   }
 }
@@ -592,8 +592,9 @@ TEST_F(OverlappingWrites, EditSucceedsAfterALongWaitOnABusyKey) {
 TEST_F(OverlappingWrites, EditThatWaitedInAPausedGatewayDoesNotChangeALaterPut) {
   put_value(a, "object", "library");
   const Sequence version = get_stored_version(a, "object");
-  send_upload(
-      {.method = "DELETE", .path = kPath, .query = {{"tagging", ""}}, .stream = {{1, 1s, 1s}}});
+  const S3Call edit{
+      .method = "DELETE", .path = kPath, .query = {{"tagging", ""}}, .stream = {{1, 1s, 1s}}};
+  EXPECT_EQ(send_upload(edit), "ServiceUnavailable");
   EXPECT_EQ(get_stored_version(a, "object"), version);
 }
 
