@@ -1,5 +1,7 @@
 #include "cli/local_layout.h"
 
+#include <fstream>
+
 #include "daemon/daemon_config.h"
 
 namespace reckon {
@@ -125,6 +127,13 @@ std::optional<std::string> LocalLayout::identify_daemon(pid_t pid,
   const std::filesystem::path process_directory = fmt::format("/proc/{}", pid);
   std::error_code error;
   const std::filesystem::path log = read_symlink(process_directory / "fd/2", error);
+  // Those links need the same group too, which a signal does not.
+  if (error == std::errc::permission_denied) {
+    pid_t recorded_pid = 0;
+    std::ifstream(directory / name / "pid") >> recorded_pid;
+    if (recorded_pid == pid && equivalent(path.parent_path(), directory, error)) return name;
+    return {};
+  }
   const auto resolve_path = [&](const std::filesystem::path& absolute_path) {
     return process_directory / "root" / absolute_path.relative_path();
   };

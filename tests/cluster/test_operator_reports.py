@@ -131,6 +131,16 @@ def test_stop_finds_the_processes_whose_logs_are_behind_a_link(cluster, tmp_path
     assert exited_descriptors == descriptors
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the group needs root")
+def test_stop_finds_the_processes_that_it_may_not_inspect(cluster):
+    descriptors = [os.pidfd_open(cluster.get_pid(daemon)) for daemon in cluster.daemons]
+    for descriptor in descriptors:
+        cluster.callback(os.close, descriptor)
+    run_command("setpriv", "--regid=65534", "--keep-groups", "--bounding-set=-sys_ptrace",
+                RECKON, "cluster", "stop", "--dir", cluster.directory)
+    assert select.select(descriptors, [], [], 0)[0] == descriptors
+
+
 def test_stop_spares_a_renamed_cluster_whose_path_is_reused(cluster):
     renamed = cluster.directory.rename(cluster.directory.with_name("renamed"))
     try:
