@@ -10,6 +10,9 @@
 namespace reckon {
 namespace {
 
+// The scan of a holder is awaited for this multiple of `peer_timeout`.
+constexpr int kHolderScanTimeoutFactor = 4;
+
 // Returns whether `store` can have no version whose tombstone `other` has purged (safety rule S10
 // in docs/guarantees.md).
 bool has_seen_purged_deletions(const PgClaims& store, const PgClaims& other) {
@@ -32,25 +35,29 @@ class HolderMerge {
     merge_batch(std::move(scan.batch), {});
   }
 
+  // Asks the next holders after `peer_timeout`, but still takes a late reply of the earlier ones,
+  // because the bulk connections to all may be slow.
   Task<void> scan_holders() {
-    for (size_t rank = 0;; ++rank) {
+    TaskScope scans;
+    for (size_t rank = 0; !is_complete(); ++rank) {
       std::map<NodeId, std::vector<PgView>> views_by_holder;
       for (const auto& [index, pg] : pgs_) {
         if (!pg.needed.is_empty() && rank < pg.holders.size()) {
           views_by_holder[pg.holders[rank]].push_back(pg.view);
         }
       }
-      if (views_by_holder.empty()) co_return;
-      std::map<NodeId, Future<Result<StoreScan>>> replies;
-      for (const auto& [holder, views] : views_by_holder) {
-        replies[holder] =
-            context_.call_peer(holder, ScanStoreRequest{pool_.id, views, request_.range},
-                               make_transfer_options(context_.options.peer_timeout, Channel::Bulk));
+      if (views_by_holder.empty() && pending_scan_count_ == 0) break;
+      pending_scan_count_ += views_by_holder.size();
+      for (auto& [holder, views] : views_by_holder) {
+        scans.spawn(scan_holder(holder, std::move(views)));
       }
-      for (const auto& [holder, views] : views_by_holder) {
-        Result<StoreScan> scan = co_await replies[holder];
-        if (scan && scan->claims.size() == views.size()) merge_scan(views, std::move(*scan));
-      }
+      if (pending_scan_count_ == 0 || is_complete()) continue;
+      const Future<> wakeup;
+      on_scans_done_ = wakeup.get_callback();
+      Timer timer(context_.scheduler);
+      timer.start(context_.options.peer_timeout, wakeup.get_callback());
+      co_await wakeup;
+      on_scans_done_ = nullptr;
     }
   }
 
@@ -84,6 +91,21 @@ class HolderMerge {
     RangeSet needed;
     std::vector<NodeId> holders;
   };
+
+  bool is_complete() const {
+    return std::ranges::all_of(pgs_, [](const auto& pg) { return pg.second.needed.is_empty(); });
+  }
+
+  Task<void> scan_holder(NodeId holder, std::vector<PgView> views) {
+    const Duration timeout = kHolderScanTimeoutFactor * context_.options.peer_timeout;
+    Result<StoreScan> scan =
+        co_await context_.call_peer(holder, ScanStoreRequest{pool_.id, views, request_.range},
+                                    make_transfer_options(timeout, Channel::Bulk));
+    if (scan && scan->claims.size() == views.size()) merge_scan(views, std::move(*scan));
+    if ((--pending_scan_count_ == 0 || is_complete()) && on_scans_done_) {
+      std::exchange(on_scans_done_, nullptr)();
+    }
+  }
 
   uint32_t get_pg_index(std::string_view key) const {
     return get_pg(pool_, get_key_hash(key)).index;
@@ -121,6 +143,8 @@ class HolderMerge {
   std::map<std::string, ObjectInfo> versions_;
   // Every merged scan covers the keys below this one.
   std::optional<std::string> end_key_;
+  size_t pending_scan_count_ = 0;
+  Callback<> on_scans_done_;
 };
 
 Task<ListResult> list_keys(PgContext& context, const ListRequest& request, PoolInfo pool,

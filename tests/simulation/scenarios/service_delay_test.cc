@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "client/key_lister.h"
+#include "client/list_operation.h"
 #include "paxos/messages.h"
 #include "simulation/checks/call_observer.h"
 #include "simulation/checks/checked_cluster.h"
@@ -225,6 +226,31 @@ TEST_F(ServiceDelay, ListingAwaitsASlowScanAfterALongOutage) {
   EXPECT_LE(send_times[ListRequest::kType].size(), 3);
   holds.release_frames(replies);
   EXPECT_TRUE(cluster->wait_for(page));
+}
+
+TEST_F(ServiceDelay, SubstituteListsThroughHoldersWhoseRepliesOutlastThePeerTimeout) {
+  options.network.bulk_latency = 300ms;
+  start_cluster();
+  write_request_rows(1);
+  const PgId pg = cluster->locate_key("key");
+  const ReplicaSet former_members = cluster->get_replica_set(pg);
+  FrameHolds holds(cluster->get_network());
+  holds.hold_messages<CopyRequest>();
+  get_member(2).crash();
+  start_put(*client, "other");
+  ASSERT_LE(finish_puts(), 5000);
+  const NodeId substitute = get_member(2).get_id();
+  ASSERT_EQ(std::ranges::count(former_members, substitute), 0);
+
+  ListRequest request{.pool = pg.pool};
+  request.pg_indexes = {pg.index};
+  request.range.prefix = request.range.start_key = make_object_key("");
+  request.max_entry_count = 10;
+  const Result<ListResult> result = cluster->wait_for(
+      list_on_node(client->get_core().get_router(), substitute, request, {5s, 5s, 5s}));
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_EQ(result->pg_indexes, request.pg_indexes);
+  EXPECT_EQ(result->batch.entries.size(), 2);
 }
 
 TEST_F(ServiceDelay, PutOnABrokenLinkSucceedsAfterAStepOfTheClusterTime) {
