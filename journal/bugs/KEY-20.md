@@ -13,18 +13,19 @@ acknowledged change, and only such a copy justifies a denial.
 |---|---|
 | Node | The handshake fails as for a recovering monitor, and a missing right gives `unavailable`. A monitor passes on the leader's answer only once it has the leader's keys. |
 | Monitor | The same handshake, unless it hears a leader and has the commits that the leader has announced. |
-| Gateway | It waits up to 1 s for a poll, and answers 503 instead of 403 unless that confirms its copy. |
+| Gateway | It waits up to 2 s for a poll, and answers 503 instead of 403 unless that confirms its copy. |
 
 A request whose key was changed during its wait for a poll got 403 even if the key kept the right. It now gets 503.
 
 **Found in the fix,** by a second model tester: with round trips of 200 ms no confirmation was recent enough, so a missing right was never denied.
 A node now holds such a refusal for up to 1 s, until a confirmation covers the request's arrival. It cannot hold a handshake, so on such
-links a running client whose key is revoked still gets `unavailable`.
+links a running client whose key is revoked still gets `unavailable`. A gateway's wait of 1 s was too short there too;
+beyond about 200 ms, some of its denials are still 503.
 
 **Elsewhere.** `pool_not_found` and `NoSuchBucket` already need a confirmed map or directory.
 
 **Rejected.** Making `key create` wait for every node would fail whenever one is down, and leave the denial wrong.
 
-**Cost.** During a monitor outage, a request with a wrong key or without the right ends in `unavailable` at its timeout, or in 503 after 1 s.
+**Cost.** During a monitor outage, a request with a wrong key or without the right ends in `unavailable` at its timeout, or in 503 after 2 s.
 
 **Tests.** `test_new_keys.py`, `Revocation.*Denies*` and `TlsTransportTest.UndecidedKey*`.

@@ -16,7 +16,8 @@ constexpr std::string_view kSignatureParameters[] = {"X-Amz-Algorithm", "X-Amz-C
                                                      "X-Amz-Date",      "X-Amz-Expires",
                                                      "X-Amz-Signature", "X-Amz-SignedHeaders"};
 
-constexpr Duration kDenialConfirmationTimeout = 1s;
+// Covers the poll in flight and the next one, at a round trip of 200 ms through a follower.
+constexpr Duration kDenialConfirmationTimeout = 2s;
 
 // An absolute name, which ends in a period, denotes the same host.
 std::string normalize_host_name(std::string_view name) {

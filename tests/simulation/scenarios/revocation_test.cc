@@ -174,6 +174,20 @@ TEST_F(Revocation, NodeOnSlowLinksDeniesAMissingRight) {
   EXPECT_EQ(reply->header.error->code, ErrorCode::AccessDenied) << reply->header.error->message;
 }
 
+TEST_F(Revocation, GatewayOnSlowLinksDeniesAnUnknownKey) {
+  SimulatedNetworkOptions& options = cluster.get_network().get_options();
+  const SimulatedNetworkOptions original_options = options;
+  options.min_latency = options.max_latency = 100ms;
+  cluster.run_for(3s);
+  for (int count = 0; count < 12; ++count) {
+    for (SimulatedGateway& gateway : gateways) {
+      EXPECT_EQ(get_object(gateway, make_key("unknown", Role::Client)), "InvalidAccessKeyId");
+      cluster.run_for(count * 70ms);
+    }
+  }
+  options = original_options;
+}
+
 TEST_F(Revocation, ServerWithoutAQuorumDeniesNoNewKey) {
   SimulatedMonitor& follower = find_follower();
   SimulatedNode& node = f;
