@@ -8,7 +8,7 @@ monitors or the gateway. A gateway also kept polling a former member after its m
 
 **Fix.** A leader exits when a heartbeat has the epoch of a later rebuild. A gateway has no lease while its directory is from an earlier rebuild than any
 map that it has seen, and withholds the response of the read whose reply brought that map. A connection to the leader leaves a monitor that the
-map no longer lists.
+map no longer lists. A second tester saw that a copy as the first request still read its source; it now makes the same check.
 
 **Limit.** Outdated monitors and a gateway that reach no node cannot know it. They acknowledge changes and list buckets, but serve no object.
 

@@ -337,22 +337,35 @@ class MonitorsFromBeforeARebuild : public LostCommits {
  protected:
   MonitorsFromBeforeARebuild() {
     user_key.name = "user";
-    for (const AccessKey& key : {gateway_key, user_key}) {
+    writer_key.name = "writer";
+    for (const AccessKey& key : {gateway_key, user_key, writer_key}) {
       EXPECT_TRUE(cluster.wait_for(cluster.call_admin(CreateKeyRequest{key})));
     }
     create_written_pool();
     backup = monitors[0].get_disk().take_snapshot();
     EXPECT_TRUE(cluster.wait_for(cluster.call_admin(RevokeKeyRequest{user_key.name})));
+    EXPECT_TRUE(cluster.wait_for(
+        cluster.call_admin(UpdateKeyRequest{writer_key.name, {{"default", true, true}}})));
     stop_servers();
     start_nodes();
-    EXPECT_TRUE(cluster.wait_for(
-        start_rebuild(monitors[0], {.restored_keys = {gateway_key, make_test_key(Role::Admin),
-                                                      make_test_key(Role::Client)}})));
+    EXPECT_TRUE(cluster.wait_for(start_rebuild(
+        monitors[0], {.restored_keys = {gateway_key, writer_key, make_test_key(Role::Admin),
+                                        make_test_key(Role::Client)}})));
     restart_monitors({0, 1, 2});
+  }
+
+  void run_backup_without_nodes() {
+    for (const SimulatedMonitor& monitor : monitors) {
+      for (const SimulatedNode& node : cluster.get_nodes()) {
+        cluster.get_network().partition_machines({&monitor.get_machine()}, {&node.get_machine()});
+      }
+    }
+    run_monitors_on(backup, 1);
   }
 
   const AccessKey gateway_key = make_test_key(Role::Gateway);
   AccessKey user_key = make_test_key(Role::Client);
+  AccessKey writer_key = make_test_key(Role::Client);
   DiskSnapshot backup;
 };
 
@@ -367,18 +380,26 @@ TEST_F(MonitorsFromBeforeARebuild, ExitWhenANodeReachesThem) {
 }
 
 TEST_F(MonitorsFromBeforeARebuild, GiveAGatewayNoKeyForTheNodes) {
-  for (const SimulatedMonitor& monitor : monitors) {
-    for (const SimulatedNode& node : cluster.get_nodes()) {
-      cluster.get_network().partition_machines({&monitor.get_machine()}, {&node.get_machine()});
-    }
-  }
-  run_monitors_on(backup, 1);
+  run_backup_without_nodes();
   SimulatedGateway gateway(cluster, "gateway", gateway_key);
   for (int count = 0; count < 30; ++count) {
     cluster.run_for(100ms);
     const S3Call call{.method = "GET", .path = "/new/key", .key = user_key};
     ASSERT_EQ(cluster.wait_for(gateway.send_call(call)).error_code, "ServiceUnavailable");
   }
+}
+
+TEST_F(MonitorsFromBeforeARebuild, GiveAGatewayNoRightToACopySource) {
+  run_backup_without_nodes();
+  SimulatedGateway gateway(cluster, "gateway", gateway_key);
+  cluster.run_for(100ms);
+  const S3Call call{.method = "PUT",
+                    .path = "/default/copy",
+                    .headers = {{"x-amz-copy-source", "new/key"}},
+                    .key = writer_key};
+  EXPECT_EQ(cluster.wait_for(gateway.send_call(call)).error_code, "ServiceUnavailable");
+  EXPECT_TRUE(has_error_code(cluster.wait_for(history.stat_object(cluster.add_client(), {"copy"})),
+                             ErrorCode::NotFound));
 }
 
 TEST_F(LostCommits, LeaderConnectionLeavesAMonitorThatIsNoLongerListed) {
