@@ -14,7 +14,8 @@ The files of earlier releases have no list. The first scrub compares their rows 
 
 **Rejected.** A list after the footer changes the file's size, which 0.3 checks. A second file for each table is not
 atomic with it, and is outdated after a downgrade. Comparing a block's keys with the index block misses an older block
-of the same keys.
+of the same keys. The scrub first read the property from RocksDB's own table readers, for which ThreadSanitizer reported a race: it
+cannot see the library's reference counts. It now counts the files without the property as it opens them.
 
 **Cost.** 11 bytes on disk and 22 in memory for each block of 4 KiB. Opening a file reads its index block twice. One
 merge of the whole index after the upgrade.

@@ -136,10 +136,6 @@ void BlockChecksumFiles::configure_options(rocksdb::Options& options) {
   options.verify_sst_unique_id_in_manifest = true;
 }
 
-bool BlockChecksumFiles::has_checksums(const rocksdb::TableProperties& properties) {
-  return properties.user_collected_properties.contains(kTrailerPropertyName);
-}
-
 rocksdb::IOStatus BlockChecksumFiles::NewWritableFile(
     const std::string& path, const rocksdb::FileOptions& options,
     std::unique_ptr<rocksdb::FSWritableFile>* file, rocksdb::IODebugContext* context) {
@@ -163,7 +159,9 @@ rocksdb::IOStatus BlockChecksumFiles::NewRandomAccessFile(
     properties = reader.GetTableProperties();
   }
   rocksdb::IOStatus status = target()->NewRandomAccessFile(path, options, file, context);
-  if (status.ok() && has_checksums(*properties)) {
+  if (!properties->user_collected_properties.contains(kTrailerPropertyName)) {
+    ++unprotected_open_count_;
+  } else if (status.ok()) {
     *file = std::make_unique<TrailerReplacingFile>(
         std::move(*file), properties->user_collected_properties.at(kTrailerPropertyName));
   }

@@ -4,6 +4,8 @@
 #include <rocksdb/options.h>
 #include <rocksdb/table_properties.h>
 
+#include <atomic>
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -22,8 +24,8 @@ class BlockChecksumFiles final : public rocksdb::FileSystemWrapper {
 
   // Makes table files get the property. `options.env` must use this file system.
   static void configure_options(rocksdb::Options& options);
-  // Returns false for a file that release 0.3 or an earlier one wrote.
-  static bool has_checksums(const rocksdb::TableProperties& properties);
+  // Counts each opening of a table file without the property, which 0.3 or earlier wrote.
+  uint64_t get_unprotected_open_count() const { return unprotected_open_count_; }
 
   const char* Name() const override { return "BlockChecksumFiles"; }
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
@@ -37,6 +39,7 @@ class BlockChecksumFiles final : public rocksdb::FileSystemWrapper {
  private:
   std::unique_ptr<rocksdb::Env> base_environment_;
   rocksdb::Options reader_options_;
+  std::atomic<uint64_t> unprotected_open_count_ = 0;
 };
 
 }  // namespace reckon

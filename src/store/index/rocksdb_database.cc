@@ -181,8 +181,8 @@ RocksDbDatabase::RocksDbDatabase(FileSystem& file_system, std::filesystem::path 
                                                             ? options.environment->GetFileSystem()
                                                             : std::make_shared<RocksDbDiskFiles>(),
                                                         directory_ / kIngestedFileName)),
-      manifest_guard_(
-          std::make_shared<ManifestGuard>(std::make_shared<BlockChecksumFiles>(checkpoint_file_))),
+      block_checksum_files_(std::make_shared<BlockChecksumFiles>(checkpoint_file_)),
+      manifest_guard_(std::make_shared<ManifestGuard>(block_checksum_files_)),
       environment_(rocksdb::NewCompositeEnv(manifest_guard_)),
       options_(options) {
   options_.environment = environment_.get();
@@ -348,12 +348,10 @@ Result<void> RocksDbDatabase::verify_files() {
       file->InvalidateCache(0, 0).PermitUncheckedError();
     }
   }
+  const uint64_t initial_count = block_checksum_files_->get_unprotected_open_count();
+  // This opens every table file again.
   RECKON_RETURN_IF_ERROR(check_status(handle->VerifyChecksum()));
-  rocksdb::TablePropertiesCollection tables;
-  RECKON_RETURN_IF_ERROR(check_status(handle->GetPropertiesOfAllTables(&tables)));
-  for (const auto& [path, properties] : tables) {
-    if (!BlockChecksumFiles::has_checksums(*properties)) return merge_files();
-  }
+  if (block_checksum_files_->get_unprotected_open_count() != initial_count) return merge_files();
   return {};
 }
 

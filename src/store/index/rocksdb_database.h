@@ -12,6 +12,7 @@
 
 namespace reckon {
 
+class BlockChecksumFiles;
 class CheckpointFile;
 class ManifestGuard;
 
@@ -58,6 +59,7 @@ class RocksDbDatabase {
   FileSystem& file_system_;
   std::filesystem::path directory_;
   std::shared_ptr<CheckpointFile> checkpoint_file_;
+  std::shared_ptr<BlockChecksumFiles> block_checksum_files_;
   std::shared_ptr<ManifestGuard> manifest_guard_;
   std::unique_ptr<rocksdb::Env> environment_;
   RocksDbOptions options_;
