@@ -28,4 +28,4 @@ beyond about 200 ms, some of its denials are still 503.
 
 **Cost.** During a monitor outage, a request with a wrong key or without the right ends in `unavailable` at its timeout, or in 503 after 2 s.
 
-**Tests.** `test_new_keys.py`, `Revocation.*Denies*` and `TlsTransportTest.UndecidedKey*`.
+**Tests.** `test_new_keys.py`, `Revocation.*Denies*` and `TlsTransportTest.UndecidedKey*`. `NodeOnSlowLinksDeniesAnUnknownKey` is the expected failure.

@@ -30,7 +30,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [KEY-7](KEY-7.md) | Fixed | Forged manifests bypassed a quota |
 | [KEY-8](KEY-8.md) | Fixed | Queued puts of a revoked key committed |
 | [KEY-9](KEY-9.md) | Fixed | A gateway kept the keys of monitors on outdated directories |
-| [KEY-20](KEY-20.md) | Fixed | A server that lacked a new key denied it |
+| [KEY-20](KEY-20.md) | Partly fixed | A server that lacked a new key denied it |
 | [KEY-21](KEY-21.md) | Fixed | Monitors from before a rebuild supplied a gateway's keys |
 | [MON-1](MON-1.md) | Fixed | Monitors on outdated directories erase every node |
 | [MON-2](MON-2.md) | Fixed | Another cluster's directory overwrites the monitors |
@@ -166,6 +166,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-11](SVC-11.md) | Fixed | 32 idle connections block `/health` |
 | [SVC-20](SVC-20.md) | Fixed | A doubling timeout overflowed |
 | [SVC-21](SVC-21.md) | Fixed | Slow disks in three racks made reads time out |
+| [SVC-22](SVC-22.md) | Fixed | A listing through holders failed on slow bulk connections |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
 | [TEST-4](TEST-4.md) | Fixed | Three cases had no test |

@@ -10,6 +10,7 @@
 #include "simulation/cluster/simulated_rebuild.h"
 #include "simulation/s3/simulated_gateway.h"
 #include "simulation/scenarios/scenario.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -172,6 +173,24 @@ TEST_F(Revocation, NodeOnSlowLinksDeniesAMissingRight) {
   options = original_options;
   ASSERT_TRUE(reply && reply->header.error);
   EXPECT_EQ(reply->header.error->code, ErrorCode::AccessDenied) << reply->header.error->message;
+}
+
+TEST_F(Revocation, NodeOnSlowLinksDeniesAnUnknownKey) {
+  const auto is_denied = [&](const std::string& machine_name) {
+    Messenger& messenger = cluster.add_machine(machine_name)
+                               .start_process(make_key("unknown", Role::Client))
+                               .get_messenger();
+    const auto reply = cluster.wait_for(messenger.call(a.get_destination(), PingRequest{}, {5s}));
+    return !reply && reply.error().code == ErrorCode::AccessDenied;
+  };
+  ASSERT_TRUE(is_denied("caller1"));
+  SimulatedNetworkOptions& options = cluster.get_network().get_options();
+  const SimulatedNetworkOptions original_options = options;
+  options.min_latency = options.max_latency = 100ms;
+  cluster.run_for(3s);
+  const bool is_denied_on_slow_links = is_denied("caller2");
+  options = original_options;
+  expect_known_bug("KEY-20", [&] { EXPECT_TRUE(is_denied_on_slow_links); });
 }
 
 TEST_F(Revocation, GatewayOnSlowLinksDeniesAnUnknownKey) {
