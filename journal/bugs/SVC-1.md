@@ -59,6 +59,14 @@ In seed 55002024, ten nodes failed during an election, and the pgs served again 
 | Those commits had also raised the expected latency to 1 s, and an operation with less time left was shed. | That needs a high queue delay within the last second, or a cut-off. | The same: puts fail without it |
 | A write that started its pg's peering counted that time as a queue delay, so the pgs peered one by one. | A reply reports the wait in `peering_delay`, and the client subtracts it. Release 0.3 ignores the field. | `PeeringOnDemand*`: 0.7 s instead of 2.2 s |
 
+Two builds together then ran 4,000 distinct seeds from 60000000 on.
+
+| Code of about | Seeds | Misses | Other stalls above 4 s | Of 3 to 4 s |
+|---|---|---|---|---|
+| 16d6382 | 1,498 | 0 | 1 | 21 |
+| 159af71 | 3,234 | 0 | 3 | 40 |
+
+No miss is known now, but these seeds cannot exclude a rate like the earlier one, about 1 in 3,000 to 7,000 seeds. The longest stall took 4.6 s.
 The other long stalls that were traced add up an election
 (up to 1 s), a search for a relay (0.7 s) and the detection of an unreachable port (1.9 s), each of which can recur for a substitute.
 
