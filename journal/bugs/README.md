@@ -153,7 +153,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [STORE-32](STORE-32.md) | Fixed | A full store's budget for copies stayed spent from an earlier shortage |
 | [STORE-33](STORE-33.md) | Fixed | A full copy-on-write file system was reported as a slow disk |
 | [STORE-34](STORE-34.md) | Fixed | A failed removal of the quarantine was never repeated |
-| [SVC-1](SVC-1.md) | Fixed | P9 is missed when several faults coincide |
+| [SVC-1](SVC-1.md) | No known miss | P9 is missed when several faults coincide |
 | [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
 | [SVC-4](SVC-4.md) | Partly fixed | Calls time out in a closed loop over many clients |
