@@ -162,14 +162,14 @@ Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation) {
   const UploadHistory::Writer writer = order_.describe_writer(*current_);
   mutation.fence = order_.make_fence(writer, is_unconditional);
   // The primary then orders a repeated deletion by the write that it follows.
-  if (!mutation.object.info.exists() &&
-      !order_.can_replace_version(*current_, order_.is_closed())) {
-    mutation.fence->overwrites_earlier_writes = false;
-  }
+  const bool follows_later_deletion =
+      !mutation.object.info.exists() && !order_.can_replace_version(*current_, order_.is_closed());
+  if (follows_later_deletion) mutation.fence->overwrites_earlier_writes = false;
   if (!has_version_condition(mutation)) mutation.conditions.push_back(make_condition(*current_));
   const Result<MutationResult> result =
       co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
-  if (result && result->outcome == MutationOutcome::Applied) {
+  // Its tombstone stands for that write, which the connection's next request must not replace.
+  if (result && result->outcome == MutationOutcome::Applied && !follows_later_deletion) {
     order_.record_commit(result->sequence, writer);
   }
   co_return result;

@@ -359,6 +359,22 @@ TEST_F(OverlappingWrites, DeleteSucceedsAfterALaterOneWhoseOrderIsForgotten) {
   EXPECT_EQ(read_object(), "NoSuchKey");
 }
 
+TEST_F(OverlappingWrites, PutBehindARepeatedDeleteDoesNotReplaceALaterDelete) {
+  expect_success(kPut);
+  const Duration arrival_time = cluster.get_time();
+  const Future<S3Reply> reply =
+      start_stalled_call({.method = "DELETE", .path = kPath, .stream = {{1}}});
+  cluster.run_for(1s);
+  ASSERT_EQ(run_mutation(a, make_delete("object")), "applied");
+  finish_stalled_call(reply);
+  // It arrived with the delete, on the same connection.
+  const Duration delay = cluster.get_time() - arrival_time;
+  const S3Call put{
+      .method = "PUT", .path = kPath, .body = "abandoned", .stream = {{1, delay, delay}}};
+  EXPECT_EQ(cluster.wait_for(gateways.front().send_call(put)).error_code, "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "NoSuchKey");
+}
+
 TEST_F(OverlappingWrites, RetryOfAConditionalLibraryPutDoesNotWaitAgain) {
   expect_success(kPut);
   uint64_t connection_id = 0;
