@@ -18,4 +18,5 @@ predates the revocation, and `monitor list` must work without a quorum.
 `test_monitor_directories.py`, and `cold_start_history.pml` without `WITNESSES_AFTER_LOSS`.
 
 The testers' scripts `monitor_lost_discards_witnessed_commits.py` and `revoked_key_declares_monitor_lost.py` expect `key revoke` to exit 0 while a
-monitor is stopped, which [KEY-1](KEY-1.md) ended. `test_monitor_lost_before_the_nodes_start_discards_no_commit` in `test_monitor_faults.py` replaces both.
+monitor is stopped, which [KEY-1](KEY-1.md) ended. `test_monitor_lost_before_the_nodes_start_discards_no_commit` in `test_monitor_faults.py` replaces the first, and
+`test_revoked_key_declares_no_monitor_lost` the second.

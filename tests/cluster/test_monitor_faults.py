@@ -4,6 +4,7 @@ import itertools
 import re
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -63,6 +64,7 @@ def check_state_is_kept(cluster, revoked_config_path):
                     config_path=revoked_config_path, expected_exit_code=ExitCode.DENIED)
     # Any change of the map exposes a reused epoch.
     cluster.run_cli("maintenance", "on")
+    time.sleep(3)
     log_text = "".join(path.read_text() for path in (cluster.directory / "logs").iterdir())
     stamps = set(re.findall(r"applied map epoch=(\d+) hash=(\w+)", log_text))
     assert len(stamps) == len(dict(stamps)) > 0
@@ -93,6 +95,9 @@ def test_replaced_process_bypasses_no_witness(start_routed_cluster, tmp_path, da
     revoked_config_path = create_key(cluster, "leaked", "--read=*", "--write=*")
     copy_paused_directory(cluster, damaged, tmp_path / "backup")
     start_monitor_0(replaced, old_config_path)
+    time.sleep(3)
+    cluster.wait_until_healthy()
+    assert cluster.processes[replaced].poll() is None
     change_state_without_monitor_2(cluster, "leaked")
 
     # After a power loss, no connection to the successor is refused.
@@ -103,7 +108,7 @@ def test_replaced_process_bypasses_no_witness(start_routed_cluster, tmp_path, da
         shutil.copytree(tmp_path / "backup", cluster.get_data_directory(damaged))
     cluster.start_daemons([damaged, lagging])
     # The replaced process would lead a cold start once it has waited 7 s for monitor 2 to do so.
-    cluster.run_cli("key", "list", "--timeout=11s", expected_exit_code=ExitCode.UNAVAILABLE)
+    cluster.run_cli("key", "list", "--timeout=35s", expected_exit_code=ExitCode.UNAVAILABLE)
 
     cluster.network.unblock_all_links()
     start_monitor_0(successor, cluster.directory / "monitor.toml")
@@ -139,6 +144,29 @@ def test_monitor_lost_before_the_nodes_start_discards_no_commit(start_cluster):
                     config_path=cluster.directory / "monitor.toml")
     cluster.start_daemons(cluster.monitors)
     cluster.wait_for_up_count(3)
+    check_state_is_kept(cluster, revoked_config_path)
+
+
+def test_revoked_key_declares_no_monitor_lost(start_cluster):
+    cluster = start_cluster(node_count=4)
+    revoked_config_path = create_key(cluster, "contractor", "--role=admin")
+    time.sleep(2)  # Monitor 2 must have the key.
+    change_state_without_monitor_2(cluster, "contractor")
+    time.sleep(3)
+    cluster.kill_daemons(cluster.daemons)
+    cluster.wipe_directories([cluster.monitors[1]])
+    cluster.start_daemons(cluster.monitors[1:])
+    time.sleep(2)
+    for monitor_id in (0, 1):
+        assert cluster.run_cli("monitor", "lost", monitor_id, "--timeout=2s",
+                               config_path=revoked_config_path,
+                               expected_exit_code=None).returncode != 0
+    time.sleep(3)
+
+    cluster.start_daemons([cluster.monitors[0], *cluster.nodes])
+    cluster.wait_until_healthy()
+    cluster.run_cli("key", "list", config_path=revoked_config_path,
+                    expected_exit_code=ExitCode.DENIED)
     check_state_is_kept(cluster, revoked_config_path)
 
 
@@ -187,9 +215,14 @@ def test_two_old_disks_of_five_monitors_cause_no_stale_read(start_routed_cluster
         shutil.copytree(tmp_path / str(monitor), cluster.get_data_directory(monitor))
     cluster.start_daemons(old_monitors)
     wait_for_log_text(cluster, old_monitors, "has seen commit")
-    run_for_keys(overwritten_keys, "get", "--timeout=1s", host="interactive",
-                 expected_exit_code=ExitCode.UNAVAILABLE)
+    # The delays let a late election serve stale reads, or override the other monitors.
+    for delay_s, timeout in [(0, "1s"), (15, "5s")]:
+        time.sleep(delay_s)
+        run_for_keys(overwritten_keys, "get", f"--timeout={timeout}", host="interactive",
+                     expected_exit_code=ExitCode.UNAVAILABLE)
 
     cluster.network.unblock_all_links()
-    gets = run_for_keys(overwritten_keys, "get", "--timeout=60s")
-    assert {get.stdout for get in gets} == {b"new"}
+    for delay_s in (0, 20):
+        time.sleep(delay_s)
+        gets = run_for_keys(overwritten_keys, "get", "--timeout=60s")
+        assert {get.stdout for get in gets} == {b"new"}

@@ -94,6 +94,15 @@ TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsAreLimited) {
   EXPECT_TRUE(is_pool_full(cluster));
 }
 
+TEST_F(DegradedQuota, PutsDuringAnOutageAreRefusedAtTheLimit) {
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  crash_node(/*is_member=*/true);
+  for (int count = 0; put_object("large", 2 * kQuotaChunkSize); ++count) {
+    ASSERT_LT(count, 20);
+    cluster.run_for(1s);
+  }
+}
+
 TEST_F(DegradedQuota, ChunksFromDuringAnOutageAreLimited) {
   set_pool_quota(cluster, 10 * kQuotaChunkSize);
   crash_node(/*is_member=*/true);

@@ -209,7 +209,7 @@ class RepeatedDivergence : public Scenario {
       : Scenario([](ClusterOptions& options) { options.feature_level = kFeatureLevel; }) {}
 
   void SetUp() override {
-    size_t max_discard_count = kRoundCount;
+    size_t expected_discard_count = kRoundCount;
     for (size_t round = 0; round < kRoundCount; ++round) {
       put_unreplicated_value(a, "key", "divergent");
       a.crash();
@@ -220,9 +220,9 @@ class RepeatedDivergence : public Scenario {
       a.start();
       wait_for_activation({a, b, c});
       ASSERT_EQ(count_events("pg_pending_entries_discarded"), discard_count + 1);
-      if (!get_replica(d).pending.empty()) ++max_discard_count;
+      if (!get_replica(d).pending.empty()) ++expected_discard_count;
     }
-    ASSERT_LE(count_events("pg_pending_entries_discarded"), max_discard_count);
+    ASSERT_EQ(count_events("pg_pending_entries_discarded"), expected_discard_count);
   }
 
   size_t count_rows() const { return a.get_store()->list_requests(pg, {0, 1000}, 1000).size(); }
@@ -232,6 +232,7 @@ using BlockingRowFetch = RepeatedDivergence<kRelease03FeatureLevel>;
 using BackgroundRowFetch = RepeatedDivergence<kRelease04FeatureLevel>;
 
 TEST_F(BlockingRowFetch, RequestTableEmptiesAfterRepeatedDivergence) {
+  ASSERT_EQ(count_events("pg_pending_entries_discarded"), kRoundCount);
   EXPECT_EQ(count_rows(), kRoundCount);
   cluster.run_for(kRequestLifetime + 2s);
   EXPECT_EQ(count_rows(), 0);
