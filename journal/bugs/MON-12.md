@@ -10,6 +10,6 @@ that starts needs the whole set but serves nobody yet, so each monitor paces tho
 
 **Rejected.** Pacing all key sets would give a serving node a lease and a map without a revocation that precedes them.
 
-**Limits.** Nodes of 0.3 still get whole sets. The run with 1,000 nodes needs a machine to itself and was not repeated.
+**Limits.** Nodes of 0.3 still get whole sets. The original script, with 1,000 nodes, passed in one run of 1e24f80.
 
 **Tests.** `KeyDistribution.*`, which counts the bytes for 90 nodes and 0.7 MB of keys.

@@ -21,6 +21,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-20](CLIENT-20.md) | Fixed | A silent first address of a name blocks its other addresses |
 | [CLIENT-21](CLIENT-21.md) | Partly fixed | Concurrent large gets timed out on a steady link |
 | [CLIENT-30](CLIENT-30.md) | Fixed | A child that was forked directly after `open_writer()` hung |
+| [CLIENT-31](CLIENT-31.md) | Open | A seek ends a Python reader's 10 s after an overwrite |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
@@ -98,6 +99,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-31](REC-31.md) | Fixed | Each activation exempted more chunks from the quota |
 | [REC-32](REC-32.md) | Fixed | Corrupt records stopped the compaction of a full node for good |
 | [REC-33](REC-33.md) | Fixed | A replaced primary kept reporting a quota that had been removed |
+| [REC-34](REC-34.md) | Open | An irreparable object stops the compaction of a nearly full node |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
 | [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |
@@ -128,6 +130,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [S3-32](S3-32.md) | Fixed | A library's conditional put starved beside slow S3 puts |
 | [S3-33](S3-33.md) | Fixed | A chunked delete directly after a put got 503 |
 | [S3-34](S3-34.md) | Open | A pipelined streaming upload gets 503 after a plain put of its key |
+| [S3-35](S3-35.md) | Fixed | A put behind a repeated delete undid a later delete |
 | [S3-40](S3-40.md) | Fixed | `publish.sh` skipped its clean-up when ffmpeg had just exited |
 | [STORE-1](STORE-1.md) | Fixed | A scrub forgot corrupt objects beyond 65,536 |
 | [STORE-2](STORE-2.md) | Fixed | A new node destroyed the operator's files |
@@ -165,7 +168,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-10](SVC-10.md) | Fixed | Large puts time out after a firewall forgets idle connections |
 | [SVC-11](SVC-11.md) | Fixed | 32 idle connections block `/health` |
 | [SVC-20](SVC-20.md) | Fixed | A doubling timeout overflowed |
-| [SVC-21](SVC-21.md) | Fixed | Slow disks in three racks made reads time out |
+| [SVC-21](SVC-21.md) | Partly fixed | Slow disks in three racks made reads time out |
 | [SVC-22](SVC-22.md) | Fixed | A listing through holders failed on slow bulk connections |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |

@@ -12,4 +12,4 @@ segments with the fewest live bytes come first, so that partial repairs cannot t
 
 **Elsewhere.** A segment that a checkpoint removed between two surveys stayed listed as damaged, and so kept the 1/32 reserved.
 
-**Test.** `FullMember.CompactsDamagedSegmentsWithLittleFreeSpace`.
+**Test.** `DamagedFullMember.CompactsDamagedSegmentsWithLittleFreeSpace`.

@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.known_bugs import check_promise, mark_known_bug
+
 MIB = 1 << 20
 
 
@@ -157,6 +159,20 @@ def test_an_unfinished_writer_commits_nothing(reckon, python_client, size):
     with pytest.warns(RuntimeWarning, match="discarded"), gzip.open(start_write(), "wb") as file:
         file.write(b"content")
     assert python_client.stat("default", "film").version == version
+
+
+@mark_known_bug("CLIENT-31")
+def test_seek_within_10_s_of_an_overwrite_reads_the_opened_version(reckon, python_client):
+    python_client.put("default", "film", bytes(2 * MIB))
+    with python_client.open_reader("default", "film") as reader:
+        python_client.put("default", "film", b"1" * 2 * MIB)
+        reader.seek(MIB)
+        try:
+            data = reader.read(1)
+        except reckon.ObjectChangedError:
+            data = None
+    with check_promise():
+        assert data == bytes(1)
 
 
 def test_seeking_never_mixes_versions(reckon, python_client):

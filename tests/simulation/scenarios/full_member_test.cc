@@ -378,30 +378,51 @@ TEST_F(FullMember, KeepsARecordWithATransientErrorThatItCannotRepair) {
 }
 
 // Compaction keeps each segment until its corrupt record is repaired.
-TEST_F(FullMember, CompactsDamagedSegmentsWithLittleFreeSpace) {
-  constexpr int kObjectCount = 200;
-  c.crash();
-  c.get_disk().get_options().capacity_bytes = 16 * kMiB;
-  start_member();
-  for (int index = 0; index < kObjectCount; ++index) {
-    put_value(a, std::to_string(index), (index % 4 == 0 ? "pattern" : "") + value + value);
-  }
-  cluster.run_for(5s);
-  const uint64_t used_bytes = c.get_store()->get_usage().used_bytes;
-  c.crash();
-  for (const auto& [name, contents] : c.get_disk().take_snapshot()) {
-    for (size_t offset = 0; (offset = contents.find("pattern", offset)) != std::string::npos;) {
-      c.corrupt_disk(name, offset++);
+class DamagedFullMember : public FullMember {
+ protected:
+  static constexpr int kObjectCount = 200;
+
+  // Corrupts every fourth object on `damaged_nodes`, fills c, and deletes half of the objects.
+  void delete_beside_corrupt_objects(std::initializer_list<SimulatedNode*> damaged_nodes) {
+    c.crash();
+    c.get_disk().get_options().capacity_bytes = 16 * kMiB;
+    start_member();
+    for (int index = 0; index < kObjectCount; ++index) {
+      put_value(a, std::to_string(index), (index % 4 == 0 ? "pattern" : "") + value + value);
     }
+    cluster.run_for(5s);
+    const uint64_t used_bytes = c.get_store()->get_usage().used_bytes;
+    c.crash();
+    for (SimulatedNode* node : damaged_nodes) {
+      for (const auto& [name, contents] : node->get_disk().take_snapshot()) {
+        for (size_t offset = 0; (offset = contents.find("pattern", offset)) != std::string::npos;) {
+          node->corrupt_disk(name, offset++);
+        }
+      }
+    }
+    c.get_disk().get_options().capacity_bytes = used_bytes + used_bytes / 24;
+    start_member();
+    ASSERT_TRUE(is_member_full());
+    std::vector<MutateFuture> deletions;
+    for (int index = 1; index < kObjectCount; index += 2) {
+      deletions.push_back(start_mutation(a, make_delete(std::to_string(index))));
+    }
+    for (const MutateFuture& deletion : deletions) ASSERT_EQ(wait_for_outcome(deletion), "applied");
   }
-  c.get_disk().get_options().capacity_bytes = used_bytes + used_bytes / 24;
-  start_member();
-  ASSERT_TRUE(is_member_full());
-  std::vector<MutateFuture> deletions;
-  for (int index = 1; index < kObjectCount; index += 2) {
-    deletions.push_back(start_mutation(a, make_delete(std::to_string(index))));
+};
+
+TEST_F(DamagedFullMember, CompactsBesideIrreparableObjectsWithLittleFreeSpace) {
+  delete_beside_corrupt_objects({&a, &b, &c});
+  cluster.run_for(60s);
+  ASSERT_GT(count_events("store_compaction_lacked_space"), 0);
+  expect_known_bug("REC-34", [&] { EXPECT_FALSE(is_member_full()); });
+  for (int index = 0; index < kObjectCount; index += 4) {
+    ASSERT_EQ(run_mutation(a, make_delete(std::to_string(index))), "applied");
   }
-  for (const MutateFuture& deletion : deletions) ASSERT_EQ(wait_for_outcome(deletion), "applied");
+}
+
+TEST_F(DamagedFullMember, CompactsDamagedSegmentsWithLittleFreeSpace) {
+  delete_beside_corrupt_objects({&c});
   wait_until([&] { return !is_member_full(); });
   c.get_store()->start_scrub();
   cluster.run_for(5s);
