@@ -128,6 +128,7 @@ Result<void> run_control(const ControlArguments& arguments) {
   const Result<std::vector<LocalDaemon>> daemons = select_daemons(*layout, arguments);
   RECKON_RETURN_IF_ERROR(daemons);
   Launcher launcher(*layout, arguments.timeout);
+  RECKON_RETURN_IF_ERROR(launcher.wait_for_unidentified_daemons(*daemons));
   RECKON_RETURN_IF_ERROR(arguments.action(launcher, *daemons));
 
   std::vector<std::string> names;

@@ -1,5 +1,8 @@
 #include "cli/launcher.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -19,6 +22,13 @@ std::string read_last_line(const std::filesystem::path& path) {
   std::string last_line;
   for (std::string line; std::getline(file, line);) last_line = line;
   return last_line;
+}
+
+// A daemon holds an exclusive lock on its data directory.
+bool is_directory_locked(const std::filesystem::path& path) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return descriptor.is_open() && flock(descriptor.get(), LOCK_SH | LOCK_NB) != 0 &&
+         errno == EWOULDBLOCK;
 }
 
 }  // namespace
@@ -49,6 +59,21 @@ Result<void> Launcher::start_daemons(const std::vector<LocalDaemon>& daemons) {
   });
 }
 
+// A process that is exiting has no command line, and releases its lock soon.
+Result<void> Launcher::wait_for_unidentified_daemons(const std::vector<LocalDaemon>& daemons) {
+  return wait_until([&]() -> Result<void> {
+    for (const LocalDaemon daemon : daemons) {
+      const std::filesystem::path path = layout_.directory / daemon.get_name();
+      if (is_running(daemon) || !is_directory_locked(path)) continue;
+      return make_error(ErrorCode::Unavailable,
+                        "{} is locked by a process that this command cannot identify; run it with "
+                        "the user, group and container of `reckon cluster start`",
+                        path.string());
+    }
+    return {};
+  });
+}
+
 void Launcher::signal_daemons(const std::vector<LocalDaemon>& daemons, int signal_number) const {
   for (const LocalDaemon daemon : daemons) {
     const auto [first, last] = processes_.equal_range(daemon.get_name());
@@ -72,11 +97,13 @@ Result<void> Launcher::stop_cluster() {
   RECKON_RETURN_IF_ERROR(stop_daemons(layout_.list_daemons(Role::Monitor)));
   const std::vector<LocalDaemon> nodes = layout_.list_daemons(Role::Node);
   signal_daemons(nodes, SIGCONT);
-  return wait_until([&] {
+  RECKON_RETURN_IF_ERROR(wait_until([&] {
     // The second SIGTERM cancels a node's handover, which cannot succeed without the monitors.
     signal_daemons(nodes, SIGTERM);
     return check_exited(nodes);
-  });
+  }));
+  RECKON_RETURN_IF_ERROR(wait_for_unidentified_daemons(layout_.list_daemons(Role::Monitor)));
+  return wait_for_unidentified_daemons(nodes);
 }
 
 Result<void> Launcher::wait_until(const std::function<Result<void>()>& check) {

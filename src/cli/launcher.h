@@ -17,6 +17,10 @@ class Launcher {
   // Starts those of `daemons` that are not running, and waits until each has opened its directory.
   Result<void> start_daemons(const std::vector<LocalDaemon>& daemons);
 
+  // Waits until no unidentified process holds the directory of one of `daemons`. Such a daemon
+  // would count as not running, and get no signal.
+  Result<void> wait_for_unidentified_daemons(const std::vector<LocalDaemon>& daemons);
+
   // These skip the daemons that are not running.
   void signal_daemons(const std::vector<LocalDaemon>& daemons, int signal_number) const;
   Result<void> kill_daemons(const std::vector<LocalDaemon>& daemons);

@@ -141,6 +141,25 @@ def test_stop_finds_the_processes_that_it_may_not_inspect(cluster):
     assert select.select(descriptors, [], [], 0)[0] == descriptors
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing the group needs root")
+@pytest.mark.parametrize("action", [["stop"], ["kill", "--node=0"], ["restart", "--node=0"],
+                                    ["pause", "--node=0", "--node=1"]],
+                         ids=["stop", "kill", "restart", "pause"])
+def test_launcher_fails_if_it_cannot_identify_a_running_daemon(cluster, action):
+    pid_path = cluster.get_data_directory(cluster.nodes[0]) / "pid"
+    pid = pid_path.read_text()
+    pid_path.unlink()
+    try:
+        result = run_command(
+            "setpriv", "--regid=65534", "--keep-groups", "--bounding-set=-sys_ptrace", RECKON,
+            "cluster", *action, "--dir", cluster.directory, "--timeout=3s",
+            expected_exit_code=ExitCode.UNAVAILABLE)
+    finally:
+        pid_path.write_text(pid)
+    # On a busy machine, `stop` can time out earlier, in the wait for another daemon.
+    assert b"node-0 is locked by a process" in result.stderr or b"has not exited" in result.stderr
+
+
 def test_stop_spares_a_renamed_cluster_whose_path_is_reused(cluster):
     renamed = cluster.directory.rename(cluster.directory.with_name("renamed"))
     try:
