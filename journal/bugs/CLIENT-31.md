@@ -1,9 +1,16 @@
-# CLIENT-31: a seek ends a Python reader's 10 s after an overwrite
+# CLIENT-31: a seek ended a Python reader's 10 s after an overwrite
 
-**Found by.** A comparison of the documents. P4 allows `object_changed` only from 10 s after an overwrite, and a Python reader raises it at its next seek.
+**Found by** a comparison of the documents. P4 allows `object_changed` only from 10 s after an overwrite, and a Python reader raised it at its next seek.
 
-**Cause.** A seek starts a new read, which requires the opened version to be the current one.
+**Cause.** A seek opened the key again, which required the opened version to be the current one.
 
-**Open.** No fix was tried. The reader could keep the manifest, whose chunks stay for those 10 s. An exception in P4 was added and removed again, because it weakened the promise.
+**Fix.** A seek keeps the stream. `StreamReader::read_at()` continues at another position of the manifest, or of the inline data, that the reader has opened.
 
-**Test.** `test_seek_within_10_s_of_an_overwrite_reads_the_opened_version`, an expected failure. `test_seeking_never_mixes_versions` requires today's error.
+**Elsewhere.** The C++ reader and the gateway cannot seek, and read each range through one `StreamReader`. That reports `object_changed` only once a chunk is gone.
+
+**Failed attempt.** An exception in P4 was added and removed again, because it weakened the promise.
+
+**Cost.** A reader of an object of up to 1 MiB keeps its data until it is closed.
+
+**Tests.** `test_seek_within_10_s_of_an_overwrite_reads_the_opened_version`. `test_seeking_never_mixes_versions` required the error at once, which
+contradicts P4. It now requires the opened version's data for 10 s, and then the error.

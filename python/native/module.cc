@@ -3,18 +3,26 @@
 #include <pybind11/stl.h>
 
 #include "call.h"
+#include "sdk/seekable_reader.h"
 
 namespace reckon::python {
 namespace {
 
 using ClientPointer = std::shared_ptr<ClientHandle>;
-using ReaderPointer = std::shared_ptr<StreamHandle<ObjectReader>>;
+using ReaderPointer = std::shared_ptr<StreamHandle<SeekableReader>>;
 using WriterPointer = std::shared_ptr<StreamHandle<ObjectWriter>>;
 
 template <typename Stream>
 py::object wrap_stream(ClientPointer client, std::unique_ptr<Stream> stream) {
   return py::cast(std::make_shared<StreamHandle<Stream>>(std::move(client), std::move(stream)));
 }
+
+py::object wrap_reader(ClientPointer client, std::unique_ptr<ObjectReader> reader) {
+  return wrap_stream(std::move(client), std::unique_ptr<SeekableReader>(
+                                            static_cast<SeekableReader*>(reader.release())));
+}
+
+py::object convert_piece(Bytes data) { return py::memoryview(py::cast(std::move(data))); }
 
 PutOptions parse_put_options(py::handle metadata, py::handle tag, bool if_absent,
                              py::handle if_version, py::handle timeout, py::handle expires_in) {
@@ -72,7 +80,7 @@ std::unique_ptr<Call> bind_list(const ClientPointer& client, py::handle pool, py
 std::unique_ptr<Call> bind_open_reader(const ClientPointer& client, py::handle pool, py::handle key,
                                        py::handle offset, py::handle length, py::handle timeout) {
   return bind_call(client, &Client::open_reader, &Client::open_reader_async,
-                   std::bind_front(wrap_stream<ObjectReader>, client), parse_text(pool, "pool"),
+                   std::bind_front(wrap_reader, client), parse_text(pool, "pool"),
                    parse_text(key, "key"), parse_get_options(offset, length, timeout));
 }
 
@@ -83,8 +91,12 @@ py::object open_writer(const ClientPointer& client, py::handle pool, py::handle 
 }
 
 std::unique_ptr<Call> bind_read(const ReaderPointer& reader) {
-  return bind_call(reader, &ObjectReader::read, &ObjectReader::read_async,
-                   [](Bytes data) { return py::memoryview(py::cast(std::move(data))); });
+  return bind_call(reader, &ObjectReader::read, &ObjectReader::read_async, convert_piece);
+}
+
+std::unique_ptr<Call> bind_read_at(const ReaderPointer& reader, uint64_t position) {
+  return bind_call(reader, &SeekableReader::read_at, &SeekableReader::read_at_async, convert_piece,
+                   position);
 }
 
 std::unique_ptr<Call> bind_write(const WriterPointer& writer, const py::buffer& data) {
@@ -121,10 +133,11 @@ void define_streams(const py::module_& module) {
   py::class_<Bytes>(module, "_Buffer", py::buffer_protocol()).def_buffer([](const Bytes& data) {
     return py::buffer_info(reinterpret_cast<const uint8_t*>(data.data()), data.size());
   });
-  py::class_<StreamHandle<ObjectReader>, ReaderPointer>(module, "Reader")
+  py::class_<StreamHandle<SeekableReader>, ReaderPointer>(module, "Reader")
       .def("get_stat",
            [](const ReaderPointer& reader) { return convert_stat(reader->stream->get_stat()); })
-      .def("read", bind_read);
+      .def("read", bind_read)
+      .def("read_at", bind_read_at);
   py::class_<StreamHandle<ObjectWriter>, WriterPointer>(module, "Writer")
       .def("write", bind_write)
       .def("finish", bind_finish);

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING
 
 from ._base_client import BaseClient
-from ._native import DEFAULT_TIMEOUT, PutOptions, Reader
+from ._native import DEFAULT_TIMEOUT, PutOptions
 from ._readers import ObjectReader, RawObjectReader
 from ._types import Key, ListedObject, Object, ObjectStat
 from ._writers import CHUNK_SIZE, ObjectWriter, make_byte_view
@@ -92,10 +92,8 @@ class Client(BaseClient):
         timeout: float = DEFAULT_TIMEOUT,
     ) -> ObjectReader:
         """Returns a range of the current version as a binary file."""
-        def open_stream(offset: int, length: int | None) -> Reader:
-            return self._get_native_client().open_reader(pool, key, offset, length, timeout).run()
-
-        return ObjectReader(RawObjectReader(open_stream, offset, length))
+        stream = self._get_native_client().open_reader(pool, key, offset, length, timeout).run()
+        return ObjectReader(RawObjectReader(stream, offset, length))
 
     def open_writer(
         self, pool: str, key: Key, *, metadata: Mapping[str, str] | None = None, tag: str = "",

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from . import _native
 from ._base_stream import BaseStream
-from ._errors import InvalidArgumentError, NotFoundError, ObjectChangedError
+from ._errors import InvalidArgumentError
 from ._event_loop import await_call
 from ._writers import CHUNK_SIZE
 
@@ -33,15 +33,10 @@ class BaseReader(BaseStream[_native.Reader]):
 
 
 class RawObjectReader(BaseReader, io.RawIOBase):
-    """Positions count from `offset`. `open_stream(offset, length)` opens a range of the object."""
+    """Positions count from `offset`. `stream` was opened with `offset` and `length`."""
 
-    def __init__(
-        self, open_stream: Callable[[int, int | None], _native.Reader], offset: int,
-        length: int | None,
-    ) -> None:
-        super().__init__(open_stream(offset, length))
-        self._open_stream = open_stream
-        self._offset = offset
+    def __init__(self, stream: _native.Reader, offset: int, length: int | None) -> None:
+        super().__init__(stream)
         available_size = max(self.stat.size_bytes - offset, 0)
         self._size = available_size if length is None else min(length, available_size)
         self._position = 0
@@ -92,20 +87,11 @@ class RawObjectReader(BaseReader, io.RawIOBase):
         if 0 <= skipped_size <= len(self._chunk):
             self._consume_chunk(skipped_size)
         else:
-            self._stream, self._chunk = self._reopen_stream(), memoryview(b"")
+            self._chunk = self._get_stream().read_at(self._position).run()
         self._chunk = self._chunk or self._get_stream().read().run()
         piece = self._consume_chunk(max_size)
         self._chunk_position = self._position = self._position + len(piece)
         return piece
-
-    def _reopen_stream(self) -> _native.Reader:
-        try:
-            stream = self._open_stream(self._offset + self._position, self._size - self._position)
-        except NotFoundError as error:
-            raise ObjectChangedError("the object was deleted during the read") from error
-        if stream.get_stat().version != self.stat.version:
-            raise ObjectChangedError("the object was overwritten during the read")
-        return stream
 
 
 class ObjectReader(io.BufferedReader):

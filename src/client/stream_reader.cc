@@ -117,13 +117,13 @@ Result<StreamReader> StreamReader::create(RequestRouter& router, ObjectPath path
       return make_error(ErrorCode::Corrupt, "the reply has {} bytes of data; expected {}",
                         object->data.size(), reader.range_size_);
     }
-    reader.inline_data_ = std::move(object->data);
+    reader.inline_data_ = reader.inline_range_ = std::move(object->data);
     return reader;
   }
   Result<Manifest> manifest = decode_manifest(object->data, size_bytes);
   RECKON_RETURN_IF_ERROR(manifest);
   reader.manifest_ = std::move(*manifest);
-  reader.extent_offset_ = offset;
+  reader.extent_offset_ = reader.range_offset_ = offset;
   reader.unrequested_size_ = reader.range_size_;
   return reader;
 }
@@ -171,6 +171,21 @@ Task<Result<Bytes>> StreamReader::read() {
   }
   status_ = tl::unexpected(chunk ? co_await diagnose_missing_chunk() : chunk.error());
   co_return forward_error(status_);
+}
+
+Task<Result<Bytes>> StreamReader::read_at(uint64_t position) {
+  position = std::min(position, range_size_);
+  if (manifest_.extents.empty()) {
+    inline_data_ = inline_range_.slice(position);
+  } else {
+    chunks_in_flight_.clear();
+    // A random access needs only its first chunk.
+    window_ = ChunkWindow(router_->get_context(), timeout_);
+    extent_index_ = 0;
+    extent_offset_ = range_offset_ + position;
+    unrequested_size_ = range_size_ - position;
+  }
+  co_return co_await read();
 }
 
 Task<Error> StreamReader::diagnose_missing_chunk() {

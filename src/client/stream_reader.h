@@ -21,6 +21,8 @@ class StreamReader {
 
   // Returns the next bytes of the range, or none at its end.
   Task<Result<Bytes>> read();
+  // The same, from `position` in the range on. The version stays the one that was opened.
+  Task<Result<Bytes>> read_at(uint64_t position);
 
  private:
   struct ChunkRead {
@@ -40,10 +42,12 @@ class StreamReader {
   Duration timeout_;
   ObjectStat stat_;
   uint64_t range_size_ = 0;
-  // The unread range of an inline object.
+  // The range of an inline object, and its unread part.
+  Bytes inline_range_;
   Bytes inline_data_;
 
   Manifest manifest_;
+  uint64_t range_offset_ = 0;
   // The part of the range that has not been requested. The offset may be past the extent's end.
   size_t extent_index_ = 0;
   uint64_t extent_offset_ = 0;

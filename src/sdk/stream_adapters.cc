@@ -5,6 +5,8 @@
 #include <atomic>
 #include <thread>
 
+#include "sdk/seekable_reader.h"
+
 namespace reckon {
 namespace {
 
@@ -123,7 +125,7 @@ class WriterAdapter final : public ObjectWriter {
   std::shared_ptr<StreamHandle<StreamWriter>> handle_;
 };
 
-class ReaderAdapter final : public ObjectReader {
+class ReaderAdapter final : public SeekableReader {
  public:
   ReaderAdapter(CallDispatcher& dispatcher, StreamReader reader)
       : stat_(reader.get_stat()),
@@ -135,6 +137,14 @@ class ReaderAdapter final : public ObjectReader {
 
   void read_async(Completion<Bytes> on_done) override {
     handle_->submit_call(std::move(on_done), &StreamReader::read);
+  }
+
+  Result<Bytes> read_at(uint64_t position) override {
+    return handle_->run_call(&StreamReader::read_at, position);
+  }
+
+  void read_at_async(uint64_t position, Completion<Bytes> on_done) override {
+    handle_->submit_call(std::move(on_done), &StreamReader::read_at, position);
   }
 
  private:

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.known_bugs import check_promise, mark_known_bug
+from harness.processes import TIMEOUT_S
 
 MIB = 1 << 20
 
@@ -161,24 +161,30 @@ def test_an_unfinished_writer_commits_nothing(reckon, python_client, size):
     assert python_client.stat("default", "film").version == version
 
 
-@mark_known_bug("CLIENT-31")
-def test_seek_within_10_s_of_an_overwrite_reads_the_opened_version(reckon, python_client):
-    python_client.put("default", "film", bytes(2 * MIB))
-    with python_client.open_reader("default", "film") as reader:
-        python_client.put("default", "film", b"1" * 2 * MIB)
-        reader.seek(MIB)
-        try:
-            data = reader.read(1)
-        except reckon.ObjectChangedError:
-            data = None
-    with check_promise():
-        assert data == bytes(1)
+@pytest.mark.parametrize("size", [MIB // 2, 2 * MIB])
+@pytest.mark.parametrize("change", ["put", "delete"])
+def test_seek_within_10_s_of_an_overwrite_reads_the_opened_version(python_client, size, change):
+    data = os.urandom(size)
+    python_client.put("default", "film", data)
+    with python_client.open_reader("default", "film", offset=7, length=size - 10) as reader:
+        if change == "put":
+            python_client.put("default", "film", b"1" * size)
+        else:
+            python_client.delete("default", "film")
+        for position in (size // 2, 1, size - 20, size // 2 - 8, 0):
+            reader.seek(position)
+            assert reader.read(20_000) == data[7:-3][position:position + 20_000]
 
 
 def test_seeking_never_mixes_versions(reckon, python_client):
-    python_client.put("default", "film", bytes(2 * MIB))
+    python_client.put("default", "film", bytes(3 * MIB))
     with python_client.open_reader("default", "film") as reader:
-        python_client.put("default", "film", b"1" * 2 * MIB)
-        reader.seek(MIB)
+        overwrite_time = time.monotonic()
+        python_client.put("default", "film", b"1" * 3 * MIB)
         with pytest.raises(reckon.ObjectChangedError):
-            reader.read(1)
+            while time.monotonic() < overwrite_time + TIMEOUT_S:
+                for position in (2 * MIB, 0):
+                    reader.seek(position)
+                    assert reader.read(1) == bytes(1)
+                time.sleep(0.2)
+        assert time.monotonic() >= overwrite_time + 10
