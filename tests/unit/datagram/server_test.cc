@@ -12,6 +12,8 @@ namespace {
 
 using PingResponder = Responder<PingRequest::Reply>;
 
+constexpr ClusterTime kStartTime(kRequestLifetime);
+
 class DatagramExchange : public testing::Test {
  protected:
   DatagramExchange() {
@@ -29,9 +31,12 @@ class DatagramExchange : public testing::Test {
           if (revokes_key_before_reply) key = nullptr;
           responder.send_reply({});
         });
+    // The clock runs, and so requests expire, only once it has a known time.
+    ClusterClock& clock = process.create_object<ClusterClock>(process);
+    clock.advance_time(kStartTime);
     process
         .create_object<DatagramServer>(
-            process.get_messenger(), process.create_object<ClusterClock>(process),
+            process.get_messenger(), clock,
             DatagramServer::Options{NodeId{1}, {PingRequest::kType}, key_lookup})
         .listen(address, boot_id);
   }
@@ -59,7 +64,7 @@ class DatagramExchange : public testing::Test {
   SimulatedProcess& client_process = simulation.add_machine("client").start_process(*key);
   DatagramClient& client =
       client_process.create_object<DatagramClient>(client_process, client_process.get_messenger());
-  DatagramClient::Target target{NodeId{1}, BootId{1}, address};
+  DatagramClient::Target target{NodeId{1}, BootId{1}, address, kStartTime};
   int execution_count = 0;
   bool revokes_key_before_reply = false;
 };

@@ -34,6 +34,17 @@ TEST_F(FailureDomainTest, ConcurrentRegistrationsDoNotCountOneHostTwice) {
   EXPECT_EQ(compute_replica_set(*get_map(), kPg).size(), 1);
 }
 
+TEST_F(FailureDomainTest, StoppedNodeGetsTheNewRackOfItsHost) {
+  FakeNode& first = restart_on_shared_host(NodeId{0});
+  wait_until([&] { return first.has_lease(); });
+  get_machine(NodeId{0}).crash(CrashMode::Kill);
+  const std::string expected_rack = make_registration(NodeId{1}).node.rack;
+  ASSERT_NE(get_map()->find_node(NodeId{0})->rack, expected_rack);
+  FakeNode& second = restart_on_shared_host(NodeId{1});
+  wait_until([&] { return second.has_lease(); });
+  EXPECT_EQ(get_map()->find_node(NodeId{0})->rack, expected_rack);
+}
+
 using WeakPlacementTest = MonitorFixture;
 
 TEST_F(WeakPlacementTest, HealthIsDegradedWhileReplicasShareARack) {
