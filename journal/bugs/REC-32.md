@@ -12,4 +12,6 @@ segments with the fewest live bytes come first, so that partial repairs cannot t
 
 **Elsewhere.** A segment that a checkpoint removed between two surveys stayed listed as damaged, and so kept the 1/32 reserved.
 
+[REC-34](REC-34.md) removed that reserve: the repair now precedes the copies.
+
 **Test.** `DamagedFullMember.CompactsDamagedSegmentsWithLittleFreeSpace`.

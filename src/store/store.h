@@ -283,8 +283,8 @@ class Store {
   // before the next call. Calls must continue, because they pace and repeat a scrub that finds more
   // corrupt keys than the store lists.
   virtual std::vector<IndexedObject> list_corrupt_objects(size_t max_count) = 0;
-  // Returns whether only corrupt records, that of `key` among them, keep a compacted segment, and
-  // the disk has room to repair them. Their repair frees more than it takes. A lookup.
+  // Returns whether corrupt records, that of `key` among them, keep a segment with garbage, and the
+  // disk has room to repair them and compact it, which frees more than it takes. A lookup.
   virtual bool does_repair_free_space(PgId pg, std::string_view key) = 0;
 
   // `listener` receives the key when a later version replaces a Manifest. It runs inside the

@@ -22,6 +22,12 @@ void RelocationLog::close_segment() {
   Buffer().swap(spare_buffer_);
 }
 
+void RelocationLog::end_segment(SegmentNumber number) {
+  if (!position_ || position_->segment != number) return;
+  state_.segments.trim_file(number);
+  position_.reset();
+}
+
 bool RelocationLog::can_continue_segment(SegmentNumber source) const {
   const SegmentTable& segments = state_.segments;
   // A checkpoint may be removing a segment without live bytes.
@@ -31,8 +37,7 @@ bool RelocationLog::can_continue_segment(SegmentNumber source) const {
 }
 
 Task<bool> RelocationLog::create_segment() {
-  if (position_) state_.segments.trim_file(position_->segment);
-  position_.reset();
+  if (position_) end_segment(position_->segment);
   if (state_.feature_level < kRelease03FeatureLevel) {
     const Result<FeatureLevel> level = co_await compute_in_background(
         scheduler_,

@@ -17,6 +17,8 @@ class RelocationLog {
   Task<bool> open_segment(SegmentNumber source);
   // No write may be in flight. Discards the buffered records.
   void close_segment();
+  // Prevents further copies to segment `number`. No segment may be open.
+  void end_segment(SegmentNumber number);
 
   // Buffers `record`, whose object holds no data, with `data`.
   RecordLocation append_record(const LogRecord& record, std::string_view data);

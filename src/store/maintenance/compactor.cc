@@ -13,6 +13,8 @@ constexpr uint64_t kWriterSharePercent = 75;
 constexpr uint64_t kMinCopyWriteSize = 64 * File::kSectorSize;
 // For the zero fill of the log, and the checkpoint that removes a repaired segment.
 constexpr uint64_t kRepairMarginBytes = 512 * kKiB;
+// A verified segment is read twice, and each pass credits writers with a part of its garbage.
+constexpr uint64_t kVerifiedPassCount = 2;
 
 // The gain must exceed the padding that the copies add, or compaction would never end.
 bool exceeds_garbage_threshold(const Segment& segment) {
@@ -49,9 +51,13 @@ bool Compactor::can_repair_segment(SegmentNumber number) const {
   if (!damaged_segments_.contains(number)) return false;
   const std::pair rank(state_.segments.get_live_bytes(number), number);
   uint64_t required_bytes = std::min(state_.options.min_segment_bytes, kRepairMarginBytes);
-  for (const SegmentNumber other : damaged_segments_) {
+  required_bytes += rank.first + File::kSectorSize;
+  if (source_segment_) required_bytes += state_.segments.get_live_bytes(*source_segment_);
+  for (const auto& [other, intact_bytes] : damaged_segments_) {
     const uint64_t live_bytes = state_.segments.get_live_bytes(other);
-    if (std::pair(live_bytes, other) <= rank) required_bytes += live_bytes + File::kSectorSize;
+    if (std::pair(live_bytes, other) < rank && live_bytes > intact_bytes) {
+      required_bytes += live_bytes - intact_bytes + File::kSectorSize;
+    }
   }
   return required_bytes <= state_.segments.get_available_disk_bytes();
 }
@@ -121,21 +127,23 @@ Task<void> Compactor::merge_index() {
 }
 
 Compactor::SegmentSurvey Compactor::survey_segments() {
-  std::erase_if(damaged_segments_,
-                [&](SegmentNumber number) { return state_.segments.get_live_bytes(number) == 0; });
+  std::erase_if(damaged_segments_, [&](const auto& entry) {
+    return state_.segments.get_live_bytes(entry.first) == 0;
+  });
   SegmentSurvey survey;
-  double lowest_utilization = 1;
+  std::pair<bool, double> lowest_rank(true, 1);
   const bool has_room_for_second_log =
       state_.segments.get_available_disk_bytes() > get_used_bytes();
   for (const auto& [number, segment] : checkpointer_.list_reclaimable_segments()) {
     if (segment.live_bytes == 0) {
       survey.unused_bytes += segment.size_bytes;
-    } else if (exceeds_garbage_threshold(segment) && !damaged_segments_.contains(number) &&
+    } else if (exceeds_garbage_threshold(segment) && !is_awaiting_repair(number) &&
                (!segment.is_retained || has_room_for_second_log)) {
       survey.garbage_bytes += segment.size_bytes - segment.live_bytes;
-      const double utilization = static_cast<double>(segment.live_bytes) / segment.size_bytes;
-      if (utilization < lowest_utilization) {
-        lowest_utilization = utilization;
+      const std::pair rank(prefers_intact_segment_ && damaged_segments_.contains(number),
+                           static_cast<double>(segment.live_bytes) / segment.size_bytes);
+      if (rank < lowest_rank && has_room_for_copies(number)) {
+        lowest_rank = rank;
         survey.emptiest = number;
       }
     }
@@ -148,11 +156,7 @@ bool Compactor::should_compact(const SegmentSurvey& survey, const SpaceBudget& b
       survey.garbage_bytes <= budget.min_garbage_bytes) {
     return false;
   }
-  // Copies that do not fit would block the log, and with it the deletions that free space.
-  const uint64_t live_bytes = state_.segments.get_live_bytes(*survey.emptiest);
-  // The copies from a damaged segment free nothing until its repair, which needs the log too.
-  const uint64_t repair_bytes = damaged_segments_.empty() ? 0 : get_used_bytes() / 32;
-  if (live_bytes + repair_bytes > state_.segments.get_available_disk_bytes()) {
+  if (!survey.emptiest) {
     RECKON_COUNT_EVENT("store_compaction_lacked_space");
     request_check();
     return false;
@@ -160,12 +164,60 @@ bool Compactor::should_compact(const SegmentSurvey& survey, const SpaceBudget& b
   return true;
 }
 
+// Copies that do not fit would block the log, and with it the deletions that free space.
+bool Compactor::has_room_for_copies(SegmentNumber number) const {
+  return state_.segments.get_live_bytes(number) <= state_.segments.get_available_disk_bytes();
+}
+
+bool Compactor::is_awaiting_repair(SegmentNumber number) const {
+  const auto position = damaged_segments_.find(number);
+  return position != damaged_segments_.end() &&
+         state_.segments.get_live_bytes(number) > position->second;
+}
+
+void Compactor::record_damage(SegmentNumber number, uint64_t intact_bytes) {
+  RECKON_COUNT_EVENT("store_damaged_segment_kept");
+  // Further copies would exceed `intact_bytes`.
+  relocation_log_.end_segment(number);
+  // Only the index knows the keys of records whose headers are corrupt.
+  if (damaged_segments_.insert_or_assign(number, intact_bytes).second) scrubber_.request_scrub();
+}
+
+Task<bool> Compactor::verify_segment(SegmentNumber number) {
+  RecordRelocator verifier(scheduler_, state_, log_, /*relocation_log=*/nullptr, number,
+                           RecordRelocator::Mode::VerifyOnly);
+  while (!verifier.is_finished()) {
+    update_throttle(co_await verifier.relocate_next_records() / kVerifiedPassCount);
+    co_await sleep_for(scheduler_, 0s);
+  }
+  const bool is_intact = !verifier.has_found_corrupt_data() &&
+                         state_.segments.get_live_bytes(number) <= verifier.get_intact_bytes();
+  if (is_intact) {
+    damaged_segments_.erase(number);
+  } else {
+    record_damage(number, verifier.get_intact_bytes());
+  }
+  prefers_intact_segment_ = !is_intact;
+  co_return is_intact;
+}
+
 Task<void> Compactor::compact_segment(SegmentNumber number) {
+  // The copies from a damaged segment free nothing until its repair, which needs space too and may
+  // never come. So they must not fill the store, and must not accumulate.
+  const bool needs_verification =
+      !damaged_segments_.empty() || get_used_bytes() + state_.segments.get_live_bytes(number) >
+                                        state_.segments.get_usable_bytes();
+  if (needs_verification) {
+    const bool is_intact = co_await verify_segment(number);
+    if (!is_intact || !has_room_for_copies(number)) co_return;
+  }
+  source_segment_ = number;
   const bool has_own_segment = co_await relocation_log_.open_segment(number);
   RecordRelocator relocator(scheduler_, state_, log_, has_own_segment ? &relocation_log_ : nullptr,
-                            number);
+                            number, RecordRelocator::Mode::Copy);
   while (!relocator.is_finished()) {
-    update_throttle(co_await relocator.relocate_next_records());
+    const uint64_t garbage_bytes = co_await relocator.relocate_next_records();
+    update_throttle(needs_verification ? garbage_bytes / kVerifiedPassCount : garbage_bytes);
     // Other writers share the log, and wait behind the copies of at most two writes.
     if (!has_own_segment && log_.count_unrequested_bytes() >= kMinCopyWriteSize) {
       const auto previous_sync = std::exchange(last_step_sync_, log_.sync_records());
@@ -175,17 +227,13 @@ Task<void> Compactor::compact_segment(SegmentNumber number) {
   }
   const bool is_complete = co_await relocator.finish_relocation();
   relocation_log_.close_segment();
+  source_segment_.reset();
   if (!is_complete) co_return;
 
   has_compacted_ = true;
   ++state_.statistics.compacted_segment_count;
   RECKON_COUNT_EVENT("store_segment_compacted");
-  if (state_.segments.get_live_bytes(number) > 0) {
-    RECKON_COUNT_EVENT("store_damaged_segment_kept");
-    damaged_segments_.insert(number);
-    // Only the index knows the keys of records whose headers are corrupt.
-    scrubber_.request_scrub();
-  }
+  if (state_.segments.get_live_bytes(number) > 0) record_damage(number, /*intact_bytes=*/0);
 }
 
 Task<void> Compactor::remove_unused_segments() {

@@ -23,12 +23,13 @@ class Compactor {
   uint64_t get_record_overhead_bytes() const {
     return is_reserve_exhausted_ ? File::kSectorSize : 0;
   }
-  // Returns whether only corrupt records keep the segment, and their copies fit on the disk.
+  // Returns whether corrupt records keep the segment, and copies of its live records fit on the
+  // disk.
   bool can_repair_segment(SegmentNumber number) const;
 
  private:
   struct SegmentSurvey {
-    // Among the segments that are worth compacting.
+    // Among the segments that are worth compacting, and whose copies fit on the disk.
     std::optional<SegmentNumber> emptiest;
     uint64_t garbage_bytes = 0;
     // The size of the segments that await removal.
@@ -43,6 +44,12 @@ class Compactor {
   Task<void> merge_index();
   SegmentSurvey survey_segments();
   bool should_compact(const SegmentSurvey& survey, const SpaceBudget& budget);
+  bool has_room_for_copies(SegmentNumber number) const;
+  // Returns whether the segment certainly still has one of the corrupt records that were found.
+  bool is_awaiting_repair(SegmentNumber number) const;
+  void record_damage(SegmentNumber number, uint64_t intact_bytes);
+  // Reads the live records of the segment, and returns whether all are intact.
+  Task<bool> verify_segment(SegmentNumber number);
   Task<void> compact_segment(SegmentNumber number);
   Task<void> remove_unused_segments();
   // Starts or stops throttling, and gives writers their share of `freed_bytes`.
@@ -56,8 +63,13 @@ class Compactor {
   Checkpointer& checkpointer_;
   Scrubber& scrubber_;
   WriteThrottle& throttle_;
-  // Their live records are all corrupt, and stay until they are replaced.
-  std::set<SegmentNumber> damaged_segments_;
+  // Segments in which corrupt records were found, which stay until they are replaced. The value is
+  // an upper bound on the size of the other live records.
+  std::map<SegmentNumber, uint64_t> damaged_segments_;
+  // Set after a failed verification, so that repeated ones cannot starve the intact segments.
+  bool prefers_intact_segment_ = false;
+  // The segment whose records are being copied.
+  std::optional<SegmentNumber> source_segment_;
   // From the last budget. Unset if there is too little garbage to reclaim.
   std::optional<uint64_t> admission_bytes_;
   // Whether the use was above SegmentTable::get_deletion_limit_bytes() at the last update.

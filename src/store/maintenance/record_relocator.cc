@@ -15,11 +15,12 @@ constexpr uint64_t kHeaderReadSize = 16 * kKiB;
 }  // namespace
 
 RecordRelocator::RecordRelocator(Scheduler& scheduler, StoreState& state, SegmentLog& log,
-                                 RelocationLog* relocation_log, SegmentNumber number)
+                                 RelocationLog* relocation_log, SegmentNumber number, Mode mode)
     : scheduler_(scheduler),
       state_(state),
       log_(log),
       relocation_log_(relocation_log),
+      mode_(mode),
       position_{number, 0},
       segment_size_(state.segments.get_size_bytes(number)),
       next_read_size_(kStepSize),
@@ -141,8 +142,11 @@ uint64_t RecordRelocator::relocate_if_live(LocatedRecord& record, const Bytes& c
   if (contents.size() < record.location.get_size() ||
       !RecordCodec::verify_blocks(contents.view(), 0, object.data.view())) {
     state_.objects.mark_corrupt(pg, object.key);
+    has_found_corrupt_data_ = true;
     return 0;
   }
+  intact_bytes_ += record.location.get_size();
+  if (mode_ == Mode::VerifyOnly) return record.location.get_size();
   LogRecord copy = log_record::InsertCopy{pg, std::move(object)};
   RecordLocation location;
   if (relocation_log_ == nullptr) {

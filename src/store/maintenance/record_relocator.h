@@ -9,8 +9,11 @@ namespace reckon {
 // is null.
 class RecordRelocator {
  public:
+  // `VerifyOnly` reads and checks the same records, but copies none.
+  enum class Mode : uint8_t { Copy, VerifyOnly };
+
   RecordRelocator(Scheduler& scheduler, StoreState& state, SegmentLog& log,
-                  RelocationLog* relocation_log, SegmentNumber number);
+                  RelocationLog* relocation_log, SegmentNumber number, Mode mode);
 
   bool is_finished() const;
   // Handles as many records as keep the loop busy for a few milliseconds, and returns the size of
@@ -18,6 +21,9 @@ class RecordRelocator {
   Task<uint64_t> relocate_next_records();
   // Call once is_finished(). Returns false if copies were discarded for lack of disk space.
   Task<bool> finish_relocation();
+  // The size of the records that were live and intact when they were read.
+  uint64_t get_intact_bytes() const { return intact_bytes_; }
+  bool has_found_corrupt_data() const { return has_found_corrupt_data_; }
 
  private:
   // A record whose copy is not yet durable. The index refers to `original` until then.
@@ -43,6 +49,7 @@ class RecordRelocator {
   StoreState& state_;
   SegmentLog& log_;
   RelocationLog* relocation_log_;
+  Mode mode_;
   LogPosition position_;
   uint64_t segment_size_;
   uint64_t next_read_size_;
@@ -51,6 +58,8 @@ class RecordRelocator {
   std::vector<PendingCopy> pending_copies_;
   std::optional<Future<bool>> last_write_;
   bool has_failed_write_ = false;
+  uint64_t intact_bytes_ = 0;
+  bool has_found_corrupt_data_ = false;
   TaskScope tasks_;
 };
 

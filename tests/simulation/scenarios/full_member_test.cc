@@ -384,6 +384,11 @@ class DamagedFullMember : public FullMember {
 
   // Corrupts every fourth object on `damaged_nodes`, fills c, and deletes half of the objects.
   void delete_beside_corrupt_objects(std::initializer_list<SimulatedNode*> damaged_nodes) {
+    corrupt_and_fill_member(damaged_nodes);
+    delete_odd_objects(0, kObjectCount);
+  }
+
+  void corrupt_and_fill_member(std::initializer_list<SimulatedNode*> damaged_nodes) {
     c.crash();
     c.get_disk().get_options().capacity_bytes = 16 * kMiB;
     start_member();
@@ -403,22 +408,55 @@ class DamagedFullMember : public FullMember {
     c.get_disk().get_options().capacity_bytes = used_bytes + used_bytes / 24;
     start_member();
     ASSERT_TRUE(is_member_full());
+  }
+
+  void delete_odd_objects(int start_index, int end_index) {
     std::vector<MutateFuture> deletions;
-    for (int index = 1; index < kObjectCount; index += 2) {
+    for (int index = start_index + 1; index < end_index; index += 2) {
       deletions.push_back(start_mutation(a, make_delete(std::to_string(index))));
     }
     for (const MutateFuture& deletion : deletions) ASSERT_EQ(wait_for_outcome(deletion), "applied");
   }
+
+  void delete_corrupt_objects() {
+    for (int index = 0; index < kObjectCount; index += 4) {
+      ASSERT_EQ(run_mutation(a, make_delete(std::to_string(index))), "applied");
+    }
+  }
+
+  // Each segment from this object on has four objects, and so a corrupt one.
+  static constexpr int kLargeSegmentStartIndex = 140;
 };
 
 TEST_F(DamagedFullMember, CompactsBesideIrreparableObjectsWithLittleFreeSpace) {
   delete_beside_corrupt_objects({&a, &b, &c});
   cluster.run_for(60s);
-  ASSERT_GT(count_events("store_compaction_lacked_space"), 0);
-  expect_known_bug("REC-34", [&] { EXPECT_FALSE(is_member_full()); });
-  for (int index = 0; index < kObjectCount; index += 4) {
-    ASSERT_EQ(run_mutation(a, make_delete(std::to_string(index))), "applied");
-  }
+  ASSERT_GT(count_events("store_damaged_segment_kept"), 0);
+  EXPECT_FALSE(is_member_full());
+  delete_corrupt_objects();
+}
+
+TEST_F(DamagedFullMember, CopiesNothingFromIrreparableSegmentsUntilTheirObjectsAreDeleted) {
+  corrupt_and_fill_member({&a, &b, &c});
+  cluster.run_for(10s);
+  const uint64_t relocated_bytes = c.get_store()->get_statistics().relocated_bytes;
+  delete_odd_objects(kLargeSegmentStartIndex, kObjectCount - 10);
+  cluster.run_for(30s);
+  ASSERT_GT(count_events("store_damaged_segment_kept"), 0);
+  EXPECT_EQ(c.get_store()->get_statistics().relocated_bytes, relocated_bytes);
+  expect_known_bug("STORE-40", [&] { EXPECT_FALSE(is_member_full()); });
+  delete_corrupt_objects();
+  wait_until([&] { return !is_member_full(); });
+}
+
+// Only repairs can free space, because every segment with garbage is damaged.
+TEST_F(DamagedFullMember, RepairsSegmentsBeforeItCompactsThem) {
+  corrupt_and_fill_member({&c});
+  delete_odd_objects(kLargeSegmentStartIndex, kObjectCount - 10);
+  wait_until([&] { return !is_member_full(); });
+  c.get_store()->start_scrub();
+  cluster.run_for(5s);
+  wait_until([&] { return c.get_store()->get_statistics().corrupt_object_count == 0; });
 }
 
 TEST_F(DamagedFullMember, CompactsDamagedSegmentsWithLittleFreeSpace) {
