@@ -10,7 +10,8 @@ A running merge would likewise have written its output and manifest there.
 
 **Failed attempt.** `ManifestGuard` checked the path before each change. The test still failed in 3 of 8 runs. A checkpoint
 removed `checkpoint.tmp` below the guard, and a read of the other index looked like damage, so the node restarted on
-the other store and rebuilt that. A check before each use of a path is also a race. The guard remains for a replaced `index`.
+the other store and rebuilt that. A check before each use of a path is also a race. The guard remains for a replaced `index`, which
+the stable path does not cover (`RocksDbDatabaseTest.ClosingRemovesNoFile*`).
 
 **Fix.** No change goes through the given path. A daemon opens and locks its directory once, also across the restart for
 a rebuild. Its file system uses `openat`, `renameat` and `unlinkat`. RocksDB, the rebuild, the quarantine, the status

@@ -17,7 +17,8 @@ namespace reckon {
 // After a failed rename or directory sync, CURRENT may name the old or the new manifest, but
 // RocksDB removes the files that only the new one lists. So it then removes no file at all.
 //
-// It changes no file once the path of the database leads to another directory, as after a mount.
+// It changes no file once the path of the database leads to another directory. A daemon's stable
+// path ends at its data directory, so a mount on `index` or a replacement of it still does that.
 // RocksDB would take the files of the index there for obsolete ones of its own.
 class ManifestGuard final : public rocksdb::FileSystemWrapper {
  public:

@@ -211,11 +211,20 @@ TEST_F(UnknownActivationTest, ShorterCopyOfTheTailIsNoConflict) {
   EXPECT_FALSE(extractor.is_ambiguous(tail[2].key));
 }
 
-TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
+// The parameter has the number of later batches, and of gaps. Two batches end the log exactly at
+// the end of its file, as a truncation would.
+class CorruptHeaderTest : public LogSearchTest,
+                          public testing::WithParamInterface<std::pair<int, size_t>> {};
+INSTANTIATE_TEST_SUITE_P(, CorruptHeaderTest,
+                         testing::ValuesIn(std::vector<CorruptHeaderTest::ParamType>{{2, 2},
+                                                                                     {3, 1}}));
+
+TEST_P(CorruptHeaderTest, IsReportedInsteadOfExtractingAnOlderVersion) {
+  const auto [batch_count, gap_count] = GetParam();
   const StoredObject object = put_object("overwritten", 100);
   sync_changes();
   const StoredObject overwrite = put_object("overwritten", 200);
-  for (int count = 0; count < 3; ++count) {
+  for (int count = 0; count < batch_count; ++count) {
     sync_changes();
     put_object("other", 10);
   }
@@ -223,7 +232,8 @@ TEST_F(LogSearchTest, ReportsACorruptHeaderInsteadOfExtractingAnOlderVersion) {
   const std::string name = get_segment_name(1);
   disk.corrupt_byte(name, disk.take_snapshot().at(name).rfind(overwrite.data.view()) - 1);
   EXPECT_TRUE(has_error_code(extract_object(object.key), ErrorCode::Corrupt));
-  EXPECT_THAT(LogExtractor(kTestPg.pool).add_log(get_file_system()).value(), testing::SizeIs(1));
+  EXPECT_THAT(LogExtractor(kTestPg.pool).add_log(get_file_system()).value(),
+              testing::SizeIs(gap_count));
 }
 
 TEST_F(LogSearchTest, ReportsASegmentWithoutRecordsAndGarbageAtTheEnd) {

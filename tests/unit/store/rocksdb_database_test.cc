@@ -82,6 +82,15 @@ TEST_F(RocksDbDatabaseTest, CheckpointDoesNotTruncateTheCurrentManifest) {
   EXPECT_TRUE(last_write_time(link_path) == old_time);
 }
 
+TEST_F(RocksDbDatabaseTest, ClosingRemovesNoFileFromADirectoryThatReplacedTheIndex) {
+  rename(index_path_, directory_.get_path() / "moved");
+  create_directory(index_path_);
+  const std::filesystem::path other_file = index_path_ / "000001.sst";
+  std::ofstream(other_file) << "table";
+  database_.reset();
+  EXPECT_TRUE(exists(other_file));
+}
+
 TEST_F(RocksDbDatabaseTest, CheckpointThatReadsBackWithOtherRowsIsNotIngested) {
   files_->substitute_file(".tmp", find_table_file());
   EXPECT_TRUE(has_error_code(ingest_value("new"), ErrorCode::IoError));

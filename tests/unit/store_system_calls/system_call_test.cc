@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/statfs.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -286,8 +287,17 @@ TEST(IndexFileFault, CheckpointCompletesWhileStatfsFails) {
     workload.write_checkpoint();
   };
   trial.run_process({}, /*may_stop=*/false, write_checkpoint);
-  trial.run_process({"statfs ./index/checkpoint.tmp", 0, EIO}, /*may_stop=*/false,
-                    write_checkpoint);
+  const auto check_fault = [&](ReferenceWorkload& workload, const FaultInjector& injector) {
+    write_checkpoint(workload, injector);
+    EXPECT_FALSE(injector.has_injected_fault()) << "the checkpoint called statfs";
+    // The same call as RocksDB's shows that the fault was armed.
+    const std::filesystem::path path = trial.get_options().directory / "index/checkpoint.tmp";
+    const int number = ::open(path.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, S_IWUSR);
+    struct statfs volume{};
+    EXPECT_EQ(::fstatfs(number, &volume), -1);
+    EXPECT_TRUE(injector.has_injected_fault());
+  };
+  trial.run_process({"statfs ./index/checkpoint.tmp", 0, EIO}, /*may_stop=*/false, check_fault);
 }
 
 // An index file makes this call after each MiB.
