@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -30,6 +31,8 @@ class FaultyRocksDbFiles final : public rocksdb::FileSystemWrapper {
   // After this many further files, creating one fails with ENOSPC.
   std::atomic<int64_t> creatable_file_count = INT64_MAX;
   std::atomic<std::chrono::milliseconds> read_delay{};
+  // Runs before each removal of a checkpoint's temporary file.
+  std::function<void()> on_checkpoint_removal;
 
   const char* Name() const override { return "FaultyRocksDbFiles"; }
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
@@ -42,6 +45,11 @@ class FaultyRocksDbFiles final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewDirectory(const std::string& path, const rocksdb::IOOptions& options,
                                  std::unique_ptr<rocksdb::FSDirectory>* directory,
                                  rocksdb::IODebugContext* context) override;
+  rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* context) override {
+    if (path.ends_with(".tmp") && on_checkpoint_removal) on_checkpoint_removal();
+    return target()->DeleteFile(path, options, context);
+  }
 
  private:
   class FaultyDirectory;

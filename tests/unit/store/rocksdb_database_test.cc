@@ -105,6 +105,17 @@ TEST_F(RocksDbDatabaseTest, IngestedRowsThatLookupsDoNotReturnAreDamage) {
   EXPECT_TRUE(has_damage_marker(*file_system_));
 }
 
+// As if RocksDB had placed the ingested file below an older row. Every file is intact.
+TEST_F(RocksDbDatabaseTest, IngestedRowThatAnOlderOneHidesIsDamage) {
+  files_->on_checkpoint_removal = [&] {
+    EXPECT_TRUE(database_->get_handle()->Put({}, "a", "old").ok());
+  };
+  const Result<void> ingested = ingest_value("new");
+  files_->on_checkpoint_removal = nullptr;
+  EXPECT_TRUE(has_error_code(ingested, ErrorCode::Corrupt));
+  EXPECT_TRUE(has_damage_marker(*file_system_));
+}
+
 TEST_F(RocksDbDatabaseTest, FailedSyncOfTheDirectoryIsNoDamage) {
   // An ingestion syncs it after it has reserved a file number, linked the file, and listed the
   // file.
