@@ -12,13 +12,28 @@ held more data than the link carries in one timeout.
 While large requests wait in the client, a stream has only one chunk in flight. The link must still
 carry one chunk of each stream in a timeout.
 
-## Still open
+## Several threads or processes
 
-The threads of a gateway, or several processes, share a link but see only their own waiting requests. A model tester had 4 to 9 of
-32 gets fail through a gateway at 100 Mbit/s. Since a transfer restarts a chunk's timeout (CLIENT-11), one run had 1: a chunk that waited
-for the client's window and was never sent. A fix could restart that chunk's timeout too, but would turn the refusals of an overloaded
-client into waits of eight timeouts.
+They share a link but see only their own waiting requests. A model tester had 4 to 9 of 32 gets fail through a gateway at 100 Mbit/s.
+Two causes were left after [CLIENT-11](CLIENT-11.md) had made a transfer restart its chunk's timeout:
+
+- A chunk waited in the client's window, and was never sent, while the chunks that another stream had read ahead were transferred.
+- The full link starved a handshake. After that error, the transfer on the next connection no longer restarted the timeout.
+
+A waiting chunk's timeout now restarts while an attempt of its window transfers data, unless operations start faster than they
+finish. Only a node's refusal ends the restarts, and no longer a connection's error.
+
+| Variant | Failed gets of 960, in 60 seeds of the test below |
+|---|---|
+| Before | 66 |
+| The timeout restarts only behind attempts that were sent before the chunk started | 27 |
+| Also after a connection's error | 8 |
+| Behind any attempt, and after a connection's error (kept) | 0 |
+
+The tester's script then had no failure in 32 gets and 32 puts, one run each.
+
+**Cost.** Behind slow transfers, a chunk of an unreachable pg can take up to eight timeouts to fail.
 
 ## Test
 
-`SlowStream.ConcurrentGetsSucceed`, and the expected failure `SlowStreamsOfSeveralClients.ConcurrentGetsSucceed`
+`SlowStream.ConcurrentGetsSucceed`, `SlowStreamsOfSeveralClients.*`, `SlowStreamsOfAnOverloadedClient.*`

@@ -17,8 +17,8 @@ the substitutes have copied its data. In the original script the third node was 
 never marked down, as a model tester of the core found. Every suspect is now checked. A stalled disk also stayed up as
 a last holder, and blocked its other pgs. It is now marked down without the check.
 
-**Open.** The leader first releases all three holders of the blocked pg, so the stalled node is still up after 5 s, and down within 15 s.
-The original script had 5 timeouts in 140 puts. The test's bound of 5 s was once removed; it is now its expected failure.
+The leader then released all three holders of the blocked pg, so the stalled node was up again after 5 s. It now releases a node
+with a stalled disk only if a pg still needs it once its other held-down nodes are up.
 
 **Cost.** Such nodes are marked down up to 350 ms later, plus two scans of the pg records.
 

@@ -44,7 +44,7 @@ class Operation : public boost::intrusive_ref_counter<Operation, boost::thread_u
  protected:
   // `request_size_bytes` is the size of the data that each attempt sends. With
   // `options.waits_for_transfer`, the timeout restarts while an attempt's connection transfers
-  // data.
+  // data, or while the operation waits in the window behind such an attempt.
   Operation(ClientSession& session, RequestKind kind, PgId pg, CallOptions options,
             size_t request_size_bytes = 0);
 

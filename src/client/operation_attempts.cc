@@ -33,6 +33,12 @@ bool is_pending_datagram(const Attempt& attempt) {
   return attempt.is_datagram && attempt.is_pending;
 }
 
+// A full link causes these too, since it starves some connections and their handshakes.
+bool is_connection_error(ErrorCode code) {
+  return code == ErrorCode::ConnectFailed || code == ErrorCode::ConnectionLost ||
+         code == ErrorCode::Timeout;
+}
+
 }  // namespace
 
 bool Operation::try_start_first_attempt(MonotonicTime time) {
@@ -179,14 +185,18 @@ void Operation::handle_timer() {
 
 // The chunks of a window share the link, so each may have to wait for all the others.
 void Operation::extend_deadline_during_transfer(MonotonicTime time) {
-  // After a failed attempt, the link is not what delays the operation.
-  if (transfer_timeout_ == 0s || last_error_) return;
+  // After a node's refusal, the link is not what delays the operation.
+  if (transfer_timeout_ == 0s || (last_error_ && !is_connection_error(last_error_->code))) return;
   const ClientContext& context = get_context();
   const auto is_transferring = [&](const Attempt& attempt) {
     return attempt.is_pending && !attempt.is_datagram &&
            context.messenger.get_transport().is_transferring(attempt.connection);
   };
-  if (std::ranges::none_of(attempts_.get_attempts(), is_transferring)) return;
+  if (std::ranges::any_of(attempts_.get_attempts(), is_transferring)) {
+    get_window().record_transfer(time);
+  } else if (!permit_.is_waiting() || !get_window().is_delayed_by_transfer(time)) {
+    return;
+  }
   const auto chunk_count = static_cast<int64_t>(context.options.chunk_window);
   schedule_.extend_deadline(
       std::min(time + transfer_timeout_, get_start_time() + chunk_count * transfer_timeout_));

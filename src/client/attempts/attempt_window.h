@@ -87,6 +87,14 @@ class AttemptWindow {
   // For evidence that a fault, and no queue, has caused the recent delays.
   void restore_initial_limits();
 
+  // For an overdue attempt whose connection is transferring data.
+  void record_transfer(MonotonicTime time) { last_transfer_time_ = time; }
+  // Returns whether a slow link explains the wait for a permit: an attempt is transferring data,
+  // and operations do not start faster than they finish.
+  bool is_delayed_by_transfer(MonotonicTime time) const {
+    return last_transfer_time_ >= time - kMaxTimeout && !order_.has_overload();
+  }
+
  private:
   struct Queue {
     LatencyEstimator latencies;
@@ -116,6 +124,7 @@ class AttemptWindow {
   Queue reads_;
   Queue mutations_;
   ServiceOrder order_;
+  MonotonicTime last_transfer_time_ = MonotonicTime::min();
   Timer grant_timer_{scheduler_};
 };
 

@@ -206,17 +206,23 @@ Task<void> LivenessService::release_needed_nodes() {
     if (held_down_nodes_.empty()) continue;
 
     const MapPointer map = context_.state.get_map();
-    std::set<NodeId> needed_nodes = held_down_nodes_;
-    std::erase_if(needed_nodes, [this](NodeId id) {
+    const auto is_stalled = [this](NodeId id) {
       const FailureDetector::Heartbeat* const heartbeat = detector_.find_heartbeat(id);
       return heartbeat != nullptr && heartbeat->report.is_disk_stalled;
-    });
+    };
+    std::set<NodeId> needed_nodes = held_down_nodes_;
+    std::erase_if(needed_nodes, is_stalled);
     if (!are_needed_as_hosts(*map, needed_nodes)) needed_nodes.clear();
     const auto add_needed_nodes = [&](PgId /*pg*/, const PgRecord& record) {
       // A record that is newer than `map` may have members that `map` shows as down.
       const ClusterMap& current_map = *context_.state.get_map();
       if (!has_holder_among(current_map, record, held_down_nodes_)) return;
-      needed_nodes.merge(assess_availability(current_map, record).needed_nodes);
+      std::set<NodeId> node_ids = assess_availability(current_map, record).needed_nodes;
+      std::erase_if(node_ids, [this](NodeId id) { return !held_down_nodes_.contains(id); });
+      // A stalled disk blocks the writes of all its pgs, so it returns only if this pg still needs
+      // it after the others have.
+      if (!std::ranges::all_of(node_ids, is_stalled)) std::erase_if(node_ids, is_stalled);
+      needed_nodes.merge(node_ids);
     };
     co_await context_.scan_pg_records(map, add_needed_nodes, ScanPriority::Background);
     for (const NodeId id : needed_nodes) {

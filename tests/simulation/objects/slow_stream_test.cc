@@ -2,7 +2,6 @@
 
 #include "client/stream_reader.h"
 #include "simulation/objects/object_cluster.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -141,12 +140,35 @@ size_t count_failed_gets_of_several_clients(uint64_t seed) {
 }
 
 TEST(SlowStreamsOfSeveralClients, ConcurrentGetsSucceed) {
-  size_t failure_count = 0;
   // The order in which the streams get their first chunks decides which of them read ahead.
-  for (uint64_t seed = 1; seed <= 12 && failure_count == 0; ++seed) {
-    failure_count += count_failed_gets_of_several_clients(seed);
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    EXPECT_EQ(count_failed_gets_of_several_clients(seed), 0) << "seed " << seed;
   }
-  expect_known_bug("CLIENT-21", [&] { EXPECT_EQ(failure_count, 0); });
+}
+
+// Gets start three times as fast as the link carries them. Transfers continue throughout, but must
+// not keep the backlog waiting for eight timeouts.
+TEST(SlowStreamsOfAnOverloadedClient, LeaveNoBacklogAfterOneTimeoutForEachChunk) {
+  constexpr size_t kChunkSize = 128 * kKiB;
+  constexpr int kChunkCount = 2;
+  ClusterOptions options;
+  options.network.tcp.emplace();
+  options.client.chunk_size = kChunkSize;
+  options.client_links = {1, {.bytes_per_second = kChunkCount * kChunkSize}};
+  CheckedCluster cluster(/*seed=*/1, options);
+  ClientCore& client = cluster.add_client().get_core();
+  const Future<Result<Version>> put;
+  client.put("default", "film", Bytes::from_string(std::string(kChunkCount * kChunkSize, 'x')), {},
+             put.get_callback());
+  ASSERT_TRUE(cluster.wait_for(put));
+  const std::vector<Future<Result<Object>>> reads(120);
+  for (const auto& read : reads) {
+    client.get("default", "film", {}, read.get_callback());
+    cluster.run_for(333ms);
+  }
+  const Duration end_time = cluster.get_time();
+  for (const auto& read : reads) std::ignore = cluster.wait_for(read);
+  EXPECT_LE((cluster.get_time() - end_time) / 1ms, (kChunkCount * kDefaultTimeout + 2s) / 1ms);
 }
 
 }  // namespace

@@ -696,14 +696,9 @@ TEST_F(ServiceDelay, StalledDiskIsMarkedDownBesideTwoSlowDisks) {
       start_put(*client, fmt::to_string(index));
       cluster->run_for(20ms);
     }
-    const bool is_up = cluster->get_latest_map()->get_liveness(ids[rank]).is_up;
-    if (rank == 0) {
-      expect_known_bug("SVC-21", [&] { EXPECT_FALSE(is_up); });
-    } else {
-      EXPECT_FALSE(is_up) << "rank " << rank;
-    }
+    EXPECT_FALSE(cluster->get_latest_map()->get_liveness(ids[rank]).is_up) << "rank " << rank;
   }
-  // The leader releases all three holders once, and then keeps a slow one instead.
+  // The leader keeps a slow holder up instead.
   cluster->run_for(10s);
   EXPECT_FALSE(cluster->get_latest_map()->get_liveness(ids[0]).is_up);
   EXPECT_TRUE(cluster->get_latest_map()->get_liveness(ids[1]).is_up ||
