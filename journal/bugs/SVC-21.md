@@ -17,8 +17,8 @@ the substitutes have copied its data. In the original script the third node was 
 never marked down, as a model tester of the core found. Every suspect is now checked. A stalled disk also stayed up as
 a last holder, and blocked its other pgs. It is now marked down without the check.
 
-The leader then released all three holders of the blocked pg, so the stalled node was up again after 5 s. It now releases a node
-with a stalled disk only if a pg still needs it once its other held-down nodes are up.
+The leader then released all three holders of the blocked pg, so the stalled node was up again after 5 s. It no longer
+releases a stalled disk ([SVC-30](SVC-30.md)).
 
 **Cost.** Such nodes are marked down up to 350 ms later, plus two scans of the pg records.
 

@@ -219,9 +219,13 @@ Task<void> LivenessService::release_needed_nodes() {
       if (!has_holder_among(current_map, record, held_down_nodes_)) return;
       std::set<NodeId> node_ids = assess_availability(current_map, record).needed_nodes;
       std::erase_if(node_ids, [this](NodeId id) { return !held_down_nodes_.contains(id); });
-      // A stalled disk blocks the writes of all its pgs, so it returns only if this pg still needs
-      // it after the others have.
+      // A stalled disk blocks the writes of all its pgs, and none can peer with it. Only if it
+      // waits for space can it serve reads, and it returns if the pg needs it after the others
+      // have.
       if (!std::ranges::all_of(node_ids, is_stalled)) std::erase_if(node_ids, is_stalled);
+      std::erase_if(node_ids, [&](NodeId id) {
+        return is_stalled(id) && !detector_.find_heartbeat(id)->report.usage.is_full;
+      });
       needed_nodes.merge(node_ids);
     };
     co_await context_.scan_pg_records(map, add_needed_nodes, ScanPriority::Background);

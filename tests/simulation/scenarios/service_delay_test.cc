@@ -706,6 +706,39 @@ TEST_F(ServiceDelay, StalledDiskIsMarkedDownBesideTwoSlowDisks) {
   finish_puts();
 }
 
+// No pg can peer with them, so their return would only block the writes of their other pgs.
+TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownUntilTheyRecover) {
+  options.node_count = options.rack_count = 7;
+  options.pool.pg_count = 32;
+  start_cluster();
+  write_request_rows(1);
+  const ReplicaSet ids = cluster->get_replica_set(cluster->locate_key("key"));
+  const Duration stall_end_time = cluster->get_time() + 30s;
+  for (const NodeId id : ids) {
+    cluster->get_node(id).get_disk().get_options().enqueue_sync = [this, stall_end_time] {
+      return std::max<Duration>(stall_end_time - cluster->get_time(), 0s);
+    };
+  }
+  for (int index = 0; index < 200; ++index) {
+    start_put(*client, fmt::to_string(index));
+    cluster->run_for(20ms);
+  }
+  const MapPointer map = cluster->get_latest_map();
+  for (const NodeId id : ids) ASSERT_FALSE(map->get_liveness(id).is_up);
+  const auto read_key = [&] {
+    const Future<Result<Object>> object;
+    client->get_core().get("default", "key", {}, object.get_callback());
+    return cluster->wait_for(object).has_value();
+  };
+  const bool was_readable = read_key();
+  expect_known_bug("SVC-30", [&] { EXPECT_TRUE(was_readable); });
+  cluster->run_for(stall_end_time - cluster->get_time());
+  EXPECT_EQ(cluster->get_latest_map()->get_epoch().value, map->get_epoch().value);
+  EXPECT_TRUE(read_key());
+  EXPECT_LE(cluster->get_time() - stall_end_time, 5s);
+  finish_puts();
+}
+
 TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
   options.node_count = 24;
   options.pool.pg_count = 128;

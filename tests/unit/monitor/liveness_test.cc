@@ -316,6 +316,17 @@ TEST_F(LivenessTest, HoldDownEndsWhenAPgNeedsTheNode) {
   EXPECT_LT(wait_until([&] { return is_up(members[0]); }), 500ms);
 }
 
+// A disk that waits for space is reported as stalled too, but can serve a read-only activation.
+TEST_F(LivenessTest, NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull) {
+  const std::vector<NodeId> members = activate_pg();
+  get_node(members[0]).report.is_disk_stalled = true;
+  wait_until([&] { return !is_up(members[0]); });
+  kill_nodes_until_down({members[1], members[2]});
+  EXPECT_FALSE(simulation_.run_until([&] { return is_up(members[0]); }, 10s));
+  get_node(members[0]).report.usage.is_full = true;
+  EXPECT_LT(wait_until([&] { return is_up(members[0]); }), 600ms);
+}
+
 TEST_F(LivenessTest, AbsentNodeIsMarkedOutAndReturnsIn) {
   kill_nodes_until_down({kNode});
   const Duration delay = wait_until([&] { return !get_map()->get_liveness(kNode).is_in; }, 2min);
