@@ -1,5 +1,7 @@
 #include "runtime/task.h"
 
+#include <new>
+
 #include "common/assertion.h"
 
 namespace reckon {
@@ -26,6 +28,16 @@ void resume_task(Root& root, std::coroutine_handle<> handle) {
 
 void check_no_waiter(std::coroutine_handle<> waiter) {
   RECKON_ASSERT(!waiter, "a second task awaits a Future that already has a waiter");
+}
+
+void rethrow_allocation_failure() {
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (...) {
+    std::terminate();
+  }
 }
 
 }  // namespace task_internal

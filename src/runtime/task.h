@@ -36,6 +36,10 @@ void resume_task(Root& root, std::coroutine_handle<> handle);
 // Aborts unless `waiter` is null. A replaced waiter would never resume.
 void check_no_waiter(std::coroutine_handle<> waiter);
 
+// Passes a current std::bad_alloc to the caller of the event loop, which must then never use that
+// loop's state again. Any other exception terminates the process.
+[[noreturn]] void rethrow_allocation_failure();
+
 struct PromiseBase {
   struct FinalAwaiter : std::suspend_always {
     template <typename Promise>
@@ -46,7 +50,7 @@ struct PromiseBase {
 
   std::suspend_always initial_suspend() { return {}; }
   FinalAwaiter final_suspend() noexcept { return {}; }
-  void unhandled_exception() { std::terminate(); }
+  void unhandled_exception() { rethrow_allocation_failure(); }
 
   Root* root = nullptr;
   std::coroutine_handle<> continuation = std::noop_coroutine();
