@@ -18,9 +18,14 @@ acknowledged change, and only such a copy justifies a denial.
 A request whose key was changed during its wait for a poll got 403 even if the key kept the right. It now gets 503.
 
 **Found in the fix,** by a second model tester: with round trips of 200 ms no confirmation was recent enough, so a missing right was never denied.
-A node now holds such a refusal for up to 1 s, until a confirmation covers the request's arrival. It cannot hold a handshake, so on such
-links a running client whose key is revoked still gets `unavailable`. A gateway's wait of 1 s was too short there too;
-beyond about 200 ms, some of its denials are still 503.
+A node now holds such a refusal until a confirmation covers the request's arrival.
+
+That left the handshake, so on such links a running client whose key was revoked got `unavailable`: 3 of 3 gets on real processes behind
+a proxy with round trips of 500 ms. The transport now holds its alert too, and denies the key if a confirmation covers the
+handshake and the keys have not changed meanwhile. The wait has no fixed timeout: it lasts while confirmations arrive, within their last latency
+and 400 ms of each other. A node that is cut off from the monitors therefore still answers at once.
+
+Remembering the name of a refused key, and denying its next handshake, would need no wait. It is wrong, because the key may have been created in between.
 
 **Elsewhere.** `pool_not_found` and `NoSuchBucket` already need a confirmed map or directory.
 
@@ -28,4 +33,4 @@ beyond about 200 ms, some of its denials are still 503.
 
 **Cost.** During a monitor outage, a request with a wrong key or without the right ends in `unavailable` at its timeout, or in 503 after 2 s.
 
-**Tests.** `test_new_keys.py`, `Revocation.*Denies*` and `TlsTransportTest.UndecidedKey*`. `NodeOnSlowLinksDeniesAnUnknownKey` is the expected failure.
+**Tests.** `test_new_keys.py`, `Revocation.*Denies*`, `Revocation.RunningClientOnSlowLinksLearnsOfItsRevocation` and `TlsTransportTest.*UndecidedKey*`.

@@ -57,6 +57,12 @@ void FrameStream::restart_without_ticket() {
   socket_ = {};
 }
 
+Error FrameStream::refuse_key(bool is_denied) {
+  Error reason = session_.refuse_key(is_denied, unsent_ciphertext_);
+  std::ignore = write_ciphertext(unsent_ciphertext_, counters_);
+  return reason;
+}
+
 void FrameStream::enqueue(Frame frame) {
   std::erase(unanswered_call_ids_, frame.call_id);
   const size_t previous_size = get_queued_size();

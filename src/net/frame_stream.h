@@ -35,6 +35,8 @@ class FrameStream {
   void attach_socket(FileDescriptor socket) { socket_ = std::move(socket); }
   // Closes the socket of a client whose ticket was refused, and keeps the queued frames.
   void restart_without_ticket();
+  // Sends the alert of TlsSession::refuse_key(), and returns the reason.
+  Error refuse_key(bool is_denied);
   // Closes the socket and discards queued frames.
   void close();
 

@@ -236,7 +236,8 @@ Result<void> TlsHandshake::process_input(std::string_view& input, std::string& o
   // A client whose ticket is denied repeats the handshake with its key.
   if (status == GNUTLS_E_RECEIVED_ILLEGAL_PARAMETER && session_.is_server() &&
       !session_.uses_ticket_ && has_undecided_keys(*session_.key_lookup_)) {
-    refuse_client(GNUTLS_A_INTERNAL_ERROR, {ErrorCode::Unavailable, "the keys may be outdated"});
+    session_.is_key_undecided_ = true;
+    return {};
   }
   if (refusal_) {
     gnutls_alert_send(state_, GNUTLS_AL_FATAL, refusal_alert_);
@@ -244,6 +245,14 @@ Result<void> TlsHandshake::process_input(std::string_view& input, std::string& o
     gnutls_alert_send_appropriate(state_, status);
   }
   return tl::unexpected(refusal_.value_or(describe_failure(status)));
+}
+
+Error TlsHandshake::refuse_key(bool is_denied, std::string& output) {
+  output_ = &output;
+  gnutls_alert_send(state_, GNUTLS_AL_FATAL,
+                    is_denied ? GNUTLS_A_ILLEGAL_PARAMETER : GNUTLS_A_INTERNAL_ERROR);
+  if (is_denied) return describe_failure(GNUTLS_E_RECEIVED_ILLEGAL_PARAMETER);
+  return {ErrorCode::Unavailable, "the keys may be outdated"};
 }
 
 Result<void> TlsHandshake::finish_handshake() {

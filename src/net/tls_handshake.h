@@ -15,6 +15,8 @@ class TlsHandshake {
 
   // Consumes `input` up to the end of the last handshake record, and appends to `output`.
   Result<void> process_input(std::string_view& input, std::string& output);
+  // See TlsSession.
+  Error refuse_key(bool is_denied, std::string& output);
 
   // Returns the PSK identity that a client presents.
   const std::string& get_identity() const { return identity_; }

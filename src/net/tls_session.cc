@@ -19,6 +19,10 @@ void TlsSession::restart_without_ticket() {
   handshake_.reset();
 }
 
+Error TlsSession::refuse_key(bool is_denied, std::string& output) {
+  return handshake_->refuse_key(is_denied, output);
+}
+
 Result<size_t> TlsSession::decrypt(std::string_view ciphertext, std::span<char> plaintext,
                                    std::string& output) {
   if (!records_) {

@@ -36,6 +36,11 @@ class TlsSession {
   Result<size_t> decrypt(std::string_view ciphertext, std::span<char> plaintext,
                          std::string& output);
 
+  // Whether a server has failed to authenticate the client while has_undecided_keys(). Only
+  // refuse_key() may then follow, which appends the alert to `output` and returns the reason.
+  bool is_key_undecided() const { return is_key_undecided_; }
+  Error refuse_key(bool is_denied, std::string& output);
+
   // See TlsRecordLayer. Both require is_established().
   void encrypt(std::string_view plaintext, std::string& output) {
     records_->encrypt(plaintext, output);
@@ -62,6 +67,7 @@ class TlsSession {
   std::shared_ptr<const AccessKey> peer_key_;
   Channel channel_ = Channel::Data;
   bool uses_ticket_ = false;
+  bool is_key_undecided_ = false;
   ServerId server_id_;
   std::unique_ptr<class TlsHandshake> handshake_;
 };

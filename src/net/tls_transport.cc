@@ -262,6 +262,7 @@ void TlsTransport::schedule_handshake_step(Connection& connection) {
 // Opening the socket is paced too: connect() takes milliseconds when local ports are scarce.
 void TlsTransport::run_handshake_step(Connection& connection) {
   if (!connection.stream.get_socket().is_open()) return start_connector(connection);
+  if (connection.stream.get_session().is_key_undecided()) return;
   if (connection.is_inbound() && !connection.stream.get_session().has_started()) {
     const net::InputState input = net::poll_input(connection.stream.get_socket());
     if (input == net::InputState::Empty) return flush_connection(connection);
@@ -273,10 +274,20 @@ void TlsTransport::run_handshake_step(Connection& connection) {
   }
   receive_frames(connection);
   if (connection.connector) return;
+  if (connection.stream.get_session().is_key_undecided())
+    return refuse_undecided_key(connection.id);
   if (connection.state == State::Opening && connection.stream.get_session().is_established()) {
     finish_handshake(connection);
   }
   flush_connection(connection);
+}
+
+void TlsTransport::refuse_undecided_key(ConnectionId id) {
+  confirm_keys_(guard_.bind([this, id](bool is_confirmed) {
+    if (Connection* connection = connections_.find(id)) {
+      close_connection(*connection, connection->stream.refuse_key(is_confirmed));
+    }
+  }));
 }
 
 // No frame has been sent, so the handler need not learn of the first attempt.

@@ -67,6 +67,7 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void start_handshake(Connection& connection, FileDescriptor socket);
   void schedule_handshake_step(Connection& connection);
   void run_handshake_step(Connection& connection);
+  void refuse_undecided_key(ConnectionId id);
   void restart_without_ticket(Connection& connection);
   void finish_handshake(Connection& connection);
   void broadcast_control_frame(const Frame& frame);

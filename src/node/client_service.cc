@@ -129,17 +129,12 @@ void ClientService::send_result(const RequestHeader& request,
   responder.send_reply(reply);
 }
 
-// On a slow link every confirmation of the keys is too old when it arrives, but a later one covers
-// this request.
 template <typename Body>
 Task<void> ClientService::refuse_after_key_confirmation(RequestHeader header, PoolId pool,
                                                         PoolAccess access,
                                                         Responder<ClientReply<Body>> responder) {
   const MonotonicTime arrival_time = scheduler_.get_time();
-  while (!keys_.is_current(arrival_time) &&
-         scheduler_.get_time() < arrival_time + kKeyConfirmationTimeout) {
-    co_await sleep_for(scheduler_, options_.heartbeat_interval / 2);
-  }
+  co_await keys_.wait_until_current(scheduler_, arrival_time, kKeyConfirmationTimeout);
   key_waits_.release_request(0);
   const Result<const PoolInfo*> result =
       authorize_request(header.map_stamp, pool, responder.get_peer_key(), access, arrival_time);

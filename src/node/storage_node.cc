@@ -141,7 +141,7 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   for (const NodeId peer : reply.absent_peers) links_.remove_link(peer);
   if (reply.has_reached_leader) {
     clients_.set_slow_nodes(reply.slow_nodes);
-    if (keys_.get_version() > 0) keys_.record_confirmation(send_time);
+    if (keys_.get_version() > 0) keys_.record_confirmation(send_time, scheduler_.get_time());
   }
   if (reply.lease) {
     maps_.record_current_epoch(reply.lease->epoch, send_time);
@@ -164,9 +164,18 @@ void StorageNode::replace_access_keys(const AccessKeySet& key_set) {
   }
 }
 
+Task<bool> StorageNode::confirm_keys() {
+  const uint64_t version = keys_.get_version();
+  const bool is_current = co_await keys_.wait_until_current(scheduler_, scheduler_.get_time(), 0s);
+  co_return is_current&& keys_.get_version() == version;
+}
+
 Task<void> StorageNode::join_cluster() {
   // Callers take ProtocolError for the answer of an earlier release.
   messenger_.set_unhandled_error({ErrorCode::Unavailable, "the storage node is starting"});
+  messenger_.get_transport().set_key_confirmation([this](Callback<bool> on_done) {
+    tasks_.spawn(forward_result(confirm_keys(), std::move(on_done)));
+  });
   const Result<void> listening = messenger_.get_transport().listen(
       {options_.node_id, options_.listen_address}, [this](std::string_view name) {
         const std::shared_ptr<const AccessKey> key = keys_.find_key(name);

@@ -74,6 +74,8 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   void handle_watch_reply(const WatchMapRequest::Reply& reply) override;
 
   void replace_access_keys(const AccessKeySet& key_set);
+  // See KeyConfirmation.
+  Task<bool> confirm_keys();
   Task<void> join_cluster();
   void handle_map(const MapPointer& map);
   void close_stalled_connections(const ClusterMap& previous_map, const ClusterMap& map);

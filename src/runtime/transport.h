@@ -9,6 +9,7 @@
 #include "reckon/bytes.h"
 #include "reckon/error.h"
 #include "runtime/access_key.h"
+#include "runtime/callback.h"
 #include "runtime/destination.h"
 
 namespace reckon {
@@ -59,6 +60,10 @@ inline Channel choose_channel(size_t data_size) {
 // Returns the key with PSK identity `name`, or null to refuse the connection.
 using KeyLookup = std::function<std::shared_ptr<const AccessKey>(std::string_view name)>;
 
+// Calls its argument, at once or later, with whether the keys that the KeyLookup had at this call
+// have turned out to be complete.
+using KeyConfirmation = std::function<void(Callback<bool>)>;
+
 // Receives a transport's events, never from inside a call to the transport.
 class TransportHandler {
  public:
@@ -96,6 +101,11 @@ class Transport : public FrameSender {
   // Refuses a connection that was opened for another server than `self.server_id`, or whose key
   // fails may_open_channel().
   virtual Result<void> listen(const Destination& self, KeyLookup key_lookup) = 0;
+  // While has_undecided_keys(), the refusal of a key waits for `confirm_keys`. The peer gets
+  // AccessDenied if that succeeds, and ConnectFailed otherwise.
+  void set_key_confirmation(KeyConfirmation confirm_keys) {
+    confirm_keys_ = std::move(confirm_keys);
+  }
 
   // Returns the open or opening connection to `destination` on `channel`, starting one if none
   // exists.
@@ -131,6 +141,9 @@ class Transport : public FrameSender {
   // retransmitting. TCP doubles its retry interval, so after an outage a new connection is up to
   // seconds faster.
   virtual void close_stalled_connections(const Destination& destination) = 0;
+
+ protected:
+  KeyConfirmation confirm_keys_ = [](Callback<bool> on_done) { on_done(false); };
 };
 
 }  // namespace reckon

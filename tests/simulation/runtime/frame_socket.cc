@@ -33,7 +33,7 @@ void FrameSocket::schedule_call(Duration delay, void (FrameSocket::*method)()) {
 
 void FrameSocket::attempt_handshake() {
   if (!is_open_) return;
-  const auto fail_handshake = [&](ErrorCode code, std::string_view cause) {
+  const auto fail_handshake = [this](ErrorCode code, std::string_view cause) {
     close_with_error(code, fmt::format("cannot connect to {}: {}", peer_address_, cause));
   };
   SimulatedTransport* const listener = network_.find_listener(peer_address_);
@@ -57,7 +57,13 @@ void FrameSocket::attempt_handshake() {
   }
   std::shared_ptr<const AccessKey> key = listener->authenticate_key(transport_.key_, channel_);
   if (!key && has_undecided_keys(listener->key_lookup_)) {
-    return fail_handshake(ErrorCode::ConnectFailed, "the server cannot verify the key yet");
+    // The listener's process may end during the wait.
+    schedule_call(network_.options_.handshake_timeout, &FrameSocket::handle_handshake_timeout);
+    return listener->confirm_keys_([socket = share_this(this), fail_handshake](bool is_confirmed) {
+      if (!socket->is_open_) return;
+      if (is_confirmed) return fail_handshake(ErrorCode::AccessDenied, "the key was rejected");
+      fail_handshake(ErrorCode::ConnectFailed, "the server cannot verify the key yet");
+    });
   }
   if (!key) return fail_handshake(ErrorCode::AccessDenied, "the key was rejected");
   const std::shared_ptr<FrameSocket> peer = listener->create_socket<FrameSocket>();

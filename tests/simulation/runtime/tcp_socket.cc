@@ -127,7 +127,13 @@ void TcpSocket::send_server_hello(const ClientHello& hello) {
   }
   peer_key_ = transport_.authenticate_key(hello.transport->key_, channel_);
   if (!peer_key_ && has_undecided_keys(transport_.key_lookup_)) {
-    return refuse_connection(ErrorCode::ConnectFailed, "the server cannot verify the key yet");
+    return transport_.confirm_keys_(
+        [socket = share_this(this), refuse_connection](bool is_confirmed) {
+          if (!socket->is_open_) return;
+          if (is_confirmed)
+            return refuse_connection(ErrorCode::AccessDenied, "the key was rejected");
+          refuse_connection(ErrorCode::ConnectFailed, "the server cannot verify the key yet");
+        });
   }
   if (!peer_key_) return refuse_connection(ErrorCode::AccessDenied, "the key was rejected");
   peer_transport_ = hello.transport;

@@ -10,7 +10,6 @@
 #include "simulation/cluster/simulated_rebuild.h"
 #include "simulation/s3/simulated_gateway.h"
 #include "simulation/scenarios/scenario.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -190,7 +189,47 @@ TEST_F(Revocation, NodeOnSlowLinksDeniesAnUnknownKey) {
   cluster.run_for(3s);
   const bool is_denied_on_slow_links = is_denied("caller2");
   options = original_options;
-  expect_known_bug("KEY-20", [&] { EXPECT_TRUE(is_denied_on_slow_links); });
+  EXPECT_TRUE(is_denied_on_slow_links);
+}
+
+TEST_F(Revocation, NodeOnSlowLinksDeniesNoNewKey) {
+  SimulatedNetworkOptions& options = cluster.get_network().get_options();
+  const SimulatedNetworkOptions original_options = options;
+  options.min_latency = options.max_latency = 100ms;
+  cluster.run_for(3s);
+  // The node receives the key while the refusal waits.
+  const AccessKey key = make_key("new", Role::Client);
+  Messenger& messenger = cluster.add_machine("caller").start_process(key).get_messenger();
+  const auto reply = messenger.call(a.get_destination(), PingRequest{}, {5s});
+  cut_from_monitors(a.get_machine());
+  call_admin(CreateKeyRequest{key});
+  cluster.get_network().heal_partitions();
+  const auto result = cluster.wait_for(reply);
+  EXPECT_TRUE(has_error_code(result, ErrorCode::ConnectFailed));
+  options = original_options;
+}
+
+TEST_F(Revocation, RunningClientOnSlowLinksLearnsOfItsRevocation) {
+  SimulatedProcess& process = cluster.add_machine("user").start_process(user_key);
+  auto& context = process.create_object<ClientContext>(
+      process, process.get_messenger(),
+      ClientCoreOptions{.monitor_addresses = list_monitor_addresses(*cluster.get_latest_map())});
+  auto& core = process.create_object<ClientCore>(context);
+  const auto get_object = [&] {
+    Future<Result<Object>> object;
+    core.get("default", "object", {}, object.get_callback());
+    return cluster.wait_for(std::move(object));
+  };
+  ASSERT_TRUE(get_object());
+  call_admin(RevokeKeyRequest{user_key.name});
+  SimulatedNetworkOptions& options = cluster.get_network().get_options();
+  const SimulatedNetworkOptions original_options = options;
+  options.min_latency = options.max_latency = 100ms;
+  cluster.run_for(3s);
+  const Result<Object> object = get_object();
+  options = original_options;
+  ASSERT_FALSE(object);
+  EXPECT_EQ(object.error().code, ErrorCode::AccessDenied) << object.error().message;
 }
 
 TEST_F(Revocation, GatewayOnSlowLinksDeniesAnUnknownKey) {

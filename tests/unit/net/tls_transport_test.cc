@@ -122,6 +122,37 @@ TEST_F(TlsTransportTest, UndecidedKeyFailsTheConnectionWithoutADenial) {
   exchange_frames(add_client());
 }
 
+TEST_F(TlsTransportTest, RefusalOfAnUndecidedKeyWaitsForTheConfirmation) {
+  RecordingPeer& server = add_server();
+  has_undecided_keys_ = true;
+  Callback<bool> finish_confirmation;
+  server.transport.set_key_confirmation(
+      [&](Callback<bool> on_done) { finish_confirmation = std::move(on_done); });
+  const auto start_refusal = [&](RecordingPeer& client) {
+    const ConnectionId connection = client.transport.connect(address_, Channel::Data);
+    client.transport.send(connection, make_request(1));
+    run_until([&] { return finish_confirmation != nullptr; });
+    exchange_frames(add_client());
+    EXPECT_TRUE(client.disconnects.empty());
+    return connection;
+  };
+  for (const AccessKey& key : {make_key("undecided", 'a'), make_key("alice", 'x')}) {
+    for (const ErrorCode code : {ErrorCode::AccessDenied, ErrorCode::ConnectFailed}) {
+      RecordingPeer& client = add_client(key);
+      start_refusal(client);
+      std::exchange(finish_confirmation, nullptr)(code == ErrorCode::AccessDenied);
+      EXPECT_EQ(wait_for_disconnect(client).code, code);
+    }
+  }
+  // The client does not wait for the result.
+  RecordingPeer& client = add_client(make_key("undecided", 'a'));
+  client.transport.close(start_refusal(client));
+  exchange_frames(add_client());
+  std::exchange(finish_confirmation, nullptr)(true);
+  exchange_frames(add_client());
+  EXPECT_EQ(finish_confirmation, nullptr);
+}
+
 TEST_F(TlsTransportTest, ClosesOnlyConnectionsWhoseKeyWasRevokedOrChanged) {
   RecordingPeer& server = add_server();
   RecordingPeer& alice = add_client(keys_[0]);
