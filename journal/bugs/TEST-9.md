@@ -16,7 +16,8 @@ listing. So the only runs that 0.3's check failed and this one passes are those 
 after that listing began, which no listing can show. The deadline for the collection of chunks is that of 0.3.
 
 The first version checked only the acknowledged uploads, and so would have passed a listing that omitted an
-unacknowledged one.
+unacknowledged one. The second did not check the creation's result. Now each unacknowledged upload in either listing needs
+its own creation of that key with an unknown outcome.
 
 ## A related fault of a test
 

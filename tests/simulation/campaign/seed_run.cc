@@ -67,16 +67,15 @@ void count_totals(CheckedCluster& cluster) {
 }
 
 // A creation with an unknown outcome may be executed after the listing of remove_leftovers().
-void abort_late_uploads(CheckedCluster& cluster, const std::set<std::string>& acknowledged_ids) {
+void abort_late_uploads(CheckedCluster& cluster, UploadRecord& uploads) {
   const Duration end_time = cluster.get_time() + 2 * kRequestLifetime;
   cluster.wait_until([&](SimulatedCluster&) {
     return cluster.get_time() < end_time ? check_chunk_collection(cluster) : Result<void>();
   });
   if (check_chunk_collection(cluster)) return;
   SimulatedClient& client = cluster.add_client();
-  cluster.wait_until([&](SimulatedCluster&) {
-    return S3Workload::abort_uploads(cluster, client, acknowledged_ids);
-  });
+  cluster.wait_until(
+      [&](SimulatedCluster&) { return S3Workload::abort_uploads(cluster, client, uploads); });
 }
 
 }  // namespace
@@ -109,18 +108,18 @@ uint64_t run_seed(uint64_t seed, unsigned min_lasting_fault_count, bool has_depl
                       context.last_admin_error);
   });
   spdlog::info("all faults have ended");
-  std::optional<std::set<std::string>> upload_ids;
+  std::optional<UploadRecord> uploads;
   if (s3_workload) {
     // An unacknowledged upload marker can commit until each pg has a writable activation.
     cluster.wait_until(check_convergence);
     cluster.wait_until([&](SimulatedCluster&) { return s3_workload->remove_leftovers(); });
-    upload_ids = s3_workload->get_upload_ids();
+    uploads = s3_workload->get_upload_record();
     s3_workload.reset();
   }
   cluster.check_final_state();
   check_acknowledged_keys(context);
   const Duration collection_deadline = cluster.get_time() + CheckedCluster::kLivenessTimeout;
-  if (upload_ids) abort_late_uploads(cluster, *upload_ids);
+  if (uploads) abort_late_uploads(cluster, *uploads);
   cluster.wait_until(check_chunk_collection);
   RECKON_ASSERT(cluster.get_time() <= collection_deadline, "liveness: chunks were collected late");
   context.background_tasks.cancel_all();

@@ -213,7 +213,9 @@ Task<void> S3Workload::run_operation(Round& round, S3Action action) {
       co_await gateway.send_call(make_call(round.bucket, round.key, operation, content));
   round.history[index].end_time = cluster_.get_time();
   record_reply(reply, round.history[index]);
-  upload_ids_.insert(round.history[index].upload_id);
+  if (operation.action != CreateUpload) co_return;
+  if (reply.error_code.empty()) uploads_.created_ids.insert(round.history[index].upload_id);
+  if (reply.error_code == "InternalError") uploads_.unknown_creation_keys.insert(round.key);
 }
 
 Result<void> S3Workload::remove_leftovers() {
@@ -224,18 +226,29 @@ Result<void> S3Workload::remove_leftovers() {
     RECKON_RETURN_IF_ERROR(cluster_.wait_for(
         cluster_.call_admin(DeletePoolRequest{.pool = pool.id, .deletes_objects = true})));
   }
-  upload_ids_.merge(list_stored_upload_ids(cluster_));
-  return abort_uploads(cluster_, cleanup_client_, {});
+  stored_upload_ids_.merge(list_stored_upload_ids(cluster_));
+  RECKON_RETURN_IF_ERROR(abort_uploads(cluster_, cleanup_client_, uploads_));
+  uploads_.closed_ids = uploads_.created_ids;
+  uploads_.closed_ids.merge(stored_upload_ids_);
+  return {};
 }
 
 Result<void> S3Workload::abort_uploads(SimulatedCluster& cluster, SimulatedClient& client,
-                                       const std::set<std::string>& closed_ids) {
+                                       UploadRecord& record) {
   RequestRouter& router = client.get_core().get_router();
   const auto uploads = cluster.wait_for(list_uploads(router, kPermanentBucket, "", 10s));
   RECKON_RETURN_IF_ERROR(uploads);
   for (const ListedUpload& listed : *uploads) {
-    RECKON_ASSERT(!closed_ids.contains(listed.upload.upload_id), "P4: a listing omitted upload {}",
-                  listed.upload.upload_id);
+    const auto& [pool, key, upload_id] = listed.upload;
+    RECKON_ASSERT(!record.closed_ids.contains(upload_id), "P4: a listing omitted upload {}",
+                  upload_id);
+    if (record.created_ids.insert(upload_id).second) {
+      const auto creation = record.unknown_creation_keys.extract(key);
+      RECKON_ASSERT(!creation.empty(),
+                    "P3: upload {} of key {} has no acknowledged or unknown creation", upload_id,
+                    key);
+      RECKON_COUNT_EVENT("simulator_s3_unknown_creation_applied");
+    }
     RECKON_RETURN_IF_ERROR(cluster.wait_for(abort_upload(router, listed.upload, 10s)));
   }
   return {};

@@ -5,6 +5,16 @@
 
 namespace reckon::simulation {
 
+// Determines which uploads a listing of the permanent bucket may have.
+struct UploadRecord {
+  // Acknowledged, or attributed to a creation with an unknown outcome.
+  std::set<std::string> created_ids;
+  // One key for each creation with an unknown outcome that no upload is attributed to.
+  std::multiset<std::string> unknown_creation_keys;
+  // Acknowledged or stored before a listing whose uploads were then aborted.
+  std::set<std::string> closed_ids;
+};
+
 // Races the life cycles of buckets, uploads and objects through two gateways that sometimes crash.
 // It runs in short rounds, each on a new key, and aborts unless a round is linearizable.
 class S3Workload {
@@ -16,10 +26,10 @@ class S3Workload {
   bool is_finished() const { return tasks_.get_task_count() == 0; }
   // Deletes the buckets and aborts the uploads that the finished workload has left.
   Result<void> remove_leftovers();
-  const std::set<std::string>& get_upload_ids() const { return upload_ids_; }
-  // Aborts the open uploads of the permanent bucket, none of which may be among `closed_ids`.
+  const UploadRecord& get_upload_record() const { return uploads_; }
+  // Aborts the open uploads of the permanent bucket, each of which `record` must explain.
   static Result<void> abort_uploads(SimulatedCluster& cluster, SimulatedClient& client,
-                                    const std::set<std::string>& closed_ids);
+                                    UploadRecord& record);
 
  private:
   struct Round {
@@ -41,8 +51,9 @@ class S3Workload {
   const double crash_probability_;
   Duration end_time_{};
   std::deque<SimulatedGateway> gateways_;
-  // Of the uploads that were acknowledged, or were stored before the listing of the leftovers.
-  std::set<std::string> upload_ids_;
+  UploadRecord uploads_;
+  // Those that a store had before any listing of the leftovers.
+  std::set<std::string> stored_upload_ids_;
   LifetimeGuard guard_;
   TaskScope tasks_;
 };
