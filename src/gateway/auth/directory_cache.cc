@@ -52,6 +52,14 @@ void DirectoryCache::record_epoch(Epoch epoch) {
   min_rebuild_number_ = std::max(min_rebuild_number_.load(), rebuild_number);
 }
 
+Result<void> DirectoryCache::check_rebuild_number(uint64_t rebuild_number, Epoch epoch) {
+  record_epoch(epoch);
+  if (rebuild_number >= min_rebuild_number_) return {};
+  return make_error(
+      ErrorCode::Unavailable,
+      "the gateway's keys and buckets are from before the last `reckon monitor recover`");
+}
+
 void DirectoryCache::record_node_answers(const NodeAnswers& answers) {
   const std::lock_guard lock(mutex_);
   lease_.record_node_answers(answers);

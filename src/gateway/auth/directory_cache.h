@@ -29,6 +29,9 @@ class DirectoryCache {
   // `epoch` is that of a map. The directory has no lease while it is from before the rebuild that
   // `epoch` follows, because the storage nodes keep serving beside such monitors.
   void record_epoch(Epoch epoch);
+  // Records `epoch`, because a node's reply can be the first sign of a rebuild. Fails with
+  // Unavailable if a directory with `rebuild_number` is from before one.
+  Result<void> check_rebuild_number(uint64_t rebuild_number, Epoch epoch);
   // See DirectoryLease.
   void record_node_answers(const NodeAnswers& answers);
   // Waits for a poll or two, as after a pause of the process. Fails with Unavailable.

@@ -176,11 +176,10 @@ Task<S3Result<CopySource>> open_copy_source(const S3Request& request) {
   RECKON_CO_RETURN_IF_ERROR(co_await open_bucket(request, Permission::Read, path->pool, path->key));
 
   S3Result<ObjectStream> object = co_await open_object(request, *path, *range);
-  // The node's reply can be the first sign of a rebuild, and no node checks the right to the
-  // source.
+  // No node checks the right to the source.
   Services& services = request.services;
-  services.shared.directory.record_epoch(services.client.get_map_stamp().epoch);
-  RECKON_CO_RETURN_IF_ERROR(co_await services.shared.directory.wait_for_lease(services.loop));
+  RECKON_CO_RETURN_IF_ERROR(services.shared.directory.check_rebuild_number(
+      request.rebuild_number, services.client.get_map_stamp().epoch));
   RECKON_CO_RETURN_IF_ERROR(object);
   RECKON_CO_RETURN_IF_ERROR(
       check_object_access(request.identity, bucket_name, path->key, object->stat));

@@ -34,6 +34,8 @@ struct S3Request {
   Account account;
   // Not for ListBuckets.
   const AccessGrant& grant;
+  // Of the directory that `identity` is from.
+  uint64_t rebuild_number = 0;
   // Not set for ListBuckets and CreateBucket.
   BucketInfo bucket;
   // As the user wrote it.

@@ -7,7 +7,6 @@
 #include "gateway/s3/xml_writer.h"
 #include "gateway/server/routes.h"
 #include "protocol/propagation_delay.h"
-#include "protocol/rebuild.h"
 
 namespace reckon::gateway {
 namespace {
@@ -101,7 +100,7 @@ bool creates_object(const Route& route) {
 }
 
 ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& body,
-                             ObjectPath path, RequestContext& context) {
+                             ObjectPath path, uint64_t rebuild_number, RequestContext& context) {
   S3Result<Identity> identity = authenticate_request(
       http, services.shared.directory.get_directory(), services.loop.get_wall_time());
   RECKON_CO_RETURN_IF_ERROR(identity);
@@ -125,8 +124,8 @@ ResponseTask execute_request(Services& services, HttpRequest& http, ByteSource& 
   const AccessGrant grant(services.loop, services.shared.directory, *identity, route.permission,
                           path.pool, key_prefix);
   AuthorizedBody authorized_body(body, grant);
-  S3Request request{services, http, authorized_body, std::move(path), std::move(*identity),
-                    account,  grant};
+  S3Request request{services, http,  authorized_body, std::move(path), std::move(*identity),
+                    account,  grant, rebuild_number};
   if (route.handle_request == handle_create_bucket) {
     RECKON_CO_RETURN_IF_ERROR(check_permission(request, route.permission, request.path));
   } else if (route.resource != Resource::Service) {
@@ -195,18 +194,13 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
     context.operation_name = "Preflight";
     result = answer_preflight(cors_rules, http);
   } else {
-    result = co_await execute_request(services, http, body, std::move(*path), context);
+    result =
+        co_await execute_request(services, http, body, std::move(*path), rebuild_number, context);
   }
-  // The reply of a node can be the first sign of a rebuild that the monitors lack. Nodes themselves
-  // check the key of a write.
-  const Epoch epoch = services.client.get_map_stamp().epoch;
-  services.shared.directory.record_epoch(epoch);
-  if (get_rebuild_number(epoch) > rebuild_number &&
-      (http.method == "GET" || http.method == "HEAD")) {
-    co_return make_http_error(
-        kServiceUnavailable,
-        "the gateway's keys and buckets are from before the last `reckon monitor recover`");
-  }
+  const Result<void> rebuild_check = services.shared.directory.check_rebuild_number(
+      rebuild_number, services.client.get_map_stamp().epoch);
+  // Nodes themselves check the key of a write.
+  if (http.method == "GET" || http.method == "HEAD") RECKON_CO_RETURN_IF_ERROR(rebuild_check);
   if (!is_directory_current && !result && result.error().code.http_status == 403) {
     const S3Result<void> denial =
         co_await confirm_denial(services, directory, result.error().message);
