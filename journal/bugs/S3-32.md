@@ -9,12 +9,15 @@ The put waited for the S3 writes in progress, whose commits then failed its cond
 
 ## Fix
 
-After a wait of over 50 ms and a failed condition, that client's next conditional mutation of the key within 0.5 s ignores
-the reservations. The one after it waits again, so both sides make progress.
+After a wait of over 50 ms and a failed condition, the conditional mutations of the key ignore its reservations until one is
+applied, for at most 5 s. The next waits again, so both sides make progress. S3 writes with `If-Match` count as such mutations.
+
+The first version gave that priority to one library client, for 0.5 s. A model tester of the clients showed that loops of
+`reckon put --if-version`, each of which is a new client, and of S3 puts with `If-Match` still starved: 0 of 133 were applied.
 
 Cost: the S3 writes that it overtakes get 503. They may be abandoned, so they cannot replace it, and they cannot count as
 overwritten, because its condition would have failed after them.
 
 ## Test
 
-`OverlappingWrites.RetryOfAConditionalLibraryPutDoesNotWaitAgain`
+`OverlappingWrites.RetryOfAConditionalLibraryPutDoesNotWaitAgain` and `RetryOfAConditionalS3PutDoesNotWaitAgain`

@@ -8,11 +8,16 @@ Found by a model tester of the gateway's fixes, as a cost of [S3-22](S3-22.md). 
 The unread request makes the upload count as closed. A closed upload does not replace a plain put that began within 10 ms
 of it, because a later write from elsewhere may have succeeded as overwritten by that put.
 
-## Open
+## Fix
 
-The gateway does not learn whether any write counted as overwritten, so it refuses. No fix was built. Pipelines of only
-streaming uploads, as ffmpeg sends them, are not affected.
+A put with pipelined input behind it lets no write count as overwritten. Without such input, each write that it follows
+began before the connection's next request arrives, so that request may replace it. The first version looked for the input after
+the commit, and 5 of 50 uploads still failed.
+
+Cost: a put with a pipelined request behind it waits for the earlier writes of its key, and one of over 0.5 s gets 503.
+Streaming uploads and TLS connections already had that cost.
 
 ## Test
 
-`test_s3_connections.py::test_pipelined_upload_replaces_the_plain_put_before_it` is the expected failure.
+`test_s3_connections.py::test_pipelined_upload_replaces_the_plain_put_before_it` and
+`OverlappingWrites.ClosedUploadReplacesThePlainPutBeforeItOnItsConnection`

@@ -13,4 +13,6 @@ Such a tombstone stands for the later delete, so the gateway does not record it.
 
 ## Test
 
-`OverlappingWrites.PutBehindARepeatedDeleteDoesNotReplaceALaterDelete`
+`OverlappingWrites.PutBehindARepeatedDeleteDoesNotReplaceALaterDelete`. The S3 workload of the random simulation could not
+find it: it has no pipelines, and the history is linearizable. `RandomPipelines.*` has both pipelines and a check of the order, and
+each of its four instances failed without the fix.

@@ -48,7 +48,22 @@ acknowledged while the proxy still holds A. In another, it sends B, gets the ack
 proxy forwards at once. The gateways get the same bytes at the same times. A must not be applied in the first, and must
 in the second.
 
+The 100 ms cannot be removed either. Suppose that a write W arrives at time 0, and the reply to its first read comes
+after 30 ms and shows a version of age 0.
+
+| Execution | The 30 ms | That version | W |
+|---|---|---|---|
+| 1 | Delay the reply | Was acknowledged to W's client directly before it sent W | Must be applied |
+| 2 | Delay the read | Was written after W's client had abandoned W | Must not be applied |
+
+The gateway sees the same in both. Further reads could measure the age to within their round trip, and so separate these
+two. But the same pair exists for any delay below that round trip plus the 20 ms to which the kernel dates an arrival. So
+an interval of 0 would refuse a single client's consecutive puts, with no fault.
+
+A smaller interval is possible, and was rejected. It would refuse such puts wherever a round trip or a busy gateway
+exceeds it, and no client could rely on it: a delay before the first read has the same effect as a longer one in the proxy, which has no bound.
+
 ## Test
 
 `OverlappingWrites.*`, in which `PutWhoseFirstReadIsOvertakenDoesNotReplaceALaterOne` is the expected failure, and
-the S3 workload of the random simulation.
+the S3 workload of the random simulation. `RandomPipelines.*` checks the 100 ms on random histories.

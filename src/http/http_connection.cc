@@ -171,6 +171,7 @@ Task<HttpResult<HttpRequest>> HttpConnection::read_request() {
 
   request->is_connection_closed = [this] { return socket_.is_closed_by_peer(); };
   request->has_unread_input = [this] { return socket_.has_unread_input(); };
+  request->has_buffered_input = [this] { return parser_->input.size() > 0; };
   request->uses_tls = socket_.uses_tls();
   request->connection_id = id_;
   request->arrival_time = arrival_time;

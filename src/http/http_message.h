@@ -70,6 +70,8 @@ struct HttpRequest {
   std::function<bool()> is_connection_closed = [] { return false; };
   // Such input can hide a close that follows it.
   std::function<bool()> has_unread_input = [] { return false; };
+  // The connection has read input that no request has consumed.
+  std::function<bool()> has_buffered_input = [] { return false; };
   bool uses_tls = false;
   // Unique in this process.
   uint64_t connection_id = 0;

@@ -3,13 +3,27 @@
 #include <algorithm>
 
 namespace reckon {
+namespace {
+
+// Suffices for a retry by a new process.
+constexpr Duration kPriorityTimeout = 5s;
+
+}  // namespace
+
+template <typename Self>
+auto* KeyReservations::find_reservation(Self& self, const std::string& key, uint64_t id) {
+  const auto entry = self.reservations_.find(key);
+  using Pointer = decltype(&entry->second.front());
+  if (entry == self.reservations_.end()) return Pointer();
+  const auto reservation = std::ranges::find(entry->second, id, &Reservation::id);
+  return reservation == entry->second.end() ? Pointer() : &*reservation;
+}
 
 void KeyReservations::reserve_key(const std::string& key, uint64_t id, MonotonicTime start_time,
                                   bool can_be_overwritten) {
-  std::list<Reservation>& reservations = reservations_[key];
-  auto reservation = std::ranges::find(reservations, id, &Reservation::id);
-  if (reservation == reservations.end()) {
-    reservation = reservations.emplace(reservations.end(), scheduler_);
+  Reservation* reservation = find_reservation(*this, key, id);
+  if (reservation == nullptr) {
+    reservation = &reservations_[key].emplace_back(scheduler_);
     reservation->id = id;
     reservation->start_time = start_time;
     reservation->can_be_overwritten = can_be_overwritten;
@@ -19,10 +33,8 @@ void KeyReservations::reserve_key(const std::string& key, uint64_t id, Monotonic
 }
 
 void KeyReservations::renew_reservation(const std::string& key, uint64_t id) {
-  const auto entry = reservations_.find(key);
-  if (entry == reservations_.end()) return;
-  const auto reservation = std::ranges::find(entry->second, id, &Reservation::id);
-  if (reservation == entry->second.end()) return;
+  Reservation* const reservation = find_reservation(*this, key, id);
+  if (reservation == nullptr) return;
   reservation->timer.start(WriteIntent::kReservationTimeout,
                            [this, key = key, id] { on_timeout_(key, id); });
 }
@@ -38,10 +50,8 @@ bool KeyReservations::release_key(const std::string& key, uint64_t id) {
 
 std::optional<MonotonicTime> KeyReservations::find_start_time(const std::string& key,
                                                               uint64_t id) const {
-  const auto entry = reservations_.find(key);
-  if (entry == reservations_.end()) return std::nullopt;
-  const auto reservation = std::ranges::find(entry->second, id, &Reservation::id);
-  if (reservation == entry->second.end()) return std::nullopt;
+  const Reservation* const reservation = find_reservation(*this, key, id);
+  if (reservation == nullptr) return std::nullopt;
   return reservation->start_time;
 }
 
@@ -66,6 +76,11 @@ const std::string* KeyReservations::find_blocking_key(const Mutation& mutation,
     if (is_blocked(companion.key, /*is_overwrite=*/false)) return &companion.key;
   }
   return nullptr;
+}
+
+void KeyReservations::grant_priority(const std::string& key) {
+  Timer& timer = priority_timers_.try_emplace(key, scheduler_).first->second;
+  timer.start(kPriorityTimeout, [this, key = key] { revoke_priority(key); });
 }
 
 }  // namespace reckon

@@ -36,6 +36,12 @@ class KeyReservations {
   // Returns a key for which `mutation`, from `start_time`, must wait for an earlier write, or null.
   const std::string* find_blocking_key(const Mutation& mutation, MonotonicTime start_time) const;
 
+  // A client's conditional write fails whenever the S3 write that it waited for is applied. So
+  // that its retry does not starve, from whichever client, it may ignore the key's reservations.
+  void grant_priority(const std::string& key);
+  void revoke_priority(const std::string& key) { priority_timers_.erase(key); }
+  bool has_priority(const std::string& key) const { return priority_timers_.contains(key); }
+
  private:
   struct Reservation {
     explicit Reservation(Scheduler& scheduler)
@@ -48,9 +54,14 @@ class KeyReservations {
     Timer timer;
   };
 
+  // Returns null if it does not exist. `Self` is KeyReservations, with or without const.
+  template <typename Self>
+  static auto* find_reservation(Self& self, const std::string& key, uint64_t id);
+
   Scheduler& scheduler_;
   std::function<void(const std::string&, uint64_t)> on_timeout_;
   std::map<std::string, std::list<Reservation>> reservations_;
+  std::map<std::string, Timer> priority_timers_;
 };
 
 }  // namespace reckon

@@ -14,7 +14,7 @@ namespace {
 
 // For each pg. Bounds the part of a full store's reserve that deletes of absent keys take.
 constexpr size_t kMaxReserveTombstoneCount = 64;
-// A client whose condition fails after a longer wait retries ahead of the key's reservations.
+// A condition that fails after a longer wait causes KeyReservations::grant_priority().
 constexpr Duration kMaxFailedWaitTime = 50ms;
 // A modification time that is further in the future does not affect the key's next version.
 constexpr Duration kMaxWallClockLead = 24h;
@@ -42,6 +42,13 @@ bool is_rewrite(const Mutation& mutation) {
   return get_key_space(mutation.object.key) == KeySpace::Object && mutation.companions.empty() &&
          mutation.conditions.size() == 1 && mutation.conditions.front().key.empty() &&
          mutation.conditions.front().kind == ConditionKind::HasVersion;
+}
+
+// Returns whether `mutation` has a client's condition, and no reservation for its next attempt.
+bool is_client_swap(const Mutation& mutation) {
+  const std::optional<WriteFence>& fence = mutation.fence;
+  return fence ? !fence->is_unconditional && !fence->reserves_key
+               : mutation.has_condition_on_object();
 }
 
 // Returns whether `mutation` turns an open upload, whose chunks already count toward the quota,
@@ -191,10 +198,8 @@ void MutationExecutor::execute_submission(Submission submission) {
     return tasks_.spawn(
         search_missing_rows(loading_.insert(loading_.end(), std::move(submission))));
   }
-  const uint64_t client_id = mutation.request_id.client_id;
-  const bool is_unfenced_swap = !mutation.fence && mutation.has_condition_on_object();
-  const bool has_priority =
-      is_unfenced_swap && reservations_.find_start_time(mutation.object.key, client_id);
+  const bool is_swap = is_client_swap(mutation);
+  const bool has_priority = is_swap && reservations_.has_priority(mutation.object.key);
   if (const std::string* const reserved_key =
           reservations_.find_blocking_key(mutation, submission.order_time);
       reserved_key != nullptr && !has_priority) {
@@ -237,13 +242,13 @@ void MutationExecutor::execute_submission(Submission submission) {
   const std::string key = mutation.object.key;
   std::optional<uint64_t> finished_intent_id;
   if (mutation.fence) finished_intent_id = mutation.fence->intent_id;
-  if (has_priority) finished_intent_id = client_id;
   if (result.outcome == MutationOutcome::Applied) {
     if (const Result<void> admission = admit_tombstone(submission, result.sequence); !admission) {
       return submission.on_done(forward_error(admission));
     }
     recent_writes_.record_write(mutation, result.sequence, node_.scheduler.get_time(),
                                 submission.order_time);
+    if (has_priority) reservations_.revoke_priority(key);
   } else if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
     const WriteFence& fence = *mutation.fence;
     result.conflict = describe_conflict(get_latest_version(submission, key), fence);
@@ -251,11 +256,10 @@ void MutationExecutor::execute_submission(Submission submission) {
       reservations_.reserve_key(key, fence.intent_id, submission.order_time);
       finished_intent_id.reset();
     }
-  } else if (result.outcome == MutationOutcome::ConditionFailed && is_unfenced_swap &&
-             node_.scheduler.get_time() - submission.order_time > kMaxFailedWaitTime) {
-    // With this start time, the reservation delays no other write.
-    reservations_.reserve_key(key, client_id, MonotonicTime::max());
-    finished_intent_id.reset();
+  }
+  if (result.outcome == MutationOutcome::ConditionFailed && is_swap &&
+      node_.scheduler.get_time() - submission.order_time > kMaxFailedWaitTime) {
+    reservations_.grant_priority(key);
   }
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
   if (result.outcome != MutationOutcome::Applied) {

@@ -200,11 +200,10 @@ def test_last_chunk_of_a_delete_does_not_count_as_a_close(cluster, gateway, form
         assert (next(statuses), next(statuses)) == (b"200", b"204")
 
 
-@mark_known_bug("S3-34")
 def test_pipelined_upload_replaces_the_plain_put_before_it(cluster, gateway, format_upload):
     put = format_head(gateway, "PUT", TARGET, {"Content-Length": "1"}) + b"x"
     uploads = format_upload("object") + format_upload("end", bytes(40 * KIB))
-    # Under load the first put can lack a start time, which hides the bug.
+    # Under load the first put can lack a start time, and then follows no other write anyway.
     second_statuses = set()
     for _ in range(10):
         with connect_to(gateway) as connection, connection.makefile("rb") as responses:
@@ -213,8 +212,7 @@ def test_pipelined_upload_replaces_the_plain_put_before_it(cluster, gateway, for
             assert next(statuses) == b"200"
             second_statuses.add(next(statuses))
         time.sleep(0.1)
-    with check_promise():
-        assert second_statuses == {b"200"}
+    assert second_statuses == {b"200"}
 
 
 def test_chunked_delete_keeps_its_connection(gateway):

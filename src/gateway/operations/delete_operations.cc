@@ -10,13 +10,23 @@ namespace {
 
 constexpr size_t kMaxConcurrentDeleteCount = 128;
 
-// Without `etags`, deleting an absent key succeeds. Only the fence begins before `turn` completes.
+// An unread last chunk would count as input that hides a close. It would also end the connection,
+// and with it the uploads pipelined behind it.
+Task<void> discard_chunked_body(const S3Request& request) {
+  if (request.http.body_size) co_return;
+  request.body.limit_piece_size(kKiB);
+  std::ignore = co_await request.body.read_piece();
+}
+
+Task<void> wait_for_future(Future<> future) { co_await future; }
+
+// Without `etags`, deleting an absent key succeeds. Only the fence begins before `preparation`
+// runs.
 Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
-                                   std::optional<std::string_view> etags,
-                                   std::optional<Future<>> turn = std::nullopt) {
+                                   std::optional<std::string_view> etags, Task<void> preparation) {
   RECKON_CO_RETURN_IF_ERROR(validate_key(path.key));
   FencedCommit commit(request, make_object_key(path.key));
-  if (turn) co_await *turn;
+  co_await std::move(preparation);
   RemoveOptions options;
   if (etags) {
     const S3Result<Version> version = co_await find_matching_version(request, path, *etags);
@@ -35,14 +45,9 @@ Task<S3Result<void>> delete_object(const S3Request& request, ObjectPath path,
 }  // namespace
 
 ResponseTask handle_delete_object(const S3Request& request) {
-  // An unread last chunk would count as input that hides a close. It would also end the connection,
-  // and with it the uploads pipelined behind it.
-  if (!request.http.body_size) {
-    request.body.limit_piece_size(kKiB);
-    std::ignore = co_await request.body.read_piece();
-  }
-  RECKON_CO_RETURN_IF_ERROR(
-      co_await delete_object(request, request.path, request.http.headers.find_value("if-match")));
+  RECKON_CO_RETURN_IF_ERROR(co_await delete_object(request, request.path,
+                                                   request.http.headers.find_value("if-match"),
+                                                   discard_chunked_body(request)));
   co_return HttpResponse{.status = 204};
 }
 
@@ -58,8 +63,8 @@ ResponseTask handle_delete_objects(const S3Request& request) {
   std::vector<Future<S3Result<void>>> deletions;
   deletions.reserve(entries.size());
   for (const auto& [key, etag, has_version_id] : entries) {
-    deletions.push_back(start_task(
-        tasks, delete_object(request, {request.path.pool, key}, etag, turns[deletions.size()])));
+    deletions.push_back(start_task(tasks, delete_object(request, {request.path.pool, key}, etag,
+                                                        wait_for_future(turns[deletions.size()]))));
   }
   for (size_t index = 0, started_count = 0; index < entries.size(); ++index) {
     while (started_count < std::min(entries.size(), index + kMaxConcurrentDeleteCount)) {

@@ -7,17 +7,17 @@
 #include <optional>
 #include <string>
 
+#include "protocol/client_messages.h"
 #include "runtime/callback.h"
-#include "runtime/scheduler.h"
 
 namespace reckon::gateway {
 
 // Makes a write of a key wait for those with an earlier start time. It never waits for a later one,
-// which may be waiting for it at the primary. A write without a start time waits for all that
-// entered before it. Thread-safe.
+// which may be waiting for it at the primary, or for one with a start time from another node's
+// clock. A write without a start time waits for all that entered before it. Thread-safe.
 class CommitQueue {
   struct Waiter {
-    std::optional<MonotonicTime> start_time;
+    std::optional<ReadStamp> start;
     // Null once it has the turn.
     Callback<> on_first;
   };
@@ -29,7 +29,7 @@ class CommitQueue {
    public:
     // Unless is_first(), `on_first` runs once all predecessors are destroyed, on any thread and
     // under the queue's mutex.
-    Entry(CommitQueue& queue, std::string name, std::optional<MonotonicTime> start_time,
+    Entry(CommitQueue& queue, std::string name, std::optional<ReadStamp> start,
           Callback<> on_first);
     Entry(const Entry&) = delete;
     ~Entry();

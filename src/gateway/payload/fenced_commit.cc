@@ -84,7 +84,7 @@ Task<Result<void>> FencedCommit::wait_for_turn() {
     if (initial) current_ = std::move(*initial);
   }
   const std::optional<ReadStamp> start = queue_entry_ ? std::nullopt : order_.find_start_stamp();
-  if (!queue_entry_) enter_queue(start ? std::optional(start->time) : std::nullopt);
+  if (!queue_entry_) enter_queue(start);
   if (queue_entry_->is_first()) co_return {};
   TaskScope renewal;
   if (start) renewal.spawn(order_.renew_reservation());
@@ -94,11 +94,11 @@ Task<Result<void>> FencedCommit::wait_for_turn() {
   co_return {};
 }
 
-void FencedCommit::enter_queue(std::optional<MonotonicTime> start_time) {
+void FencedCommit::enter_queue(std::optional<ReadStamp> start) {
   Services& services = request_.services;
   turn_ = {};
   queue_entry_.emplace(
-      services.shared.commits, request_.path.pool + "/" + order_.get_key(), start_time,
+      services.shared.commits, request_.path.pool + "/" + order_.get_key(), start,
       [&services, on_turn = turn_.get_callback()] { services.post_callback(on_turn); });
 }
 

@@ -44,7 +44,7 @@ class FencedCommit {
   bool was_overwritten() const { return was_overwritten_; }
 
  private:
-  void enter_queue(std::optional<MonotonicTime> start_time);
+  void enter_queue(std::optional<ReadStamp> start);
   // `is_edit` means that the caller follows a failed condition with a new mutation.
   Task<Result<MutationResult>> run_attempts(bool is_edit, Mutation mutation);
   Task<Result<MutationResult>> send_mutation(Mutation mutation);

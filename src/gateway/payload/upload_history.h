@@ -21,6 +21,8 @@ class UploadHistory {
     uint64_t connection_id = 0;
     // The request, and those whose versions it follows, had arrived by this time.
     MonotonicTime arrival_time;
+    // Otherwise the next request of its connection arrived after those had begun.
+    bool had_pipelined_input = false;
     bool may_follow_later_write = false;
     // It was a streaming upload, and the client had closed the connection before the response.
     bool was_closed = false;

@@ -23,12 +23,16 @@ bool is_streaming_request(const S3Request& request) {
          !(request.identity.verifier && headers.contains("authorization"));
 }
 
+bool is_edit_request(const S3Request& request) {
+  const HttpRequest& http = request.http;
+  return http.target.query.contains("acl") || http.target.query.contains("tagging") ||
+         (http.headers.contains("x-amz-copy-source") && is_copy_onto_itself(request));
+}
+
 bool is_plain_request(const S3Request& request) {
   const HttpRequest& http = request.http;
-  const FieldList& query = http.target.query;
   return !http.headers.contains("if-match") && !http.headers.contains("if-none-match") &&
-         !query.contains("uploadId") && !query.contains("acl") && !query.contains("tagging") &&
-         !(http.headers.contains("x-amz-copy-source") && is_copy_onto_itself(request));
+         !http.target.query.contains("uploadId") && !is_edit_request(request);
 }
 
 WriteIntent make_write_intent(const S3Request& request, MonotonicTime max_arrival_time) {
@@ -134,6 +138,10 @@ bool WriteOrder::may_have_unread_close_notify() const {
   return request_.http.uses_tls && request_.http.has_unread_input();
 }
 
+bool WriteOrder::has_pipelined_input() const {
+  return request_.http.has_buffered_input() || request_.http.has_unread_input();
+}
+
 bool WriteOrder::has_start_time() const {
   if (!initial_version_) return false;
   const Duration known_delay = is_ordered_by_primary() ? intent_.request_age : 0s;
@@ -163,7 +171,7 @@ bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_clo
   if (const auto writer = request_.services.shared.uploads.find_writer(make_version_id(sequence))) {
     // ffmpeg can send a playlist before its previous one has committed.
     if (writer->connection_id == http.connection_id &&
-        !(is_closed && writer->may_follow_later_write)) {
+        !(is_closed && writer->had_pipelined_input && writer->may_follow_later_write)) {
       return true;
     }
     const Duration interval = max_start_time - writer->arrival_time;
@@ -179,7 +187,9 @@ bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_clo
   if (current.is_older_than(max_start_time)) return true;
   if (is_closed) return false;
   // Such an alert is the last input.
-  if (may_have_unread_close_notify()) return current.is_older_than(http.get_last_input_time());
+  if (may_have_unread_close_notify() && !current.is_older_than(http.get_last_input_time())) {
+    return false;
+  }
   if (is_initial &&
       (is_initial_version_earlier_ || (!has_start_time() && precedes_arrival(current, 0s))))
     return true;
@@ -195,12 +205,14 @@ bool WriteOrder::is_overwritten(const ObservedVersion& current) const {
          (conflict.overwrite_stamp && conflict.overwrite_stamp->is_after(*initial_version_->stamp));
 }
 
+// Pipelined input can hide a close, or be a streaming upload that must not follow those writes.
 bool WriteOrder::can_overwrite_others() const {
-  return !is_streaming_upload_ && has_start_time() && !may_have_unread_close_notify();
+  return !is_streaming_upload_ && has_start_time() && !has_pipelined_input();
 }
 
 UploadHistory::Writer WriteOrder::describe_writer(const ObservedVersion& current) const {
-  UploadHistory::Writer writer{request_.http.connection_id, max_arrival_time_};
+  UploadHistory::Writer writer{request_.http.connection_id, max_arrival_time_,
+                               has_pipelined_input()};
   // What must not replace a write from `start_time` must not replace this one, which follows it.
   const auto follow_write = [&](MonotonicTime start_time) {
     writer.arrival_time = std::max(writer.arrival_time, start_time);
@@ -230,6 +242,9 @@ WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_u
   fence.request_age =
       std::min(request_.services.loop.get_time() - writer.arrival_time, WriteFence::kMaxRequestAge);
   fence.is_unconditional = is_unconditional;
+  // After a conflict, the next attempt of such a write is a new request of its client.
+  fence.reserves_key =
+      is_unconditional || !request_.http.headers.contains("if-match") || is_edit_request(request_);
   fence.overwrites_earlier_writes = is_unconditional && can_overwrite_others();
   return fence;
 }

@@ -60,6 +60,8 @@ class WriteOrder {
   bool may_have_missed_deletion(const ObservedVersion& current, MonotonicTime time) const;
   // A pipelined request hides a TLS close_notify that has reached this host.
   bool may_have_unread_close_notify() const;
+  // Returns whether the connection's next request may have reached this host.
+  bool has_pipelined_input() const;
   // Returns whether the first read has fixed the start time to within its maximum error.
   bool has_start_time() const;
   // For a report on the initial version, returns whether its age puts it before the arrival, to

@@ -124,11 +124,15 @@ class SimulatedGateway::Server {
     if (shared_.directory.get_directory()->version == 0) co_return S3Reply{"ServiceUnavailable"};
     TextSource body(process_, call);
     const bool has_unread_tls_input = call.has_unread_tls_input;
+    const bool has_unread_input =
+        has_unread_tls_input || call.next_input == S3Call::NextInput::Unread;
+    const bool has_buffered_input = call.next_input == S3Call::NextInput::Buffered;
     HttpRequest request = call.stream ? make_streaming_request(call, process_)
                                       : make_signed_request(std::move(call), process_);
     if (request.body_size) request.connection_id = --last_connection_id_;
     request.uses_tls = has_unread_tls_input;
-    request.has_unread_input = [has_unread_tls_input] { return has_unread_tls_input; };
+    request.has_unread_input = [has_unread_input] { return has_unread_input; };
+    request.has_buffered_input = [has_buffered_input] { return has_buffered_input; };
     gateway::RequestContext context;
     const auto response = co_await gateway::handle_request(services_, request, body, context);
     if (!response) co_return make_error_reply(response.error());

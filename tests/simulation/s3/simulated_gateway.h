@@ -28,6 +28,9 @@ struct S3Call {
   // For which a call without `stream` has waited in the gateway's kernel.
   Duration kernel_delay{};
   bool has_unread_tls_input = false;
+  // Where the input that follows the call on its connection is.
+  enum class NextInput : uint8_t { None, Buffered, Unread };
+  NextInput next_input = NextInput::None;
 };
 
 struct S3Reply {

@@ -40,6 +40,18 @@ class OverlappingWrites : public StreamingUploads {
     return finish_stalled_call(reply);
   }
 
+  // Returns while the first gateway waits for the body, whose content is new.
+  Future<S3Reply> start_slow_put() {
+    ++slow_put_count;
+    const Future<S3Reply> reply = gateways.front().send_call(
+        {.method = "PUT",
+         .path = kPath,
+         .body = std::to_string(slow_put_count),
+         .stream = {{.connection_id = slow_put_count, .body_duration = 300ms}}});
+    cluster.run_for(50ms);
+    return reply;
+  }
+
   // Returns the S3 error code, or no text.
   std::string finish_stalled_call(const Future<S3Reply>& reply) {
     network.set_frame_filter(nullptr);
@@ -80,6 +92,7 @@ class OverlappingWrites : public StreamingUploads {
   }
 
   Duration later_put_time{};
+  uint64_t slow_put_count = 0;
   const S3Call earlier_put{.method = "PUT", .path = kPath, .body = "earlier"};
   const S3Call earlier_large_put{.method = "PUT", .path = kPath, .body = kLargeContent};
 };
@@ -247,17 +260,83 @@ TEST_F(OverlappingWrites, PutBeforeUnreadTlsInputDoesNotReplaceALaterOne) {
   EXPECT_EQ(read_object(), "earlier");
 }
 
+TEST_F(OverlappingWrites, WriteBeforeLateTlsInputDoesNotReplaceALaterPut) {
+  for (S3Call call : {earlier_put, kDelete}) {
+    expect_success(kPut);
+    cluster.run_for(500ms);
+    call.headers["expect"] = "100-continue";
+    // It arrived before that put, and the input behind it has just arrived.
+    call.stream = {1, 1500ms};
+    call.has_unread_tls_input = true;
+    EXPECT_EQ(send_upload(call), "ServiceUnavailable");
+    EXPECT_EQ(read_object(), "later");
+  }
+}
+
 TEST_F(OverlappingWrites, OvertakenWriteDoesNotHideALaterPutFromAClosedUpload) {
   for (S3Call call : {earlier_put, S3Call{"DELETE", kPath, {{"tagging", ""}}}}) {
     for (const uint64_t connection_id : {1, 2}) {
       call.stream = {1};
-      ASSERT_EQ(send_overtaken_call(call), "");
+      call.next_input = connection_id == 1 ? S3Call::NextInput::Buffered : S3Call::NextInput::None;
+      const std::string error_code = send_overtaken_call(call);
+      const std::string content = read_object();
+      // The first alternative is S3-4.
+      const bool is_replaced = call.method == "PUT" && error_code.empty() && content == "earlier";
+      ASSERT_TRUE(is_replaced || content == "later") << error_code << " " << content;
       const Duration delay = cluster.get_time() - later_put_time + 5ms;
       EXPECT_EQ(send_upload(make_upload("abandoned", {connection_id, delay, delay})),
                 "ServiceUnavailable");
-      EXPECT_EQ(read_object(), call.method == "PUT" ? "earlier" : "later");
+      EXPECT_EQ(read_object(), content);
     }
   }
+}
+
+TEST_F(OverlappingWrites, WriteDoesNotHideAConcurrentPutFromAClosedUpload) {
+  for (S3Call call : {earlier_put, S3Call{"DELETE", kPath, {{"tagging", ""}}}}) {
+    for (const uint64_t connection_id : {1, 2}) {
+      expect_success(kPut);
+      cluster.run_for(1s);
+      const Duration arrival_time = cluster.get_time();
+      put_value(a, "object", "library");
+      // Its arrival is known only to 50 ms. In fact it follows the library's put.
+      call.stream = {1, 50ms};
+      call.next_input = connection_id == 1 ? S3Call::NextInput::Buffered : S3Call::NextInput::None;
+      ASSERT_EQ(send_upload(call), "");
+      const Duration delay = cluster.get_time() - arrival_time + 5ms;
+      EXPECT_EQ(send_upload(make_upload("abandoned", {connection_id, delay, delay})),
+                "ServiceUnavailable");
+      EXPECT_EQ(read_object(), call.method == "PUT" ? "earlier" : "library");
+    }
+  }
+}
+
+TEST_F(OverlappingWrites, ClosedUploadReplacesThePlainPutBeforeItOnItsConnection) {
+  using enum S3Call::NextInput;
+  for (const S3Call::NextInput next_input : {None, Buffered, Unread}) {
+    expect_success(kPut);
+    cluster.run_for(1s);
+    const Duration arrival_time = cluster.get_time();
+    S3Call put = earlier_put;
+    put.headers["expect"] = "100-continue";
+    put.stream = {1};
+    put.next_input = next_input;
+    ASSERT_EQ(send_upload(put), "");
+    const Duration delay = next_input == None ? 0s : cluster.get_time() - arrival_time;
+    EXPECT_EQ(send_upload(make_upload("streamed", {1, delay, delay})), "");
+    EXPECT_EQ(read_object(), "streamed");
+  }
+}
+
+TEST_F(OverlappingWrites, DeleteWithALateLastChunkIsOrderedByItsArrival) {
+  expect_success(kPut);
+  const Future<S3Reply> reply =
+      gateways.front().send_call({.method = "DELETE",
+                                  .path = kPath,
+                                  .stream = {{.connection_id = 1, .body_duration = 300ms}}});
+  cluster.run_for(200ms);
+  expect_success(kPut);
+  EXPECT_EQ(cluster.wait_for(reply).error_code, "");
+  EXPECT_EQ(read_object(), "later");
 }
 
 TEST_F(OverlappingWrites, PutWithoutAStartTimeIsNotOverwrittenByAnEarlierOne) {
@@ -362,8 +441,10 @@ TEST_F(OverlappingWrites, DeleteSucceedsAfterALaterOneWhoseOrderIsForgotten) {
 TEST_F(OverlappingWrites, PutBehindARepeatedDeleteDoesNotReplaceALaterDelete) {
   expect_success(kPut);
   const Duration arrival_time = cluster.get_time();
-  const Future<S3Reply> reply =
-      start_stalled_call({.method = "DELETE", .path = kPath, .stream = {{1}}});
+  const Future<S3Reply> reply = start_stalled_call({.method = "DELETE",
+                                                    .path = kPath,
+                                                    .stream = {{1}},
+                                                    .next_input = S3Call::NextInput::Buffered});
   cluster.run_for(1s);
   ASSERT_EQ(run_mutation(a, make_delete("object")), "applied");
   finish_stalled_call(reply);
@@ -377,17 +458,10 @@ TEST_F(OverlappingWrites, PutBehindARepeatedDeleteDoesNotReplaceALaterDelete) {
 
 TEST_F(OverlappingWrites, RetryOfAConditionalLibraryPutDoesNotWaitAgain) {
   expect_success(kPut);
-  uint64_t connection_id = 0;
-  const auto start_slow_put = [&] {
-    const Future<S3Reply> reply = gateways.front().send_call(
-        {.method = "PUT",
-         .path = kPath,
-         .stream = {{.connection_id = ++connection_id, .body_duration = 300ms}}});
-    cluster.run_for(50ms);
-    return reply;
-  };
-  RequestRouter& router = cluster.add_client().get_core().get_router();
   for (const bool is_retry : {false, true, false}) {
+    // Each run of `reckon put` is a new client.
+    RequestRouter& router = cluster.add_client().get_core().get_router();
+    cluster.run_for(1s);
     const Future<S3Reply> reply = start_slow_put();
     Mutation put = make_put("object", "library");
     put.request_id = {};
@@ -396,6 +470,22 @@ TEST_F(OverlappingWrites, RetryOfAConditionalLibraryPutDoesNotWaitAgain) {
     EXPECT_EQ(cluster.wait_for(router.mutate_key("default", put, 10s)).value().outcome,
               is_retry ? MutationOutcome::Applied : MutationOutcome::ConditionFailed);
     EXPECT_EQ(cluster.wait_for(reply).error_code, is_retry ? "ServiceUnavailable" : "");
+  }
+}
+
+TEST_F(OverlappingWrites, RetryOfAConditionalS3PutDoesNotWaitAgain) {
+  expect_success(kPut);
+  for (SimulatedGateway& gateway : gateways) {
+    for (const bool is_retry : {false, true}) {
+      cluster.run_for(1s);
+      const Future<S3Reply> reply = start_slow_put();
+      const std::string etag = expect_success({"GET", kPath}).etag;
+      const S3Call put{"PUT", kPath, {}, {{"if-match", etag}}, "conditional"};
+      EXPECT_EQ(cluster.wait_for(gateway.send_call(put)).error_code,
+                is_retry ? "" : "PreconditionFailed");
+      EXPECT_EQ(cluster.wait_for(reply).error_code, is_retry ? "ServiceUnavailable" : "");
+      EXPECT_EQ(read_object(), is_retry ? "conditional" : std::to_string(slow_put_count));
+    }
   }
 }
 
@@ -729,6 +819,24 @@ class ObjectTimes : public Scenario {
     cluster.run_for(3s);
     return b.get_store()->find_object(pg, make_object_key("key")).modified_time;
   }
+
+  // Returns the times of a put through `b`, whose clock is fast, and of the next one through `a`,
+  // which lacks the first version.
+  std::pair<WallTime, WallTime> overwrite_during_recovery(bool do_holders_answer) {
+    a.crash();
+    wait_for_activation({b, c, d});
+    b.get_machine().get_clock().step_wall_time(2min);
+    put_value(b, "key", "first");
+    const WallTime first_time = get_modified_time();
+    holds.hold_messages<CopyRequest>();
+    if (!do_holders_answer) holds.hold_messages<LookupRequest>();
+    a.start();
+    wait_for_activation({a, b, c});
+    put_value(a, "key", "second");
+    const WallTime second_time = get_modified_time();
+    EXPECT_NE(second_time, first_time);
+    return {first_time, second_time};
+  }
 };
 
 TEST_F(ObjectTimes, IncreaseAfterAPrimaryWithAFastClockStops) {
@@ -749,34 +857,13 @@ TEST_F(ObjectTimes, IncreaseAfterAPrimaryWithAFastClockStops) {
 }
 
 TEST_F(ObjectTimes, IncreaseOnAPrimaryThatLacksThePreviousVersion) {
-  a.crash();
-  wait_for_activation({b, c, d});
-  b.get_machine().get_clock().step_wall_time(2min);
-  put_value(b, "key", "first");
-  const WallTime first_time = get_modified_time();
-  holds.hold_messages<CopyRequest>();
-  a.start();
-  wait_for_activation({a, b, c});
-  put_value(a, "key", "second");
-  const WallTime second_time = get_modified_time();
-  ASSERT_NE(second_time, first_time);
+  const auto [first_time, second_time] = overwrite_during_recovery(/*do_holders_answer=*/true);
   EXPECT_GT(second_time, first_time);
 }
 
 TEST_F(ObjectTimes, IncreaseWhileNoHolderOfThePreviousVersionAnswers) {
-  a.crash();
-  wait_for_activation({b, c, d});
-  b.get_machine().get_clock().step_wall_time(2min);
-  put_value(b, "key", "first");
-  const WallTime first_time = get_modified_time();
-  holds.hold_messages<CopyRequest>();
-  holds.hold_messages<LookupRequest>();
-  a.start();
-  wait_for_activation({a, b, c});
-  put_value(a, "key", "second");
-  const WallTime second_time = get_modified_time();
-  ASSERT_NE(second_time, first_time);
-  expect_known_bug("S3-6", [&] { EXPECT_GT(second_time, first_time); });
+  const std::pair times = overwrite_during_recovery(/*do_holders_answer=*/false);
+  expect_known_bug("S3-6", [&] { EXPECT_GT(times.second, times.first); });
 }
 
 }  // namespace

@@ -1,0 +1,184 @@
+// Random pipelines of puts and deletes of one key, whose clients may have abandoned them unnoticed,
+// as behind a proxy. Each test uses --gtest_random_seed.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "http/http_message.h"
+#include "simulation/s3/bucket_model.h"
+#include "simulation/scenarios/gateway_scenario.h"
+
+namespace reckon::simulation::gateway_tests {
+namespace {
+
+class RandomPipelines : public StreamingUploads, public testing::WithParamInterface<int> {
+ protected:
+  struct RecordedRequest {
+    // `md5_hex` and `output` are the content itself, which is empty for an absent key.
+    S3Operation operation;
+    // It must not replace a write that begins later.
+    Duration deadline = Duration::max();
+    // False for a read, and for a library's delete of an absent key.
+    bool is_write = true;
+  };
+
+  // The first gateway stalls while other clients write the key.
+  void run_round() {
+    key_ = fmt::format("key{}", ++last_id_);
+    requests_.clear();
+    TaskScope tasks;
+    const auto wait_for_tasks = [&] { wait_until([&] { return tasks.get_task_count() == 0; }); };
+    if (random_.draw_bool(0.8)) tasks.spawn(send_pipeline(gateways.back(), 0s));
+    wait_for_tasks();
+    cluster.run_for(random_.draw_log_uniform_duration(1ms, 200ms));
+
+    const Duration stall_duration = random_.draw_element<Duration>({20ms, 200ms, 1s, 1s});
+    const bool is_paused = random_.draw_bool(0.3);
+    if (!is_paused) hold_requests_after(random_.draw_integer(0, 3));
+    for (uint64_t count = random_.draw_integer(1, 2); count > 0; --count) {
+      tasks.spawn(send_pipeline(gateways.front(), is_paused ? stall_duration : 0s));
+    }
+    for (uint64_t count = random_.draw_integer(1, 3); count > 0; --count) {
+      tasks.spawn(send_other_write(random_.draw_duration(0s, stall_duration)));
+    }
+    cluster.run_for(stall_duration);
+    if (random_.draw_bool(0.05)) {
+      const Nodes nodes = random_.draw_bool() ? Nodes{a} : Nodes{a, b, c};
+      crash_nodes(nodes);
+      start_nodes(nodes);
+    }
+    tasks.spawn(record_read());
+    network.set_frame_filter(nullptr);
+    network.release_held_frames();
+    wait_for_tasks();
+    tasks.spawn(record_read());
+    wait_for_tasks();
+    wait_for_activation({a, b, c});
+  }
+
+  void check_round() const {
+    std::vector<S3Operation> history;
+    std::string description;
+    for (const auto& [operation, deadline, is_write] : requests_) {
+      if (is_write || operation.action == S3Action::GetObject) history.push_back(operation);
+      description +=
+          fmt::format("\n{}..{} us deadline={} is_write={} content={:?} -> {} {}",
+                      operation.start_time / 1us, operation.end_time / 1us, deadline / 1us,
+                      is_write, operation.md5_hex, operation.error_code, operation.output);
+    }
+    const Result<void> result = check_bucket_history(history, /*exists_initially=*/true);
+    ASSERT_TRUE(result) << "P4: " << result.error().message;
+    for (const S3Operation& operation : history) {
+      if (operation.action != S3Action::GetObject) continue;
+      ASSERT_TRUE(has_timely_write(operation))
+          << "G10: the read at " << operation.start_time / 1us << " us" << description;
+    }
+  }
+
+ private:
+  // Returns whether the result of `read` is from a write that may replace each acknowledged one.
+  bool has_timely_write(const S3Operation& read) const {
+    if (!read.error_code.empty() && read.error_code != "NoSuchKey") return true;
+    Duration max_start_time{};
+    for (const auto& [operation, deadline, is_write] : requests_) {
+      if (is_write && operation.error_code.empty() && operation.end_time < read.start_time) {
+        max_start_time = std::max(max_start_time, operation.start_time);
+      }
+    }
+    return max_start_time == 0s ||
+           std::ranges::any_of(requests_, [&](const RecordedRequest& write) {
+             return write.is_write && write.operation.md5_hex == read.output &&
+                    write.operation.error_code != "ServiceUnavailable" &&
+                    write.deadline >= max_start_time;
+           });
+  }
+
+  RecordedRequest& add_write() {
+    const bool is_put = random_.draw_bool();
+    return requests_.emplace_back(
+        S3Operation{.action = is_put ? S3Action::PutObject : S3Action::DeleteObject,
+                    .md5_hex = is_put ? std::to_string(++last_id_) : "",
+                    .start_time = cluster.get_time()});
+  }
+
+  void record_result(RecordedRequest& request, const std::string& error_code) const {
+    request.operation.error_code = error_code;
+    request.operation.end_time = cluster.get_time();
+  }
+
+  // All requests reach the gateway's host at once, and the gateway is paused for `pause_duration`.
+  Task<void> send_pipeline(SimulatedGateway& gateway, Duration pause_duration) {
+    using enum S3Call::NextInput;
+    const uint64_t connection_id = ++last_id_;
+    const Duration arrival_time = cluster.get_time();
+    const bool is_closed = random_.draw_bool(0.25);
+    const S3Call::NextInput next_input = random_.draw_element({Buffered, Buffered, Unread});
+    const bool uses_tls = random_.draw_bool();
+    std::vector<RecordedRequest*> pipeline(random_.draw_integer(1, 3));
+    for (RecordedRequest*& request : pipeline) request = &add_write();
+    co_await sleep_for(cluster.get_admin_process(), pause_duration);
+    for (RecordedRequest* const request : pipeline) {
+      const Duration delay = cluster.get_time() - arrival_time;
+      S3Call call{.method = request->operation.md5_hex.empty() ? "DELETE" : "PUT",
+                  .path = "/default/" + key_,
+                  .body = request->operation.md5_hex,
+                  .is_connection_closed = [is_closed] { return is_closed; },
+                  .stream = {{connection_id, delay, delay}},
+                  .next_input = request == pipeline.back() ? None : next_input};
+      call.has_unread_tls_input = uses_tls && call.next_input == Unread;
+      // The connection may have received further input meanwhile.
+      if (call.next_input == Unread && random_.draw_bool()) call.stream->end_delay = 0s;
+      const bool is_streaming = random_.draw_bool();
+      if (!is_streaming) call.headers["expect"] = "100-continue";
+      const bool may_be_closed = is_closed || (is_streaming && call.next_input == Unread);
+      request->deadline =
+          arrival_time + (may_be_closed ? kInputTimeError : WriteIntent::kMaxStartTimeError);
+      const S3Reply reply = co_await gateway.send_call(std::move(call));
+      record_result(*request, reply.error_code);
+    }
+  }
+
+  Task<void> send_other_write(Duration delay) {
+    co_await sleep_for(cluster.get_admin_process(), delay);
+    if (random_.draw_bool()) co_return co_await send_pipeline(gateways.back(), 0s);
+    RecordedRequest& request = add_write();
+    const std::string& content = request.operation.md5_hex;
+    Mutation mutation = content.empty() ? make_delete(key_) : make_put(key_, content);
+    mutation.request_id = {};
+    const Result<MutationResult> result =
+        co_await router_.mutate_key("default", std::move(mutation), 30s);
+    request.is_write = result.value().outcome == MutationOutcome::Applied;
+    record_result(request, "");
+  }
+
+  Task<void> record_read() {
+    RecordedRequest& request = requests_.emplace_back(
+        RecordedRequest{.operation = {.start_time = cluster.get_time()}, .is_write = false});
+    S3Call call{.method = "GET", .path = "/default/" + key_};
+    const S3Reply reply = co_await gateways.back().send_call(std::move(call));
+    if (reply.error_code.empty()) request.operation.output = reply.body;
+    record_result(request, reply.error_code);
+  }
+
+  SeededRandom random_{cluster.get_random().draw_bits() + GetParam()};
+  RequestRouter& router_ = cluster.add_client().get_core().get_router();
+  uint64_t last_id_ = 0;
+  std::string key_;
+  std::deque<RecordedRequest> requests_;
+};
+
+TEST_P(RandomPipelines, ReplaceNoLaterWrite) {
+  for (int round = 0; round < 100; ++round) {
+    run_round();
+    ASSERT_NO_FATAL_FAILURE(check_round()) << "round " << round;
+  }
+  EXPECT_GT(count_events("gateway_later_write_kept"), 0);
+  EXPECT_GT(count_events("gateway_write_overwritten"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomPipelines, testing::Range(0, 4));
+
+}  // namespace
+}  // namespace reckon::simulation::gateway_tests
