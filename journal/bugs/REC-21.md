@@ -15,8 +15,18 @@ attempt counted all its unreferenced chunks, and so objects that were deleted ju
 **Cost.** A new message at feature level 4. In pools with a quota, one lookup and about 32 bytes for each key written
 during the move.
 
-**Open.** `reckon pool list` shows the most complete replica, and so lags until the copy ends; a fix would run the meter in every pool
-(`MovingQuota.SomeReplicaReportsTheCurrentObjectCount`). A new leader counts nothing for a pg whose members are all down, because
-samples are kept only in memory; a fix would commit them (`QuotaAfterElection.CountsAPgWhoseMembersAreDown`).
+**Third fix.** `reckon pool list` showed the most complete replica, which lagged until the copy ended. The primary now runs the same
+measurement for that command, in any pool, for at most a second. If no reply accounts for every committed write of a pg, the command shows `-`.
 
-**Test.** `MovingQuota.*`.
+**Fourth fix.** A new leader counted nothing for a pg whose members were all down, because the samples were only in its predecessor's memory. The leader
+now commits each sample that differs from the committed one by more than the pg's share of 0.1% of the quota, and the next leader starts from those.
+That costs a monitor command at feature level 4, and at most one commit of 1,024 samples a second while pools with a quota are written.
+
+**Rejected.** Committing only a pool's total attributes the writes and deletes during the election to the absent pgs. Committing a sample once its
+pg stops reporting loses it if the leader fails with the members. Scaling up the other pgs refuses puts below the quota (REC-6).
+
+**Open.** A quota that is set while all members of a pg are down omits that pg until one returns. Only pools with a quota are sampled, so
+no running process knows whether the pg is empty or holds more than the quota. A fix would sample and commit the usage of every pg in every cluster.
+The expected failure is `QuotaSetDuringAnOutage.CountsAPgWhoseMembersAreDown`.
+
+**Test.** `MovingQuota.*`, `MovingUsage.*`, `QuotaAfterElection.*`.

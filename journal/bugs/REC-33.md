@@ -5,7 +5,7 @@ answered `no_space` after `pool set --quota 0`. That error is final, so its clie
 
 **Cause.** The refusal needed neither a lease nor a confirmation.
 
-**Fix.** In a pool at its quota, a put first passes the read barrier.
+**Fix.** A primary passes the read barrier before it reports `no_space`. The first fix did so only at a quota; see REC-41.
 
 **Cost.** Without a lease, such a put takes one more round trip.
 

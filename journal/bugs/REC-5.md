@@ -23,7 +23,17 @@ drain once a node with room takes over.
 The warning first advised freeing space. A model tester of the core showed that deleting large objects frees none, because their
 collection waits for the same substitute. It now advises draining the substitute.
 
-**Open.** Another node may have room for the copy, but placement knows no free space, and only members copy. The expected failure
-is `SubstituteCopy.ForADrainGoesToANodeWithRoom`.
+The waiting command first recognized that warning by the start of its text. The status now has the substitutes as a field.
+
+**Open.** Another node may have room for the copy. Only members copy, and every client computes the members from the map, which has no free space.
+A fix is possible, but each of these was judged more dangerous than a wait that loses nothing and names its remedy:
+
+| Fix | Objection |
+|---|---|
+| Placement skips a nearly full substitute | Clients of 0.3 would compute other members, and the upgrade must keep them working. |
+| The leader lowers the substitute's weight, or drains it | That moves the node's own pgs too, during an outage. It can push the next node over 80%, and so on. |
+| A node that is no member copies the history | Claims, purge floors and the release of holders all assume that a holder gains ranges only as a member. A mistake there deletes a last copy or restores deleted objects. |
+
+The expected failure is `SubstituteCopy.ForADrainGoesToANodeWithRoom`.
 
 **Test.** `SubstituteCopy.LetsADrainEnd`, `SubstituteCopy.ForADrainDoesNotFillTheSubstitute`.

@@ -19,9 +19,25 @@ Release 0.3 takes a commit record for an unreferenced chunk, and deletes it once
 
 **Cost.** One more record for each part until the upload closes. Parts from clients of 0.3 stay until then.
 
-**Open.** So do the chunks of a part writer whose process died, which look like those of a slow writer. A fix needs a marker for each
-part writer, on which its commit depends, and extent ids that tell such writers from those of 0.3. It was not built: it costs two more
-writes for each part, and a mistake in it would delete parts. The expected failure is `UploadRemainsTest.ChunksOfADeadPartWriterAreCollected`.
+**Second fix.** The chunks of a part whose writer died stayed too, because they looked like those of a slow writer. A part's writer now creates a
+stream marker of its own before its first chunk, and its commit is conditional on that marker. The marker's id is the extent's, and is even;
+every earlier release chose odd extent ids. An even extent is collected once all R members find its writer's marker absent, its commit record
+absent, and no manifest of its upload. A deleted marker is never created again, so the commit can no longer succeed. The primary also
+checks with each deletion that the upload is open and the extent has no commit record. Nodes of every release expire such a marker.
 
-**Test.** `UploadRemainsTest.*ReplacedPart*`, `UploadRemainsTest.AbortedPartWriterLeavesNoChunk`, `UnansweredPartTest.*`,
-`test_replaced_parts_beside_the_previous_release`.
+A running writer renews its marker eight times in a lifetime, with or without data, so it may still pause for days. One that cannot write for
+over 15 minutes may fail with `unavailable`, and the upload stays open.
+
+**Rejected.** A commit that depends on the extent's first chunk needs no marker, but a repeated write can create that chunk again after the
+collector has deleted the following ones.
+
+**Cost.** Two more small writes for each part, one before its chunks and one after its commit.
+
+**Open.** Parts from clients of 0.3 and earlier, replaced or abandoned, stay until their upload closes. Such a writer commits on the sole condition that
+the upload is open, and sends nothing while it pauses. So the cluster's state is the same whether it has died or will commit tomorrow, as its release
+promises that it can. It also writes no commit record, so its replaced extent looks like that of such a writer. Only the primary could write that record
+for it, which was not attempted. The expected failure is `PartWriterOfRelease03.ChunksOfADeadWriterAreCollected`.
+
+**Test.** `UploadRemainsTest.*ReplacedPart*`, `UploadRemainsTest.*PartWriter*`, `UploadRemainsTest.CommittedPartOutlivesTheMarkerOfItsWriter`,
+`UnansweredPartTest.*`, `PartWriterOfRelease03.SlowWriterKeepsItsChunks`, `WrongIndexCollection.MissingCommitRecordDeletesNoPart`,
+`WrongIndexCollection.MissingWriterMarkerDeletesNoChunk`, `test_replaced_parts_beside_the_previous_release`.

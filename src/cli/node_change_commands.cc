@@ -62,11 +62,8 @@ std::optional<std::string> describe_irreparable_objects(const NodeListing& listi
 
 std::optional<std::string> fetch_release_warning(AdminConnection& admin) {
   const Result<ClusterStatus> status = admin.call_leader(GetStatusRequest{});
-  if (!status) return std::nullopt;
-  for (const std::string& warning : status->warnings) {
-    if (warning.starts_with(kReleaseWarningPrefix)) return warning;
-  }
-  return std::nullopt;
+  if (!status || status->waiting_substitutes.empty()) return std::nullopt;
+  return describe_waiting_substitutes(status->waiting_substitutes);
 }
 
 // Returns the drained nodes.

@@ -10,10 +10,12 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
   const auto replies = admin.call_up_nodes(map, ListReplicaUsageRequest{});
   std::map<PgId, ReplicaUsage> best_replicas;
   std::set<PgId> complete_pgs;
+  std::map<PgId, Sequence> watermarks;
   for (const auto& [node_id, reply] : replies) {
     if (!reply) continue;
     for (const auto& [pg, replica] : *reply) {
       if (!replica.may_be_incomplete) complete_pgs.insert(pg);
+      watermarks[pg] = std::max(watermarks[pg], replica.committed);
       if (replica.claimed_count > best_replicas[pg].claimed_count) best_replicas[pg] = replica;
     }
   }
@@ -29,8 +31,10 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
   std::map<PoolId, PoolUsage> usage_by_pool;
   for (const PoolInfo& pool : map.get_pools()) {
     for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+      const bool may_lack_writes =
+          may_lack_holder || best_replicas[pg].claimed_count < watermarks[pg];
       if (std::ranges::none_of(compute_replica_set(map, pg), has_answered) ||
-          (may_lack_holder && !complete_pgs.contains(pg))) {
+          (may_lack_writes && !complete_pgs.contains(pg))) {
         usage_by_pool.erase(pool.id);
         break;
       }

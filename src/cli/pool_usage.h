@@ -12,7 +12,7 @@ struct PoolUsage {
 };
 
 // Asks the nodes that are up, and counts each pg by the most complete replica among their replies.
-// Omits a pool that has a pg of which no member answered.
+// Omits a pool that has a pg of which no member answered, or whose replies may all lack writes.
 std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const ClusterMap& map);
 
 }  // namespace reckon

@@ -53,6 +53,9 @@ Task<Result<Version>> StreamWriter::finish(FinishOptions options) {
 
 Task<void> StreamWriter::abort() {
   status_ = make_error(ErrorCode::InvalidArgument, "the writer is already finished");
+  renewal_.reset();
+  if (writer_marker_) co_await writer_marker_->try_delete_marker();
+  writer_marker_.reset();
   if (upload_ && !part_) co_await upload_->try_delete_marker();
   if (upload_ && part_) co_await discard_part();
   upload_.reset();
@@ -121,8 +124,20 @@ Task<Result<void>> StreamWriter::open_upload() {
   RECKON_CO_RETURN_IF_ERROR(upload);
   upload_ = std::move(*upload);
   upload_->set_commit_function(commit_);
+  if (part_) co_return co_await create_writer_marker();
   // Never kPartListExtentId or kCommitListExtentId.
   extent_.id = {router_.get_context().scheduler.generate_random() | 1};
+  co_return {};
+}
+
+Task<Result<void>> StreamWriter::create_writer_marker() {
+  Result<Upload> marker =
+      co_await Upload::create(router_, path_, Upload::Kind::PartWriter, {}, options_.timeout);
+  RECKON_CO_RETURN_IF_ERROR(marker);
+  writer_marker_ = std::move(*marker);
+  extent_.id = {writer_marker_->get_keys().upload_id.value};
+  renewal_ = std::make_unique<TaskScope>();
+  renewal_->spawn(writer_marker_->renew_marker_periodically());
   co_return {};
 }
 
@@ -181,7 +196,13 @@ Task<Result<Version>> StreamWriter::commit_data() {
     const Extent extent = std::exchange(extent_, {});
     const Result<Version> version =
         co_await upload_->write_part(part_->number, extent, options_.tag, part_->is_private);
-    if (!version && version.error().code != ErrorCode::OutcomeUnknown) extent_ = extent;
+    if (has_error_code(version, ErrorCode::OutcomeUnknown)) {
+      // The part can still commit, until its marker expires.
+      renewal_.reset();
+      writer_marker_.reset();
+    } else if (!version) {
+      extent_ = extent;
+    }
     co_return version;
   }
   co_return co_await upload_->commit_stream(std::move(*mutation), extent_);

@@ -49,6 +49,7 @@ class StreamWriter {
   Task<Result<void>> append_data(Bytes data);
   Task<Result<Version>> commit_data();
   Task<Result<void>> open_upload();
+  Task<Result<void>> create_writer_marker();
   Task<Result<void>> send_buffer();
   Task<Result<void>> wait_for_oldest_chunk();
   Task<void> discard_part();
@@ -61,6 +62,8 @@ class StreamWriter {
   CommitFunction commit_;
 
   std::optional<Upload> upload_;
+  // Of a part. The collector deletes the chunks of an uncommitted part once this is absent.
+  std::optional<Upload> writer_marker_;
   // Covers the chunks that have been sent.
   Extent extent_;
   // The next chunk is `copied_data_` and then `last_piece_`, so a chunk of one piece is not copied.
@@ -71,6 +74,8 @@ class StreamWriter {
   Result<void> status_;
   // Runs resolve_pool(). Null from the first request on.
   std::unique_ptr<TaskScope> pinning_ = std::make_unique<TaskScope>();
+  // Renews `writer_marker_`.
+  std::unique_ptr<TaskScope> renewal_;
 };
 
 // Writes all of `data` through a StreamWriter.

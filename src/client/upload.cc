@@ -47,7 +47,9 @@ Task<Result<Upload>> Upload::create(RequestRouter& router, ObjectPath path, Kind
   const RetrySchedule schedule(context, timeout);
   RECKON_CO_RETURN_IF_ERROR(
       co_await router.get_session().map_tracker.wait_for_pool(path.pool, schedule));
-  Upload upload(router, std::move(path), {context.scheduler.generate_random()}, kind, timeout);
+  UploadId id{context.scheduler.generate_random()};
+  if (kind == Kind::PartWriter) id.value = (id.value & ~uint64_t{1}) | 4;
+  Upload upload(router, std::move(path), id, kind, timeout);
   upload.marker_.creation_time = context.scheduler.get_wall_time();
   upload.marker_.is_public = is_public;
   upload.metadata_ = std::move(metadata);
@@ -119,7 +121,8 @@ ClusterTime Upload::get_cluster_time() const {
 
 ClusterTime::duration Upload::get_lifetime() const {
   const ClientCoreOptions& options = router_->get_context().options;
-  return kind_ == Kind::Stream ? options.stream_upload_lifetime : options.multipart_upload_lifetime;
+  return kind_ == Kind::Multipart ? options.multipart_upload_lifetime
+                                  : options.stream_upload_lifetime;
 }
 
 Task<Result<void>> Upload::renew_marker() {
@@ -131,6 +134,13 @@ Task<Result<void>> Upload::renew_marker() {
     co_return {};
   }
   co_return co_await write_marker(ConditionKind::Present);
+}
+
+Task<void> Upload::renew_marker_periodically() {
+  while (true) {
+    co_await sleep_for(router_->get_context().scheduler, Duration(get_lifetime()) / 8);
+    std::ignore = co_await write_marker(ConditionKind::Present);
+  }
 }
 
 StoredObject Upload::make_marker() {
@@ -194,19 +204,30 @@ void Upload::set_manifest(StoredObject& object, std::vector<Extent> extents,
 
 Task<Result<Version>> Upload::write_part(uint32_t part_number, Extent extent, std::string tag,
                                          bool is_private) {
-  Mutation mutation{.object = {keys_.make_part_key(part_number),
-                               {.tag = std::move(tag)},
-                               Bytes::copy_from(marker_.object_name)},
-                    .conditions = {{keys_.make_marker_key(), ConditionKind::Present}}};
+  Mutation mutation{
+      .object = {keys_.make_part_key(part_number),
+                 {.tag = std::move(tag)},
+                 Bytes::copy_from(marker_.object_name)},
+      .conditions = {{keys_.make_marker_key(), ConditionKind::Present},
+                     {keys_.make_writer_marker_key(extent.id), ConditionKind::Present}}};
   set_manifest(mutation.object, {extent}, is_private);
   mutation.companions.push_back(make_marker());
-  mutation.companions.push_back({keys_.make_chunk_key(kCommitListExtentId, extent.id.value),
+  mutation.companions.push_back({keys_.make_commit_record_key(extent.id),
                                  {.kind = ObjectKind::Inline, .tag = std::to_string(part_number)},
                                  mutation.object.metadata});
   const Result<Version> version = get_mutation_version(
       co_await commit_mutation(*router_, pool_, std::move(mutation), timeout_, commit_));
-  if (has_error_code(version, ErrorCode::ConditionFailed)) co_return make_closed_error();
-  co_return version;
+  if (!has_error_code(version, ErrorCode::ConditionFailed)) co_return version;
+
+  const Result<ReadResult> marker =
+      co_await router_->read_key(pool_, {.key = keys_.make_marker_key()}, {timeout_});
+  RECKON_CO_RETURN_IF_ERROR(marker);
+  if (!marker->info.exists()) co_return make_closed_error();
+  co_return make_error(ErrorCode::Unavailable,
+                       "the writer of part {} expired, because it could not write for more than {} "
+                       "s; write the part again",
+                       part_number,
+                       router_->get_context().options.stream_upload_lifetime.count() / 2);
 }
 
 Task<void> Upload::try_delete_extent(Extent extent) {
@@ -215,7 +236,7 @@ Task<void> Upload::try_delete_extent(Extent extent) {
   // The chunks of a committed part stay, whatever the caller assumes.
   const std::vector<Condition> conditions{
       {keys_.make_marker_key(), ConditionKind::Present},
-      {keys_.make_chunk_key(kCommitListExtentId, extent.id.value), ConditionKind::Absent}};
+      {keys_.make_commit_record_key(extent.id), ConditionKind::Absent}};
   std::deque<Future<Result<MutationResult>>> deletions;
   for (uint64_t index = 0;; deletions.pop_front()) {
     while (deletions.size() < kDeletionWindow && index * extent.chunk_size < extent.size_bytes) {
@@ -267,7 +288,7 @@ Task<Result<void>> Upload::abort_parts(uint64_t request_digest) {
 }
 
 tl::unexpected<Error> Upload::make_closed_error() const {
-  if (kind_ == Kind::Stream) {
+  if (kind_ != Kind::Multipart) {
     return make_error(ErrorCode::Unavailable,
                       "the upload expired after more than {} s without data; repeat the put",
                       get_lifetime().count() / 2);

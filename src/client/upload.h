@@ -37,7 +37,9 @@ struct UploadReceipt {
 // conditional on the marker, and each request may take `timeout`.
 class Upload {
  public:
-  enum class Kind : uint8_t { Stream, Multipart };
+  // A PartWriter has only a marker. Its id is that of the extent, and satisfies
+  // has_writer_marker().
+  enum class Kind : uint8_t { Stream, Multipart, PartWriter };
 
   // Writes a new marker, which holds the encoded `metadata` and UploadMarker::is_public.
   static Task<Result<Upload>> create(RequestRouter& router, ObjectPath path, Kind kind,
@@ -68,7 +70,10 @@ class Upload {
 
   // Postpones the expiry if less than half of the lifetime remains.
   Task<Result<void>> renew_marker();
+  // Postpones the expiry until the task is cancelled, whether or not data is written.
+  Task<void> renew_marker_periodically();
 
+  // Fails with Unavailable if the marker of the writer of `extent` has expired.
   Task<Result<Version>> write_part(uint32_t part_number, Extent extent, std::string tag,
                                    bool is_private);
   // Requires that no part references `extent` or ever will. Ignores failure, because the chunks are

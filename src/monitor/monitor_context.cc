@@ -16,6 +16,11 @@ Future<Result<Bytes>> MonitorContext::commit_command(const MonitorCommand& comma
   return result;
 }
 
+bool MonitorContext::has_space_for_periodic_commits() const {
+  constexpr uint64_t kMinAvailableBytes = 8 * kMiB;
+  return replica.get_disk_space().value_or(DiskSpace{}).available_bytes >= kMinAvailableBytes;
+}
+
 Future<Result<void>> MonitorContext::confirm_leadership() const {
   Future<Result<void>> result;
   replica.confirm_leadership(result.get_callback());

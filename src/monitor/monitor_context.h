@@ -23,6 +23,9 @@ struct MonitorContext {
   // Proposes `command`. On success, the awaiting task resumes directly after it is applied.
   Future<Result<Bytes>> commit_command(const MonitorCommand& command) const;
 
+  // If false, the rest of this monitor's disk is left to changes of the map and pg records.
+  bool has_space_for_periodic_commits() const;
+
   // Succeeds once a majority has confirmed this leader in a round begun after the call.
   Future<Result<void>> confirm_leadership() const;
 

@@ -24,8 +24,13 @@ bool ActiveMember::can_read_locally(std::string_view key) const {
 void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completion on_done,
                                    AccessCheck check_access) {
   if (executor_) {
-    return executor_->submit_mutation(std::move(mutation), std::move(on_done),
-                                      std::move(check_access));
+    return executor_->submit_mutation(
+        std::move(mutation),
+        [this, on_done = std::move(on_done)](Result<MutationResult> result) mutable {
+          if (!has_error_code(result, ErrorCode::NoSpace)) return on_done(std::move(result));
+          confirm_refusal(std::move(result.error()), std::move(on_done));
+        },
+        std::move(check_access));
   }
   if (context_.activation.lacks_space) {
     return on_done(make_error(
@@ -36,6 +41,15 @@ void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completi
   on_done(make_error(ErrorCode::Unavailable,
                      "pg {} is read-only because only {} hosts are up for its replicas",
                      context_.get_pg(), context_.activation.members.size()));
+}
+
+// NoSpace is final for a client, so a primary that has been replaced must not report it.
+void ActiveMember::confirm_refusal(Error refusal, MutationExecutor::Completion on_done) {
+  if (read_barrier_.is_open(kAllKeys)) return on_done(tl::unexpected(std::move(refusal)));
+  read_barrier_.confirm_activation([refusal = std::move(refusal), on_done = std::move(on_done)](
+                                       const Result<void>& confirmation) mutable {
+    on_done(confirmation ? tl::unexpected(std::move(refusal)) : forward_error(confirmation));
+  });
 }
 
 void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> responder) {

@@ -44,6 +44,7 @@ class ActiveMember {
   void fail_requests();
 
  private:
+  void confirm_refusal(Error refusal, MutationExecutor::Completion on_done);
   Task<void> recover_request_rows();
 
   ActivationContext context_;

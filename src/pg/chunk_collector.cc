@@ -55,6 +55,7 @@ bool has_expired(PgContext& context, const IndexedObject& row, const Result<Stor
 }  // namespace
 
 std::string ChunkCollector::ClosedUpload::make_prefix() const {
+  if (abandoned_extent) return keys.make_extent_prefix(*abandoned_extent);
   if (!replaced_extent) return keys.make_chunk_prefix();
   return keys.make_extent_prefix({get_chunk_index(replaced_extent->commit_record.key)});
 }
@@ -151,9 +152,13 @@ Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key, Sequen
   const std::vector<PendingCheck> checks{{pg, {{marker_key, version}}}};
   if ((co_await confirm_checks(checks)).empty()) co_return;
   RECKON_COUNT_EVENT("pg_upload_expired");
-  // The condition lets a concurrent renewal win. A deletion calls handle_replaced_manifest().
+  // The condition lets a concurrent renewal win.
   const Condition is_unchanged{.kind = ConditionKind::HasVersion, .version = version};
-  std::ignore = co_await delete_key(pg, std::move(marker_key), {is_unchanged});
+  std::ignore = co_await delete_key(pg, marker_key, {is_unchanged});
+  // The marker may be that of a part's writer.
+  if (get_key_space(marker_key) == KeySpace::Upload) {
+    add_candidate(pg.pool, get_key_hash(marker_key), /*examines_parts=*/true);
+  }
 }
 
 Task<void> ChunkCollector::examine_candidates() {
@@ -220,8 +225,9 @@ Task<void> ChunkCollector::examine_upload(PgId pg, UploadKeys keys, bool examine
   if (!marker) co_return;
   ClosedUpload upload{pg, keys, {object_key, 0, keys.upload_id}};
   if (marker->info.exists()) {
-    if (examines_parts) co_await examine_parts(std::move(upload));
-    co_return;
+    if (!examines_parts) co_return;
+    co_await examine_parts(upload);
+    co_return co_await queue_abandoned_extents(std::move(upload));
   }
   const Result<StoredObject> object = co_await read_key(pg, object_key);
   if (!object) co_return;
@@ -254,6 +260,30 @@ Task<void> ChunkCollector::examine_parts(ClosedUpload upload) {
       upload.replaced_extent = {{row.key, row.info.get_version()}, part_key};
       if (!queued_prefixes_.contains(upload.make_prefix())) co_await queue_deletion(upload);
     }
+  }
+}
+
+Task<void> ChunkCollector::queue_abandoned_extents(ClosedUpload upload) {
+  KeyRange range{.prefix = upload.keys.make_chunk_prefix()};
+  std::string next_extent_key;
+  while (true) {
+    const std::vector<IndexedObject> rows = co_await list_next_rows(upload.pg.pool, range);
+    if (rows.empty()) co_return;
+    for (const IndexedObject& row : rows) {
+      if (row.key < next_extent_key) continue;
+      const ExtentId id = get_extent_id(row.key);
+      next_extent_key = get_prefix_end(upload.keys.make_extent_prefix(id));
+      if (!has_writer_marker(id)) continue;
+      const std::string record_key = upload.keys.make_commit_record_key(id);
+      co_await context_.prefetch_object(upload.pg, record_key);
+      if (context_.store.find_object(upload.pg, record_key).exists()) continue;
+      const std::string marker_key = upload.keys.make_writer_marker_key(id);
+      co_await context_.prefetch_object(upload.pg, marker_key);
+      if (context_.store.find_object(upload.pg, marker_key).exists()) continue;
+      upload.abandoned_extent = id;
+      if (!queued_prefixes_.contains(upload.make_prefix())) co_await queue_deletion(upload);
+    }
+    range.start_key = std::max(range.start_key, next_extent_key);
   }
 }
 
@@ -296,6 +326,13 @@ Task<void> ChunkCollector::delete_batch(std::vector<ClosedUpload> uploads) {
 }
 
 Task<ChunkCollector::PendingCheck> ChunkCollector::make_check(const ClosedUpload& upload) {
+  if (const std::optional<ExtentId> id = upload.abandoned_extent) {
+    // A completion may have referenced the extent, and had its commit record collected.
+    co_return PendingCheck{upload.pg,
+                           {{upload.keys.make_writer_marker_key(*id), 0},
+                            {upload.keys.make_commit_record_key(*id), 0},
+                            upload.manifest}};
+  }
   if (!upload.replaced_extent) {
     co_return PendingCheck{upload.pg, {{upload.keys.make_marker_key(), 0}, upload.manifest}};
   }
@@ -335,6 +372,12 @@ Task<std::set<size_t>> ChunkCollector::confirm_checks(const std::vector<PendingC
 
 Task<void> ChunkCollector::delete_unreferenced_keys(ClosedUpload upload) {
   KeyRange range{.prefix = upload.make_prefix()};
+  std::vector<Condition> conditions;
+  if (const std::optional<ExtentId> id = upload.abandoned_extent) {
+    // The primary keeps the chunks of a committed part, even if a writer broke the protocol.
+    conditions = {{upload.keys.make_marker_key(), ConditionKind::Present},
+                  {upload.keys.make_commit_record_key(*id), ConditionKind::Absent}};
+  }
   bool has_failed = false;
   while (!has_failed) {
     std::vector<std::string> keys = co_await list_unreferenced_keys(upload, range);
@@ -342,7 +385,7 @@ Task<void> ChunkCollector::delete_unreferenced_keys(ClosedUpload upload) {
     std::vector<Future<Result<MutationResult>>> results;
     for (std::string& key : keys) {
       RECKON_COUNT_EVENT("pg_chunk_collected");
-      results.push_back(delete_key(upload.pg, std::move(key), {}));
+      results.push_back(delete_key(upload.pg, std::move(key), conditions));
     }
     for (const auto& result : results) {
       if (!co_await result) has_failed = true;

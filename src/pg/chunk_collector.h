@@ -40,6 +40,8 @@ class ChunkCollector {
     MonotonicTime deletion_time;
     // If set, the upload may still be open, and only this extent is deleted.
     std::optional<ReplacedExtent> replaced_extent;
+    // The same for an extent whose writer can no longer commit it.
+    std::optional<ExtentId> abandoned_extent;
 
     // Of the keys that may be deleted.
     std::string make_prefix() const;
@@ -66,6 +68,7 @@ class ChunkCollector {
   Task<std::string> find_object_key(PgId pg, UploadKeys keys);
   Task<void> examine_upload(PgId pg, UploadKeys keys, bool examines_parts);
   Task<void> examine_parts(ClosedUpload upload);
+  Task<void> queue_abandoned_extents(ClosedUpload upload);
   Task<void> queue_deletion(ClosedUpload upload);
 
   Task<void> delete_queued_uploads();
@@ -92,7 +95,7 @@ class ChunkCollector {
   PgContext& context_;
   const Duration batch_interval_;
   // The key hashes of objects that may have unreferenced chunks, and whether a part may have been
-  // replaced.
+  // replaced or abandoned.
   std::map<std::pair<PoolId, uint64_t>, bool> candidates_;
   std::deque<ClosedUpload> deletion_queue_;
   // The prefixes of the queued uploads that have no referenced extent.

@@ -1,6 +1,7 @@
 #include "pg/moving_usage_meter.h"
 
 #include "map/placement.h"
+#include "pg/copy_count.h"
 #include "pg/holder_client.h"
 #include "pg/transfer_options.h"
 
@@ -13,7 +14,15 @@ constexpr size_t kMaxUsageLookupCount = 128;
 
 PgSizes get_stored_sizes(const Store& store, PgId pg) {
   const PgContents contents = store.get_contents(pg);
-  return {contents.usage.size_bytes, contents.upload_bytes, contents.overhead_bytes};
+  return {contents.usage.size_bytes, contents.upload_bytes, contents.overhead_bytes,
+          contents.usage.object_count};
+}
+
+bool needs_usage_meter(const ActivationContext& active) {
+  const auto has_history =
+      std::bind_front(has_recorded_history, std::cref(active.replica.get_record()));
+  return active.is_primary() && !active.has_whole_history() &&
+         std::ranges::none_of(active.activation.members, has_history);
 }
 
 void MovingUsageMeter::start_update(PgView view) {
@@ -22,8 +31,9 @@ void MovingUsageMeter::start_update(PgView view) {
 
 MovingUsageMeter::ContentSizes MovingUsageMeter::get_content_sizes(std::string_view key,
                                                                    const ObjectInfo& info) {
-  return {info.exists() && get_key_space(key) == KeySpace::Object ? info.size_bytes : 0,
-          info.kind == ObjectKind::Inline ? info.size_bytes : 0};
+  const bool is_object = info.exists() && get_key_space(key) == KeySpace::Object;
+  return {is_object ? info.size_bytes : 0, info.kind == ObjectKind::Inline ? info.size_bytes : 0,
+          is_object ? 1U : 0U};
 }
 
 Task<void> MovingUsageMeter::update_sizes(PgView view) {
@@ -46,7 +56,8 @@ Task<void> MovingUsageMeter::update_sizes(PgView view) {
   const ContentSizes& total = baseline_->total;
   sizes_ = {
       total.object_bytes, total.inline_bytes - std::min(total.inline_bytes, total.object_bytes),
-      std::max(baseline_->overhead_bytes, context_.store.get_contents(view.pg).overhead_bytes)};
+      std::max(baseline_->overhead_bytes, context_.store.get_contents(view.pg).overhead_bytes),
+      total.object_count};
 }
 
 Task<std::unique_ptr<MovingUsageMeter::Baseline>> MovingUsageMeter::fetch_baseline(
@@ -61,12 +72,12 @@ Task<std::unique_ptr<MovingUsageMeter::Baseline>> MovingUsageMeter::fetch_baseli
     if (!reply || reply->claims.get_prefix_end() == 0) continue;
     const PgSizes& sizes = reply->sizes;
     inherited_upload_bytes_ = reply->open_upload_bytes;
-    co_return std::make_unique<Baseline>(
-        Baseline{holder,
-                 reply->claims,
-                 sizes.overhead_bytes,
-                 reply->claims,
-                 {sizes.object_bytes, sizes.object_bytes + sizes.upload_bytes}});
+    co_return std::make_unique<Baseline>(Baseline{
+        holder,
+        reply->claims,
+        sizes.overhead_bytes,
+        reply->claims,
+        {sizes.object_bytes, sizes.object_bytes + sizes.upload_bytes, sizes.object_count}});
   }
   co_return nullptr;
 }
@@ -95,6 +106,7 @@ Task<bool> MovingUsageMeter::count_versions(const PgView& view,
     const ContentSizes previous = std::exchange(baseline_->corrected_keys.at(hash), sizes);
     baseline_->total.object_bytes += sizes.object_bytes - previous.object_bytes;
     baseline_->total.inline_bytes += sizes.inline_bytes - previous.inline_bytes;
+    baseline_->total.object_count += sizes.object_count - previous.object_count;
   }
   co_return true;
 }

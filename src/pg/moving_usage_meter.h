@@ -2,12 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "pg/pg_context.h"
+#include "pg/activation_context.h"
 #include "protocol/holder_usage_messages.h"
 
 namespace reckon {
 
 PgSizes get_stored_sizes(const Store& store, PgId pg);
+// Returns whether this node is the primary, and no member has the whole history.
+bool needs_usage_meter(const ActivationContext& active);
 
 // Measures a pg of which no member has the whole history, for one activation on its primary. It
 // starts from the sizes of a former member, which no longer change, and corrects them for each key
@@ -18,6 +20,12 @@ class MovingUsageMeter {
 
   // Accounts for the versions up to `view.committed`, unless the last update is still running.
   void start_update(PgView view);
+  // The same for a meter that does not use start_update().
+  Task<void> update_sizes(PgView view);
+  // Returns the end of the prefix of the history that get_sizes() accounts for.
+  Sequence get_counted_end() const {
+    return baseline_ ? baseline_->counted_ranges.get_prefix_end() : 0;
+  }
   // Returns nothing until an update has completed.
   const std::optional<PgSizes>& get_sizes() const { return sizes_; }
   // Returns the size of the former member's open uploads, whose markers this store may lack.
@@ -29,6 +37,7 @@ class MovingUsageMeter {
     uint64_t object_bytes = 0;
     // Of small objects and chunks.
     uint64_t inline_bytes = 0;
+    uint64_t object_count = 0;
   };
 
   struct Baseline {
@@ -43,7 +52,6 @@ class MovingUsageMeter {
   };
 
   static ContentSizes get_content_sizes(std::string_view key, const ObjectInfo& info);
-  Task<void> update_sizes(PgView view);
   Task<std::unique_ptr<Baseline>> fetch_baseline(const PgView& view);
   // Returns false if the holder does not answer, or its claims have changed.
   Task<bool> count_versions(const PgView& view, const std::vector<IndexedObject>& versions);

@@ -229,25 +229,6 @@ void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>
 
 void PgHost::mutate_object(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done,
                            AccessCheck check_access) {
-  const PoolInfo* const pool = context_.map->find_pool(id.pool);
-  if (!is_primary(id) || !pool->has_reached_quota || !mutation.has_put()) {
-    return submit_mutation(id, std::move(mutation), std::move(on_done), std::move(check_access));
-  }
-  // NoSpace is final for a client, so a primary that has been replaced must not report it.
-  pass_read_barrier(id, std::string(kAllKeys),
-                    [this, id, start_time = context_.scheduler.get_time(),
-                     mutation = std::move(mutation), on_done = std::move(on_done),
-                     check_access = std::move(check_access)](const Result<PgView>& view) mutable {
-                      if (!view) return on_done(forward_error(view));
-                      if (mutation.fence)
-                        mutation.fence->request_age += context_.scheduler.get_time() - start_time;
-                      submit_mutation(id, std::move(mutation), std::move(on_done),
-                                      std::move(check_access));
-                    });
-}
-
-void PgHost::submit_mutation(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done,
-                             AccessCheck check_access) {
   Pg* const pg = pgs_.find_pg(id);
   if (pg == nullptr || !pg->is_primary()) return on_done(make_ownership_error(id, "the primary"));
   if (context_.map->find_pool(id.pool)->phase == PoolPhase::Frozen) {

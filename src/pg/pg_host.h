@@ -67,8 +67,6 @@ class PgHost {
   void resume_pgs();
   void read_after_barrier(PgId id, std::string key, ByteRange range,
                           Callback<Result<StoredObject>> on_done);
-  void submit_mutation(PgId id, Mutation mutation, Callback<Result<MutationResult>> on_done,
-                       AccessCheck check_access);
   void handle_find_object(FindObjectRequest request, Responder<ListResult> responder);
   // Returns whether this node is the primary of `id`, and no write that it has accepted can still
   // commit.

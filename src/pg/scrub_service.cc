@@ -1,5 +1,7 @@
 #include "pg/scrub_service.h"
 
+#include "pg/replica_usage.h"
+
 namespace reckon {
 namespace {
 
@@ -26,7 +28,10 @@ ScrubService::ScrubService(PgContext& context, PgTable& pgs)
       });
   messenger.register_handler<ListReplicaUsageRequest>(
       {Role::Admin}, [this](ListReplicaUsageRequest, const auto& responder) {
-        responder.send_reply(list_replica_usage());
+        tasks_.spawn(forward_result(list_replica_usage(context_, pgs_),
+                                    [responder](const ListReplicaUsageRequest::Reply& reply) {
+                                      responder.send_reply(reply);
+                                    }));
       });
 }
 
@@ -55,20 +60,6 @@ Task<ScrubStatus> ScrubService::build_status() {
     status.corrupt_objects.insert(co_await identify_object(context_, pg, key));
   }
   co_return status;
-}
-
-std::map<PgId, ReplicaUsage> ScrubService::list_replica_usage() const {
-  const Store& store = context_.store;
-  std::map<PgId, ReplicaUsage> replicas;
-  for (const PgId pg : store.list_pgs()) {
-    const PgContents contents = store.get_contents(pg);
-    Pg* const state = pgs_.find_pg(pg);
-    const ActiveMember* const member =
-        state ? state->get_membership().get_active_member() : nullptr;
-    replicas[pg] = {store.get_replica(pg).claims.count_sequences(), contents.usage,
-                    contents.upload_bytes, !member || !member->get_context().has_whole_history()};
-  }
-  return replicas;
 }
 
 }  // namespace reckon

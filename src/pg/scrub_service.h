@@ -16,7 +16,6 @@ class ScrubService {
 
  private:
   Task<ScrubStatus> build_status();
-  std::map<PgId, ReplicaUsage> list_replica_usage() const;
 
   PgContext& context_;
   PgTable& pgs_;

@@ -3,6 +3,12 @@
 namespace reckon {
 namespace {
 
+// Returns the lowest marker key for which get_pg() gives `pg_index`.
+std::string make_first_marker_key(uint64_t pg_index, uint64_t pg_count) {
+  return make_internal_prefix(KeySpace::Upload, (((pg_index << 32) + pg_count - 1) / pg_count)
+                                                    << 32);
+}
+
 void append_to_batch(KeyScan scan, KeyBatch& batch) {
   for (IndexedObject& object : scan.objects) {
     batch.entries.push_back({std::move(object.key), std::move(object.info)});
@@ -57,6 +63,16 @@ Task<StoreScan> scan_all_keys(PgContext& context, ScanStoreRequest request) {
     scan.claims.push_back({state.claims, state.purge_floor});
   }
   co_return scan;
+}
+
+KeyScanRequest make_marker_scan_request(const PoolInfo& pool, uint32_t pg_index) {
+  KeyScanRequest request{.pool = pool.id,
+                         .range = {std::string(1, static_cast<char>(KeySpace::Upload)),
+                                   make_first_marker_key(pg_index, pool.pg_count)}};
+  if (pg_index + 1 < pool.pg_count) {
+    request.end_key = make_first_marker_key(pg_index + 1, pool.pg_count);
+  }
+  return request;
 }
 
 std::vector<uint32_t> get_pg_indexes(std::span<const PgView> views) {

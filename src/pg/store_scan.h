@@ -21,6 +21,9 @@ Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListR
 // Returns every key, tombstones included, for a merge with the keys of other stores.
 Task<StoreScan> scan_all_keys(PgContext& context, ScanStoreRequest request);
 
+// Returns the request for the upload markers of one pg, which are a contiguous range of keys.
+KeyScanRequest make_marker_scan_request(const PoolInfo& pool, uint32_t pg_index);
+
 std::vector<uint32_t> get_pg_indexes(std::span<const PgView> views);
 
 }  // namespace reckon

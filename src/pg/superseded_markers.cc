@@ -4,18 +4,10 @@
 
 #include "common/stored_value.h"
 #include "pg/holder_client.h"
+#include "pg/store_scan.h"
 #include "protocol/large_object.h"
 
 namespace reckon {
-namespace {
-
-// Returns the lowest marker key for which get_pg() gives `pg_index`.
-std::string make_first_marker_key(uint64_t pg_index, uint64_t pg_count) {
-  return make_internal_prefix(KeySpace::Upload, (((pg_index << 32) + pg_count - 1) / pg_count)
-                                                    << 32);
-}
-
-}  // namespace
 
 Task<Sequence> find_superseding_sequence(PgContext& context, PgId pg, const StoredObject& marker) {
   if (marker.info.tag != kMultipartTag) co_return 0;
@@ -32,13 +24,8 @@ Task<Sequence> find_purge_limit(PgContext& context, PgView view) {
   const PoolInfo* const pool = context.map->find_pool(view.pg.pool);
   if (pool == nullptr) co_return 0;
   const std::array pg_indexes{view.pg.index};
-  KeyScanRequest request{.pool = pool->id,
-                         .range = {std::string(1, static_cast<char>(KeySpace::Upload)),
-                                   make_first_marker_key(view.pg.index, pool->pg_count)},
-                         .pg_indexes = pg_indexes};
-  if (view.pg.index + 1 < pool->pg_count) {
-    request.end_key = make_first_marker_key(view.pg.index + 1, pool->pg_count);
-  }
+  KeyScanRequest request = make_marker_scan_request(*pool, view.pg.index);
+  request.pg_indexes = pg_indexes;
   Sequence limit = view.committed;
   while (true) {
     KeyScan scan = co_await context.store.scan_keys(request);

@@ -1,22 +1,26 @@
 #include "pg/usage_sampler.h"
 
+#include "common/event_counter.h"
 #include "pg/copy_count.h"
+#include "pg/store_scan.h"
 #include "protocol/large_object.h"
 
 namespace reckon {
 namespace {
 
+// Each takes a step in every iteration of the event loop.
+constexpr size_t kMaxHolderScanCount = 4;
+
 bool is_usage_reporter(const ActivationContext* active) {
-  const std::vector<Member>& members = active->activation.members;
-  const auto has_history =
-      std::bind_front(has_recorded_history, std::cref(active->replica.get_record()));
-  if (active->has_whole_history()) return active->is_primary() || !has_history(members.front());
-  return active->is_primary() && std::ranges::none_of(members, has_history);
+  if (!active->has_whole_history()) return needs_usage_meter(*active);
+  return active->is_primary() ||
+         !has_recorded_history(active->replica.get_record(), active->activation.members.front());
 }
 
 }  // namespace
 
-UsageSampler::UsageSampler(PgContext& context, PgTable& pgs) : context_(context), pgs_(pgs) {
+UsageSampler::UsageSampler(PgContext& context, PgTable& pgs)
+    : context_(context), pgs_(pgs), holder_scans_(kMaxHolderScanCount) {
   context.messenger.register_handler<SampleUsageRequest>(
       {Role::Monitor},
       [this](SampleUsageRequest, const auto& responder) { responder.send_reply(sample_pools()); });
@@ -28,18 +32,22 @@ UsageSampler::UsageSampler(PgContext& context, PgTable& pgs) : context_(context)
         const PgId id = request.view.pg;
         // That commits the last entries of this store's activation.
         if (Pg* const pg = pgs_.find_pg(id)) pg->get_membership().apply_record(request.view.record);
-        holder_tasks_.spawn(forward_result(read_holder_usage(id),
-                                           [responder](const ReadHolderUsageRequest::Reply& reply) {
-                                             responder.send_reply(reply);
-                                           }));
+        auto& responders = holder_requests_[id];
+        responders.push_back(responder);
+        if (responders.size() == 1) {
+          holder_tasks_.spawn(holder_scans_.start_task(answer_holder_requests(id)));
+        }
       });
 }
 
-Task<ReadHolderUsageRequest::Reply> UsageSampler::read_holder_usage(PgId pg) {
-  std::set<PgId> pgs{pg};
-  std::map<PgId, uint64_t> open_bytes = co_await measure_open_uploads(std::move(pgs));
-  co_return ReadHolderUsageRequest::Reply{context_.store.get_replica(pg).claims,
-                                          get_stored_sizes(context_.store, pg), open_bytes[pg]};
+Task<void> UsageSampler::answer_holder_requests(PgId pg) {
+  // The end of this task starts the next one, which must not recurse.
+  co_await sleep_for(context_.scheduler, 0s);
+  const uint64_t open_bytes = co_await measure_open_uploads(pg);
+  const ReadHolderUsageRequest::Reply reply{context_.store.get_replica(pg).claims,
+                                            get_stored_sizes(context_.store, pg), open_bytes};
+  const auto responders = holder_requests_.extract(pg);
+  for (const auto& responder : responders.mapped()) responder.send_reply(reply);
 }
 
 std::vector<const ActivationContext*> UsageSampler::list_activations() const {
@@ -134,47 +142,43 @@ bool UsageSampler::track_collection_delay(const ActivationContext& active) {
          (active.activation.start_after > 0 && now < active.start_time + catch_up_duration);
 }
 
-Task<std::map<PgId, uint64_t>> UsageSampler::measure_open_uploads(std::set<PgId> pgs) {
-  std::set<PoolId> pools;
-  for (const PgId pg : pgs) pools.insert(pg.pool);
-  std::vector<std::pair<PgId, UploadKeys>> open_uploads;
+Task<uint64_t> UsageSampler::measure_open_uploads(PgId pg) {
+  const PoolInfo* const pool = context_.map ? context_.map->find_pool(pg.pool) : nullptr;
+  if (pool == nullptr) co_return 0;
+  std::vector<UploadKeys> open_uploads;
   const auto add_upload = [&](const IndexedObject& marker) {
-    const std::optional<UploadKeys> keys = UploadKeys::parse_key(marker.key);
-    if (keys && pgs.contains(marker.pg)) open_uploads.emplace_back(marker.pg, *keys);
+    RECKON_COUNT_EVENT("pg_open_upload_measured");
+    if (const auto keys = UploadKeys::parse_key(marker.key)) open_uploads.push_back(*keys);
   };
-  for (const PoolId pool : pools) {
-    co_await visit_keys(pool, std::string(1, static_cast<char>(KeySpace::Upload)), add_upload);
-  }
-  std::map<PgId, uint64_t> open_bytes;
+  co_await visit_keys(make_marker_scan_request(*pool, pg.index), add_upload);
+  uint64_t open_bytes = 0;
   const auto add_chunk = [&](const IndexedObject& chunk) {
-    if (chunk.info.kind == ObjectKind::Inline) open_bytes[chunk.pg] += chunk.info.size_bytes;
+    if (chunk.info.kind == ObjectKind::Inline) open_bytes += chunk.info.size_bytes;
   };
-  for (const auto& [pg, keys] : open_uploads) {
-    co_await visit_keys(pg.pool, keys.make_chunk_prefix(), add_chunk);
+  for (const UploadKeys& keys : open_uploads) {
+    const KeyScanRequest request{pg.pool, {keys.make_chunk_prefix(), keys.make_chunk_prefix()}};
+    co_await visit_keys(request, add_chunk);
   }
   co_return open_bytes;
 }
 
 Task<void> UsageSampler::measure_uncollected_bytes(std::map<PgId, uint64_t> upload_bytes) {
-  std::set<PgId> pgs;
-  for (const auto& [pg, byte_count] : upload_bytes) pgs.insert(pg);
-  std::map<PgId, uint64_t> open_bytes = co_await measure_open_uploads(std::move(pgs));
   for (auto& [pg, byte_count] : upload_bytes) {
+    const uint64_t open_bytes = co_await measure_open_uploads(pg);
     // Uploads may have grown or completed during the scan.
     byte_count = std::min(byte_count, find_sizes(pg).value_or(PgSizes()).upload_bytes);
-    byte_count -= std::min(byte_count, open_bytes[pg]);
+    byte_count -= std::min(byte_count, open_bytes);
   }
   uncollected_bytes_ = std::move(upload_bytes);
 }
 
-Task<void> UsageSampler::visit_keys(PoolId pool, std::string prefix,
-                                    Callback<IndexedObject> visit_key) {
-  for (std::optional<std::string> start_key = prefix; start_key;) {
+Task<void> UsageSampler::visit_keys(KeyScanRequest request, Callback<IndexedObject> visit_key) {
+  while (true) {
     co_await sleep_for(context_.scheduler, 0s);
-    const KeyScanRequest request{pool, {prefix, *start_key}};
     KeyScan scan = co_await context_.store.scan_keys(request);
     for (IndexedObject& object : scan.objects) visit_key(std::move(object));
-    start_key = std::move(scan.next_key);
+    if (!scan.next_key) co_return;
+    request.range.start_key = std::move(*scan.next_key);
   }
 }
 

@@ -3,6 +3,7 @@
 #include "pg/moving_usage_meter.h"
 #include "pg/pg_table.h"
 #include "protocol/quota_messages.h"
+#include "runtime/task_window.h"
 
 namespace reckon {
 
@@ -35,9 +36,10 @@ class UsageSampler {
   bool track_collection_delay(const ActivationContext& active);
   // `upload_bytes` is PgContents::upload_bytes of the pgs to measure.
   Task<void> measure_uncollected_bytes(std::map<PgId, uint64_t> upload_bytes);
-  Task<std::map<PgId, uint64_t>> measure_open_uploads(std::set<PgId> pgs);
-  Task<ReadHolderUsageRequest::Reply> read_holder_usage(PgId pg);
-  Task<void> visit_keys(PoolId pool, std::string prefix, Callback<IndexedObject> visit_key);
+  // Returns the size of their chunks.
+  Task<uint64_t> measure_open_uploads(PgId pg);
+  Task<void> answer_holder_requests(PgId pg);
+  Task<void> visit_keys(KeyScanRequest request, Callback<IndexedObject> visit_key);
 
   PgContext& context_;
   PgTable& pgs_;
@@ -46,6 +48,9 @@ class UsageSampler {
   std::map<PgId, MonotonicTime> collection_deadlines_;
   // The result of the last measurement.
   std::map<PgId, uint64_t> uncollected_bytes_;
+  // The requests for one pg share a scan.
+  std::map<PgId, std::vector<Responder<ReadHolderUsageRequest::Reply>>> holder_requests_;
+  TaskWindow holder_scans_;
   TaskScope measurement_task_;
   TaskScope holder_tasks_;
 };

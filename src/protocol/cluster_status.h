@@ -100,6 +100,8 @@ struct ClusterStatus {
   ClusterSettings settings;
   // The causes of `health`, most severe first.
   std::vector<std::string> warnings;
+  // The substitutes whose lack of space delays the release of a former member.
+  std::set<NodeId> waiting_substitutes;
 };
 
 // What the leader knows about a node beyond the map.

@@ -4,14 +4,16 @@
 // purpose only while it has spare space.
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/pg_record.h"
 
 namespace reckon {
 
 inline constexpr uint64_t kMaxOptionalCopyPercent = 80;
-// Starts the status warning about substitutes above that limit.
-inline constexpr std::string_view kReleaseWarningPrefix = "a drain or move of data waits for space";
+
+// Returns the warning about the substitutes `node_ids`, which are above that limit.
+std::string describe_waiting_substitutes(const std::set<NodeId>& node_ids);
 
 inline bool has_spare_space(uint64_t used_bytes, uint64_t capacity_bytes) {
   return used_bytes < capacity_bytes / 100 * kMaxOptionalCopyPercent;

@@ -9,6 +9,7 @@ struct PgSizes {
   uint64_t object_bytes = 0;
   uint64_t upload_bytes = 0;
   uint64_t overhead_bytes = 0;
+  uint64_t object_count = 0;
 };
 
 // From a primary to a former member, at feature level 4.

@@ -42,6 +42,10 @@ std::string UploadKeys::make_marker_key() const {
   return append_field(make_internal_prefix(KeySpace::Upload, key_hash), upload_id.value);
 }
 
+std::string UploadKeys::make_writer_marker_key(ExtentId extent_id) const {
+  return UploadKeys{key_hash, {extent_id.value}}.make_marker_key();
+}
+
 std::string UploadKeys::make_receipt_key() const {
   return append_field(make_internal_prefix(KeySpace::Receipt, key_hash), upload_id.value);
 }
@@ -60,6 +64,10 @@ std::string UploadKeys::make_chunk_key(ExtentId extent_id, uint64_t chunk_index)
 
 std::string UploadKeys::make_part_key(uint32_t part_number) const {
   return make_chunk_key(kPartListExtentId, part_number);
+}
+
+std::string UploadKeys::make_commit_record_key(ExtentId extent_id) const {
+  return make_chunk_key(kCommitListExtentId, extent_id.value);
 }
 
 ExtentId get_extent_id(std::string_view key) {

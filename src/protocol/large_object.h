@@ -3,6 +3,7 @@
 // The stored form of an object that is too large for one log entry. All keys are in its pg.
 //
 //   'u' hash upload                 the marker, which exists while the upload can commit
+//   'u' hash extent                 the marker of a part's writer, which exists while it can commit
 //   'c' hash upload extent index    a chunk; its metadata is the name of the object
 //   'c' hash upload 0 number        a part of a multipart upload: a Manifest with one extent
 //   'c' hash upload 2 extent        the commit record of an extent; its tag is the part number
@@ -17,6 +18,10 @@
 // once. One mutation writes a part and rewrites the marker, so the marker's version identifies the
 // parts. It also writes the commit record, which is an empty chunk to release 0.3. An extent whose
 // commit record is older than its part has been replaced, and will never be referenced either.
+//
+// A part's writer creates its own marker before its first chunk, and writes the part only if that
+// is present. So while the upload is open, an extent that has neither that marker nor a commit
+// record will never be referenced.
 
 #include "protocol/object.h"
 #include "reckon/types.h"
@@ -29,9 +34,12 @@ inline constexpr uint8_t kLargeObjectFormatVersion = 1;
 using UploadId = TaggedInteger<struct UploadIdTag, uint64_t>;
 using ExtentId = TaggedInteger<struct ExtentIdTag, uint64_t>;
 
-// The extents of data have odd ids.
 inline constexpr ExtentId kPartListExtentId{0};
 inline constexpr ExtentId kCommitListExtentId{2};
+// Streams, and the parts of release 0.3 and earlier, have odd extent ids and no such marker.
+constexpr bool has_writer_marker(ExtentId id) {
+  return id.value % 2 == 0 && id.value > kCommitListExtentId.value;
+}
 // The tag of a multipart upload's marker.
 inline constexpr std::string_view kMultipartTag = "multipart";
 
@@ -93,12 +101,15 @@ struct UploadKeys {
   static std::optional<UploadKeys> parse_key(std::string_view key);
 
   std::string make_marker_key() const;
+  // Requires has_writer_marker(). To every release, it is a stream's marker without chunks.
+  std::string make_writer_marker_key(ExtentId extent_id) const;
   std::string make_receipt_key() const;
   // The prefix of every chunk key and part key.
   std::string make_chunk_prefix() const;
   std::string make_extent_prefix(ExtentId extent_id) const;
   std::string make_chunk_key(ExtentId extent_id, uint64_t chunk_index) const;
   std::string make_part_key(uint32_t part_number) const;
+  std::string make_commit_record_key(ExtentId extent_id) const;
 };
 
 // Each returns 0 unless `key` has the length of a chunk key.

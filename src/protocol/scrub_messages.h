@@ -58,8 +58,11 @@ struct ReplicaUsage {
   uint64_t upload_bytes = 0;
   // The replica is not an active member with the whole history.
   bool may_be_incomplete = false;
+  // The replica's watermark. Release 0.3 leaves it 0.
+  Sequence committed = 0;
 };
 
+// While no member has a pg's history, the primary includes that of a former member if it can.
 struct ListReplicaUsageRequest {
   static constexpr MessageType kType{172};
   using Reply = std::map<PgId, ReplicaUsage>;

@@ -181,15 +181,11 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
                        .usage = sum_usage(*map, liveness_.get_detector()),
                        .settings = context_.state.get_settings()};
   const std::vector<std::string> node_warnings = list_node_warnings(*map);
-  std::set<NodeId> waiting_substitutes;
-  status.pgs = co_await summarize_pgs(map, priority, waiting_substitutes);
+  status.pgs = co_await summarize_pgs(map, priority, status.waiting_substitutes);
 
   status.warnings = list_pg_warnings(status.pgs);
-  if (!waiting_substitutes.empty()) {
-    status.warnings.push_back(fmt::format(
-        "{} on {}: a substitute for a node that is down stops copying at {}% of its disk; start "
-        "the nodes that are down, drain the substitute, or add nodes",
-        kReleaseWarningPrefix, format_node_ids(waiting_substitutes), kMaxOptionalCopyPercent));
+  if (!status.waiting_substitutes.empty()) {
+    status.warnings.push_back(describe_waiting_substitutes(status.waiting_substitutes));
   }
   add_damage(status, *map, liveness_.get_detector());
   for (const MonitorInfo& monitor : map->get_monitors()) {

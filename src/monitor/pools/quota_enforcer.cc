@@ -11,6 +11,17 @@ namespace {
 constexpr size_t kStaleSampleCount = 2;
 // Keys, metadata and manifests may take as much as the quota, and at least this.
 constexpr uint64_t kMinOverheadLimitBytes = 16 * kMiB;
+// The committed samples of a pool's pgs may be off by this fraction of its quota in total.
+constexpr uint64_t kCommitToleranceDivisor = 1000;
+constexpr size_t kMaxSamplesPerCommit = 1024;
+
+uint64_t compute_usage_difference(const PgUsage& left, const PgUsage& right) {
+  const auto get_difference = [&](uint64_t PgUsage::* field) {
+    return std::max(left.*field, right.*field) - std::min(left.*field, right.*field);
+  };
+  return std::max({get_difference(&PgUsage::size_bytes), get_difference(&PgUsage::overhead_bytes),
+                   get_difference(&PgUsage::uncollected_bytes)});
+}
 
 }  // namespace
 
@@ -42,10 +53,8 @@ Task<void> QuotaEnforcer::enforce_quotas() {
   while (true) {
     co_await sleep_for(context_.scheduler, context_.options.quota_interval);
     const MapPointer map = context_.state.get_map();
-    const auto lacks_quota = [&](const auto& entry) {
-      const PoolInfo* const pool = map->find_pool(entry.first);
-      return pool == nullptr || pool->quota_bytes == 0;
-    };
+    if (pg_usage_.empty()) pg_usage_ = context_.state.get_pg_usage();
+    const auto lacks_quota = [&](const auto& entry) { return !has_quota(*map, entry.first); };
     std::erase_if(pg_usage_, lacks_quota);
     std::erase_if(histories_, lacks_quota);
     if (std::ranges::none_of(map->get_pools(), &PoolInfo::quota_bytes)) {
@@ -64,7 +73,39 @@ Task<void> QuotaEnforcer::enforce_quotas() {
         co_await update_pool(*pool, usage);
       }
     }
+    if (PgUsageTable samples = select_changed_samples();
+        !samples.empty() && context_.has_space_for_periodic_commits()) {
+      std::ignore = co_await context_.commit_command(std::move(samples));
+    }
   }
+}
+
+PgUsageTable QuotaEnforcer::select_changed_samples() const {
+  const ClusterMap& map = *context_.state.get_map();
+  const PgUsageTable& committed = context_.state.get_pg_usage();
+  std::vector<std::pair<uint64_t, PgId>> differences;
+  for (const auto& [id, samples] : pg_usage_) {
+    if (!has_quota(map, id)) continue;
+    const PoolInfo& pool = *map.find_pool(id);
+    const uint64_t tolerance = pool.quota_bytes / kCommitToleranceDivisor / pool.pg_count;
+    for (const auto& [index, usage] : samples) {
+      const bool is_committed = committed.contains(id) && committed.at(id).contains(index);
+      const uint64_t difference =
+          compute_usage_difference(usage, is_committed ? committed.at(id).at(index) : PgUsage());
+      if (!is_committed || difference > tolerance)
+        differences.emplace_back(difference, PgId{id, index});
+    }
+  }
+  if (differences.size() > kMaxSamplesPerCommit) {
+    std::ranges::nth_element(differences, differences.begin() + kMaxSamplesPerCommit,
+                             std::greater());
+    differences.resize(kMaxSamplesPerCommit);
+  }
+  PgUsageTable changes;
+  for (const auto& [difference, pg] : differences) {
+    changes[pg.pool][pg.index] = pg_usage_.at(pg.pool).at(pg.index);
+  }
+  return changes;
 }
 
 // Each activation exempts the chunks that it finds, so without this limit, a pool whose members

@@ -6,7 +6,8 @@
 namespace reckon {
 
 // Sets and clears PoolInfo::has_reached_quota from the usage that the nodes report, on the leader.
-// It sends nothing while no pool has a quota.
+// It sends nothing while no pool has a quota. It commits the samples, because a later leader gets
+// none of a pg whose members are down.
 class QuotaEnforcer {
  public:
   QuotaEnforcer(const MonitorContext& context, ChangeExecutor& changes);
@@ -40,6 +41,8 @@ class QuotaEnforcer {
   // Adds the uncollected bytes beyond the pool's limit to `usage.size_bytes`.
   void limit_uncollected_bytes(const PoolInfo& pool, PoolUsage& usage);
   Task<void> update_pool(PoolInfo pool, PoolUsage usage);
+  // Returns some of the samples that differ significantly from the committed ones.
+  PgUsageTable select_changed_samples() const;
   Task<std::map<PoolId, PoolUsage>> measure_usage(MapPointer map);
   // For nodes of release 0.3.
   Task<std::map<PoolId, PoolUsage>> estimate_usage(MapPointer map);
@@ -51,8 +54,8 @@ class QuotaEnforcer {
   ChangeExecutor& changes_;
   // For each node that is up, how many of the latest samples it has missed, if any.
   std::map<NodeId, size_t> missed_sample_counts_;
-  // The last sample of each pg, by pool and pg index.
-  std::map<PoolId, std::map<uint32_t, PgUsage>> pg_usage_;
+  // The last sample of each pg.
+  PgUsageTable pg_usage_;
   std::map<PoolId, UsageHistory> histories_;
   TaskScope tasks_;
 };

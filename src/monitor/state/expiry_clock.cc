@@ -1,12 +1,6 @@
 #include "monitor/state/expiry_clock.h"
 
 namespace reckon {
-namespace {
-
-// With less free space on the leader's disk, the rest is left to changes of the map and pg records.
-constexpr uint64_t kMinSpaceForClockCommits = 8 * kMiB;
-
-}  // namespace
 
 void ExpiryClock::follow_state() {
   const auto [run_time, cluster_time] = context_.state.get_cluster_record().clocks;
@@ -41,9 +35,7 @@ Task<void> ExpiryClock::commit_periodically() {
     if (co_await context_.commit_command(values)) is_origin_committed_ = true;
     do {
       co_await sleep_for(scheduler, kCommitInterval);
-    } while (is_origin_committed_ &&
-             context_.replica.get_disk_space().value_or(DiskSpace{}).available_bytes <
-                 kMinSpaceForClockCommits);
+    } while (is_origin_committed_ && !context_.has_space_for_periodic_commits());
   }
 }
 

@@ -22,11 +22,17 @@ struct Snapshot {
   ChangeLog change_log;
   // These follow `archive`.
   std::vector<ArchivedDelta> archived_deltas;
+  PgUsageTable pg_usage;
 
   bool is_valid() const { return version == kSnapshotVersion; }
 };
 
 }  // namespace
+
+bool has_quota(const ClusterMap& map, PoolId pool) {
+  const PoolInfo* const info = map.find_pool(pool);
+  return info != nullptr && info->quota_bytes > 0;
+}
 
 ReplicatedState::ReplicatedState(MapHistoryOptions history_options)
     : history_options_(history_options), history_(history_options) {}
@@ -39,12 +45,21 @@ Result<void> ReplicatedState::apply_command(const MonitorCommand& command) {
     pg_records_.update_holder(*update);
   } else if (const auto* clocks = std::get_if<ClockValues>(&command)) {
     cluster_record_.clocks = *clocks;
+  } else if (const auto* samples = std::get_if<PgUsageTable>(&command)) {
+    apply_usage_samples(*samples);
   } else {
     for (const PurgeFloorChange& change : std::get<std::vector<PurgeFloorChange>>(command)) {
       pg_records_.raise_purge_floor(change);
     }
   }
   return {};
+}
+
+void ReplicatedState::apply_usage_samples(const PgUsageTable& samples) {
+  for (const auto& [pool, pgs] : samples) {
+    if (!has_quota(*get_map(), pool)) continue;
+    for (const auto& [index, usage] : pgs) pg_usage_[pool][index] = usage;
+  }
 }
 
 Result<void> ReplicatedState::apply_change(const StateChange& change) {
@@ -77,6 +92,8 @@ Result<void> ReplicatedState::apply_change(const StateChange& change) {
     pg_records_.update_pools(*get_map());
     std::erase_if(cluster_record_.buckets.settings,
                   [&](const auto& entry) { return !get_map()->find_pool(entry.first); });
+    std::erase_if(pg_usage_,
+                  [&](const auto& entry) { return !has_quota(*get_map(), entry.first); });
   }
   if (delta.retained_nodes) {
     std::erase_if(node_records_,
@@ -111,7 +128,8 @@ Bytes ReplicatedState::save_snapshot() const {
                                 .cluster_record = cluster_record_,
                                 .pg_records = encode_stored(pg_records_.get_encoded_records()),
                                 .change_log = change_log_,
-                                .archived_deltas = std::move(archive.archived_deltas)});
+                                .archived_deltas = std::move(archive.archived_deltas),
+                                .pg_usage = pg_usage_});
 }
 
 Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
@@ -128,6 +146,7 @@ Result<void> ReplicatedState::load_snapshot(const Bytes& encoded) {
   state.node_records_ = std::move(snapshot->node_records);
   state.cluster_record_ = std::move(snapshot->cluster_record);
   state.change_log_ = std::move(snapshot->change_log);
+  state.pg_usage_ = std::move(snapshot->pg_usage);
   *this = std::move(state);
   return {};
 }

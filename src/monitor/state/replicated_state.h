@@ -8,6 +8,7 @@
 #include "protocol/access_messages.h"
 #include "protocol/cluster_status.h"
 #include "protocol/mount_point.h"
+#include "protocol/quota_messages.h"
 
 namespace reckon {
 
@@ -89,9 +90,12 @@ struct StateChange {
   std::vector<AdminChange> admin_changes;
 };
 
+// Feature level 4. Samples of the pools with a quota, by pool and pg index. See QuotaEnforcer.
+using PgUsageTable = std::map<PoolId, std::map<uint32_t, PgUsage>>;
+
 // One entry of the Paxos log. A new format is a new alternative at the end.
 using MonitorCommand = std::variant<StateChange, ActivatePgRequest, UpdateHolderRequest,
-                                    std::vector<PurgeFloorChange>, ClockValues>;
+                                    std::vector<PurgeFloorChange>, ClockValues, PgUsageTable>;
 
 // The committed state of the monitors. Pure and deterministic.
 class ReplicatedState {
@@ -120,12 +124,14 @@ class ReplicatedState {
   const ClusterRecord& get_cluster_record() const { return cluster_record_; }
   const ChangeLog& get_change_log() const { return change_log_; }
   const KeyChangeIndex& get_key_changes() const { return key_changes_; }
+  const PgUsageTable& get_pg_usage() const { return pg_usage_; }
   ClusterSettings get_settings() const;
   // Returns the default record for an unknown node.
   NodeRecord get_node_record(NodeId id) const;
 
  private:
   Result<void> apply_change(const StateChange& change);
+  void apply_usage_samples(const PgUsageTable& samples);
 
   MapHistoryOptions history_options_;
   MapHistory history_;
@@ -135,6 +141,10 @@ class ReplicatedState {
   ClusterRecord cluster_record_;
   ChangeLog change_log_;
   KeyChangeIndex key_changes_;
+  PgUsageTable pg_usage_;
 };
+
+// Returns false for a pool that is not in `map`.
+bool has_quota(const ClusterMap& map, PoolId pool);
 
 }  // namespace reckon

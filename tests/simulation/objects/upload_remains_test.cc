@@ -1,6 +1,8 @@
 // Chunks, markers and receipts that are irreparable, replaced or from release 0.1.
 
 #include "client/multipart.h"
+#include "client/object_requests.h"
+#include "common/stored_value.h"
 #include "simulation/objects/object_cluster.h"
 #include "unit/known_bug.h"
 
@@ -163,6 +165,64 @@ TEST_F(UploadRemainsTest, ChunksOfADeadPartWriterAreCollected) {
   cluster.run_for(1s);
   ASSERT_GT(count_chunks(), 0);
   cluster.run_for(kStreamLifetime + 2 * kScanInterval);
+  EXPECT_EQ(count_chunks(), 0);
+}
+
+TEST_F(UploadRemainsTest, CommittedPartOutlivesTheMarkerOfItsWriter) {
+  put_part();
+  EXPECT_EQ(list_rows("u").size(), 1);
+  const size_t chunk_count = count_chunks();
+  cluster.run_for(kStreamLifetime + 2 * kScanInterval);
+  EXPECT_EQ(count_chunks(), chunk_count);
+  ASSERT_EQ(complete_part(), "ok");
+  cluster.run_for(2 * kScanInterval);
+  EXPECT_EQ(get_data(kKey).size(), 3 * kChunkSize);
+}
+
+// A writer that is cut off looks like a dead one.
+TEST_F(UploadRemainsTest, PartWriterCannotCommitOnceItsChunksMayBeCollected) {
+  put_part();
+  const size_t chunk_count = count_chunks();
+  StreamWriter writer(router, upload, 1, 30s);
+  ASSERT_TRUE(write_data(writer, generate_data(5 * kChunkSize)));
+  cluster.run_for(1s);
+  SimulatedNetwork& network = cluster.get_network();
+  network.set_frame_filter([](const SentFrame& sent) {
+    return decode_message<MutateRequest>(sent) ? FrameAction::Hold : FrameAction::Deliver;
+  });
+  ASSERT_TRUE(cluster.run_until([&] { return count_chunks() == chunk_count; },
+                                kStreamLifetime + 2 * kScanInterval));
+  network.set_frame_filter(nullptr);
+  network.release_held_frames();
+  cluster.run_for(kStreamLifetime);
+  EXPECT_EQ(get_outcome(cluster.wait_for(writer.finish({}))), "unavailable");
+  EXPECT_EQ(count_chunks(), chunk_count);
+  ASSERT_EQ(complete_part(), "ok");
+  EXPECT_EQ(get_data(kKey).size(), 3 * kChunkSize);
+}
+
+// The writer of such a chunk commits its part without a marker of its own, at any later time.
+class PartWriterOfRelease03 : public UploadRemainsTest {
+ protected:
+  void SetUp() override {
+    StoredObject chunk{.key = keys.make_chunk_key({5}, 0), .metadata = Bytes::copy_from(kKey)};
+    set_inline_data(chunk, Bytes::copy_from("data"));
+    mutate_key(std::move(chunk));
+    cluster.run_for(kStreamLifetime + 2 * kScanInterval);
+  }
+};
+
+TEST_F(PartWriterOfRelease03, SlowWriterKeepsItsChunks) {
+  mutate_key({keys.make_part_key(1),
+              {.kind = ObjectKind::Manifest, .size_bytes = 4},
+              Bytes::copy_from(kKey),
+              encode_stored(Manifest{.upload_id = keys.upload_id, .extents = {{{5}, 4, 4}}})});
+  cluster.run_for(2 * kScanInterval);
+  ASSERT_EQ(complete_part(), "ok");
+  EXPECT_EQ(get_data(kKey), "data");
+}
+
+TEST_F(PartWriterOfRelease03, ChunksOfADeadWriterAreCollected) {
   expect_known_bug("REC-7", [&] { EXPECT_EQ(count_chunks(), 0); });
 }
 

@@ -1,6 +1,8 @@
 #include "client/multipart.h"
 #include "client/stream_writer.h"
+#include "common/event_counter.h"
 #include "protocol/confirmation_messages.h"
+#include "protocol/holder_usage_messages.h"
 #include "protocol/scrub_messages.h"
 #include "simulation/scenarios/gateway_scenario.h"
 #include "unit/known_bug.h"
@@ -200,6 +202,28 @@ TEST_F(DegradedQuota, OpenUploadCounts) {
   EXPECT_TRUE(is_pool_full(cluster));
 }
 
+TEST_F(DegradedQuota, HolderScansOnlyTheUploadsOfTheRequestedPg) {
+  constexpr size_t kUploadCount = 40;
+  RequestRouter& router = client.get_core().get_router();
+  for (size_t index = 0; index < kUploadCount; ++index) {
+    ASSERT_TRUE(cluster.wait_for(create_upload(router, {"default", std::to_string(index)}, {})));
+  }
+  cluster.run_for(1s);
+  const PoolInfo pool = cluster.get_latest_map()->get_pools().front();
+  const uint64_t initial_count = get_event_counter("pg_open_upload_measured");
+  std::vector<Future<Result<ReadHolderUsageRequest::Reply>>> replies;
+  for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+    const ReplicaSet members = cluster.get_replica_set(pg);
+    replies.push_back(cluster.get_node(members[0])
+                          .get_storage_node()
+                          ->get_messenger()
+                          .call(cluster.get_node(members[1]).get_destination(),
+                                ReadHolderUsageRequest{{pg}}, {10s}));
+  }
+  for (const auto& reply : replies) ASSERT_TRUE(cluster.wait_for(reply));
+  EXPECT_EQ(get_event_counter("pg_open_upload_measured") - initial_count, kUploadCount);
+}
+
 // No member has the history.
 class MovingQuota : public Scenario {
  protected:
@@ -270,34 +294,104 @@ TEST_F(MovingQuota, SomeReplicaReportsTheCurrentObjectCount) {
     object_count =
         std::max<uint64_t>(object_count, cluster.wait_for(reply).value().at(pg).usage.object_count);
   }
-  ASSERT_GE(object_count, 8);
-  expect_known_bug("REC-21", [&] { EXPECT_EQ(object_count, 9); });
+  EXPECT_EQ(object_count, 9);
 }
 
-TEST(QuotaAfterElection, CountsAPgWhoseMembersAreDown) {
-  CheckedCluster cluster(1, {.node_count = 6,
-                             .rack_count = 6,
-                             .pool = {.name = "default", .pg_count = 64},
-                             .client = {.chunk_size = kQuotaChunkSize}});
-  SimulatedClient& client = cluster.add_client();
-  const auto put_object = [&](const std::string& key) {
-    return cluster.wait_for(cluster.get_history().put_object(client, {key}, 6 * kQuotaChunkSize));
-  };
-  ASSERT_TRUE(put_object("large"));
-  set_pool_quota(cluster, 10 * kQuotaChunkSize);
-  const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("large"));
-  std::string key = "key";
-  while (std::ranges::is_permutation(cluster.get_replica_set(cluster.locate_key(key)), members)) {
-    key += 'x';
+class MovingUsage : public MovingQuota {
+ protected:
+  ReplicaUsage fetch_usage(const SimulatedNode& node) {
+    const auto reply = cluster.get_admin_process().get_messenger().call(
+        node.get_destination(), ListReplicaUsageRequest{}, {2s});
+    return cluster.wait_for(reply).value().at(pg);
   }
-  for (const NodeId id : members) cluster.get_node(id).crash();
-  SimulatedMonitor& leader = *cluster.find_leader();
-  leader.crash();
-  leader.start();
-  cluster.run_for(10s);
-  ASSERT_TRUE(put_object(key));
+};
+
+TEST_F(MovingUsage, CountsPutsOverwritesAndDeletesWithoutAQuota) {
+  set_pool_quota(cluster, 0);
+  start_move();
+  for (const char* const key : {"0", "8", "9"}) put_value(d, key, "x");
+  ASSERT_EQ(run_mutation(d, make_delete("1")), "applied");
+  const ReplicaUsage usage = fetch_usage(d);
+  EXPECT_FALSE(usage.may_be_incomplete);
+  EXPECT_EQ(usage.claimed_count, usage.committed);
+  EXPECT_EQ(usage.usage.object_count, 9);
+  EXPECT_EQ(usage.usage.size_bytes, 6 * value.size() + 3);
+}
+
+TEST_F(MovingUsage, IsIncompleteIfNoFormerMemberAnswers) {
+  start_move();
+  put_value(d, "8", value);
+  holds.hold_messages<ReadHolderUsageRequest>();
+  const ReplicaUsage usage = fetch_usage(d);
+  EXPECT_TRUE(usage.may_be_incomplete);
+  EXPECT_LT(fetch_usage(a).claimed_count, usage.committed);
+}
+
+class QuotaAfterElection : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(put_object("large")); }
+
+  bool put_object(const std::string& key) {
+    return cluster.wait_for(cluster.get_history().put_object(client, {key}, 6 * kQuotaChunkSize))
+        .has_value();
+  }
+
+  // Returns a key of a pg that stays writable.
+  std::string crash_members() {
+    const ReplicaSet members = cluster.get_replica_set(cluster.locate_key("large"));
+    std::string key = "key";
+    while (std::ranges::is_permutation(cluster.get_replica_set(cluster.locate_key(key)), members)) {
+      key += 'x';
+    }
+    for (const NodeId id : members) cluster.get_node(id).crash();
+    return key;
+  }
+
+  void restart_leader() {
+    SimulatedMonitor& leader = *cluster.find_leader();
+    leader.crash();
+    leader.start();
+    cluster.run_for(10s);
+  }
+
+  bool is_full_after_put(const std::string& key) {
+    EXPECT_TRUE(put_object(key));
+    cluster.run_for(5s);
+    return is_pool_full(cluster);
+  }
+
+  CheckedCluster cluster{1,
+                         {.node_count = 6,
+                          .rack_count = 6,
+                          .pool = {.name = "default", .pg_count = 64},
+                          .client = {.chunk_size = kQuotaChunkSize}}};
+  SimulatedClient& client = cluster.add_client();
+};
+
+TEST_F(QuotaAfterElection, CountsAPgWhoseMembersAreDown) {
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  const std::string key = crash_members();
+  restart_leader();
+  EXPECT_TRUE(is_full_after_put(key));
+}
+
+TEST_F(QuotaAfterElection, OmitsAnObjectThatWasDeletedBeforeTheFailure) {
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().remove_object(client, {"large"})));
+  cluster.run_for(20s);
+  const std::string key = crash_members();
+  restart_leader();
+  EXPECT_FALSE(is_full_after_put(key));
+}
+
+using QuotaSetDuringAnOutage = QuotaAfterElection;
+
+TEST_F(QuotaSetDuringAnOutage, CountsAPgWhoseMembersAreDown) {
+  const std::string key = crash_members();
   cluster.run_for(5s);
-  expect_known_bug("REC-21", [&] { EXPECT_TRUE(is_pool_full(cluster)); });
+  set_pool_quota(cluster, 10 * kQuotaChunkSize);
+  const bool is_full = is_full_after_put(key);
+  expect_known_bug("REC-21", [&] { EXPECT_TRUE(is_full); });
 }
 
 class ReachedQuota : public Scenario {

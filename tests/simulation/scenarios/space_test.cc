@@ -29,6 +29,36 @@ TEST_F(SmallSegments, BurstOfOverwritesWaitsInMemoryInsteadOfOnDisk) {
   for (const MutateFuture& put : puts) EXPECT_EQ(wait_for_outcome(put), "applied");
 }
 
+class FullPrimary : public Scenario {
+ protected:
+  void SetUp() override {
+    put_value(a, "key", "value");
+    a.crash();
+    a.get_store_options().capacity_bytes = 1;
+    a.start();
+    wait_for_activation({a, b, c});
+    ASSERT_EQ(run_mutation(a, make_put("key", "value")), "no_space");
+  }
+
+  void TearDown() override {
+    a.crash();
+    a.get_store_options().capacity_bytes = 0;
+    Scenario::TearDown();
+  }
+};
+
+TEST_F(FullPrimary, ReportsNoFullDiskOnceItIsReplaced) {
+  isolate_from_servers(a);
+  wait_for_activation({b, c, d});
+  EXPECT_EQ(run_mutation(a, make_put("key", "value")), "unavailable");
+}
+
+TEST_F(FullPrimary, ReportsItsFullDiskWithoutMonitors) {
+  for (SimulatedMonitor& monitor : cluster.get_monitors()) monitor.crash();
+  cluster.run_for(2s);
+  EXPECT_EQ(run_mutation(a, make_put("key", "value")), "no_space");
+}
+
 class FullFollower : public Scenario {
  protected:
   FullFollower()

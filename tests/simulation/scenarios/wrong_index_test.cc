@@ -161,6 +161,36 @@ TEST_F(WrongIndexCollection, MissingMarkerDeletesNoPart) {
   expect_intact_upload(upload, {read_marker().key});
 }
 
+// Without its commit record, the part's extent looks like that of a dead writer.
+TEST_F(WrongIndexCollection, MissingCommitRecordDeletesNoPart) {
+  const MultipartUpload upload = start_upload();
+  const UploadKeys keys = UploadKeys::parse_key(read_marker().key).value();
+  const std::string data(3 * kChunkSize, 'x');
+  StreamWriter writer(router, upload, 1, 30s);
+  ASSERT_TRUE(cluster.wait_for(writer.write(Bytes::copy_from(data))));
+  ASSERT_TRUE(cluster.wait_for(writer.finish({})));
+  const Manifest part = decode_stored<Manifest>(read_row(keys.make_part_key(1)).data).value();
+  set_wrong_row(a, {keys.make_commit_record_key(part.extents.at(0).id)});
+  const size_t chunk_count = count_chunks(b);
+  cluster.run_for(kBackgroundWorkDuration);
+  EXPECT_GT(count_events("pg_collection_postponed"), 0);
+  EXPECT_EQ(count_chunks(b), chunk_count);
+}
+
+TEST_F(WrongIndexCollection, MissingWriterMarkerDeletesNoChunk) {
+  const MultipartUpload upload = start_upload();
+  const UploadKeys keys = UploadKeys::parse_key(read_marker().key).value();
+  StreamWriter writer(router, upload, 1, 30s);
+  ASSERT_TRUE(cluster.wait_for(writer.write(Bytes::from_string(std::string(3 * kChunkSize, 'x')))));
+  cluster.run_for(1s);
+  const std::string prefix = keys.make_chunk_prefix();
+  const KeyScan scan = cluster.wait_for(a.get_store()->scan_keys({pg.pool, {prefix, prefix}}));
+  set_wrong_row(a, {keys.make_writer_marker_key(get_extent_id(scan.objects.at(0).key))});
+  cluster.run_for(kBackgroundWorkDuration);
+  EXPECT_GT(count_events("pg_collection_postponed"), 0);
+  EXPECT_EQ(count_chunks(b), scan.objects.size());
+}
+
 TEST_F(WrongIndexCollection, OutdatedMarkerAbortsNoUpload) {
   const MultipartUpload upload = start_upload();
   StoredObject old_marker = read_marker();
