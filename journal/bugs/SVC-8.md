@@ -11,6 +11,12 @@ as do the seals of a primary with that much pending. In one run of the script, a
 
 A stage still includes the entries that its receiver has. Omitting them would shorten the wait, but changes the protocol.
 
-**Cost.** These calls time out later while other large frames keep their connection busy.
+**Second cause.** The script still failed in 3 of 8 runs with a limit of 45 s, because a stage waited behind a long queue of duplicate
+appends. A large append that timed out was followed by a probe on the other connection. The probe overtook it, its reply showed a gap, and the
+primary queued all pending entries again, every 500 ms. Such a gap now causes an empty append on the bulk connection, and only its reply
+causes a resend. All 8 runs then served after 6 to 11 s.
 
-**Tests.** `ServiceDelay.PendingLargePutsAreStagedOnceOnASlowLink`, `MessengerTest.TimeoutCanExcludeTheTransferOfLargeFrames`.
+**Cost.** These calls time out later while other large frames keep their connection busy. A large append that is really lost is resent one
+round trip later.
+
+**Tests.** `ServiceDelay.PendingLargePutsAreStagedOnceOnASlowLink`, `ServiceDelay.*LargeAppend*`, `MessengerTest.TimeoutCanExcludeTheTransferOfLargeFrames`.

@@ -82,7 +82,7 @@ void Replicator::send_entries(Follower& follower) {
   }
 }
 
-void Replicator::send_append(Follower& follower) {
+void Replicator::send_append(Follower& follower, bool needs_bulk_channel) {
   const MonotonicTime time = node_.scheduler.get_time();
   const ReplicaState& state = context_.replica.get_state();
   AppendRequest request{
@@ -100,8 +100,10 @@ void Replicator::send_append(Follower& follower) {
   follower.sent_watermark = state.committed;
   // Channels are not ordered with each other, so the channel changes only when it is idle.
   if (follower.in_flight_count++ == 0) follower.channel = choose_append_channel(request.entries);
+  if (needs_bulk_channel) follower.channel = Channel::Bulk;
+  if (follower.channel == Channel::Bulk && entry_count > 0) follower.bulk_end = follower.sent_end;
 
-  const SentAppend sent{follower.sent_end, follower.rewind_count, time};
+  const SentAppend sent{follower.sent_end, follower.rewind_count, time, follower.channel};
   // The window relies on the order of one connection.
   auto record_result = node_.append_pacer.record_append(
       follower.window, follower.channel == Channel::Data ? entry_count : 0);
@@ -134,6 +136,8 @@ void Replicator::handle_late_reply(Follower& follower, const SentAppend& sent,
                                         /*has_answered=*/true);
   }
   record_durable_end(follower, reply);
+  // Behind the large entries of other pgs, no reply on that channel may be timely.
+  if (sent.channel == Channel::Bulk) resend_missing_entries(follower, sent);
   advance_watermark();
 }
 
@@ -166,13 +170,22 @@ void Replicator::handle_append_reply(Follower& follower, const SentAppend& sent,
   }
 
   record_durable_end(follower, *reply);
-  if (follower.durable_end < sent.end && follower.rewind_count == sent.rewind_count) {
-    RECKON_COUNT_EVENT("pg_entries_resent");
-    ++follower.rewind_count;
-    follower.sent_end = follower.durable_end;
-    send_entries(follower);
-  }
+  resend_missing_entries(follower, sent);
   advance_watermark();
+}
+
+void Replicator::resend_missing_entries(Follower& follower, const SentAppend& sent) {
+  if (follower.durable_end >= sent.end || follower.rewind_count != sent.rewind_count) return;
+  // `sent` may have overtaken entries that have timed out on a slow link, and each resend would
+  // queue another copy behind them. Only an append that follows them shows whether they are lost.
+  if (sent.channel != Channel::Bulk && follower.durable_end < follower.bulk_end) {
+    return send_append(follower, /*needs_bulk_channel=*/true);
+  }
+  RECKON_COUNT_EVENT("pg_entries_resent");
+  ++follower.rewind_count;
+  follower.sent_end = follower.durable_end;
+  follower.bulk_end = 0;
+  send_entries(follower);
 }
 
 // A probe repeats no entries, so a slow member gets no extra load. Its reply reveals any gap.

@@ -39,6 +39,8 @@ class Replicator {
     uint64_t rewind_count = 0;
     size_t in_flight_count = 0;
     Channel channel = Channel::Data;
+    // The end of the entries that were sent on Channel::Bulk since the last rewind.
+    Sequence bulk_end = 0;
     Backoff probe_backoff{10ms, 500ms};
     Timer probe_timer;
     SendWindow& window;
@@ -49,17 +51,20 @@ class Replicator {
     Sequence end;
     uint64_t rewind_count;
     MonotonicTime send_time;
+    Channel channel;
   };
 
   bool is_reported_full(const Follower& follower) const;
   void flush_entries();
   // Sends the unsent entries as the window permits.
   void send_entries(Follower& follower);
-  void send_append(Follower& follower);
+  void send_append(Follower& follower, bool needs_bulk_channel = false);
   void handle_append_reply(Follower& follower, const SentAppend& sent,
                            const Result<AppendReply>& reply);
   void handle_late_reply(Follower& follower, const SentAppend& sent, const AppendReply& reply);
   void record_durable_end(Follower& follower, const AppendReply& reply) const;
+  // Resends the entries that the follower lacked when it answered `sent`, if they are lost.
+  void resend_missing_entries(Follower& follower, const SentAppend& sent);
   void schedule_probe(Follower& follower);
   void advance_watermark();
   void send_commit_notices();

@@ -619,6 +619,41 @@ TEST_F(ServiceDelay, PendingLargePutsAreStagedOnceOnASlowLink) {
   EXPECT_EQ(send_times[StageRequest::kType].size(), 2);
 }
 
+// The appends time out, and the probes that follow overtake them on the other connection.
+TEST_F(ServiceDelay, LargeAppendsAreSentOnceOnASlowLink) {
+  constexpr size_t kPutCount = 6;
+  options.node_count = options.rack_count = 3;
+  options.network.tcp = SimulatedTcpOptions{.max_segment_size = 1400};
+  options.node.scheduler.bulk_write.min_window_bytes = 8 * kMiB;
+  start_cluster();
+  write_request_rows(1);
+  limit_node_links(2.5e6);
+  const auto sent_bytes = std::make_shared<size_t>(0);
+  cluster->get_network().add_frame_observer([sent_bytes](const SentFrame& sent) {
+    if (sent.frame.type == AppendRequest::kType) *sent_bytes += sent.frame.get_body_size();
+  });
+  for (size_t index = 0; index < kPutCount; ++index) {
+    start_put(*client, fmt::to_string(index), kMiB, 30s);
+  }
+  EXPECT_LT(finish_puts(), 30'000);
+  EXPECT_EQ(*sent_bytes / kMiB, 2 * kPutCount);
+}
+
+TEST_F(ServiceDelay, LostLargeAppendIsResent) {
+  start_cluster();
+  write_request_rows(1);
+  cluster->get_network().set_frame_filter([is_first = true](const SentFrame& sent) mutable {
+    const bool is_large_append =
+        sent.frame.type == AppendRequest::kType && sent.frame.get_body_size() > kMiB;
+    return is_large_append && std::exchange(is_first, false) ? FrameAction::Drop
+                                                             : FrameAction::Deliver;
+  });
+  start_put(*client, "key", kMiB);
+  const int64_t latency_ms = finish_puts();
+  EXPECT_GE(latency_ms, options.node.pg.peer_timeout / 1ms);
+  EXPECT_LE(latency_ms, options.node.pg.peer_timeout / 1ms + 100);
+}
+
 // Without all three, their pg has no copy, so the leader would have to mark them up again.
 TEST_F(ServiceDelay, LastSlowDiskOfAPgIsMarkedDownOnlyOnceItsDataIsCopied) {
   options.node_count = options.rack_count = 7;
