@@ -9,7 +9,7 @@ The put waited for the S3 writes in progress, whose commits then failed its cond
 
 ## Fix
 
-After a wait of over 50 ms and a failed condition, the conditional mutations of the key ignore its reservations until one is
+After waits of over 50 ms in total that ended in failed conditions ([S3-44](S3-44.md)), the conditional mutations of the key ignore its reservations until one is
 applied, for at most 5 s. The next waits again, so both sides make progress. S3 writes with `If-Match` count as such mutations.
 
 The first version gave that priority to one library client, for 0.5 s. A model tester of the clients showed that loops of

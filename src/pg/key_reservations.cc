@@ -6,7 +6,9 @@ namespace reckon {
 namespace {
 
 // Suffices for a retry by a new process.
-constexpr Duration kPriorityTimeout = 5s;
+constexpr Duration kFailedWaitLifetime = 5s;
+// A shorter total gives no priority, which would make S3 writes fail.
+constexpr Duration kMaxFailedWaitTime = 50ms;
 
 }  // namespace
 
@@ -78,9 +80,15 @@ const std::string* KeyReservations::find_blocking_key(const Mutation& mutation,
   return nullptr;
 }
 
-void KeyReservations::grant_priority(const std::string& key) {
-  Timer& timer = priority_timers_.try_emplace(key, scheduler_).first->second;
-  timer.start(kPriorityTimeout, [this, key = key] { revoke_priority(key); });
+void KeyReservations::record_failed_wait(const std::string& key, Duration wait_time) {
+  FailedWaits& waits = failed_waits_.try_emplace(key, scheduler_).first->second;
+  waits.total_time += wait_time;
+  waits.timer.start(kFailedWaitLifetime, [this, key = key] { clear_failed_waits(key); });
+}
+
+bool KeyReservations::has_priority(const std::string& key) const {
+  const auto waits = failed_waits_.find(key);
+  return waits != failed_waits_.end() && waits->second.total_time > kMaxFailedWaitTime;
 }
 
 }  // namespace reckon

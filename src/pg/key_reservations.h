@@ -37,10 +37,11 @@ class KeyReservations {
   const std::string* find_blocking_key(const Mutation& mutation, MonotonicTime start_time) const;
 
   // A client's conditional write fails whenever the S3 write that it waited for is applied. So
-  // that its retry does not starve, from whichever client, it may ignore the key's reservations.
-  void grant_priority(const std::string& key);
-  void revoke_priority(const std::string& key) { priority_timers_.erase(key); }
-  bool has_priority(const std::string& key) const { return priority_timers_.contains(key); }
+  // that its retries do not starve, from whichever client, such waits add up to a priority over the
+  // key's reservations.
+  void record_failed_wait(const std::string& key, Duration wait_time);
+  void clear_failed_waits(const std::string& key) { failed_waits_.erase(key); }
+  bool has_priority(const std::string& key) const;
 
  private:
   struct Reservation {
@@ -54,6 +55,13 @@ class KeyReservations {
     Timer timer;
   };
 
+  struct FailedWaits {
+    explicit FailedWaits(Scheduler& scheduler) : timer(scheduler) {}
+
+    Duration total_time{};
+    Timer timer;
+  };
+
   // Returns null if it does not exist. `Self` is KeyReservations, with or without const.
   template <typename Self>
   static auto* find_reservation(Self& self, const std::string& key, uint64_t id);
@@ -61,7 +69,7 @@ class KeyReservations {
   Scheduler& scheduler_;
   std::function<void(const std::string&, uint64_t)> on_timeout_;
   std::map<std::string, std::list<Reservation>> reservations_;
-  std::map<std::string, Timer> priority_timers_;
+  std::map<std::string, FailedWaits> failed_waits_;
 };
 
 }  // namespace reckon

@@ -14,8 +14,6 @@ namespace {
 
 // For each pg. Bounds the part of a full store's reserve that deletes of absent keys take.
 constexpr size_t kMaxReserveTombstoneCount = 64;
-// A condition that fails after a longer wait causes KeyReservations::grant_priority().
-constexpr Duration kMaxFailedWaitTime = 50ms;
 // A modification time that is further in the future does not affect the key's next version.
 constexpr Duration kMaxWallClockLead = 24h;
 
@@ -204,6 +202,7 @@ void MutationExecutor::execute_submission(Submission submission) {
           reservations_.find_blocking_key(mutation, submission.order_time);
       reserved_key != nullptr && !has_priority) {
     RECKON_COUNT_EVENT("pg_key_reserved");
+    submission.has_waited_for_reservation = true;
     std::list<Submission>& blocked = blocked_[*reserved_key];
     return blocked.push_back(std::move(submission));
   }
@@ -248,7 +247,7 @@ void MutationExecutor::execute_submission(Submission submission) {
     }
     recent_writes_.record_write(mutation, result.sequence, node_.scheduler.get_time(),
                                 submission.order_time);
-    if (has_priority) reservations_.revoke_priority(key);
+    if (is_swap) reservations_.clear_failed_waits(key);
   } else if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
     const WriteFence& fence = *mutation.fence;
     result.conflict = describe_conflict(get_latest_version(submission, key), fence);
@@ -258,8 +257,8 @@ void MutationExecutor::execute_submission(Submission submission) {
     }
   }
   if (result.outcome == MutationOutcome::ConditionFailed && is_swap &&
-      node_.scheduler.get_time() - submission.order_time > kMaxFailedWaitTime) {
-    reservations_.grant_priority(key);
+      submission.has_waited_for_reservation) {
+    reservations_.record_failed_wait(key, node_.scheduler.get_time() - submission.order_time);
   }
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
   if (result.outcome != MutationOutcome::Applied) {

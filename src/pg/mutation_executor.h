@@ -48,6 +48,7 @@ class MutationExecutor {
     // Whether the request rows that this store lacks were searched, and the one that was found.
     bool has_searched_missing_rows = false;
     std::optional<RequestRow> remote_row;
+    bool has_waited_for_reservation = false;
   };
 
   struct CommitWaiter {

@@ -41,13 +41,13 @@ class OverlappingWrites : public StreamingUploads {
   }
 
   // Returns while the first gateway waits for the body, whose content is new.
-  Future<S3Reply> start_slow_put() {
+  Future<S3Reply> start_slow_put(Duration remaining_time = 250ms) {
     ++slow_put_count;
     const Future<S3Reply> reply = gateways.front().send_call(
         {.method = "PUT",
          .path = kPath,
          .body = std::to_string(slow_put_count),
-         .stream = {{.connection_id = slow_put_count, .body_duration = 300ms}}});
+         .stream = {{.connection_id = slow_put_count, .body_duration = 50ms + remaining_time}}});
     cluster.run_for(50ms);
     return reply;
   }
@@ -470,6 +470,20 @@ TEST_F(OverlappingWrites, RetryOfAConditionalLibraryPutDoesNotWaitAgain) {
     EXPECT_EQ(cluster.wait_for(router.mutate_key("default", put, 10s)).value().outcome,
               is_retry ? MutationOutcome::Applied : MutationOutcome::ConditionFailed);
     EXPECT_EQ(cluster.wait_for(reply).error_code, is_retry ? "ServiceUnavailable" : "");
+  }
+}
+
+// A gateway of 0.3 sends each put like this.
+TEST_F(OverlappingWrites, ShortWaitsOfAConditionalPutAddUp) {
+  expect_success(kPut);
+  cluster.run_for(1s);
+  for (const bool has_priority : {false, false, true}) {
+    const Future<S3Reply> reply = start_slow_put(/*remaining_time=*/30ms);
+    Mutation put = make_put("object", "library");
+    put.conditions = {
+        {.kind = ConditionKind::HasVersion, .version = get_stored_version(a, "object")}};
+    EXPECT_EQ(run_mutation(a, put), has_priority ? "applied" : "condition_failed");
+    cluster.wait_for(reply);
   }
 }
 
