@@ -24,7 +24,8 @@ void LeaseTracker::advance_epoch(Epoch epoch) {
   while (!pending_leases_.empty() && pending_leases_.begin()->first <= epoch) {
     expiry_time_ = std::max(expiry_time_, pending_leases_.begin()->second);
     pending_leases_.erase(pending_leases_.begin());
-    renewal_deadline_ = scheduler_.get_time() + kRenewalRoundTripCount * round_trip_time_;
+    renewal_deadline_ =
+        scheduler_.get_time() + renewal_margin_ + kRenewalRoundTripCount * round_trip_time_;
   }
   if (!waiters_.empty()) timer_.start(0s, [this] { resume_waiters(); });
 }

@@ -13,7 +13,9 @@ namespace reckon {
 // arrived before its expiry, so they wait for it and need no message of their own.
 class LeaseTracker {
  public:
-  explicit LeaseTracker(Scheduler& scheduler) : scheduler_(scheduler) {}
+  // `renewal_margin` extends the time after which the next lease is overdue.
+  explicit LeaseTracker(Scheduler& scheduler, Duration renewal_margin = 0s)
+      : scheduler_(scheduler), renewal_margin_(renewal_margin) {}
 
   // Records the answer to the heartbeat that was sent at `send_time`.
   void add_lease(const ReadLease& lease, MonotonicTime send_time);
@@ -32,6 +34,7 @@ class LeaseTracker {
   void resume_waiters();
 
   Scheduler& scheduler_;
+  const Duration renewal_margin_;
   Epoch applied_epoch_;
   MonotonicTime expiry_time_ = MonotonicTime::min();
   // The expiry times of the leases that name an epoch after `applied_epoch_`.

@@ -95,7 +95,7 @@ HeartbeatRequest StorageNode::build_heartbeat() {
   clients_.record_write_delay(store_.get_write_delay());
   const StoreUsage usage = store_.get_usage();
   NodeReport report{.usage = {usage.capacity_bytes, usage.used_bytes, usage.live_bytes,
-                              usage.object_count, usage.is_full},
+                              usage.object_count, usage.is_full || usage.is_out_of_space},
                     .is_disk_stalled = is_disk_stalled(),
                     .latencies = self_test_.measure_latencies(store_.get_write_delay()),
                     .has_corrupt_objects = store_.get_statistics().corrupt_object_count > 0,
@@ -146,6 +146,9 @@ void StorageNode::handle_heartbeat_reply(const HeartbeatReply& reply, MonotonicT
   if (reply.lease) {
     maps_.record_current_epoch(reply.lease->epoch, send_time);
     lease_.add_lease(*reply.lease, send_time);
+    if (!options_.uses_read_leases) {
+      leader_confirmations_.add_lease({.epoch = reply.lease->epoch, .duration = {}}, send_time);
+    }
     monitors_.schedule_witness_reports();
   }
 }
@@ -229,6 +232,7 @@ void StorageNode::handle_map(const MapPointer& map) {
   pg_host_->advance_map(map);
   // Only now have the pgs sealed the activations that this epoch ends.
   lease_.advance_epoch(map->get_epoch());
+  leader_confirmations_.advance_epoch(map->get_epoch());
 }
 
 // TCP's retransmission backoff would otherwise delay the peering that follows an outage.

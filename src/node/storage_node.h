@@ -61,6 +61,9 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
     has_lease.get_callback()(false);
     return has_lease;
   }
+  Future<bool> wait_for_leader_confirmation(MonotonicTime time) override {
+    return leader_confirmations_.wait_for_lease(time);
+  }
   ClusterTime get_cluster_time() override { return clock_.get_time(); }
   std::optional<ExpiryClockReading> get_expiry_clock() const override { return expiry_clock_; }
   Task<bool> wait_for_map(MapStamp stamp, NodeId peer) override;
@@ -97,6 +100,8 @@ class StorageNode final : private NodeServices, private HeartbeatSender::Handler
   std::optional<ExpiryClockReading> expiry_clock_;
   AccessKeyTable keys_;
   LeaseTracker lease_{scheduler_};
+  // Without read leases, has each lease with a duration of 0.
+  LeaseTracker leader_confirmations_{scheduler_, 2 * options_.heartbeat_interval};
   LinkProber links_;
   ForwardingService forwarding_;
   PeerHealth peer_health_;

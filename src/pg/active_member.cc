@@ -46,10 +46,11 @@ void ActiveMember::submit_mutation(Mutation mutation, MutationExecutor::Completi
 // NoSpace is final for a client, so a primary that has been replaced must not report it.
 void ActiveMember::confirm_refusal(Error refusal, MutationExecutor::Completion on_done) {
   if (read_barrier_.is_open(kAllKeys)) return on_done(tl::unexpected(std::move(refusal)));
-  read_barrier_.confirm_activation([refusal = std::move(refusal), on_done = std::move(on_done)](
-                                       const Result<void>& confirmation) mutable {
-    on_done(confirmation ? tl::unexpected(std::move(refusal)) : forward_error(confirmation));
-  });
+  read_barrier_.confirm_activation(
+      kAllKeys, [refusal = std::move(refusal),
+                 on_done = std::move(on_done)](const Result<void>& confirmation) mutable {
+        on_done(confirmation ? tl::unexpected(std::move(refusal)) : forward_error(confirmation));
+      });
 }
 
 void ActiveMember::handle_append(AppendRequest request, Responder<AppendReply> responder) {
@@ -83,7 +84,7 @@ void ActiveMember::handle_confirm(const ConfirmRequest& request,
   if (!request.needs_verification || read_barrier_.is_open(kAllKeys)) {
     return responder.send_reply({context_.get_committed()});
   }
-  read_barrier_.confirm_activation([this, responder](const Result<void>& confirmation) {
+  read_barrier_.confirm_activation(kAllKeys, [this, responder](const Result<void>& confirmation) {
     responder.send_result(
         confirmation.map([this] { return ConfirmReply{context_.get_committed()}; }));
   });
@@ -95,7 +96,7 @@ void ActiveMember::run_maintenance() {
   const bool has_missed_watermark =
       state.committed < std::exchange(end_at_last_maintenance_, state.get_end());
   if (has_missed_watermark && !context_.is_primary()) {
-    read_barrier_.confirm_activation([](const Result<void>&) {});
+    read_barrier_.confirm_activation(kAllKeys, [](const Result<void>&) {});
   }
   // A store claims a range only once it has its request rows, so the release of a holder never
   // removes their last copies.

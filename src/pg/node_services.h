@@ -18,6 +18,9 @@ class NodeServices {
   // Returns whether such a lease expires, or has expired, after `time`. Waits for one only while
   // leases keep arriving late.
   virtual Future<bool> wait_for_read_lease(MonotonicTime time) = 0;
+  // Only if the node is configured to confirm every read: returns whether it has applied the epoch
+  // of a lease that it requested after `time`. That holds even if its clock has stopped.
+  virtual Future<bool> wait_for_leader_confirmation(MonotonicTime time) = 0;
 
   // Never decreases, and is at least the store's request floor plus kRequestLifetime.
   virtual ClusterTime get_cluster_time() = 0;

@@ -221,7 +221,7 @@ void PgHost::pass_read_barrier(PgId id, std::string key, Callback<Result<PgView>
   ActiveMember* const member = pg->get_membership().get_active_member();
   if (member->get_read_barrier().is_open(key)) return on_done(member->get_context().get_view());
   member->get_read_barrier().confirm_activation(
-      [member, on_done = std::move(on_done)](const Result<void>& confirmation) mutable {
+      key, [member, on_done = std::move(on_done)](const Result<void>& confirmation) mutable {
         if (!confirmation) return on_done(forward_error(confirmation));
         on_done(member->get_context().get_view());
       });

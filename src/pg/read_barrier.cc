@@ -16,12 +16,12 @@ bool ReadBarrier::is_open(std::string_view key) const {
                          : context_.replica.find_pending_version(key) == nullptr;
 }
 
-void ReadBarrier::confirm_activation(Callback<Result<void>> on_done) {
-  if (undecided_keys_) {
-    return on_done(make_error(
-        ErrorCode::Unavailable,
-        "pg {} is read-only, and this read needs a lease or the outcome of a pending write",
-        context_.get_pg()));
+void ReadBarrier::confirm_activation(std::string_view key, Callback<Result<void>> on_done) {
+  if (undecided_keys_ && undecided_keys_->contains(key)) {
+    return on_done(
+        make_error(ErrorCode::Unavailable,
+                   "pg {} is read-only, and this read needs the outcome of a pending write",
+                   context_.get_pg()));
   }
   last_arrival_time_ = context_.node.scheduler.get_time();
   next_round_.push_back(std::move(on_done));
@@ -31,10 +31,9 @@ void ReadBarrier::confirm_activation(Callback<Result<void>> on_done) {
 Task<void> ReadBarrier::run_rounds() {
   while (!next_round_.empty()) {
     current_round_ = std::exchange(next_round_, {});
-    const bool has_lease = co_await context_.node.services.wait_for_read_lease(last_arrival_time_);
-    Result<void> result = co_await ask_members(has_lease);
+    Result<void> result = co_await (undecided_keys_ ? wait_for_leader() : ask_members());
     if (has_error_code(result, ErrorCode::Sealed)) co_return context_.seal_activation();
-    if (!result) {
+    if (!result && !undecided_keys_) {
       result = make_error(ErrorCode::Unavailable, "a member of pg {} did not confirm the read: {}",
                           context_.get_pg(), result.error().message);
     }
@@ -50,7 +49,15 @@ Task<void> ReadBarrier::run_rounds() {
   }
 }
 
-Task<Result<void>> ReadBarrier::ask_members(bool has_lease) {
+Task<Result<void>> ReadBarrier::wait_for_leader() {
+  if (co_await context_.node.services.wait_for_leader_confirmation(last_arrival_time_))
+    co_return {};
+  co_return make_error(ErrorCode::Unavailable, "pg {} is read-only, and this read needs a lease",
+                       context_.get_pg());
+}
+
+Task<Result<void>> ReadBarrier::ask_members() {
+  const bool has_lease = co_await context_.node.services.wait_for_read_lease(last_arrival_time_);
   if (has_lease && (context_.is_primary() || context_.replica.get_state().pending.empty())) {
     co_return {};
   }

@@ -27,15 +27,17 @@ class ReadBarrier {
 
   // For a read that is_open() refuses. Unless a late lease covers it, the primary has every member
   // confirm the activation. Another member asks only the primary, on the connection of its appends
-  // (journal/read-paths.md). Concurrent reads share a round.
-  void confirm_activation(Callback<Result<void>> on_done);
+  // (journal/read-paths.md). Concurrent reads share a round. In a read-only activation, which
+  // may have no member in common with its successor, only the monitor leader can confirm it.
+  void confirm_activation(std::string_view key, Callback<Result<void>> on_done);
 
   // Completes every confirmation with an error, because the activation has ended.
   void fail_confirmations();
 
  private:
   Task<void> run_rounds();
-  Task<Result<void>> ask_members(bool has_lease);
+  Task<Result<void>> wait_for_leader();
+  Task<Result<void>> ask_members();
 
   ActivationContext& context_;
   std::optional<KeySet> undecided_keys_;

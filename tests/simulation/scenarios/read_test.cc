@@ -67,6 +67,38 @@ TEST_F(Reads, S11RestartedMemberDoesNotConfirmItsOldActivation) {
   EXPECT_GT(count_events("pg_confirmation_round"), round_count);
 }
 
+class ReadsWithoutLeases : public Scenario {
+ protected:
+  ReadsWithoutLeases()
+      : Scenario([](ClusterOptions& options) { options.node.uses_read_leases = false; }) {}
+
+  void make_pg_read_only() {
+    crash_nodes({b, c, d, e, f});
+    wait_for_activation({a});
+  }
+};
+
+TEST_F(ReadsWithoutLeases, ReadOnlyPgServesItsDecidedKeys) {
+  put_value(a, "undecided", "old");
+  put_value(a, "decided", "value");
+  put_unreplicated_value(a, "undecided", "unacknowledged");
+  make_pg_read_only();
+
+  EXPECT_EQ(read_value(a, "decided"), "value");
+  EXPECT_EQ(read_value(a, "undecided"), "unavailable");
+}
+
+TEST_F(ReadsWithoutLeases, ReadOnlyPgTrustsNoLeaseFromBeforeTheRead) {
+  put_value(a, "key", "value");
+  put_value(a, "other", "syncs the commit of the first put");
+  make_pg_read_only();
+  ASSERT_EQ(read_value(a, "key"), "value");
+  isolate_from_servers(a);
+  ASSERT_TRUE(a.get_storage_node()->has_monitor_lease());
+
+  EXPECT_EQ(read_value(a, "key"), "unavailable");
+}
+
 TEST_F(Reads, ConfirmationUsesOnlyTheConnectionsOfReplication) {
   const auto connections = std::make_shared<std::map<MessageType, std::set<uint64_t>>>();
   cluster.get_network().add_frame_observer([connections](const SentFrame& sent) {
