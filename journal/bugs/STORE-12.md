@@ -15,11 +15,18 @@ by only 1/64 of the directory each second, so a model tester's puts were refused
 let puts resume. The limit of the directory's btrfs subvolume is now read from sysfs, so the store keeps its whole reserve.
 The first version also read the exclusive limit, which made a model tester's node full although a snapshot shared all its data.
 
-**Still open.** Other hidden limits are unknown until they are reached: an exclusive limit, a parent quota group, which only root can find, a subvolume
-that other directories fill, and user, group and NFS quotas. `quotactl` would show the user and group quotas, but the test kernel has no quota
-format. `store.capacity` below the quota keeps the whole reserve. Probing before the first error was rejected: every
-node would briefly allocate its whole reserve, which fails the writes of others on a nearly full disk.
+**Third fix.** Under a parent group's limit of 300, 400, 600 or 800 MiB, the same deletes freed nothing. Only root can list a group's members, but
+sysfs shows whether any higher group, or the subvolume's exclusive size, has a limit. If so, a trial allocation runs ahead of the directory as it grows,
+and its EDQUOT starts the search for the limit. Puts then resumed at once, at 100 to 600 MiB.
 
-**Cost.** Under a known quota, each measurement of the free space lists the directory, and a probe can make a write wait.
+**Still open.** Other hidden limits are unknown until they are reached: a subvolume that other directories fill, and user, group and NFS quotas.
+`quotactl` would show the user and group quotas, but the test kernel has no quota format. `store.capacity` below the quota keeps the whole reserve.
 
-**Test.** `DirectoryChangeTest.*Quota*` and `test_file_system_quota.py`, whose expected failure uses a parent group.
+**Rejected.** Trial allocations on every file system would briefly exceed the bound on disk use (D11) for all users, and take memory on tmpfs.
+A reserve file of 1/32 of the log would exceed it permanently, and still lack room for a merge of the index. Truncating a segment as
+compaction proceeds looks like damage to an index rebuild and to `node extract`.
+
+**Cost.** Under a known or possible quota, each measurement of the free space lists the directory. A trial allocation counts as disk use while it lasts.
+Close to the limit it can make a write of the node wait, and one of another program in the same group fail.
+
+**Test.** `DirectoryChangeTest.*Quota*` and `test_file_system_quota.py`, whose expected failure uses a shared subvolume.

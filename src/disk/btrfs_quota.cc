@@ -9,6 +9,16 @@
 #include <span>
 
 namespace reckon {
+namespace {
+
+// Returns 0 if the file is absent, as for a limit that is not set.
+uint64_t read_byte_count(const std::filesystem::path& path) {
+  uint64_t byte_count = 0;
+  std::ifstream(path) >> byte_count;
+  return byte_count;
+}
+
+}  // namespace
 
 BtrfsQuota::BtrfsQuota(const DiskDescriptor& directory) {
   btrfs_ioctl_fs_info_args file_system{};
@@ -28,11 +38,24 @@ BtrfsQuota::BtrfsQuota(const DiskDescriptor& directory) {
 
 std::optional<uint64_t> BtrfsQuota::read_limit_bytes() const {
   if (group_path_.empty()) return std::nullopt;
-  uint64_t limit_bytes = 0;
   // max_exclusive does not limit the size of the files, because a snapshot may share their blocks.
-  std::ifstream(group_path_ / "max_referenced") >> limit_bytes;
+  const uint64_t limit_bytes = read_byte_count(group_path_ / "max_referenced");
   if (limit_bytes == 0) return std::nullopt;
   return limit_bytes;
+}
+
+bool BtrfsQuota::has_indirect_limit() const {
+  if (group_path_.empty()) return false;
+  if (read_byte_count(group_path_ / "max_exclusive") > 0) return true;
+  std::error_code error;
+  for (std::filesystem::directory_iterator group(group_path_.parent_path(), error);
+       !error && group != end(group); group.increment(error)) {
+    if (group->path().filename().native().starts_with("0_")) continue;
+    for (const char* name : {"max_referenced", "max_exclusive"}) {
+      if (read_byte_count(group->path() / name) > 0) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace reckon

@@ -14,6 +14,9 @@ class BtrfsQuota {
 
   // Returns nothing on another file system, without a limit, and before Linux 5.9. Blocks.
   std::optional<uint64_t> read_limit_bytes() const;
+  // Returns whether a limit may apply that read_limit_bytes() does not show: the exclusive one, or
+  // that of any higher group, because only root can list the members of a group.
+  bool has_indirect_limit() const;
 
  private:
   // The subvolume's quota group in sysfs. Empty on another file system.

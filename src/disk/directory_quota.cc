@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "common/units.h"
 
@@ -18,13 +19,19 @@ constexpr uint64_t kMaxProbeDivisor = 4;
 constexpr uint64_t kProbeMarginBytes = kGiB;
 // Above the reserve of the smallest store.
 constexpr uint64_t kMinProbeRoomBytes = 16 * kMiB;
+// Replaces kProbeMarginBytes before the first error, when other writers may need the room.
+constexpr uint64_t kEarlyProbeMarginBytes = 64 * kMiB;
 
-// The file has no name, so closing it frees its blocks, also after a crash.
-bool can_allocate_bytes(const std::filesystem::path& directory, uint64_t size_bytes) {
+// Returns 0 or an errno. The file has no name, so closing it frees its blocks, also after a crash.
+int try_allocate_bytes(const std::filesystem::path& directory, uint64_t size_bytes) {
   const int number = ::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IWUSR);
-  if (number < 0) return false;
+  if (number < 0) return errno;
   const FileDescriptor file(number);
-  return ::fallocate(file.get(), /*mode=*/0, /*offset=*/0, size_bytes) == 0;
+  return ::fallocate(file.get(), /*mode=*/0, /*offset=*/0, size_bytes) == 0 ? 0 : errno;
+}
+
+uint64_t compute_step_bytes(uint64_t used_bytes) {
+  return std::max<uint64_t>(used_bytes / kQuotaStepDivisor, kMiB);
 }
 
 // Skips a file that is removed meanwhile, and counts one with several links once.
@@ -43,8 +50,9 @@ uint64_t measure_directory_bytes(const std::filesystem::path& directory) {
 
 }  // namespace
 
-uint64_t DirectoryQuota::measure_available_bytes() {
-  return std::min(measure_subvolume_bytes(), infer_available_bytes());
+uint64_t DirectoryQuota::measure_available_bytes(uint64_t disk_available_bytes) {
+  const uint64_t known_bytes = std::min(disk_available_bytes, measure_subvolume_bytes());
+  return std::min(known_bytes, infer_available_bytes(known_bytes));
 }
 
 // Ignores the kernel's count of the used bytes, which includes removed files for up to 30 s.
@@ -54,11 +62,14 @@ uint64_t DirectoryQuota::measure_subvolume_bytes() const {
   return *limit_bytes - std::min(*limit_bytes, measure_directory_bytes(directory_));
 }
 
-uint64_t DirectoryQuota::infer_available_bytes() {
+uint64_t DirectoryQuota::infer_available_bytes(uint64_t known_available_bytes) {
   const std::lock_guard lock(mutex_);
   const uint64_t error_count = count_quota_errors();
   const bool has_new_error = std::exchange(error_count_, error_count) != error_count;
-  if (!has_new_error && !limit_bytes_) return UINT64_MAX;
+  if (!has_new_error && !limit_bytes_) {
+    if (!probe_unknown_limit(known_available_bytes)) return UINT64_MAX;
+    limit_bytes_ = 0;
+  }
   const uint64_t used_bytes = measure_directory_bytes(directory_);
   const auto now = std::chrono::steady_clock::now();
   if (has_new_error) {
@@ -71,8 +82,25 @@ uint64_t DirectoryQuota::infer_available_bytes() {
   return *limit_bytes_ - used_bytes;
 }
 
+bool DirectoryQuota::probe_unknown_limit(uint64_t known_available_bytes) {
+  if (const auto now = std::chrono::steady_clock::now(); now >= next_limit_check_time_) {
+    has_indirect_limit_ = btrfs_quota_.has_indirect_limit();
+    next_limit_check_time_ = now + kQuotaProbeInterval;
+  }
+  if (!has_indirect_limit_) return false;
+  const uint64_t used_bytes = measure_directory_bytes(directory_);
+  const uint64_t size_bytes = used_bytes / kMaxProbeDivisor + kEarlyProbeMarginBytes;
+  // The allocation must not fill the disk.
+  if (used_bytes < next_probe_bytes_ || size_bytes > known_available_bytes / 2) return false;
+  next_probe_bytes_ = used_bytes + compute_step_bytes(used_bytes);
+  const int error_number = try_allocate_bytes(directory_, size_bytes);
+  // See probe_higher_limit().
+  error_count_ = count_quota_errors();
+  return error_number == EDQUOT;
+}
+
 void DirectoryQuota::probe_higher_limit(uint64_t used_bytes) {
-  const uint64_t step_bytes = std::max<uint64_t>(used_bytes / kQuotaStepDivisor, kMiB);
+  const uint64_t step_bytes = compute_step_bytes(used_bytes);
   const uint64_t max_bytes = used_bytes / kMaxProbeDivisor + kProbeMarginBytes;
   uint64_t available_bytes = *limit_bytes_ - used_bytes;
   if (available_bytes + step_bytes >= max_bytes) return;
@@ -85,7 +113,7 @@ void DirectoryQuota::probe_higher_limit(uint64_t used_bytes) {
   for (uint64_t increment = step_bytes; increment >= step_bytes && available_bytes < max_bytes;
        increment = has_probe_failed_ ? increment / 2 : increment * 2) {
     const uint64_t size_bytes = std::min(available_bytes + increment, max_bytes);
-    if (can_allocate_bytes(directory_, size_bytes)) {
+    if (try_allocate_bytes(directory_, size_bytes) == 0) {
       available_bytes = size_bytes;
     } else {
       has_probe_failed_ = true;

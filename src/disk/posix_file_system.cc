@@ -159,9 +159,8 @@ class PosixFileSystem final : public FileSystem {
     struct statvfs volume{};
     RECKON_RETURN_IF_ERROR(
         directory_->check_status(::fstatvfs(directory_->get_number(), &volume), "fstatvfs"));
-    return DiskSpace{
-        volume.f_blocks * volume.f_frsize,
-        std::min<uint64_t>(volume.f_bavail * volume.f_frsize, quota_.measure_available_bytes())};
+    return DiskSpace{volume.f_blocks * volume.f_frsize,
+                     quota_.measure_available_bytes(volume.f_bavail * volume.f_frsize)};
   }
 
  private:

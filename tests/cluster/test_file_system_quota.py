@@ -13,11 +13,16 @@ from harness.processes import run_command, wait_until
 
 QUOTA_BYTES = 40 << 20
 SUBVOLUME_GROUP = "0/5"
-# Only root can find the parents of a group, so a node learns their limits from errors.
+# Only root can find the parents of a group, so a node learns their limits from trial allocations.
 PARENT_GROUP = "1/0"
+# The subvolume, with a file of QUOTA_BYTES outside the data directory. A node learns its share of
+# the limit from errors.
+SHARED_GROUP = "shared"
 
 
 def set_quota(cluster, group, quota_bytes):
+    if group == SHARED_GROUP:
+        group, quota_bytes = SUBVOLUME_GROUP, quota_bytes + QUOTA_BYTES
     run_command("btrfs", "qgroup", "limit", quota_bytes, group, cluster.directory / "mount")
 
 
@@ -36,6 +41,8 @@ def cluster(start_cluster, group):
     run_command("btrfs", "quota", "rescan", "-w", mount_path)
     run_command("btrfs", "qgroup", "create", PARENT_GROUP, mount_path)
     run_command("btrfs", "qgroup", "assign", SUBVOLUME_GROUP, PARENT_GROUP, mount_path)
+    if group == SHARED_GROUP:
+        run_command("fallocate", "--length", QUOTA_BYTES, mount_path / "other")
     set_quota(cluster, group, QUOTA_BYTES)
     cluster.kill_daemons(cluster.nodes)
     directory = cluster.get_data_directory(cluster.nodes[0])
@@ -54,7 +61,7 @@ def fill_store(cluster, client, reckon):
     return index
 
 
-@pytest.mark.parametrize("group", [SUBVOLUME_GROUP, PARENT_GROUP])
+@pytest.mark.parametrize("group", [SUBVOLUME_GROUP, PARENT_GROUP, SHARED_GROUP])
 def test_puts_resume_after_the_quota_is_raised(cluster, python_client, reckon, group):
     fill_store(cluster, python_client, reckon)
     set_quota(cluster, group, 4 * QUOTA_BYTES)
@@ -63,7 +70,7 @@ def test_puts_resume_after_the_quota_is_raised(cluster, python_client, reckon, g
     python_client.put("default", "new", b"data", timeout=60)
 
 
-@pytest.mark.parametrize("group", [PARENT_GROUP])
+@pytest.mark.parametrize("group", [PARENT_GROUP, SHARED_GROUP])
 def test_no_put_is_refused_far_below_a_raised_quota(cluster, python_client, reckon, group):
     fill_store(cluster, python_client, reckon)
     set_quota(cluster, group, 15 * QUOTA_BYTES)
@@ -75,10 +82,15 @@ def test_no_put_is_refused_far_below_a_raised_quota(cluster, python_client, reck
         python_client.put("default", f"new-{index}", os.urandom(1 << 20), timeout=60)
 
 
-@pytest.mark.parametrize("group", [SUBVOLUME_GROUP])
+@pytest.mark.parametrize("group", [SUBVOLUME_GROUP, PARENT_GROUP])
 def test_deletes_free_space_at_the_quota(cluster, python_client, reckon, group):
     # The later segments of such a store are larger than the reserve file.
     set_quota(cluster, group, 10 * QUOTA_BYTES)
+    if group == PARENT_GROUP:
+        # The node forgets the earlier limit.
+        cluster.kill_daemons(cluster.nodes)
+        cluster.start_daemons(cluster.nodes)
+        cluster.wait_until_healthy()
     object_count = fill_store(cluster, python_client, reckon)
     for index in range(object_count * 2 // 3, object_count, 3):
         python_client.delete("default", f"key-{index}", timeout=60)
@@ -101,7 +113,7 @@ def test_data_in_a_snapshot_does_not_count_toward_an_exclusive_limit(
 
 
 @pytest.mark.parametrize("group", [
-    SUBVOLUME_GROUP, pytest.param(PARENT_GROUP, marks=mark_known_bug("STORE-12"))])
+    SUBVOLUME_GROUP, PARENT_GROUP, pytest.param(SHARED_GROUP, marks=mark_known_bug("STORE-12"))])
 def test_reserve_for_deletes_lies_within_the_quota(cluster):
     capacity_bytes = cluster.read_metric(cluster.nodes[0], "store_capacity_bytes")
     with check_promise():
