@@ -48,3 +48,19 @@ Under TSan on an overloaded machine the test once exceeded its total limit of 12
 results. That limit measured speed, so it now applies to 120 s without progress. A model that did not
 write the change read it: the faults, workload, assertions and call timeouts are the same, and the
 program's output is finite, so a hang still fails.
+
+## The run before release 0.4
+
+Of 276 mutations at commit 3ee2745, 267 were detected. Each of the nine survivors is detected again; the others were not run a second time.
+
+| Mutation | Why it survived | Change |
+|---|---|---|
+| `expired-datagram-executes` | The cluster clock no longer runs from 0. | The fixture sets it. |
+| `host-keeps-two-rack-labels` | Concurrent registrations are now refused. | A test with a stopped node. |
+| `ingested-rows-are-not-verified` | The check of file ids rejects the substituted file first. | A test with intact files. |
+| `one-corrupt-marker-ends-an-upload` | Every read now tries the other holders. | The patch bypasses both. |
+| `outage-renews-a-missed-lease` | A second condition covers that scenario. | A test in which only a minority knows the later leader. |
+| `rebuild-accepts-an-unreported-activation` | The command also refuses a pg that no node reports. | The test checks the reason. |
+| `request-floor-from-wall-clock` | Request rows now outlast a step of the cluster time. | The test also sends an unexecuted request from before the step. |
+| `self-copy-restores-old-content` | The patch only added a line, by its number, and so had drifted behind the return. | It names the preceding line. |
+| `stage-requires-recorded-floor` | At feature level 4 a stage fetches no request rows. | The test also runs at level 3. |

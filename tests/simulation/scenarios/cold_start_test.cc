@@ -10,11 +10,13 @@ namespace {
 
 class ColdStart : public Scenario {
  protected:
-  ColdStart()
-      : Scenario([](ClusterOptions& options) {
-          options.node.witness_write_delay = 1h;
-          options.node.pg.purge_interval = 20s;
-        }) {}
+  explicit ColdStart(void (*change_options)(ClusterOptions&) = set_intervals)
+      : Scenario(change_options) {}
+
+  static void set_intervals(ClusterOptions& options) {
+    options.node.witness_write_delay = 1h;
+    options.node.pg.purge_interval = 20s;
+  }
 
   // After restart_followers(), only `leader` has the commits that follow this call.
   void snapshot_followers() {
@@ -87,6 +89,17 @@ class ColdStart : public Scenario {
         command.get_messenger().call(stopped_follower.get_options().listen_address, request, {})));
     wait_for_activation({b, c, d});
     ASSERT_EQ(get_record().purge_floor, 0);
+  }
+
+  void check_stage_with_lost_purge_floor() {
+    put_value(a, "key", "deleted");
+    lose_purge_floor();
+    put_value(b, "other", "missed by a");
+
+    a.start();
+    ASSERT_EQ(get_replica(a).purge_floor, 2);
+    wait_for_activation({a, b, c});
+    EXPECT_EQ(read_value(a, "other"), "missed by a");
   }
 
   SimulatedMonitor& leader = *cluster.find_leader();
@@ -255,15 +268,20 @@ TEST_F(ColdStart, LastHolderReplicatesAfterALostPurgeFloorIsRestored) {
   EXPECT_EQ(read_value(c, "other"), "kept");
 }
 
-TEST_F(ColdStart, StoreWithALostPurgeFloorCanStage) {
-  put_value(a, "key", "deleted");
-  lose_purge_floor();
-  put_value(b, "other", "missed by a");
+TEST_F(ColdStart, StoreWithALostPurgeFloorCanStage) { check_stage_with_lost_purge_floor(); }
 
-  a.start();
-  ASSERT_EQ(get_replica(a).purge_floor, 2);
-  wait_for_activation({a, b, c});
-  EXPECT_EQ(read_value(a, "other"), "missed by a");
+// Below feature level 4, the stage itself fetches the request rows.
+class ColdStartBeforeFinalization : public ColdStart {
+ protected:
+  ColdStartBeforeFinalization()
+      : ColdStart([](ClusterOptions& options) {
+          set_intervals(options);
+          options.feature_level = kRelease03FeatureLevel;
+        }) {}
+};
+
+TEST_F(ColdStartBeforeFinalization, StoreWithALostPurgeFloorCanStage) {
+  check_stage_with_lost_purge_floor();
 }
 
 TEST_F(ColdStart, RangeIsNotCopiedFromAStoreWithALostPurgeFloor) {

@@ -386,7 +386,10 @@ TEST_F(Rebuild, RefusesAPgThatHasMovedToNodesThatNoMapLists) {
   destroy_majority();
   crash_nodes(added_nodes);
   for (SimulatedNode& node : old_nodes) restart_without_saved_map(node);
-  ASSERT_TRUE(has_error_code(run_rebuild(), ErrorCode::Unsafe));
+  const Result<RebuildSummary> refusal = run_rebuild();
+  ASSERT_TRUE(has_error_code(refusal, ErrorCode::Unsafe));
+  // The refusal of a pg that may never have served offers to start it empty.
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("holds all the writes"));
   start_nodes(added_nodes);
   EXPECT_EQ(read_value(destroy_and_rebuild(), "key"), "value");
 }

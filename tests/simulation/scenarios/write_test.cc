@@ -275,6 +275,7 @@ TEST_F(Retries, WallClockStepsAffectNeitherRequestsNorTheMap) {
   const Mutation put = make_put("key", "first");
   ASSERT_EQ(run_mutation(a, put), "applied");
   const Epoch epoch = cluster.get_latest_map()->get_epoch();
+  const Mutation delayed_put = make_put("other", "value");
   Duration step = 5h;
   for (SimulatedServer* const server : cluster.get_servers()) {
     server->get_machine().get_clock().step_wall_time(std::exchange(step, -step));
@@ -284,6 +285,7 @@ TEST_F(Retries, WallClockStepsAffectNeitherRequestsNorTheMap) {
 
   put_value(a, "key", "second");
   EXPECT_EQ(run_mutation(a, put), "applied");
+  EXPECT_EQ(run_mutation(a, delayed_put), "applied");
   EXPECT_EQ(read_value(b, "key"), "second");
   EXPECT_EQ(cluster.get_latest_map()->get_epoch(), epoch);
   EXPECT_EQ(count_events("paxos_leader_elected"), 0);
