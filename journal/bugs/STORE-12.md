@@ -19,7 +19,8 @@ The first version also read the exclusive limit, which made a model tester's nod
 sysfs shows whether any higher group, or the subvolume's exclusive size, has a limit. If so, a trial allocation runs ahead of the directory as it grows,
 and its EDQUOT starts the search for the limit. Puts then resumed at once, at 100 to 600 MiB.
 
-**Still open.** Other hidden limits are unknown until they are reached: a subvolume that other directories fill, and user, group and NFS quotas.
+**Still open.** Other hidden limits are unknown until they are reached: a subvolume or group that other directories fill, and user, group and NFS quotas.
+Three nodes in one group of 1,200 MiB each counted on the same remainder, and used 1,182 MiB before a put failed (1,192 without the fix).
 `quotactl` would show the user and group quotas, but the test kernel has no quota format. `store.capacity` below the quota keeps the whole reserve.
 
 **Rejected.** Trial allocations on every file system would briefly exceed the bound on disk use (D11) for all users, and take memory on tmpfs.
