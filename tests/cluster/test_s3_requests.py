@@ -85,6 +85,16 @@ def test_annotation_is_not_taken_for_the_object(gateway, s3):
     assert gateway.send_signed_request("GET", f"{TARGET}?annotation=").status == 501
 
 
+def test_copy_accepts_an_annotation_directive(gateway, s3):
+    """Current releases of the AWS CLI send EXCLUDE with each copy."""
+    s3.put_object(Bucket="default", Key="source", Body=b"data")
+    for directive, status in (("EXCLUDE", 200), ("COPY", 200), ("REPLACE", 400)):
+        headers = {"x-amz-copy-source": "default/source",
+                   "x-amz-object-annotation-directive": directive}
+        assert gateway.send_signed_request("PUT", TARGET, b"", headers).status == status
+    assert s3.get_object(Bucket="default", Key="object")["Body"].read() == b"data"
+
+
 def test_query_checksum_is_verified_unless_it_is_that_of_no_content(gateway):
     for checksum, status in (("AAAAAA", 200), ("AAAAAQ", 400)):
         query = f"x-amz-checksum-crc32={checksum}%3D%3D&x-amz-sdk-checksum-algorithm=CRC32"

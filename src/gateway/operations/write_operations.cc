@@ -39,6 +39,15 @@ S3Result<bool> parse_directive(const S3Request& request, std::string_view name) 
   return make_http_error(kInvalidArgument, "{} must be COPY or REPLACE, not {:?}", name, directive);
 }
 
+// No object has annotations, so both values have the same effect.
+S3Result<void> validate_annotation_directive(const S3Request& request) {
+  constexpr std::string_view kName = "x-amz-object-annotation-directive";
+  const std::string_view directive = request.http.headers.find_value(kName).value_or("COPY");
+  if (directive == "COPY" || directive == "EXCLUDE") return {};
+  return make_http_error(kInvalidArgument, "{} must be COPY or EXCLUDE, not {:?}", kName,
+                         directive);
+}
+
 // Takes each entry from the source or the request. The copy computes its own checksum.
 S3Result<Metadata> select_copy_metadata(const S3Request& request, const Metadata& source,
                                         const Metadata& requested) {
@@ -156,6 +165,7 @@ ResponseTask handle_put_object(const S3Request& request) {
 }
 
 ResponseTask handle_copy_object(const S3Request& request) {
+  RECKON_CO_RETURN_IF_ERROR(validate_annotation_directive(request));
   FencedCommit commit(request);
   if (!is_copy_onto_itself(request)) co_return co_await copy_object(request, commit);
   RECKON_CO_RETURN_IF_ERROR(co_await commit.wait_for_turn());

@@ -123,10 +123,13 @@ Task<void> WriteOrder::poll_version() {
 }
 
 void WriteOrder::verify_version(const ObservedVersion& version, MonotonicTime time) {
-  // A streaming upload may be closed by the time of its commit.
-  if (!can_replace_version(version, /*is_closed=*/is_streaming_upload_)) return;
-  verified_time_ = std::max(verified_time_, time);
-  verified_sequence_ = std::max(verified_sequence_, version.get_max_sequence());
+  const auto extend_verification = [&](Verification& verified, bool is_closed) {
+    if (!can_replace_version(version, is_closed)) return;
+    verified.time = std::max(verified.time, time);
+    verified.sequence = std::max(verified.sequence, version.get_max_sequence());
+  };
+  extend_verification(open_verification_, /*is_closed=*/false);
+  if (is_streaming_upload_) extend_verification(closed_verification_, /*is_closed=*/true);
 }
 
 bool WriteOrder::is_closed() const {
@@ -150,14 +153,14 @@ bool WriteOrder::has_start_time() const {
 }
 
 bool WriteOrder::may_have_missed_deletion(const ObservedVersion& current,
-                                          MonotonicTime time) const {
-  if (current.purge_floor <= verified_sequence_) return false;
+                                          const Verification& verified) const {
+  if (current.purge_floor <= verified.sequence) return false;
   // Below feature level 3, a tombstone can be purged at once.
   if (request_.services.client.get_map()->get_feature_level() < kRelease03FeatureLevel) {
     return (is_closed() || may_have_unread_close_notify()) &&
            !current.is_older_than(request_.http.get_last_input_time());
   }
-  return !current.is_older_than(std::max(time, verified_time_));
+  return !current.is_older_than(verified.time);
 }
 
 bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_closed) const {
@@ -166,7 +169,9 @@ bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_clo
   const Sequence sequence = current.info.sequence;
   // The tombstone of an upload's marker or part is no write of a client that could be lost.
   if (!current.info.exists() && get_key_space(key_) != KeySpace::Object) return true;
-  if (sequence == 0) return !may_have_missed_deletion(current, max_start_time);
+  const Verification& verified =
+      is_closed && is_streaming_upload_ ? closed_verification_ : open_verification_;
+  if (sequence == 0) return !may_have_missed_deletion(current, verified);
 
   if (const auto writer = request_.services.shared.uploads.find_writer(make_version_id(sequence))) {
     // ffmpeg can send a playlist before its previous one has committed.

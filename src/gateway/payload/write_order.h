@@ -49,6 +49,12 @@ class WriteOrder {
   void record_commit(Sequence sequence, UploadHistory::Writer writer);
 
  private:
+  // The write may replace the version that the key had at this time, and at this sequence number.
+  struct Verification {
+    MonotonicTime time;
+    Sequence sequence = 0;
+  };
+
   bool is_ordered_by_primary() const { return initial_version_ && initial_version_->stamp; }
   void send_intent(WriteIntent intent) const;
   Task<Result<ObservedVersion>> read_initial_version();
@@ -56,8 +62,8 @@ class WriteOrder {
   Task<void> poll_version();
   // The read of `version` began no earlier than `time`.
   void verify_version(const ObservedVersion& version, MonotonicTime time);
-  // Returns whether a key without a row may have had a tombstone from after `time`.
-  bool may_have_missed_deletion(const ObservedVersion& current, MonotonicTime time) const;
+  // Returns whether a key without a row may have had a tombstone from after `verified`.
+  bool may_have_missed_deletion(const ObservedVersion& current, const Verification& verified) const;
   // A pipelined request hides a TLS close_notify that has reached this host.
   bool may_have_unread_close_notify() const;
   // Returns whether the connection's next request may have reached this host.
@@ -83,9 +89,9 @@ class WriteOrder {
   std::optional<ObservedVersion> initial_version_;
   bool is_initial_version_earlier_ = false;
   Future<Result<ObservedVersion>> first_read_;
-  // The write may replace the version that the key had at this time, and at this sequence number.
-  MonotonicTime verified_time_ = request_.http.arrival_time;
-  Sequence verified_sequence_ = 0;
+  // The second applies to a streaming upload that is closed by the time of its commit.
+  Verification open_verification_{request_.http.arrival_time};
+  Verification closed_verification_{request_.http.arrival_time};
   TaskScope tasks_;
 };
 

@@ -280,6 +280,7 @@ TEST_F(OverlappingWrites, OvertakenWriteDoesNotHideALaterPutFromAClosedUpload) {
       call.next_input = connection_id == 1 ? S3Call::NextInput::Buffered : S3Call::NextInput::None;
       const std::string error_code = send_overtaken_call(call);
       const std::string content = read_object();
+      ASSERT_TRUE(error_code.empty() || error_code == "ServiceUnavailable") << error_code;
       // The first alternative is S3-4.
       const bool is_replaced = call.method == "PUT" && error_code.empty() && content == "earlier";
       ASSERT_TRUE(is_replaced || content == "later") << error_code << " " << content;
@@ -458,18 +459,25 @@ TEST_F(OverlappingWrites, PutBehindARepeatedDeleteDoesNotReplaceALaterDelete) {
 
 TEST_F(OverlappingWrites, RetryOfAConditionalLibraryPutDoesNotWaitAgain) {
   expect_success(kPut);
-  for (const bool is_retry : {false, true, false}) {
-    // Each run of `reckon put` is a new client.
-    RequestRouter& router = cluster.add_client().get_core().get_router();
-    cluster.run_for(1s);
-    const Future<S3Reply> reply = start_slow_put();
-    Mutation put = make_put("object", "library");
-    put.request_id = {};
-    put.conditions = {
-        {.kind = ConditionKind::HasVersion, .version = get_stored_version(a, "object")}};
-    EXPECT_EQ(cluster.wait_for(router.mutate_key("default", put, 10s)).value().outcome,
-              is_retry ? MutationOutcome::Applied : MutationOutcome::ConditionFailed);
-    EXPECT_EQ(cluster.wait_for(reply).error_code, is_retry ? "ServiceUnavailable" : "");
+  RequestRouter* router = &cluster.add_client().get_core().get_router();
+  // Each run of `reckon put` is a new client.
+  for (const bool has_new_clients : {false, true}) {
+    for (const bool is_retry : {false, true, false}) {
+      if (has_new_clients) {
+        router = &cluster.add_client().get_core().get_router();
+        cluster.run_for(1s);
+      }
+      const Future<S3Reply> reply = start_slow_put();
+      Mutation put = make_put("object", "library");
+      put.request_id = {};
+      put.conditions = {
+          {.kind = ConditionKind::HasVersion, .version = get_stored_version(a, "object")}};
+      EXPECT_EQ(cluster.wait_for(router->mutate_key("default", put, 10s)).value().outcome,
+                is_retry ? MutationOutcome::Applied : MutationOutcome::ConditionFailed);
+      EXPECT_EQ(cluster.wait_for(reply).error_code, is_retry ? "ServiceUnavailable" : "");
+    }
+    // The priority of the last failure expires.
+    cluster.run_for(5s);
   }
 }
 

@@ -173,6 +173,20 @@ TEST_F(PurgedDeletion, CancelsALongUploadThatWasInProgress) {
   }
 }
 
+TEST_F(PurgedDeletion, DirectlyBeforeALongUploadCancelsItOnlyIfItIsClosed) {
+  for (const bool is_closed : {false, true}) {
+    expect_success(kDelete);
+    // The deletion may have followed its arrival.
+    S3Call call = make_upload("streamed", {.start_delay = 5ms, .body_duration = 30s});
+    call.is_connection_closed = [is_closed] { return is_closed; };
+    const Future<S3Reply> reply = gateways.front().send_call(call);
+    delete_and_purge("other");
+    ASSERT_EQ(get_stored_version(a, "object"), 0);
+    ASSERT_FALSE(reply.is_ready());
+    EXPECT_EQ(cluster.wait_for(reply).error_code, is_closed ? "ServiceUnavailable" : "");
+  }
+}
+
 TEST_F(PurgedDeletion, OfAnotherKeyDoesNotCancelALongUpload) {
   const Future<S3Reply> reply =
       gateways.front().send_call(make_upload("streamed", {.body_duration = 50s}));
@@ -186,6 +200,17 @@ TEST_F(PurgedDeletion, OfAnotherKeyDoesNotCancelALongUpload) {
   ASSERT_FALSE(reply.is_ready());
   EXPECT_EQ(cluster.wait_for(reply).error_code, "");
   EXPECT_EQ(read_object(), "streamed");
+}
+
+TEST_F(PurgedDeletion, DuringALongUploadOnAnOpenConnectionIsKept) {
+  expect_success(kDelete);
+  const Future<S3Reply> reply = gateways.front().send_call(
+      {.method = "PUT", .path = kPath, .body = "earlier", .stream = {{.body_duration = 30s}}});
+  cluster.run_for(3s);
+  delete_and_purge();
+  ASSERT_FALSE(reply.is_ready());
+  cluster.wait_for(reply);
+  EXPECT_EQ(read_object(), "NoSuchKey");
 }
 
 TEST_F(PurgedDeletion, DoesNotCancelAnUploadThatArrivesDuringARestartOfTheNodes) {
