@@ -4,6 +4,7 @@
 #include "pg/copy_count.h"
 #include "pg/holder_client.h"
 #include "pg/transfer_options.h"
+#include "protocol/large_object.h"
 
 namespace reckon {
 namespace {
@@ -53,6 +54,8 @@ Task<void> MovingUsageMeter::update_sizes(PgView view) {
     }
   }
   baseline_->counted_ranges.add(uncounted);
+  const uint64_t inherited_chunk_bytes = co_await sum_inherited_chunks(view.pg);
+  inherited_upload_bytes_ = baseline_->open_upload_bytes + inherited_chunk_bytes;
   const ContentSizes& total = baseline_->total;
   sizes_ = {
       total.object_bytes, total.inline_bytes - std::min(total.inline_bytes, total.object_bytes),
@@ -71,13 +74,14 @@ Task<std::unique_ptr<MovingUsageMeter::Baseline>> MovingUsageMeter::fetch_baseli
         holder, request, make_transfer_options(context_.options.transfer_timeout, Channel::Data));
     if (!reply || reply->claims.get_prefix_end() == 0) continue;
     const PgSizes& sizes = reply->sizes;
-    inherited_upload_bytes_ = reply->open_upload_bytes;
-    co_return std::make_unique<Baseline>(Baseline{
-        holder,
-        reply->claims,
-        sizes.overhead_bytes,
-        reply->claims,
-        {sizes.object_bytes, sizes.object_bytes + sizes.upload_bytes, sizes.object_count}});
+    co_return std::make_unique<Baseline>(
+        Baseline{holder,
+                 reply->claims,
+                 sizes.overhead_bytes,
+                 reply->claims,
+                 {sizes.object_bytes, sizes.object_bytes + sizes.upload_bytes, sizes.object_count},
+                 {},
+                 reply->open_upload_bytes});
   }
   co_return nullptr;
 }
@@ -107,8 +111,27 @@ Task<bool> MovingUsageMeter::count_versions(const PgView& view,
     baseline_->total.object_bytes += sizes.object_bytes - previous.object_bytes;
     baseline_->total.inline_bytes += sizes.inline_bytes - previous.inline_bytes;
     baseline_->total.object_count += sizes.object_count - previous.object_count;
+    if (const std::optional<UploadKeys> upload = UploadKeys::parse_key(version.key);
+        upload && sizes.inline_bytes > previous.inline_bytes) {
+      baseline_->new_chunk_bytes[upload->make_marker_key()] +=
+          sizes.inline_bytes - previous.inline_bytes;
+    }
   }
   co_return true;
+}
+
+Task<uint64_t> MovingUsageMeter::sum_inherited_chunks(PgId pg) {
+  std::map<std::string, uint64_t>& uploads = baseline_->new_chunk_bytes;
+  uint64_t byte_count = 0;
+  for (auto upload = uploads.begin(); upload != uploads.end();) {
+    co_await context_.prefetch_object(pg, upload->first);
+    if (context_.store.find_object(pg, upload->first).sequence == 0) {
+      byte_count += (upload++)->second;
+    } else {
+      upload = uploads.erase(upload);
+    }
+  }
+  co_return byte_count;
 }
 
 }  // namespace reckon

@@ -28,7 +28,8 @@ class MovingUsageMeter {
   }
   // Returns nothing until an update has completed.
   const std::optional<PgSizes>& get_sizes() const { return sizes_; }
-  // Returns the size of the former member's open uploads, whose markers this store may lack.
+  // Returns the size of the former member's open uploads, whose markers this store may lack, with
+  // the chunks that they have received since.
   uint64_t get_inherited_upload_bytes() const { return inherited_upload_bytes_; }
 
  private:
@@ -49,12 +50,18 @@ class MovingUsageMeter {
     ContentSizes total;
     // What `total` includes for each corrected key, by a hash of the stored key.
     absl::flat_hash_map<uint64_t, ContentSizes> corrected_keys;
+    uint64_t open_upload_bytes = 0;
+    // The size of the chunks that `holder` lacks, by marker key, until this store has a version of
+    // that key.
+    std::map<std::string, uint64_t> new_chunk_bytes;
   };
 
   static ContentSizes get_content_sizes(std::string_view key, const ObjectInfo& info);
   Task<std::unique_ptr<Baseline>> fetch_baseline(const PgView& view);
   // Returns false if the holder does not answer, or its claims have changed.
   Task<bool> count_versions(const PgView& view, const std::vector<IndexedObject>& versions);
+  // Returns the size of the new chunks whose marker is in a range that this store lacks.
+  Task<uint64_t> sum_inherited_chunks(PgId pg);
 
   PgContext& context_;
   std::unique_ptr<Baseline> baseline_;

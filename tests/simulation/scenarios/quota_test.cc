@@ -258,6 +258,29 @@ TEST_F(MovingQuota, CountsOpenUploads) {
   EXPECT_TRUE(is_full_after_samples());
 }
 
+TEST_F(MovingQuota, CountsTheNewChunksOfAnEarlierStreamUntilItIsAborted) {
+  constexpr size_t kChunkSize = kMiB;
+  const auto write_chunks = [&](StreamWriter& writer, size_t count) {
+    const Bytes data = Bytes::from_string(std::string(count * kChunkSize, 'x'));
+    ASSERT_TRUE(cluster.wait_for(writer.write(data)));
+  };
+  set_pool_quota(cluster, 0);
+  SimulatedClient& client = cluster.add_client();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_history().put_object(client, {"old"}, 2 * kChunkSize)));
+  StreamWriter writer(client.get_core().get_router(), {"default", "large"}, {});
+  // The writer retains its last chunk.
+  write_chunks(writer, 2);
+  set_pool_quota(cluster, 4 * kChunkSize);
+  start_move();
+  EXPECT_FALSE(is_full_after_samples());
+  write_chunks(writer, 1);
+  cluster.run_for(3s);
+  EXPECT_TRUE(is_full_after_samples());
+  TaskScope tasks;
+  tasks.spawn(writer.abort());
+  EXPECT_FALSE(is_full_after_samples());
+}
+
 TEST_F(MovingQuota, OmitsAnObjectThatWasDeletedJustBeforeTheMove) {
   set_pool_quota(cluster, 0);
   SimulatedClient& client = cluster.add_client();
