@@ -82,15 +82,20 @@ TEST_F(SlowStream, PutSucceedsIfItsLinkBecomesSlow) {
   EXPECT_EQ(get_outcome(cluster.wait_for(put)), "ok");
 }
 
-TEST_F(SlowStream, GetSucceedsIfItsLinkBecomesSlow) {
+class SlowGet : public SlowStream, public testing::WithParamInterface<double> {};
+
+TEST_P(SlowGet, SucceedsIfItsLinkBecomesSlow) {
   ASSERT_TRUE(cluster.wait_for(start_put()));
   const Future<Result<Object>> read;
   client.get_core().get("default", "film", {}, read.get_callback());
   cluster.run_for(1s);
   ASSERT_FALSE(read.is_ready());
-  reduce_link_rate();
+  client.get_machine().get_link()->get_options().bytes_per_second = GetParam();
   EXPECT_EQ(get_outcome(cluster.wait_for(read)), "ok");
 }
+
+// At the first rate, repeating a chunk suffices. At the second, its timeout must restart.
+INSTANTIATE_TEST_SUITE_P(BytesPerSecond, SlowGet, testing::Values(250e3, 150e3));
 
 TEST_F(SlowStream, PutFailsOneTimeoutAfterItsLinkStops) {
   const Future<Result<Version>> put = start_put();
