@@ -23,4 +23,4 @@ A model tester also found that a short first piece of a range opened the window 
 
 ## Test
 
-`SlowStream.*`, `IdleStreamTest.*`
+`SlowStream.*`, `SlowGet.*`, `IdleStreamTest.*`
