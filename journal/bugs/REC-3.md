@@ -43,8 +43,8 @@ its deletions to the primary. That costs one message type, and duplicate deletio
 been purged. Only R-1 indexes then show that the marker is absent, and the chunks wait until the member has room. No fix can keep R
 confirmations: the member and its peers are in the same state if the upload is open, has acknowledged parts, and those R-1
 indexes lack its marker. With two replicas that is one wrong index, which D7 must tolerate. With more, the R-1 indexes
-would still tolerate one, but accepting them weakens the guarantee that all R confirm a deletion, and two outdated rows
-have already caused a loss (REC-30). The missing evidence is the marker's tombstone, which no store has any more. Keeping every such
+would still tolerate one, but accepting them weakens the guarantee that all R confirm a deletion, which is the fault
+that REC-30 closed. The missing evidence is the marker's tombstone, which no store has any more. Keeping every such
 tombstone would cost a row for each large object that was ever written, and would not help existing data. So the chunks wait, and nothing is lost. The expected failure is
 `FullMemberAfterPurge.ConfirmsTheCollectionDuringItsFirstCopyWithoutTheFormerHolder`.
 
