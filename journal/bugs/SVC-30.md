@@ -10,10 +10,12 @@ three disks of one pg, and with a single disk if some pool had one replica. Gets
 **Fix.** A stalled disk stays down. The exception is one that waits for space, which can serve a read-only activation; it returns
 if the pg still needs it after its other held-down nodes. In the first script, 3 nodes were marked down instead of 15.
 
-**Open.** The reads of a pg whose disks all stall fail until one recovers: 146 of 930 gets in that script, where a quarter go to one key. Release 0.3
-and the code before [SVC-21](SVC-21.md) kept such nodes up, and failed no get, but 434 of 930 puts instead of 41, mostly of pgs with
-working members. A node is up or down for all its pgs, so keeping the last holder up would again block the writes of all its others. Serving
-both needs a lease for a node that is down, which was not attempted.
+With that alone, 146 of 930 gets still failed in that script, where release 0.3 kept the nodes up and failed none, but 434 puts. A seal and a
+read need no write, though. If the members that are up are no seal quorum, a new primary now also seals those that are down and have run since
+the activation. Members read, list and look up requests through a holder that is down, if none that is up has the range. This is as safe as
+before: any node can be marked down just after its reply, and a stalled node could be sealed while it was up. The script then had no failure, and no call over 5 s.
 
-**Tests.** `LivenessTest.NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull`, and `ServiceDelay.StalledDisksOfOnePgStayDownUntilTheyRecover`,
-which has the expected failure.
+**Cost.** A pg that needs dead nodes calls them in each attempt, so an attempt takes up to 250 ms longer, and a read up to 500 ms for each.
+Nothing is copied from a holder that is down, and `reckon status` counts such a pg as blocked although it serves.
+
+**Tests.** `LivenessTest.NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull`, `ServiceDelay.StalledDisksOfOnePgStayDownAndServeItsReads`.

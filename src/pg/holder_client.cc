@@ -21,6 +21,16 @@ tl::unexpected<Error> make_corruption_error(const ClusterMap& map, const PgView&
                     "the object is corrupt, and no node of pg {} has an intact copy", view.pg);
 }
 
+// Returns the part of `needed` that the record does not credit to `holder`.
+RangeSet list_missing_sequences(const PgView& view, const Holder& holder, RangeSet needed) {
+  const Activation& writable = view.record.writable;
+  needed.remove(holder.ranges);
+  if (writable.find_member(holder.store_id) != nullptr) {
+    needed.remove(SequenceRange{writable.start_after, view.committed});
+  }
+  return needed;
+}
+
 }  // namespace
 
 Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor) {
@@ -28,23 +38,37 @@ Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor) 
 }
 
 std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const RangeSet& needed) {
-  const Activation& writable = view.record.writable;
   std::map<std::pair<uint64_t, uint64_t>, NodeId> ranking;
   for (const Holder& holder : view.record.holders) {
     if (holder.store_id == context.self.store_id ||
         !is_store_up(*context.map, holder.node_id, holder.store_id)) {
       continue;
     }
-    RangeSet missing = needed;
-    missing.remove(holder.ranges);
-    if (writable.find_member(holder.store_id) != nullptr) {
-      missing.remove(SequenceRange{writable.start_after, view.committed});
-    }
+    const RangeSet missing = list_missing_sequences(view, holder, needed);
     ranking[{missing.count_sequences(), context.scheduler.generate_random()}] = holder.node_id;
   }
   std::vector<NodeId> node_ids;
   node_ids.reserve(ranking.size());
   for (const auto& [rank, node_id] : ranking) node_ids.push_back(node_id);
+  return node_ids;
+}
+
+std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view, RangeSet needed) {
+  std::vector<NodeId> node_ids = rank_holders(context, view, needed);
+  std::vector<const Holder*> down_holders;
+  for (const Holder& holder : view.record.holders) {
+    if (is_store_up(*context.map, holder.node_id, holder.store_id)) {
+      needed = list_missing_sequences(view, holder, std::move(needed));
+    } else if (holder.store_id != context.self.store_id &&
+               !is_store_lost(*context.map, holder.node_id, holder.store_id)) {
+      down_holders.push_back(&holder);
+    }
+  }
+  for (const Holder* const holder : down_holders) {
+    if (list_missing_sequences(view, *holder, needed) != needed) {
+      node_ids.push_back(holder->node_id);
+    }
+  }
   return node_ids;
 }
 
@@ -70,7 +94,7 @@ Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view,
   // `latest` is the object of this version, or an error while only corrupt copies of it are known.
   Sequence latest_version = local_version;
   bool has_unusable_holder = false;
-  for (const NodeId holder : rank_holders(context, view, needed)) {
+  for (const NodeId holder : rank_read_sources(context, view, needed)) {
     Result<LookupReply> reply = co_await context.call_peer(
         holder, request, make_transfer_options(context.options.peer_timeout, Channel::Data));
     // Above `known_tombstones_end`, the holder may have purged a deletion of the local version.

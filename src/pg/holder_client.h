@@ -13,6 +13,9 @@ Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor);
 // Returns the nodes of the other holders that are up. Those that the record credits with most of
 // `needed` come first, in random order.
 std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const RangeSet& needed);
+// The same, followed by the holders that are down but not lost and that have a part of `needed`
+// which no holder that is up has. A node that is down for a stalled disk still serves reads.
+std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view, RangeSet needed);
 
 // Returns a committed version of `key` that is the latest as of `view.committed`, or later. Asks
 // other holders about each range above the local version that this store lacks, and for the local

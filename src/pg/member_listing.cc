@@ -30,7 +30,7 @@ class HolderMerge {
       PgProgress& pg = pgs_[views[index].pg.index];
       pg = {std::move(views[index]), std::move(scan.claims[index])};
       pg.needed = pg.local_claims.ranges.get_missing({0, pg.view.committed});
-      pg.holders = rank_holders(context_, pg.view, pg.needed);
+      pg.holders = rank_read_sources(context_, pg.view, pg.needed);
     }
     merge_batch(std::move(scan.batch), {});
   }

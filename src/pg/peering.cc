@@ -15,9 +15,21 @@ constexpr Duration kMaxRetryDelay = 1s;
 // Replaces `stage_request_row_count` for a receiver without a direct connection, which may need a
 // search for a relay before it can fetch any row (P9).
 constexpr size_t kUnconnectedStageRowCount = 8192;
+// Most nodes that are down never answer, and the next attempt may find a member that is up again.
+constexpr Duration kDownMemberSealTimeout = 250ms;
 
-std::set<NodeId> list_up_members(const ClusterMap& map, const PgRecord& record) {
+// A node may be down and yet answer, as one with a stalled disk does, since a seal needs no write.
+// Such a member is asked only if the pg is otherwise blocked, and if its reply alone is a quorum.
+std::set<NodeId> list_members_to_seal(const ClusterMap& map, const PgRecord& record) {
   std::set<NodeId> node_ids;
+  if (!has_up_seal_quorum(map, record.writable)) {
+    for (const Member& member : record.writable.members) {
+      if (map.get_liveness(member.node_id).boot_id == member.boot_id &&
+          !is_store_lost(map, member.node_id, member.store_id)) {
+        node_ids.insert(member.node_id);
+      }
+    }
+  }
   for (const Activation* const activation : {&record.writable, &record.get_latest_activation()}) {
     for (const Member& member : activation->members) {
       if (is_store_up(map, member.node_id, member.store_id)) node_ids.insert(member.node_id);
@@ -99,6 +111,8 @@ Task<Result<void>> Peering::run_attempt(bool lacks_space) {
     seal_scope.cancel_all();
     seals = start_task(seal_scope, seal_members(record));
   }
+  // A wait for members that are down must not delay the other pgs.
+  if (!has_up_seal_quorum(*context_.map, record.writable)) admission.permit.release();
   Result<std::vector<SealReply>> seal_replies = co_await seals;
   RECKON_CO_RETURN_IF_ERROR(seal_replies);
   const StageRequest stage = plan_stage(record, *seal_replies, lacks_space);
@@ -200,7 +214,9 @@ Task<Result<SealReply>> Peering::seal_member(NodeId peer, SealRequest request) {
   TaskScope scope;
   // The reply probably has the same pending entries.
   const Channel channel = choose_entry_channel(membership_.get_replica().get_state().pending);
-  co_return co_await call_member(scope, peer, request, context_.options.peering_timeout, channel);
+  const Duration timeout = context_.map->get_liveness(peer).is_up ? context_.options.peering_timeout
+                                                                  : kDownMemberSealTimeout;
+  co_return co_await call_member(scope, peer, request, timeout, channel);
 }
 
 // Each seal saves the wait for that member's lease. But a former member may have failed, and no new
@@ -212,7 +228,7 @@ Task<Result<std::vector<SealReply>>> Peering::seal_members(PgRecord record) {
     co_return make_error(ErrorCode::Unavailable, "activation {} is from a later epoch", id);
   }
   const SealRequest request{get_pg(), context_.self.node_id, context_.map->get_stamp(), record};
-  const std::set<NodeId> node_ids = list_up_members(*context_.map, record);
+  const std::set<NodeId> node_ids = list_members_to_seal(*context_.map, record);
   size_t pending_count = node_ids.size();
   std::vector<SealReply> replies;
   std::vector<SealResponse> responses;

@@ -19,7 +19,7 @@ std::vector<NodeId> rank_row_sources(PgContext& context, const PgView& view,
                                      const RangeSet& needed) {
   std::vector<NodeId> sources;
   ptrdiff_t member_count = 0;
-  for (const NodeId id : rank_holders(context, view, needed)) {
+  for (const NodeId id : rank_read_sources(context, view, needed)) {
     const bool is_member =
         std::ranges::count(view.record.writable.members, id, &Member::node_id) > 0;
     sources.insert(is_member ? sources.begin() + member_count++ : sources.end(), id);

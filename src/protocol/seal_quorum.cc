@@ -1,5 +1,7 @@
 #include "protocol/seal_quorum.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 namespace reckon {
@@ -22,6 +24,16 @@ bool is_seal_quorum(const ClusterMap& map, const Activation& activation,
     }
   }
   return has_state && !is_member_absent;
+}
+
+bool has_up_seal_quorum(const ClusterMap& map, const Activation& activation) {
+  absl::InlinedVector<SealResponse, kMaxReplicaCount> responses;
+  for (Member member : activation.members) {
+    if (!is_store_up(map, member.node_id, member.store_id)) continue;
+    member.boot_id = map.get_liveness(member.node_id).boot_id;
+    responses.push_back({.member = member, .has_state = true});
+  }
+  return is_seal_quorum(map, activation, responses);
 }
 
 }  // namespace reckon

@@ -18,4 +18,7 @@ struct SealResponse {
 bool is_seal_quorum(const ClusterMap& map, const Activation& activation,
                     std::span<const SealResponse> responses);
 
+// Returns whether the members that `map` shows as up are a seal quorum, if all have their state.
+bool has_up_seal_quorum(const ClusterMap& map, const Activation& activation);
+
 }  // namespace reckon

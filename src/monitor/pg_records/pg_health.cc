@@ -1,7 +1,5 @@
 #include "monitor/pg_records/pg_health.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "map/placement.h"
 #include "protocol/seal_quorum.h"
 
@@ -41,13 +39,7 @@ void assess_sequence(PgAvailability& availability, const ClusterMap& map, const 
 
 void assess_seal_quorum(PgAvailability& availability, const ClusterMap& map,
                         const Activation& activation) {
-  absl::InlinedVector<SealResponse, kMaxReplicaCount> responses;
-  for (Member member : activation.members) {
-    if (!is_store_up(map, member.node_id, member.store_id)) continue;
-    member.boot_id = map.get_liveness(member.node_id).boot_id;
-    responses.push_back({.member = member, .has_state = true});
-  }
-  if (is_seal_quorum(map, activation, responses)) return;
+  if (has_up_seal_quorum(map, activation)) return;
   availability.is_blocked = true;
   for (const Member& member : activation.members) {
     add_needed_node(availability, map, member.node_id, member.store_id);

@@ -741,8 +741,9 @@ TEST_F(ServiceDelay, StalledDiskIsMarkedDownBesideTwoSlowDisks) {
   finish_puts();
 }
 
-// No pg can peer with them, so their return would only block the writes of their other pgs.
-TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownUntilTheyRecover) {
+// No pg can stage on them, so their return would only block the writes of their other pgs. The
+// substitutes seal them and read through them while they are down.
+TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownAndServeItsReads) {
   options.node_count = options.rack_count = 7;
   options.pool.pg_count = 32;
   start_cluster();
@@ -762,16 +763,17 @@ TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownUntilTheyRecover) {
   for (const NodeId id : ids) ASSERT_FALSE(map->get_liveness(id).is_up);
   const auto read_key = [&] {
     const Future<Result<Object>> object;
-    client->get_core().get("default", "key", {}, object.get_callback());
-    return cluster->wait_for(object).has_value();
+    client->get_core().get("default", "key", {.timeout = 1s}, object.get_callback());
+    return cluster->wait_for(object).map([](const Object& value) { return value.data.size(); });
   };
-  const bool was_readable = read_key();
-  expect_known_bug("SVC-30", [&] { EXPECT_TRUE(was_readable); });
+  EXPECT_EQ(read_key(), 1);
+  start_put(*client, "key", 2);
+  EXPECT_LE(finish_puts(), 5000);
   cluster->run_for(stall_end_time - cluster->get_time());
   EXPECT_EQ(cluster->get_latest_map()->get_epoch().value, map->get_epoch().value);
-  EXPECT_TRUE(read_key());
-  EXPECT_LE(cluster->get_time() - stall_end_time, 5s);
-  finish_puts();
+  cluster->run_for(10s);
+  for (const NodeId id : ids) EXPECT_TRUE(cluster->get_latest_map()->get_liveness(id).is_up);
+  EXPECT_EQ(read_key(), 2);
 }
 
 TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
