@@ -101,7 +101,8 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
       pg, std::move(request.mutation),
       [this, pg, start_time = scheduler_.get_time(),
        on_done = std::move(on_done)](Result<MutationResult> result) mutable {
-        const Duration peering_delay = result ? pg_host_->get_peering_delay(pg, start_time) : 0s;
+        const Duration peering_delay =
+            result ? pg_host_->get_peering_delay(pg, start_time) + result->reservation_delay : 0s;
         on_done(std::move(result), peering_delay);
       },
       std::move(check_access));

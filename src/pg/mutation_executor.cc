@@ -172,11 +172,14 @@ bool MutationExecutor::is_window_open() const {
 
 void MutationExecutor::execute_submission(Submission submission) {
   Mutation& mutation = submission.mutation;
+  const Duration reservation_delay =
+      submission.block_time ? node_.scheduler.get_time() - *submission.block_time : 0s;
   if (const auto row = submission.remote_row
                            ? submission.remote_row
                            : node_.store.find_request(context_.get_pg(), mutation.request_id)) {
     RECKON_COUNT_EVENT("pg_duplicate_request");
-    MutationResult result{row->outcome, row->sequence};
+    MutationResult result{
+        .outcome = row->outcome, .sequence = row->sequence, .reservation_delay = reservation_delay};
     Sequence last_sequence = row->sequence;
     if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
       result.conflict =
@@ -202,16 +205,16 @@ void MutationExecutor::execute_submission(Submission submission) {
           reservations_.find_blocking_key(mutation, submission.order_time);
       reserved_key != nullptr && !has_priority) {
     RECKON_COUNT_EVENT("pg_key_reserved");
-    submission.has_waited_for_reservation = true;
-    std::list<Submission>& blocked = blocked_[*reserved_key];
-    return blocked.push_back(std::move(submission));
+    // `reserved_key` points into `submission`.
+    const std::string key = *reserved_key;
+    return block_submission(key, std::move(submission));
   }
   // A mutation without a fence would replace any write that overtook it.
   if (const auto blocked = blocked_.find(mutation.object.key);
       blocked != blocked_.end() && std::ranges::any_of(blocked->second, [&](const auto& waiting) {
         return !waiting.mutation.fence && waiting.order_time <= submission.order_time;
       })) {
-    return blocked->second.push_back(std::move(submission));
+    return block_submission(blocked->first, std::move(submission));
   }
   if (submission.check_access) {
     if (const Result<void> access = submission.check_access(); !access) {
@@ -237,7 +240,9 @@ void MutationExecutor::execute_submission(Submission submission) {
     info.write_time = get_latest_version(submission, mutation.object.key).write_time;
   }
   if (mutation.lifetime) info.expiry_time = info.modified_time + *mutation.lifetime;
-  MutationResult result{decide_outcome(submission), context_.replica.get_state().get_end() + 1};
+  MutationResult result{.outcome = decide_outcome(submission),
+                        .sequence = context_.replica.get_state().get_end() + 1,
+                        .reservation_delay = reservation_delay};
   const std::string key = mutation.object.key;
   std::optional<uint64_t> finished_intent_id;
   if (mutation.fence) finished_intent_id = mutation.fence->intent_id;
@@ -256,9 +261,8 @@ void MutationExecutor::execute_submission(Submission submission) {
       finished_intent_id.reset();
     }
   }
-  if (result.outcome == MutationOutcome::ConditionFailed && is_swap &&
-      submission.has_waited_for_reservation) {
-    reservations_.record_failed_wait(key, node_.scheduler.get_time() - submission.order_time);
+  if (result.outcome == MutationOutcome::ConditionFailed && is_swap && submission.block_time) {
+    reservations_.record_failed_wait(key, reservation_delay);
   }
   LogEntry entry{mutation.request_id, result.outcome, std::move(mutation.object)};
   if (result.outcome != MutationOutcome::Applied) {
@@ -275,6 +279,11 @@ void MutationExecutor::execute_submission(Submission submission) {
   commit_waiters_.emplace_hint(commit_waiters_.end(), result.sequence,
                                CommitWaiter{result, entry_bytes, std::move(submission.on_done)});
   if (finished_intent_id) release_key(key, *finished_intent_id);
+}
+
+void MutationExecutor::block_submission(const std::string& key, Submission submission) {
+  if (!submission.block_time) submission.block_time = node_.scheduler.get_time();
+  blocked_[key].push_back(std::move(submission));
 }
 
 void MutationExecutor::record_write_intent(const std::string& key, const WriteIntent& intent,

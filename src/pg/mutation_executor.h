@@ -48,7 +48,8 @@ class MutationExecutor {
     // Whether the request rows that this store lacks were searched, and the one that was found.
     bool has_searched_missing_rows = false;
     std::optional<RequestRow> remote_row;
-    bool has_waited_for_reservation = false;
+    // When it first entered `blocked_`.
+    std::optional<MonotonicTime> block_time;
   };
 
   struct CommitWaiter {
@@ -66,6 +67,7 @@ class MutationExecutor {
   bool is_window_open() const;
   void execute_queued_submissions();
   void execute_submission(Submission submission);
+  void block_submission(const std::string& key, Submission submission);
   MonotonicTime choose_order_time(const Mutation& mutation) const;
   void release_key(const std::string& key, uint64_t intent_id);
   void handle_reservation_timeout(const std::string& key, uint64_t intent_id);

@@ -36,7 +36,7 @@ struct ReplyHeader {
   std::vector<SlowNode> slow_nodes;
   // About how long the node's recent log writes took. Zero if that is negligible.
   std::chrono::milliseconds sync_latency{};
-  // How long a read or mutation waited for the activation of its pg.
+  // How long a read or mutation waited for the activation of its pg, or for S3 writes of its key.
   std::chrono::milliseconds peering_delay{};
 };
 
@@ -238,6 +238,8 @@ struct MutationResult {
   MutationOutcome outcome = MutationOutcome::Applied;
   Sequence sequence = 0;
   std::optional<FenceConflict> conflict;
+  // How long the mutation waited for S3 writes of its key; see pg/key_reservations.h.
+  Duration reservation_delay{};
 };
 
 // Served by the primary.

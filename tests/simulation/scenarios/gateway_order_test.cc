@@ -481,6 +481,27 @@ TEST_F(OverlappingWrites, RetryOfAConditionalLibraryPutDoesNotWaitAgain) {
   }
 }
 
+TEST_F(OverlappingWrites, WaitForASlowPutDoesNotShrinkTheWindowOfAClient) {
+  expect_success(kPut);
+  RequestRouter& router = cluster.add_client().get_core().get_router();
+  const auto start_delete = [&](const std::string& key) {
+    Mutation mutation = make_delete(key);
+    mutation.request_id = {};
+    return router.mutate_key("default", std::move(mutation), 10s);
+  };
+  ASSERT_TRUE(cluster.wait_for(start_delete("other")));
+  for (int round = 0; round < 20; ++round) {
+    const Future<S3Reply> reply = start_slow_put();
+    std::vector<Future<Result<MutationResult>>> deletions;
+    while (deletions.size() < 8) deletions.push_back(start_delete("object"));
+    const Duration start_time = cluster.get_time();
+    ASSERT_TRUE(cluster.wait_for(start_delete("other")));
+    ASSERT_LT(cluster.get_time() - start_time, 100ms) << "round " << round;
+    EXPECT_EQ(cluster.wait_for(reply).error_code, "");
+    for (const auto& deletion : deletions) ASSERT_TRUE(cluster.wait_for(deletion));
+  }
+}
+
 // A gateway of 0.3 sends each put like this.
 TEST_F(OverlappingWrites, ShortWaitsOfAConditionalPutAddUp) {
   expect_success(kPut);
