@@ -28,8 +28,9 @@ void RecentWrites::record_write(const Mutation& mutation, Sequence sequence, Mon
   }
   Entry& entry = update_entry(mutation.object.key, sequence, start_time, order_time);
   if (fence && fence->is_overwrite()) entry.overwrite_stamp = fence->read_stamp;
-  if (!mutation.object.info.exists()) {
-    // Once a tombstone is purged, a read of its key no longer shows that it followed that put.
+  if (fence || !mutation.object.info.exists()) {
+    // A write that counted as overwritten by that put would precede this one, which its client may
+    // have abandoned. Once a tombstone is purged, a read no longer shows that it followed that put.
     entry.overwrite_sequence = 0;
   } else if (!mutation.has_condition_on_object()) {
     entry.overwrite_sequence = sequence;

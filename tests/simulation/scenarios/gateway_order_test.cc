@@ -357,6 +357,43 @@ TEST_F(OverlappingWrites, PutWithoutAStartTimeIsNotOverwrittenByAnEarlierOne) {
   EXPECT_EQ(read_object(), is_acknowledged ? "last" : "earlier");
 }
 
+TEST_F(OverlappingWrites, PendingLibraryPutDoesNotLetAnAbandonedPutOutlastItsRetry) {
+  EXPECT_EQ(send_upload(kPut), "");
+  expect_success(kPut);
+  cluster.run_for(1s);
+  network.set_frame_filter([](const SentFrame& sent) {
+    return sent.frame.type == AppendRequest::kType ? FrameAction::Hold : FrameAction::Deliver;
+  });
+  const MutateFuture library_put = start_mutation(a, make_put("object", "library"));
+  cluster.run_for(30ms);
+  const Future<S3Reply> abandoned_reply = gateways.front().send_call(earlier_put);
+  cluster.run_for(150ms);
+  S3Call retry = kPut;
+  retry.next_input = S3Call::NextInput::Buffered;
+  const Future<S3Reply> retry_reply = gateways.back().send_call(retry);
+  cluster.run_for(30ms);
+  EXPECT_EQ(finish_stalled_call(retry_reply), "");
+  cluster.wait_for(abandoned_reply);
+  EXPECT_EQ(wait_for_outcome(library_put), "applied");
+  EXPECT_EQ(read_object(), "later");
+}
+
+TEST_F(OverlappingWrites, PutSucceedsAlthoughThePreviousVersionExpiresDuringIt) {
+  Mutation put = make_put("object", "expiring");
+  put.lifetime = Lifetime(1);
+  ASSERT_EQ(run_mutation(a, put), "applied");
+  cluster.run_for(500ms);
+  S3Call call = kPut;
+  call.stream = {.connection_id = 1, .body_duration = 30s};
+  const Future<S3Reply> reply = gateways.front().send_call(call);
+  cluster.run_for(29s);
+  ASSERT_EQ(read_value(a, "object"), "not_found");
+  ASSERT_FALSE(reply.is_ready());
+  const std::string error_code = cluster.wait_for(reply).error_code;
+  ASSERT_EQ(read_object(), error_code.empty() ? "later" : "NoSuchKey");
+  expect_known_bug("S3-49", [&] { EXPECT_EQ(error_code, ""); });
+}
+
 TEST_F(OverlappingWrites, PutWithoutAStartTimeDoesNotStarveInTheQueueOfItsKey) {
   expect_success(kPut);
   cluster.run_for(1s);

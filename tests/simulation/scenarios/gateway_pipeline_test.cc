@@ -29,9 +29,8 @@ class RandomPipelines : public StreamingUploads, public testing::WithParamInterf
     key_ = fmt::format("key{}", ++last_id_);
     requests_.clear();
     TaskScope tasks;
-    const auto wait_for_tasks = [&] { wait_until([&] { return tasks.get_task_count() == 0; }); };
     if (random_.draw_bool(0.8)) tasks.spawn(send_pipeline(gateways.back(), 0s));
-    wait_for_tasks();
+    wait_for_tasks(tasks);
     cluster.run_for(random_.draw_log_uniform_duration(1ms, 200ms));
 
     const Duration stall_duration = random_.draw_element<Duration>({20ms, 200ms, 1s, 1s});
@@ -49,13 +48,38 @@ class RandomPipelines : public StreamingUploads, public testing::WithParamInterf
       crash_nodes(nodes);
       start_nodes(nodes);
     }
+    finish_round(tasks);
+  }
+
+  // No write commits for a while, so each finds the earlier ones pending.
+  void run_round_with_stalled_replicas() {
+    key_ = fmt::format("key{}", ++last_id_);
+    requests_.clear();
+    network.set_frame_filter([](const SentFrame& sent) {
+      return sent.frame.type == AppendRequest::kType ? FrameAction::Hold : FrameAction::Deliver;
+    });
+    TaskScope tasks;
+    for (uint64_t count = random_.draw_integer(3, 5); count > 0; --count) {
+      tasks.spawn(random_.draw_bool(0.3) ? send_library_write()
+                                         : send_pipeline(gateways[random_.draw_integer(0, 1)], 0s,
+                                                         /*max_write_count=*/1));
+      cluster.run_for(random_.draw_element<Duration>({1ms, 20ms, 110ms, 110ms}));
+    }
+    finish_round(tasks);
+  }
+
+  void finish_round(TaskScope& tasks) {
     tasks.spawn(record_read());
     network.set_frame_filter(nullptr);
     network.release_held_frames();
-    wait_for_tasks();
+    wait_for_tasks(tasks);
     tasks.spawn(record_read());
-    wait_for_tasks();
+    wait_for_tasks(tasks);
     wait_for_activation({a, b, c});
+  }
+
+  void wait_for_tasks(const TaskScope& tasks) {
+    wait_until([&] { return tasks.get_task_count() == 0; });
   }
 
   void check_round() const {
@@ -109,14 +133,16 @@ class RandomPipelines : public StreamingUploads, public testing::WithParamInterf
   }
 
   // All requests reach the gateway's host at once, and the gateway is paused for `pause_duration`.
-  Task<void> send_pipeline(SimulatedGateway& gateway, Duration pause_duration) {
+  Task<void> send_pipeline(SimulatedGateway& gateway, Duration pause_duration,
+                           uint64_t max_write_count = 3) {
     using enum S3Call::NextInput;
     const uint64_t connection_id = ++last_id_;
     const Duration arrival_time = cluster.get_time();
     const bool is_closed = random_.draw_bool(0.25);
     const S3Call::NextInput next_input = random_.draw_element({Buffered, Buffered, Unread});
     const bool uses_tls = random_.draw_bool();
-    std::vector<RecordedRequest*> pipeline(random_.draw_integer(1, 3));
+    std::vector<RecordedRequest*> pipeline(random_.draw_integer(1, max_write_count));
+    const bool ends_with_read = max_write_count == 1 && random_.draw_bool(0.3);
     for (RecordedRequest*& request : pipeline) request = &add_write();
     co_await sleep_for(cluster.get_admin_process(), pause_duration);
     for (RecordedRequest* const request : pipeline) {
@@ -126,7 +152,7 @@ class RandomPipelines : public StreamingUploads, public testing::WithParamInterf
                   .body = request->operation.md5_hex,
                   .is_connection_closed = [is_closed] { return is_closed; },
                   .stream = {{connection_id, delay, delay}},
-                  .next_input = request == pipeline.back() ? None : next_input};
+                  .next_input = request == pipeline.back() && !ends_with_read ? None : next_input};
       call.has_unread_tls_input = uses_tls && call.next_input == Unread;
       // The connection may have received further input meanwhile.
       if (call.next_input == Unread && random_.draw_bool()) call.stream->end_delay = 0s;
@@ -143,6 +169,10 @@ class RandomPipelines : public StreamingUploads, public testing::WithParamInterf
   Task<void> send_other_write(Duration delay) {
     co_await sleep_for(cluster.get_admin_process(), delay);
     if (random_.draw_bool()) co_return co_await send_pipeline(gateways.back(), 0s);
+    co_await send_library_write();
+  }
+
+  Task<void> send_library_write() {
     RecordedRequest& request = add_write();
     const std::string& content = request.operation.md5_hex;
     Mutation mutation = content.empty() ? make_delete(key_) : make_put(key_, content);
@@ -176,6 +206,14 @@ TEST_P(RandomPipelines, ReplaceNoLaterWrite) {
   }
   EXPECT_GT(count_events("gateway_later_write_kept"), 0);
   EXPECT_GT(count_events("gateway_write_overwritten"), 0);
+}
+
+TEST_P(RandomPipelines, ReplaceNoLaterWriteWhileReplicasStall) {
+  for (int round = 0; round < 200; ++round) {
+    run_round_with_stalled_replicas();
+    ASSERT_NO_FATAL_FAILURE(check_round()) << "round " << round;
+  }
+  EXPECT_GT(count_events("pg_earlier_write_replaced"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomPipelines, testing::Range(0, 4));
