@@ -15,8 +15,7 @@ constexpr std::string_view kSignatureParameters[] = {"X-Amz-Algorithm", "X-Amz-C
                                                      "X-Amz-Date",      "X-Amz-Expires",
                                                      "X-Amz-Signature", "X-Amz-SignedHeaders"};
 
-// Covers the poll in flight and the next one, at a round trip of 200 ms through a follower.
-constexpr Duration kDenialConfirmationTimeout = 2s;
+constexpr Duration kMinDenialConfirmationTimeout = 2s;
 
 // An absolute name, which ends in a period, denotes the same host.
 std::string normalize_host_name(std::string_view name) {
@@ -162,13 +161,21 @@ std::span<const CorsRule> find_cors_rules(const GatewayDirectory& directory,
   return bucket->second.settings.cors_rules;
 }
 
-// Fails unless the leader confirms `directory`, which may otherwise lack a new key, right or rule.
+// Fails unless the leader confirms `directory`, which may otherwise lack a key, right or rule that
+// was acknowledged before `start_time`. On a slow link that takes up to two polls, which a lease
+// covers.
 Task<S3Result<void>> confirm_denial(Services& services, DirectoryPointer directory,
-                                    std::string denial_message) {
+                                    MonotonicTime start_time, std::string denial_message) {
   const DirectoryCache& cache = services.shared.directory;
-  if (co_await cache.wait_until_current(services.loop, kDenialConfirmationTimeout) &&
-      cache.get_directory()->version == directory->version) {
-    co_return {};
+  const MonotonicTime min_deadline = services.loop.get_time() + kMinDenialConfirmationTimeout;
+  while (true) {
+    const MonotonicTime confirmation_time = cache.get_lease().get_confirmation_time();
+    if (cache.get_directory()->version != directory->version) break;
+    if (has_acknowledged_changes(confirmation_time, start_time)) co_return {};
+    if (services.loop.get_time() >=
+        std::max(min_deadline, confirmation_time + kDirectoryLeaseDuration))
+      break;
+    co_await sleep_for(services.loop, kDirectoryPollInterval / 4);
   }
   co_return make_http_error(kServiceUnavailable,
                             "the gateway's keys and buckets may be outdated; by them, {}",
@@ -183,8 +190,9 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
   RECKON_CO_RETURN_IF_ERROR(path);
   RECKON_CO_RETURN_IF_ERROR(co_await services.shared.directory.wait_for_lease(services.loop));
   const uint64_t rebuild_number = services.shared.directory.get_confirmed_rebuild_number();
+  const MonotonicTime start_time = services.loop.get_time();
   const bool is_directory_current = has_acknowledged_changes(
-      services.shared.directory.get_lease().get_confirmation_time(), services.loop.get_time());
+      services.shared.directory.get_lease().get_confirmation_time(), start_time);
   const DirectoryPointer directory = services.shared.directory.get_directory();
   const std::span<const CorsRule> cors_rules = find_cors_rules(*directory, path->pool);
   context.cors_headers = make_cors_headers(cors_rules, http);
@@ -203,7 +211,7 @@ ResponseTask handle_request(Services& services, HttpRequest& http, ByteSource& b
   if (http.method == "GET" || http.method == "HEAD") RECKON_CO_RETURN_IF_ERROR(rebuild_check);
   if (!is_directory_current && !result && result.error().code.http_status == 403) {
     const S3Result<void> denial =
-        co_await confirm_denial(services, directory, result.error().message);
+        co_await confirm_denial(services, directory, start_time, result.error().message);
     if (!denial) result = forward_error(denial);
   }
   if (is_preflight) co_return result;

@@ -246,6 +246,20 @@ TEST_F(Revocation, GatewayOnSlowLinksDeniesAnUnknownKey) {
   options = original_options;
 }
 
+TEST_F(Revocation, GatewayWhosePollsTakeASecondDeniesAnUnknownKey) {
+  SimulatedNetworkOptions& options = cluster.get_network().get_options();
+  const SimulatedNetworkOptions original_options = options;
+  options.min_latency = options.max_latency = 180ms;
+  cluster.run_for(5s);
+  for (int count = 0; count < 12; ++count) {
+    for (SimulatedGateway& gateway : gateways) {
+      EXPECT_EQ(get_object(gateway, make_key("unknown", Role::Client)), "InvalidAccessKeyId");
+      cluster.run_for(count * 70ms);
+    }
+  }
+  options = original_options;
+}
+
 TEST_F(Revocation, ServerWithoutAQuorumDeniesNoNewKey) {
   SimulatedMonitor& follower = find_follower();
   SimulatedNode& node = f;
