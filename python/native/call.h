@@ -36,6 +36,7 @@ class BoundCall final : public Call {
   }
 
   void start(std::shared_ptr<CompletionQueue> queue, uint64_t call_id) override {
+    queue->reserve_call_id();
     invoke_([result = result_, queue = std::move(queue), call_id](Result<T> value) {
       *result = std::move(value);
       queue->push_call_id(call_id);

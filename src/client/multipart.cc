@@ -199,8 +199,7 @@ Task<Result<void>> commit_upload_abort(RequestRouter& router, MultipartUpload up
     opened = Upload::parse_handle(router, upload, timeout);
   }
   if (opened) opened->set_commit_function(std::move(commit));
-  const Result<void> result =
-      opened ? co_await opened->abort_parts(kAbortDigest) : forward_error(opened);
+  Result<void> result = opened ? co_await opened->abort_parts(kAbortDigest) : forward_error(opened);
   if (!has_error_code(result, ErrorCode::NotFound)) co_return result;
   RECKON_CO_RETURN_IF_ERROR(co_await Upload::read_receipt(router, upload, kAbortDigest, timeout));
   co_return {};

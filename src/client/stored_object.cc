@@ -1,6 +1,7 @@
 #include "client/stored_object.h"
 
 #include "client/object_requests.h"
+#include "common/allocation_failure.h"
 
 namespace reckon {
 
@@ -9,7 +10,7 @@ Task<Result<ObjectLayout>> read_object_layout(RequestRouter& router, ObjectPath 
   const Result<ReadRequest> request = make_read_request(path.key, {.length = 0});
   RECKON_CO_RETURN_IF_ERROR(request);
   const Result<ReadResult> stored = co_await router.read_key(path.pool, *request, {timeout});
-  const Result<Object> object = make_object(stored);
+  const Result<Object> object = make_object(copy_result(stored));
   RECKON_CO_RETURN_IF_ERROR(object);
   const ObjectStat& stat = object->stat;
   if (stored->info.kind != ObjectKind::Manifest) co_return ObjectLayout{stat, {stat.size_bytes}};
@@ -30,7 +31,7 @@ Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
   for (const MonotonicTime start_time = scheduler.get_time();
        scheduler.get_time() - start_time < timeout;) {
     const Result<ReadResult> stored = co_await router.read_key(path.pool, *request, {timeout});
-    const Result<Object> object = make_object(stored);
+    const Result<Object> object = make_object(copy_result(stored));
     RECKON_CO_RETURN_IF_ERROR(object);
     Metadata metadata = object->stat.metadata;
     edit(metadata);

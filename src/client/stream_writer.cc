@@ -38,14 +38,14 @@ Task<void> StreamWriter::resolve_pool([[maybe_unused]] std::shared_ptr<void> gua
 
 Task<Result<void>> StreamWriter::write(Bytes data) {
   if (status_) status_ = co_await append_data(std::move(data));
-  co_return status_;
+  co_return copy_result(status_);
 }
 
 Task<Result<Version>> StreamWriter::finish(FinishOptions options) {
   RECKON_CO_RETURN_IF_ERROR(status_);
   if (options.metadata) options_.metadata = std::move(*options.metadata);
   if (options.tag) options_.tag = std::move(*options.tag);
-  const Result<Version> version = co_await commit_data();
+  Result<Version> version = co_await commit_data();
   if (version) upload_.reset();
   co_await abort();
   co_return version;
@@ -66,9 +66,10 @@ Task<void> StreamWriter::discard_part() {
   for (; !chunks_in_flight_.empty(); chunks_in_flight_.pop_front()) {
     Timer timer(router_.get_context().scheduler);
     timer.start(router_.get_context().options.send_timeout,
-                std::bind_front(chunks_in_flight_.front().get_callback(),
-                                ChunkWrite{.result = make_error(ErrorCode::Unavailable,
-                                                                "the chunk is still in flight")}));
+                [set_result = chunks_in_flight_.front().get_callback()] {
+                  set_result(ChunkWrite{.result = make_error(ErrorCode::Unavailable,
+                                                             "the chunk is still in flight")});
+                });
     const ChunkWrite write = co_await chunks_in_flight_.front();
     if (has_error_code(write.result, ErrorCode::Unavailable)) break;
   }
@@ -153,7 +154,7 @@ Task<Result<void>> StreamWriter::send_buffer() {
   extent_.size_bytes += chunk.size();
   auto on_done = [chunk_index, chunk, set_result = chunks_in_flight_.emplace_back().get_callback()](
                      const Result<MutationResult>& result) {
-    set_result(ChunkWrite{chunk_index, result, result ? Bytes() : chunk});
+    set_result(ChunkWrite{chunk_index, copy_result(result), result ? Bytes() : chunk});
   };
   upload_->write_chunk(
       extent_.id, chunk_index, std::move(chunk), options_.timeout,
@@ -172,7 +173,7 @@ Task<Result<void>> StreamWriter::wait_for_oldest_chunk() {
     const Future<Result<MutationResult>> repetition;
     upload_->write_chunk(extent_.id, write.index, std::move(write.data),
                          schedule.get_remaining_time(), repetition.get_callback());
-    if (const Result<MutationResult> repeated = co_await repetition) write.result = repeated;
+    if (Result<MutationResult> repeated = co_await repetition) write.result = std::move(repeated);
   }
   co_return upload_->check_write(write.result);
 }
@@ -194,7 +195,7 @@ Task<Result<Version>> StreamWriter::commit_data() {
   if (part_) {
     // From here on a part may reference the chunks, so abort() must not delete them.
     const Extent extent = std::exchange(extent_, {});
-    const Result<Version> version =
+    Result<Version> version =
         co_await upload_->write_part(part_->number, extent, options_.tag, part_->is_private);
     if (has_error_code(version, ErrorCode::OutcomeUnknown)) {
       // The part can still commit, until its marker expires.

@@ -215,7 +215,7 @@ Task<Result<Version>> Upload::write_part(uint32_t part_number, Extent extent, st
   mutation.companions.push_back({keys_.make_commit_record_key(extent.id),
                                  {.kind = ObjectKind::Inline, .tag = std::to_string(part_number)},
                                  mutation.object.metadata});
-  const Result<Version> version = get_mutation_version(
+  Result<Version> version = get_mutation_version(
       co_await commit_mutation(*router_, pool_, std::move(mutation), timeout_, commit_));
   if (!has_error_code(version, ErrorCode::ConditionFailed)) co_return version;
 
@@ -253,7 +253,7 @@ Task<Result<Version>> Upload::commit_stream(Mutation mutation, Extent extent) {
   set_manifest(mutation.object, {extent});
   mutation.companions.push_back({keys_.make_marker_key()});
   mutation.conditions.push_back({keys_.make_marker_key(), ConditionKind::Present});
-  const Result<Version> version = get_mutation_version(
+  Result<Version> version = get_mutation_version(
       co_await commit_mutation(*router_, pool_, std::move(mutation), timeout_, commit_));
   if (!has_error_code(version, ErrorCode::ConditionFailed)) co_return version;
 

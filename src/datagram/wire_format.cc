@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "common/assertion.h"
+#include "net/gnutls_status.h"
 
 namespace reckon::datagram {
 namespace {
@@ -47,8 +48,8 @@ std::string concatenate(std::initializer_list<std::string_view> parts) {
 
 net::Secret<32> compute_hmac(std::span<const uint8_t> key, std::string_view message) {
   net::Secret<32> digest;
-  RECKON_ASSERT(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key.data(), key.size(), message.data(),
-                                 message.size(), digest.bytes.data()) == 0);
+  net::check_gnutls_status(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key.data(), key.size(),
+                                            message.data(), message.size(), digest.bytes.data()));
   return digest;
 }
 

@@ -33,7 +33,8 @@ struct GcmFunctions {
 GcmFunctions select_gcm_functions() {
   const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
   IMB_ARCH architecture = IMB_ARCH_NONE;
-  if (manager) init_mb_mgr_auto(manager.get(), &architecture);
+  if (!manager) throw std::bad_alloc();
+  init_mb_mgr_auto(manager.get(), &architecture);
   RECKON_ASSERT(architecture >= IMB_ARCH_SSE,
                 "the processor lacks the AES-NI, PCLMULQDQ or SSE4.2 instructions");
   return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};

@@ -80,6 +80,10 @@ class ConnectionTable {
   Connection* find_idle_connection(MonotonicTime min_progress_time);
 
   std::vector<Connection*> get_all() const;
+  // Allocates nothing. `function` must not add or remove a connection.
+  void visit_connections(auto function) const {
+    for (const auto& [id, connection] : connections_) function(*connection);
+  }
   size_t get_count() const { return connections_.size(); }
   size_t get_socket_count() const { return socket_count_; }
 

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "common/allocation_failure.h"
 #include "common/assertion.h"
 
 namespace reckon {
@@ -153,6 +154,7 @@ void EventLoop::run_posted_callbacks() {
   {
     const std::lock_guard lock(posted_mutex_);
     callbacks.swap(posted_callbacks_);
+    if (has_posted_allocation_failure_) stop_with_error(make_allocation_error());
   }
   run_callbacks(callbacks);
 }
@@ -170,6 +172,12 @@ void EventLoop::post(Callback<> callback) {
   posted_callbacks_.push_back(std::move(callback));
   lock.unlock();
   if (needs_wakeup) ::eventfd_write(wakeup_descriptor_.get(), 1);
+}
+
+void EventLoop::post_allocation_failure() {
+  const std::lock_guard lock(posted_mutex_);
+  has_posted_allocation_failure_ = true;
+  ::eventfd_write(wakeup_descriptor_.get(), 1);
 }
 
 void EventLoop::handle_termination_signals(Callback<> callback) {
@@ -214,8 +222,14 @@ uint64_t EventLoop::generate_random() { return random_generator_(); }
 
 TimerId EventLoop::start_timer(Duration delay, Callback<> callback) {
   const MonotonicTime time = get_time();
-  return timers_.add(time + std::clamp(delay, Duration::zero(), MonotonicTime::max() - time),
-                     std::move(callback));
+  // Destructors start timers, and cannot throw.
+  try {
+    return timers_.add(time + std::clamp(delay, Duration::zero(), MonotonicTime::max() - time),
+                       std::move(callback));
+  } catch (const std::bad_alloc&) {
+    stop_with_error(make_allocation_error());
+    return {};
+  }
 }
 
 void EventLoop::cancel_timer(TimerId id) { timers_.cancel(id); }
@@ -230,11 +244,15 @@ void EventLoop::run_in_background(Callback<> work, Callback<> on_done) {
   background_threads_.submit(
       [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
         work();
-        // `work` is destroyed on the loop's thread, where its captures were created.
-        post([work = std::move(work), on_done = std::move(on_done)]() mutable {
-          work = nullptr;
-          on_done();
-        });
+        try {
+          // `work` is destroyed on the loop's thread, where its captures were created.
+          post([work = std::move(work), on_done = std::move(on_done)]() mutable {
+            work = nullptr;
+            on_done();
+          });
+        } catch (const std::bad_alloc&) {
+          post_allocation_failure();
+        }
       });
 }
 

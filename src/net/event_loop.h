@@ -20,8 +20,8 @@ namespace reckon {
 // callbacks, due timers and deferred callbacks, in that order. Any number of transports may share a
 // loop; it must outlive them.
 //
-// Only post() and stop() are thread-safe. Call the other methods from a callback, or while run() is
-// not executing.
+// Only stop() and the post methods are thread-safe. Call the other methods from a callback, or
+// while run() is not executing.
 class EventLoop final : public PollingScheduler {
  public:
   using Priority = net::Poller::Priority;
@@ -44,6 +44,9 @@ class EventLoop final : public PollingScheduler {
 
   // Runs `callback` on the loop's thread. Callbacks from one thread run in order.
   void post(Callback<> callback);
+
+  // Makes the loop stop with an error, for a thread that has no memory to call post().
+  void post_allocation_failure();
 
   // Runs `callback` after each SIGTERM or SIGINT. At most one loop in a process may call this.
   void handle_termination_signals(Callback<> callback);
@@ -111,6 +114,7 @@ class EventLoop final : public PollingScheduler {
   FileDescriptor wakeup_descriptor_;
   std::mutex posted_mutex_;
   std::vector<Callback<>> posted_callbacks_;
+  bool has_posted_allocation_failure_ = false;
 
   // Declared last, because its threads use the members above.
   net::ThreadPool background_threads_;

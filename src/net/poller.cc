@@ -1,5 +1,6 @@
 #include "net/poller.h"
 
+#include <bit>
 #include <cstring>
 #include <system_error>
 
@@ -41,9 +42,12 @@ void Poller::EpollSet::wait(int timeout_ms) {
 Poller::Poller() : all_{create_epoll()}, high_priority_{create_epoll()} {}
 
 void Poller::add(int descriptor, uint32_t events, Callback<uint32_t> callback) {
+  // Destructors call remove(), which therefore must not allocate.
+  removed_watches_.reserve(std::bit_ceil(removed_watches_.size() + watch_count_ + 1));
   if (descriptor >= std::ssize(watches_)) watches_.resize(descriptor + 1);
   const uint64_t token = uint64_t{++last_sequence_} << 32 | descriptor;
   watches_[descriptor] = std::make_unique<Watch>(Watch{token, events, std::move(callback)});
+  ++watch_count_;
   all_.update(EPOLL_CTL_ADD, *watches_[descriptor]);
 }
 
@@ -65,6 +69,7 @@ void Poller::remove(int descriptor) {
   set_priority(descriptor, Priority::Normal);
   all_.update(EPOLL_CTL_DEL, *watches_[descriptor]);
   removed_watches_.push_back(std::move(watches_[descriptor]));
+  --watch_count_;
 }
 
 bool Poller::poll(bool may_block) {

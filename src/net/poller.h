@@ -70,6 +70,7 @@ class Poller {
   uint32_t last_sequence_ = 0;
   // Indexed by descriptor.
   std::vector<std::unique_ptr<Watch>> watches_;
+  size_t watch_count_ = 0;
   // Kept until the next poll, because a callback may remove its own watch.
   std::vector<std::unique_ptr<Watch>> removed_watches_;
 };

@@ -4,6 +4,7 @@
 #include <system_error>
 #include <thread>
 
+#include "common/allocation_failure.h"
 #include "common/result.h"
 
 namespace reckon::net {
@@ -28,11 +29,18 @@ void Resolver::resolve_name(const Address& address, const LifetimeGuard& guard,
                                                                  address))](Endpoints endpoints) {
     const std::lock_guard lock(recipient->mutex);
     if (recipient->loop == nullptr) return;
-    recipient->loop->post(std::bind_front(finish, std::move(endpoints)));
+    recipient->loop->post([finish = finish, endpoints = std::move(endpoints)]() mutable {
+      finish(std::move(endpoints));
+    });
   };
   try {
-    std::thread([post_result, address, look_up_address = look_up_address_] {
-      post_result(look_up_address(address, ResolveMode::Blocking));
+    std::thread([post_result, address, look_up_address = look_up_address_, recipient = recipient_] {
+      try {
+        post_result(look_up_address(address, ResolveMode::Blocking));
+      } catch (const std::bad_alloc&) {
+        const std::lock_guard lock(recipient->mutex);
+        if (recipient->loop != nullptr) recipient->loop->post_allocation_failure();
+      }
     }).detach();
   } catch (const std::system_error& error) {
     post_result(make_error(ErrorCode::IoError, "cannot start a thread to resolve {:?}: {}", address,
@@ -61,7 +69,7 @@ void Resolver::sort_endpoints(const Address& address, std::vector<Endpoint>& end
 void Resolver::finish_lookup(const Address& address, Endpoints endpoints) {
   if (endpoints) sort_endpoints(address, *endpoints);
   auto entry = waiters_.extract(address);
-  for (Callback<Endpoints>& on_done : entry.mapped()) on_done(endpoints);
+  for (Callback<Endpoints>& on_done : entry.mapped()) on_done(copy_result(endpoints));
 }
 
 }  // namespace reckon::net

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "common/assertion.h"
+#include "net/gnutls_status.h"
 
 namespace reckon::net {
 namespace {
@@ -80,8 +81,8 @@ std::optional<PskSecret> TicketKeys::derive_secret(std::string_view identity,
   const std::string message = access_key.secret + std::string(identity);
   const auto& key_bytes = key->secret.bytes;
   PskSecret secret;
-  RECKON_ASSERT(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key_bytes.data(), key_bytes.size(),
-                                 message.data(), message.size(), secret.bytes.data()) == 0);
+  check_gnutls_status(gnutls_hmac_fast(GNUTLS_MAC_SHA256, key_bytes.data(), key_bytes.size(),
+                                       message.data(), message.size(), secret.bytes.data()));
   return secret;
 }
 

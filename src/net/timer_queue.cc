@@ -13,8 +13,10 @@ uint32_t get_slot_index(TimerId id) { return static_cast<uint32_t>(id.number); }
 
 TimerId TimerQueue::add(MonotonicTime deadline, Callback<> callback) {
   if (free_slot_indexes_.empty()) {
-    free_slot_indexes_.push_back(slots_.size());
     slots_.emplace_back();
+    // Destructors call cancel(), which therefore must not allocate.
+    free_slot_indexes_.reserve(slots_.capacity());
+    free_slot_indexes_.push_back(slots_.size() - 1);
   }
   const TimerId id{deadline, uint64_t{++last_sequence_} << 32 | free_slot_indexes_.back()};
   free_slot_indexes_.pop_back();

@@ -1,7 +1,10 @@
 #include "net/tls_handshake.h"
 
+#include <cerrno>
+
 #include "common/assertion.h"
 #include "net/frame_codec.h"
+#include "net/gnutls_status.h"
 #include "runtime/undecided_key.h"
 
 namespace reckon::net {
@@ -17,7 +20,7 @@ gnutls_datum_t make_datum(std::string& text) {
 // GnuTLS frees the result.
 gnutls_datum_t copy_to_datum(const auto& bytes) {
   auto* const data = static_cast<uint8_t*>(gnutls_calloc(bytes.size() + 1, 1));
-  RECKON_ASSERT(data != nullptr, "GnuTLS is out of memory");
+  if (data == nullptr) throw std::bad_alloc();
   std::ranges::copy(bytes, data);
   return {data, static_cast<unsigned>(bytes.size())};
 }
@@ -36,8 +39,10 @@ gnutls_priority_t create_priority(std::string_view key_exchanges) {
       "%DISABLE_TLS13_COMPAT_MODE",
       key_exchanges);
   gnutls_priority_t priority = nullptr;
-  RECKON_ASSERT(gnutls_priority_init(&priority, text.c_str(), nullptr) == 0,
-                "GnuTLS does not support {}", text);
+  errno = 0;
+  const int status = gnutls_priority_init(&priority, text.c_str(), nullptr);
+  // This call reports a failed allocation as an invalid request.
+  check_gnutls_status(status != 0 && errno == ENOMEM ? GNUTLS_E_MEMORY_ERROR : status);
   return priority;
 }
 
@@ -58,8 +63,8 @@ struct TlsHandshake::Context {
   gnutls_psk_server_credentials_t server_credentials = nullptr;
 
   Context() {
-    RECKON_ASSERT(gnutls_psk_allocate_client_credentials(&client_credentials) == 0 &&
-                  gnutls_psk_allocate_server_credentials(&server_credentials) == 0);
+    check_gnutls_status(gnutls_psk_allocate_client_credentials(&client_credentials));
+    check_gnutls_status(gnutls_psk_allocate_server_credentials(&server_credentials));
     gnutls_psk_set_client_credentials_function2(client_credentials, provide_client_key);
     gnutls_psk_set_server_credentials_function2(server_credentials, find_server_key);
   }
@@ -125,11 +130,11 @@ struct TlsHandshake::Context {
     std::string protocol_name = format_protocol_name(session.get_channel());
     const gnutls_datum_t protocol = make_datum(protocol_name);
     const std::string name = id.format_name();
-    RECKON_ASSERT(
-        gnutls_priority_set(state, session.uses_ticket() ? ticket_priority : key_priority) == 0 &&
-        gnutls_credentials_set(state, GNUTLS_CRD_PSK, client_credentials) == 0 &&
-        gnutls_alpn_set_protocols(state, &protocol, 1, 0) == 0 &&
-        gnutls_server_name_set(state, GNUTLS_NAME_DNS, name.data(), name.size()) == 0);
+    check_gnutls_status(
+        gnutls_priority_set(state, session.uses_ticket() ? ticket_priority : key_priority));
+    check_gnutls_status(gnutls_credentials_set(state, GNUTLS_CRD_PSK, client_credentials));
+    check_gnutls_status(gnutls_alpn_set_protocols(state, &protocol, 1, 0));
+    check_gnutls_status(gnutls_server_name_set(state, GNUTLS_NAME_DNS, name.data(), name.size()));
   }
 
   void configure_server(gnutls_session_t state) const {
@@ -137,9 +142,9 @@ struct TlsHandshake::Context {
     std::array<gnutls_datum_t, kChannels.size()> protocols{};
     std::ranges::transform(kChannels, names.begin(), format_protocol_name);
     std::ranges::transform(names, protocols.begin(), make_datum);
-    RECKON_ASSERT(gnutls_priority_set(state, server_priority) == 0 &&
-                  gnutls_credentials_set(state, GNUTLS_CRD_PSK, server_credentials) == 0 &&
-                  gnutls_alpn_set_protocols(state, protocols.data(), protocols.size(), 0) == 0);
+    check_gnutls_status(gnutls_priority_set(state, server_priority));
+    check_gnutls_status(gnutls_credentials_set(state, GNUTLS_CRD_PSK, server_credentials));
+    check_gnutls_status(gnutls_alpn_set_protocols(state, protocols.data(), protocols.size(), 0));
     gnutls_handshake_set_hook_function(state, GNUTLS_HANDSHAKE_CLIENT_HELLO, GNUTLS_HOOK_POST,
                                        handle_client_hello);
   }
@@ -149,7 +154,7 @@ TlsHandshake::TlsHandshake(TlsSession& session) : session_(session) {
   static const Context context;
   const unsigned side = session.is_server() ? GNUTLS_SERVER : GNUTLS_CLIENT;
   // A session ticket of TLS itself would bypass the key lookup, and so survive revocation.
-  RECKON_ASSERT(gnutls_init(&state_, side | GNUTLS_NONBLOCK | GNUTLS_NO_TICKETS) == 0);
+  check_gnutls_status(gnutls_init(&state_, side | GNUTLS_NONBLOCK | GNUTLS_NO_TICKETS));
   gnutls_transport_set_ptr(state_, this);
   gnutls_transport_set_pull_function(state_, Context::read_input);
   gnutls_transport_set_push_function(state_, Context::write_output);

@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/assertion.h"
+#include "net/gnutls_status.h"
 
 namespace reckon::net {
 namespace {
@@ -35,8 +36,8 @@ Secret<kSize> expand_label(TrafficSecret secret, std::string_view label) {
   const gnutls_datum_t secret_datum{secret.bytes.data(), sizeof secret.bytes};
   const gnutls_datum_t info_datum{info.data(), static_cast<unsigned>(end - info.data())};
   Secret<kSize> output;
-  RECKON_ASSERT(gnutls_hkdf_expand(GNUTLS_MAC_SHA256, &secret_datum, &info_datum,
-                                   output.bytes.data(), kSize) == 0);
+  check_gnutls_status(gnutls_hkdf_expand(GNUTLS_MAC_SHA256, &secret_datum, &info_datum,
+                                         output.bytes.data(), kSize));
   return output;
 }
 

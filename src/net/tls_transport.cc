@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/allocation_failure.h"
 #include "common/event_counter.h"
 #include "common/result.h"
 #include "runtime/address.h"
@@ -35,10 +36,10 @@ TlsTransport::TlsTransport(EventLoop& loop, AccessKey key, TlsTransportOptions o
     : loop_(loop), key_(std::move(key)), options_(options) {}
 
 TlsTransport::~TlsTransport() {
-  for (const Connection* connection : connections_.get_all()) {
-    const FileDescriptor& socket = connection->stream.get_socket();
+  connections_.visit_connections([this](const Connection& connection) {
+    const FileDescriptor& socket = connection.stream.get_socket();
     if (socket.is_open()) loop_.unwatch_descriptor(socket.get());
-  }
+  });
 }
 
 Result<void> TlsTransport::listen(const Destination& self, KeyLookup key_lookup) {
@@ -152,8 +153,13 @@ void TlsTransport::flush_small_frames(Connection& connection) {
 }
 
 void TlsTransport::close(ConnectionId id) {
-  if (Connection* connection = connections_.find(id)) {
+  Connection* connection = connections_.find(id);
+  if (connection == nullptr) return;
+  // Destructors close connections, and cannot throw.
+  try {
     close_connection(*connection, {ErrorCode::ConnectionLost, "closed locally"});
+  } catch (const std::bad_alloc&) {
+    loop_.stop_with_error(make_allocation_error());
   }
 }
 
@@ -479,7 +485,11 @@ void TlsTransport::start_transfer(Connection& connection) {
       [&loop = loop_, transfer = connection.stream.begin_transfer(),
        on_done = guard_.bind([this, id = connection.id] { finish_transfer(id); })]() mutable {
         transfer();
-        loop.post(std::move(on_done));
+        try {
+          loop.post(std::move(on_done));
+        } catch (const std::bad_alloc&) {
+          loop.post_allocation_failure();
+        }
       });
 }
 
@@ -528,10 +538,12 @@ void TlsTransport::close_connection(Connection& connection, const Error& cause) 
   connection.connector.reset();
   connection.handshake_timer.cancel();
   // The callback owns the connection, because a caller of this method may still refer to it.
-  loop_.defer(
-      guard_.bind([this, closed = connections_.remove(connection), reason = std::move(reason)] {
-        if (handler_ != nullptr) handler_->handle_disconnect(closed->id, reason);
-      }));
+  // So a failed allocation must not destroy it either.
+  const auto closed = std::make_shared<std::unique_ptr<Connection>>();
+  loop_.defer(guard_.bind([this, closed, reason = std::move(reason)] {
+    if (handler_ != nullptr) handler_->handle_disconnect((*closed)->id, reason);
+  }));
+  *closed = connections_.remove(connection);
 }
 
 void TlsTransport::log_refusal(const Error& reason) {

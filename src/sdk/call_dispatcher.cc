@@ -1,6 +1,6 @@
 #include "sdk/call_dispatcher.h"
 
-#include "common/assertion.h"
+#include <absl/cleanup/cleanup.h>
 
 namespace reckon {
 namespace {
@@ -24,10 +24,13 @@ CallDispatcher::~CallDispatcher() {
 
   Lock lock(mutex_);
   is_stopping_ = true;
-  if (is_loop_running_) loop_->event_loop.post([] {});
+  if (is_loop_running_) loop_->event_loop.stop();
   background_wakeup_.notify_all();
   lock.unlock();
   for (std::thread& thread : background_threads_) thread.join();
+  for (List<PendingCall>* calls : {&finished_calls_, &refused_calls_}) {
+    calls->clear_and_dispose(std::default_delete<PendingCall>());
+  }
 }
 
 void CallDispatcher::wait_for_completions() {
@@ -43,8 +46,11 @@ void CallDispatcher::wait_for_discarded_streams() {
 void CallDispatcher::fail_calls() {
   const Lock lock(mutex_);
   is_closed_ = true;
-  if (is_loop_running_) {
+  if (!is_loop_running_) return;
+  try {
     post_call(*loop_, [](ClientCore& core) { core.get_router().get_context().is_closed = true; });
+  } catch (const std::bad_alloc&) {
+    loop_->event_loop.post_allocation_failure();
   }
 }
 
@@ -52,10 +58,10 @@ void CallDispatcher::close() {
   fail_calls();
   Lock lock(mutex_);
   // A signal handler that `is_interrupted` runs would wait for its own thread's call.
-  if (is_checking_interruption && caller_count_ > 0) return;
+  if (is_checking_interruption && !callers_.empty()) return;
   calls_finished_.wait(lock, [&] {
     // Without a background thread, an interrupted call never runs again.
-    return caller_count_ == 0 && pending_call_count_ == refused_call_count_ &&
+    return callers_.empty() && pending_call_count_ == refused_call_count_ &&
            (detached_call_count_ == 0 || background_threads_.empty());
   });
 }
@@ -83,26 +89,25 @@ RequestRouter& CallDispatcher::add_stream() {
   return router;
 }
 
-void CallDispatcher::post_to_loop(Callback<ClientCore&> function) {
+void CallDispatcher::post_to_loop(const RequestRouter& router, Callback<ClientCore&> function) {
   const Lock lock(mutex_);
+  if (is_abandoned(&router)) return;
   post_call(*loop_, std::move(function));
   wake_successor();
 }
 
-void CallDispatcher::discard_stream(Task<Result<void>> cleanup) {
-  {
-    const Lock lock(mutex_);
-    ++discarded_stream_count_;
-  }
-  start_pending_call([this, cleanup = std::move(cleanup)](ClientCore& core) mutable {
-    core.get_router().run_task(std::move(cleanup), [this](const Result<void>&) {
-      {
-        const Lock lock(mutex_);
-        --stream_count_;
-        if (--discarded_stream_count_ == 0) calls_finished_.notify_all();
-      }
-      finish_pending_call([] {});
-    });
+void CallDispatcher::discard_stream(
+    const RequestRouter& router, absl::AnyInvocable<Task<Result<void>>()> make_cleanup) noexcept {
+  std::ignore = catch_allocation_failure([&] {
+    auto call = std::make_unique<PendingCall>();
+    call->is_stream_cleanup = true;
+    Callback<ClientCore&> start = [this, call = call.get(), make_cleanup = std::move(make_cleanup)](
+                                      ClientCore& core) mutable {
+      core.get_router().run_task(make_cleanup(),
+                                 [this, call](const Result<void>&) { finish_pending_call(*call); });
+    };
+    start_pending_call(std::move(call), &router, std::move(start));
+    return Result<void>();
   });
 }
 
@@ -110,16 +115,17 @@ tl::unexpected<Error> CallDispatcher::make_closed_error() {
   return make_error(ErrorCode::Unavailable, "the client is closed");
 }
 
-void CallDispatcher::refuse_call(Callback<> completion) {
+void CallDispatcher::refuse_call(std::unique_ptr<PendingCall> call) {
   require_background_thread();
   const Lock lock(mutex_);
-  completions_.push_back({std::move(completion), /*is_refused=*/true});
+  refused_calls_.push_back(*call.release());
   ++pending_call_count_;
   ++refused_call_count_;
   wake_background_thread();
 }
 
-Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<ClientCore&> start) {
+Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, const RequestRouter* router,
+                                               Callback<ClientCore&> start) {
   const auto get_check_time = [&] {
     return options_.is_interrupted ? Clock::now() + kInterruptCheckInterval
                                    : Clock::time_point::max();
@@ -129,14 +135,22 @@ Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<Clie
   if (!may_run_loop) require_background_thread();
   Lock lock(mutex_);
   if (is_closed_) return make_closed_error();
+  if (is_abandoned(router)) throw std::bad_alloc();
   ClientLoop& loop = get_loop();
-  ++caller_count_;
+  Caller caller(call);
+  callers_.push_back(caller);
+  const absl::Cleanup remove_caller = [&] {
+    if (!lock.owns_lock()) lock.lock();
+    caller.unlink();
+    if (callers_.empty()) calls_finished_.notify_all();
+  };
   if (!may_run_loop) {
+    // A call that throws must not have been counted.
+    post_call(loop, std::exchange(start, nullptr));
     call.is_detached = true;
     ++detached_call_count_;
     wake_successor();
-  }
-  if (is_loop_running_ || !may_run_loop) {
+  } else if (is_loop_running_) {
     lock.unlock();
     post_call(loop, std::exchange(start, nullptr));
     lock.lock();
@@ -145,14 +159,7 @@ Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<Clie
   bool is_interrupted = false;
   while (!call.is_finished && !is_interrupted) {
     if (may_run_loop && !is_loop_running_) {
-      try {
-        run_loop_for_call(lock, call, std::exchange(start, nullptr), check_time);
-      } catch (const std::bad_alloc&) {
-        lock.lock();
-        abandon_loop();
-        if (--caller_count_ == 0) calls_finished_.notify_all();
-        throw;
-      }
+      run_loop_for_call(lock, call, std::exchange(start, nullptr), check_time);
     } else {
       wait_for_wakeup(lock, call, check_time);
     }
@@ -164,7 +171,6 @@ Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, Callback<Clie
   }
 
   if (!call.is_finished) abandon_call(lock, call);
-  if (--caller_count_ == 0) calls_finished_.notify_all();
   if (!is_interrupted) return {};
   return make_error(ErrorCode::OutcomeUnknown, "the call was interrupted");
 }
@@ -191,23 +197,35 @@ void CallDispatcher::finish_blocking_call(std::shared_ptr<BlockingCall> call) {
   if (has_ready_completion()) wake_background_thread();
 }
 
-void CallDispatcher::start_pending_call(Callback<ClientCore&> start) {
+void CallDispatcher::start_pending_call(std::unique_ptr<PendingCall> call,
+                                        const RequestRouter* router, Callback<ClientCore&> start) {
   // A call that throws must not have been posted.
   require_background_thread();
   const Lock lock(mutex_);
+  if (is_abandoned(router)) {
+    finished_calls_.push_back(*call.release());
+    ++pending_call_count_;
+    wake_background_thread();
+    return;
+  }
   post_call(get_loop(), std::move(start));
+  if (call->is_stream_cleanup) ++discarded_stream_count_;
+  running_calls_.push_back(*call.release());
   ++pending_call_count_;
   ++detached_call_count_;
   if (!is_loop_running_) wake_background_thread();
 }
 
-void CallDispatcher::finish_pending_call(Callback<> completion) {
+void CallDispatcher::finish_pending_call(PendingCall& call) {
   const Lock lock(mutex_);
   shared_state_->publish_updates(*loop_);
   --detached_call_count_;
-  completions_.insert(
-      std::ranges::lower_bound(completions_, true, {}, &QueuedCompletion::is_refused),
-      {std::move(completion)});
+  if (call.is_stream_cleanup) {
+    --stream_count_;
+    if (--discarded_stream_count_ == 0) calls_finished_.notify_all();
+  }
+  call.unlink();
+  finished_calls_.push_back(call);
   wake_background_thread();
 }
 
@@ -219,15 +237,17 @@ void CallDispatcher::run_background_thread() {
   Lock lock(mutex_);
   while (!is_stopping_) {
     if (has_ready_completion()) {
-      QueuedCompletion completion = std::move(completions_.front());
-      completions_.pop_front();
+      const bool is_refused = finished_calls_.empty();
+      std::unique_ptr<PendingCall> call(&(is_refused ? refused_calls_ : finished_calls_).front());
+      call->unlink();
       if (has_ready_completion()) wake_background_thread();
       wake_successor();
       lock.unlock();
+      call->run_completion();
       // Destroying the completion may submit a call, so that precedes the decrement.
-      std::exchange(completion.function, nullptr)();
+      call.reset();
       lock.lock();
-      if (completion.is_refused) --refused_call_count_;
+      if (is_refused) --refused_call_count_;
       if (--pending_call_count_ == refused_call_count_) calls_finished_.notify_all();
     } else if (!is_loop_running_ && needs_background_thread()) {
       use_loop(lock, [&](ClientLoop& loop) { loop.event_loop.run_until(should_leave_loop); });
@@ -252,7 +272,8 @@ void CallDispatcher::start_call(ClientLoop& loop, Callback<ClientCore&>& start) 
 void CallDispatcher::run_loop_for_call(Lock& lock, const BlockingCall& call,
                                        Callback<ClientCore&> start, Clock::time_point deadline) {
   use_loop(lock, [&](ClientLoop& loop) {
-    if (start) start_call(loop, start);
+    // Destroying `start` may submit a call, so that must not happen under the lock.
+    if (Callback<ClientCore&> own_start = std::move(start)) start_call(loop, own_start);
     bool has_expired = false;
     Timer timer(loop.event_loop);
     if (options_.is_interrupted) timer.start(deadline - Clock::now(), [&] { has_expired = true; });
@@ -286,10 +307,14 @@ void CallDispatcher::use_loop(Lock& lock, absl::FunctionRef<void(ClientLoop&)> f
   is_loop_running_ = true;
   loop.context.is_closed = is_closed_;
   lock.unlock();
-  function(loop);
-  RECKON_ASSERT(!loop.event_loop.has_failed());
+  try {
+    function(loop);
+  } catch (const std::bad_alloc&) {
+    loop.event_loop.stop_with_error(make_allocation_error());
+  }
   lock.lock();
   is_loop_running_ = false;
+  if (loop.event_loop.has_failed()) abandon_loop();
   wake_successor();
 }
 
@@ -305,7 +330,7 @@ bool CallDispatcher::check_interruption(Lock& lock) const {
 // If nothing else uses the loop, destroying it cancels the call. Otherwise the call continues in
 // the background.
 void CallDispatcher::abandon_call(Lock& lock, BlockingCall& call) {
-  if (caller_count_ == 1 && !is_loop_running_ && !needs_background_thread()) {
+  if (callers_.size() == 1 && !is_loop_running_ && !needs_background_thread()) {
     std::unique_ptr<ClientLoop> loop = std::move(loop_);
     lock.unlock();
     loop.reset();
@@ -315,12 +340,22 @@ void CallDispatcher::abandon_call(Lock& lock, BlockingCall& call) {
   wake_successor();
 }
 
-// An exception leaves the loop inconsistent, so it can neither run again nor be destroyed.
 void CallDispatcher::abandon_loop() {
-  RECKON_ASSERT(caller_count_ == 1 && !needs_background_thread(),
-                "out of memory on an event loop that other calls or streams use");
   std::ignore = loop_.release();
-  is_loop_running_ = false;
+  detached_call_count_ = stream_count_ = discarded_stream_count_ = 0;
+  waiting_calls_.clear();
+  for (const Caller& caller : callers_) {
+    caller.call.is_finished = true;
+    caller.call.wakeup.notify_one();
+  }
+  finished_calls_.splice(finished_calls_.end(), running_calls_);
+  if (has_ready_completion()) wake_background_thread();
+  calls_finished_.notify_all();
+}
+
+// A loop with streams is never destroyed, so no later loop has the address of its router.
+bool CallDispatcher::is_abandoned(const RequestRouter* router) const {
+  return router != nullptr && (!loop_ || router != &loop_->core.get_router());
 }
 
 void CallDispatcher::wake_successor() {
@@ -343,6 +378,8 @@ bool CallDispatcher::wake_background_thread() {
     start_background_thread();
     return true;
   } catch (const std::system_error&) {
+    return false;
+  } catch (const std::bad_alloc&) {
     return false;
   }
 }

@@ -69,7 +69,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> open_adapted_reader(RequestRouter& r
   Result<StreamReader> reader = co_await StreamReader::open(router, std::move(path), options);
   if (!reader) co_return forward_error(reader);
   dispatcher->add_stream();
-  co_return adapt_stream(*dispatcher, std::move(*reader));
+  co_return adapt_stream(*dispatcher, router, std::move(*reader));
 }
 
 }  // namespace
@@ -218,17 +218,18 @@ Result<ObjectLocation> Client::locate(std::string_view pool, std::string_view ke
 std::unique_ptr<ObjectWriter> Client::open_writer(std::string_view pool, std::string_view key,
                                                   PutOptions options) {
   CallDispatcher& dispatcher = dispatchers_->get_first_dispatcher();
-  return adapt_stream(
-      dispatcher,
-      StreamWriter(dispatcher.add_stream(), own_target(make_path(pool, key)), std::move(options)));
+  RequestRouter& router = dispatcher.add_stream();
+  return adapt_stream(dispatcher, router,
+                      StreamWriter(router, own_target(make_path(pool, key)), std::move(options)));
 }
 
 std::unique_ptr<ObjectWriter> Client::open_part_writer(MultipartUpload upload, uint32_t part_number,
                                                        RequestOptions options) {
   CallDispatcher& dispatcher = dispatchers_->get_first_dispatcher();
+  RequestRouter& router = dispatcher.add_stream();
   return adapt_stream(
-      dispatcher, StreamWriter(dispatcher.add_stream(), own_target(std::move(upload)), part_number,
-                               options.timeout));
+      dispatcher, router,
+      StreamWriter(router, own_target(std::move(upload)), part_number, options.timeout));
 }
 
 Result<std::unique_ptr<ObjectReader>> Client::open_reader(std::string_view pool,

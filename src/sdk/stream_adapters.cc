@@ -41,15 +41,24 @@ class ForkDelay {
 template <typename Stream>
 class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
  public:
-  StreamHandle(CallDispatcher& dispatcher, Stream stream)
-      : dispatcher_(dispatcher), stream_(std::make_unique<Stream>(std::move(stream))) {
+  StreamHandle(CallDispatcher& dispatcher, const RequestRouter& router, Stream stream)
+      : dispatcher_(dispatcher),
+        router_(router),
+        stream_(std::make_unique<Stream>(std::move(stream))) {
     if constexpr (std::is_same_v<Stream, StreamWriter>) {
-      dispatcher.post_to_loop([writer = stream_.get(), delay = std::make_shared<ForkDelay>()](
-                                  ClientCore&) { writer->pin_pool(delay); });
+      dispatcher.post_to_loop(
+          router, [writer = stream_.get(), delay = std::make_shared<ForkDelay>()](ClientCore&) {
+            writer->pin_pool(delay);
+          });
     }
   }
 
-  ~StreamHandle() { dispatcher_.discard_stream(destroy_stream(std::move(stream_))); }
+  // The stream leaks if its loop is abandoned, or if there is no memory for its cleanup.
+  ~StreamHandle() {
+    dispatcher_.discard_stream(router_, [stream = stream_.release()] {
+      return destroy_stream(std::unique_ptr<Stream>(stream));
+    });
+  }
 
   // These two run the coroutine `method` of the stream, which stays alive until it completes.
 
@@ -58,21 +67,23 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
                    Arguments... arguments) {
     if (!try_begin_call()) return on_done(make_busy_error());
     dispatcher_.submit_call<T>(bind_call((*stream_.*method)(std::move(arguments)...)),
-                               std::move(on_done));
+                               std::move(on_done), &router_);
   }
 
   template <typename T, typename... Arguments>
   Result<T> run_call(Task<Result<T>> (Stream::*method)(Arguments...), Arguments... arguments) {
     if (!try_begin_call()) return make_busy_error();
-    return dispatcher_.run_call<T>(bind_call((*stream_.*method)(std::move(arguments)...)));
+    return dispatcher_.run_call<T>(bind_call((*stream_.*method)(std::move(arguments)...)),
+                                   &router_);
   }
 
  private:
-  // A closed dispatcher refuses the call, which leaves `is_busy_` set.
+  // A call that a closed dispatcher refuses, or that runs out of memory, leaves `is_busy_` set.
   bool try_begin_call() { return !is_busy_.exchange(true) || dispatcher_.is_closed(); }
 
   static auto make_busy_error() {
-    return make_error(ErrorCode::InvalidArgument, "the stream has a call in flight");
+    return make_error(ErrorCode::InvalidArgument,
+                      "the stream has a call in flight, or has run out of memory");
   }
 
   template <typename T>
@@ -96,14 +107,16 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle<Stream>> {
   }
 
   CallDispatcher& dispatcher_;
+  const RequestRouter& router_;
   std::unique_ptr<Stream> stream_;
   std::atomic<bool> is_busy_ = false;
 };
 
 class WriterAdapter final : public ObjectWriter {
  public:
-  WriterAdapter(CallDispatcher& dispatcher, StreamWriter writer)
-      : handle_(std::make_shared<StreamHandle<StreamWriter>>(dispatcher, std::move(writer))) {}
+  WriterAdapter(CallDispatcher& dispatcher, const RequestRouter& router, StreamWriter writer)
+      : handle_(
+            std::make_shared<StreamHandle<StreamWriter>>(dispatcher, router, std::move(writer))) {}
 
   Result<void> write(Bytes data) override {
     return handle_->run_call(&StreamWriter::write, std::move(data));
@@ -127,9 +140,10 @@ class WriterAdapter final : public ObjectWriter {
 
 class ReaderAdapter final : public SeekableReader {
  public:
-  ReaderAdapter(CallDispatcher& dispatcher, StreamReader reader)
+  ReaderAdapter(CallDispatcher& dispatcher, const RequestRouter& router, StreamReader reader)
       : stat_(reader.get_stat()),
-        handle_(std::make_shared<StreamHandle<StreamReader>>(dispatcher, std::move(reader))) {}
+        handle_(
+            std::make_shared<StreamHandle<StreamReader>>(dispatcher, router, std::move(reader))) {}
 
   const ObjectStat& get_stat() const override { return stat_; }
 
@@ -154,12 +168,14 @@ class ReaderAdapter final : public SeekableReader {
 
 }  // namespace
 
-std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, StreamWriter writer) {
-  return std::make_unique<WriterAdapter>(dispatcher, std::move(writer));
+std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, const RequestRouter& router,
+                                           StreamWriter writer) {
+  return std::make_unique<WriterAdapter>(dispatcher, router, std::move(writer));
 }
 
-std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, StreamReader reader) {
-  return std::make_unique<ReaderAdapter>(dispatcher, std::move(reader));
+std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, const RequestRouter& router,
+                                           StreamReader reader) {
+  return std::make_unique<ReaderAdapter>(dispatcher, router, std::move(reader));
 }
 
 }  // namespace reckon

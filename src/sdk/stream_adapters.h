@@ -9,8 +9,10 @@
 
 namespace reckon {
 
-// Each takes over one CallDispatcher::add_stream().
-std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, StreamWriter writer);
-std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, StreamReader reader);
+// Each takes over the CallDispatcher::add_stream() that returned `router`.
+std::unique_ptr<ObjectWriter> adapt_stream(CallDispatcher& dispatcher, const RequestRouter& router,
+                                           StreamWriter writer);
+std::unique_ptr<ObjectReader> adapt_stream(CallDispatcher& dispatcher, const RequestRouter& router,
+                                           StreamReader reader);
 
 }  // namespace reckon

@@ -14,6 +14,10 @@ target_link_libraries(client_threads_test PRIVATE reckon_sdk GTest::gtest_main)
 add_executable(exiting_client exiting_client.cc)
 target_link_libraries(exiting_client PRIVATE reckon_sdk)
 
-add_executable(memory_limited_client memory_limited_client.cc)
-target_link_libraries(memory_limited_client PRIVATE reckon_sdk)
-target_link_options(memory_limited_client PRIVATE LINKER:--wrap=_Znwm)
+foreach(program allocation_failure_client memory_limited_client)
+  add_executable(${program} ${program}.cc failing_allocator.cc)
+  target_link_libraries(${program} PRIVATE reckon_sdk)
+  target_link_options(${program} PRIVATE LINKER:--wrap=_Znwm)
+endforeach()
+
+add_library(gmp_allocation_failure MODULE gmp_allocation_failure.cc)

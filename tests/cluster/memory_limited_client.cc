@@ -2,19 +2,15 @@
 // must return or throw, and the client must then work.
 // Usage: memory_limited_client CONFIG OBJECT_SIZE MIN_ALLOCATION_SIZE
 
-#include <atomic>
 #include <cstdlib>
 #include <iostream>
 #include <new>
 #include <string>
 
+#include "failing_allocator.h"
 #include "reckon/client.h"
 
 namespace {
-
-size_t min_failing_size = 0;
-// The allocation of at least `min_failing_size` that decrements this to 0 fails.
-std::atomic<int64_t> allocation_countdown = 0;
 
 reckon::Result<reckon::Version> write_object(reckon::Client& client, const std::string& key,
                                              const reckon::Bytes& data) {
@@ -41,21 +37,9 @@ bool try_round_trip(reckon::Client& client, const std::string& key, const reckon
 
 }  // namespace
 
-// The linker's option --wrap puts this in front of `operator new`.
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" void* __real__Znwm(size_t size);
-extern "C" void* __wrap__Znwm(size_t size) {
-  if (allocation_countdown > 0 && size >= min_failing_size &&
-      allocation_countdown.fetch_sub(1) == 1) {
-    throw std::bad_alloc();
-  }
-  return __real__Znwm(size);
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
-
 int main(int /*argument_count*/, char** arguments) {
   const size_t object_size = std::strtoul(arguments[2], nullptr, 10);
-  min_failing_size = std::strtoul(arguments[3], nullptr, 10);
+  const size_t min_failing_size = std::strtoul(arguments[3], nullptr, 10);
   const auto client = reckon::Client::open(arguments[1]);
   if (!client) return 1;
   int64_t round = 0;
@@ -66,9 +50,9 @@ int main(int /*argument_count*/, char** arguments) {
         reckon::Bytes::from_string(std::string(object_size, static_cast<char>(round)));
     if (!try_round_trip(**client, "control", data)) return 1;
     const std::string key = std::to_string(round);
-    allocation_countdown = round;
+    reckon::start_allocation_failures(round, min_failing_size, /*is_lasting=*/false);
     try_round_trip(**client, key, data);
-    has_failed_allocation = allocation_countdown.exchange(0) <= 0;
+    has_failed_allocation = reckon::stop_allocation_failures();
   }
   std::cout << round - 1 << '\n';
 }

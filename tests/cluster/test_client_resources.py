@@ -83,12 +83,33 @@ def test_client_survives_a_failed_allocation(start_cluster, object_size, min_all
     assert count_failed_allocations(cluster, object_size, min_allocation_size) > 0
 
 
-@mark_known_bug("CLIENT-2")
+def count_checked_runs(cluster, workload, duration, stride):
+    program = BUILD_DIRECTORY / "tests/cluster/allocation_failure_client"
+    return int(run_command(program, cluster.config_path, workload, duration, 1, stride).stdout)
+
+
 def test_stream_survives_a_failed_small_allocation(start_cluster):
     cluster = start_cluster(monitor_count=1, node_count=3)
-    assert count_failed_allocations(cluster, 3 << 20, min_allocation_size=1 << 40) == 0
+    assert count_checked_runs(cluster, "streams", "once", stride=1) > 100
+
+
+@pytest.mark.parametrize("workload", ["streams", "asynchronous", "threads", "upload", "close"])
+def test_calls_report_a_failed_allocation_truthfully(start_cluster, workload):
+    cluster = start_cluster(monitor_count=1, node_count=3)
+    for duration in ("once", "lasting"):
+        assert count_checked_runs(cluster, workload, duration, stride=13) > 10
+
+
+@mark_known_bug("CLIENT-2")
+def test_key_exchange_survives_a_failed_allocation(start_cluster):
+    cluster = start_cluster(monitor_count=1, node_count=3)
+    directory = BUILD_DIRECTORY / "tests/cluster"
+    result = run_command("env", f"LD_PRELOAD={directory}/libgmp_allocation_failure.so",
+                         directory / "memory_limited_client", cluster.config_path, 100, 1 << 40,
+                         expected_exit_code=None)
+    assert result.returncode == 0 or b"GNU MP: Cannot allocate memory" in result.stderr
     with check_promise():
-        count_failed_allocations(cluster, 3 << 20, min_allocation_size=1)
+        assert result.returncode == 0
 
 
 @pytest.mark.parametrize("owner", ["global", "thread_local", "asynchronous"])

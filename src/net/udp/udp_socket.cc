@@ -1,10 +1,11 @@
 #include "net/udp/udp_socket.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
 #include <cstring>
+#include <unordered_map>
 
 #include "common/event_counter.h"
 #include "net/thread_object.h"
@@ -23,7 +24,8 @@ constexpr Duration kPathCacheLifetime = 60s;
 constexpr std::array<uint8_t, 12> kMappedIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
 struct PathCache {
-  absl::flat_hash_map<IpAddress, size_t> size_limits;
+  // It outlives an abandoned loop, and a failed allocation would corrupt an absl::flat_hash_map.
+  std::unordered_map<IpAddress, size_t, absl::Hash<IpAddress>> size_limits;
   MonotonicTime expiry_time;
 };
 
