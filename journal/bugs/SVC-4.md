@@ -29,4 +29,21 @@ all nodes. In the simulator, with one machine at 40% of the others' packet rate,
 138 were writes that had been sent, nearly all to pgs of that machine, and 33 were shed. A second window for the operations of slow nodes was
 tried only with hot keys, where it gained little ([SVC-7](SVC-7.md)).
 
+**The slow link is the cause, not the window.** In that test the machine carries 160 packets a second and is a member for a fifth of the
+pgs. The other machines let the loop run at about 220 writes a second, so 44 writes of 4 KiB, with their replies and commit notices, fill it
+without any read. It drops 30 to 50% of its packets, its replication connections back off, and the searches for relays add to that. A
+client sends only three writes in ten seconds to those pgs, too few to steer a window. None of
+these attempts helped, and none is in the product:
+
+| Variant | Failures of about 25,000, seeds 1 to 3 |
+|---|---|
+| None | 170, 135, 217 |
+| Reads wait behind a write that has waited 1 s longer | 121, 129, 196 |
+| Also, in congestion an overdue write keeps its permit for 5 s | 189, 200, 163 |
+| Reads leave a node 250 ms above the median four times as fast | 156, 273, 188 |
+| In congestion, the first two rounds of a probe search for no relay | 214, 137, 186 |
+| Also, probes close no stalled connection in congestion | 163, 153, 197 |
+| All of these | 172, 89, 189 |
+| In congestion, an overdue write shrinks the window of reads | 109, 207, 295 |
+
 **Tests.** `CongestionTest.ClosedLoopOverManyClientsHasNoFailure`, and the expected failure `SlowMachine.FailsNoOperationOfAClosedLoop`.

@@ -32,6 +32,11 @@ failure, nor had the script in 210,000 calls. In F, the p99.9 latency fell from 
 **Still open.** Sends per success are about 1.25, against a target of 1.2. That target allows a client 18 extra sends. Its start takes 2, and the
 budget that P9 needs takes 6 of credit and 10 at the floor, which leaves none for first attempts. No call fails because of it.
 
+A count by type in that test gives 7,000 extra sends against the 5,400 that are allowed: 630 at the clients' start, 5,800 that the cut-off drops, and
+the rest after it. Of those dropped, 3,000 fall in the first 2 s, in which a cut-off looks the same as the failure of a few nodes. Later the windows
+are closed, and what remains are the polls at the budget's floor and the datagrams that share their turns. Each is a step of the search that P9 bounds,
+so none was removed for a ratio that fails no call.
+
 **Cost.** For up to 3 s after a cut-off or repeated loss, a read is hedged only after 1 s.
 
 **Tests.** `CongestionTest.CutOffBeforeAShortQueueCausesNoCollapse`, `CutOffAtTwiceTheNormalLoad.*` and

@@ -16,8 +16,17 @@ copies a range only once it has its rows, so releasing a holder never removes th
 **Cost.** New fields in the seal, the stage and the log. For about 2 s after a primary joins, each write needs one more round
 trip. Until `cluster finalize`, writes still wait, because release 0.3 would ignore the missing range and execute a request twice.
 
-**Open before `cluster finalize`.** No fix without the new log record is known: a member that starts without its rows must remember that
-through a restart, also as release 0.3. The expected failure is `ServiceDelay.WritesContinueWhile*BeforeFinalize`.
+**Open before `cluster finalize`.** Until then any node may restart as release 0.3, so the fix would have to be safe under that code:
+
+1. A write within the bound needs the new member's acknowledgement (P1), so that member must be on disk as a member before it has all rows.
+2. Take two executions that differ in one row which it lacks. In one, request r has committed; in the other, r was lost on its way. Then
+   the member restarts as 0.3, becomes the primary, and gets r again. Its disk is the same in both.
+3. A primary of 0.3 asks nobody about a row below its watermark. So it either executes r in both, which breaks P3, or refuses it in both.
+4. The only durable state that makes it refuse r is the request floor, which would have to be as high as the newest missing row.
+
+That floor is for all pgs of a node, and spreads with each page of rows. A node also starts with a cluster time of at least its floor plus the
+lifetime of a request, so the restart would advance the cluster's time by 60 s, and every write in flight anywhere would end with an unknown
+outcome. That is worse than the wait, and a state that 0.3 cannot serve from would break the downgrade. A joining node that still runs 0.3 waits whatever the others do. The expected failure is `ServiceDelay.WritesContinueWhile*BeforeFinalize`.
 
 **Tests.** `BlockingRowFetch.*` and `ServiceDelay.StageFetchesEachPage*` at feature level 3. At level 4,
 `ServiceDelay.WritesContinueWhileASubstituteFetchesALargeRequestTable`, `MissingRequestRows.*` for P3, `BackgroundRowFetch.*` and

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "node/bandwidth_probe.h"
 #include "node/link_delay_estimator.h"
 #include "node/node_options.h"
 #include "node/witness_file.h"
@@ -15,12 +16,11 @@ namespace reckon {
 class SelfTest {
  public:
   SelfTest(const NodeOptions& options, Scheduler& scheduler, const Transport& transport,
-           WitnessFile& witness);
+           FileSystem& file_system, const Store& store, WitnessFile& witness);
 
   // Call this at each heartbeat, which is at most NodeOptions::heartbeat_interval after the last.
   // Returns the medians of the last few samples, which one pause does not affect.
-  // `log_write_delay` is the age of the log write in progress.
-  NodeLatencies measure_latencies(Duration log_write_delay);
+  NodeLatencies measure_latencies();
   void record_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time);
 
   // A node makes test writes only while it is down.
@@ -28,12 +28,14 @@ class SelfTest {
 
  private:
   Duration compute_median(Duration NodeLatencies::* field) const;
-  Task<void> run_test_writes();
+  Task<void> run_test_writes(bool tests_bandwidth);
 
   const NodeOptions& options_;
   Scheduler& scheduler_;
   const Transport& transport_;
+  const Store& store_;
   WitnessFile& witness_;
+  BandwidthProbe bandwidth_;
   MonotonicTime last_sample_time_;
   // These describe the latest heartbeat that was answered.
   MonotonicTime answered_send_time_;

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/open_loop_load.h"
-#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -71,8 +70,23 @@ TEST_F(FewSlowDisks, WithABandwidthLimitAreMarkedDownAndFailNoPut) {
 
 TEST_F(FewSlowDisks, WithABandwidthLimitStayDown) {
   limit_bandwidth_until_down();
-  const bool has_returned = cluster.run_until([this] { return is_up(0); }, 30s);
-  expect_known_bug("SVC-7", [&] { EXPECT_FALSE(has_returned); });
+  EXPECT_FALSE(cluster.run_until([this] { return is_up(0); }, 30s));
+  get_disk_options(0).write_bytes_per_second.reset();
+  EXPECT_TRUE(cluster.run_until([this] { return is_up(0); }, 5s));
+  EXPECT_FALSE(cluster.get_node(NodeId{0}).get_disk().take_snapshot().contains("disk-test"));
+}
+
+TEST_F(FewSlowDisks, ReturnAfterAStallIfAllDisksHaveALowBandwidth) {
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    node.get_disk().get_options().write_bytes_per_second = 2 * kMiB;
+  }
+  load->preload_objects(/*key_count=*/200, 16 * kKiB);
+  load->run_at_rate(200, 2s);
+  get_disk_options(0).enqueue_sync = [] { return 400ms; };
+  run_until_down(0, /*puts_per_second=*/200, 3s);
+  get_disk_options(0).enqueue_sync = nullptr;
+  load->finish_operations();
+  EXPECT_TRUE(cluster.run_until([this] { return is_up(0); }, 5s));
 }
 
 }  // namespace
