@@ -20,7 +20,11 @@ Cancelling is the safe choice, and no stored time can replace the age.
 | `write_time`, from the expiry clock | A change of the ACL or the tags keeps it, so an upload would undo a later change to private. |
 | The compared floor, which was 5 s old when it was raised | Already used. It covers only older versions, and outages of under 5 s. |
 | A tolerance for open connections, as before | An abandoned write behind a proxy replaces a later one, which is worse than a 503 whose retry succeeds. |
-| Store samples of the watermark with the kernel's boot id and monotonic time | Would work for a restart without a reboot. It needs a new record in the store's log, and was not built. |
+| Store samples of the watermark with the kernel's boot id and monotonic time | Would work for a restart without a reboot, and for versions older than the last sample. It needs a new record in the store's log, or a file that each node rewrites several times a second, also on a full disk. It was not built. |
+| One such time for the whole node, as the end of its last process | Does not validate itself: after a downgrade or a restored file, later writes would seem older than they are. |
+| The version of the first read | Already used if that read was answered before the restart. The writes that fail had no answer. |
+| A refused connection, as proof that a member had already stopped | A firewall or a proxy refuses too, while the pg serves other gateways. |
+| Ages from the monitors | They learn a watermark only once in `node.purge_interval`, and a node that is marked down may still run. |
 
 After a purge, nothing shows which key a tombstone had. So an execution in which the key was deleted after the upload's
 arrival equals one in which another key was.

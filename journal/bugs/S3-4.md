@@ -18,7 +18,7 @@ The read also reserves the key, so that later writes wait for this one and need 
 ([S3-10](S3-10.md)).
 
 Refusing every other write would fail concurrent puts. So a plain put or delete succeeds without effect if an
-unconditional write provably followed its first read: a library put with a higher sequence number, or an S3
+unconditional write provably followed its first read: a library put with a higher sequence number that also began later ([S3-50](S3-50.md)), or an S3
 write whose own first read the same node process answered later. The rest get 503.
 
 | Rejected | Why |

@@ -182,8 +182,7 @@ void MutationExecutor::execute_submission(Submission submission) {
         .outcome = row->outcome, .sequence = row->sequence, .reservation_delay = reservation_delay};
     Sequence last_sequence = row->sequence;
     if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
-      result.conflict =
-          describe_conflict(get_latest_version(submission, mutation.object.key), *mutation.fence);
+      result.conflict = describe_conflict(submission);
       last_sequence = std::max(last_sequence, result.conflict->sequence);
     }
     if (last_sequence <= context_.get_committed()) return submission.on_done(result);
@@ -255,7 +254,7 @@ void MutationExecutor::execute_submission(Submission submission) {
     if (is_swap) reservations_.clear_failed_waits(key);
   } else if (result.outcome == MutationOutcome::ConditionFailed && mutation.fence) {
     const WriteFence& fence = *mutation.fence;
-    result.conflict = describe_conflict(get_latest_version(submission, key), fence);
+    result.conflict = describe_conflict(submission);
     if (fence.reserves_key) {
       reservations_.reserve_key(key, fence.intent_id, submission.order_time);
       finished_intent_id.reset();
@@ -329,16 +328,19 @@ bool MutationExecutor::is_earlier_write(const ObjectInfo& latest, const WriteFen
   return write != nullptr && fence.read_stamp && write->order_time <= fence.read_stamp->time;
 }
 
-FenceConflict MutationExecutor::describe_conflict(const ObjectInfo& latest,
-                                                  const WriteFence& fence) const {
+FenceConflict MutationExecutor::describe_conflict(const Submission& submission) {
+  const ObjectInfo latest = get_latest_version(submission, submission.mutation.object.key);
   FenceConflict conflict{latest.sequence, latest.kind, latest.original_version,
                          context_.replica.get_min_write_age(latest.sequence),
                          latest.sequence <= initial_end_};
   if (const RecentWrites::Entry* const write = recent_writes_.find_entry(latest.sequence)) {
     conflict.min_age = node_.scheduler.get_time() - write->start_time;
-    conflict.overwrite_sequence = write->overwrite_sequence;
+    // A write that began between an earlier put and this one may replace that put.
+    if (write->overwrite_time > submission.order_time) {
+      conflict.overwrite_sequence = write->overwrite_sequence;
+    }
     conflict.overwrite_stamp = write->overwrite_stamp;
-    conflict.precedes_request = is_earlier_write(latest, fence);
+    conflict.precedes_request = is_earlier_write(latest, *submission.mutation.fence);
   }
   return conflict;
 }

@@ -73,7 +73,8 @@ class MutationExecutor {
   void handle_reservation_timeout(const std::string& key, uint64_t intent_id);
   // Returns whether the write of `latest` is ordered before the one with `fence`.
   bool is_earlier_write(const ObjectInfo& latest, const WriteFence& fence) const;
-  FenceConflict describe_conflict(const ObjectInfo& latest, const WriteFence& fence) const;
+  // `submission` has a fence.
+  FenceConflict describe_conflict(const Submission& submission);
   WallTime choose_modified_time(const Submission& submission);
   // Gives `entry` the next sequence number. Returns its size.
   size_t append_entry(LogEntry entry);

@@ -34,6 +34,7 @@ void RecentWrites::record_write(const Mutation& mutation, Sequence sequence, Mon
     entry.overwrite_sequence = 0;
   } else if (!mutation.has_condition_on_object()) {
     entry.overwrite_sequence = sequence;
+    entry.overwrite_time = order_time;
   }
 }
 

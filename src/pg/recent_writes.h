@@ -22,6 +22,8 @@ class RecentWrites {
     // See FenceConflict.
     Sequence overwrite_sequence = 0;
     std::optional<ReadStamp> overwrite_stamp;
+    // When the put `overwrite_sequence` reached the primary.
+    MonotonicTime overwrite_time;
   };
 
   // `mutation` is applied as `sequence` at `time`, and is ordered by `order_time`.

@@ -361,21 +361,25 @@ TEST_F(OverlappingWrites, PendingLibraryPutDoesNotLetAnAbandonedPutOutlastItsRet
   EXPECT_EQ(send_upload(kPut), "");
   expect_success(kPut);
   cluster.run_for(1s);
-  network.set_frame_filter([](const SentFrame& sent) {
-    return sent.frame.type == AppendRequest::kType ? FrameAction::Hold : FrameAction::Deliver;
-  });
-  const MutateFuture library_put = start_mutation(a, make_put("object", "library"));
-  cluster.run_for(30ms);
-  const Future<S3Reply> abandoned_reply = gateways.front().send_call(earlier_put);
-  cluster.run_for(150ms);
-  S3Call retry = kPut;
-  retry.next_input = S3Call::NextInput::Buffered;
-  const Future<S3Reply> retry_reply = gateways.back().send_call(retry);
-  cluster.run_for(30ms);
-  EXPECT_EQ(finish_stalled_call(retry_reply), "");
-  cluster.wait_for(abandoned_reply);
-  EXPECT_EQ(wait_for_outcome(library_put), "applied");
-  EXPECT_EQ(read_object(), "later");
+  // The first commits before the retry, and the second would commit after it.
+  for (const S3Call& abandoned : {earlier_put, make_upload("abandoned", {.body_duration = 1s})}) {
+    network.set_frame_filter([](const SentFrame& sent) {
+      return sent.frame.type == AppendRequest::kType ? FrameAction::Hold : FrameAction::Deliver;
+    });
+    const MutateFuture library_put = start_mutation(a, make_put("object", "library"));
+    cluster.run_for(abandoned.stream ? 100ms : 30ms);
+    const Future<S3Reply> abandoned_reply = gateways.front().send_call(abandoned);
+    cluster.run_for(150ms);
+    S3Call retry = kPut;
+    retry.next_input = S3Call::NextInput::Buffered;
+    const Future<S3Reply> retry_reply = gateways.back().send_call(retry);
+    cluster.run_for(30ms);
+    EXPECT_EQ(finish_stalled_call(retry_reply), "");
+    cluster.wait_for(abandoned_reply);
+    EXPECT_EQ(wait_for_outcome(library_put), "applied");
+    EXPECT_EQ(read_object(), "later") << abandoned.body;
+    cluster.run_for(1s);
+  }
 }
 
 TEST_F(OverlappingWrites, PutSucceedsAlthoughThePreviousVersionExpiresDuringIt) {
