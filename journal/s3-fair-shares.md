@@ -28,7 +28,7 @@ Each operation was compared with what its key can do through the native protocol
 - Publishing a bucket gives others a right, which only an admin can do natively.
 - `If-Match` on a write told a write-only key whether it had guessed the content's MD5.
 - A slow upload could commit days after its key was revoked. Each piece of a body now checks the key.
-- A write-only key can still list unfinished uploads and their parts, which clients need to resume one.
+- A write-only key can still list the parts of an upload whose id it has, which clients need to resume one.
 
 ## The loop was still one queue
 
