@@ -19,9 +19,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-12](CLIENT-12.md) | Fixed | `BufferError` from a failed put, and chunks left by `close()` |
 | [CLIENT-13](CLIENT-13.md) | Partly fixed | A half-done completion of release 0.1 replaced a later write |
 | [CLIENT-20](CLIENT-20.md) | Fixed | A silent first address of a name blocks its other addresses |
-| [CLIENT-21](CLIENT-21.md) | Partly fixed | Concurrent large gets timed out on a steady link |
+| [CLIENT-21](CLIENT-21.md) | Fixed | Concurrent large gets timed out on a steady link |
 | [CLIENT-30](CLIENT-30.md) | Fixed | A child that was forked directly after `open_writer()` hung |
-| [CLIENT-31](CLIENT-31.md) | Open | A seek ends a Python reader's 10 s after an overwrite |
+| [CLIENT-31](CLIENT-31.md) | Fixed | A seek ended a Python reader's 10 s after an overwrite |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
@@ -31,7 +31,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [KEY-7](KEY-7.md) | Fixed | Forged manifests bypassed a quota |
 | [KEY-8](KEY-8.md) | Fixed | Queued puts of a revoked key committed |
 | [KEY-9](KEY-9.md) | Fixed | A gateway kept the keys of monitors on outdated directories |
-| [KEY-20](KEY-20.md) | Partly fixed | A server that lacked a new key denied it |
+| [KEY-20](KEY-20.md) | Fixed | A server that lacked a new key denied it |
 | [KEY-21](KEY-21.md) | Fixed | Monitors from before a rebuild supplied a gateway's keys |
 | [MON-1](MON-1.md) | Fixed | Monitors on outdated directories erase every node |
 | [MON-2](MON-2.md) | Fixed | Another cluster's directory overwrites the monitors |
@@ -77,6 +77,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [OPS-50](OPS-50.md) | Fixed | After compaction, `node extract` still preferred a discarded tail |
 | [OPS-60](OPS-60.md) | Fixed | `monitor recover` reinstated a cancelled drain |
 | [OPS-61](OPS-61.md) | Fixed | `node drain --cancel` was refused for a half full node |
+| [OPS-70](OPS-70.md) | Fixed | `cluster stop` exited 0 beside daemons that it could not identify |
 | [REC-1](REC-1.md) | Fixed | A lost substitute's copies were never rebuilt |
 | [REC-2](REC-2.md) | Fixed | A quota blocked disputes and `scrub restore` |
 | [REC-3](REC-3.md) | Partly fixed | A full node never copied the deletions that it had missed |
@@ -99,7 +100,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-31](REC-31.md) | Fixed | Each activation exempted more chunks from the quota |
 | [REC-32](REC-32.md) | Fixed | Corrupt records stopped the compaction of a full node for good |
 | [REC-33](REC-33.md) | Fixed | A replaced primary kept reporting a quota that had been removed |
-| [REC-34](REC-34.md) | Open | An irreparable object stops the compaction of a nearly full node |
+| [REC-34](REC-34.md) | Fixed | An irreparable object stops the compaction of a nearly full node |
+| [REC-40](REC-40.md) | Fixed | Moving a pool with a quota and many uploads saturated its former members |
+| [REC-41](REC-41.md) | Fixed | A replaced primary kept reporting a full disk |
+| [REC-42](REC-42.md) | Fixed | Streams that were opened before a move wrote past the quota |
+| [REC-50](REC-50.md) | Fixed | Without read leases, a read-only pg served no reads |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
 | [S3-3](S3-3.md) | Fixed | A full disk or a corrupt object removed the fence |
@@ -129,9 +134,18 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [S3-31](S3-31.md) | Fixed | Overlapping DeleteObjects requests reported errors |
 | [S3-32](S3-32.md) | Fixed | A library's conditional put starved beside slow S3 puts |
 | [S3-33](S3-33.md) | Fixed | A chunked delete directly after a put got 503 |
-| [S3-34](S3-34.md) | Open | A pipelined streaming upload gets 503 after a plain put of its key |
+| [S3-34](S3-34.md) | Fixed | A pipelined streaming upload gets 503 after a plain put of its key |
 | [S3-35](S3-35.md) | Fixed | A put behind a repeated delete undid a later delete |
 | [S3-40](S3-40.md) | Fixed | `publish.sh` skipped its clean-up when ffmpeg had just exited |
+| [S3-41](S3-41.md) | Fixed | A chunked delete with a late last chunk got 503 |
+| [S3-42](S3-42.md) | Fixed | Writes of a busy key hung after a failover to a host with a lower uptime |
+| [S3-43](S3-43.md) | Fixed | Over TLS, a delayed write with a request behind it replaced a later one |
+| [S3-44](S3-44.md) | Fixed | Puts through a gateway of 0.3 starved beside one of 0.4 |
+| [S3-45](S3-45.md) | Fixed | A long chunked put directly after a delete got 503 |
+| [S3-46](S3-46.md) | Fixed | The current AWS CLI could not copy an object of under 8 MiB |
+| [S3-47](S3-47.md) | Fixed | A write that waited for an S3 upload delayed its client's other writes |
+| [S3-48](S3-48.md) | Fixed | An abandoned put outlasted its acknowledged retry |
+| [S3-49](S3-49.md) | Open | A put gets 503 if the version that it overwrites expires during it |
 | [STORE-1](STORE-1.md) | Fixed | A scrub forgot corrupt objects beyond 65,536 |
 | [STORE-2](STORE-2.md) | Fixed | A new node destroyed the operator's files |
 | [STORE-3](STORE-3.md) | Fixed | A node acknowledged writes into deleted segments |
@@ -156,6 +170,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [STORE-32](STORE-32.md) | Fixed | A full store's budget for copies stayed spent from an earlier shortage |
 | [STORE-33](STORE-33.md) | Fixed | A full copy-on-write file system was reported as a slow disk |
 | [STORE-34](STORE-34.md) | Fixed | A failed removal of the quarantine was never repeated |
+| [STORE-40](STORE-40.md) | Open | An irreparable object keeps the garbage of its segment |
 | [SVC-1](SVC-1.md) | No known miss | P9 is missed when several faults coincide |
 | [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
@@ -168,8 +183,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-10](SVC-10.md) | Fixed | Large puts time out after a firewall forgets idle connections |
 | [SVC-11](SVC-11.md) | Fixed | 32 idle connections block `/health` |
 | [SVC-20](SVC-20.md) | Fixed | A doubling timeout overflowed |
-| [SVC-21](SVC-21.md) | Partly fixed | Slow disks in three racks made reads time out |
+| [SVC-21](SVC-21.md) | Fixed | Slow disks in three racks made reads time out |
 | [SVC-22](SVC-22.md) | Fixed | A listing through holders failed on slow bulk connections |
+| [SVC-30](SVC-30.md) | Fixed | A needed node with a stalled disk flaps, and a pg whose disks all stall serves no read |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
 | [TEST-4](TEST-4.md) | Fixed | Three cases had no test |
