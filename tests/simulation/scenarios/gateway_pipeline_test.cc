@@ -68,6 +68,33 @@ class RandomPipelines : public StreamingUploads, public testing::WithParamInterf
     finish_round(tasks);
   }
 
+  // Requests have slow bodies, and are closed at any time. The held messages change at each step.
+  void run_round_with_slow_clients() {
+    key_ = fmt::format("key{}", ++last_id_);
+    requests_.clear();
+    TaskScope tasks;
+    for (uint64_t count = random_.draw_integer(3, 6); count > 0; --count) {
+      if (random_.draw_bool(0.4)) hold_random_messages();
+      tasks.spawn(random_.draw_bool(0.25) ? send_library_write() : run_slow_client());
+      cluster.run_for(random_.draw_element<Duration>({1ms, 15ms, 40ms, 110ms, 300ms}));
+    }
+    finish_round(tasks);
+  }
+
+  void hold_random_messages() {
+    const MessageType type = random_.draw_element(
+        {AppendRequest::kType, AppendRequest::kType, MutateRequest::kType, ReadRequest::kType});
+    const SimulatedMachine* const source =
+        type == AppendRequest::kType ? &a.get_machine()
+                                     : &gateways[random_.draw_integer(0, 1)].get_machine();
+    network.set_frame_filter(nullptr);
+    network.release_held_frames();
+    network.set_frame_filter([type, source](const SentFrame& sent) {
+      return sent.frame.type == type && sent.source == source ? FrameAction::Hold
+                                                              : FrameAction::Deliver;
+    });
+  }
+
   void finish_round(TaskScope& tasks) {
     tasks.spawn(record_read());
     network.set_frame_filter(nullptr);
@@ -166,6 +193,38 @@ class RandomPipelines : public StreamingUploads, public testing::WithParamInterf
     }
   }
 
+  // Sends each request after the previous response, until it closes its connection.
+  Task<void> run_slow_client() {
+    SimulatedGateway& gateway = gateways[random_.draw_integer(0, 1)];
+    const uint64_t connection_id = ++last_id_;
+    const Duration close_time =
+        cluster.get_time() + random_.draw_element<Duration>({0s, 5ms, 30ms, 200ms, 1h, 1h});
+    do {
+      const Duration body_duration = random_.draw_element<Duration>({0s, 0s, 30ms, 200ms, 700ms});
+      S3Call call{
+          .method = "DELETE",
+          .path = "/default/" + key_,
+          .is_connection_closed = [this, close_time] { return cluster.get_time() >= close_time; },
+          .stream = {{.connection_id = connection_id, .body_duration = body_duration}},
+          .next_input =
+              random_.draw_bool(0.2) ? S3Call::NextInput::Buffered : S3Call::NextInput::None};
+      if (random_.draw_bool()) call.headers["expect"] = "100-continue";
+      // An edit changes the version, but not the content.
+      if (random_.draw_bool(0.15)) {
+        call.query["tagging"];
+        std::ignore = co_await gateway.send_call(std::move(call));
+        continue;
+      }
+      RecordedRequest& request = add_write();
+      call.body = request.operation.md5_hex;
+      if (!call.body.empty()) call.method = "PUT";
+      request.deadline = std::min(close_time + kInputTimeError,
+                                  cluster.get_time() + WriteIntent::kMaxStartTimeError);
+      const S3Reply reply = co_await gateway.send_call(std::move(call));
+      record_result(request, reply.error_code);
+    } while (cluster.get_time() < close_time && random_.draw_bool(0.3));
+  }
+
   Task<void> send_other_write(Duration delay) {
     co_await sleep_for(cluster.get_admin_process(), delay);
     if (random_.draw_bool()) co_return co_await send_pipeline(gateways.back(), 0s);
@@ -214,6 +273,14 @@ TEST_P(RandomPipelines, ReplaceNoLaterWriteWhileReplicasStall) {
     ASSERT_NO_FATAL_FAILURE(check_round()) << "round " << round;
   }
   EXPECT_GT(count_events("pg_earlier_write_replaced"), 0);
+}
+
+TEST_P(RandomPipelines, ReplaceNoLaterWriteBesideSlowClients) {
+  for (int round = 0; round < 100; ++round) {
+    run_round_with_slow_clients();
+    ASSERT_NO_FATAL_FAILURE(check_round()) << "round " << round;
+  }
+  EXPECT_GT(count_events("gateway_request_abandoned"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomPipelines, testing::Range(0, 4));
