@@ -12,6 +12,7 @@
 #include <iostream>
 #include <latch>
 #include <map>
+#include <new>
 #include <string>
 #include <thread>
 
@@ -165,6 +166,23 @@ void check_write(Client& client, const Write& write) {
   }
 }
 
+void check_stream_write(Client& client, const Bytes& data) {
+  const Write write{"control", data, Write::Outcome::Applied};
+  const auto writer = client.open_writer(kPool, write.key, {.timeout = kTimeout});
+  check_condition(writer->write(data) && writer->finish(), "a later writer failed");
+  check_write(client, write);
+}
+
+// The cleanup of a stream may have failed an allocation on the loop that the first attempt joins.
+template <typename Function>
+void retry_after_allocation_failure(Function function) {
+  try {
+    function();
+  } catch (const std::bad_alloc&) {
+    function();
+  }
+}
+
 int run_workload(const char* config_path, void (*workload)(Run&), int64_t number, bool is_lasting) {
   Run run{Client::open(config_path).value()};
   const std::array<size_t, kWriteCount> sizes = {100, 200'000, kLargeSize};
@@ -178,13 +196,9 @@ int run_workload(const char* config_path, void (*workload)(Run&), int64_t number
   const bool has_failed = stop_allocation_failures();
   if (!run.client) run.client = Client::open(config_path).value();
   for (const Write& write : run.writes) {
-    // The cleanup of a stream may have failed an allocation on the loop that this call joins.
-    try {
-      check_write(*run.client, write);
-    } catch (const std::exception&) {
-      check_write(*run.client, write);
-    }
+    retry_after_allocation_failure([&] { check_write(*run.client, write); });
   }
+  retry_after_allocation_failure([&] { check_stream_write(*run.client, run.writes.back().data); });
   return has_failed ? 0 : kNoFailureExitCode;
 }
 

@@ -83,14 +83,15 @@ def test_client_survives_a_failed_allocation(start_cluster, object_size, min_all
     assert count_failed_allocations(cluster, object_size, min_allocation_size) > 0
 
 
-def count_checked_runs(cluster, workload, duration, stride):
+def count_checked_runs(cluster, workload, duration, stride, first=1):
     program = BUILD_DIRECTORY / "tests/cluster/allocation_failure_client"
-    return int(run_command(program, cluster.config_path, workload, duration, 1, stride).stdout)
+    return int(run_command(program, cluster.config_path, workload, duration, first, stride).stdout)
 
 
-def test_stream_survives_a_failed_small_allocation(start_cluster):
+@pytest.mark.parametrize("first", [1, 2, 3])
+def test_stream_survives_a_failed_small_allocation(start_cluster, first):
     cluster = start_cluster(monitor_count=1, node_count=3)
-    assert count_checked_runs(cluster, "streams", "once", stride=1) > 100
+    assert count_checked_runs(cluster, "streams", "once", stride=3, first=first) > 100
 
 
 @pytest.mark.parametrize("workload", ["streams", "asynchronous", "threads", "upload", "close"])
