@@ -15,6 +15,9 @@ read need no write, though. If the members that are up are no seal quorum, a new
 the activation. Members read, list and look up requests through a holder that is down, if none that is up has the range. This is as safe as
 before: any node can be marked down just after its reply, and a stalled node could be sealed while it was up. The script then had no failure, and no call over 5 s.
 
+**Regression.** A model tester of the core found that each unconditional put then waited 500 ms for each silent holder, in the optional read of the
+previous version. That read asks no holder that is down.
+
 **Cost.** A pg that needs dead nodes calls them in each attempt, so an attempt takes up to 250 ms longer, and a read up to 500 ms for each.
 Nothing is copied from a holder that is down, and `reckon status` counts such a pg as blocked although it serves.
 

@@ -73,7 +73,7 @@ std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view, Ra
 }
 
 Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view, std::string key,
-                                                ByteRange range) {
+                                                ByteRange range, bool is_optional) {
   Store& store = context.store;
   co_await context.prefetch_object(view.pg, key);
 
@@ -94,7 +94,8 @@ Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view,
   // `latest` is the object of this version, or an error while only corrupt copies of it are known.
   Sequence latest_version = local_version;
   bool has_unusable_holder = false;
-  for (const NodeId holder : rank_read_sources(context, view, needed)) {
+  for (const NodeId holder : is_optional ? rank_holders(context, view, needed)
+                                         : rank_read_sources(context, view, needed)) {
     Result<LookupReply> reply = co_await context.call_peer(
         holder, request, make_transfer_options(context.options.peer_timeout, Channel::Data));
     // Above `known_tombstones_end`, the holder may have purged a deletion of the local version.

@@ -20,8 +20,9 @@ std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view, Ra
 // Returns a committed version of `key` that is the latest as of `view.committed`, or later. Asks
 // other holders about each range above the local version that this store lacks, and for the local
 // version itself if it is corrupt. Fails with Corrupt if the highest version has no intact copy,
-// and with Unavailable if a holder that it needs is unreachable.
+// and with Unavailable if a holder that it needs is unreachable. With `is_optional` it asks no
+// holder that is down, since each one that is silent costs a timeout.
 Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view, std::string key,
-                                                ByteRange range);
+                                                ByteRange range, bool is_optional = false);
 
 }  // namespace reckon

@@ -113,7 +113,8 @@ Task<void> MutationExecutor::load_versions(std::list<Submission>::iterator submi
       co_await node_.prefetch_object(context_.get_pg(), key);
       continue;
     }
-    object = co_await read_through_holders(node_, context_.get_view(), key, {.length = 0});
+    object =
+        co_await read_through_holders(node_, context_.get_view(), key, {.length = 0}, is_optional);
     // Any later write of a corrupt object is in the local log, which is all that a fence needs.
     if (const Mutation& mutation = submission->mutation;
         has_error_code(object, ErrorCode::Corrupt) && key == mutation.object.key &&

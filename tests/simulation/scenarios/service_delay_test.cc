@@ -767,10 +767,16 @@ TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownAndServeItsReads) {
     return cluster->wait_for(object).map([](const Object& value) { return value.data.size(); });
   };
   EXPECT_EQ(read_key(), 1);
-  start_put(*client, "key", 2);
   EXPECT_LE(finish_puts(), 5000);
+  // An unconditional put does not wait for them if they fall silent.
+  for (const NodeId id : ids) cluster->get_node(id).get_process().pause();
+  start_put(*client, "key", 2);
+  EXPECT_LE(finish_puts(), 100);
+  for (const NodeId id : ids) cluster->get_node(id).get_process().resume();
   cluster->run_for(stall_end_time - cluster->get_time());
   EXPECT_EQ(cluster->get_latest_map()->get_epoch().value, map->get_epoch().value);
+  EXPECT_EQ(read_key(), 2);
+  EXPECT_LE(cluster->get_time() - stall_end_time, 5s);
   cluster->run_for(10s);
   for (const NodeId id : ids) EXPECT_TRUE(cluster->get_latest_map()->get_liveness(id).is_up);
   EXPECT_EQ(read_key(), 2);
