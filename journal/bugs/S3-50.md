@@ -2,6 +2,7 @@
 
 Found by `RandomPipelines.ReplaceNoLaterWriteWhileReplicasStall/1` with `--gtest_random_seed=1`, directly after the fix of
 [S3-48](S3-48.md). A library's put was pending. A closed streaming upload followed, and then a put, which got 200. The key kept the upload.
+A model tester of the gateway's fixes found it independently on real processes, also for a closed plain put that packet loss delayed.
 
 ## Cause
 
