@@ -48,6 +48,7 @@ Task<void> MovingUsageMeter::update_sizes(PgView view) {
       const SequenceScan scan =
           co_await context_.store.scan_sequences(view.pg, range, kMaxUsageLookupCount);
       if (const bool is_counted = co_await count_versions(view, scan.objects); !is_counted) {
+        sizes_.reset();
         co_return baseline_.reset();
       }
       range = scan.remainder;
@@ -68,7 +69,7 @@ Task<std::unique_ptr<MovingUsageMeter::Baseline>> MovingUsageMeter::fetch_baseli
   const RangeSet missing =
       context_.store.get_replica(view.pg).claims.get_missing({0, view.committed});
   const ReadHolderUsageRequest request{view};
-  for (const NodeId holder : rank_holders(context_, view, missing)) {
+  for (const NodeId holder : rank_read_sources(context_, view, missing)) {
     if (std::ranges::count(view.record.writable.members, holder, &Member::node_id) > 0) continue;
     const Result<ReadHolderUsageRequest::Reply> reply = co_await context_.call_peer(
         holder, request, make_transfer_options(context_.options.transfer_timeout, Channel::Data));

@@ -26,7 +26,7 @@ class MovingUsageMeter {
   Sequence get_counted_end() const {
     return baseline_ ? baseline_->counted_ranges.get_prefix_end() : 0;
   }
-  // Returns nothing until an update has completed.
+  // Returns nothing until an update has completed, and after one has failed.
   const std::optional<PgSizes>& get_sizes() const { return sizes_; }
   // Returns the size of the former member's open uploads, whose markers this store may lack, with
   // the chunks that they have received since.

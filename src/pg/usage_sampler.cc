@@ -105,7 +105,13 @@ SamplePgUsageRequest::Reply UsageSampler::sample_activations(
       sampled.meter->start_update(active->get_view());
     }
     const std::optional<PgSizes> sizes = find_sizes(pg);
-    if (!sizes) continue;
+    if (!sizes) {
+      const PgSizes stored = get_stored_sizes(context_.store, pg);
+      samples.emplace_back(pg, PgUsage{.size_bytes = stored.object_bytes + stored.upload_bytes,
+                                       .overhead_bytes = stored.overhead_bytes,
+                                       .is_lower_bound = true});
+      continue;
+    }
     PgUsage usage{sizes->object_bytes + sizes->upload_bytes, sizes->overhead_bytes};
     if (!sampled.initial_bytes) sampled.initial_bytes = usage.size_bytes;
     if (track_collection_delay(*active) && sizes->upload_bytes > 0) {

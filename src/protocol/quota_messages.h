@@ -36,6 +36,8 @@ struct PgUsage {
   uint64_t overhead_bytes = 0;
   // Chunks whose collection is delayed. This part of `size_bytes` counts only beyond a limit.
   uint64_t uncollected_bytes = 0;
+  // The sample covers only a part of the history, because no holder of the rest has answered.
+  bool is_lower_bound = false;
 };
 
 // Replaces SampleUsageRequest at feature level 4. A pg is in the reply of its primary or, while

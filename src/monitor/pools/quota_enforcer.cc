@@ -15,6 +15,11 @@ constexpr uint64_t kMinOverheadLimitBytes = 16 * kMiB;
 constexpr uint64_t kCommitToleranceDivisor = 1000;
 constexpr size_t kMaxSamplesPerCommit = 1024;
 
+std::optional<PgUsage> find_pg_usage(const PgUsageTable& table, PgId pg) {
+  if (!table.contains(pg.pool) || !table.at(pg.pool).contains(pg.index)) return std::nullopt;
+  return table.at(pg.pool).at(pg.index);
+}
+
 uint64_t compute_usage_difference(const PgUsage& left, const PgUsage& right) {
   const auto get_difference = [&](uint64_t PgUsage::* field) {
     return std::max(left.*field, right.*field) - std::min(left.*field, right.*field);
@@ -89,11 +94,9 @@ PgUsageTable QuotaEnforcer::select_changed_samples() const {
     const PoolInfo& pool = *map.find_pool(id);
     const uint64_t tolerance = pool.quota_bytes / kCommitToleranceDivisor / pool.pg_count;
     for (const auto& [index, usage] : samples) {
-      const bool is_committed = committed.contains(id) && committed.at(id).contains(index);
-      const uint64_t difference =
-          compute_usage_difference(usage, is_committed ? committed.at(id).at(index) : PgUsage());
-      if (!is_committed || difference > tolerance)
-        differences.emplace_back(difference, PgId{id, index});
+      const std::optional<PgUsage> last = find_pg_usage(committed, {id, index});
+      const uint64_t difference = compute_usage_difference(usage, last.value_or(PgUsage()));
+      if (!last || difference > tolerance) differences.emplace_back(difference, PgId{id, index});
     }
   }
   if (differences.size() > kMaxSamplesPerCommit) {
@@ -139,8 +142,11 @@ Task<void> QuotaEnforcer::update_pool(PoolInfo pool, PoolUsage usage) {
 
 Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(MapPointer map) {
   const auto replies = co_await collect_samples<SamplePgUsageRequest>(map);
+  std::map<PgId, PgUsage> lower_bounds;
   for (const SamplePgUsageRequest::Reply& samples : replies) {
-    for (const auto& [pg, usage] : samples) pg_usage_[pg.pool][pg.index] = usage;
+    for (const auto& [pg, usage] : samples) {
+      (usage.is_lower_bound ? lower_bounds[pg] : pg_usage_[pg.pool][pg.index]) = usage;
+    }
   }
   std::map<PoolId, PoolUsage> totals;
   for (const PoolInfo& pool : map->get_pools()) {
@@ -152,6 +158,19 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(Ma
       total.uncollected_bytes += static_cast<double>(usage.uncollected_bytes);
       total.overhead_bytes += static_cast<double>(usage.overhead_bytes);
     }
+  }
+  // The writes of a lower bound may have replaced those of the last sample, so the larger counts.
+  for (const auto& [pg, bound] : lower_bounds) {
+    const PoolInfo* const pool = map->find_pool(pg.pool);
+    if (pool == nullptr) continue;
+    const std::optional<PgUsage> sample = find_pg_usage(pg_usage_, pg);
+    const PgUsage last = sample.value_or(PgUsage());
+    PoolUsage& total = totals.try_emplace(pg.pool, PoolUsage{.coverage = 0}).first->second;
+    if (!sample) total.coverage += 1.0 / pool->pg_count;
+    total.size_bytes +=
+        static_cast<double>(std::max(bound.size_bytes, last.size_bytes) - last.size_bytes);
+    total.overhead_bytes += static_cast<double>(
+        std::max(bound.overhead_bytes, last.overhead_bytes) - last.overhead_bytes);
   }
   co_return totals;
 }

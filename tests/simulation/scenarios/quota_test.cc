@@ -305,6 +305,26 @@ TEST_F(MovingQuota, CountsPutsOverwritesAndDeletes) {
   wait_until([&] { return !is_pool_full(cluster); });
 }
 
+// The parameter tells whether the former members answer at first.
+class QuotaWithoutFormerMembers : public MovingQuota, public testing::WithParamInterface<bool> {};
+
+TEST_P(QuotaWithoutFormerMembers, LimitsTheNewWrites) {
+  if (!GetParam()) holds.hold_messages<ReadHolderUsageRequest>();
+  start_move();
+  EXPECT_FALSE(is_full_after_samples());
+  crash_nodes({a, b, c});
+  cluster.run_for(3s);
+  for (int index = 0; index < 9; ++index) put_value(d, std::to_string(index), value);
+  cluster.run_for(10s);
+  EXPECT_FALSE(is_pool_full(cluster));
+  put_value(d, "9", value);
+  EXPECT_TRUE(is_full_after_samples());
+  ASSERT_EQ(run_mutation(d, make_delete("9")), "applied");
+  EXPECT_FALSE(is_full_after_samples());
+}
+
+INSTANTIATE_TEST_SUITE_P(, QuotaWithoutFormerMembers, testing::Bool());
+
 // `reckon pool list` shows the replica that claims the most.
 TEST_F(MovingQuota, SomeReplicaReportsTheCurrentObjectCount) {
   start_move();
