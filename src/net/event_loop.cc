@@ -174,6 +174,8 @@ void EventLoop::post(Callback<> callback) {
   if (needs_wakeup) ::eventfd_write(wakeup_descriptor_.get(), 1);
 }
 
+void EventLoop::post_wakeup() const { ::eventfd_write(wakeup_descriptor_.get(), 1); }
+
 void EventLoop::post_allocation_failure() {
   const std::lock_guard lock(posted_mutex_);
   has_posted_allocation_failure_ = true;

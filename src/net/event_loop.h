@@ -45,6 +45,8 @@ class EventLoop final : public PollingScheduler {
   // Runs `callback` on the loop's thread. Callbacks from one thread run in order.
   void post(Callback<> callback);
 
+  // Ends the loop's wait for events, so that run_until() evaluates `is_done`. Allocates nothing.
+  void post_wakeup() const;
   // Makes the loop stop with an error, for a thread that has no memory to call post().
   void post_allocation_failure();
 

@@ -121,7 +121,7 @@ void CallDispatcher::refuse_call(std::unique_ptr<PendingCall> call) {
   refused_calls_.push_back(*call.release());
   ++pending_call_count_;
   ++refused_call_count_;
-  wake_background_thread();
+  wake_thread_for_completion();
 }
 
 Result<void> CallDispatcher::run_blocking_call(BlockingCall& call, const RequestRouter* router,
@@ -205,8 +205,7 @@ void CallDispatcher::start_pending_call(std::unique_ptr<PendingCall> call,
   if (is_abandoned(router)) {
     finished_calls_.push_back(*call.release());
     ++pending_call_count_;
-    wake_background_thread();
-    return;
+    return wake_thread_for_completion();
   }
   post_call(get_loop(), std::move(start));
   if (call->is_stream_cleanup) ++discarded_stream_count_;
@@ -362,6 +361,12 @@ void CallDispatcher::wake_successor() {
   if (is_loop_running_) return;
   if (needs_background_thread() && wake_background_thread()) return;
   if (!waiting_calls_.empty()) waiting_calls_.back().wakeup.notify_one();
+}
+
+void CallDispatcher::wake_thread_for_completion() {
+  wake_background_thread();
+  // The only free background thread may be waiting for events in the loop.
+  if (is_loop_running_) loop_->event_loop.post_wakeup();
 }
 
 void CallDispatcher::start_background_thread() {

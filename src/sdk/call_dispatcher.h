@@ -186,6 +186,8 @@ class CallDispatcher {
     return !finished_calls_.empty() || (!refused_calls_.empty() && detached_call_count_ == 0);
   }
   void wake_successor();
+  // For a completion that the loop has not produced.
+  void wake_thread_for_completion();
   void start_background_thread();
   // Returns false if all background threads are busy, and no further one can start.
   bool wake_background_thread();

@@ -233,6 +233,39 @@ TEST_P(ClientThreads, CloseDoesNotWaitForLaterCalls) {
   EXPECT_EQ(get_outcome(client.stat(kPool, "absent")), "unavailable");
 }
 
+// Returns the outcome of a call that starts while an open stream keeps a thread blocked in the
+// loop.
+std::string submit_to_idle_loop(CallDispatcher& dispatcher, const RequestRouter& router) {
+  std::this_thread::sleep_for(200ms);
+  const auto outcome = std::make_shared<std::promise<std::string>>();
+  dispatcher.submit_call<void>([](ClientCore&, Callback<Result<void>> on_done) { on_done({}); },
+                               [outcome](const Result<void>& result) {
+                                 outcome->set_value(std::string(get_outcome(result)));
+                               },
+                               &router);
+  std::future<std::string> future = outcome->get_future();
+  if (future.wait_for(kTimeout) == std::future_status::ready) return future.get();
+  // Lets the destructor return.
+  dispatcher.fail_calls();
+  return "no completion";
+}
+
+TEST_P(ClientThreads, CallOfAStreamCompletesAfterClose) {
+  CallDispatcher dispatcher(config, GetParam());
+  const RequestRouter& router = dispatcher.add_stream();
+  dispatcher.post_to_loop(router, [](ClientCore&) {});
+  dispatcher.close();
+  EXPECT_EQ(submit_to_idle_loop(dispatcher, router), "unavailable");
+}
+
+TEST_P(ClientThreads, CallOfAnotherLoopCompletesBesideAStream) {
+  CallDispatcher dispatcher(config, GetParam());
+  dispatcher.post_to_loop(dispatcher.add_stream(), [](ClientCore&) {});
+  // The dispatcher takes any router but that of its loop for an abandoned one.
+  CallDispatcher other_dispatcher(config, GetParam());
+  EXPECT_EQ(submit_to_idle_loop(dispatcher, other_dispatcher.add_stream()), "outcome_unknown");
+}
+
 TEST(ClientInterruption, CancelsTheOnlyCall) {
   CallDispatcher dispatcher(load_client_config(get_config_path()).value(),
                             {.is_interrupted = [] { return true; }});
