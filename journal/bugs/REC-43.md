@@ -10,6 +10,8 @@ larger of that and the last sample.
 
 **Rejected.** Their sum counts each overwritten object twice, and so refuses puts below the quota.
 
-**Cost.** While no holder of a pg's earlier writes answers, nobody knows which objects the new writes replace. The pool can then exceed its quota by that pg's earlier size.
+**Open.** While no holder of a pg's earlier writes answers, the pool can exceed its quota by that pg's earlier size. No fix is exact: the running processes are in
+the same state whether the new writes replace the earlier objects or have other keys, and only one of those executions reaches the quota.
+The expected failure is `MovingQuota.AddsNewKeysToThoseOfFormerMembersThatAreDown`.
 
 **Test.** `QuotaWithoutFormerMembers.*`.

@@ -325,6 +325,15 @@ TEST_P(QuotaWithoutFormerMembers, LimitsTheNewWrites) {
 
 INSTANTIATE_TEST_SUITE_P(, QuotaWithoutFormerMembers, testing::Bool());
 
+TEST_F(MovingQuota, AddsNewKeysToThoseOfFormerMembersThatAreDown) {
+  start_move();
+  crash_nodes({a, b, c});
+  cluster.run_for(3s);
+  for (const char* const key : {"8", "9"}) put_value(d, key, value);
+  cluster.run_for(10s);
+  expect_known_bug("REC-43", [&] { EXPECT_TRUE(is_pool_full(cluster)); });
+}
+
 // `reckon pool list` shows the replica that claims the most.
 TEST_F(MovingQuota, SomeReplicaReportsTheCurrentObjectCount) {
   start_move();
