@@ -18,7 +18,11 @@ before: any node can be marked down just after its reply, and a stalled node cou
 **Regression.** A model tester of the core found that each unconditional put then waited 500 ms for each silent holder, in the optional read of the
 previous version. That read asks no holder that is down.
 
-**Cost.** A pg that needs dead nodes calls them in each attempt, so an attempt takes up to 250 ms longer, and a read up to 500 ms for each.
-Nothing is copied from a holder that is down, and `reckon status` counts such a pg as blocked although it serves.
+**Regression.** The same tester found that the last copy on a stalled disk was never copied, even after `reckon node drain`, because its node no
+longer returned. If no holder that is up has a page, recovery now pings those that are down, and copies from the first that answers.
 
-**Tests.** `LivenessTest.NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull`, `ServiceDelay.StalledDisksOfOnePgStayDownAndServeItsReads`.
+**Cost.** A pg that needs dead nodes calls them in each attempt, so an attempt takes up to 250 ms longer, and a read up to 500 ms for each.
+No second holder checks a page from a holder that is down, and `reckon status` counts such a pg as blocked until it has been copied.
+
+**Tests.** `LivenessTest.NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull`, `ServiceDelay.StalledDisksOfOnePgStayDownAndServeItsReads`,
+`ServiceDelay.LastCopyOnAStalledDisk*`.

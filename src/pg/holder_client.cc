@@ -31,6 +31,32 @@ RangeSet list_missing_sequences(const PgView& view, const Holder& holder, RangeS
   return needed;
 }
 
+std::vector<NodeId> list_needed_down_holders(const PgContext& context, const PgView& view,
+                                             RangeSet needed) {
+  std::vector<const Holder*> down_holders;
+  for (const Holder& holder : view.record.holders) {
+    if (is_store_up(*context.map, holder.node_id, holder.store_id)) {
+      needed = list_missing_sequences(view, holder, std::move(needed));
+    } else if (holder.store_id != context.self.store_id &&
+               !is_store_lost(*context.map, holder.node_id, holder.store_id)) {
+      down_holders.push_back(&holder);
+    }
+  }
+  std::vector<NodeId> node_ids;
+  for (const Holder* const holder : down_holders) {
+    if (list_missing_sequences(view, *holder, needed) != needed) {
+      node_ids.push_back(holder->node_id);
+    }
+  }
+  return node_ids;
+}
+
+Task<bool> ping_holder(PgContext& context, NodeId id) {
+  const Result<PingRequest::Reply> reply =
+      co_await context.call_peer(id, PingRequest{}, {context.options.peer_timeout});
+  co_return reply.has_value();
+}
+
 }  // namespace
 
 Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor) {
@@ -53,23 +79,29 @@ std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const R
   return node_ids;
 }
 
-std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view, RangeSet needed) {
+std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view,
+                                      const RangeSet& needed) {
   std::vector<NodeId> node_ids = rank_holders(context, view, needed);
-  std::vector<const Holder*> down_holders;
-  for (const Holder& holder : view.record.holders) {
-    if (is_store_up(*context.map, holder.node_id, holder.store_id)) {
-      needed = list_missing_sequences(view, holder, std::move(needed));
-    } else if (holder.store_id != context.self.store_id &&
-               !is_store_lost(*context.map, holder.node_id, holder.store_id)) {
-      down_holders.push_back(&holder);
-    }
-  }
-  for (const Holder* const holder : down_holders) {
-    if (list_missing_sequences(view, *holder, needed) != needed) {
-      node_ids.push_back(holder->node_id);
-    }
-  }
+  for (const NodeId id : list_needed_down_holders(context, view, needed)) node_ids.push_back(id);
   return node_ids;
+}
+
+Task<std::optional<NodeId>> find_running_down_holder(PgContext& context, PgView view,
+                                                     RangeSet needed) {
+  const std::vector<NodeId> node_ids = list_needed_down_holders(context, view, std::move(needed));
+  if (node_ids.empty()) co_return std::nullopt;
+  std::optional<NodeId> running_id;
+  size_t pending_count = node_ids.size();
+  const Future<> completion;
+  TaskScope pings;
+  for (const NodeId id : node_ids) {
+    pings.spawn(forward_result(ping_holder(context, id), [&, id](bool has_answered) {
+      if (has_answered && !running_id) running_id = id;
+      if (--pending_count == 0 || has_answered) completion.get_callback()();
+    }));
+  }
+  co_await completion;
+  co_return running_id;
 }
 
 Task<Result<StoredObject>> read_through_holders(PgContext& context, PgView view, std::string key,

@@ -15,7 +15,11 @@ Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor);
 std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const RangeSet& needed);
 // The same, followed by the holders that are down but not lost and that have a part of `needed`
 // which no holder that is up has. A node that is down for a stalled disk still serves reads.
-std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view, RangeSet needed);
+std::vector<NodeId> rank_read_sources(PgContext& context, const PgView& view,
+                                      const RangeSet& needed);
+// Returns the first of those holders that are down to answer a ping, if any does.
+Task<std::optional<NodeId>> find_running_down_holder(PgContext& context, PgView view,
+                                                     RangeSet needed);
 
 // Returns a committed version of `key` that is the latest as of `view.committed`, or later. Asks
 // other holders about each range above the local version that this store lacks, and for the local

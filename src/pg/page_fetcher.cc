@@ -94,10 +94,16 @@ Task<Result<FetchedPage>> check_page(ActivationContext& context, NodeId first_ho
 
 }  // namespace
 
+Task<std::optional<NodeId>> find_fallback_holder(ActivationContext& context, SequenceRange gap) {
+  return find_running_down_holder(context.node, context.get_view(), get_newest_sequence(gap));
+}
+
 Task<Result<FetchedPage>> fetch_page(ActivationContext& context, SequenceRange gap,
-                                     uint32_t max_bytes) {
+                                     uint32_t max_bytes, std::optional<NodeId> fallback_holder) {
   const CopyRequest request{context.get_view(), gap, max_bytes};
-  for (const NodeId holder : rank_holders(context.node, request.view, get_newest_sequence(gap))) {
+  std::vector<NodeId> holders = rank_holders(context.node, request.view, get_newest_sequence(gap));
+  if (fallback_holder) holders.push_back(*fallback_holder);
+  for (const NodeId holder : holders) {
     Result<CopyReply> page = co_await fetch_from_holder(context, holder, request);
     if (page) co_return co_await check_page(context, holder, request, std::move(*page));
     if (has_error_code(page, ErrorCode::Sealed)) co_return forward_error(page);

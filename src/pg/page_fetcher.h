@@ -14,9 +14,12 @@ struct FetchedPage {
   RangeSet one_sided_sequences;
 };
 
+// Returns a node that is down but running, if no holder that is up has the newest part of `gap`.
+Task<std::optional<NodeId>> find_fallback_holder(ActivationContext& context, SequenceRange gap);
+
 // Returns the newest part of `gap`, and commits the pending entries that replaced the versions that
-// it omits. Fails with Sealed if a holder knows a later activation.
+// it omits. Fails with Sealed if a holder knows a later activation. It asks `fallback_holder` last.
 Task<Result<FetchedPage>> fetch_page(ActivationContext& context, SequenceRange gap,
-                                     uint32_t max_bytes);
+                                     uint32_t max_bytes, std::optional<NodeId> fallback_holder);
 
 }  // namespace reckon

@@ -138,6 +138,8 @@ Task<void> Recovery::run_recovery() {
 }
 
 Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
+  // Before the permit, so that the timeouts of dead nodes delay no other pg's copies.
+  plan.fallback_holder = co_await find_fallback_holder(context_, plan.gap);
   const RecoveryThrottle::Permit permit(node_.recovery_throttle, plan.copy_count);
   co_await permit.wait_for_grant();
   if (plan.is_urgent || !node_.recovery_throttle.has_client_traffic()) {
@@ -174,7 +176,8 @@ Task<Result<void>> Recovery::copy_page(CopyPlan plan, uint32_t max_bytes) {
   }
   const MonotonicTime start_time = node_.scheduler.get_time();
   const size_t page_count = node_.recovery_throttle.get_granted_count();
-  Result<FetchedPage> fetched = co_await fetch_page(context_, plan.gap, max_bytes);
+  Result<FetchedPage> fetched =
+      co_await fetch_page(context_, plan.gap, max_bytes, plan.fallback_holder);
   RECKON_CO_RETURN_IF_ERROR(fetched);
   node_.recovery_throttle.record_page(get_encoded_size(fetched->page), page_count,
                                       node_.scheduler.get_time() - start_time);

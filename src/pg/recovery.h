@@ -41,6 +41,8 @@ class Recovery {
     // Urgent copying does not yield to client traffic.
     bool is_urgent = false;
     CopyMode mode = CopyMode::ClaimRange;
+    // See find_fallback_holder().
+    std::optional<NodeId> fallback_holder;
   };
 
   bool has_placeholders() const;

@@ -750,6 +750,8 @@ TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownAndServeItsReads) {
   write_request_rows(1);
   const ReplicaSet ids = cluster->get_replica_set(cluster->locate_key("key"));
   const Duration stall_end_time = cluster->get_time() + 30s;
+  FrameHolds holds(cluster->get_network());
+  holds.hold_messages<CopyRequest>();
   for (const NodeId id : ids) {
     cluster->get_node(id).get_disk().get_options().enqueue_sync = [this, stall_end_time] {
       return std::max<Duration>(stall_end_time - cluster->get_time(), 0s);
@@ -780,6 +782,23 @@ TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownAndServeItsReads) {
   cluster->run_for(10s);
   for (const NodeId id : ids) EXPECT_TRUE(cluster->get_latest_map()->get_liveness(id).is_up);
   EXPECT_EQ(read_key(), 2);
+}
+
+TEST_F(ServiceDelay, LastCopyOnAStalledDiskIsCopiedWhileItsNodeIsDown) {
+  options.node_count = options.rack_count = 7;
+  start_cluster();
+  write_request_rows(1);
+  const ReplicaSet ids = cluster->get_replica_set(cluster->locate_key("key"));
+  cluster->get_node(ids[0]).get_disk().get_options().enqueue_sync = [] { return 600s; };
+  for (const NodeId id : {ids[1], ids[2]}) cluster->get_node(id).get_process().pause();
+  start_put(*client, "other");
+  EXPECT_LE(finish_puts(), 5000);
+  cluster->run_for(3s);
+  ASSERT_FALSE(cluster->get_latest_map()->get_liveness(ids[0]).is_up);
+  cluster->get_node(ids[0]).crash();
+  const Future<Result<Object>> object;
+  client->get_core().get("default", "key", {}, object.get_callback());
+  EXPECT_TRUE(cluster->wait_for(object));
 }
 
 TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
