@@ -17,7 +17,9 @@ The first version also read the exclusive limit, which made a model tester's nod
 
 **Third fix.** Under a parent group's limit of 300, 400, 600 or 800 MiB, the same deletes freed nothing. Only root can list a group's members, but
 sysfs shows whether any higher group, or the subvolume's exclusive size, has a limit. If so, a trial allocation runs ahead of the directory as it grows,
-and its EDQUOT starts the search for the limit. Puts then resumed at once, at 100 to 600 MiB.
+and its EDQUOT starts the search for the limit. Puts then resumed at once, at 100 to 600 MiB. At first no trial ran unless the disk had room for twice its size, so a
+model tester's limit of 84% of the disk was missed. A trial now shrinks to half of the free space.
+That script then passed at 84%, 90% and 93%, and in 2 of 3 runs at 96%. In the third the writes reached the limit first. Compaction left 59 MiB free there, but the node stayed full.
 
 **Still open.** Other hidden limits are unknown until they are reached: a subvolume or group that other directories fill, and user, group and NFS quotas.
 Three nodes in one group of 1,200 MiB each counted on the same remainder, and used 1,182 MiB before a put failed (1,192 without the fix).

@@ -89,9 +89,10 @@ bool DirectoryQuota::probe_unknown_limit(uint64_t known_available_bytes) {
   }
   if (!has_indirect_limit_) return false;
   const uint64_t used_bytes = measure_directory_bytes(directory_);
-  const uint64_t size_bytes = used_bytes / kMaxProbeDivisor + kEarlyProbeMarginBytes;
+  if (used_bytes < next_probe_bytes_) return false;
   // The allocation must not fill the disk.
-  if (used_bytes < next_probe_bytes_ || size_bytes > known_available_bytes / 2) return false;
+  const uint64_t size_bytes =
+      std::min(used_bytes / kMaxProbeDivisor + kEarlyProbeMarginBytes, known_available_bytes / 2);
   next_probe_bytes_ = used_bytes + compute_step_bytes(used_bytes);
   const int error_number = try_allocate_bytes(directory_, size_bytes);
   // See probe_higher_limit().

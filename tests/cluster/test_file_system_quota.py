@@ -98,6 +98,20 @@ def test_deletes_free_space_at_the_quota(cluster, python_client, reckon, group):
     python_client.put("default", "new", b"data", timeout=60)
 
 
+@pytest.mark.parametrize("group", [PARENT_GROUP])
+def test_limit_close_to_the_size_of_the_disk_is_found_before_a_write(cluster, group):
+    node, mount_path = cluster.nodes[0], cluster.directory / "mount"
+    cluster.kill_daemons([node])
+    # Less than twice the smallest trial allocation stays free, and the group has a part of that.
+    filler_bytes = shutil.disk_usage(mount_path).free - 3 * QUOTA_BYTES
+    set_quota(cluster, group, filler_bytes + QUOTA_BYTES)
+    run_command("fallocate", "--length", filler_bytes, mount_path / "other")
+    run_command("sync", "--file-system", mount_path)
+    cluster.start_daemons([node])
+    cluster.wait_until_healthy()
+    assert cluster.read_metric(node, "store_capacity_bytes") <= QUOTA_BYTES
+
+
 @pytest.mark.parametrize("group", [SUBVOLUME_GROUP])
 def test_data_in_a_snapshot_does_not_count_toward_an_exclusive_limit(
         cluster, python_client, reckon, group):
