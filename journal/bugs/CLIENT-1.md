@@ -24,3 +24,6 @@ garbage collection of a writer with uncommitted data now issues a `RuntimeWarnin
 ## Test
 
 `test_python_interruption.py`, and `test_an_unfinished_writer_commits_nothing`
+
+The write test failed now and then on a busy machine: a signal arrived after its timer had been cancelled, and interrupted `finish()`, where the
+script expected none. The handler now raises only while a round has armed it. With 16 scripts on four cores, 300 of 1,616 failed before, and 0 of 1,500 after.

@@ -8,7 +8,8 @@ import pytest
 from harness.processes import wait_until
 
 # The handler raises only in the library's frames. In the script's own, it could discard the result
-# of a completed call.
+# of a completed call. Another thread can deliver a signal after its timer was cancelled, so the
+# handler also needs `is_armed`.
 INTERRUPTION_PROLOGUE = """
         import random
 
@@ -16,10 +17,16 @@ INTERRUPTION_PROLOGUE = """
             pass
 
         def raise_inside_library(_signal_number, frame):
-            global interruption_count
-            if frame.f_globals["__name__"].startswith(("reckon", "contextlib")):
+            global interruption_count, is_armed
+            if is_armed and frame.f_globals["__name__"].startswith(("reckon", "contextlib")):
+                is_armed = False
                 interruption_count += 1
                 raise Interruption
+
+        def set_interruption_timer(delay_s):
+            global is_armed
+            is_armed = delay_s > 0
+            signal.setitimer(signal.ITIMER_REAL, delay_s)
 
         def repeat_call(function, argument):
             try:
@@ -27,7 +34,7 @@ INTERRUPTION_PROLOGUE = """
             except Interruption:
                 return function(argument)
 
-        interruption_count = 0
+        interruption_count, is_armed = 0, False
         signal.signal(signal.SIGALRM, raise_inside_library)
 """
 
@@ -37,14 +44,14 @@ def test_repeated_write_after_an_interruption_commits_no_wrong_data(run_script):
         packets = [os.urandom(188) for _ in range(2000)]
         while interruption_count < 200:
             writer = client.open_writer("default", "live.ts", timeout=60)
-            signal.setitimer(signal.ITIMER_REAL, random.uniform(0.0001, 0.002))
+            set_interruption_timer(random.uniform(0.0001, 0.002))
             try:
                 for packet in packets:
                     repeat_call(writer.write, packet)
             except reckon.InvalidArgumentError:
                 expect_error(reckon.InvalidArgumentError, writer.finish)
                 continue
-            signal.setitimer(signal.ITIMER_REAL, 0)
+            set_interruption_timer(0)
             writer.finish()
             assert client.get("default", "live.ts", timeout=60) == b"".join(packets)
     """)
@@ -56,12 +63,12 @@ def test_repeated_read_after_an_interruption_skips_no_data(run_script):
         client.put("default", "film", data, timeout=60)
         while interruption_count < 200:
             with client.open_reader("default", "film", timeout=60) as reader:
-                signal.setitimer(signal.ITIMER_REAL, random.uniform(0.00001, 0.0005))
+                set_interruption_timer(random.uniform(0.00001, 0.0005))
                 try:
                     assert repeat_call(reader.readline, -1) == data
                 except reckon.InvalidArgumentError:
                     expect_error(reckon.InvalidArgumentError, reader.read, 1)
-                signal.setitimer(signal.ITIMER_REAL, 0)
+                set_interruption_timer(0)
     """)
 
 
