@@ -35,6 +35,15 @@ bool is_plain_request(const S3Request& request) {
          !http.target.query.contains("uploadId") && !is_edit_request(request);
 }
 
+MonotonicTime measure_max_arrival_time(const S3Request& request) {
+  const Scheduler& loop = request.services.loop;
+  const MonotonicTime start_time = loop.get_time();
+  const MonotonicTime min_input_time = request.http.get_last_input_time();
+  // If the process pauses during that call, its result is too early by up to the call's duration.
+  const MonotonicTime max_input_time = min_input_time + (loop.get_time() - start_time);
+  return std::min({start_time, request.http.max_arrival_time, max_input_time});
+}
+
 WriteIntent make_write_intent(const S3Request& request, MonotonicTime max_arrival_time) {
   Scheduler& loop = request.services.loop;
   const Duration age = loop.get_time() - max_arrival_time - kInputTimeError;
@@ -50,8 +59,7 @@ WriteOrder::WriteOrder(const S3Request& request, std::string key)
       key_(std::move(key)),
       is_streaming_upload_(is_streaming_request(request) &&
                            key_ == make_object_key(request.path.key)),
-      max_arrival_time_(std::min({request.services.loop.get_time(), request.http.max_arrival_time,
-                                  request.http.get_last_input_time()})),
+      max_arrival_time_(measure_max_arrival_time(request)),
       intent_(make_write_intent(request, max_arrival_time_)) {
   first_read_ = start_task(tasks_, read_initial_version());
   tasks_.spawn(poll_version());

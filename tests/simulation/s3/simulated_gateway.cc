@@ -36,7 +36,12 @@ HttpRequest make_signed_request(S3Call call, const Scheduler& scheduler) {
                       .body_size = call.body.size(),
                       .is_connection_closed = call.is_connection_closed,
                       .arrival_time = arrival_time,
-                      .get_last_input_time = [arrival_time] { return arrival_time; }};
+                      .get_last_input_time = [&scheduler, arrival_time,
+                                              before_query = call.before_input_age_query] {
+                        const MonotonicTime time = scheduler.get_time();
+                        before_query();
+                        return time - (scheduler.get_time() - arrival_time);
+                      }};
   std::vector<std::string> parameters;
   for (const auto& [name, value] : call.query) {
     request.target.query.add_field(name, value);

@@ -31,6 +31,9 @@ struct S3Call {
   // Where the input that follows the call on its connection is.
   enum class NextInput : uint8_t { None, Buffered, Unread };
   NextInput next_input = NextInput::None;
+  // For a call without `stream`, runs between the gateway's reads of its clock and of the age of
+  // the last input. It may advance that clock.
+  std::function<void()> before_input_age_query = [] {};
 };
 
 struct S3Reply {

@@ -245,6 +245,21 @@ TEST_F(OverlappingWrites, PutInAPausedGatewayReplacesTheOneDirectlyBeforeIt) {
   }
 }
 
+TEST_F(OverlappingWrites, PauseDuringTheQueryOfAnArrivalDoesNotBackdateAPut) {
+  expect_success(kPut);
+  cluster.run_for(1s);
+  const Future<S3Reply> reply = start_stalled_call(earlier_put);
+  cluster.run_for(50ms);
+  S3Call retry{.method = "PUT", .path = kPath, .body = "retry"};
+  retry.before_input_age_query = [this] {
+    gateways.back().get_machine().get_clock().advance_time(300ms);
+    a.get_machine().get_clock().advance_time(300ms);
+  };
+  expect_success(retry);
+  finish_stalled_call(reply);
+  EXPECT_EQ(read_object(), "retry");
+}
+
 TEST_F(OverlappingWrites, PutWhoseFirstReadIsOvertakenDoesNotReplaceALaterOne) {
   send_overtaken_call(earlier_put);
   expect_known_bug("S3-4", [&] { EXPECT_EQ(read_object(), "later"); });
