@@ -307,9 +307,11 @@ void FailureDetector::evaluate_reports(const ClusterMap& map, bool are_heartbeat
 }
 
 std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const ClusterMap& map) const {
+  const auto is_serving = [&](NodeId id) {
+    return map.get_liveness(id).is_up && find_heartbeat(id) != nullptr && !is_isolated(id);
+  };
   const auto is_eligible = [&](NodeId id) {
-    return map.get_liveness(id).is_up && find_heartbeat(id) != nullptr && !is_isolated(id) &&
-           now_ >= observations_.at(id).reports_ignored_until;
+    return is_serving(id) && now_ >= observations_.at(id).reports_ignored_until;
   };
   std::map<NodeId, FaultyNode> suspected;
   std::vector<PeerReport> reports;
@@ -318,7 +320,8 @@ std::map<NodeId, FaultyNode> FailureDetector::find_suspected_nodes(const Cluster
     if (now_ < observation.distrusted_until) distrusted_nodes.insert(id);
     if (!observation.heartbeat || is_late(observation)) continue;
     const NodeReport& report = observation.heartbeat->report;
-    if (report.is_disk_stalled && is_eligible(id)) {
+    // Only a full disk is marked up while it is stalled, so only that one has a grace period.
+    if (report.is_disk_stalled && (report.usage.is_full ? is_eligible(id) : is_serving(id))) {
       suspected[id] = {.id = id, .is_corroborated = true};
     }
     if (!is_eligible(id) || is_busy(observation)) continue;

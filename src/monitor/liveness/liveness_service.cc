@@ -25,14 +25,18 @@ bool is_rack_down(const ClusterMap& map, std::string_view rack) {
   });
 }
 
-// Returns whether `node_ids` would make a further pool writable, or no pool is writable now.
-bool are_needed_as_hosts(const ClusterMap& map, const std::set<NodeId>& node_ids) {
-  if (has_enough_hosts(map)) return false;
-  const size_t pool_count = count_writable_pools(map, {});
-  const auto is_usable = [&](NodeId id) {
-    return map.is_eligible(id, Eligibility::UpAndIn) || node_ids.contains(id);
+// Returns whether `node_ids` would make a further pool writable, or too few hosts are up for any.
+// A node with a stalled disk stays up until it can be replaced, but completes no write.
+bool are_needed_as_hosts(const ClusterMap& map, const std::set<NodeId>& node_ids,
+                         absl::FunctionRef<bool(NodeId)> is_stalled) {
+  if (!has_enough_hosts(map) && count_writable_pools(map, {}) == 0) return true;
+  const auto is_up = [&](NodeId id) { return map.is_eligible(id, Eligibility::UpAndIn); };
+  const auto is_working = [&](NodeId id) { return is_up(id) && !is_stalled(id); };
+  const auto adds_pool = [&](const auto& is_counted) {
+    const auto is_usable = [&](NodeId id) { return is_counted(id) || node_ids.contains(id); };
+    return count_writable_pools_among(map, is_usable) > count_writable_pools_among(map, is_counted);
   };
-  return pool_count == 0 || count_writable_pools_among(map, is_usable) > pool_count;
+  return adds_pool(is_up) || adds_pool(is_working);
 }
 
 }  // namespace
@@ -212,7 +216,7 @@ Task<void> LivenessService::release_needed_nodes() {
     };
     std::set<NodeId> needed_nodes = held_down_nodes_;
     std::erase_if(needed_nodes, is_stalled);
-    if (!are_needed_as_hosts(*map, needed_nodes)) needed_nodes.clear();
+    if (!are_needed_as_hosts(*map, needed_nodes, is_stalled)) needed_nodes.clear();
     const auto add_needed_nodes = [&](PgId /*pg*/, const PgRecord& record) {
       // A record that is newer than `map` may have members that `map` shows as down.
       const ClusterMap& current_map = *context_.state.get_map();

@@ -327,6 +327,25 @@ TEST_F(LivenessTest, NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull) {
   EXPECT_LT(wait_until([&] { return is_up(members[0]); }), 600ms);
 }
 
+TEST_F(LivenessTest, ReleasedNodeIsDownAgainAsSoonAsItsDiskStalls) {
+  const std::vector<NodeId> members = activate_pg();
+  for (int round = 0; round < 5; ++round) flap_node(members[0]);
+  restart_node(members[0]);
+  kill_nodes_until_down({members[1], members[2]});
+  wait_until([&] { return is_up(members[0]); });
+  get_node(members[0]).report.is_disk_stalled = true;
+  EXPECT_LT(wait_until([&] { return !is_up(members[0]); }), 1s);
+}
+
+TEST_F(LivenessTest, HoldDownEndsIfTheNodeCanReplaceAStalledDisk) {
+  for (int round = 0; round < 6; ++round) flap_node(kNode);
+  kill_nodes_until_down({NodeId{4}, NodeId{5}});
+  restart_node(kNode);
+  ASSERT_FALSE(simulation_.run_until([&] { return is_up(kNode); }, 2s));
+  get_node(NodeId{1}).report.is_disk_stalled = true;
+  EXPECT_LT(wait_until([&] { return is_up(kNode) && !is_up(NodeId{1}); }, 1min), 2s);
+}
+
 TEST_F(LivenessTest, AbsentNodeIsMarkedOutAndReturnsIn) {
   kill_nodes_until_down({kNode});
   const Duration delay = wait_until([&] { return !get_map()->get_liveness(kNode).is_in; }, 2min);
