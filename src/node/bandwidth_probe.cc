@@ -8,7 +8,7 @@
 namespace reckon {
 namespace {
 
-constexpr const char* kBandwidthTestFileName = "disk-test";
+constexpr const char* kBandwidthTestFileName = "reckon-bandwidth-test";
 // A shorter sample could be a burst that the disk's limit permits.
 constexpr Duration kMinRateSampleDuration = 200ms;
 // A quarter of the write latency that keeps a node down.

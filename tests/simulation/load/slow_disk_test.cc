@@ -73,7 +73,8 @@ TEST_F(FewSlowDisks, WithABandwidthLimitStayDown) {
   EXPECT_FALSE(cluster.run_until([this] { return is_up(0); }, 30s));
   get_disk_options(0).write_bytes_per_second.reset();
   EXPECT_TRUE(cluster.run_until([this] { return is_up(0); }, 5s));
-  EXPECT_FALSE(cluster.get_node(NodeId{0}).get_disk().take_snapshot().contains("disk-test"));
+  EXPECT_FALSE(
+      cluster.get_node(NodeId{0}).get_disk().take_snapshot().contains("reckon-bandwidth-test"));
 }
 
 TEST_F(FewSlowDisks, ReturnAfterAStallIfAllDisksHaveALowBandwidth) {
