@@ -22,6 +22,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [CLIENT-21](CLIENT-21.md) | Fixed | Concurrent large gets timed out on a steady link |
 | [CLIENT-30](CLIENT-30.md) | Fixed | A child that was forked directly after `open_writer()` hung |
 | [CLIENT-31](CLIENT-31.md) | Fixed | A seek ended a Python reader's 10 s after an overwrite |
+| [CLIENT-40](CLIENT-40.md) | Fixed | After `close()`, an asynchronous call of an open stream never completed |
 | [KEY-1](KEY-1.md) | Fixed | `key revoke` exited 0 while the key still worked |
 | [KEY-2](KEY-2.md) | Fixed | A revoked key's copy and download continued |
 | [KEY-3](KEY-3.md) | Fixed | An anonymous get read a re-created private bucket |
@@ -104,6 +105,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [REC-40](REC-40.md) | Fixed | Moving a pool with a quota and many uploads saturated its former members |
 | [REC-41](REC-41.md) | Fixed | A replaced primary kept reporting a full disk |
 | [REC-42](REC-42.md) | Fixed | Streams that were opened before a move wrote past the quota |
+| [REC-43](REC-43.md) | Partly fixed | A pg whose former members were all down took puts without a quota |
 | [REC-50](REC-50.md) | Fixed | Without read leases, a read-only pg served no reads |
 | [S3-1](S3-1.md) | Fixed | `s5cmd mv` copied another key and deleted the source |
 | [S3-2](S3-2.md) | Partly fixed | A pipelined streaming upload replaced a later put |
@@ -146,6 +148,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [S3-47](S3-47.md) | Fixed | A write that waited for an S3 upload delayed its client's other writes |
 | [S3-48](S3-48.md) | Fixed | An abandoned put outlasted its acknowledged retry |
 | [S3-49](S3-49.md) | Open | A put gets 503 if the version that it overwrites expires during it |
+| [S3-50](S3-50.md) | Fixed | A closed upload outlasted a later acknowledged put |
+| [S3-51](S3-51.md) | Fixed | A pause between two system calls let an abandoned put replace its retry |
 | [STORE-1](STORE-1.md) | Fixed | A scrub forgot corrupt objects beyond 65,536 |
 | [STORE-2](STORE-2.md) | Fixed | A new node destroyed the operator's files |
 | [STORE-3](STORE-3.md) | Fixed | A node acknowledged writes into deleted segments |
@@ -186,6 +190,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-21](SVC-21.md) | Fixed | Slow disks in three racks made reads time out |
 | [SVC-22](SVC-22.md) | Fixed | A listing through holders failed on slow bulk connections |
 | [SVC-30](SVC-30.md) | Fixed | A needed node with a stalled disk flaps, and a pg whose disks all stall serves no read |
+| [SVC-31](SVC-31.md) | Fixed | A held-down node was not released to replace a stalled disk |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
 | [TEST-4](TEST-4.md) | Fixed | Three cases had no test |
@@ -201,4 +206,5 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [TIME-6](TIME-6.md) | Fixed | Deletions were late by up to the object's age |
 | [FUTURE-WAITER](FUTURE-WAITER.md) | Fixed | A second waiter replaced the first on a `Future` |
 | [refused-membership-change](refused-membership-change.md) | Fixed | A refused membership change executes later |
+| [suspected-faults](suspected-faults.md) | Verdicts | Verdicts on the faults that were suspected in release 0.3 |
 | [suspected-pg-faults](suspected-pg-faults.md) | Verdicts | Suspected faults in the pg layer |
