@@ -70,5 +70,11 @@ No miss is known now, but these seeds cannot exclude a rate like the earlier one
 The other long stalls that were traced add up an election
 (up to 1 s), a search for a relay (0.7 s) and the detection of an unreachable port (1.9 s), each of which can recur for a substitute.
 
+## A commit at the end of the queue
+
+Seed 91009575 missed the bound, as the only one of 3,000 from 91000000. A slow disk had shrunk a primary's peering window to 2. One attempt left
+the window at a stalled link, was staged, and then waited 2.9 s for its commit behind the pgs that had arrived since. Such an attempt now goes to the
+front of the queue. The test is `ServiceDelay.StagedAttemptCommitsBefore*`.
+
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
 The earlier relays also made more calls to hot keys fail, which has been corrected ([SVC-7](SVC-7.md)).

@@ -169,11 +169,12 @@ Task<void> Peering::wait_for_pacer() {
   co_await delay_end_;
 }
 
-Task<void> Peering::wait_for_admission(Admission& admission) {
+Task<void> Peering::wait_for_admission(Admission& admission, bool has_priority) {
   while (!admission.permit.is_granted()) {
     admission.permit.release();
     admission.window = is_urgent_ ? &context_.urgent_window : &context_.background_window;
-    delay_end_ = admission.permit.acquire(*admission.window, context_.scheduler.get_time());
+    delay_end_ =
+        admission.permit.acquire(*admission.window, context_.scheduler.get_time(), has_priority);
     co_await delay_end_;
     admission.grant_time = context_.scheduler.get_time();
   }
@@ -355,7 +356,8 @@ Task<Result<std::vector<RangeSet>>> Peering::stage_members(
 
 Task<Result<void>> Peering::commit_activation(const ActivatePgRequest& request,
                                               Admission& admission) {
-  co_await wait_for_admission(admission);
+  // An attempt that has left the window has already waited for its turn, and is almost done (P9).
+  co_await wait_for_admission(admission, /*has_priority=*/true);
   Result<PgRecord> record = co_await context_.services.activate_pg(request);
   for (Backoff backoff(kInitialRetryDelay, kMaxRetryDelay); !record;) {
     co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));

@@ -35,7 +35,7 @@ class Peering {
   bool can_delay_attempt() const;
   Task<void> wait_for_pacer();
   // Has no effect if `admission` is granted.
-  Task<void> wait_for_admission(Admission& admission);
+  Task<void> wait_for_admission(Admission& admission, bool has_priority = false);
   // Never returns.
   Task<void> release_admission_at_broken_link(Admission& admission);
   Task<Result<SealReply>> seal_member(NodeId peer, SealRequest request);

@@ -20,9 +20,10 @@ constexpr int kLowQueueDelayDivisor = 8;
 
 }  // namespace
 
-void SendWindow::add_waiter(Waiter& waiter, Callback<> on_open) {
+void SendWindow::add_waiter(Waiter& waiter, Callback<> on_open, bool has_priority) {
   waiter.on_open = std::move(on_open);
-  if (!waiter.is_linked()) waiters_.push_back(waiter);
+  if (!waiter.is_linked())
+    waiters_.insert(has_priority ? waiters_.begin() : waiters_.end(), waiter);
 }
 
 void SendWindow::remove_requests(uint64_t request_count) {
@@ -69,7 +70,7 @@ void SendWindow::schedule_wakeup() {
   });
 }
 
-Future<> SendPermit::acquire(SendWindow& window, MonotonicTime time) {
+Future<> SendPermit::acquire(SendWindow& window, MonotonicTime time, bool has_priority) {
   Future<> grant;
   auto take_permit = [this, &window, on_granted = grant.get_callback()] {
     (window_ = &window)->add_requests(1);
@@ -78,7 +79,7 @@ Future<> SendPermit::acquire(SendWindow& window, MonotonicTime time) {
   if (!window.has_waiters() && window.is_open(time)) {
     take_permit();
   } else {
-    window.add_waiter(waiter_, std::move(take_permit));
+    window.add_waiter(waiter_, std::move(take_permit), has_priority);
   }
   return grant;
 }

@@ -51,7 +51,8 @@ class SendWindow {
 
   // Calls `on_open` of the waiters in order while the window is open, never inside a call to it.
   // Requires that the window is closed or has waiters.
-  void add_waiter(Waiter& waiter, Callback<> on_open);
+  // With `has_priority`, `waiter` precedes all others.
+  void add_waiter(Waiter& waiter, Callback<> on_open, bool has_priority = false);
 
   void add_requests(uint64_t request_count) { in_flight_count_ += request_count; }
   void remove_requests(uint64_t request_count);
@@ -86,7 +87,7 @@ class SendPermit {
 
   bool is_granted() const { return window_ != nullptr; }
   // Requires that the permit is neither granted nor waiting.
-  Future<> acquire(SendWindow& window, MonotonicTime time);
+  Future<> acquire(SendWindow& window, MonotonicTime time, bool has_priority = false);
   void release();
 
  private:

@@ -432,6 +432,45 @@ TEST_F(ServiceDelay, PgsBehindASmallPeeringWindowFindTheirBrokenLinksTogether) {
   EXPECT_LE(finish_puts(), 3500);
 }
 
+// An attempt leaves the window while a member is silent. The other pgs join the queue later,
+// and a window of 1 lets them take longer than the first one's bound.
+TEST_F(ServiceDelay, StagedAttemptCommitsBeforeThePgsThatWaitBehindIt) {
+  options.node_count = options.rack_count = 5;
+  options.pool.pg_count = 32;
+  options.node.pg.urgent_window = {1ms, 1, 1};
+  options.node.pg.idle_peering_interval = 1h;
+  options.node.pg.max_idle_peering_delay = 1h;
+  start_cluster();
+  const SetWeightsRequest request{{{NodeId{0}, 10'000 * kUnitWeight},
+                                   {NodeId{1}, 1000 * kUnitWeight},
+                                   {NodeId{2}, 100 * kUnitWeight}}};
+  ASSERT_TRUE(cluster->wait_for(cluster->call_admin(request)));
+  std::map<PgId, std::string> keys;
+  for (int index = 0; index < 200; ++index) {
+    const PgId pg = cluster->locate_key(fmt::to_string(index));
+    const ReplicaSet members = cluster->get_replica_set(pg);
+    if (members[0] == NodeId{0} && members[1] == NodeId{1}) keys[pg] = fmt::to_string(index);
+  }
+  ASSERT_GE(keys.size(), 20);
+  keys.erase(std::next(keys.begin(), 20), keys.end());
+  for (const auto& [pg, key] : keys) start_put(*client, key);
+  finish_puts();
+  for (const SimulatedNode& node : cluster->get_nodes()) {
+    node.get_machine().get_disk().get_options().enqueue_sync = [] { return 200ms; };
+  }
+  cluster->get_node(NodeId{1}).crash();
+  cluster->run_for(1s);
+  FrameHolds holds(cluster->get_network());
+  holds.hold_messages<StageRequest>().max_frame_count = 1;
+  const Future<Result<Version>> first_put;
+  client->get_core().put("default", keys.extract(keys.begin()).mapped(), {}, {.timeout = 5s},
+                         first_put.get_callback());
+  cluster->run_for(900ms);
+  for (const auto& [pg, key] : keys) start_put(cluster->add_client(), key, 1, 30s);
+  EXPECT_TRUE(cluster->wait_for(first_put));
+  EXPECT_LT(finish_puts(), 30'000);
+}
+
 // A pg that has lost a member peers when a write waits for it, which takes syncs of the monitors.
 TEST_F(ServiceDelay, PeeringOnDemandDoesNotCloseTheWindow) {
   options.pool.pg_count = 128;
