@@ -20,6 +20,8 @@ previous version. That read asks no holder that is down.
 
 **Regression.** The same tester found that the last copy on a stalled disk was never copied, even after `reckon node drain`, because its node no
 longer returned. If no holder that is up has a page, recovery now pings those that are down, and copies from the first that answers.
+A disk that hangs for reads too answers that ping, and its pgs then took all recovery permits, as another model tester of the core found.
+A node now has only one such page in flight.
 
 Two stalled disks with R=2 were also released once, if their peers had reported them before the stall timeout, and then stayed up for
 5 s. The grace period of a returned node no longer covers its own report of a stall, unless it is full.
@@ -28,4 +30,4 @@ Two stalled disks with R=2 were also released once, if their peers had reported 
 No second holder checks a page from a holder that is down, and `reckon status` counts such a pg as blocked until it has been copied.
 
 **Tests.** `LivenessTest.ReleasedNodeIsDownAgain*`, `LivenessTest.NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull`, `ServiceDelay.StalledDisksOfOnePgStayDownAndServeItsReads`,
-`ServiceDelay.LastCopyOnAStalledDisk*`.
+`ServiceDelay.LastCopyOnAStalledDisk*`, `ServiceDelay.DisksThatHangForReads*`.

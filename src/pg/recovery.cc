@@ -140,6 +140,10 @@ Task<void> Recovery::run_recovery() {
 Task<Result<void>> Recovery::copy_throttled_page(CopyPlan plan) {
   // Before the permit, so that the timeouts of dead nodes delay no other pg's copies.
   plan.fallback_holder = co_await find_fallback_holder(context_, plan.gap);
+  SendPermit fallback_permit;
+  if (plan.fallback_holder) {
+    co_await fallback_permit.acquire(node_.fallback_copy_window, node_.scheduler.get_time());
+  }
   const RecoveryThrottle::Permit permit(node_.recovery_throttle, plan.copy_count);
   co_await permit.wait_for_grant();
   if (plan.is_urgent || !node_.recovery_throttle.has_client_traffic()) {

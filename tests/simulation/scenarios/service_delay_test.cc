@@ -840,6 +840,46 @@ TEST_F(ServiceDelay, LastCopyOnAStalledDiskIsCopiedWhileItsNodeIsDown) {
   EXPECT_TRUE(cluster->wait_for(object));
 }
 
+// Those nodes answer pings, but no copy request.
+TEST_F(ServiceDelay, DisksThatHangForReadsDoNotStopTheRecoveryOfOtherPgs) {
+  constexpr int kKeyCount = 500;
+  options.node_count = options.rack_count = 6;
+  options.pool.pg_count = 256;
+  start_cluster();
+  const auto put_keys = [&] {
+    for (int index = 0; index < kKeyCount; ++index) start_put(*client, fmt::to_string(index));
+    finish_puts();
+  };
+  put_keys();
+  std::set<PgId> single_copy_pgs;
+  for (int index = 0; index < kKeyCount; ++index) {
+    const PgId pg = cluster->locate_key(fmt::to_string(index));
+    const auto is_hung = [](NodeId id) { return id.value < 3; };
+    if (std::ranges::count_if(cluster->get_replica_set(pg), is_hung) == 2) {
+      single_copy_pgs.insert(pg);
+    }
+  }
+  FrameHolds holds(cluster->get_network());
+  FrameHold& early_copies = holds.hold_messages<CopyRequest>();
+  for (const uint32_t id : {0, 1, 2}) {
+    SimulatedNode& node = cluster->get_node(NodeId{id});
+    node.get_disk().get_options().enqueue_sync = [] { return 600s; };
+    holds.hold_messages<CopyRequest>({.destination = &node});
+  }
+  put_keys();
+  cluster->run_for(2s);
+  early_copies.stop_holding();
+  cluster->run_for(10s);
+  size_t missing_count = 0;
+  for (const PgId pg : single_copy_pgs) {
+    for (const NodeId id : cluster->get_replica_set(pg)) {
+      const RangeSet& claims = cluster->get_node(id).get_store()->get_replica(pg).claims;
+      missing_count += claims.get_prefix_end() == 0 ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(missing_count, 0) << "in " << single_copy_pgs.size() << " pgs";
+}
+
 TEST_F(ServiceDelay, ThreeNodesWithSlowDisksAreMarkedDown) {
   options.node_count = 24;
   options.pool.pg_count = 128;
