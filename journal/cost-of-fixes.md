@@ -4,8 +4,8 @@ Each entry in [bugs/](bugs/README.md) has its own cost. This one collects those 
 
 ## Speed
 
-Commits 828332e and b0fb82f ran alternately, four times each, on an otherwise idle guest with 32 AMD EPYC cores. Each run has a new
-default cluster on loopback, with encryption, durable writes and cached reads. Steal was under 0.1%, and a synced write of 4 KiB took 0.2 to 0.4 ms.
+Commits 828332e and 6aa583e ran alternately, four times each, on an otherwise idle guest with 32 AMD EPYC cores. Each run has a new
+default cluster on loopback, with encryption, durable writes and cached reads. Steal was under 0.1%.
 
 ```sh
 reckon cluster start --dir DIRECTORY
@@ -14,11 +14,15 @@ for workload in get put video; do reckon bench --workload $workload --concurrenc
 
 | 1,000 operations a second | 0.3 | 0.4 | Ratio of the medians |
 |---|---|---|---|
-| `get` | 732, 657, 672, 682 | 804, 753, 657, 635 | 1.04 |
-| `put` | 72, 75, 80, 76 | 78, 80, 74, 61 | 1.00 |
-| `video` | 253, 254, 250, 253 | 240, 264, 221, 238 | 0.94 |
+| `get` | 661, 802, 829, 779 | 611, 816, 723, 743 | 0.93 |
+| `put` | 72, 82, 81, 75 | 66, 83, 77, 79 | 1.01 |
+| `video` | 224, 251, 259, 260 | 253, 259, 233, 219 | 0.95 |
 
-No operation failed. Only the median of `video` is outside the range of 0.3. Its read p99 was 10.4 to 13.6 ms, against 10.9 to 11.3.
+No operation failed, and each median is inside the range of 0.3. The read p99 of `video` was 11.1 to 11.6 ms, against 10.2 to 11.6. Its write p99
+was 23, 25, 51 and 92 ms, against 25 to 33; the cause of the two high values was not examined.
+
+Not measured: each part of a multipart upload takes two more small writes ([REC-7](bugs/REC-7.md)), and a full or damaged store reads a segment
+twice to compact it ([REC-34](bugs/REC-34.md)).
 
 ## Availability
 
