@@ -18,10 +18,14 @@ while that takes over 50 ms. A fixed size would keep a healthy node down for goo
 5 MiB/s of test writes while such a node is down. A disk that has kept a quarter of its highest rate or 20 MiB/s, or that was never faster
 since its node started, still returns after each hold-down, which doubles.
 
+A model tester of the core found a regression: if all disks had lost their bandwidth, one short stall kept a node down for good. The tests now end
+after 45 s, so a disk whose limit lasts longer returns as before. Telling the two cases apart needs the same test on nodes that are up.
+
 **Tests.** `RackFailureTest.RecentDelaysInOtherRacksDisableTheRackTimeout`, `ServiceDelay.ThreeNodesWithSlowDisksAreMarkedDown` and `FewSlowDisks.*`.
 
 | Still open | Expected failure |
 |---|---|
+| A disk with only a bandwidth limit returns after 45 s, and then after each hold-down. | `FewSlowDisks.WithABandwidthLimitStayDownBeyond*` |
 | A much slower machine is marked down in an overload. [hot-keys.md](../hot-keys.md) has a failed attempt. | `SlowMachine.StaysUpInAnOverload` |
 | Hot keys near capacity fail some calls. | `HotKeys.FailNoOperationNearTheCapacity` |
 

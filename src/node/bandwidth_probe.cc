@@ -14,6 +14,9 @@ constexpr Duration kMinRateSampleDuration = 200ms;
 // A quarter of the write latency that keeps a node down.
 constexpr Duration kBandwidthTestDuration = kMinSlowLatency / 8;
 constexpr uint64_t kMaxBandwidthTestBytes = kMiB;
+// All disks of the cluster may have lost their bandwidth, so the node must get another trial within
+// the longest hold-down. Its rate is then measured anew.
+constexpr Duration kMaxBandwidthTestPeriod = 45s;
 
 Result<std::shared_ptr<File>> create_unnamed_file(FileSystem& file_system) {
   auto file = file_system.open_file(kBandwidthTestFileName, OpenMode::CreateIfAbsent);
@@ -45,7 +48,9 @@ void BandwidthProbe::sample_log_rate() {
 }
 
 Task<void> BandwidthProbe::write_test_data() {
-  if (test_size_bytes_ == 0 || store_.get_usage().is_full) co_return stop_writes();
+  first_write_time_ = first_write_time_.value_or(scheduler_.get_time());
+  if (scheduler_.get_time() - *first_write_time_ >= kMaxBandwidthTestPeriod) test_size_bytes_ = 0;
+  if (test_size_bytes_ == 0 || store_.get_usage().is_full) co_return release_file();
   if (!file_) {
     const Future<Result<std::shared_ptr<File>>> creation = compute_in_background(
         scheduler_, [&file_system = file_system_] { return create_unnamed_file(file_system); });
@@ -56,11 +61,16 @@ Task<void> BandwidthProbe::write_test_data() {
   const Future<Result<void>> write;
   file_->write_durably_async(0, Bytes::from_string(std::string(test_size_bytes_, 'x')),
                              write.get_callback());
-  if (!co_await write) co_return stop_writes();
+  if (!co_await write) co_return release_file();
   last_write_latency_ = scheduler_.get_time() - *std::exchange(write_start_time_, std::nullopt);
 }
 
 void BandwidthProbe::stop_writes() {
+  first_write_time_.reset();
+  release_file();
+}
+
+void BandwidthProbe::release_file() {
   write_start_time_.reset();
   last_write_latency_ = {};
   // Closing the file frees its blocks, which may block.

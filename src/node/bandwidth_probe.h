@@ -18,7 +18,7 @@ class BandwidthProbe {
   void sample_log_rate();
   // Writes what the log has written in a short time at its highest rate, to a file without a name.
   // The test is thus no harder than the disk's own past, however slow all the cluster's disks are.
-  // A full or failing disk is not tested.
+  // A full or failing disk is not tested, nor is any once the tests have lasted for 45 s.
   Task<void> write_test_data();
   // Forgets the latency and frees the file. Requires that no write_test_data() is running.
   void stop_writes();
@@ -26,6 +26,9 @@ class BandwidthProbe {
   Duration get_write_latency() const;
 
  private:
+  // Also forgets the latency.
+  void release_file();
+
   Scheduler& scheduler_;
   FileSystem& file_system_;
   const Store& store_;
@@ -34,6 +37,8 @@ class BandwidthProbe {
   uint64_t sampled_log_bytes_;
   uint64_t test_size_bytes_ = 0;
   std::shared_ptr<File> file_;
+  // Since the last stop_writes().
+  std::optional<MonotonicTime> first_write_time_;
   std::optional<MonotonicTime> write_start_time_;
   Duration last_write_latency_{};
 };

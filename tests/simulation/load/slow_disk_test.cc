@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/load/open_loop_load.h"
+#include "unit/known_bug.h"
 
 namespace reckon::simulation {
 namespace {
@@ -75,6 +76,21 @@ TEST_F(FewSlowDisks, WithABandwidthLimitStayDown) {
   EXPECT_TRUE(cluster.run_until([this] { return is_up(0); }, 5s));
   EXPECT_FALSE(
       cluster.get_node(NodeId{0}).get_disk().take_snapshot().contains("reckon-bandwidth-test"));
+}
+
+TEST_F(FewSlowDisks, WithABandwidthLimitStayDownBeyondTheLongestHoldDown) {
+  limit_bandwidth_until_down();
+  const bool has_returned = cluster.run_until([this] { return is_up(0); }, 70s);
+  expect_known_bug("SVC-7", [&] { EXPECT_FALSE(has_returned); });
+}
+
+TEST_F(FewSlowDisks, ReturnWithinAMinuteIfAllDisksHaveLostTheirBandwidth) {
+  limit_bandwidth_until_down();
+  load->finish_operations();
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    node.get_disk().get_options().write_bytes_per_second = 512 * kKiB;
+  }
+  EXPECT_TRUE(cluster.run_until([this] { return is_up(0); }, 1min));
 }
 
 TEST_F(FewSlowDisks, ReturnAfterAStallIfAllDisksHaveALowBandwidth) {
