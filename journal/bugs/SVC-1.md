@@ -74,7 +74,7 @@ The other long stalls that were traced add up an election
 
 Seed 91009575 missed the bound, as the only one of 3,000 from 91000000. A slow disk had shrunk a primary's peering window to 2. One attempt left
 the window at a stalled link, was staged, and then waited 2.9 s for its commit behind the pgs that had arrived since. Such an attempt now goes to the
-front of the queue. The test is `ServiceDelay.StagedAttemptCommitsBefore*`.
+front of the queue. The test is `ServiceDelay.StagedAttemptCommitsBefore*`. With that change, 500 seeds from 91013000 had no miss.
 
 **Cost.** A client with a broken link sends more polls and pings, and its windows hold back less.
 The earlier relays also made more calls to hot keys fail, which has been corrected ([SVC-7](SVC-7.md)).

@@ -27,7 +27,7 @@ Two stalled disks with R=2 were also released once, if their peers had reported 
 5 s. The grace period of a returned node no longer covers its own report of a stall, unless it is full.
 
 **Cost.** Nodes of release 0.3 ask no holder that is down, so between the upgrade of the monitors and that of the nodes, a pg whose last copy is on a
-stalled disk neither serves nor is copied. A pg that needs dead nodes calls them in each attempt, so an attempt takes up to 250 ms longer, and a read up to 500 ms for each.
+stalled disk neither serves nor is copied ([SVC-32](SVC-32.md)). A pg that needs dead nodes calls them in each attempt, so an attempt takes up to 250 ms longer, and a read up to 500 ms for each.
 No second holder checks a page from a holder that is down, and `reckon status` counts such a pg as blocked until it has been copied.
 
 **Tests.** `LivenessTest.ReleasedNodeIsDownAgain*`, `LivenessTest.NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull`, `ServiceDelay.StalledDisksOfOnePgStayDownAndServeItsReads`,

@@ -1,3 +1,4 @@
+#include "unit/known_bug.h"
 #include "unit/monitor/monitor_fixture.h"
 
 namespace reckon {
@@ -325,6 +326,18 @@ TEST_F(LivenessTest, NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull) {
   EXPECT_FALSE(simulation_.run_until([&] { return is_up(members[0]); }, 10s));
   get_node(members[0]).report.usage.is_full = true;
   EXPECT_LT(wait_until([&] { return is_up(members[0]); }), 600ms);
+}
+
+// Nodes of release 0.3 seal and copy only from nodes that are up, and a drained one blocks no
+// write.
+TEST_F(LivenessTest, DrainedNodeWithAStalledDiskReturnsIfAPgNeedsIt) {
+  const std::vector<NodeId> members = activate_pg();
+  get_node(members[0]).report.is_disk_stalled = true;
+  wait_until([&] { return !is_up(members[0]); });
+  ASSERT_TRUE(call_leader(ChangeNodesRequest{NodeAction::Drain, {members[0]}}));
+  kill_nodes_until_down({members[1], members[2]});
+  const bool has_returned = simulation_.run_until([&] { return is_up(members[0]); }, 10s);
+  expect_known_bug("SVC-32", [&] { EXPECT_TRUE(has_returned); });
 }
 
 TEST_F(LivenessTest, ReleasedNodeIsDownAgainAsSoonAsItsDiskStalls) {
