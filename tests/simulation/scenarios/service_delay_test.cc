@@ -840,6 +840,29 @@ TEST_F(ServiceDelay, LastCopyOnAStalledDiskIsCopiedWhileItsNodeIsDown) {
   EXPECT_TRUE(cluster->wait_for(object));
 }
 
+// Two holders answer pings first, but no copy request.
+TEST_F(ServiceDelay, ReadableStalledDiskIsCopiedBesideTwoThatHang) {
+  options.network.tcp.emplace();
+  options.node_count = options.rack_count = 7;
+  start_cluster();
+  write_request_rows(1);
+  const PgId pg = cluster->locate_key("key");
+  const ReplicaSet ids = cluster->get_replica_set(pg);
+  FrameHolds holds(cluster->get_network());
+  for (const NodeId id : ids) {
+    SimulatedNode& node = cluster->get_node(id);
+    node.get_disk().get_options().enqueue_sync = [] { return 600s; };
+    if (id != ids[0]) holds.hold_messages<CopyRequest>({.destination = &node});
+  }
+  cluster->get_node(ids[0]).get_machine().set_link(
+      std::make_shared<SimulatedLink>(SimulatedLinkOptions{.packets_per_second = 200}));
+  start_put(*client, "other");
+  ASSERT_LE(finish_puts(), 10'000);
+  cluster->run_for(30s);
+  const Sequence copied_end = get_member(0).get_store()->get_replica(pg).claims.get_prefix_end();
+  expect_known_bug("SVC-33", [&] { EXPECT_GT(copied_end, 0); });
+}
+
 // Those nodes answer pings, but no copy request.
 TEST_F(ServiceDelay, DisksThatHangForReadsDoNotStopTheRecoveryOfOtherPgs) {
   constexpr int kKeyCount = 500;
