@@ -51,6 +51,6 @@ one. A fault that shows in these measurements weighs one failure instead of thre
 | Up again after a pause, with proxies that add a 60 ms round trip | Never | 1.9 s (4.5 s at 150 ms), one run each |
 | A simulated disk with 90 ms writes | Readmitted while slow | Down for all 30 s, and up within 3 s of its recovery |
 
-A disk whose bandwidth alone is capped passes the 4 KiB test writes, so it also gets larger ones
-([SVC-7](bugs/SVC-7.md)). Peers now do probe a broken link while its node is down
+A disk whose bandwidth alone is capped still passes the 4 KiB test writes, and keeps the doubling
+hold-down. Peers now do probe a broken link while its node is down
 ([partial-partitions.md](partial-partitions.md)).

@@ -175,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [STORE-33](STORE-33.md) | Fixed | A full copy-on-write file system was reported as a slow disk |
 | [STORE-34](STORE-34.md) | Fixed | A failed removal of the quarantine was never repeated |
 | [STORE-40](STORE-40.md) | Open | An irreparable object keeps the garbage of its segment |
+| [STORE-41](STORE-41.md) | Open | On a small btrfs disk, a fast fill uses up the reserve |
 | [SVC-1](SVC-1.md) | No known miss | P9 is missed when several faults coincide |
 | [SVC-2](SVC-2.md) | Fixed | A recurring one-way partition makes puts time out |
 | [SVC-3](SVC-3.md) | Fixed | Most puts fail when every sync takes 670 ms |
@@ -191,6 +192,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 | [SVC-22](SVC-22.md) | Fixed | A listing through holders failed on slow bulk connections |
 | [SVC-30](SVC-30.md) | Fixed | A needed node with a stalled disk flaps, and a pg whose disks all stall serves no read |
 | [SVC-31](SVC-31.md) | Fixed | A held-down node was not released to replace a stalled disk |
+| [SVC-32](SVC-32.md) | Open | Nodes of 0.3 cannot copy from a stalled disk once the monitors are upgraded |
+| [SVC-33](SVC-33.md) | Open | A hung disk slows the copy from a stalled but readable one |
 | [TEST-1](TEST-1.md) | Fixed | `RebuildWithCorruptClaim` discarded its first read |
 | [TEST-2](TEST-2.md) | Fixed | CI never upgraded from the previous release |
 | [TEST-4](TEST-4.md) | Fixed | Three cases had no test |

@@ -12,20 +12,16 @@ between two heartbeats now counts for another 700 ms. With this change alone, no
 write in progress. A node whose own latency exceeds 100 ms and eight times the median is no sign of overload. In the simulator three such
 nodes are down after 1.5 s, as is one whose disk has a bandwidth limit.
 
-**A disk with only a bandwidth limit** passed the 4 KiB test writes, so it returned after each hold-down. A node whose writes were slow when it
-was marked down now also writes as much as its log wrote in 12.5 ms at its highest rate, up to 1 MiB, and reports that latency. It stays down
-while that takes over 50 ms. A fixed size would keep a healthy node down for good in a cluster whose disks are all slow. The cost is up to
-5 MiB/s of test writes while such a node is down. A disk that has kept a quarter of its highest rate or 20 MiB/s, or that was never faster
-since its node started, still returns after each hold-down, which doubles.
-
-A model tester of the core found a regression: if all disks had lost their bandwidth, one short stall kept a node down for good. The tests now end
-after 45 s, so a disk whose limit lasts longer returns as before. Telling the two cases apart needs the same test on nodes that are up.
+**Failed attempt, for a disk with only a bandwidth limit.** A node that was down for slow writes also wrote as much as its log had written in
+12.5 ms at its highest rate, and stayed down while that took over 50 ms. A model tester of the core showed that one short stall then kept a healthy
+node down for good, if all disks had lost their bandwidth. Ending those writes after 45 s only postponed the slow disk's return, and the same tester
+again kept a node down, by a stale result. It was reverted. Telling the two cases apart needs the same test on nodes that are up.
 
 **Tests.** `RackFailureTest.RecentDelaysInOtherRacksDisableTheRackTimeout`, `ServiceDelay.ThreeNodesWithSlowDisksAreMarkedDown` and `FewSlowDisks.*`.
 
 | Still open | Expected failure |
 |---|---|
-| A disk with only a bandwidth limit returns after 45 s, and then after each hold-down. | `FewSlowDisks.WithABandwidthLimitStayDownBeyond*` |
+| A disk with only a bandwidth limit passes the 4 KiB test writes, so it returns after each hold-down. | `FewSlowDisks.WithABandwidthLimitStayDown` |
 | A much slower machine is marked down in an overload. [hot-keys.md](../hot-keys.md) has a failed attempt. | `SlowMachine.StaysUpInAnOverload` |
 | Hot keys near capacity fail some calls. | `HotKeys.FailNoOperationNearTheCapacity` |
 

@@ -8,34 +8,27 @@ namespace {
 constexpr size_t kSampleCount = 7;
 // A disk with a limit on operations per second completes a single write quickly.
 constexpr int kWritesPerBurst = 4;
-// An append waits for two writes.
-constexpr Duration kSlowWriteLatency = kMinSlowLatency / 2;
 
 }  // namespace
 
 SelfTest::SelfTest(const NodeOptions& options, Scheduler& scheduler, const Transport& transport,
-                   FileSystem& file_system, const Store& store, WitnessFile& witness)
+                   WitnessFile& witness)
     : options_(options),
       scheduler_(scheduler),
       transport_(transport),
-      store_(store),
       witness_(witness),
-      bandwidth_(scheduler, file_system, store),
       last_sample_time_(scheduler.get_time()),
       answered_send_time_(scheduler.get_time()) {}
 
-NodeLatencies SelfTest::measure_latencies() {
-  bandwidth_.sample_log_rate();
+NodeLatencies SelfTest::measure_latencies(Duration log_write_delay) {
   const MonotonicTime now = scheduler_.get_time();
   const Duration timer_delay =
       now - std::exchange(last_sample_time_, now) - options_.heartbeat_interval;
   const Duration unanswered_duration = now - answered_send_time_ - options_.heartbeat_interval;
   if (samples_.size() == kSampleCount) samples_.pop_front();
-  samples_.push_back(
-      {.queue_delay = std::max(timer_delay, transport_.get_handshake_delay()),
-       .round_trip_time = std::max(round_trip_time_, unanswered_duration),
-       .write_latency = std::max({witness_.get_write_latency(), store_.get_write_delay(),
-                                  bandwidth_.get_write_latency()})});
+  samples_.push_back({.queue_delay = std::max(timer_delay, transport_.get_handshake_delay()),
+                      .round_trip_time = std::max(round_trip_time_, unanswered_duration),
+                      .write_latency = std::max(witness_.get_write_latency(), log_write_delay)});
   return {compute_median(&NodeLatencies::queue_delay),
           compute_median(&NodeLatencies::round_trip_time),
           compute_median(&NodeLatencies::write_latency), link_delay_.get_queue_delay(now)};
@@ -59,21 +52,14 @@ void SelfTest::record_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime
 void SelfTest::set_node_state(bool is_up) {
   if (is_up) {
     tasks_.cancel_all();
-    bandwidth_.stop_writes();
   } else if (tasks_.get_task_count() == 0) {
-    const bool was_disk_slow = std::ranges::any_of(samples_, [](const NodeLatencies& sample) {
-      return sample.write_latency > kSlowWriteLatency;
-    });
-    tasks_.spawn(run_test_writes(/*tests_bandwidth=*/was_disk_slow));
+    tasks_.spawn(run_test_writes());
   }
 }
 
-Task<void> SelfTest::run_test_writes(bool tests_bandwidth) {
+Task<void> SelfTest::run_test_writes() {
   while (true) {
     for (int index = 0; index < kWritesPerBurst; ++index) co_await witness_.rewrite_state();
-    if (tests_bandwidth && witness_.get_write_latency() <= kSlowWriteLatency) {
-      co_await bandwidth_.write_test_data();
-    }
     co_await sleep_for(scheduler_, 2 * options_.heartbeat_interval);
   }
 }

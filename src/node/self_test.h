@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "node/bandwidth_probe.h"
 #include "node/link_delay_estimator.h"
 #include "node/node_options.h"
 #include "node/witness_file.h"
@@ -16,11 +15,12 @@ namespace reckon {
 class SelfTest {
  public:
   SelfTest(const NodeOptions& options, Scheduler& scheduler, const Transport& transport,
-           FileSystem& file_system, const Store& store, WitnessFile& witness);
+           WitnessFile& witness);
 
   // Call this at each heartbeat, which is at most NodeOptions::heartbeat_interval after the last.
   // Returns the medians of the last few samples, which one pause does not affect.
-  NodeLatencies measure_latencies();
+  // `log_write_delay` is the age of the log write in progress.
+  NodeLatencies measure_latencies(Duration log_write_delay);
   void record_heartbeat_reply(const HeartbeatReply& reply, MonotonicTime send_time);
 
   // A node makes test writes only while it is down.
@@ -28,14 +28,12 @@ class SelfTest {
 
  private:
   Duration compute_median(Duration NodeLatencies::* field) const;
-  Task<void> run_test_writes(bool tests_bandwidth);
+  Task<void> run_test_writes();
 
   const NodeOptions& options_;
   Scheduler& scheduler_;
   const Transport& transport_;
-  const Store& store_;
   WitnessFile& witness_;
-  BandwidthProbe bandwidth_;
   MonotonicTime last_sample_time_;
   // These describe the latest heartbeat that was answered.
   MonotonicTime answered_send_time_;

@@ -71,16 +71,7 @@ TEST_F(FewSlowDisks, WithABandwidthLimitAreMarkedDownAndFailNoPut) {
 
 TEST_F(FewSlowDisks, WithABandwidthLimitStayDown) {
   limit_bandwidth_until_down();
-  EXPECT_FALSE(cluster.run_until([this] { return is_up(0); }, 30s));
-  get_disk_options(0).write_bytes_per_second.reset();
-  EXPECT_TRUE(cluster.run_until([this] { return is_up(0); }, 5s));
-  EXPECT_FALSE(
-      cluster.get_node(NodeId{0}).get_disk().take_snapshot().contains("reckon-bandwidth-test"));
-}
-
-TEST_F(FewSlowDisks, WithABandwidthLimitStayDownBeyondTheLongestHoldDown) {
-  limit_bandwidth_until_down();
-  const bool has_returned = cluster.run_until([this] { return is_up(0); }, 70s);
+  const bool has_returned = cluster.run_until([this] { return is_up(0); }, 30s);
   expect_known_bug("SVC-7", [&] { EXPECT_FALSE(has_returned); });
 }
 
