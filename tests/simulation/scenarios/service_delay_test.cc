@@ -69,6 +69,15 @@ class ServiceDelay : public testing::Test {
     }
   }
 
+  // Stalls the syncs of the nodes `ids`. All but `ids[0]` also answer no copy request.
+  void stall_disks(const std::vector<NodeId>& ids, FrameHolds& holds) {
+    for (const NodeId id : ids) {
+      SimulatedNode& node = cluster->get_node(id);
+      node.get_disk().get_options().enqueue_sync = [] { return 600s; };
+      if (id != ids[0]) holds.hold_messages<CopyRequest>({.destination = &node});
+    }
+  }
+
   ClusterOptions options{.node_count = 4,
                          .rack_count = 4,
                          .pool = {.name = "default", .pg_count = 1},
@@ -849,11 +858,7 @@ TEST_F(ServiceDelay, ReadableStalledDiskIsCopiedBesideTwoThatHang) {
   const PgId pg = cluster->locate_key("key");
   const ReplicaSet ids = cluster->get_replica_set(pg);
   FrameHolds holds(cluster->get_network());
-  for (const NodeId id : ids) {
-    SimulatedNode& node = cluster->get_node(id);
-    node.get_disk().get_options().enqueue_sync = [] { return 600s; };
-    if (id != ids[0]) holds.hold_messages<CopyRequest>({.destination = &node});
-  }
+  stall_disks({ids.begin(), ids.end()}, holds);
   cluster->get_node(ids[0]).get_machine().set_link(
       std::make_shared<SimulatedLink>(SimulatedLinkOptions{.packets_per_second = 200}));
   start_put(*client, "other");
@@ -861,6 +866,39 @@ TEST_F(ServiceDelay, ReadableStalledDiskIsCopiedBesideTwoThatHang) {
   cluster->run_for(30s);
   const Sequence copied_end = get_member(0).get_store()->get_replica(pg).claims.get_prefix_end();
   expect_known_bug("SVC-33", [&] { EXPECT_GT(copied_end, 0); });
+}
+
+// Each of the two disks has the only copy of its pgs.
+TEST_F(ServiceDelay, ReadableStalledDiskIsCopiedWhileTheDiskOfOtherPgsHangs) {
+  constexpr int kKeyCount = 200;
+  options.pool.pg_count = 64;
+  options.pool.replica_count = 1;
+  start_cluster();
+  const std::vector<NodeId> ids{NodeId{0}, NodeId{1}};
+  std::set<PgId> readable_pgs;
+  for (int index = 0; index < kKeyCount; ++index) {
+    const PgId pg = cluster->locate_key(fmt::to_string(index));
+    if (cluster->get_replica_set(pg)[0] == ids[0]) readable_pgs.insert(pg);
+    start_put(*client, fmt::to_string(index));
+  }
+  ASSERT_LE(finish_puts(), 5000);
+  FrameHolds holds(cluster->get_network());
+  stall_disks(ids, holds);
+  for (int index = 0; index < kKeyCount; ++index) start_put(*client, fmt::to_string(index));
+  cluster->run_for(30s);
+  for (const NodeId id : ids) ASSERT_FALSE(cluster->get_latest_map()->get_liveness(id).is_up);
+  const auto count_uncopied_pgs = [&] {
+    return std::ranges::count_if(readable_pgs, [&](PgId pg) {
+      SimulatedNode& node = cluster->get_node(cluster->get_replica_set(pg)[0]);
+      return node.get_store()->get_replica(pg).claims.get_prefix_end() == 0;
+    });
+  };
+  const auto uncopied_count = count_uncopied_pgs();
+  expect_known_bug("SVC-33", [&] { EXPECT_EQ(uncopied_count, 0); });
+  // The copies finish once the other disk serves reads, although the syncs of both still stall.
+  holds.stop_all_holds();
+  cluster->run_for(10s);
+  EXPECT_EQ(count_uncopied_pgs(), 0) << "of " << uncopied_count;
 }
 
 // Those nodes answer pings, but no copy request.
