@@ -36,6 +36,12 @@ twice to compact it ([REC-34](bugs/REC-34.md)).
 | A delete or conditional write waits up to 0.5 s for an earlier S3 write of its key. | [S3-10](bugs/S3-10.md) |
 | Deletions by age are late until `cluster finalize`. | [TIME-2](bugs/TIME-2.md) |
 
+## Under faults
+
+In one run of 1e24f80, 600 nodes on one machine served 5,000 operations a second from 1,000 independent clients. A rack flapped for 60 s, and
+then every process was killed and restarted. Of 665,245 operations none failed or was wrong, and the recorded history, with a final read of
+70,236 keys, had no violation. The p99 was 3.5 s, restart included.
+
 ## Formats
 
 `tests/unit/formats/level-4.txt` has each message and record that 0.4 adds or extends. After `cluster finalize`, a cluster cannot return to 0.3.

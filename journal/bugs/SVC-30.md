@@ -30,5 +30,5 @@ Two stalled disks with R=2 were also released once, if their peers had reported 
 stalled disk neither serves nor is copied ([SVC-32](SVC-32.md)). A pg that needs dead nodes calls them in each attempt, so an attempt takes up to 250 ms longer, and a read up to 500 ms for each.
 No second holder checks a page from a holder that is down, and `reckon status` counts such a pg as blocked until it has been copied.
 
-**Tests.** `LivenessTest.ReleasedNodeIsDownAgain*`, `LivenessTest.NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull`, `ServiceDelay.StalledDisksOfOnePgStayDownAndServeItsReads`,
+**Tests.** `LivenessTest.ReleasedNodeIsDownAgain*`, `LivenessTest.NeededNodeWithAStalledDiskReturnsOnlyIfItIsFull`, `*StalledDisksOfOnePg.*`,
 `ServiceDelay.LastCopyOnAStalledDisk*`, `ServiceDelay.DisksThatHangForReads*`.

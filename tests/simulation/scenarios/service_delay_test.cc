@@ -791,7 +791,11 @@ TEST_F(ServiceDelay, StalledDiskIsMarkedDownBesideTwoSlowDisks) {
 
 // No pg can stage on them, so their return would only block the writes of their other pgs. The
 // substitutes seal them and read through them while they are down.
-TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownAndServeItsReads) {
+class StalledDisksOfOnePg : public ServiceDelay, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ServiceDelay, StalledDisksOfOnePg, testing::Bool());
+
+TEST_P(StalledDisksOfOnePg, StayDownAndServeItsReads) {
+  const bool is_copy_held = GetParam();
   options.node_count = options.rack_count = 7;
   options.pool.pg_count = 32;
   start_cluster();
@@ -799,7 +803,7 @@ TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownAndServeItsReads) {
   const ReplicaSet ids = cluster->get_replica_set(cluster->locate_key("key"));
   const Duration stall_end_time = cluster->get_time() + 30s;
   FrameHolds holds(cluster->get_network());
-  holds.hold_messages<CopyRequest>();
+  if (is_copy_held) holds.hold_messages<CopyRequest>();
   for (const NodeId id : ids) {
     cluster->get_node(id).get_disk().get_options().enqueue_sync = [this, stall_end_time] {
       return std::max<Duration>(stall_end_time - cluster->get_time(), 0s);
@@ -817,6 +821,7 @@ TEST_F(ServiceDelay, StalledDisksOfOnePgStayDownAndServeItsReads) {
     return cluster->wait_for(object).map([](const Object& value) { return value.data.size(); });
   };
   EXPECT_EQ(read_key(), 1);
+  if (!is_copy_held) start_put(*client, "key", 2);
   EXPECT_LE(finish_puts(), 5000);
   // An unconditional put does not wait for them if they fall silent.
   for (const NodeId id : ids) cluster->get_node(id).get_process().pause();
