@@ -4,7 +4,7 @@
 
 #include "common/event_counter.h"
 #include "disk/disk_descriptor.h"
-#include "pg/former_stores.h"
+#include "pg/context/former_stores.h"
 #include "runtime/background.h"
 #include "runtime/backoff.h"
 #include "store/open_store.h"

@@ -3,7 +3,7 @@
 #include "map/map_history.h"
 #include "node/admission_counter.h"
 #include "node/peer_health.h"
-#include "pg/pg_host.h"
+#include "pg/host/pg_host.h"
 #include "protocol/mount_point.h"
 #include "rpc/fair_scheduler.h"
 

@@ -2,7 +2,7 @@
 
 #include "node/load_sampler.h"
 #include "node/map_follower.h"
-#include "pg/request_stage.h"
+#include "pg/host/request_stage.h"
 #include "runtime/slow_request_log.h"
 
 namespace reckon {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "pg/replica.h"
+#include "pg/context/replica.h"
 #include "protocol/replica_messages.h"
 
 namespace reckon {

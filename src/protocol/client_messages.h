@@ -93,8 +93,8 @@ struct ReadResult {
   std::optional<ReadStamp> stamp;
 };
 
-// Tells the primary that an S3 write of a key has begun or ended; see pg/key_reservations.h. Nodes
-// of 0.3 ignore it.
+// Tells the primary that an S3 write of a key has begun or ended; see pg/write/key_reservations.h.
+// Nodes of 0.3 ignore it.
 struct WriteIntent {
   static constexpr Duration kMaxRequestAge = 24h;
   static constexpr Duration kReservationTimeout = 500ms;
@@ -238,7 +238,7 @@ struct MutationResult {
   MutationOutcome outcome = MutationOutcome::Applied;
   Sequence sequence = 0;
   std::optional<FenceConflict> conflict;
-  // How long the mutation waited for S3 writes of its key; see pg/key_reservations.h.
+  // How long the mutation waited for S3 writes of its key; see pg/write/key_reservations.h.
   Duration reservation_delay{};
 };
 

@@ -20,8 +20,8 @@ struct ExpectedVersion {
 };
 
 // A store confirms this if it has all of `versions` at one instant, and claims every write that
-// could have changed them, up to at least `view.committed`. See pg/version_confirmation.cc for a
-// full store.
+// could have changed them, up to at least `view.committed`. See pg/holders/version_confirmation.cc
+// for a full store.
 struct VersionCheck {
   PgView view;
   std::vector<ExpectedVersion> versions;

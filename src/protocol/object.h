@@ -126,7 +126,8 @@ struct LogEntry {
   // Unless it is Applied, the entry records the result and changes no object.
   MutationOutcome outcome = MutationOutcome::Applied;
   StoredObject object;
-  // The next entry belongs to the same mutation, and has no request id; see pg/entry_group.h.
+  // The next entry belongs to the same mutation, and has no request id; see
+  // pg/context/entry_group.h.
   bool is_continued = false;
 
   Sequence get_sequence() const { return object.info.sequence; }

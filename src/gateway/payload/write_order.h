@@ -4,7 +4,7 @@
 //
 // A proxy can hide that the client has closed its connection. So even on an open connection, a
 // write replaces only those that began before it. Either the age of a version proves that, or the
-// primary orders both by their start times; see pg/key_reservations.h.
+// primary orders both by their start times; see pg/write/key_reservations.h.
 //
 // ffmpeg closes the connection after a request without waiting for the response, so for its kind of
 // request, a streaming upload, a close cancels nothing by itself. The write may then replace only

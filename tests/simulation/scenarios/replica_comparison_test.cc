@@ -1,4 +1,4 @@
-#include "pg/copy_page.h"
+#include "pg/holders/copy_page.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace reckon::simulation {

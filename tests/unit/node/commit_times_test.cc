@@ -1,4 +1,4 @@
-#include "pg/commit_times.h"
+#include "pg/context/commit_times.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "pg/expiry_rules.h"
+#include "pg/context/expiry_rules.h"
 
 #include <gtest/gtest.h>
 

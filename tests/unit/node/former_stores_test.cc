@@ -1,4 +1,4 @@
-#include "pg/former_stores.h"
+#include "pg/context/former_stores.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "pg/one_sided_versions.h"
+#include "pg/recovery/one_sided_versions.h"
 
 #include <gtest/gtest.h>
 
-#include "pg/copy_page.h"
+#include "pg/holders/copy_page.h"
 
 namespace reckon {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "pg/replica.h"
+#include "pg/context/replica.h"
 #include "runtime/numbered_files.h"
 #include "store/index/damage_marker.h"
 #include "store/index/index_key.h"

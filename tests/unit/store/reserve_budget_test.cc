@@ -1,4 +1,4 @@
-#include "pg/reserve_budget.h"
+#include "pg/context/reserve_budget.h"
 
 #include "unit/store/simulated_store_test.h"
 

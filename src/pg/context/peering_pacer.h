@@ -1,0 +1,38 @@
+#pragma once
+
+#include "pg/context/pg_options.h"
+#include "runtime/scheduler.h"
+
+namespace reckon {
+
+// Spreads the peering of one node's idle pgs over time, so that pgs with waiting requests do not
+// queue behind them at the monitor leader and on shared hosts. See journal/rack-peering.md.
+class PeeringPacer {
+ public:
+  PeeringPacer(Scheduler& scheduler, const PgOptions& options)
+      : scheduler_(scheduler), options_(options) {}
+
+  // Returns how long the next idle pg waits, at most `max_idle_peering_delay`. Each of `node_count`
+  // nodes gets an equal share of the cluster's rate.
+  Duration reserve_delay(size_t node_count) {
+    const MonotonicTime now = scheduler_.get_time();
+    const MonotonicTime start_time = std::max(now, last_start_time_) +
+                                     draw_duration(2 * node_count * options_.idle_peering_interval);
+    if (start_time > now + options_.max_idle_peering_delay) {
+      return draw_duration(options_.max_idle_peering_delay);
+    }
+    last_start_time_ = start_time;
+    return start_time - now;
+  }
+
+ private:
+  Duration draw_duration(Duration max_duration) {
+    return Duration(scheduler_.generate_random() % (max_duration.count() + 1));
+  }
+
+  Scheduler& scheduler_;
+  const PgOptions& options_;
+  MonotonicTime last_start_time_ = MonotonicTime::min();
+};
+
+}  // namespace reckon

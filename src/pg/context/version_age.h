@@ -1,0 +1,16 @@
+#pragma once
+
+#include "pg/context/expiry_rules.h"
+#include "pg/context/pg_context.h"
+
+namespace reckon {
+
+// Returns the age of the version `info` in `pg`, by this node's clocks.
+VersionAge measure_version_age(PgContext& context, PgId pg, const ObjectInfo& info);
+
+inline std::chrono::seconds measure_remaining_lifetime(PgContext& context, PgId pg,
+                                                       const ObjectInfo& info, Lifetime lifetime) {
+  return get_remaining_lifetime(lifetime, measure_version_age(context, pg, info));
+}
+
+}  // namespace reckon

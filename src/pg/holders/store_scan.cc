@@ -1,0 +1,84 @@
+#include "pg/holders/store_scan.h"
+
+namespace reckon {
+namespace {
+
+// Returns the lowest marker key for which get_pg() gives `pg_index`.
+std::string make_first_marker_key(uint64_t pg_index, uint64_t pg_count) {
+  return make_internal_prefix(KeySpace::Upload, (((pg_index << 32) + pg_count - 1) / pg_count)
+                                                    << 32);
+}
+
+void append_to_batch(KeyScan scan, KeyBatch& batch) {
+  for (IndexedObject& object : scan.objects) {
+    batch.entries.push_back({std::move(object.key), std::move(object.info)});
+  }
+  batch.next_key = std::move(scan.next_key);
+}
+
+}  // namespace
+
+bool has_whole_history(const Store& store, std::span<const PgView> views) {
+  return std::ranges::all_of(views, [&](const PgView& view) {
+    return store.get_replica(view.pg).claims.get_prefix_end() >= view.committed;
+  });
+}
+
+Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListRequest& request,
+                                                 std::span<const PgView> views) {
+  if (!has_whole_history(context.store, views)) co_return std::nullopt;
+  if (views.empty()) co_return KeyBatch();
+  const MonotonicTime deadline = context.scheduler.get_time() + context.options.max_list_duration;
+  const std::vector<uint32_t> pg_indexes = get_pg_indexes(views);
+  KeyScanRequest step{.pool = request.pool,
+                      .range = request.range,
+                      .pg_indexes = pg_indexes,
+                      .end_key = request.end_key};
+  const size_t max_entry_count = std::min(request.max_entry_count, kMaxBatchEntryCount);
+  KeyBatch batch;
+  while (true) {
+    step.max_object_count = max_entry_count - batch.entries.size();
+    append_to_batch(co_await context.store.scan_keys(step), batch);
+    // A pg may have been dropped since the preceding step.
+    if (!has_whole_history(context.store, views)) co_return std::nullopt;
+    if (!batch.next_key || batch.entries.size() == max_entry_count ||
+        context.scheduler.get_time() >= deadline) {
+      co_return batch;
+    }
+    step.range.start_key = *batch.next_key;
+    co_await sleep_for(context.scheduler, 0s);
+  }
+}
+
+Task<StoreScan> scan_all_keys(PgContext& context, ScanStoreRequest request) {
+  const std::vector<uint32_t> pg_indexes = get_pg_indexes(request.views);
+  const KeyScanRequest step{.pool = request.pool,
+                            .range = {request.range.prefix, request.range.start_key},
+                            .includes_tombstones = true,
+                            .pg_indexes = pg_indexes};
+  StoreScan scan;
+  append_to_batch(co_await context.store.scan_keys(step), scan.batch);
+  for (const uint32_t pg_index : pg_indexes) {
+    const ReplicaState& state = context.store.get_replica({request.pool, pg_index});
+    scan.claims.push_back({state.claims, state.purge_floor});
+  }
+  co_return scan;
+}
+
+KeyScanRequest make_marker_scan_request(const PoolInfo& pool, uint32_t pg_index) {
+  KeyScanRequest request{.pool = pool.id,
+                         .range = {std::string(1, static_cast<char>(KeySpace::Upload)),
+                                   make_first_marker_key(pg_index, pool.pg_count)}};
+  if (pg_index + 1 < pool.pg_count) {
+    request.end_key = make_first_marker_key(pg_index + 1, pool.pg_count);
+  }
+  return request;
+}
+
+std::vector<uint32_t> get_pg_indexes(std::span<const PgView> views) {
+  std::vector<uint32_t> pg_indexes;
+  for (const PgView& view : views) pg_indexes.push_back(view.pg.index);
+  return pg_indexes;
+}
+
+}  // namespace reckon

@@ -1,0 +1,29 @@
+#pragma once
+
+// Scans of this store's committed keys. Each takes a bounded time, and reports where to continue.
+// `views` is sorted by pg.
+
+#include "pg/context/pg_context.h"
+#include "protocol/list_messages.h"
+
+namespace reckon {
+
+// Keeps a reply of the longest keys at about 1 MiB.
+inline constexpr uint32_t kMaxBatchEntryCount = 1024;
+
+bool has_whole_history(const Store& store, std::span<const PgView> views);
+
+// Returns up to `request.max_entry_count` keys that exist, and skips the rest of each common
+// prefix. Returns nothing if the store lacks a part of the history of the pgs.
+Task<std::optional<KeyBatch>> scan_existing_keys(PgContext& context, const ListRequest& request,
+                                                 std::span<const PgView> views);
+
+// Returns every key, tombstones included, for a merge with the keys of other stores.
+Task<StoreScan> scan_all_keys(PgContext& context, ScanStoreRequest request);
+
+// Returns the request for the upload markers of one pg, which are a contiguous range of keys.
+KeyScanRequest make_marker_scan_request(const PoolInfo& pool, uint32_t pg_index);
+
+std::vector<uint32_t> get_pg_indexes(std::span<const PgView> views);
+
+}  // namespace reckon

@@ -1,0 +1,143 @@
+#include "pg/peering/pg.h"
+
+#include "common/event_counter.h"
+
+namespace reckon {
+
+Pg::Pg(PgContext& context, PgRoles& roles, PgId id)
+    : context_(context),
+      roles_(roles),
+      id_(id),
+      membership_(context, id, [this] { handle_membership_change(); }),
+      peering_(context, membership_),
+      waiter_timer_(context.scheduler) {}
+
+void Pg::set_members(std::vector<Member> members, Epoch epoch) {
+  const bool was_active = is_active();
+  roles_.member_count -= is_member();
+  roles_.member_count += !members.empty();
+  if (peering_.is_urgent()) {
+    roles_.suspended_pgs.push_front(id_);
+  } else if (!is_suspended_) {
+    roles_.suspended_pgs.push_back(id_);
+  }
+  is_suspended_ = true;
+  membership_.set_members(std::move(members), epoch);
+  if (!was_active) handle_membership_change();
+}
+
+void Pg::resume_work() {
+  if (is_suspended_) start_work();
+}
+
+void Pg::handle_membership_change() {
+  peering_.stop_attempts();
+  poll_task_.cancel_all();
+  last_change_time_ = context_.scheduler.get_time();
+  notice_delay_ = context_.options.max_idle_peering_delay;
+  if (is_active() || !is_member()) peering_.set_urgent(false);
+  if (is_primary() && !is_active()) {
+    roles_.peering_pgs.insert(id_);
+  } else {
+    roles_.peering_pgs.erase(id_);
+  }
+  if (is_active() || !is_suspended_) start_work();
+}
+
+void Pg::start_work() {
+  is_suspended_ = false;
+  if (is_active()) {
+    roles_.primary_activation_count += is_primary();
+    announce_read_only_activation();
+  } else if (is_primary()) {
+    peering_.start_attempts();
+  } else if (!is_member()) {
+    poll_task_.spawn(poll_record());
+  } else if (membership_.get_replica().get_record().get_latest_activation().members ==
+             membership_.get_members()) {
+    // The primary learns of a new replica set from the map, but of nothing else.
+    send_sealed_notice(/*is_urgent=*/false);
+  }
+  notify_waiters({});
+}
+
+void Pg::set_urgent() {
+  if (is_suspended_ && !peering_.is_urgent()) roles_.suspended_pgs.push_front(id_);
+  peering_.set_urgent(true);
+}
+
+void Pg::expedite_peering() {
+  set_urgent();
+  if (!is_primary()) send_sealed_notice(/*is_urgent=*/true);
+}
+
+void Pg::wait_for_change(Callback<Result<void>> on_done) {
+  if (waiters_.empty()) expedite_peering();
+  waiters_.push_back(std::move(on_done));
+  if (waiter_timer_.is_running()) return;
+  waiter_timer_.start(context_.options.activation_timeout,
+                      [this] { notify_waiters(make_peering_error()); });
+}
+
+tl::unexpected<Error> Pg::make_peering_error() const {
+  return make_error(ErrorCode::Unavailable, "pg {} is peering; see `reckon status`", id_);
+}
+
+void Pg::notify_waiters(const Result<void>& result) {
+  for (auto& on_done : std::exchange(waiters_, {})) on_done(result);
+  if (waiters_.empty()) waiter_timer_.cancel();
+}
+
+void Pg::send_sealed_notice(bool is_urgent) {
+  context_.messenger.send_notice(
+      context_.get_destination(membership_.get_members().front().node_id),
+      SealedNotice{id_, membership_.get_sealed_through(), is_urgent});
+}
+
+void Pg::handle_sealed_notice(const SealedNotice& notice) {
+  if (is_active()) {
+    const ActivationContext& active = membership_.get_active_member()->get_context();
+    if (active.activation.id > notice.sealed_through) return;
+    RECKON_COUNT_EVENT("pg_sealed_by_notice");
+    active.seal_activation();
+  }
+  if (notice.is_urgent) set_urgent();
+}
+
+// A writable activation needs no announcement, because its first append carries the record.
+void Pg::announce_read_only_activation() {
+  const PgRecord& record = membership_.get_replica().get_record();
+  if (!is_primary() || !record.read_only) return;
+  for (const Member& member : std::span(membership_.get_members()).subspan(1)) {
+    context_.messenger.send_notice(context_.get_destination(member.node_id),
+                                   RecordNotice{id_, record});
+  }
+}
+
+// Lets a former member learn of its release, and a member of a lost RecordNotice.
+Task<void> Pg::poll_record() {
+  const Duration interval = context_.options.maintenance_interval;
+  for (Backoff backoff((is_member() ? 1 : 2) * interval, 10 * interval);;) {
+    co_await sleep_for(context_.scheduler, backoff.get_next_delay(context_.scheduler));
+    if (is_member() && !membership_.is_staged_read_only()) co_return;
+    const Result<PgRecord> record =
+        co_await context_.call_in_background(context_.services.read_pg_record({id_}));
+    if (record) membership_.apply_record(*record);
+  }
+}
+
+void Pg::run_maintenance() {
+  if (membership_.seal_if_space_is_free()) return;
+  if (is_active()) return membership_.get_active_member()->run_maintenance();
+  if (!is_member() || is_primary() || is_suspended_) return;
+  if (membership_.is_staged_read_only() && poll_task_.get_task_count() == 0) {
+    poll_task_.spawn(poll_record());
+  }
+  if (context_.scheduler.get_time() >= last_change_time_ + notice_delay_) {
+    // The first notice may have been lost. The delay doubles, since the primary may just be busy.
+    notice_delay_ = 2 * (context_.scheduler.get_time() - last_change_time_);
+    send_sealed_notice(/*is_urgent=*/false);
+  }
+}
+
+}  // namespace reckon
