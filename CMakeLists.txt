@@ -5,7 +5,7 @@ set(CMAKE_CXX_COMPILER clang++-19 CACHE STRING "C++ compiler")
 set(CMAKE_CXX_COMPILER_LAUNCHER ccache CACHE STRING "Compiler launcher")
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG" CACHE STRING "Release flags")
-project(reckon VERSION 0.4.0 LANGUAGES CXX)
+project(reckon VERSION 0.5.0 LANGUAGES CXX)
 
 option(RECKON_BUILD_TESTS "Build the tests and microbenchmarks" OFF)
 option(RECKON_BUILD_WHEEL "Configure only the client and its Python extension" OFF)

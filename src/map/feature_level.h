@@ -16,8 +16,11 @@ inline constexpr FeatureLevel kRelease03FeatureLevel = 3;
 // Likewise for those that release 0.3 does not know.
 inline constexpr FeatureLevel kRelease04FeatureLevel = 4;
 
+// Likewise for those that release 0.4 does not know.
+inline constexpr FeatureLevel kRelease05FeatureLevel = 5;
+
 // The highest level that this release supports. A new cluster starts with it.
-inline constexpr FeatureLevel kMaxFeatureLevel = 4;
+inline constexpr FeatureLevel kMaxFeatureLevel = 5;
 
 // Fails with MapConflict, which is fatal to a daemon, if `level` exceeds kMaxFeatureLevel. Clients
 // store nothing, so they do not check the level.

@@ -7,5 +7,5 @@ target_include_directories(reckon_all_messages INTERFACE ${CMAKE_CURRENT_BINARY_
 reckon_add_unit_test(formats reckon_all_messages reckon_monitor reckon_store)
 target_compile_definitions(formats_test PRIVATE
                            SOURCE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}"
-                           EXPECTED_PATH="${CMAKE_CURRENT_SOURCE_DIR}/level-4.txt"
-                           ACTUAL_PATH="${CMAKE_CURRENT_BINARY_DIR}/level-4.txt")
+                           EXPECTED_PATH="${CMAKE_CURRENT_SOURCE_DIR}/level-5.txt"
+                           ACTUAL_PATH="${CMAKE_CURRENT_BINARY_DIR}/level-5.txt")

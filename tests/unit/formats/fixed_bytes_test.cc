@@ -1,7 +1,7 @@
 // Compares the field names, defaults and encoded bytes of every message and record with
-// version-2.txt and level-3.txt, which releases 0.2 and 0.3 fixed, and with level-4.txt, which has
-// the structs that were added or extended since. The fixtures in tests/cluster cover structs that
-// no header declares.
+// version-2.txt, level-3.txt and level-4.txt, which releases 0.2 to 0.4 fixed, and with
+// level-5.txt, which has the structs that were added or extended since. The fixtures in
+// tests/cluster cover structs that no header declares.
 
 #include <gtest/gtest.h>
 
@@ -47,16 +47,16 @@ struct ReleasedType {
   std::string sample_hex;
 };
 
-// The types of the release that load_release() has selected.
+// The types of the release that compare_with_release() has selected.
 std::map<std::string, ReleasedType>& get_released_types() {
   static std::map<std::string, ReleasedType> types;
   return types;
 }
 
-void load_release(const std::string& file_name) {
+// Adds the types of `file_name` to the selected release, and replaces those that it extends.
+void load_types(const std::string& file_name) {
   const std::regex pattern(R"((.*?)((?: type=\d+)?:((?: \w+)*)) default=(\w*) sample=(\w*))");
   std::map<std::string, ReleasedType>& types = get_released_types();
-  types.clear();
   std::ifstream file(SOURCE_DIRECTORY "/" + file_name);
   for (std::string line; std::getline(file, line);) {
     if (std::smatch match; std::regex_match(line, match, pattern)) {
@@ -244,10 +244,11 @@ class FormatCatalog {
   std::map<std::string, Description> types_;
 };
 
-// Returns the additions since the release of `file_name`.
-std::string compare_with_release(const std::string& file_name) {
-  SCOPED_TRACE(file_name);
-  load_release(file_name);
+// Returns the additions since the release that `file_names` describe, oldest first.
+std::string compare_with_release(const std::vector<std::string>& file_names) {
+  SCOPED_TRACE(file_names.back());
+  get_released_types().clear();
+  for (const std::string& file_name : file_names) load_types(file_name);
   FormatCatalog catalog;
   catalog.add_types<RECKON_ALL_MESSAGES, Error, LeaderRequest<ReadMapRequest>, MapUpdateContent,
                     MonitorCommand, paxos::LogRecord, paxos::Snapshot, StoreIdentity, LocatedRecord,
@@ -260,8 +261,9 @@ std::string compare_with_release(const std::string& file_name) {
 }
 
 TEST(Formats, MessagesAndRecordsHaveFixedBytes) {
-  compare_with_release("version-2.txt");
-  const std::string actual = compare_with_release("level-3.txt");
+  compare_with_release({"version-2.txt"});
+  compare_with_release({"level-3.txt"});
+  const std::string actual = compare_with_release({"level-3.txt", "level-4.txt"});
   std::ofstream(ACTUAL_PATH) << actual;
   std::ifstream expected(EXPECTED_PATH);
   EXPECT_TRUE(actual == std::string(std::istreambuf_iterator(expected), {}))
