@@ -129,6 +129,7 @@ product as it is now. [bugs/](bugs/README.md) has one entry for each bug, and it
 
 | Entry | Decision | Result |
 |---|---|---|
+| [where-the-time-goes](where-the-time-goes.md) | Work on the tail first | At full size, 0.4 completes 1,000,000 operations a second but meets the SLO at 400,000, against a limit of 1,600,000 |
 | [baseline](baseline.md) | Commit d2aae50 is the baseline | The first tuning gained 18 to 31%; one later loss in 1 MiB puts is unexplained |
 | [data-path](data-path.md) | jemalloc, polling, early sends and fewer cache misses | The second pass raised cached gets from about 630,000 to 1,400,000 a second |
 | [bulk-throughput](bulk-throughput.md) | Transfer threads, and reads on kernel workers | Cached 1 MiB gets rise from 3,755 to 11,863 MiB/s; Ceph without encryption has 18,618 |

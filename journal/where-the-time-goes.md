@@ -1,0 +1,89 @@
+# Where the time goes in the main job
+
+Release 0.4 (commit 405c2df), measured on 2027-01-10. Each row is one run. At full size, no operation failed and no reply was wrong.
+
+## Why many machines
+
+On one machine, 600 nodes share a disk and 32 cores. It cannot show which rate meets the SLO at full size, what uncached reads and real
+object sizes cost there, or how long the repair of a rack takes.
+
+## Method
+
+[Setup F](../docs/many-machines.md): 600 nodes in 15 racks on 150 virtual machines, 5 monitors, and 20,000 independent clients with a mean
+lifetime of 60 s on 100 machines. Each machine has 4 cores. A rack is killed every 10 s, with damping off. A run lasts 22 to 30 s, and its
+figures start at second 15, or second 10 for real sizes. Each machine's CPU states and counters were sampled every second.
+
+The network is a user-space tunnel on the machines' own cores, with a 2 ms round trip. **The hosts were contended:** steal took a mean of
+12 to 19% of the cores, and up to 63% on one machine. Release 0.3 did not run on the same machines, so these runs do not show a regression
+from its 1,000,000 operations a second.
+
+An uncached run turns both object caches off, and evicts the nodes' files from the page cache every 250 ms. The index fits in memory, and
+the hosts may cache the virtual disks.
+
+## The limit
+
+Two probes ran on the same machines within the same 10 minutes, with no encryption and no storage: 4 KiB replies in datagrams, and 667 kB
+replies on new TCP connections. A probe cannot avoid a slow server, so a replicated store can have a lower p99.
+
+| Probe | Rate | p50, ms | p99, ms | Unanswered | Server CPU, process / machine |
+|---|---|---|---|---|---|
+| 4 KiB | 1,000,000/s | 5 | 195 | 0.05% | 32 / 174 us |
+| | 1,600,000/s | 9 | 786 | 0.2% | 23 / 129 us |
+| | 2,200,000/s | 15 | 2,154 | 0.9% | 19 / 104 us |
+| 667 kB | 10,000/s, 6.6 GB/s | 26 | 170 | 0 | 0.67 / 7.3 ms |
+| | 20,000/s, 13 GB/s | 32 | 656 | 0.1% | 0.50 / 5.1 ms |
+| | 40,000/s, 24 GB/s delivered | 113 | No reply | 6% | 0.44 / 3.5 ms |
+
+A probe's exchange is 2 messages on a server, and a `video` operation is 0.9 x 2 + 0.1 x 10 = 2.8. The limit for `video` is therefore
+2.2 million / 1.4 = **1.6 million operations a second**. For real sizes it is 24 GB/s, or about **45,000**.
+
+## Requests
+
+The p50 is that of the median client machine. The shares are of the storage machines' cores, and "Other" is the tunnel, interrupts and the
+block layer.
+
+| Load, ops/s | Limit over it | Read p50 / p99, ms | Write p50 / p99, ms | SLO | Nodes | Other | Steal | Idle, disk busy | Idle | Healthy nodes marked down |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 400,000 | 4 | 3.7 / 65 | 19 / 385 | Met | 16% | 22% | 18% | 7% | 37% | 6 |
+| 400,000, uncached | 4 | 5.1 / 75 | 22 / 406 | Met | 19% | 24% | 18% | 7% | 32% | 2 |
+| 700,000 | 2.3 | 7.7 / **393** | 44 / **967** | Missed | 21% | 29% | 18% | 8% | 24% | 2 |
+| 1,000,000 | 1.6 | 9.1 / **918** | 56 / **1,278** | Missed | 24% | 34% | 15% | 8% | 20% | 3 |
+| Real sizes, uncached, 10,000 (5 GB/s) | 4.5 | 17 / **246** | 38 / 500 | Missed | 6% | 15% | 12% | 3% | 65% | 0 |
+| The same, 30,000 (15 GB/s) | 1.5 | 24 / **1,311** | 55 / **1,507** | Missed | 11% | 24% | 15% | 5% | 45% | 0 |
+
+| Load | Read p99 of the median / 90% / last client machine, ms | Cores stolen from the first 90% / the last 10% |
+|---|---|---|
+| 400,000 | 33 / 84 / 250 | 0.5 / 1.9 |
+| 1,000,000 | 85 / 356 / 3,277 | 0.5 / 1.6 |
+| Real sizes, 30,000 | 369 / 893 / 13,894 | 0.5 / 1.3 |
+
+## Phases
+
+| Phase | Least time | Half / 90% / all machines done, s | Why the last were last |
+|---|---|---|---|
+| Load 200,000 real-size objects: 404 GB of log | 17 s, at the 24 GB/s of its best 4 s | 38 / 51 / 69 | **Slow machines.** 94% of the bytes took 24 s. In seconds 26 to 46, six machines with 1.4 to 2.3 cores stolen held 59% of all waiting puts, while the median machine wrote 2 MB/s. Four of them received 84 to 121 MB/s and logged 27 to 72. |
+| Repair a destroyed rack under 15,000 real-size operations a second: 32 GB | About 2 s at that rate, after `node lost` at second 2 | 8 / 11 / 15 | Slow machines, with 1.3 cores stolen against 0.5, and 14% more data. At second 29 a working node was marked down, and copying resumed until second 38. |
+| 20,000 clients start at once | One round trip to a monitor | Read p99 is 1.4 to 1.8 s in the first 5 s, at any small-object rate | Not measured. Five monitors serve every first map and ticket. |
+
+## A tenth of the size
+
+15 storage machines, 10 client machines and 2,000 clients, with 4 to 11% steal:
+
+| Load, ops/s | Read / write p99, ms | Note |
+|---|---|---|
+| 200,000 | 59 / 182 | Meets the SLO at 5 times the full size's rate per core; 98 us an operation in the nodes |
+| 280,000 | **193** / 475 | The probe loses 1% at about 330,000/s |
+| 120,000, uncached | 44 / 156 | At 40,000, the nodes of one machine with 2.1 cores stolen were marked down 13 times |
+| Real sizes, uncached, 3,000 | **145** / 279 | |
+| The same, 8,000 | **Timeouts** | 1.6% of the operations fail; the probe loses 6% at 7,000/s |
+
+## Conclusions
+
+| Observation | Evidence | Remedy |
+|---|---|---|
+| The tail sets the headline rate, not the throughput. | Throughput is within 1.6 times the limit, but only a quarter of the limit meets the SLO, with 20 to 65% of the cores idle. | Move the slow machines' work. |
+| Reads avoid a slow machine, and writes cannot. | At 1,000,000 the slowest tenth of the storage machines served a quarter as many reads as the faster half. A put spent a mean of 75 ms in its primary, and a sync took 7 ms. | Take slow nodes out of the replica sets. |
+| The slowest client machines have the worst reads. | A client with its load generator uses 109 us an operation, and the probe 39. | A cheaper operation in the client |
+| A real-size operation needs several round trips. | 1.8 to 2.0 sends and 1.06 handshakes. On one machine: 1.38 sends for connected clients, which read a manifest and then chunks, and 1.71 for independent ones, which first ask by datagram. | One request for a whole object |
+| Nodes do three times the probe's work. | 137 us an operation against 45. Event loops wait 1.16 s a second for a core, and run for 0.78 s. The hottest functions encode and decode the list of up to 128 slow nodes in each reply. | Remove that list. |
+| Small writes are amplified. | At 400,000, a machine is primary for 280 mutations a second, logs 8.9 MB and writes 16 MB to its disk. | No zero fill, and less padding |
