@@ -1,7 +1,7 @@
 # Bugs of release 0.3
 
 Each entry says who found the bug, how it showed, its cause, the fix and the test. The
-[known issues](../../README.md#known-issues) describe what remains for users.
+[known issues](../../docs/known-issues.md) describe what remains for users.
 
 | Id | State in 0.4 | Bug |
 |---|---|---|
