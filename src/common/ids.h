@@ -35,10 +35,37 @@ using StoreId = TaggedInteger<struct StoreIdTag, uint64_t>;
 // One run of a storage node's process. The monitors assign it; it increases for each node.
 using BootId = TaggedInteger<struct BootIdTag, uint64_t>;
 
+// A pg, or the shard set of one of its slots. map/pg_layout.h relates ids to a pool's key hashes.
 struct PgId {
   static constexpr bool kHasFixedLayout = true;
+  static constexpr int kSplitDepthShift = 20;
+  static constexpr int kSlotShift = 25;
+  static constexpr uint32_t kMaxSlotCount = 31;
+
   PoolId pool;
+  // Bits 0 to 19 are the hash prefix, 20 to 24 the split depth, and 25 to 29 the slot of a shard
+  // set plus 1. The shard sets of a pool therefore sort after its pgs.
   uint32_t index = 0;
+
+  // Requires `hash_prefix` < 2^20 and `split_depth` < 32.
+  static constexpr PgId make(PoolId pool, uint32_t hash_prefix, uint32_t split_depth = 0) {
+    return {pool, hash_prefix | split_depth << kSplitDepthShift};
+  }
+
+  // The top bits of the key hashes: log2(PoolInfo::pg_count) + get_split_depth() of them.
+  constexpr uint32_t get_hash_prefix() const { return index % (1U << kSplitDepthShift); }
+  // The number of splits between a pg that the pool was created with and this one.
+  constexpr uint32_t get_split_depth() const { return get_replica_pg().index >> kSplitDepthShift; }
+
+  constexpr bool is_shard_set() const { return index >> kSlotShift != 0; }
+  // Requires is_shard_set().
+  constexpr uint32_t get_shard_slot() const { return (index >> kSlotShift) - 1; }
+  // Requires `slot` < kMaxSlotCount.
+  constexpr PgId get_shard_set(uint32_t slot) const {
+    return {pool, get_replica_pg().index | (slot + 1) << kSlotShift};
+  }
+  // Returns the pg that a shard set belongs to, and a pg itself.
+  constexpr PgId get_replica_pg() const { return {pool, index % (1U << kSlotShift)}; }
 
   friend auto operator<=>(PgId, PgId) = default;
 
@@ -60,6 +87,8 @@ struct fmt::formatter<reckon::TaggedInteger<Tag, Integer>> : fmt::formatter<Inte
 template <>
 struct fmt::formatter<reckon::PgId> : fmt::formatter<fmt::string_view> {
   auto format(reckon::PgId id, format_context& context) const {
-    return fmt::format_to(context.out(), "{}.{}", id.pool.value, id.index);
+    auto output = fmt::format_to(context.out(), "{}.{}", id.pool.value, id.get_hash_prefix());
+    if (id.get_split_depth() > 0) output = fmt::format_to(output, "d{}", id.get_split_depth());
+    return id.is_shard_set() ? fmt::format_to(output, "s{}", id.get_shard_slot()) : output;
   }
 };

@@ -40,6 +40,11 @@ bool has_no_new_candidate(const ClusterMap& previous, const ClusterMap& current)
 
 }  // namespace
 
+void AssignmentTracker::PoolState::reset_placements(const PoolInfo& pool) {
+  last_members = LastMemberTable(pool);
+  for (auto& [pg, membership] : memberships) membership = {};
+}
+
 AssignmentTracker::AssignmentTracker(NodeId node_id) : node_id_(node_id) {}
 
 std::vector<PgAssignment> AssignmentTracker::advance_map(const MapPointer& map,
@@ -79,21 +84,28 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
 
   for (const PoolInfo& pool : map->get_pools()) {
     const auto [entry, is_new_pool] = pools_.try_emplace(pool.id, pool);
-    const bool is_same_pool = !is_new_pool && *previous_map->find_pool(pool.id) == pool;
+    const PoolInfo* const previous_pool = is_new_pool ? nullptr : previous_map->find_pool(pool.id);
+    const bool is_same_pool = previous_pool != nullptr && *previous_pool == pool;
     if (!has_node_changed && is_same_pool) continue;
-    const PoolState& state = entry->second;
-    std::vector<uint32_t> affected_pgs;
-    if (is_eligible) affected_pgs = state.last_members.find_affected_pgs(failed_members);
-    std::vector<uint32_t> own_pgs;
-    for (const auto& [pg_index, membership] : state.memberships) {
+    PoolState& state = entry->second;
+    if (previous_pool != nullptr && !have_same_placement(*previous_pool, pool)) {
+      state.reset_placements(pool);
+    }
+    std::vector<PgId> affected_pgs;
+    if (is_eligible) {
+      for (const uint32_t ordinal : state.last_members.find_affected_pgs(failed_members)) {
+        affected_pgs.push_back(get_pg_at(pool, ordinal));
+      }
+      std::ranges::sort(affected_pgs);
+    }
+    std::vector<PgId> own_pgs;
+    for (const auto& [pg, membership] : state.memberships) {
       if (!is_same_pool || !has_only_failures ||
           absl::c_any_of(membership.replica_set, has_liveness_changed)) {
-        own_pgs.push_back(pg_index);
+        own_pgs.push_back(pg);
       }
     }
-    std::vector<uint32_t> pg_indexes;
-    std::ranges::set_union(affected_pgs, own_pgs, std::back_inserter(pg_indexes));
-    for (const uint32_t pg_index : pg_indexes) pending_pgs_.push_back({pool.id, pg_index});
+    std::ranges::set_union(affected_pgs, own_pgs, std::back_inserter(pending_pgs_));
   }
 }
 
@@ -118,9 +130,7 @@ void AssignmentTracker::drop_deleted_pools(const ClusterMap& map,
   std::erase_if(pools_, [&](const auto& entry) {
     const auto& [pool_id, state] = entry;
     if (map.find_pool(pool_id) != nullptr) return false;
-    for (const uint32_t pg_index : std::views::keys(state.memberships)) {
-      changes.push_back({{pool_id, pg_index}, {}});
-    }
+    for (const PgId pg : std::views::keys(state.memberships)) changes.push_back({pg, {}});
     return true;
   });
 }
@@ -129,15 +139,16 @@ void AssignmentTracker::place_pg(const ClusterMap& map, PgId pg, PoolState& stat
                                  std::vector<PgAssignment>& changes) {
   ++placement_count_;
   const ReplicaSet replica_set = compute_replica_set(map, pg);
-  if (is_eligible_) state.last_members.set_members(pg.index, replica_set);
+  const std::optional<uint32_t> ordinal = find_pg_ordinal(*map.find_pool(pg.pool), pg);
+  if (is_eligible_ && ordinal) state.last_members.set_members(*ordinal, replica_set);
 
   if (!absl::c_linear_search(replica_set, node_id_)) {
-    if (state.memberships.erase(pg.index) > 0) changes.push_back({pg, replica_set});
+    if (state.memberships.erase(pg) > 0) changes.push_back({pg, replica_set});
     return;
   }
   Membership membership{replica_set, {}};
   for (const NodeId id : replica_set) membership.boot_ids.push_back(map.get_liveness(id).boot_id);
-  if (std::exchange(state.memberships[pg.index], membership) != membership) {
+  if (std::exchange(state.memberships[pg], membership) != membership) {
     changes.push_back({pg, replica_set});
   }
 }

@@ -11,7 +11,7 @@ namespace reckon {
 
 struct PgAssignment {
   PgId pg;
-  // Empty if the pool was deleted.
+  // Empty if the pg no longer exists.
   ReplicaSet replica_set;
 };
 
@@ -27,6 +27,7 @@ class AssignmentTracker {
 
   // Moves to `map`, which may skip epochs. Returns, sorted by pg, each pg whose replica set
   // contained or now contains the node and has changed, in its nodes, their order or a boot id.
+  // If the placement fields of a pool have changed, all its pgs count as changed.
   //
   // Places at most `max_placement_count` pgs. While has_pending_pgs(), the next call must have the
   // same `map`, and returns the next changes.
@@ -48,9 +49,12 @@ class AssignmentTracker {
   struct PoolState {
     explicit PoolState(const PoolInfo& pool) : last_members(pool) {}
 
+    // Forgets every placement, but not which pgs contained the node.
+    void reset_placements(const PoolInfo& pool);
+
     LastMemberTable last_members;
-    // The pgs that contain the node, by index.
-    absl::btree_map<uint32_t, Membership> memberships;
+    // The pgs that contain the node.
+    absl::btree_map<PgId, Membership> memberships;
   };
 
   // Sets `pending_pgs_` to the pgs whose membership may differ in `map`.

@@ -25,8 +25,8 @@ std::map<NodeId, double> compute_loads(const ClusterMap& map) {
   std::vector<uint32_t> replica_counts(map.get_nodes().back().id.value + 1);
   double total_replica_count = 0;
   for (const PoolInfo& pool : map.get_pools()) {
-    for (uint32_t pg_index = 0; pg_index < pool.pg_count; ++pg_index) {
-      for (const NodeId id : compute_target_set(map, {pool.id, pg_index})) {
+    for (const PgId pg : list_pg_ids(pool)) {
+      for (const NodeId id : compute_target_set(map, pg)) {
         ++replica_counts[id.value];
         ++total_replica_count;
       }

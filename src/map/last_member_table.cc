@@ -14,12 +14,12 @@ uint16_t encode_slot(NodeId id) {
 
 LastMemberTable::LastMemberTable(const PoolInfo& pool)
     : replica_count_(pool.replica_count),
-      slots_(pool.pg_count * pool.replica_count, kEmptySlot),
+      slots_(get_pg_count(pool) * pool.replica_count, kEmptySlot),
       slot_counts_(1, slots_.size()) {}
 
-void LastMemberTable::set_members(uint32_t pg_index, const ReplicaSet& members) {
+void LastMemberTable::set_members(uint32_t ordinal, const ReplicaSet& members) {
   for (size_t rank = 0; rank < replica_count_; ++rank) {
-    uint16_t& slot = slots_[pg_index * replica_count_ + rank];
+    uint16_t& slot = slots_[ordinal * replica_count_ + rank];
     --slot_counts_[slot];
     slot = rank < members.size() ? encode_slot(members[rank]) : kEmptySlot;
     if (slot >= slot_counts_.size()) slot_counts_.resize(slot + 1);
@@ -40,13 +40,13 @@ std::vector<uint32_t> LastMemberTable::find_affected_pgs(
   }
   if (!has_failed_slot) return {};
 
-  std::vector<uint32_t> pg_indexes;
+  std::vector<uint32_t> ordinals;
   for (uint32_t slot_index = 0; slot_index < slots_.size(); ++slot_index) {
     if (!is_failed[slots_[slot_index]]) continue;
-    const uint32_t pg_index = slot_index / replica_count_;
-    if (pg_indexes.empty() || pg_indexes.back() != pg_index) pg_indexes.push_back(pg_index);
+    const uint32_t ordinal = slot_index / replica_count_;
+    if (ordinals.empty() || ordinals.back() != ordinal) ordinals.push_back(ordinal);
   }
-  return pg_indexes;
+  return ordinals;
 }
 
 }  // namespace reckon

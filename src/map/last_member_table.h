@@ -10,9 +10,9 @@ class LastMemberTable {
  public:
   explicit LastMemberTable(const PoolInfo& pool);
 
-  void set_members(uint32_t pg_index, const ReplicaSet& members);
+  void set_members(uint32_t ordinal, const ReplicaSet& members);
 
-  // Returns the sorted indexes of the pgs that have a member in `failed_nodes`, or fewer members
+  // Returns the sorted ordinals of the pgs that have a member in `failed_nodes`, or fewer members
   // than replicas.
   std::vector<uint32_t> find_affected_pgs(std::span<const NodeId> failed_nodes) const;
 

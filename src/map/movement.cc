@@ -25,9 +25,9 @@ MovementEstimate estimate_movement(const ClusterMap& before, const ClusterMap& a
   MovementEstimate estimate;
   for (const PoolInfo& pool : after.get_pools()) {
     if (before.find_pool(pool.id) == nullptr) continue;
-    for (uint32_t pg_index = 0; pg_index < pool.pg_count; ++pg_index) {
-      const ReplicaSet old_members = compute_target_set(before, {pool.id, pg_index});
-      const ReplicaSet new_members = compute_target_set(after, {pool.id, pg_index});
+    for (const PgId pg : list_pg_ids(pool)) {
+      const ReplicaSet old_members = compute_target_set(before, pg);
+      const ReplicaSet new_members = compute_target_set(after, pg);
       estimate.replica_count += new_members.size();
       if (new_members.size() < pool.replica_count) ++estimate.undersized_pg_count;
       for (const NodeId id : new_members) {

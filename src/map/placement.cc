@@ -44,7 +44,7 @@ struct ReplicaSelector {
 
 ReplicaSet place_pg(const ClusterMap& map, PgId pg, Eligibility eligibility) {
   const PoolInfo* pool = map.find_pool(pg.pool);
-  if (pool == nullptr || pg.index >= pool->pg_count || pool->phase == PoolPhase::Fencing) {
+  if (pool == nullptr || !has_pg(*pool, pg) || pool->phase == PoolPhase::Fencing) {
     return {};
   }
 
@@ -62,10 +62,6 @@ ReplicaSet place_pg(const ClusterMap& map, PgId pg, Eligibility eligibility) {
 }  // namespace
 
 uint64_t hash_object_name(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
-
-PgId get_pg(const PoolInfo& pool, uint64_t key_hash) {
-  return {pool.id, static_cast<uint32_t>(((key_hash >> 32) * pool.pg_count) >> 32)};
-}
 
 ReplicaSet compute_replica_set(const ClusterMap& map, PgId pg) {
   return place_pg(map, pg, Eligibility::UpAndIn);

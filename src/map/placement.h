@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "map/cluster_map.h"
+#include "map/pg_layout.h"
 
 namespace reckon {
 
@@ -10,9 +11,6 @@ namespace reckon {
 using ReplicaSet = absl::InlinedVector<NodeId, kMaxReplicaCount>;
 
 uint64_t hash_object_name(std::string_view name);
-
-// Returns the pg whose index is the top bits of `key_hash`.
-PgId get_pg(const PoolInfo& pool, uint64_t key_hash);
 
 // Returns the best nodes that are up and in. Empty if `pg` is not in `map`.
 ReplicaSet compute_replica_set(const ClusterMap& map, PgId pg);

@@ -11,7 +11,7 @@ using Members = std::vector<std::pair<NodeId, BootId>>;
 std::map<PgId, Members> find_memberships(const ClusterMap& map, NodeId node_id) {
   std::map<PgId, Members> memberships;
   for (const PoolInfo& pool : map.get_pools()) {
-    for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+    for (const PgId pg : list_pg_ids(pool)) {
       const ReplicaSet members = compute_replica_set(map, pg);
       if (std::ranges::count(members, node_id) == 0) continue;
       for (const NodeId id : members) {
@@ -60,6 +60,30 @@ RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgAtEveryEpoch, ()) {
       map = apply_delta(map, generate_delta(map)).value();
     }
   }
+}
+
+RC_GTEST_PROP(AssignmentTracker, ReportsEveryPgOfAPoolWhosePlacementFieldsChange, ()) {
+  const auto make_map = [](uint32_t pg_count, uint32_t replica_count) {
+    return make_synthetic_map({.node_count = 12,
+                               .rack_count = 4,
+                               .pg_count = pg_count,
+                               .replica_count = replica_count})
+        .value();
+  };
+  const MapPointer before = make_map(64, 3);
+  const MapPointer after = *rc::gen::arbitrary<bool>() ? make_map(*rc::gen::element(16, 256), 3)
+                                                       : make_map(64, *rc::gen::element(2, 4));
+  const NodeId id{generate_index(12)};
+  AssignmentTracker tracker(id);
+  tracker.advance_map(before);
+
+  std::map<PgId, Members> expected_pgs = find_memberships(*before, id);
+  expected_pgs.merge(find_memberships(*after, id));
+  RC_ASSERT(std::ranges::equal(tracker.advance_map(after), std::views::keys(expected_pgs), {},
+                               &PgAssignment::pg));
+  const MapPointer next = apply_delta(after, make_flap_delta(after, "rack1")).value();
+  RC_ASSERT(std::ranges::equal(tracker.advance_map(next), find_changed_pgs(*after, *next, id), {},
+                               &PgAssignment::pg));
 }
 
 TEST(AssignmentTracker, PlacesOnlyItsOwnPgsWhileARackFlaps) {
