@@ -2,7 +2,6 @@
 
 #include "client/stored_object.h"
 #include "common/event_counter.h"
-#include "map/feature_level.h"
 
 namespace reckon::gateway {
 namespace {
@@ -221,8 +220,7 @@ Condition FencedCommit::make_condition(const ObservedVersion& current) const {
   }
   // Replicas purge a tombstone at different times, so this can fail without a conflict.
   return {
-      .kind = map->get_feature_level() >= kRelease03FeatureLevel ? ConditionKind::AbsentSince
-                                                                 : ConditionKind::Absent,
+      .kind = ConditionKind::AbsentSince,
       .version = std::max({current.get_max_sequence(), conflict_sequence_, pool->version_floor})};
 }
 

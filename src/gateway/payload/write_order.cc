@@ -3,7 +3,6 @@
 #include <absl/hash/hash.h>
 
 #include "gateway/payload/object_writing.h"
-#include "map/feature_level.h"
 #include "protocol/tombstone_age.h"
 
 namespace reckon::gateway {
@@ -162,13 +161,7 @@ bool WriteOrder::has_start_time() const {
 
 bool WriteOrder::may_have_missed_deletion(const ObservedVersion& current,
                                           const Verification& verified) const {
-  if (current.purge_floor <= verified.sequence) return false;
-  // Below feature level 3, a tombstone can be purged at once.
-  if (request_.services.client.get_map()->get_feature_level() < kRelease03FeatureLevel) {
-    return (is_closed() || may_have_unread_close_notify()) &&
-           !current.is_older_than(request_.http.get_last_input_time());
-  }
-  return !current.is_older_than(verified.time);
+  return current.purge_floor > verified.sequence && !current.is_older_than(verified.time);
 }
 
 bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_closed) const {
