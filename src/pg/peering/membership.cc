@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
-#include "map/feature_level.h"
 #include "pg/holders/request_row_client.h"
 
 namespace reckon {
@@ -95,9 +94,7 @@ Task<Result<SealReply>> Membership::handle_peering_request(SealRequest request) 
   }
   SealReply reply{
       {context_.self, true}, state.committed, {state.pending.begin(), state.pending.end()}};
-  if (context_.map->get_feature_level() >= kRelease04FeatureLevel) {
-    reply.max_request_time = context_.store.get_max_request_time(request.pg);
-  }
+  reply.max_request_time = context_.store.get_max_request_time(request.pg);
   co_return reply;
 }
 
@@ -119,11 +116,7 @@ Task<Result<StageReply>> Membership::handle_peering_request(StageRequest request
 }
 
 Result<void> Membership::check_space() {
-  // A daemon of release 0.2 takes every activation with R members as writable.
-  if (!context_.store.get_usage().is_out_of_space ||
-      context_.map->get_feature_level() < kRelease03FeatureLevel) {
-    return {};
-  }
+  if (!context_.store.get_usage().is_out_of_space) return {};
   has_lacked_space_ = true;
   return make_error(ErrorCode::NoSpace, "node {} has no disk space for a stage of pg {}",
                     context_.self.node_id, replica_.get_pg());
@@ -185,7 +178,7 @@ Result<void> Membership::begin_stage(const StageRequest& request) {
 
 bool Membership::should_defer_request_rows(const StageRequest& request) const {
   const Sequence committed = replica_.get_state().committed;
-  return request.max_request_time && context_.map->get_feature_level() >= kRelease04FeatureLevel &&
+  return request.max_request_time &&
          committed < (request.request_rows ? request.request_rows->after : request.committed);
 }
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
-#include "map/feature_level.h"
 #include "pg/context/entry_group.h"
 #include "pg/holders/holder_service.h"
 
@@ -304,8 +303,7 @@ StageRequest Peering::attach_request_rows(StageRequest request, NodeId receiver,
     return reply == seal_replies.end() ? Sequence{0} : reply->committed;
   };
   const SequenceRange range{get_watermark(receiver), request.committed};
-  if (context_.map->get_feature_level() < kRelease03FeatureLevel || range.after == range.through ||
-      get_watermark(context_.self.node_id) < request.committed ||
+  if (range.after == range.through || get_watermark(context_.self.node_id) < request.committed ||
       membership_.get_replica().get_state().committed < request.committed) {
     return request;
   }

@@ -1,6 +1,5 @@
 #include "pg/recovery/one_sided_versions.h"
 
-#include "map/feature_level.h"
 #include "pg/context/transfer_options.h"
 #include "pg/holders/version_confirmation.h"
 
@@ -24,12 +23,6 @@ OneSidedAction choose_one_sided_action(const PgRecord& record, const ReplicaStat
 Task<Result<std::vector<StoredObject>>> resolve_one_sided_versions(
     PgContext& context, PgView view, std::vector<StoredObject> objects,
     Sequence claimed_prefix_end) {
-  if (!objects.empty() && context.map->get_feature_level() < kRelease03FeatureLevel) {
-    co_return make_error(ErrorCode::InvalidArgument,
-                         "pg {}: key {:?} is on only some replicas, and may have been deleted; "
-                         "its repair waits for `reckon cluster finalize`",
-                         view.pg, objects.front().key);
-  }
   std::vector<StoredObject> lost_objects;
   for (std::span remainder(objects); !remainder.empty();) {
     const std::span batch = remainder.first(std::min(remainder.size(), kMaxVersionCheckCount / 2));

@@ -56,16 +56,13 @@ Task<Result<void>> compare_page(ActivationContext& context, NodeId holder,
   const auto listing = co_await context.node.call_peer(
       holder, ListVersionsRequest{request.view, request.range},
       make_transfer_options(context.node.options.transfer_timeout, Channel::Bulk));
-  // A node of release 0.2 does not know the request, and can only send its page.
-  if (!has_error_code(listing, ErrorCode::ProtocolError)) {
-    RECKON_CO_RETURN_IF_ERROR(listing);
-    if (!listing->claims.contains(get_newest_sequence(request.range))) {
-      co_return make_error(ErrorCode::NotFound, "node {} does not claim the page", holder);
-    }
-    if (list_sequences(fetched.page).get_intersection(listing->claims) ==
-        listing->sequences.get_intersection(listing->claims)) {
-      co_return {};
-    }
+  RECKON_CO_RETURN_IF_ERROR(listing);
+  if (!listing->claims.contains(get_newest_sequence(request.range))) {
+    co_return make_error(ErrorCode::NotFound, "node {} does not claim the page", holder);
+  }
+  if (list_sequences(fetched.page).get_intersection(listing->claims) ==
+      listing->sequences.get_intersection(listing->claims)) {
+    co_return {};
   }
   // Usually one of the two holders has merely replaced a version or purged a tombstone.
   RECKON_COUNT_EVENT("pg_page_copied_twice");

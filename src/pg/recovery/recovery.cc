@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
-#include "map/feature_level.h"
 #include "pg/holders/copy_count.h"
 #include "pg/holders/holder_client.h"
 #include "pg/recovery/one_sided_versions.h"
@@ -28,10 +27,6 @@ Recovery::Recovery(ActivationContext& context)
 void Recovery::start_due_work() {
   if (may_have_placeholders_) may_have_placeholders_ = has_placeholders();
   if (tasks_.get_task_count() > 0) return;
-  if (skipped_replacement_ && has_room_for_replacement(node_.store, *skipped_replacement_)) {
-    next_replacement_sequence_ = skipped_replacement_->sequence;
-    skipped_replacement_.reset();
-  }
   if (plan_copy() || is_report_due()) tasks_.spawn(run_recovery());
 }
 
@@ -39,21 +34,12 @@ bool Recovery::has_placeholders() const {
   return !node_.store.list_placeholders(context_.get_pg()).is_empty();
 }
 
-// Release 0.3 would repair the placeholders of a full store until its disk had no free block.
-bool Recovery::can_store_objects() const {
-  return node_.map->get_feature_level() >= kRelease04FeatureLevel ||
-         !node_.store.get_usage().is_full;
-}
-
 std::optional<Recovery::CopyPlan> Recovery::plan_copy() const {
   if (context_.has_whole_history() && !may_have_placeholders_) return std::nullopt;
   const StoreUsage usage = node_.store.get_usage();
   if (usage.is_out_of_space) return std::nullopt;
   if (!node_.reserve_budget.is_exhausted()) {
-    const std::optional<CopyPlan> plan = plan_claim();
-    // Otherwise store_page() has already found data in the newest page of the gap.
-    if (plan && (can_store_objects() || plan->gap.through <= next_replacement_sequence_))
-      return plan;
+    if (const std::optional<CopyPlan> plan = plan_claim()) return plan;
   }
   return usage.is_full ? plan_replacement() : plan_placeholder_fill();
 }
@@ -249,17 +235,6 @@ Task<void> Recovery::store_page(CopyReply& page, CopyPlan plan) {
   node_.store.prefetch_copies(pg, page.objects, prefetch.get_callback());
   co_await prefetch;
 
-  if (!can_store_objects()) {
-    if (plan.mode == CopyMode::FillPlaceholders) co_return;
-    for (StoredObject& object : std::exchange(page.objects, {})) {
-      if (object.info.kind == ObjectKind::Inline) {
-        plan.mode = CopyMode::ReplaceObjects;
-        store_smaller_version(std::move(object));
-      } else {
-        page.objects.push_back(std::move(object));
-      }
-    }
-  }
   if (plan.mode == CopyMode::ReplaceObjects) next_replacement_sequence_ = page.after;
   if (plan.mode == CopyMode::FillPlaceholders) next_fill_sequence_ = page.after;
   for (StoredObject& object : page.objects) {
@@ -282,24 +257,11 @@ bool Recovery::should_store_version(const StoredObject& object, CopyMode mode) c
   return mode == CopyMode::ReplaceObjects ? local.exists() : local.sequence == object.info.sequence;
 }
 
-void Recovery::store_smaller_version(StoredObject object) {
-  const ObjectInfo local = node_.store.find_object(context_.get_pg(), object.key);
-  if (!local.exists() || local.sequence >= object.info.sequence ||
-      local.size_bytes <= object.info.size_bytes) {
-    return;
-  }
-  if (has_room_for_replacement(node_.store, object.info)) {
-    node_.store.insert_copy(context_.get_pg(), std::move(object));
-  } else if (!skipped_replacement_ || skipped_replacement_->sequence < object.info.sequence) {
-    skipped_replacement_ = std::move(object.info);
-  }
-}
-
 void Recovery::store_version(StoredObject object) {
   const PgId pg = context_.get_pg();
   if (!node_.store.get_usage().is_full) return node_.store.insert_copy(pg, std::move(object));
   // A member reads its own copy of a manifest to confirm the collection of chunks.
-  const bool omits_data = object.info.kind == ObjectKind::Inline && can_store_objects();
+  const bool omits_data = object.info.kind == ObjectKind::Inline;
   const ObjectInfo local = node_.store.find_object(pg, object.key);
   if (local.sequence == 0 || object.info.kind == ObjectKind::Manifest) {
     node_.reserve_budget.charge_version(

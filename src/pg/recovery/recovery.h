@@ -12,8 +12,8 @@ namespace reckon {
 // can be claimed only by a store that already holds everything above it. A version that is
 // corrupt on every holder is stored as a placeholder, so that copying continues below it.
 //
-// A full store copies too, because it needs the missed deletions to free space. At feature level 4,
-// it stores objects as placeholders, and copies their data once it has space.
+// A full store copies too, because it needs the missed deletions to free space. It stores objects
+// as placeholders, and copies their data once it has space.
 class Recovery {
  public:
   explicit Recovery(ActivationContext& context);
@@ -46,8 +46,6 @@ class Recovery {
   };
 
   bool has_placeholders() const;
-  // With their data, or as placeholders.
-  bool can_store_objects() const;
   std::optional<CopyPlan> plan_copy() const;
   std::optional<CopyPlan> plan_claim() const;
   std::optional<CopyPlan> plan_replacement() const;
@@ -64,7 +62,6 @@ class Recovery {
   Task<void> fetch_intact_copies(CopyReply& page);
   Task<void> store_page(CopyReply& page, CopyPlan plan);
   bool should_store_version(const StoredObject& object, CopyMode mode) const;
-  void store_smaller_version(StoredObject object);
   void store_version(StoredObject object);
   Task<void> report_claims();
   void apply_record(const Result<PgRecord>& record);
@@ -76,8 +73,6 @@ class Recovery {
   // The modes that claim nothing continue at these sequence numbers.
   Sequence next_replacement_sequence_ = context_.activation.start_after;
   Sequence next_fill_sequence_ = context_.activation.start_after;
-  // The newest version for which store_smaller_version() had no room.
-  std::optional<ObjectInfo> skipped_replacement_;
   MonotonicTime next_purge_report_time_;
   // Of the last page, if that was left to be written while the next one is fetched.
   std::optional<Future<>> pending_sync_;

@@ -1,18 +1,10 @@
 #include "pg/scrub/replica_comparer.h"
 
 #include "common/event_counter.h"
-#include "map/feature_level.h"
 #include "pg/scrub/superseded_markers.h"
 #include "runtime/backoff.h"
 
 namespace reckon {
-namespace {
-
-bool is_compared_floor_enabled(const ClusterMap& map) {
-  return map.get_feature_level() >= kRelease03FeatureLevel;
-}
-
-}  // namespace
 
 ReplicaComparer::ReplicaComparer(PgContext& context, PgTable& pgs)
     : context_(context),
@@ -39,7 +31,7 @@ void ReplicaComparer::update_due_pgs() {
   const uint64_t scrub_count = context_.store.get_statistics().completed_scrub_count;
   const bool has_scrubbed = std::exchange(scrub_count_, scrub_count) != scrub_count;
   const MonotonicTime now = context_.scheduler.get_time();
-  const bool is_periodic = is_compared_floor_enabled(*context_.map) && now >= next_periodic_time_;
+  const bool is_periodic = now >= next_periodic_time_;
   if (!has_scrubbed && !is_periodic) return;
   if (is_periodic) next_periodic_time_ = now + context_.options.purge_interval;
   for (const PgId id : pgs_.list_pgs([](const Pg& pg) { return pg.is_primary(); })) {
@@ -106,7 +98,7 @@ Task<bool> ReplicaComparer::compare_members(PgId id) {
   }
   const Sequence purge_limit = co_await find_purge_limit(context_, request.view);
   active = find_activation(id);
-  if (are_all_equal && is_compared_floor_enabled(*context_.map) && active != nullptr &&
+  if (are_all_equal && active != nullptr &&
       active->activation.id == request.view.record.writable.id) {
     const Sequence aged = active->replica.get_aged_watermark(context_.options.min_tombstone_age);
     active->compared_through = std::min(purge_limit, aged);

@@ -3,10 +3,8 @@
 #include <ranges>
 
 #include "common/event_counter.h"
-#include "map/feature_level.h"
 #include "pg/holders/holder_client.h"
 #include "pg/holders/request_row_client.h"
-#include "protocol/expiry_support.h"
 #include "protocol/object_settings.h"
 
 namespace reckon {
@@ -68,11 +66,8 @@ bool can_expire(const StoredObject& object) {
   return object.info.exists() && get_key_space(object.key) != KeySpace::Chunk;
 }
 
-// Returns nothing until this node has read the clock that the feature level uses.
+// Returns nothing until this node has read the expiry clock.
 std::optional<ClusterTime> find_write_time(PgContext& node) {
-  if (node.map->get_feature_level() < kRelease04FeatureLevel) {
-    return node.services.get_cluster_time();
-  }
   const std::optional<ExpiryClockReading> reading = node.services.get_expiry_clock();
   if (!reading) return std::nullopt;
   return reading->get_upper_bound(node.scheduler.get_time());
@@ -236,7 +231,7 @@ void MutationExecutor::execute_submission(Submission submission) {
   if (mutation.lifetime || info.modified_time == WallTime()) {
     info.modified_time = choose_modified_time(submission);
   } else if (!info.write_time && is_rewrite(mutation)) {
-    // A gateway of release 0.2 changes metadata without knowing this field.
+    // A rewrite that omits `write_time` must not restart the age of the object.
     info.write_time = get_latest_version(submission, mutation.object.key).write_time;
   }
   if (mutation.lifetime) info.expiry_time = info.modified_time + *mutation.lifetime;
@@ -365,7 +360,7 @@ size_t MutationExecutor::append_entry(LogEntry entry) {
   ObjectInfo& info = entry.object.info;
   info.sequence = context_.replica.get_state().get_end() + 1;
   if (info.modified_time == WallTime()) info.modified_time = node_.scheduler.get_wall_time();
-  if (!can_expire(entry.object) || node_.map->get_feature_level() < kRelease03FeatureLevel) {
+  if (!can_expire(entry.object)) {
     info.write_time.reset();
   } else if (!info.write_time) {
     info.write_time = find_write_time(node_);
@@ -391,7 +386,6 @@ Result<void> MutationExecutor::check_admission(const Mutation& mutation) {
                       "the request seems older than {} s at cluster_time={} s",
                       kRequestLifetime.count(), now.time_since_epoch().count());
   }
-  if (mutation.lifetime) RECKON_RETURN_IF_ERROR(check_expiry_support(node_.map->get_settings()));
   if (mutation.lifetime && node_.scheduler.get_wall_time() >
                                WallTime::max() - *mutation.lifetime - 2 * kMaxWallClockLead) {
     return make_error(ErrorCode::InvalidArgument,
