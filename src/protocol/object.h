@@ -74,10 +74,14 @@ struct ObjectInfo {
   bool is_disputed = false;
   // `modified_time` by the expiry clock, or at feature level 3 in cluster time. Chunks have none.
   std::optional<ClusterTime> write_time;
+  // Feature level 5. Not 0 if the content is in shards. `data` is then a Locator (shard.h), which
+  // is read whole, and `size_bytes` remains the size of the content.
+  uint64_t content_hash = 0;
 
   // Returns the version that clients see and that conditions compare.
   Sequence get_version() const { return original_version != 0 ? original_version : sequence; }
   bool exists() const { return kind != ObjectKind::Tombstone; }
+  bool is_coded() const { return content_hash != 0; }
   // Returns nothing unless the version expires by itself.
   std::optional<Lifetime> get_lifetime() const {
     if (!expiry_time || !write_time) return std::nullopt;
