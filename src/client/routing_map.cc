@@ -25,14 +25,14 @@ RoutingMap::RoutingMap(MapPointer map, const RoutingMap* other)
 
 ReplicaSet RoutingMap::get_replica_set(PgId pg) const {
   const ReplicaSet target_set = get_target_set(pg);
-  return are_all_up(target_set) ? target_set : compute_replica_set(*map_, pg);
+  return are_all_eligible(target_set) ? target_set : compute_replica_set(*map_, pg);
 }
 
 ReplicaSet RoutingMap::get_read_order(PgId pg, uint64_t selector) const {
   ReplicaSet target_set = get_target_set(pg);
   if (target_set.empty()) return target_set;
   std::ranges::rotate(target_set, target_set.begin() + selector % target_set.size());
-  if (are_all_up(target_set)) return target_set;
+  if (are_all_eligible(target_set)) return target_set;
   ReplicaSet members = compute_replica_set(*map_, pg);
   std::ranges::sort(members, {}, [&](NodeId node) { return std::ranges::find(target_set, node); });
   return members;
@@ -58,8 +58,9 @@ ReplicaSet RoutingMap::get_target_set(PgId pg) const {
   return nodes;
 }
 
-bool RoutingMap::are_all_up(const ReplicaSet& nodes) const {
-  return std::ranges::all_of(nodes, [&](NodeId node) { return map_->get_liveness(node).is_up; });
+bool RoutingMap::are_all_eligible(const ReplicaSet& nodes) const {
+  return std::ranges::all_of(
+      nodes, [&](NodeId node) { return map_->is_eligible(node, Eligibility::UpAndIn); });
 }
 
 Result<RoutingMapPointer> RoutingMapCache::apply_update(const RoutingMap* base,

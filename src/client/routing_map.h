@@ -36,7 +36,7 @@ class RoutingMap {
   using TargetSetCache = absl::flat_hash_map<PoolId, std::vector<CachedSet>>;
 
   ReplicaSet get_target_set(PgId pg) const;
-  bool are_all_up(const ReplicaSet& nodes) const;
+  bool are_all_eligible(const ReplicaSet& nodes) const;
 
   MapPointer map_;
   std::shared_ptr<TargetSetCache> target_sets_;

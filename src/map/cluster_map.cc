@@ -52,7 +52,8 @@ MapPointer make_empty_map(ClusterId cluster_id) {
 bool has_come_up(const ClusterMap& previous_map, const ClusterMap& map, NodeId id) {
   const NodeLiveness previous = previous_map.get_liveness(id);
   const NodeLiveness current = map.get_liveness(id);
-  return current.is_up && (!previous.is_up || previous.boot_id != current.boot_id);
+  return current.is_up && !current.is_slow &&
+         (!previous.is_up || previous.is_slow || previous.boot_id != current.boot_id);
 }
 
 }  // namespace reckon

@@ -25,7 +25,7 @@ struct Topology {
   StrawTable straw_table;
 };
 
-// Selects the nodes that placement may use.
+// Selects the nodes that placement may use. UpAndIn excludes the nodes that are slow.
 enum class Eligibility : uint8_t { In, UpAndIn };
 
 // One epoch of the cluster map. Immutable, and safe to share between threads.
@@ -56,7 +56,8 @@ class ClusterMap {
 
   bool is_eligible(NodeId id, Eligibility eligibility) const {
     const NodeLiveness liveness = get_liveness(id);
-    return liveness.is_in && (liveness.is_up || eligibility == Eligibility::In);
+    return liveness.is_in &&
+           ((liveness.is_up && !liveness.is_slow) || eligibility == Eligibility::In);
   }
 
   // Returns the number of racks with an eligible node of positive weight, up to kMaxReplicaCount.
@@ -88,7 +89,8 @@ using MapPointer = std::shared_ptr<const ClusterMap>;
 // Returns the map of epoch 0, which has no monitors, pools or nodes.
 MapPointer make_empty_map(ClusterId cluster_id);
 
-// Returns whether node `id` is up in `map`, and was down or another process in `previous_map`.
+// Returns whether node `id` is up and not slow in `map`, and was down, slow or another process in
+// `previous_map`.
 bool has_come_up(const ClusterMap& previous_map, const ClusterMap& map, NodeId id);
 
 }  // namespace reckon

@@ -67,6 +67,7 @@ Result<void> MapEditor::set_liveness(NodeId id, NodeLiveness liveness) {
   if (find_node(id) == nullptr) {
     return make_error(ErrorCode::NotFound, "storage node {} is not in the map", id);
   }
+  liveness.is_slow &= liveness.is_up && liveness.is_in;
   if (base_->get_liveness(id) == liveness) {
     liveness_.erase(id);
   } else {

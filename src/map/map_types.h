@@ -127,6 +127,9 @@ struct NodeLiveness {
   bool is_in = false;
   // Set by `reckon node lost`, and cleared when the node registers again.
   bool is_lost = false;
+  // Feature level 5. The node is in no replica set, but remains in the target sets and serves as a
+  // holder. Implies `is_up` and `is_in`.
+  bool is_slow = false;
 
   friend bool operator==(const NodeLiveness&, const NodeLiveness&) = default;
 };

@@ -31,6 +31,9 @@ struct PackedDelta {
   static constexpr size_t kVersion1FieldCount = 2;
   MapDelta delta_without_liveness;
   std::vector<std::pair<uint32_t, uint64_t>> liveness;
+  // These are down in `liveness`, so a client that ignores this field computes the same replica
+  // sets.
+  std::set<NodeId> slow_nodes;
 };
 
 struct PackedContent {
@@ -52,8 +55,9 @@ PackedDelta pack_delta(MapDelta delta) {
   uint32_t next_id = 0;
   BootId previous_boot_id;
   for (const auto& [id, liveness] : std::exchange(delta.liveness, {})) {
-    const uint32_t flags = (liveness.is_up ? kUpFlag : 0) | (liveness.is_in ? kInFlag : 0) |
-                           (liveness.is_lost ? kLostFlag : 0);
+    if (liveness.is_slow) packed.slow_nodes.insert(id);
+    const uint32_t flags = (liveness.is_up && !liveness.is_slow ? kUpFlag : 0) |
+                           (liveness.is_in ? kInFlag : 0) | (liveness.is_lost ? kLostFlag : 0);
     packed.liveness.emplace_back((id.value - next_id) << kFlagBits | flags,
                                  encode_zigzag(liveness.boot_id.value - previous_boot_id.value));
     next_id = id.value + 1;
@@ -72,10 +76,12 @@ MapDelta unpack_delta(PackedDelta packed) {
     const NodeId id{next_id + (gap_and_flags >> kFlagBits)};
     next_id = id.value + 1;
     boot_id.value += decode_zigzag(boot_id_code);
+    const bool is_slow = packed.slow_nodes.contains(id);
     delta.liveness[id] = {.boot_id = boot_id,
-                          .is_up = (gap_and_flags & kUpFlag) != 0,
+                          .is_up = (gap_and_flags & kUpFlag) != 0 || is_slow,
                           .is_in = (gap_and_flags & kInFlag) != 0,
-                          .is_lost = (gap_and_flags & kLostFlag) != 0};
+                          .is_lost = (gap_and_flags & kLostFlag) != 0,
+                          .is_slow = is_slow};
   }
   return delta;
 }

@@ -25,12 +25,14 @@ inline bool is_store_in(const ClusterMap& map, const Holder& holder) {
          map.get_liveness(holder.node_id).is_in && map.find_node(holder.node_id)->weight > 0;
 }
 
-// A former substitute has too little data to justify the copy, unless its node is being drained.
+// A former substitute has too little data to justify the copy, unless its node is being drained. A
+// slow node is expected to return, like one that is down.
 inline bool has_holder_awaiting_release(const ClusterMap& map, const PgRecord& record) {
   return std::ranges::any_of(record.holders, [&](const Holder& holder) {
     return record.writable.find_member(holder.store_id) == nullptr &&
            is_store_up(map, holder.node_id, holder.store_id) &&
-           (holder.ranges.get_prefix_end() > 0 || !is_store_in(map, holder));
+           (!is_store_in(map, holder) ||
+            (holder.ranges.get_prefix_end() > 0 && !map.get_liveness(holder.node_id).is_slow));
   });
 }
 

@@ -64,14 +64,15 @@ Sequence get_known_tombstones_end(const RangeSet& claims, Sequence purge_floor) 
 }
 
 std::vector<NodeId> rank_holders(PgContext& context, const PgView& view, const RangeSet& needed) {
-  std::map<std::pair<uint64_t, uint64_t>, NodeId> ranking;
+  std::map<std::tuple<bool, uint64_t, uint64_t>, NodeId> ranking;
   for (const Holder& holder : view.record.holders) {
     if (holder.store_id == context.self.store_id ||
         !is_store_up(*context.map, holder.node_id, holder.store_id)) {
       continue;
     }
     const RangeSet missing = list_missing_sequences(view, holder, needed);
-    ranking[{missing.count_sequences(), context.scheduler.generate_random()}] = holder.node_id;
+    ranking[{context.map->get_liveness(holder.node_id).is_slow, missing.count_sequences(),
+             context.scheduler.generate_random()}] = holder.node_id;
   }
   std::vector<NodeId> node_ids;
   node_ids.reserve(ranking.size());

@@ -24,7 +24,8 @@ NodeLiveness generate_liveness() {
   return {.boot_id = {*rc::gen::element<uint64_t>(1, 2, 1000, UINT64_MAX)},
           .is_up = generate_index(4) > 0,
           .is_in = generate_index(8) > 0,
-          .is_lost = generate_index(8) == 0};
+          .is_lost = generate_index(8) == 0,
+          .is_slow = generate_index(6) == 0};
 }
 
 void add_pool(MapEditor& editor) {
