@@ -1,0 +1,1 @@
+reckon_add_unit_test(erasure reckon_erasure)
