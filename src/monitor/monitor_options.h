@@ -43,6 +43,8 @@ struct MonitorOptions {
   // If not 0, the monitor refuses the state of any other cluster.
   ClusterId cluster_id;
   Address listen_address;
+  // Registered with the leader. May be empty.
+  std::string zone;
   // Not registered if its path is empty.
   MountPoint mount_point;
   // All monitors, this one included. The replicated state overrides the list.

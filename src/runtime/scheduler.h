@@ -26,6 +26,8 @@ class Scheduler {
   // Reads the clock on every call, so the result is safe for lease checks after a pause.
   virtual MonotonicTime get_time() const = 0;
   virtual WallTime get_wall_time() const = 0;
+  // Returns the CPU time that this thread has used.
+  virtual Duration get_cpu_time() const = 0;
 
   // Returns 64 uniform bits. Suitable for ids and jitter, not for secrets.
   virtual uint64_t generate_random() = 0;

@@ -71,6 +71,8 @@ struct ClusterRecord {
   ClockValues clocks;
   // See check_mount_root().
   std::map<Address, std::string> monitor_mount_roots;
+  // Feature level 5. The labels of the monitors that have one.
+  std::map<Address, std::string> monitor_zones;
 
   MountPoint get_monitor_mount_point(const Address& address) const {
     const auto find_text = [&](const std::map<Address, std::string>& texts) {

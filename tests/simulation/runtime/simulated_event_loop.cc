@@ -21,7 +21,9 @@ void SimulatedEventLoop::add_event(Phase phase, Callback<> event, bool is_first)
 }
 
 void SimulatedEventLoop::charge_cost(Duration cost) {
-  charged_time_ += std::chrono::duration_cast<Duration>(cost * get_costs().slowdown);
+  const auto time = std::chrono::duration_cast<Duration>(cost * get_costs().slowdown);
+  charged_time_ += time;
+  cpu_time_ += time;
   // A test may call into an idle process, which must pay for that call too.
   if (is_idle_) add_event(Phase::Timers, [] {});
 }

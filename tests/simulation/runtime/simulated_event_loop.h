@@ -29,6 +29,8 @@ class SimulatedEventLoop {
   void charge_cost(Duration cost);
   // Returns the cost of the running event so far.
   Duration get_charged_time() const { return charged_time_; }
+  // Returns the cost of all events so far, without steal.
+  Duration get_cpu_time() const { return cpu_time_; }
 
  private:
   Task<void> run_until_idle();
@@ -39,6 +41,7 @@ class SimulatedEventLoop {
   std::shared_ptr<SimulatedCpu> cpu_;
   std::array<std::deque<Callback<>>, 4> queues_;
   Duration charged_time_{};
+  Duration cpu_time_{};
   Duration backlog_start_time_{};
   bool is_idle_ = true;
   size_t core_index_ = 0;

@@ -25,6 +25,7 @@ class SimulatedProcess final : public Scheduler {
 
   MonotonicTime get_time() const override;
   WallTime get_wall_time() const override;
+  Duration get_cpu_time() const override { return event_loop_ ? event_loop_->get_cpu_time() : 0s; }
   uint64_t generate_random() override { return events_.get_random().draw_bits(); }
   TimerId start_timer(Duration delay, Callback<> callback) override;
   void cancel_timer(TimerId id) override;
