@@ -112,9 +112,8 @@ Result<void> check_key_exists(AdminConnection& admin, const std::string& name) {
   RECKON_RETURN_IF_ERROR(keys);
   if (std::ranges::count(*keys, name, &AccessKey::name) > 0) return {};
   const Result<SuspendedAccess> suspended = admin.call_leader(ListSuspendedAccessRequest{});
-  // Release 0.2 does not know the request.
-  if (!has_error_code(suspended, ErrorCode::ProtocolError)) RECKON_RETURN_IF_ERROR(suspended);
-  if (suspended && std::ranges::count(suspended->keys, name, &AccessKey::name) > 0) return {};
+  RECKON_RETURN_IF_ERROR(suspended);
+  if (std::ranges::count(suspended->keys, name, &AccessKey::name) > 0) return {};
   return make_error(ErrorCode::NotFound, "key {:?} does not exist", name);
 }
 

@@ -4,7 +4,6 @@
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
 #include "cli/node_listing.h"
-#include "map/feature_level.h"
 
 namespace reckon {
 namespace {
@@ -145,31 +144,13 @@ Result<void> run_node_show(AdminConnection& admin, const NodeReportArguments& ar
   return {};
 }
 
-// A leader of release 0.3 counts corrupt copies and full substitutes, and one of 0.2 also accepts a
-// single copy.
-Result<void> check_unverified_preview(const NodeListing& listing, const PgSummary& pgs) {
-  if (!pgs.min_copy_count) return {};
-  for (const auto& [id, status] : listing.statuses) {
-    if (listing.selected_ids.contains(id) || !listing.map->get_liveness(id).is_up) continue;
-    if (!status.report.has_corrupt_objects && !status.report.usage.is_full) continue;
-    return make_error(ErrorCode::Unsafe,
-                      "node {} is full or has corrupt objects, and the monitor leader runs a "
-                      "release that cannot tell whether that matters",
-                      id);
-  }
-  const auto needs_two_copies = [](const PoolInfo& pool) { return pool.replica_count > 2; };
-  if (listing.map->get_feature_level() >= kRelease03FeatureLevel || pgs.min_copy_count > 1U ||
-      std::ranges::none_of(listing.map->get_pools(), needs_two_copies)) {
-    return {};
-  }
-  return make_error(ErrorCode::Unsafe, "stopping {} would leave one copy of some data",
-                    format_node_ids(listing.selected_ids));
-}
-
 Result<void> check_stop_preview(const NodeListing& listing, const PgSummary& pgs) {
   const std::string nodes = format_node_ids(listing.selected_ids);
+  if (!pgs.unverified_nodes) {
+    return make_error(ErrorCode::Unsafe, "the monitor leader has not verified the other copies");
+  }
   const std::string cause =
-      !pgs.unverified_nodes || pgs.unverified_nodes->empty()
+      pgs.unverified_nodes->empty()
           ? ""
           : fmt::format("; copies on {} are corrupt, incomplete or unreachable",
                         format_node_ids(*pgs.unverified_nodes));
@@ -182,7 +163,7 @@ Result<void> check_stop_preview(const NodeListing& listing, const PgSummary& pgs
     return make_error(ErrorCode::Unsafe, "stopping {} would leave one copy of some data{}", nodes,
                       cause);
   }
-  return pgs.unverified_nodes ? Result<void>() : check_unverified_preview(listing, pgs);
+  return {};
 }
 
 Result<void> run_node_ok_to_stop(AdminConnection& admin, const NodeReportArguments& arguments) {

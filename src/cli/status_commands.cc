@@ -10,7 +10,6 @@
 #include "cli/map_format.h"
 #include "cli/monitor_survey.h"
 #include "config/quantity.h"
-#include "map/feature_level.h"
 
 namespace reckon {
 namespace {
@@ -81,12 +80,6 @@ Result<StatusReport> fetch_report(AdminConnection& admin) {
   admin.follow_monitors(**map);
   StatusReport report{.status = std::move(*status)};
   add_map_counts(report, **map);
-  // This leaves the health unchanged, because a rolling upgrade waits for `ok` after each step.
-  if ((*map)->get_feature_level() < kRelease03FeatureLevel) {
-    report.status.warnings.emplace_back(
-        "deleted and replaced objects keep some of their disk space until the upgrade from 0.2 "
-        "ends with `reckon cluster finalize`");
-  }
   return report;
 }
 

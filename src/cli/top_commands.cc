@@ -109,9 +109,7 @@ void add_load_sample(LoadReport& report, const ClusterMap& map, const NodeInfo& 
 
 // The result names no node, so that the nodes with one cause share a warning.
 std::string describe_missing_sample(const Result<LoadSample>& sample) {
-  if (is_unanswered(sample)) return "no reply";
-  return has_error_code(sample, ErrorCode::ProtocolError) ? "it needs release 0.3 or later"
-                                                          : sample.error().message;
+  return is_unanswered(sample) ? "no reply" : sample.error().message;
 }
 
 Result<LoadReport> measure_load(AdminConnection& admin, Duration interval) {

@@ -1,7 +1,6 @@
 #include "client/map_queries.h"
 
 #include "client/object_requests.h"
-#include "protocol/expiry_support.h"
 
 namespace reckon {
 
@@ -32,16 +31,6 @@ Task<Result<std::vector<std::string>>> list_pool_names(RequestRouter& router, Du
   }
   std::ranges::sort(names);
   co_return names;
-}
-
-Task<Result<void>> confirm_expiry_support(RequestRouter& router, RetrySchedule schedule) {
-  MapTracker& map_tracker = router.get_session().map_tracker;
-  const auto check_cached_map = [&] {
-    return check_expiry_support(map_tracker.get_routing_map()->get_map()->get_settings());
-  };
-  if (map_tracker.get_routing_map() && check_cached_map()) co_return {};
-  RECKON_CO_RETURN_IF_ERROR(co_await map_tracker.confirm_map(schedule));
-  co_return check_cached_map();
 }
 
 }  // namespace reckon

@@ -13,8 +13,4 @@ Task<Result<ObjectLocation>> locate_object(RequestRouter& router, std::string po
 // Sorted.
 Task<Result<std::vector<std::string>>> list_pool_names(RequestRouter& router, Duration timeout);
 
-// Fails below feature level 3, at which a server of release 0.2 would ignore a lifetime or a
-// lifecycle rule. Fetches a map only if the cached one has a lower level.
-Task<Result<void>> confirm_expiry_support(RequestRouter& router, RetrySchedule schedule);
-
 }  // namespace reckon

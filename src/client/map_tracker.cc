@@ -2,6 +2,7 @@
 
 #include "client/pool_name.h"
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 #include "map/map_update.h"
 #include "protocol/cluster_clock.h"
 
@@ -86,6 +87,7 @@ Result<void> MapTracker::apply_update(const ReplyHeader& header) {
   Result<RoutingMapPointer> routing_map =
       context_.maps.apply_update(routing_map_.get(), header.map_update, header.map_stamp);
   RECKON_RETURN_IF_ERROR(routing_map);
+  RECKON_RETURN_IF_ERROR(check_min_feature_level((*routing_map)->get_map()->get_feature_level()));
   if (routing_map_ && is_full_map(header.map_update)) ++context_.counters.full_map_fetch_count;
   routing_map_ = std::move(*routing_map);
   stamp_ = header.map_stamp;

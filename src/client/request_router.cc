@@ -1,9 +1,7 @@
 #include "client/request_router.h"
 
-#include "client/map_queries.h"
 #include "client/version_floor.h"
 #include "common/event_counter.h"
-#include "protocol/expiry_support.h"
 
 namespace reckon {
 namespace {
@@ -229,13 +227,8 @@ bool needs_cluster_time(const RequestRouter& router) {
 Task<Result<MutationResult>> mutate_after_poll(RequestRouter& router, std::string pool,
                                                MutateRequest request, Duration timeout) {
   const RetrySchedule schedule(router.get_context(), timeout);
-  if (needs_cluster_time(router)) {
-    RECKON_CO_RETURN_IF_ERROR(
-        co_await router.get_session().map_tracker.refresh_cluster_time(schedule));
-  }
-  if (request.mutation.lifetime) {
-    RECKON_CO_RETURN_IF_ERROR(co_await confirm_expiry_support(router, schedule));
-  }
+  RECKON_CO_RETURN_IF_ERROR(
+      co_await router.get_session().map_tracker.refresh_cluster_time(schedule));
   const Future<Result<MutationResult>> result;
   router.send_mutation(pool, std::move(request), schedule.get_remaining_time(),
                        result.get_callback());
@@ -306,9 +299,7 @@ void RequestRouter::send_mutation(std::string_view pool, MutateRequest request, 
                              send_mutation(name, request, remaining, std::move(on_result));
                            });
   }
-  if (needs_cluster_time(*this) ||
-      (request.mutation.lifetime &&
-       !check_expiry_support(session_->map_tracker.get_routing_map()->get_map()->get_settings()))) {
+  if (needs_cluster_time(*this)) {
     return run_task(mutate_after_poll(*this, std::string(pool), std::move(request), timeout),
                     std::move(on_done));
   }

@@ -1,6 +1,5 @@
 #include "client/stream_writer.h"
 
-#include "client/map_queries.h"
 #include "client/object_requests.h"
 #include "client/pool_name.h"
 #include "common/allocation_failure.h"
@@ -111,10 +110,6 @@ Task<Result<void>> StreamWriter::open_upload() {
   pinning_.reset();
   // Invalid arguments are reported before the transfer, not after it.
   RECKON_CO_RETURN_IF_ERROR(make_put_mutation(path_.key, options_));
-  if (options_.expires_in) {
-    const RetrySchedule schedule(router_.get_context(), options_.timeout);
-    RECKON_CO_RETURN_IF_ERROR(co_await confirm_expiry_support(router_, schedule));
-  }
   if (part_ && (part_->number < 1 || part_->number > kMaxPartNumber)) {
     co_return make_error(ErrorCode::InvalidArgument, "part_number is {}; it must be from 1 to {}",
                          part_->number, kMaxPartNumber);

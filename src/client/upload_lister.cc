@@ -6,7 +6,6 @@
 #include "client/upload.h"
 #include "common/event_counter.h"
 #include "common/stored_value.h"
-#include "map/feature_level.h"
 
 namespace reckon {
 namespace {
@@ -31,8 +30,7 @@ class UploadPageBuilder {
     const RetrySchedule schedule(router_.get_context(), options_.timeout);
     RECKON_CO_RETURN_IF_ERROR(co_await map_tracker.wait_for_pool(start_.pool, schedule));
     range_.start_key = std::max(range_.prefix, make_object_key(start_.key));
-    if (range_.is_valid() &&
-        map_tracker.get_routing_map()->get_map()->get_feature_level() >= kRelease03FeatureLevel) {
+    if (range_.is_valid()) {
       const Result<void> listed = co_await list_by_key();
       if (!has_error_code(listed, ErrorCode::Unavailable)) {
         RECKON_CO_RETURN_IF_ERROR(listed);

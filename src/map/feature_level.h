@@ -9,15 +9,16 @@ namespace reckon {
 
 using FeatureLevel = uint32_t;
 
-// Gates the fields, messages and records that release 0.2 does not know:
-// `map.get_feature_level() >= kRelease03FeatureLevel`.
+// These two only interpret stored data, because no cluster serves below kMinFeatureLevel.
 inline constexpr FeatureLevel kRelease03FeatureLevel = 3;
-
-// Likewise for those that release 0.3 does not know.
 inline constexpr FeatureLevel kRelease04FeatureLevel = 4;
 
-// Likewise for those that release 0.4 does not know.
+// Gates the fields, messages and records that release 0.4 does not know:
+// `map.get_feature_level() >= kRelease05FeatureLevel`.
 inline constexpr FeatureLevel kRelease05FeatureLevel = 5;
+
+// The lowest level at which this release serves. FeatureLevelGate raises a stopped cluster to it.
+inline constexpr FeatureLevel kMinFeatureLevel = kRelease04FeatureLevel;
 
 // The highest level that this release supports. A new cluster starts with it.
 inline constexpr FeatureLevel kMaxFeatureLevel = 5;
@@ -30,6 +31,16 @@ inline Result<void> check_feature_level(FeatureLevel level) {
                     "the cluster has feature level {}, but this release supports at most {}; "
                     "upgrade this program",
                     level, kMaxFeatureLevel);
+}
+
+// Fails with Unavailable, because the first leader of this release raises the level.
+inline Result<void> check_min_feature_level(FeatureLevel level) {
+  if (level >= kMinFeatureLevel) return {};
+  return make_error(ErrorCode::Unavailable,
+                    "the cluster has feature level {}, but this release needs at least {}; stop "
+                    "every daemon before you start this release, or upgrade to release 0.4 and run "
+                    "`reckon cluster finalize` first",
+                    level, kMinFeatureLevel);
 }
 
 }  // namespace reckon

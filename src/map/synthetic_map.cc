@@ -2,6 +2,7 @@
 
 #include "common/assertion.h"
 #include "common/mix_bits.h"
+#include "map/feature_level.h"
 #include "map/map_editor.h"
 
 namespace reckon {
@@ -29,6 +30,7 @@ Result<void> add_nodes(MapEditor& editor, const SyntheticCluster& cluster, uint3
 
 Result<MapPointer> make_synthetic_map(const SyntheticCluster& cluster) {
   MapEditor editor(ClusterId{mix_bits(0)});
+  RECKON_RETURN_IF_ERROR(editor.set_feature_level(kMaxFeatureLevel));
   RECKON_RETURN_IF_ERROR(editor.set_monitors(
       {{{0}, "10.0.0.1:7300"}, {{1}, "10.0.0.2:7300"}, {{2}, "10.0.0.3:7300"}}));
   RECKON_RETURN_IF_ERROR(editor.create_pool(

@@ -1,6 +1,7 @@
 #include "monitor/monitor.h"
 
 #include "common/stored_value.h"
+#include "monitor/admin/feature_level_gate.h"
 #include "monitor/admin/key_users.h"
 #include "monitor/leader_router.h"
 #include "monitor/liveness/heartbeat_service.h"
@@ -57,6 +58,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
 
   Result<void> start_serving() {
     RECKON_RETURN_IF_ERROR(replica_.start());
+    feature_level_gate_.start_following();
     if (!options_.mount_point.path.empty()) tasks_.spawn(register_monitor(context_));
     return messenger_.get_transport().listen(
         {options_.id, options_.listen_address},
@@ -150,10 +152,13 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   }
 
   void start_leading() override {
-    router_.start_leadership();
-    heartbeats_.get_expiry_clock().start_leading();
+    feature_level_gate_.start_leading([this] {
+      router_.start_leadership();
+      heartbeats_.get_expiry_clock().start_leading();
+    });
   }
   void stop_leading() override {
+    feature_level_gate_.stop_leading();
     heartbeats_.get_expiry_clock().stop_leading();
     router_.end_leadership();
   }
@@ -208,6 +213,7 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   HeartbeatService heartbeats_;
   LeaderClock leader_clock_{context_};
   LeaderRouter router_;
+  FeatureLevelGate feature_level_gate_{context_};
   TaskScope tasks_;
 };
 

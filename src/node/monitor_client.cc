@@ -49,14 +49,12 @@ Task<void> MonitorClient::verify_lineage(CommitStamp stamp) {
     RECKON_COUNT_EVENT("node_has_commit_that_monitors_lack");
     co_return scheduler_.stop_with_error(reply.error());
   }
-  // Monitors of release 0.3 do not know the request.
+  // Monitors before release 0.4 do not know the request.
   if (reply.error().code != ErrorCode::ProtocolError) co_return;
-  if (feature_level_ < kRelease04FeatureLevel ||
-      have_same_lineage(request.highest_commit.ballot, stamp.ballot)) {
-    std::ignore = witness_.admit_verified_stamp(stamp);
-    co_return;
-  }
   if (!co_await do_members_run_earlier_release(std::move(request))) co_return;
+  if (const Result<void> supported = check_min_feature_level(feature_level_); !supported) {
+    co_return scheduler_.stop_with_error(supported.error());
+  }
   scheduler_.stop_with_error(
       {ErrorCode::Unsafe,
        fmt::format("storage node {} has seen feature level {}, but the monitors run an earlier "

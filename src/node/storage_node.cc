@@ -192,6 +192,8 @@ Task<void> StorageNode::join_cluster() {
     maps_.set_boot_id(BootId{});
     const auto registration = co_await monitors_.register_node();
     if (!registration) co_return scheduler_.stop_with_error(registration.error());
+    const Result<void> supported = check_min_feature_level(registration->feature_level);
+    if (!supported) co_return scheduler_.stop_with_error(supported.error());
     const auto level = co_await feature_level_.require_level(registration->feature_level);
     if (!level) co_return scheduler_.stop_with_error(level.error());
     spdlog::info("registered node={} boot_id={} address={}", options_.node_id,

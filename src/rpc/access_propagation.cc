@@ -10,7 +10,6 @@ Task<Result<PropagationReport>> wait_for_propagation(Scheduler& scheduler, Leade
       scheduler.get_time() + std::min<Duration>(max_timeout, kDirectoryLeaseDuration + 2s);
   while (true) {
     auto reply = co_await leader.call_leader(request, {max_timeout});
-    if (has_error_code(reply, ErrorCode::ProtocolError)) co_return PropagationReport{};
     RECKON_CO_RETURN_IF_ERROR(reply);
     if (reply->body.unconfirmed.is_empty() || scheduler.get_time() >= deadline) {
       co_return std::move(reply->body);

@@ -6,8 +6,7 @@
 namespace reckon {
 
 // Polls the leader until no process is unconfirmed, and returns the last report. It waits at most
-// `max_timeout`, and no longer than the lease of an unreachable gateway takes to expire. A leader
-// of release 0.2 tracks nothing, and yields an empty report of version 0.
+// `max_timeout`, and no longer than the lease of an unreachable gateway takes to expire.
 Task<Result<PropagationReport>> wait_for_propagation(Scheduler& scheduler, LeaderConnection& leader,
                                                      CheckPropagationRequest request,
                                                      Duration max_timeout);

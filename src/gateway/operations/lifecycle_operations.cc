@@ -1,4 +1,3 @@
-#include "client/map_queries.h"
 #include "gateway/auth/bucket_access.h"
 #include "gateway/operations/operations.h"
 #include "gateway/s3/xml_requests.h"
@@ -55,9 +54,6 @@ ResponseTask handle_put_bucket_lifecycle(const S3Request& request) {
   UpdateBucketRequest update{.lifecycle_rules = *rules};
   // Existing rules can be replaced while no storage node answers.
   if (request.bucket.settings.lifecycle_rules.empty()) {
-    RECKON_CO_RETURN_IF_ERROR(co_await confirm_expiry_support(
-        request.router,
-        RetrySchedule(request.router.get_context(), request.services.get_timeout())));
     const Result<ClusterTime> cluster_time = co_await read_cluster_time(request);
     RECKON_CO_RETURN_IF_ERROR(cluster_time);
     update.cluster_time = *cluster_time;

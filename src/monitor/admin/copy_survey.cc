@@ -23,8 +23,8 @@ bool has_intact_log(const PgRecord& record, const ReplicaSummary& replica) {
 
 // Reduces the holder on node `id` in each of `pgs` to what it confirms. Returns whether that is
 // everything.
-Task<bool> verify_holder(const MonitorContext& context, const FailureDetector& detector,
-                         CopySurvey& survey, NodeId id, std::vector<PgId> pgs) {
+Task<bool> verify_holder(const MonitorContext& context, CopySurvey& survey, NodeId id,
+                         std::vector<PgId> pgs) {
   const NodeInfo& node = *survey.map->find_node(id);
   std::set<PgId> unverified_pgs(pgs.begin(), pgs.end());
   bool has_all_ranges = true;
@@ -34,10 +34,6 @@ Task<bool> verify_holder(const MonitorContext& context, const FailureDetector& d
     SummarizeReplicasRequest request{{page.begin(), page.end()}};
     const auto reply = co_await call_node(context, {id, node.address}, std::move(request),
                                           {2 * context.options.probe_timeout, Channel::Control});
-    if (has_error_code(reply, ErrorCode::ProtocolError)) {
-      const FailureDetector::Heartbeat* const heartbeat = detector.find_heartbeat(id);
-      if (heartbeat != nullptr && !heartbeat->report.has_corrupt_objects) co_return true;
-    }
     if (!reply || reply->store_id != node.store_id) break;
     for (const ReplicaSummary& replica : reply->replicas) {
       if (!unverified_pgs.contains(replica.pg)) continue;
@@ -61,8 +57,7 @@ Task<bool> verify_holder(const MonitorContext& context, const FailureDetector& d
 
 }  // namespace
 
-Task<CopySurvey> survey_copies(const MonitorContext& context, const FailureDetector& detector,
-                               std::set<NodeId> node_ids) {
+Task<CopySurvey> survey_copies(const MonitorContext& context, std::set<NodeId> node_ids) {
   CopySurvey survey{context.state.get_map()};
   std::map<NodeId, std::vector<PgId>> pgs_by_node;
   const auto is_selected = [&](const Holder& holder) { return node_ids.contains(holder.node_id); };
@@ -79,8 +74,7 @@ Task<CopySurvey> survey_copies(const MonitorContext& context, const FailureDetec
   TaskScope scope;
   std::map<NodeId, Future<bool>> calls;
   for (auto& [id, pgs] : pgs_by_node) {
-    calls.emplace(id,
-                  start_task(scope, verify_holder(context, detector, survey, id, std::move(pgs))));
+    calls.emplace(id, start_task(scope, verify_holder(context, survey, id, std::move(pgs))));
   }
   for (const auto& [id, call] : calls) {
     survey.asked_nodes.insert(id);

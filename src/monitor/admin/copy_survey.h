@@ -3,7 +3,6 @@
 // The evidence for every command that stops or gives up a node: the copies that the other nodes
 // have now. A pg record only says what they had.
 
-#include "monitor/liveness/failure_detector.h"
 #include "monitor/monitor_context.h"
 
 namespace reckon {
@@ -22,8 +21,7 @@ struct CopySurvey {
 };
 
 // A holder on `node_ids` may also be a former store, which can be in the node's quarantine.
-Task<CopySurvey> survey_copies(const MonitorContext& context, const FailureDetector& detector,
-                               std::set<NodeId> node_ids);
+Task<CopySurvey> survey_copies(const MonitorContext& context, std::set<NodeId> node_ids);
 
 // Calls `visit` for each of `survey.records`, and yields often.
 Task<void> visit_surveyed_records(const MonitorContext& context, const CopySurvey& survey,

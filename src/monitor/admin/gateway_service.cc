@@ -1,6 +1,5 @@
 #include "monitor/admin/gateway_service.h"
 
-#include "map/feature_level.h"
 #include "monitor/admin/names.h"
 #include "monitor/state/lifecycle_edits.h"
 #include "monitor/state/suspended_access.h"
@@ -73,7 +72,7 @@ Result<void> update_bucket(StateDraft& draft, const UpdateBucketRequest& request
   BucketSettings& settings = draft.edit_bucket(request.pool);
   settings.cors_rules = request.cors_rules.value_or(settings.cors_rules);
   settings.is_public = request.is_public.value_or(settings.is_public);
-  if (draft.get_map().get_settings().feature_level >= kRelease03FeatureLevel) ++settings.version;
+  ++settings.version;
   return {};
 }
 

@@ -180,8 +180,7 @@ Task<Result<NodeAdminService::NodeStates>> NodeAdminService::check_stored_data(
   const bool is_removal = request.action == NodeAction::Remove;
   std::set<NodeId> undrained_nodes;
   std::set<NodeId> sole_holders;
-  const CopySurvey survey =
-      co_await survey_copies(context_, liveness_.get_detector(), request.node_ids);
+  const CopySurvey survey = co_await survey_copies(context_, request.node_ids);
   const ClusterMap& map = *survey.map;
   // A node that is up in `map` would count as a copy of its own data.
   RECKON_CO_RETURN_IF_ERROR(check_node_states(MapEditor(survey.map), request));

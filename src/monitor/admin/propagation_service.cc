@@ -53,8 +53,6 @@ Task<Result<void>> check_keys_current(const MonitorContext& context, Address lea
   const uint64_t own_version = context.state.get_cluster_record().access_keys.version;
   const Result<uint64_t> version = co_await context.messenger.call(
       leader, GetKeyVersionRequest{.requires_leader = true}, {timeout});
-  // A leader of release 0.2 does not know the request.
-  if (has_error_code(version, ErrorCode::ProtocolError)) co_return {};
   RECKON_CO_RETURN_IF_ERROR(version);
   if (*version <= own_version) co_return {};
   co_return make_error(ErrorCode::NotLeader, "the leader has key version {}, and this monitor {}",

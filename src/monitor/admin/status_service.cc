@@ -266,7 +266,7 @@ Task<Result<PgSummary>> StatusService::handle_request(PreviewStopRequest request
 Task<Result<PgSummary>> StatusService::preview_stop(const PreviewStopRequest& request) {
   RECKON_CO_RETURN_IF_ERROR(co_await context_.confirm_leadership());
   const FailureDetector& detector = liveness_.get_detector();
-  const CopySurvey survey = co_await survey_copies(context_, detector, request.node_ids);
+  const CopySurvey survey = co_await survey_copies(context_, request.node_ids);
   MapEditor editor(survey.map);
   for (const NodeId id : request.node_ids) {
     NodeLiveness liveness = editor.get_liveness(id);

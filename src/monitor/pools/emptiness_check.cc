@@ -1,6 +1,5 @@
 #include "monitor/pools/emptiness_check.h"
 
-#include "map/feature_level.h"
 #include "monitor/node_caller.h"
 #include "protocol/list_messages.h"
 #include "runtime/backoff.h"
@@ -11,19 +10,6 @@ namespace {
 // For the index of each pg that may have objects, the key below which it has none.
 using Cursors = std::map<uint32_t, std::string>;
 using ListFuture = Future<Result<ListResult>>;
-
-// A node of release 0.2 does not know the request, which leaves the decision to the other members.
-// A node of 0.3 gives the same error while it starts.
-Task<Result<ListResult>> confirm_empty(const MonitorContext& context, Destination node,
-                                       ListRequest listing) {
-  Result<ListResult> reply = co_await call_node(context, node, ConfirmEmptyRequest{listing},
-                                                {context.options.pool_check_timeout / 2});
-  if (has_error_code(reply, ErrorCode::ProtocolError) &&
-      context.state.get_map()->get_feature_level() < kRelease03FeatureLevel) {
-    co_return ListResult{listing.pg_indexes};
-  }
-  co_return reply;
-}
 
 std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& scope, PoolId pool,
                                       size_t member_index, const Cursors& cursors) {
@@ -49,10 +35,11 @@ std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& 
                                      .range = {make_object_key(""), group.second},
                                      .max_entry_count = 1}};
     const Destination destination{node.id, node.address};
-    replies.push_back(start_task(scope, member_index > 0
-                                            ? confirm_empty(context, destination, request.listing)
-                                            : call_node(context, destination, request,
-                                                        {context.options.pool_check_timeout / 2})));
+    const CallOptions options{context.options.pool_check_timeout / 2};
+    replies.push_back(start_task(
+        scope, member_index > 0
+                   ? call_node(context, destination, ConfirmEmptyRequest{request.listing}, options)
+                   : call_node(context, destination, request, options)));
   }
   return replies;
 }

@@ -1,6 +1,5 @@
 #include "monitor/pools/quota_enforcer.h"
 
-#include "map/feature_level.h"
 #include "monitor/admin/names.h"
 #include "monitor/node_caller.h"
 
@@ -66,10 +65,7 @@ Task<void> QuotaEnforcer::enforce_quotas() {
       missed_sample_counts_.clear();
       continue;
     }
-    Task<std::map<PoolId, PoolUsage>> measurement =
-        map->get_feature_level() < kRelease04FeatureLevel ? estimate_usage(map)
-                                                          : measure_usage(map);
-    std::map<PoolId, PoolUsage> usage_by_pool = co_await measurement;
+    std::map<PoolId, PoolUsage> usage_by_pool = co_await measure_usage(map);
     for (auto& [id, usage] : usage_by_pool) {
       const PoolInfo* const pool = context_.state.get_map()->find_pool(id);
       if (pool == nullptr) continue;
@@ -141,7 +137,7 @@ Task<void> QuotaEnforcer::update_pool(PoolInfo pool, PoolUsage usage) {
 }
 
 Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(MapPointer map) {
-  const auto replies = co_await collect_samples<SamplePgUsageRequest>(map);
+  const auto replies = co_await collect_samples(map);
   std::map<PgId, PgUsage> lower_bounds;
   for (const SamplePgUsageRequest::Reply& samples : replies) {
     for (const auto& [pg, usage] : samples) {
@@ -175,40 +171,19 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(Ma
   co_return totals;
 }
 
-// Scaling the mean replica to the pg count is exact if every pg has equally many in the samples.
-Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::estimate_usage(MapPointer map) {
-  const auto replies = co_await collect_samples<SampleUsageRequest>(map);
-  SampleUsageRequest::Reply sums;
-  for (const SampleUsageRequest::Reply& samples : replies) {
-    for (const auto& [id, sample] : samples) sums[id] += sample;
-  }
-  std::map<PoolId, PoolUsage> estimates;
-  for (const PoolInfo& pool : map->get_pools()) {
-    const UsageSample& sum = sums[pool.id];
-    if (sum.replica_count == 0) continue;
-    const auto scale_sum = [&](uint64_t byte_count) {
-      return static_cast<double>(byte_count) * pool.pg_count /
-             static_cast<double>(sum.replica_count);
-    };
-    estimates[pool.id] = {.size_bytes = scale_sum(sum.size_bytes),
-                          .uncollected_bytes = scale_sum(sum.uncollected_bytes)};
-  }
-  co_return estimates;
-}
-
-template <typename Request>
-Task<std::vector<typename Request::Reply>> QuotaEnforcer::collect_samples(MapPointer map) {
+Task<std::vector<SamplePgUsageRequest::Reply>> QuotaEnforcer::collect_samples(MapPointer map) {
   TaskScope scope;
-  std::map<NodeId, Future<Result<typename Request::Reply>>> calls;
+  std::map<NodeId, Future<Result<SamplePgUsageRequest::Reply>>> calls;
   for (const NodeInfo& node : map->get_nodes()) {
     if (!map->get_liveness(node.id).is_up) continue;
-    calls[node.id] = start_task(scope, call_node(context_, {node.id, node.address}, Request{},
-                                                 {context_.options.quota_interval}));
+    calls[node.id] =
+        start_task(scope, call_node(context_, {node.id, node.address}, SamplePgUsageRequest{},
+                                    {context_.options.quota_interval}));
   }
-  std::vector<typename Request::Reply> replies;
+  std::vector<SamplePgUsageRequest::Reply> replies;
   std::map<NodeId, size_t> missed_counts;
   for (const auto& [node_id, call] : calls) {
-    Result<typename Request::Reply> samples = co_await call;
+    Result<SamplePgUsageRequest::Reply> samples = co_await call;
     if (!samples) {
       missed_counts[node_id] = missed_sample_counts_[node_id] + 1;
       continue;

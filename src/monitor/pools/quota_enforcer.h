@@ -44,11 +44,8 @@ class QuotaEnforcer {
   // Returns some of the samples that differ significantly from the committed ones.
   PgUsageTable select_changed_samples() const;
   Task<std::map<PoolId, PoolUsage>> measure_usage(MapPointer map);
-  // For nodes of release 0.3.
-  Task<std::map<PoolId, PoolUsage>> estimate_usage(MapPointer map);
   // Returns the replies of the nodes that are up and answer in time.
-  template <typename Request>
-  Task<std::vector<typename Request::Reply>> collect_samples(MapPointer map);
+  Task<std::vector<SamplePgUsageRequest::Reply>> collect_samples(MapPointer map);
 
   const MonitorContext& context_;
   ChangeExecutor& changes_;

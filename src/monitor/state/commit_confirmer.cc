@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "map/feature_level.h"
 #include "monitor/node_caller.h"
 #include "monitor/state/witness_set.h"
 #include "runtime/backoff.h"
@@ -128,10 +127,8 @@ Task<void> CommitConfirmer::confirm_changed_witnesses() {
     co_await sleep_for(context_.scheduler, context_.options.witness_count_interval);
     const MapPointer map = state.get_map();
     const size_t witness_count = select_witnesses(*map).nodes.size();
-    std::optional<std::set<NodeId>> changed_witnesses;
-    if (map->get_feature_level() >= kRelease03FeatureLevel) changed_witnesses.emplace();
     if (witness_count == state.get_cluster_record().min_witness_count &&
-        changed_witnesses == state.get_cluster_record().changed_witnesses &&
+        state.get_cluster_record().changed_witnesses == std::set<NodeId>() &&
         state.get_cluster_record().former_reporter_count == 0) {
       continue;
     }
@@ -140,7 +137,7 @@ Task<void> CommitConfirmer::confirm_changed_witnesses() {
     std::ignore = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
       if (state.get_map() != map) return {};
       draft.edit_cluster_record().min_witness_count = witness_count;
-      draft.edit_cluster_record().changed_witnesses = changed_witnesses;
+      draft.edit_cluster_record().changed_witnesses.emplace();
       draft.edit_cluster_record().former_reporter_count = 0;
       return {};
     });

@@ -24,9 +24,6 @@ std::optional<ExpiryTime> ExpiryClock::get_time() const {
 Task<void> ExpiryClock::commit_periodically() {
   Scheduler& scheduler = context_.scheduler;
   co_await wait_for_iteration_end(scheduler);
-  while (context_.state.get_map()->get_feature_level() < kRelease04FeatureLevel) {
-    co_await sleep_for(scheduler, kCommitInterval);
-  }
   if (applied_run_time_ == 0s) origin_ = scheduler.get_time();
   while (true) {
     // The other monitors recognize a commit by its new value.

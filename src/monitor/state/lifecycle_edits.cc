@@ -1,7 +1,6 @@
 #include "monitor/state/lifecycle_edits.h"
 
 #include "monitor/state/expiry_clock.h"
-#include "protocol/expiry_support.h"
 
 namespace reckon {
 namespace {
@@ -21,7 +20,6 @@ Result<void> set_lifecycle_rules(StateDraft& draft, const UpdateBucketRequest& r
   Result<PoolInfo> pool = draft.get_map().get_pool(request.pool);
   RECKON_RETURN_IF_ERROR(pool);
   if (pool->lifecycle || !rules.empty()) {
-    RECKON_RETURN_IF_ERROR(check_expiry_support(draft.get_map().get_settings()));
     PoolLifecycle lifecycle =
         pool->lifecycle.value_or(PoolLifecycle{.first_cluster_time_seconds = UINT32_MAX});
     if (request.cluster_time && lifecycle.first_cluster_time_seconds == UINT32_MAX) {

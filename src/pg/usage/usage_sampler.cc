@@ -11,19 +11,16 @@ namespace {
 // Each takes a step in every iteration of the event loop.
 constexpr size_t kMaxHolderScanCount = 4;
 
-bool is_usage_reporter(const ActivationContext* active) {
-  if (!active->has_whole_history()) return needs_usage_meter(*active);
-  return active->is_primary() ||
-         !has_recorded_history(active->replica.get_record(), active->activation.members.front());
+bool is_usage_reporter(const ActivationContext& active) {
+  if (!active.has_whole_history()) return needs_usage_meter(active);
+  return active.is_primary() ||
+         !has_recorded_history(active.replica.get_record(), active.activation.members.front());
 }
 
 }  // namespace
 
 UsageSampler::UsageSampler(PgContext& context, PgTable& pgs)
     : context_(context), pgs_(pgs), holder_scans_(kMaxHolderScanCount) {
-  context.messenger.register_handler<SampleUsageRequest>(
-      {Role::Monitor},
-      [this](SampleUsageRequest, const auto& responder) { responder.send_reply(sample_pools()); });
   context.messenger.register_handler<SamplePgUsageRequest>(
       {Role::Monitor},
       [this](SamplePgUsageRequest, const auto& responder) { responder.send_reply(sample_pgs()); });
@@ -56,27 +53,12 @@ std::vector<const ActivationContext*> UsageSampler::list_activations() const {
     if (pool.quota_bytes == 0) continue;
     for (const PgId id : pgs_.list_pool_pgs(pool.id)) {
       const ActiveMember* const member = pgs_.find_pg(id)->get_membership().get_active_member();
-      if (member != nullptr) activations.push_back(&member->get_context());
+      if (member != nullptr && is_usage_reporter(member->get_context())) {
+        activations.push_back(&member->get_context());
+      }
     }
   }
   return activations;
-}
-
-SampleUsageRequest::Reply UsageSampler::sample_pools() {
-  std::vector<const ActivationContext*> activations = list_activations();
-  std::erase_if(activations, std::not_fn(&ActivationContext::has_whole_history));
-  SampleUsageRequest::Reply samples;
-  for (const auto& [pg, usage] : sample_activations(activations, /*accepts_estimate=*/true)) {
-    samples[pg.pool] += {1, usage.size_bytes - usage.uncollected_bytes, usage.uncollected_bytes};
-  }
-  return samples;
-}
-
-SamplePgUsageRequest::Reply UsageSampler::sample_pgs() {
-  std::vector<const ActivationContext*> activations = list_activations();
-  std::erase_if(activations, std::not_fn(is_usage_reporter));
-  // The leader keeps the last sample of an omitted pg.
-  return sample_activations(activations, /*accepts_estimate=*/false);
 }
 
 std::optional<PgSizes> UsageSampler::find_sizes(PgId pg) const {
@@ -87,14 +69,13 @@ std::optional<PgSizes> UsageSampler::find_sizes(PgId pg) const {
   return get_stored_sizes(context_.store, pg);
 }
 
-SamplePgUsageRequest::Reply UsageSampler::sample_activations(
-    const std::vector<const ActivationContext*>& activations, bool accepts_estimate) {
+SamplePgUsageRequest::Reply UsageSampler::sample_pgs() {
   const MonotonicTime now = context_.scheduler.get_time();
   std::erase_if(collection_deadlines_, [&](const auto& entry) { return entry.second < now; });
   SamplePgUsageRequest::Reply samples;
   std::map<PgId, uint64_t> delayed_upload_bytes;
   std::map<PgId, SampledPg> previous_pgs = std::exchange(sampled_pgs_, {});
-  for (const ActivationContext* const active : activations) {
+  for (const ActivationContext* const active : list_activations()) {
     const PgId pg = active->get_pg();
     SampledPg& sampled = sampled_pgs_[pg] = std::move(previous_pgs[pg]);
     if (sampled.activation != active->activation.id) sampled = {active->activation.id};
@@ -122,7 +103,7 @@ SamplePgUsageRequest::Reply UsageSampler::sample_activations(
           byte_count -= std::min(byte_count, sampled.meter->get_inherited_upload_bytes());
         }
         usage.uncollected_bytes = std::min(byte_count, *sampled.initial_bytes);
-      } else if (!accepts_estimate) {
+      } else {
         continue;
       }
     }

@@ -24,13 +24,10 @@ class UsageSampler {
     std::unique_ptr<MovingUsageMeter> meter;
   };
 
-  // Returns the activations of this node in pools with a quota.
+  // Returns the activations, in pools with a quota, whose usage this node reports.
   std::vector<const ActivationContext*> list_activations() const;
-  SampleUsageRequest::Reply sample_pools();
+  // Omits a pg whose first measurement is running. The leader keeps its last sample.
   SamplePgUsageRequest::Reply sample_pgs();
-  // Omits a pg whose first measurement is running, unless `accepts_estimate`.
-  SamplePgUsageRequest::Reply sample_activations(
-      const std::vector<const ActivationContext*>& activations, bool accepts_estimate);
   std::optional<PgSizes> find_sizes(PgId pg) const;
   // Returns whether the pg's collection waits, or may not yet have caught up.
   bool track_collection_delay(const ActivationContext& active);

@@ -270,20 +270,6 @@ TEST_F(ColdStart, LastHolderReplicatesAfterALostPurgeFloorIsRestored) {
 
 TEST_F(ColdStart, StoreWithALostPurgeFloorCanStage) { check_stage_with_lost_purge_floor(); }
 
-// Below feature level 4, the stage itself fetches the request rows.
-class ColdStartBeforeFinalization : public ColdStart {
- protected:
-  ColdStartBeforeFinalization()
-      : ColdStart([](ClusterOptions& options) {
-          set_intervals(options);
-          options.feature_level = kRelease03FeatureLevel;
-        }) {}
-};
-
-TEST_F(ColdStartBeforeFinalization, StoreWithALostPurgeFloorCanStage) {
-  check_stage_with_lost_purge_floor();
-}
-
 TEST_F(ColdStart, RangeIsNotCopiedFromAStoreWithALostPurgeFloor) {
   put_value(a, "key", "deleted");
   put_value(a, "other", "kept");

@@ -322,34 +322,6 @@ TEST_F(FullMember, ChunksThatAFullPrimaryLacksAreCollected) {
   a.get_store_options().capacity_bytes = 0;
 }
 
-class FullMemberBeforeFinalization : public FullMember {
- protected:
-  FullMemberBeforeFinalization()
-      : FullMember([](ClusterOptions& options) {
-          set_small_sizes(options);
-          options.feature_level = kRelease03FeatureLevel;
-        }) {}
-};
-
-TEST_F(FullMemberBeforeFinalization, ConfirmsTheCollectionOfChunks) {
-  put_large_object(cluster.add_client());
-  stop_member();
-  ASSERT_EQ(run_mutation(a, make_delete("large")), "applied");
-  put_objects("new", 150, value);
-  start_member();
-  expect_recovery();
-}
-
-TEST_F(FullMemberBeforeFinalization, AppliesMissedOverwrites) {
-  const int object_count = fill_member();
-  limit_free_space(14);
-  stop_member();
-  put_objects("old", object_count, value.substr(kValueSize / 2));
-  put_objects("new", 30, value);
-  start_member();
-  expect_recovery();
-}
-
 TEST_F(FullMember, RepairsASmallObjectWithLittleFreeSpace) {
   put_value(a, "small", "pattern and value");
   fill_member();

@@ -25,12 +25,11 @@ void set_pool_quota(SimulatedCluster& cluster, uint64_t quota_bytes) {
 
 class DegradedQuota : public testing::Test {
  protected:
-  explicit DegradedQuota(FeatureLevel feature_level = kMaxFeatureLevel)
+  DegradedQuota()
       : cluster(1, {.node_count = 4,
                     .rack_count = 4,
                     .pool = {.name = "default", .pg_count = 16},
-                    .client = {.chunk_size = kQuotaChunkSize},
-                    .feature_level = feature_level}) {}
+                    .client = {.chunk_size = kQuotaChunkSize}}) {}
 
   void SetUp() override {
     for (int index = 0; index < 100; ++index) ASSERT_TRUE(put_object(std::to_string(index), 20));
@@ -125,13 +124,7 @@ TEST_F(DegradedQuota, TurnoverOfALongOutageDoesNotFillThePool) {
   EXPECT_LE(get_upload_bytes(), 4 * kQuotaChunkSize);
 }
 
-class DegradedQuotaAtLevel : public DegradedQuota,
-                             public testing::WithParamInterface<FeatureLevel> {
- protected:
-  DegradedQuotaAtLevel() : DegradedQuota(GetParam()) {}
-};
-
-TEST_P(DegradedQuotaAtLevel, DeletedObjectOfAnySizeDoesNotCount) {
+TEST_F(DegradedQuota, DeletedObjectOfAnySizeDoesNotCount) {
   ASSERT_TRUE(put_object("large", 90 * kQuotaChunkSize));
   set_pool_quota(cluster, 10 * kQuotaChunkSize);
   crash_node(/*is_member=*/true);
@@ -142,7 +135,7 @@ TEST_P(DegradedQuotaAtLevel, DeletedObjectOfAnySizeDoesNotCount) {
 }
 
 // Each activation exempts the chunks that it finds.
-TEST_P(DegradedQuotaAtLevel, ChunksWhoseCollectionWaitsAreLimitedAcrossActivations) {
+TEST_F(DegradedQuota, ChunksWhoseCollectionWaitsAreLimitedAcrossActivations) {
   set_pool_quota(cluster, 10 * kQuotaChunkSize);
   FrameHolds holds(cluster.get_network());
   holds.hold_messages<ConfirmVersionsRequest>();
@@ -158,9 +151,6 @@ TEST_P(DegradedQuotaAtLevel, ChunksWhoseCollectionWaitsAreLimitedAcrossActivatio
   }
   EXPECT_TRUE(is_pool_full(cluster));
 }
-
-INSTANTIATE_TEST_SUITE_P(, DegradedQuotaAtLevel,
-                         testing::Values(kRelease03FeatureLevel, kRelease04FeatureLevel));
 
 TEST_F(DegradedQuota, ReceiptsAreNoOverhead) {
   const PgId pg = cluster.locate_key("large");

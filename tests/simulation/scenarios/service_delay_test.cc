@@ -177,18 +177,13 @@ TEST_F(ServiceDelay, IdleClientTakesTheClusterTimeFromAMonitorAfterAnOutage) {
 }
 
 // The monitors have not committed a cluster time, and return long before the nodes.
-class MonitorsWithoutClusterTime : public ServiceDelay,
-                                   public testing::WithParamInterface<FeatureLevel> {};
-
-TEST_P(MonitorsWithoutClusterTime, GiveNoClientATimeThatTheNodesRefuse) {
-  options.feature_level = GetParam();
+TEST_F(ServiceDelay, MonitorsWithoutClusterTimeGiveNoClientATimeThatTheNodesRefuse) {
   start_cluster();
   write_request_rows(1);
-  if (GetParam() == kRelease03FeatureLevel) cluster->run_for(3 * kRequestLifetime);
   for (SimulatedServer* server : cluster->get_servers()) server->crash();
   cluster->run_for(2 * kRequestLifetime);
   for (SimulatedMonitor& monitor : cluster->get_monitors()) monitor.start();
-  cluster->run_for(GetParam() == kRelease03FeatureLevel ? 70s : 5s);
+  cluster->run_for(5s);
 
   std::vector<ClusterTime> creation_times;
   cluster->get_network().set_frame_filter([&](const SentFrame& sent) {
@@ -212,9 +207,6 @@ TEST_P(MonitorsWithoutClusterTime, GiveNoClientATimeThatTheNodesRefuse) {
   EXPECT_LE(std::ranges::max(creation_times), cluster_time + 1s);
   cluster->get_network().set_frame_filter(nullptr);
 }
-
-INSTANTIATE_TEST_SUITE_P(FeatureLevels, MonitorsWithoutClusterTime,
-                         testing::Values(kRelease03FeatureLevel, kRelease04FeatureLevel));
 
 // Each round of the listing times out, and doubles the time for which it awaits a silent node.
 TEST_F(ServiceDelay, ListingAwaitsASlowScanAfterALongOutage) {
@@ -568,32 +560,6 @@ TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTable) {
   const int64_t latency_ms = finish_puts();
   EXPECT_LT(latency_ms, 30'000);
   EXPECT_LE(latency_ms, 5000);
-}
-
-TEST_F(ServiceDelay, StageFetchesEachPageOfRequestRowsOnceAndSeveralAtATimeBeforeFinalize) {
-  constexpr int kPageCount = 200;
-  options.feature_level = kRelease03FeatureLevel;
-  options.node.pg.request_page_row_count = 50;
-  start_cluster();
-  write_request_rows(50 * kPageCount);
-  set_network_latency(15ms);
-  get_member(2).crash();
-  start_put(*client, "key");
-  EXPECT_LE(finish_puts(), 5000);
-  EXPECT_EQ(send_times[FetchRequestRowsRequest::kType].size(), kPageCount);
-}
-
-TEST_F(ServiceDelay, WritesContinueWhileASubstituteFetchesALargeRequestTableBeforeFinalize) {
-  options.feature_level = kRelease03FeatureLevel;
-  options.node.pg.request_page_row_count = 8;
-  start_cluster();
-  write_request_rows(10'000);
-  set_network_latency(15ms);
-  get_member(2).crash();
-  start_put(*client, "key", 1, 30s);
-  const int64_t latency_ms = finish_puts();
-  ASSERT_LT(latency_ms, 30'000);
-  expect_known_bug("SVC-6", [&] { EXPECT_LE(latency_ms, 5000); });
 }
 
 TEST_F(ServiceDelay, MonitorFetchesSeveralPartsOfASnapshotInEachRoundTrip) {

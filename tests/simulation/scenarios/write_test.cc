@@ -199,14 +199,9 @@ TEST_F(Retries, RequestsFromBeforeAStepOfThePrimarysClockAreAppliedOnce) {
   EXPECT_EQ(read_value(a, "key"), "second");
 }
 
-// Below feature level 4, the stage of a returning member waits for the rows that it lacks.
-template <FeatureLevel kFeatureLevel>
 class RepeatedDivergence : public Scenario {
  protected:
   static constexpr size_t kRoundCount = 10;
-
-  RepeatedDivergence()
-      : Scenario([](ClusterOptions& options) { options.feature_level = kFeatureLevel; }) {}
 
   void SetUp() override {
     size_t expected_discard_count = kRoundCount;
@@ -228,17 +223,7 @@ class RepeatedDivergence : public Scenario {
   size_t count_rows() const { return a.get_store()->list_requests(pg, {0, 1000}, 1000).size(); }
 };
 
-using BlockingRowFetch = RepeatedDivergence<kRelease03FeatureLevel>;
-using BackgroundRowFetch = RepeatedDivergence<kRelease04FeatureLevel>;
-
-TEST_F(BlockingRowFetch, RequestTableEmptiesAfterRepeatedDivergence) {
-  ASSERT_EQ(count_events("pg_pending_entries_discarded"), kRoundCount);
-  EXPECT_EQ(count_rows(), kRoundCount);
-  cluster.run_for(kRequestLifetime + 2s);
-  EXPECT_EQ(count_rows(), 0);
-}
-
-TEST_F(BackgroundRowFetch, RequestTableEmptiesAfterRepeatedDivergence) {
+TEST_F(RepeatedDivergence, RequestTableEmptiesAfterRepeatedDivergence) {
   // As the activation starts, each committed entry has either a row or a record of its absence.
   const RangeSet& missing = get_replica(a).missing_requests.sequences;
   size_t missing_count = 0;
@@ -250,25 +235,6 @@ TEST_F(BackgroundRowFetch, RequestTableEmptiesAfterRepeatedDivergence) {
   EXPECT_EQ(count_rows(), kRoundCount);
   cluster.run_for(kRequestLifetime + 2s - 100ms);
   EXPECT_EQ(count_rows(), 0);
-}
-
-TEST_F(BlockingRowFetch, PrimaryServesOnlyOnceItHasTheRowsThatItMissed) {
-  a.crash();
-  wait_for_activation({b, c, d});
-  const Mutation put = make_put("key", "first");
-  ASSERT_EQ(run_mutation(b, put), "applied");
-  put_value(b, "key", "second");
-  FrameHold& fetches = holds.hold_messages<FetchRequestRowsRequest>();
-  a.start();
-  wait_for_frame(fetches);
-  cluster.run_for(2s);
-  EXPECT_FALSE(is_recorded({a, b, c}));
-
-  fetches.stop_holding();
-  wait_for_activation({a, b, c});
-  holds.hold_messages<FetchRequestRowsRequest>();
-  EXPECT_EQ(run_mutation(a, put), "applied");
-  EXPECT_EQ(read_value(a, "key"), "second");
 }
 
 TEST_F(Retries, WallClockStepsAffectNeitherRequestsNorTheMap) {

@@ -244,6 +244,11 @@ class FormatCatalog {
   std::map<std::string, Description> types_;
 };
 
+// Messages that no daemon sends at kMinFeatureLevel or above. Stored types are never retired.
+bool is_retired(const std::string& type_name) {
+  return type_name == "reckon::SampleUsageRequest" || type_name == "reckon::UsageSample";
+}
+
 // Returns the additions since the release that `file_names` describe, oldest first.
 std::string compare_with_release(const std::vector<std::string>& file_names) {
   SCOPED_TRACE(file_names.back());
@@ -255,7 +260,8 @@ std::string compare_with_release(const std::vector<std::string>& file_names) {
                     Checkpoint, ObjectRow, Manifest, UploadMarker>();
   EXPECT_FALSE(get_released_types().empty());
   for (const auto& [name, type] : get_released_types()) {
-    EXPECT_TRUE(catalog.contains_type(name)) << name << " of the release is missing";
+    EXPECT_NE(catalog.contains_type(name), is_retired(name))
+        << name << " is missing, or retired but used";
   }
   return catalog.format_additions();
 }

@@ -1,5 +1,7 @@
 #include "unit/monitor/fake_node.h"
 
+#include "protocol/replica_messages.h"
+
 namespace reckon {
 
 FakeNode::FakeNode(SimulatedProcess& process, RegisterNodeRequest registration,
@@ -17,6 +19,16 @@ FakeNode::FakeNode(SimulatedProcess& process, RegisterNodeRequest registration,
   process.get_messenger().register_handler<PersistCommitStampRequest>(
       {Role::Monitor}, [](PersistCommitStampRequest /*request*/, const auto& responder) {
         responder.send_reply({.is_admitted = true});
+      });
+  // Confirms every range that a pg record can list for this store.
+  process.get_messenger().register_handler<SummarizeReplicasRequest>(
+      {Role::Monitor}, [this](const SummarizeReplicasRequest& request, const auto& responder) {
+        SummarizeReplicasRequest::Reply reply{registration_.node.store_id};
+        for (const PgId pg : request.pgs) {
+          reply.replicas.push_back({pg, {Epoch{UINT64_MAX}}});
+          reply.replicas.back().intact_claims.add({0, UINT32_MAX});
+        }
+        responder.send_reply(reply);
       });
   tasks_.spawn(register_process());
   tasks_.spawn(send_heartbeats());

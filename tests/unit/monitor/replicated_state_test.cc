@@ -223,6 +223,7 @@ TEST_F(ReplicatedStateTest, SnapshotSizeIsFlatAcrossEpochs) {
 }
 
 TEST_F(ReplicatedStateTest, ArchiveStoresOnlyThePoolsThatChange) {
+  set_feature_level(kRelease03FeatureLevel);
   std::vector<MapPointer> maps;
   const auto edit_map = [&](const auto& edit) {
     StateDraft draft(state_);
