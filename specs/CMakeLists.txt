@@ -57,3 +57,32 @@ reckon_add_rule_tests(peering "${two_replicas}" LEASE_WAIT SEAL_ON_SKIPPED_EPOCH
                       UNDECIDED_KEYS SEAL_CHECK_IN_APPEND BOOT_CHECK_IN_SEAL
                       BOOT_CHECK_IN_CONFIRMATION STAGED_KEY_CHECK MEMBERSHIP_CHECK_IN_READ)
 reckon_add_rule_tests(peering "${restored_backup}" STATE_CHECK ACTIVATION_CHECK)
+
+set(shard_collection WRITES=2 ACTIVATIONS=2 INDEX_FAULTS=1 DELAYS=1 DISPUTES=1)
+set(shard_release MOVES=2 ACTIVATIONS=2 INDEX_FAULTS=1)
+set(shard_power_loss MOVES=2 RESTARTS=1 DELAYS=1)
+set(shard_cold_start MOVES=2 COLD_STARTS=1 OTHER_CHANGES=1)
+set(shard_read WRITES=2 MOVES=1 DISK_FAULTS=1 WITH_READ)
+set(shard_reused_version MOVES=1 DELAYS=1 WITH_FOREIGN_SHARD)
+set(shard_placement STORES=5 MOVING_SLOTS=2 MOVES=2)
+set(shard_gap MOVES=1 GAPS=1 DELAYS=1 COLD_STARTS=1)
+foreach(bounds collection release power_loss cold_start read reused_version placement gap)
+  reckon_add_model_test(shards ${bounds} holds ${shard_${bounds}})
+endforeach()
+reckon_add_rule_tests(shards "${shard_collection}" EVERY_ACKNOWLEDGEMENT SYNC_OF_DUPLICATE CONDITION
+                      SEQUENCE_IN_CONDITION SKIPPING_DISPUTED VOTE_BEFORE_ENCODING ROW_PER_VERSION
+                      KEEPING_CURRENT_VERSION HISTORY_IN_VOTE PEER_IN_VOTE)
+reckon_add_rule_tests(shards ACTIVATIONS=2 WATERMARK_IN_VOTE)
+reckon_add_rule_tests(shards "${shard_release}" DIGEST_MATCH HISTORY_IN_VERIFICATION
+                      PEER_IN_VERIFICATION NO_PENDING_LOCATOR LOCATOR_IN_OWN_ACTIVATION
+                      ACTIVATION_IN_SWAP VERSION_IN_SWAP TABLE_BEFORE_RELEASE)
+reckon_add_rule_tests(shards "${shard_power_loss}" SYNC_BEFORE_DIGEST TABLE_BEFORE_LOCATOR DROP_FENCE
+                      FRESH_TABLE)
+reckon_add_rule_tests(shards "${shard_cold_start}" CONFIRMED_TABLE CONFIRMED_RELEASE)
+reckon_add_rule_tests(shards "${shard_read}" HASH_IN_REPAIR HASH_IN_READ READING_KEY_AGAIN
+                      READING_TABLE_AGAIN)
+reckon_add_rule_tests(shards "${shard_reused_version}" HASH_IN_ACKNOWLEDGEMENT HASH_IN_ERASE
+                      HASH_IN_DIGEST)
+reckon_add_rule_tests(shards "${shard_placement}" ONE_SLOT_PER_HOST RACK_LIMIT
+                      FORMER_HOLDERS_IN_RACK_LIMIT)
+reckon_add_rule_tests(shards "${shard_gap}" RECORDING_GAP RESOLVING_SWAP)
