@@ -83,6 +83,11 @@ void add_store_metrics(MetricSet& metrics, const Store& store) {
                       "Object data received by recovery and repair.", statistics.copied_bytes);
   metrics.add_counter("reckon_store_object_cache_hits_total", "Reads served by the object cache.",
                       statistics.object_cache_hit_count);
+  metrics.add_gauge("reckon_store_location_entries", "Records in the location table.",
+                    statistics.location_entry_count);
+  metrics.add_gauge("reckon_store_location_table_complete",
+                    "0 while the location table is loaded or rebuilt.",
+                    statistics.is_location_table_complete ? 1 : 0);
   metrics.add_counter("reckon_store_scrubbed_bytes_total", "Bytes verified by the scrubber.",
                       statistics.scrubbed_bytes);
   metrics.add_gauge("reckon_store_scrub_age_seconds", "Running time since the last complete scrub.",

@@ -53,6 +53,7 @@ class IndexRebuild {
       if (state_.objects.find_row(pg, key)) state_.objects.mark_corrupt(pg, key);
     }
     checkpoint_.objects = state_.objects.get_state();
+    checkpoint_.locations.clear();
     checkpoint_.live_bytes = list_live_bytes(state_.segments);
     state_.index->put_value(IndexKey(IndexTable::Checkpoint), encode_stored(checkpoint_).view());
     return write_changes();

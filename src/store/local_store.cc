@@ -3,6 +3,8 @@
 #include "common/assertion.h"
 #include "store/index/lookup_barrier.h"
 #include "store/maintenance/compactor.h"
+#include "store/maintenance/location_loader.h"
+#include "store/read/located_reader.h"
 
 namespace reckon {
 namespace {
@@ -25,8 +27,10 @@ class LocalStore final : public Store {
         log_(scheduler, *state_, log_end),
         logged_request_floor_(replicas_.get_request_floor()),
         reader_(*state_, log_),
+        located_reader_(*state_, log_, reader_),
         key_scanner_(scheduler, state_->scanner, objects_),
         checkpointer_(scheduler, *state_, log_),
+        location_loader_(scheduler, *state_, checkpointer_),
         scrubber_(scheduler, *state_, reader_, key_scanner_, checkpointer_),
         throttle_(scheduler, *state_, log_),
         compactor_(scheduler, *state_, log_, checkpointer_, scrubber_, throttle_),
@@ -51,6 +55,8 @@ class LocalStore final : public Store {
     statistics.segment_count = state_->segments.get_segments().size();
     statistics.index_bytes = state_->index->get_disk_bytes();
     statistics.data_bytes = objects_.get_state().data_bytes;
+    statistics.location_entry_count = state_->locations.get_entry_count();
+    statistics.is_location_table_complete = state_->locations.is_complete();
     statistics.scrub_age = scrubber_.get_scrub_age();
     statistics.is_scrubbing = scrubber_.is_running();
     statistics.corrupt_object_count =
@@ -188,11 +194,16 @@ class LocalStore final : public Store {
   }
 
   bool is_lookup_cached(PgId pg, std::string_view key) override {
-    return state_->object_cache.has_object(pg, key) || objects_.is_row_cached(pg, key);
+    return located_reader_.is_lookup_cached(pg, key);
+  }
+
+  void try_read_object(PgId pg, std::string_view key, ByteRange range,
+                       Callback<Result<StoredObject>> on_done) override {
+    located_reader_.try_read_object(pg, key, range, std::move(on_done));
   }
 
   void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) override {
-    objects_.prefetch_row(pg, key, std::move(on_ready));
+    located_reader_.prefetch_object(pg, key, std::move(on_ready));
   }
 
   void prefetch_copies(PgId pg, std::span<const StoredObject> copies,
@@ -296,6 +307,7 @@ class LocalStore final : public Store {
   void schedule_maintenance() {
     checkpointer_.check_interval();
     compactor_.request_check();
+    location_loader_.check_table();
     key_scanner_.start_requested_scans();
     if (objects_.has_obsolete_rows()) row_remover_.request_run();
   }
@@ -314,8 +326,10 @@ class LocalStore final : public Store {
   ClusterTime logged_request_floor_;
   LookupBarrier commit_lookups_;
   ObjectReader reader_;
+  LocatedReader located_reader_;
   KeyScanner key_scanner_;
   Checkpointer checkpointer_;
+  LocationLoader location_loader_;
   Scrubber scrubber_;
   WriteThrottle throttle_;
   Compactor compactor_;

@@ -15,6 +15,10 @@
 namespace reckon {
 namespace {
 
+// Replay reads this far ahead, and looks up the keys of those changes in parallel.
+constexpr size_t kMaxQueuedChangeCount = 32768;
+constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
+
 // Files are created in order, so a gap means that the index is older than the log or that a file
 // was removed. Truncating there could discard most of the store.
 Result<void> check_no_gap(const SegmentTable& segments, SegmentNumber last_segment) {
@@ -69,6 +73,7 @@ class LogReplay {
       state_.segments.add_live_bytes(number, byte_count);
     }
     state_.segments.raise_relocation_segment_count(checkpoint->relocation_segment_count);
+    state_.locations.restore_state(checkpoint->locations);
     state_.objects.restore_state(std::move(checkpoint->objects));
     state_.scrub = std::move(checkpoint->scrub);
     for (auto& [position, saved] : checkpoint->replicas.entries) {
@@ -93,29 +98,51 @@ class LogReplay {
     while (true) {
       RECKON_RETURN_IF_ERROR(state_.index->get_status());
       if (repairs->contains(end_.position)) {
+        apply_queued_changes();
         repeat_repair(repairs->at(end_.position));
         continue;
       }
       auto batch = reader_.recover_batch(end_.position);
       RECKON_RETURN_IF_ERROR(batch);
-      if (!*batch) return {};
-      apply_batch(std::move(**batch));
+      if (!*batch) break;
+      queue_batch(std::move(**batch));
+      if (queued_changes_.size() >= kMaxQueuedChangeCount || queued_bytes_ >= kMaxQueuedBytes) {
+        apply_queued_changes();
+      }
     }
+    apply_queued_changes();
+    return state_.index->get_status();
   }
 
-  void apply_batch(ReplayedBatch batch) {
+  void queue_batch(ReplayedBatch batch) {
     for (const size_t index : batch.corrupt_indexes) {
       auto& [record, location] = batch.changes[index];
       corrupt_records_.push_back(
           {*find_record_pg(record), find_record_object(record)->key, location.position});
     }
-    for (auto& [record, location] : batch.changes) {
+    for (LocatedRecord& change : batch.changes) {
       ++end_.length.record_count;
-      end_.length.byte_count += location.get_size();
-      state_.replicas.apply_record(std::move(record), location);
+      end_.length.byte_count += change.location.get_size();
+      queued_bytes_ += change.location.get_size();
+      queued_changes_.push_back(std::move(change));
     }
     end_.position = batch.end;
     summarized_end_ = std::max(summarized_end_, batch.summarized_end);
+  }
+
+  void apply_queued_changes() {
+    std::vector<std::string> row_keys;
+    for (auto& [record, location] : queued_changes_) {
+      if (const StoredObject* const object = find_record_object(record)) {
+        row_keys.emplace_back(make_object_row_key(find_record_pg(record)->pool, object->key));
+      }
+    }
+    state_.index->load_values(std::move(row_keys));
+    for (auto& [record, location] : queued_changes_) {
+      state_.replicas.apply_record(std::move(record), location);
+    }
+    queued_changes_.clear();
+    queued_bytes_ = 0;
   }
 
   // Ends with a checkpoint, because truncating the log removes the evidence of the damage.
@@ -227,6 +254,9 @@ class LogReplay {
   // The batches before this position have summaries or precede the checkpoint.
   LogPosition summarized_end_;
   std::vector<CorruptRecord> corrupt_records_;
+  // They precede `end_.position`, and have not been applied.
+  std::vector<LocatedRecord> queued_changes_;
+  uint64_t queued_bytes_ = 0;
 };
 
 }  // namespace

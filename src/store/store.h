@@ -114,6 +114,9 @@ struct StoreStatistics {
   // Object data passed to insert_copy().
   uint64_t copied_bytes = 0;
   uint64_t object_cache_hit_count = 0;
+  uint64_t location_entry_count = 0;
+  // False while the table is loaded or rebuilt, during which some gets read the index.
+  bool is_location_table_complete = false;
   uint64_t scrubbed_bytes = 0;
   // The time since the last complete scrub ended or the store was created.
   Duration scrub_age{};
@@ -242,8 +245,13 @@ class Store {
 
   // Committed objects.
 
-  // Returns whether read_object() will not block the loop to read the index.
+  // Returns whether try_read_object() will not block the loop to read the index. For a corrupt key,
+  // the same then holds for find_object().
   virtual bool is_lookup_cached(PgId pg, std::string_view key) = 0;
+  // As read_object(), but a small object needs no index row. May also fail with Unavailable, after
+  // which prefetch_object() and read_object() give the answer.
+  virtual void try_read_object(PgId pg, std::string_view key, ByteRange range,
+                               Callback<Result<StoredObject>> on_done) = 0;
   // Calls `on_ready`, possibly inside this call, when find_object() will not wait for the disk.
   virtual void prefetch_object(PgId pg, std::string_view key, Callback<> on_ready) = 0;
   // As above, for the keys of `copies`. It is fastest if `on_ready` passes them to insert_copy().

@@ -27,6 +27,19 @@ struct RocksDbOptions {
   rocksdb::Env* environment = nullptr;
 };
 
+// See LocationTable.
+struct LocationTableOptions {
+  // At most 16. A store that was saved with another value rebuilds its table.
+  int partition_bit_count = 12;
+  // Tests clear bits to make keys collide. It must not change while the store exists.
+  uint64_t key_hash_mask = UINT64_MAX;
+  // A smaller table is not saved, because a scan of the index rebuilds it within 0.2 s.
+  size_t min_saved_entry_count = 128 * 1024;
+  // The block cache holds about this many object rows. With more objects, a row is read from the
+  // header of its record.
+  size_t max_cached_row_count = 2'000'000;
+};
+
 struct StoreOptions {
   // Recorded when the store is created, and checked when it is opened.
   ClusterId cluster_id;
@@ -36,6 +49,7 @@ struct StoreOptions {
   // The path of the FileSystem. Only IndexKind::RocksDb uses it.
   std::filesystem::path directory;
   RocksDbOptions rocksdb;
+  LocationTableOptions locations;
   // Has the effect of the damage marker, for which a full disk may have had no room.
   bool is_index_damaged = false;
   // Limits the total size of the segments. With 0, the limit is the free space of the disk.

@@ -36,7 +36,8 @@ struct StoreState {
         scanner(scheduler, *index, options),
         record_cache(scheduler, options.large_object_cache_bytes),
         object_cache(options.object_cache_bytes),
-        objects(*index, scanner, segments, object_cache, options),
+        locations(*index, scanner, options.locations, identity.checksum_salt),
+        objects(*index, scanner, segments, locations, object_cache, options),
         replicas(*index, objects) {}
 
   FileSystem& file_system;
@@ -48,6 +49,7 @@ struct StoreState {
   IndexScanner scanner;
   RecordCache record_cache;
   ObjectCache object_cache;
+  LocationTable locations;
   ObjectIndex objects;
   ReplicaTable replicas;
   ScrubProgress scrub{.completion_time = identity.creation_time};

@@ -99,13 +99,14 @@ void PgHost::read_object(PgId id, std::string key, ByteRange range,
       pg->get_membership().get_active_member()->can_read_locally(key)) {
     Store& store = context_.store;
     if (store.is_lookup_cached(id, key)) {
-      // After Corrupt, another holder may have an intact copy.
-      return store.read_object(id, key, range,
-                               guard_.bind([this, id, key, range, on_done = std::move(on_done)](
-                                               Result<StoredObject> object) mutable {
-                                 if (object) return on_done(std::move(object));
-                                 read_after_barrier(id, std::move(key), range, std::move(on_done));
-                               }));
+      // After an error, the index row decides, and another holder may have an intact copy.
+      return store.try_read_object(
+          id, key, range,
+          guard_.bind([this, id, key, range,
+                       on_done = std::move(on_done)](Result<StoredObject> object) mutable {
+            if (object) return on_done(std::move(object));
+            read_after_barrier(id, std::move(key), range, std::move(on_done));
+          }));
     }
     // The pg may change during the lookup, so the read starts again.
     return store.prefetch_object(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "reckon/error.h"
 #include "runtime/callback.h"
@@ -49,6 +50,12 @@ class Index {
   virtual std::string_view find_value(std::string_view key) = 0;
   // Returns whether find_value() will not wait for the disk.
   virtual bool is_value_cached(std::string_view key) = 0;
+  // As above, but does not search the blocks of the index's files.
+  virtual bool is_value_buffered(std::string_view /*key*/) { return false; }
+  // Makes is_value_cached() true. `value` is the current value of `key`, from another source.
+  virtual void cache_value(std::string_view /*key*/, std::string_view /*value*/) {}
+  // Does so for `keys` by parallel reads. Blocks. A failure shows in get_status().
+  virtual void load_values(std::vector<std::string> /*keys*/) {}
   // Calls `on_ready`, possibly inside this call, when find_value() will not wait for the disk.
   virtual void prefetch_value(std::string_view key, Callback<> on_ready) = 0;
   // As above, for many keys that `on_ready` changes and that are not expected to be read soon.

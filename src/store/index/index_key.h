@@ -12,6 +12,7 @@ namespace reckon {
 // The first byte of an index key. docs/formats.md lists the rows of each table.
 enum class IndexTable : char {
   Checkpoint = 'c',
+  Locations = 'l',
   Objects = 'o',
   Requests = 'r',
   Sequences = 's',

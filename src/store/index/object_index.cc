@@ -116,6 +116,10 @@ bool ObjectIndex::is_row_cached(PgId pg, std::string_view key) {
   return index_.is_value_cached(make_object_row_key(pg.pool, key));
 }
 
+bool ObjectIndex::is_row_buffered(PgId pg, std::string_view key) {
+  return index_.is_value_buffered(make_object_row_key(pg.pool, key));
+}
+
 void ObjectIndex::prefetch_row(PgId pg, std::string_view key, Callback<> on_ready) {
   index_.prefetch_value(make_object_row_key(pg.pool, key), std::move(on_ready));
 }
@@ -140,6 +144,25 @@ std::optional<ObjectRow> ObjectIndex::find_row(PgId pg, std::string_view key) {
   auto row = find_any_row(pg.pool, key);
   if (row && (row->pg_index != pg.index || !is_visible(pg.pool, *row))) row.reset();
   return row;
+}
+
+std::optional<RecordExtent> ObjectIndex::find_extent(PgId pg, std::string_view key) const {
+  return locations_.find_extent(locations_.hash_key(get_generation(pg), key));
+}
+
+std::optional<bool> ObjectIndex::has_location(PgId pg, std::string_view key,
+                                              const RecordLocation& location) const {
+  const std::optional<bool> is_current =
+      locations_.has_location(locations_.hash_key(get_generation(pg), key), location);
+  // An invisible row has another hash, and keeps its record until it is removed.
+  if (is_current == false && !state_.dropped_generations.empty()) return std::nullopt;
+  return is_current;
+}
+
+void ObjectIndex::cache_row(PgId pg, const StoredObject& object, const RecordLocation& location) {
+  if (has_location(pg, object.key, location) != true) return;
+  const ObjectRow row{pg.index, get_generation(pg), object.info, location};
+  index_.cache_value(make_object_row_key(pg.pool, object.key), encode_stored(row).view());
 }
 
 bool ObjectIndex::is_visible(PoolId pool, const ObjectRow& row) const {
@@ -270,6 +293,7 @@ void ObjectIndex::link_location(PgId pg, std::string_view key, const ObjectRow& 
     state_.pgs.at(pg).placeholders.add(SequenceRange{row.info.sequence - 1, row.info.sequence});
   } else if (row.info.exists()) {
     segments_.add_live_bytes(row.location.position.segment, row.location.get_size());
+    locations_.add_location(locations_.hash_key(row.generation, key), row.location);
     state_.data_bytes += row.location.data_size;
     state_.pgs.at(pg).overhead_bytes += get_overhead_bytes(key, row);
   }
@@ -283,6 +307,7 @@ void ObjectIndex::unlink_location(PoolId pool, std::string_view key, const Objec
   } else if (row.info.exists()) {
     segments_.add_live_bytes(row.location.position.segment,
                              -static_cast<int64_t>(row.location.get_size()));
+    locations_.remove_location(locations_.hash_key(row.generation, key), row.location);
     state_.data_bytes -= row.location.data_size;
     if (!is_visible(pool, row)) return;
     state_.pgs.at(PgId{pool, row.pg_index}).overhead_bytes -= get_overhead_bytes(key, row);
@@ -295,6 +320,7 @@ void ObjectIndex::erase_row(PoolId pool, std::string_view key, const ObjectRow& 
 }
 
 bool ObjectIndex::check_liveness(PgId pg, std::string_view key, const RecordLocation& location) {
+  if (const std::optional<bool> is_current = has_location(pg, key, location)) return *is_current;
   const auto row = find_any_row(pg.pool, key);
   if (!row || row->location != location) return false;
   if (is_visible(pg.pool, *row)) return true;

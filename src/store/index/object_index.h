@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/index/empty_range_table.h"
+#include "store/index/location_table.h"
 #include "store/index/sequence_table.h"
 #include "store/log/segment_table.h"
 #include "store/read/object_cache.h"
@@ -21,6 +22,7 @@ struct ObjectRow {
   bool lacks_space = false;
 
   bool is_placeholder() const { return info.exists() && location.header_size == 0; }
+  bool has_record() const { return info.exists() && !is_placeholder(); }
 };
 
 ObjectRow decode_object_row(std::string_view value);
@@ -51,7 +53,7 @@ struct IndexedPg {
 };
 
 // The current version of each key, by key and by sequence number. Keeps the live bytes of the
-// segments and the object cache up to date.
+// segments, the location table and the object cache up to date.
 class ObjectIndex {
  public:
   // The part of a checkpoint that is not in rows.
@@ -77,11 +79,12 @@ class ObjectIndex {
     bool has_unlisted_corruption = false;
   };
 
-  ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, ObjectCache& cache,
-              const StoreOptions& options)
+  ObjectIndex(Index& index, IndexScanner& scanner, SegmentTable& segments, LocationTable& locations,
+              ObjectCache& cache, const StoreOptions& options)
       : index_(index),
         sequences_(index, scanner),
         segments_(segments),
+        locations_(locations),
         cache_(cache),
         max_corrupt_key_count_(options.max_corrupt_key_count),
         empty_ranges_(options) {}
@@ -93,6 +96,8 @@ class ObjectIndex {
   bool has_migrated() const { return has_migrated_; }
 
   bool is_row_cached(PgId pg, std::string_view key);
+  // See Index::is_value_buffered().
+  bool is_row_buffered(PgId pg, std::string_view key);
   void prefetch_row(PgId pg, std::string_view key, Callback<> on_ready);
   void prefetch_rows(PgId pg, std::span<const StoredObject> objects, Callback<> on_ready);
   std::optional<ObjectRow> find_row(PgId pg, std::string_view key);
@@ -102,6 +107,14 @@ class ObjectIndex {
   EmptyRangeTable& get_empty_ranges() { return empty_ranges_; }
   // Returns false if `row`, a row of `pool`, belongs to a pg that has been dropped.
   bool is_visible(PoolId pool, const ObjectRow& row) const;
+
+  // These three use only the LocationTable. The record of the first may be that of another key.
+  std::optional<RecordExtent> find_extent(PgId pg, std::string_view key) const;
+  // Returns what check_liveness() would for a record of `key`, or nothing if that needs a lookup.
+  std::optional<bool> has_location(PgId pg, std::string_view key,
+                                   const RecordLocation& location) const;
+  // If the record of `object` at `location` is current, puts its row in the cache of the index.
+  void cache_row(PgId pg, const StoredObject& object, const RecordLocation& location);
 
   // Makes `object` current, unless its key has a higher version. An empty `location` makes it a
   // placeholder.
@@ -163,6 +176,7 @@ class ObjectIndex {
   Index& index_;
   SequenceTable sequences_;
   SegmentTable& segments_;
+  LocationTable& locations_;
   ObjectCache& cache_;
   size_t max_corrupt_key_count_;
   State state_{.has_digests = true, .has_upload_bytes = true, .has_overhead_bytes = true};

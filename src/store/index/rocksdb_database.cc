@@ -24,7 +24,7 @@
 namespace reckon {
 namespace {
 
-constexpr size_t kBlockCacheBytes = 640 * kMiB;
+constexpr size_t kBlockCacheBytes = 192 * kMiB;
 constexpr double kFilterBitsPerKey = 12;
 constexpr char kIngestedFileName[] = "checkpoint.tmp";
 

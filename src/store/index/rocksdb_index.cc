@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <future>
+
 #include "common/event_counter.h"
 #include "common/result.h"
 #include "common/units.h"
@@ -17,12 +19,15 @@
 namespace reckon {
 namespace {
 
-constexpr size_t kRowCacheBytes = 192 * kMiB;
+constexpr size_t kRowCacheBytes = 48 * kMiB;
 // One step of a scan, and about 16 blocks.
 constexpr size_t kPrefetchedRowCount = 1024;
 // The lookups of one loop iteration share background jobs of this size, because a job costs the
 // loop more than a lookup. See journal/store-index.md.
 constexpr size_t kMaxJobLookupCount = 16;
+// Of load_values(). The disk's queue depth limits it, not the CPU.
+constexpr size_t kMaxLoadThreadCount = 32;
+constexpr size_t kMinLookupCountPerThread = 128;
 
 rocksdb::Status load_into_block_cache(rocksdb::DB& database, std::string_view prefix,
                                       std::string_view key) {
@@ -65,9 +70,38 @@ class RocksDbIndex final : public Index {
 
   bool is_value_cached(std::string_view key) override {
     // While lookups miss the block cache, a search of it on the loop costs more than joining a job.
-    if (unfinished_lookup_count_ > 0)
-      return find_buffered_value(HashedKey::from_text(key)).has_value();
+    if (unfinished_lookup_count_ > 0) return is_value_buffered(key);
     return load_value(key, rocksdb::kBlockCacheTier).has_value();
+  }
+
+  bool is_value_buffered(std::string_view key) override {
+    return find_buffered_value(HashedKey::from_text(key)).has_value();
+  }
+
+  void cache_value(std::string_view key, std::string_view value) override {
+    cache_.put_value(HashedKey::from_text(key), value);
+  }
+
+  void load_values(std::vector<std::string> keys) override {
+    std::erase_if(keys, [&](const std::string& key) { return is_value_buffered(key); });
+    std::ranges::sort(keys);
+    const size_t job_size =
+        std::max(keys.size() / kMaxLoadThreadCount + 1, kMinLookupCountPerThread);
+    if (keys.size() <= job_size || !database_->get_handle()) return;
+    std::vector<std::future<Result<ValuesByKey>>> jobs;
+    for (auto first = keys.begin(); first != keys.end();) {
+      const auto last = first + std::min<ptrdiff_t>(job_size, keys.end() - first);
+      // If no thread can start, get() runs the job.
+      jobs.push_back(std::async(std::launch::async | std::launch::deferred, [this, first, last] {
+        return read_values(*database_, {first, last});
+      }));
+      first = last;
+    }
+    for (auto& job : jobs) {
+      const Result<ValuesByKey> values = job.get();
+      if (!values) return stop_with_error(values.error());
+      for (const auto& [key, value] : *values) cache_value(key, value);
+    }
   }
 
   void prefetch_value(std::string_view key, Callback<> on_ready) override {
@@ -192,7 +226,7 @@ class RocksDbIndex final : public Index {
     prefetch_batch(std::move(keys), [this, lookups = std::move(lookups)] {
       for (auto& [key, on_ready] : *lookups) {
         --unfinished_lookup_count_;
-        cache_.put_value(HashedKey::from_text(key), std::string(find_value(key)));
+        cache_value(key, std::string(find_value(key)));
         on_ready();
       }
     });

@@ -44,7 +44,8 @@ Index::BlockingWork begin_checkpoint(StoreState& state, LogPosition position) {
                         .replicas = state.replicas.save_state(),
                         .scrub = state.scrub,
                         .has_verified_rows = true,
-                        .relocation_segment_count = state.segments.get_relocation_segment_count()};
+                        .relocation_segment_count = state.segments.get_relocation_segment_count(),
+                        .locations = state.locations.save_state()};
   state.index->put_value(IndexKey(IndexTable::Checkpoint), encode_stored(checkpoint).view());
   return state.index->begin_checkpoint();
 }

@@ -19,6 +19,8 @@ struct Checkpoint {
   bool has_verified_rows = false;
   // See SegmentTable::get_relocation_segment_count().
   uint64_t relocation_segment_count = 0;
+  // Feature level 5.
+  LocationTable::State locations;
 };
 
 std::map<SegmentNumber, uint64_t> list_live_bytes(const SegmentTable& segments);

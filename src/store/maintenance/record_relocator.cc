@@ -38,8 +38,13 @@ Future<> RecordRelocator::prefetch_rows(auto&& records) {
     if (--*remaining_count == 0) on_done();
   };
   for (auto& [record, location] : records) {
-    state_.objects.prefetch_row(*find_record_pg(record), find_record_object(record)->key,
-                                count_down);
+    const PgId pg = *find_record_pg(record);
+    const std::string& key = find_record_object(record)->key;
+    if (state_.objects.has_location(pg, key, location).has_value()) {
+      count_down();
+    } else {
+      state_.objects.prefetch_row(pg, key, count_down);
+    }
   }
   count_down();
   return prefetched;
@@ -93,7 +98,7 @@ Task<bool> RecordRelocator::write_copies(std::vector<PendingCopy> copies) {
     co_await prefetch_rows(step | std::views::transform(&PendingCopy::original));
     for (auto& [original, location] : step) {
       if (!is_live(original)) continue;
-      state_.replicas.apply_record(std::move(original.record), location);
+      apply_copy(std::move(original), location);
       state_.unsaved_relocation_segments.insert({position_.segment, location.position.segment});
     }
   }
@@ -105,13 +110,14 @@ std::vector<LocatedRecord> RecordRelocator::scan_headers(const Bytes& window) {
   const uint64_t start_offset = position_.offset;
   uint64_t& offset = position_.offset;
   next_read_size_ = kStepSize;
+  uint64_t next_header_size = 0;
   while (offset + kRecordPrefixSize <= start_offset + window.size() &&
          records.size() < kMaxStepRecordCount) {
     const Bytes input = window.slice(offset - start_offset);
     const auto location = state_.codec.decode_location(input.view(), position_);
     const bool is_within_segment = location && offset + location->get_size() <= segment_size_;
     if (is_within_segment && location->header_size > input.size()) {
-      next_read_size_ = std::max<uint64_t>(location->header_size, kStepSize);
+      next_header_size = location->header_size;
       break;
     }
     auto record = is_within_segment ? state_.codec.decode_header(input, position_) : std::nullopt;
@@ -126,12 +132,24 @@ std::vector<LocatedRecord> RecordRelocator::scan_headers(const Bytes& window) {
     const StoredObject* const object = find_record_object(record->record);
     if (object != nullptr && object->info.exists()) records.push_back(std::move(*record));
   }
+  // The next window has room for about kMaxStepRecordCount records, so that little is read twice.
+  if (next_read_size_ == kStepSize && !records.empty()) {
+    next_read_size_ = std::clamp((offset - start_offset) * kMaxStepRecordCount / records.size(),
+                                 kHeaderReadSize, kStepSize);
+  }
+  next_read_size_ = std::max(next_read_size_, next_header_size);
   return records;
 }
 
 bool RecordRelocator::is_live(LocatedRecord& record) {
   return state_.objects.check_liveness(*find_record_pg(record.record),
                                        find_record_object(record.record)->key, record.location);
+}
+
+void RecordRelocator::apply_copy(LocatedRecord original, const RecordLocation& location) {
+  state_.objects.cache_row(*find_record_pg(original.record), *find_record_object(original.record),
+                           original.location);
+  state_.replicas.apply_record(std::move(original.record), location);
 }
 
 uint64_t RecordRelocator::relocate_if_live(LocatedRecord& record, const Bytes& contents) {
@@ -151,7 +169,7 @@ uint64_t RecordRelocator::relocate_if_live(LocatedRecord& record, const Bytes& c
   RecordLocation location;
   if (relocation_log_ == nullptr) {
     location = log_.append_relocation(copy);
-    state_.replicas.apply_record(std::move(copy), location);
+    apply_copy({std::move(copy), record.location}, location);
   } else {
     StoredObject& copied = *find_record_object(copy);
     const Bytes data = std::exchange(copied.data, {});

@@ -38,6 +38,8 @@ class RecordRelocator {
   std::vector<LocatedRecord> scan_headers(const Bytes& window);
   Future<> prefetch_rows(auto&& records);
   bool is_live(LocatedRecord& record);
+  // Moves the row of the live record `original`, an InsertCopy, to `location`.
+  void apply_copy(LocatedRecord original, const RecordLocation& location);
   // `contents` starts with the encoded `record`. Returns the size of the copy, or 0.
   uint64_t relocate_if_live(LocatedRecord& record, const Bytes& contents);
   // Waits for the preceding write, and starts one for `pending_copies_`.

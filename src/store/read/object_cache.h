@@ -18,6 +18,12 @@ class ObjectCache {
 
   explicit ObjectCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
+  // Returns whether `object` is small and has all of its data.
+  static bool is_cacheable(const StoredObject& object) {
+    return object.info.kind == ObjectKind::Inline && !object.info.is_coded() &&
+           object.data.size() == object.info.size_bytes && object.data.size() <= kMaxDataSize;
+  }
+
   // May return true for an object that find_object() then rejects.
   bool has_object(PgId pg, std::string_view key) const;
   // Verifies the checksum of the cached copy, and returns nothing if it is absent or damaged.

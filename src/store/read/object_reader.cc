@@ -20,6 +20,11 @@ ByteRange expand_to_blocks(ByteRange range, uint64_t size) {
 
 }  // namespace
 
+ByteRange select_data_range(const ObjectInfo& info, ByteRange range, uint64_t data_size) {
+  const bool is_content = info.kind == ObjectKind::Inline && !info.is_coded();
+  return clamp_range(is_content ? range : ByteRange(), data_size);
+}
+
 void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
                                Callback<Result<StoredObject>> on_done) {
   state_.page_cache_budget.record_read();
@@ -40,10 +45,7 @@ void ObjectReader::read_object(PgId pg, std::string_view key, ByteRange range,
 }
 
 void ObjectReader::insert_into_cache(PgId pg, const StoredObject& object) {
-  if (object.info.kind != ObjectKind::Inline || object.data.size() != object.info.size_bytes ||
-      object.data.size() > ObjectCache::kMaxDataSize) {
-    return;
-  }
+  if (!ObjectCache::is_cacheable(object)) return;
   // The version may have been replaced while it was read.
   const std::optional<ObjectRow> row = state_.objects.find_row(pg, object.key);
   if (row && row->info == object.info) state_.object_cache.insert_object(pg, object);
@@ -66,8 +68,7 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
   }
 
   const RecordLocation& location = row.location;
-  range =
-      clamp_range(row.info.kind == ObjectKind::Inline ? range : ByteRange(), location.data_size);
+  range = select_data_range(row.info, range, location.data_size);
   const ByteRange blocks = expand_to_blocks(range, location.data_size);
   Read read{pg, std::string(key), row.info.sequence, location, range, blocks, std::move(on_done)};
   const bool is_cacheable =

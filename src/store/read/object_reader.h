@@ -5,6 +5,9 @@
 
 namespace reckon {
 
+// Returns the part of a record's data that `range` selects. A manifest or locator is read whole.
+ByteRange select_data_range(const ObjectInfo& info, ByteRange range, uint64_t data_size);
+
 // Reads the header of an object and the blocks that a range overlaps. Marks the object as corrupt
 // if they are invalid.
 class ObjectReader {

@@ -80,6 +80,9 @@ void draw_store_options(SeededRandom& random, StoreOptions& options) {
   vary_option(random, options.deletion_sample_interval, {1, 3});
   vary_option(random, options.max_empty_range_count, {1, 4});
   vary_option(random, options.object_cache_bytes, {0, 8 * kKiB});
+  vary_option(random, options.locations.key_hash_mask, {0x3, 0x100000f});
+  vary_option(random, options.locations.min_saved_entry_count, {0, 10});
+  vary_option(random, options.locations.max_cached_row_count, {0});
   options.scrub_interval = random.draw_element<Duration>({2s, 10s});
 }
 

@@ -82,6 +82,12 @@ void FaultyIndexStore::read_object(PgId pg, std::string_view key, ByteRange rang
   on_done(std::move(object));
 }
 
+void FaultyIndexStore::try_read_object(PgId pg, std::string_view key, ByteRange range,
+                                       Callback<Result<StoredObject>> on_done) {
+  if (find_wrong_row(pg, key) != nullptr) return read_object(pg, key, range, std::move(on_done));
+  store_.try_read_object(pg, key, range, std::move(on_done));
+}
+
 Task<KeyScan> FaultyIndexStore::scan_keys(KeyScanRequest request) {
   KeyScan scan = co_await store_.scan_keys(request);
   for (const IndexedObject& row : list_wrong_scan_rows()) {

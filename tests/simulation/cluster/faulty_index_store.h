@@ -26,6 +26,8 @@ class FaultyIndexStore final : public Store {
   ObjectInfo find_object(PgId pg, std::string_view key) override;
   void read_object(PgId pg, std::string_view key, ByteRange range,
                    Callback<Result<StoredObject>> on_done) override;
+  void try_read_object(PgId pg, std::string_view key, ByteRange range,
+                       Callback<Result<StoredObject>> on_done) override;
   Task<KeyScan> scan_keys(KeyScanRequest request) override;
   Task<SequenceScan> scan_sequences(PgId pg, SequenceRange range, size_t max_count) override;
   Task<RangeSet> list_verified_sequences(PgId pg, SequenceRange range) override;

@@ -47,6 +47,7 @@ struct ClusterOptions {
   MonitorOptions monitor;
   NodeOptions node;
   StoreOptions store{.index_kind = IndexKind::Memory,
+                     .locations = {.partition_bit_count = 2},
                      .min_segment_bytes = 8 * kKiB,
                      .max_segment_bytes = 32 * kKiB};
   ClientCoreOptions client;

@@ -25,6 +25,10 @@ class StoreCrashTest : public testing::TestWithParam<uint64_t> {
     harness_.options.direct_write_bytes = 32 * kKiB;
     harness_.options.summary_delay = 50ms;
     harness_.options.scrub_interval = random_.draw_element({50ms, 100'000ms});
+    LocationTableOptions& locations = harness_.options.locations;
+    locations.key_hash_mask = random_.draw_element<uint64_t>({0x100000f, UINT64_MAX});
+    locations.min_saved_entry_count = random_.draw_element({0, 0, 20, 1000});
+    if (GetParam() % 3 != 2) locations.max_cached_row_count = 0;
     if (GetParam() % 20 == 0) {
       // RocksDB uses real files, which a simulated power loss leaves intact.
       harness_.options.index_kind = IndexKind::RocksDb;

@@ -183,6 +183,11 @@ void ModelDriver::check_replica(PgId pg, const ModelReplica& replica) {
   std::map<Sequence, std::string, std::greater<>> expected_keys;
   for (const auto& [key, object] : replica.objects) {
     const Sequence sequence = object.info.sequence;
+    // A read through the location table may fail, but must not give another version.
+    const Result<StoredObject> located = harness_.try_read_object(pg, key, {.length = 0});
+    if (located && (located->info.exists() || object.info.exists())) {
+      EXPECT_TRUE(located->info == object.info) << key;
+    }
     const ObjectInfo stored = store.find_object(pg, key);
     // The store may have purged a tombstone while a scan waited for the disk.
     const bool is_purged =
@@ -208,7 +213,10 @@ void ModelDriver::check_contents(bool may_be_corrupt) {
       if (expected.info.kind == ObjectKind::Inline) {
         expected.data = expected.data.slice(range.offset, range.length);
       }
-      const auto actual = harness_.read_object(pg, key, range);
+      auto actual = harness_.try_read_object(pg, key, range);
+      if (has_error_code(actual, ErrorCode::Unavailable) || random_.draw_bool()) {
+        actual = harness_.read_object(pg, key, range);
+      }
       if (may_be_corrupt && has_error_code(actual, ErrorCode::Corrupt)) continue;
       ASSERT_TRUE(actual) << actual.error().message;
       ASSERT_TRUE(*actual == expected) << key;

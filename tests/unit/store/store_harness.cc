@@ -42,6 +42,13 @@ Result<StoredObject> StoreHarness::read_object(PgId pg, std::string_view key, By
   return *object;
 }
 
+Result<StoredObject> StoreHarness::try_read_object(PgId pg, std::string_view key, ByteRange range) {
+  const Future<Result<StoredObject>> read;
+  store_->try_read_object(pg, key, range, read.get_callback());
+  return run_task(
+      [](auto future) -> Task<Result<StoredObject>> { co_return co_await future; }(read));
+}
+
 StoredObject StoreHarness::commit_object(StoredObject object) {
   object.info.sequence = store_->get_replica(kTestPg).get_end() + 1;
   store_->append_entry(kTestPg, make_test_entry(object));

@@ -31,6 +31,8 @@ class StoreHarness {
   void run_for(Duration duration);
   void sync_changes();
   Result<StoredObject> read_object(PgId pg, std::string_view key, ByteRange range = {});
+  // Without a prefetch. Throws std::bad_optional_access if the read does not complete.
+  Result<StoredObject> try_read_object(PgId pg, std::string_view key, ByteRange range = {});
   // These two repeat a scan until it is complete.
   std::vector<IndexedObject> list_keys(KeyScanRequest request);
   std::vector<IndexedObject> list_by_sequence(PgId pg, SequenceRange range, size_t max_count);
@@ -54,6 +56,7 @@ class StoreHarness {
   StoreOptions options{.cluster_id = {7},
                        .node_id = {3},
                        .index_kind = IndexKind::Memory,
+                       .locations = {.partition_bit_count = 2},
                        .min_segment_bytes = 8 * kKiB,
                        .max_segment_bytes = 64 * kKiB,
                        .checkpoint_interval_bytes = 32 * kKiB,
