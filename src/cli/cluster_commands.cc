@@ -4,6 +4,7 @@
 #include "cli/command_groups.h"
 #include "cli/launcher.h"
 #include "cli/local_cluster.h"
+#include "cli/node_listing.h"
 #include "daemon/cluster_files.h"
 #include "map/map_types.h"
 
@@ -30,6 +31,7 @@ struct StartArguments : LocalArguments {
 
 struct AddNodeArguments : LocalArguments {
   std::string rack;
+  std::optional<std::string> zone;
   std::vector<std::string> overrides;
 };
 
@@ -39,6 +41,7 @@ struct ControlArguments : LocalArguments {
   std::string result_name;
   std::vector<uint32_t> node_ids;
   std::optional<std::string> rack;
+  std::optional<std::string> zone;
   std::vector<uint32_t> monitor_ids;
   std::vector<std::string> overrides;
 };
@@ -87,8 +90,8 @@ Result<void> run_stop(const LocalArguments& arguments) {
 }
 
 Result<void> run_add_node(const AddNodeArguments& arguments) {
-  const Result<NodeId> node_id =
-      add_local_node(arguments.directory, arguments.rack, arguments.overrides, arguments.timeout);
+  const Result<NodeId> node_id = add_local_node(arguments.directory, arguments.rack, arguments.zone,
+                                                arguments.overrides, arguments.timeout);
   RECKON_RETURN_IF_ERROR(node_id);
   print_result(arguments.prints_json, {{"node_id", node_id->value}},
                fmt::format("added node {}", *node_id));
@@ -97,17 +100,21 @@ Result<void> run_add_node(const AddNodeArguments& arguments) {
 
 Result<std::vector<LocalDaemon>> select_daemons(const LocalLayout& layout,
                                                 const ControlArguments& arguments) {
-  std::vector<LocalDaemon> daemons = layout.list_daemons(Role::Node);
-  std::erase_if(daemons,
-                [&](LocalDaemon node) { return layout.node_racks[node.id] != arguments.rack; });
-  if (arguments.rack && daemons.empty()) {
+  if (arguments.rack && std::ranges::count(layout.node_racks, *arguments.rack) == 0) {
     return make_error(ErrorCode::NotFound, "the cluster has no node in rack {:?}", *arguments.rack);
   }
+  if (arguments.zone && std::ranges::count(layout.node_zones, *arguments.zone) == 0) {
+    return make_error(ErrorCode::NotFound, "the cluster has no node in zone {:?}", *arguments.zone);
+  }
+  std::vector<LocalDaemon> daemons = layout.list_daemons(Role::Node);
+  std::erase_if(daemons, [&](LocalDaemon node) {
+    return layout.node_racks[node.id] != arguments.rack && layout.get_zone(node) != arguments.zone;
+  });
   for (const uint32_t id : arguments.node_ids) daemons.push_back({Role::Node, id});
   for (const uint32_t id : arguments.monitor_ids) daemons.push_back({Role::Monitor, id});
   if (daemons.empty()) {
     return make_error(ErrorCode::InvalidArgument,
-                      "one of --node, --rack and --monitor is required");
+                      "one of --node, --rack, --zone and --monitor is required");
   }
   for (const LocalDaemon daemon : daemons) {
     const size_t count = layout.list_daemons(daemon.role).size();
@@ -196,8 +203,14 @@ void add_start_command(Command cluster) {
   start.add_option("--monitors", shape.monitor_count, "Monitors of a new cluster").set_range(1, 5);
   start.add_option("--nodes", shape.node_count, "Storage nodes of a new cluster")
       .set_range(1, kMaxNodeId.value);
-  start.add_option("--racks", shape.rack_count, "Racks of a new cluster; node N is in N % racks")
+  start
+      .add_option("--racks", shape.rack_count,
+                  "Racks of a new cluster (default: 3); node N is in N % racks")
       .set_range(1, kMaxNodeId.value);
+  start
+      .add_option("--zones", shape.zone_count,
+                  "Zones of a new cluster; rack N and monitor N are in N % zones")
+      .set_range(0, kMaxNodeId.value);
   start.add_option("--pgs", shape.pg_count, "Pgs of pool \"default\" (default: 32 to 64 per node)")
       .set_range(1, kMaxPgCount);
   start.add_option("--base-port", shape.base_port, "First port of a new cluster; one per process")
@@ -211,6 +224,7 @@ void add_add_node_command(Command cluster) {
                              "reckon cluster add-node --dir /tmp/cluster --rack rack0");
   AddNodeArguments& arguments = set_local_action(add_node, run_add_node);
   add_node.add_option("--rack", arguments.rack, "Rack label").set_required();
+  add_zone_option(add_node, arguments.zone, "Zone of a new rack");
   add_set_option(add_node, arguments.overrides, "until the process restarts");
 }
 
@@ -227,6 +241,8 @@ void add_control_command(Command cluster, const std::string& name, const std::st
   arguments.result_name = result_name;
   command.add_option("--node", arguments.node_ids, "Select storage nodes").set_value_name("ID");
   command.add_option("--rack", arguments.rack, "Select the storage nodes of a rack");
+  add_zone_option(command, arguments.zone,
+                  "Select the storage nodes of a zone, but not its monitors");
   command.add_option("--monitor", arguments.monitor_ids, "Select monitors").set_value_name("ID");
   if (action == restart_daemons) {
     add_set_option(command, arguments.overrides, "until the next restart");

@@ -107,6 +107,15 @@ Option Option::set_range(double min_value, double max_value) const {
   return Option(*option_->check(check_value));
 }
 
+Option Option::set_size_range(size_t min_size, size_t max_size) const {
+  option_->check([min_size, max_size](const std::string& text) {
+    if (min_size <= text.size() && text.size() <= max_size) return std::string();
+    return fmt::format("the value has {} bytes; it must have {} to {}", text.size(), min_size,
+                       max_size);
+  });
+  return *this;
+}
+
 Option Option::set_choices(const std::vector<std::string>& choices) const {
   return Option(*option_->transform(CLI::IsMember(choices, CLI::ignore_case)));
 }

@@ -40,6 +40,8 @@ class Option {
 
   Option set_required() const;
   Option set_range(double min_value, double max_value) const;
+  // Limits the length of the text, in bytes.
+  Option set_size_range(size_t min_size, size_t max_size) const;
   Option set_choices(const std::vector<std::string>& choices) const;
   // Sets the placeholder that --help shows, such as "FILE".
   Option set_value_name(const std::string& value_name) const;

@@ -1,5 +1,6 @@
 #include "cli/command_groups.h"
 #include "cli/daemon_options.h"
+#include "cli/node_listing.h"
 #include "cli/quarantine_commands.h"
 
 namespace reckon {
@@ -32,6 +33,7 @@ void add_daemon_options(Command command, DaemonArguments& arguments) {
       .add_option("--metrics-listen", arguments.metrics_address,
                   "Address of /metrics and /health (default: a free loopback port)")
       .set_value_name("HOST:PORT");
+  add_zone_option(command, arguments.zone, "Availability zone (default: the one last given)");
 }
 
 }  // namespace
@@ -45,7 +47,7 @@ void add_daemon_commands(Command root) {
   const Command node = root.get_group("node").add_subcommand(
       "run", "Run a storage node in the foreground, adding it to the cluster if it is new",
       "reckon node run --config node.toml --id 7 --dir /srv/disk0 --advertise 10.0.1.8:7200 "
-      "--rack rack1");
+      "--rack rack1 --zone zone1");
   NodeArguments& arguments = node.set_action(run_node_daemon);
   add_daemon_options(node, arguments.daemon);
   node.add_option("--advertise", arguments.advertised_address,

@@ -1,5 +1,7 @@
 #include "cli/local_cluster.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -28,11 +30,18 @@ Result<FileDescriptor> lock_cluster_directory(const fs::path& directory) {
 Result<LocalLayout> create_cluster(const fs::path& directory, const LocalClusterShape& shape) {
   LocalLayout layout{.directory = directory,
                      .monitor_count = shape.monitor_count,
+                     .zone_count = shape.zone_count,
                      .base_port = shape.base_port,
                      .pg_count = shape.pg_count.value_or(0)};
   if (shape.pg_count && !std::has_single_bit(layout.pg_count)) {
     return make_error(ErrorCode::InvalidArgument, "--pgs must be a power of two, not {}",
                       layout.pg_count);
+  }
+  const uint32_t rack_count = shape.rack_count.value_or(std::max(3U, shape.zone_count));
+  if (shape.zone_count > std::min(rack_count, shape.node_count)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "--zones {} needs as many racks and nodes, not {} racks and {} nodes",
+                      shape.zone_count, rack_count, shape.node_count);
   }
   std::vector<Address> monitor_addresses;
   for (const LocalDaemon monitor : layout.list_daemons(Role::Monitor)) {
@@ -41,11 +50,31 @@ Result<LocalLayout> create_cluster(const fs::path& directory, const LocalCluster
   }
   for (uint32_t id = 0; id < shape.node_count; ++id) {
     RECKON_RETURN_IF_ERROR(check_port_is_free(layout, {Role::Node, id}));
-    layout.node_racks.push_back(fmt::format("rack{}", id % shape.rack_count));
+    layout.node_racks.push_back(fmt::format("rack{}", id % rack_count));
+    if (shape.zone_count > 0) layout.node_zones.push_back(layout.make_zone_name(id % rack_count));
   }
   RECKON_RETURN_IF_ERROR(create_cluster_files(directory, monitor_addresses));
   RECKON_RETURN_IF_ERROR(layout.save());
   return layout;
+}
+
+// Empty if the new node is to have no zone.
+Result<std::string> select_zone(const LocalLayout& layout, const std::string& rack,
+                                const std::optional<std::string>& zone) {
+  for (const LocalDaemon node : layout.list_daemons(Role::Node)) {
+    const std::string rack_zone = layout.get_zone(node);
+    if (layout.node_racks[node.id] != rack || rack_zone.empty()) continue;
+    if (zone.value_or(rack_zone) == rack_zone) return rack_zone;
+    return make_error(ErrorCode::InvalidArgument, "rack {:?} is in zone {:?}, not in {:?}", rack,
+                      rack_zone, *zone);
+  }
+  if (zone || layout.node_zones.empty()) return zone.value_or("");
+  absl::string_view number = rack;
+  if (uint32_t index = 0; layout.zone_count > 0 && absl::ConsumePrefix(&number, "rack") &&
+                          absl::SimpleAtoi(number, &index)) {
+    return layout.make_zone_name(index);
+  }
+  return make_error(ErrorCode::InvalidArgument, "rack {:?} has no zone yet; pass --zone", rack);
 }
 
 Result<void> check_nodes_joined(AdminConnection& admin, const std::vector<LocalDaemon>& nodes) {
@@ -65,7 +94,8 @@ Result<void> check_nodes_joined(AdminConnection& admin, const std::vector<LocalD
 }
 
 Result<void> create_default_pool(AdminConnection& admin, const LocalLayout& layout) {
-  CreatePoolRequest request{.name = "default", .pg_count = layout.pg_count};
+  CreatePoolRequest request{
+      .name = "default", .pg_count = layout.pg_count, .uses_default_failure_domain = true};
   request.replica_count = std::min<size_t>(request.replica_count, layout.node_racks.size());
   const std::set racks(layout.node_racks.begin(), layout.node_racks.end());
   if (racks.size() < request.replica_count) request.failure_domain = FailureDomain::Host;
@@ -119,12 +149,21 @@ Result<LocalLayout> start_local_cluster(const fs::path& directory, const LocalCl
 }
 
 Result<NodeId> add_local_node(const fs::path& directory, const std::string& rack,
+                              const std::optional<std::string>& zone,
                               const std::vector<std::string>& overrides, Duration timeout) {
   const Result<FileDescriptor> lock = lock_cluster_directory(directory);
   RECKON_RETURN_IF_ERROR(lock);
   Result<LocalLayout> layout = LocalLayout::load(directory);
   RECKON_RETURN_IF_ERROR(layout);
+  const Result<std::string> rack_zone = select_zone(*layout, rack, zone);
+  RECKON_RETURN_IF_ERROR(rack_zone);
   layout->node_racks.push_back(rack);
+  if (!rack_zone->empty()) {
+    layout->node_zones.resize(layout->node_racks.size());
+    for (const LocalDaemon other : layout->list_daemons(Role::Node)) {
+      if (layout->node_racks[other.id] == rack) layout->node_zones[other.id] = *rack_zone;
+    }
+  }
   const LocalDaemon node = layout->list_daemons(Role::Node).back();
   const NodeId node_id{node.id};
   RECKON_RETURN_IF_ERROR(

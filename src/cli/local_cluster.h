@@ -9,7 +9,10 @@ namespace reckon {
 struct LocalClusterShape {
   uint32_t monitor_count = 3;
   uint32_t node_count = 6;
-  uint32_t rack_count = 3;
+  // The default is 3, or `zone_count` if that is higher.
+  std::optional<uint32_t> rack_count;
+  // 0 means no zones.
+  uint32_t zone_count = 0;
   // The default depends on `node_count`.
   std::optional<uint32_t> pg_count;
   uint32_t base_port = 7100;
@@ -22,8 +25,10 @@ Result<LocalLayout> start_local_cluster(const std::filesystem::path& directory,
                                         const std::vector<std::string>& overrides,
                                         Duration timeout);
 
-// Starts a new node and waits until it is in the map. `overrides` are not saved.
+// Starts a new node and waits until it is in the map. `overrides` are not saved. The default
+// `zone` is that of the rack, as start_local_cluster() would assign it.
 Result<NodeId> add_local_node(const std::filesystem::path& directory, const std::string& rack,
+                              const std::optional<std::string>& zone,
                               const std::vector<std::string>& overrides, Duration timeout);
 
 }  // namespace reckon

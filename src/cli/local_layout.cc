@@ -40,6 +40,8 @@ Result<LocalLayout> LocalLayout::load(const std::filesystem::path& directory) {
   reader->require("monitor_count");
   reader->read("monitor_count", layout.monitor_count);
   layout.node_racks = read_strings(*reader, "node_racks");
+  layout.node_zones = read_strings(*reader, "node_zones");
+  reader->read("zone_count", layout.zone_count);
   reader->require("base_port");
   reader->read("base_port", layout.base_port);
   reader->read("pg_count", layout.pg_count);
@@ -54,6 +56,11 @@ Result<void> LocalLayout::save() const {
   writer.add_comment("Written by `reckon cluster start` and `reckon cluster add-node`.");
   writer.add_integer("monitor_count", monitor_count);
   writer.add_strings("node_racks", node_racks);
+  // Release 0.4 refuses unknown keys, and must be able to start a cluster without zones.
+  if (!node_zones.empty()) {
+    writer.add_strings("node_zones", node_zones);
+    writer.add_integer("zone_count", zone_count);
+  }
   writer.add_integer("base_port", base_port);
   writer.add_integer("pg_count", pg_count);
   writer.add_boolean("has_created_pool", has_created_pool);
@@ -65,6 +72,11 @@ std::vector<LocalDaemon> LocalLayout::list_daemons(Role role) const {
   std::vector<LocalDaemon> daemons(role == Role::Monitor ? monitor_count : node_racks.size());
   for (uint32_t id = 0; id < daemons.size(); ++id) daemons[id] = {role, id};
   return daemons;
+}
+
+std::string LocalLayout::get_zone(LocalDaemon daemon) const {
+  if (daemon.role == Role::Monitor) return zone_count == 0 ? "" : make_zone_name(daemon.id);
+  return daemon.id < node_zones.size() ? node_zones[daemon.id] : "";
 }
 
 Address LocalLayout::get_address(LocalDaemon daemon) const {
@@ -107,6 +119,7 @@ CommandLine LocalLayout::build_arguments(LocalDaemon daemon) const {
     add_option("--rack", node_racks[daemon.id]);
     add_option("--host", fmt::format("host{}", daemon.id));
   }
+  if (const std::string zone = get_zone(daemon); !zone.empty()) add_option("--zone", zone);
   for (const std::string& text : select_overrides(overrides, daemon.role)) {
     add_option("--set", text);
   }

@@ -27,6 +27,10 @@ struct LocalLayout {
   uint32_t monitor_count = 0;
   // The rack of each node, by id.
   std::vector<std::string> node_racks;
+  // The zone of each node, by id. Empty in a cluster without zones.
+  std::vector<std::string> node_zones;
+  // Monitor N is labelled with the zone of a rack N. 0 in a cluster without zones.
+  uint32_t zone_count = 0;
   // The monitors, and then the nodes, listen on consecutive loopback ports.
   uint32_t base_port = 0;
   // These describe pool "default". With a pg count of 0, the monitors choose it.
@@ -40,6 +44,12 @@ struct LocalLayout {
   Result<void> save() const;
 
   std::vector<LocalDaemon> list_daemons(Role role) const;
+  // Empty in a cluster without zones.
+  std::string get_zone(LocalDaemon daemon) const;
+  // Returns the zone of "rack`index`" in a new cluster. Requires `zone_count` > 0.
+  std::string make_zone_name(uint32_t index) const {
+    return fmt::format("zone{}", index % zone_count);
+  }
   Address get_address(LocalDaemon daemon) const;
   std::filesystem::path get_log_path(LocalDaemon daemon) const;
   std::filesystem::path get_admin_config_path() const { return directory / "admin.toml"; }

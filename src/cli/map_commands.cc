@@ -4,6 +4,7 @@
 #include "cli/map_format.h"
 #include "cli/monitor_survey.h"
 #include "cli/placement_change.h"
+#include "cli/zone_format.h"
 #include "map/balancer.h"
 #include "map/map_editor.h"
 #include "map/movement.h"
@@ -44,6 +45,7 @@ Json make_map_json(const ClusterMap& map) {
           {"hash", fmt::format("{:016x}", map.get_stamp().hash)},
           {"settings",
            {{"feature_level", map.get_feature_level()},
+            {"min_client_level", map.get_settings().min_client_level},
             {"maintenance", map.get_settings().is_in_maintenance}}},
           {"monitors", monitors},
           {"pools", make_pool_array(map)},
@@ -56,6 +58,9 @@ void print_map(const ClusterMap& map) {
       {"epoch", fmt::format("{} (hash {:016x})", map.get_epoch(), map.get_stamp().hash)},
       {"feature level", fmt::to_string(map.get_feature_level())},
       {"maintenance", map.get_settings().is_in_maintenance ? "on" : "off"}};
+  if (const FeatureLevel level = map.get_settings().min_client_level; level > 0) {
+    rows.push_back({"client level", fmt::format("{} or higher", level)});
+  }
   for (const MonitorInfo& monitor : map.get_monitors()) {
     rows.push_back({fmt::format("monitor {}", monitor.id), monitor.address});
   }
@@ -65,13 +70,16 @@ void print_map(const ClusterMap& map) {
   fmt::print("\n");
 
   rows = {{"NODE", "RACK", "HOST", "ADDRESS", "STATE", "WEIGHT", "CORRECTION", "BOOT"}};
+  std::set<NodeId> node_ids;
   for (const NodeInfo& node : map.get_nodes()) {
+    node_ids.insert(node.id);
     const NodeLiveness liveness = map.get_liveness(node.id);
     rows.push_back({fmt::to_string(node.id.value), node.rack, node.host, node.address,
                     format_liveness(liveness), fmt::to_string(decode_weight(node.weight)),
                     fmt::to_string(decode_weight(node.correction)),
                     fmt::to_string(liveness.boot_id.value)});
   }
+  add_zone_column(map, node_ids, rows);
   print_table(rows);
 }
 

@@ -24,7 +24,7 @@ double measure_placement_ns(const ClusterMap& map) {
   const PoolInfo& pool = map.get_pools().front();
   const auto start_time = std::chrono::steady_clock::now();
   for (uint32_t index = 0; index < kPlacementCount; ++index) {
-    compute_replica_set(map, {pool.id, index % pool.pg_count});
+    compute_replica_set(map, get_pg_at(pool, index % get_pg_count(pool)));
   }
   return (std::chrono::steady_clock::now() - start_time) / 1.0ns / kPlacementCount;
 }
@@ -47,6 +47,10 @@ void print_fields(const Json& report) {
 }
 
 Result<void> run_map_simulate(const SimulateArguments& arguments) {
+  if (arguments.cluster.zone_count > arguments.cluster.rack_count) {
+    return make_error(ErrorCode::InvalidArgument, "--zones {} exceeds --racks {}",
+                      arguments.cluster.zone_count, arguments.cluster.rack_count);
+  }
   const Result<MapPointer> first_map = make_synthetic_map(arguments.cluster);
   RECKON_RETURN_IF_ERROR(first_map);
   MapPointer map = *first_map;
@@ -87,6 +91,8 @@ void add_map_simulate_commands(Command root) {
       .set_range(1, kMaxNodeId.value);
   simulate.add_option("--racks", cluster.rack_count, "Number of racks")
       .set_range(1, kMaxNodeId.value);
+  simulate.add_option("--zones", cluster.zone_count, "Number of zones, which the pool then spans")
+      .set_range(0, kMaxNodeId.value);
   simulate.add_option("--pgs", cluster.pg_count, "Number of placement groups, a power of two");
   simulate.add_option("--replicas", cluster.replica_count, "Replica count");
   simulate.add_option("--max-weight", cluster.max_weight, "Give the nodes weights from 1 to this")

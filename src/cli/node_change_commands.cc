@@ -203,8 +203,9 @@ void add_node_change_commands(Command root) {
                           "reckon node replace 17"),
       NodeAction::Replace);
   set_retirement_action(
-      node.add_subcommand("lost", "Give up a down node's disk, and rebuild its data elsewhere now",
-                          "reckon node lost 17\nreckon node lost --rack rack2"),
+      node.add_subcommand(
+          "lost", "Give up a down node's disk, and rebuild its data elsewhere now",
+          "reckon node lost 17\nreckon node lost --host storage8\nreckon node lost --rack rack2"),
       NodeAction::DeclareLost);
   set_retirement_action(node.add_subcommand("remove", "Remove drained or lost nodes from the map",
                                             "reckon node remove 17"),

@@ -7,12 +7,18 @@ namespace reckon {
 // The nodes named on a command line.
 struct NodeSelection {
   std::vector<uint32_t> node_ids;
+  std::optional<std::string> zone;
   std::optional<std::string> rack;
+  std::optional<std::string> host;
 
-  bool is_empty() const { return node_ids.empty() && !rack; }
+  bool is_empty() const { return node_ids.empty() && !zone && !rack && !host; }
 };
 
-// Adds the ID arguments and --rack.
+// Adds --zone, which refuses an empty or overlong label.
+Option add_zone_option(Command command, std::optional<std::string>& zone,
+                       const std::string& description);
+
+// Adds the ID arguments, --zone, --rack and --host, which exclude each other.
 void add_node_selection_options(Command command, NodeSelection& selection);
 
 // The map, and the leader's view of each node in it.
@@ -25,7 +31,7 @@ struct NodeListing {
 // Selects every node.
 Result<NodeListing> fetch_all_nodes(AdminConnection& admin);
 
-// Fails if `selection` is empty, or names an unknown node or rack.
+// Fails if `selection` is empty, or names an unknown node or label.
 Result<NodeListing> fetch_selected_nodes(AdminConnection& admin, const NodeSelection& selection);
 
 }  // namespace reckon

@@ -4,6 +4,7 @@
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
 #include "cli/node_listing.h"
+#include "cli/zone_format.h"
 
 namespace reckon {
 namespace {
@@ -71,6 +72,7 @@ void print_node_table(const NodeListing& listing) {
                     format_state(listing, id), fmt::to_string(decode_weight(node.weight)),
                     fmt::to_string(status.held_pg_count), format_disk_space(status.report.usage)});
   }
+  add_zone_column(*listing.map, listing.selected_ids, rows);
   print_table(rows);
 }
 
@@ -82,7 +84,9 @@ void print_node_details(const NodeListing& listing, NodeId id) {
       {"node", fmt::to_string(id.value)},
       {"state", format_state(listing, id)},
       {"address", node.address},
-      {"location", fmt::format("rack {}, host {}", node.rack, node.host)},
+      {"location",
+       fmt::format("{}rack {}, host {}", node.zone.empty() ? "" : "zone " + node.zone + ", ",
+                   node.rack, node.host)},
       {"weight", fmt::format("{} (balancer correction {})", decode_weight(node.weight),
                              decode_weight(node.correction))},
       {"store id", fmt::format("{:016x}", node.store_id)},
@@ -199,7 +203,8 @@ void add_node_report_commands(Command root) {
   add_command("show", "Show a node in detail", "reckon node show 17", run_node_show);
   add_command("ok-to-stop",
               "Succeed only if every pg keeps serving, and two copies, without these nodes",
-              "reckon node ok-to-stop --rack rack2", run_node_ok_to_stop);
+              "reckon node ok-to-stop --rack rack2\nreckon node ok-to-stop --zone zone1",
+              run_node_ok_to_stop);
 }
 
 }  // namespace reckon

@@ -3,6 +3,8 @@
 #include "cli/map_format.h"
 #include "cli/pool_usage.h"
 #include "config/quantity.h"
+#include "map/pg_layout.h"
+#include "map/zone_rules.h"
 
 namespace reckon {
 namespace {
@@ -11,13 +13,14 @@ struct CreateArguments : AdminArguments {
   std::string name;
   std::optional<uint32_t> pg_count;
   uint32_t replica_count = 3;
-  std::string failure_domain = "rack";
+  std::optional<std::string> failure_domain;
 };
 
 struct SetArguments : AdminArguments {
   std::string name;
   std::optional<std::string> protection;
   std::optional<std::string> quota;
+  std::optional<std::string> failure_domain;
 };
 
 struct DeleteArguments : AdminArguments {
@@ -25,19 +28,38 @@ struct DeleteArguments : AdminArguments {
   bool deletes_objects = false;
 };
 
+FailureDomain parse_failure_domain(std::string_view name) {
+  if (name == "zone") return FailureDomain::Zone;
+  return name == "rack" ? FailureDomain::Rack : FailureDomain::Host;
+}
+
+Option add_failure_domain_option(Command command, std::optional<std::string>& name,
+                                 const std::string& description) {
+  return command.add_option("--failure-domain", name, description)
+      .set_choices({"zone", "rack", "host"});
+}
+
 Result<void> run_pool_create(AdminConnection& admin, const CreateArguments& arguments) {
-  const Result<PoolInfo> pool = admin.call_leader(CreatePoolRequest{
-      .name = arguments.name,
-      .pg_count = arguments.pg_count.value_or(0),
-      .replica_count = arguments.replica_count,
-      .failure_domain =
-          arguments.failure_domain == "rack" ? FailureDomain::Rack : FailureDomain::Host});
+  const FailureDomain domain = parse_failure_domain(arguments.failure_domain.value_or("rack"));
+  if (domain == FailureDomain::Zone) {
+    // A leader of the preceding release could not name the remedy.
+    const Result<MapPointer> map = admin.read_map();
+    RECKON_RETURN_IF_ERROR(map);
+    RECKON_RETURN_IF_ERROR(check_accepts_zone_pool(MapEditor(*map)));
+  }
+  const Result<PoolInfo> pool = admin.call_leader(
+      CreatePoolRequest{.name = arguments.name,
+                        .pg_count = arguments.pg_count.value_or(0),
+                        .replica_count = arguments.replica_count,
+                        .failure_domain = domain,
+                        .uses_default_failure_domain = !arguments.failure_domain});
   RECKON_RETURN_IF_ERROR(pool);
   if (arguments.prints_json) {
     print_json(make_pool_json(*pool));
   } else {
     fmt::print("pool \"{}\" has id {}, {} pgs and {} replicas, one per {}\n", pool->name, pool->id,
-               pool->pg_count, pool->replica_count, arguments.failure_domain);
+               get_pg_count(*pool), pool->replica_count,
+               format_failure_domain(pool->failure_domain));
   }
   return {};
 }
@@ -69,15 +91,15 @@ Result<void> run_pool_list(AdminConnection& admin, const AdminArguments& argumen
 }
 
 // The request that follows names the id, so no retry of it can reach a re-created pool.
-Result<PoolId> resolve_pool(AdminConnection& admin, const std::string& name) {
+Result<PoolInfo> resolve_pool(AdminConnection& admin, const std::string& name) {
   const Result<MapPointer> map = admin.read_map();
   RECKON_RETURN_IF_ERROR(map);
-  if (const PoolInfo* const pool = (*map)->find_pool(name)) return pool->id;
+  if (const PoolInfo* const pool = (*map)->find_pool(name)) return *pool;
   return make_error(ErrorCode::PoolNotFound, "pool {:?} does not exist", name);
 }
 
 Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments) {
-  if (!arguments.protection && !arguments.quota) {
+  if (!arguments.protection && !arguments.quota && !arguments.failure_domain) {
     return make_error(ErrorCode::InvalidArgument,
                       "no setting to change; see `reckon pool set --help`");
   }
@@ -88,9 +110,17 @@ Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments)
     RECKON_RETURN_IF_ERROR(quota_bytes);
     request.quota_bytes = *quota_bytes;
   }
-  const Result<PoolId> id = resolve_pool(admin, arguments.name);
-  RECKON_RETURN_IF_ERROR(id);
-  request.pool = *id;
+  const Result<PoolInfo> current = resolve_pool(admin, arguments.name);
+  RECKON_RETURN_IF_ERROR(current);
+  if (arguments.failure_domain &&
+      parse_failure_domain(*arguments.failure_domain) != current->failure_domain) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "pool {:?} has failure domain {}, and this release cannot change that; create "
+        "a pool with --failure-domain {} and copy the objects",
+        current->name, format_failure_domain(current->failure_domain), *arguments.failure_domain);
+  }
+  request.pool = current->id;
   const Result<PoolInfo> pool = admin.call_leader(request);
   RECKON_RETURN_IF_ERROR(pool);
   if (arguments.prints_json) {
@@ -102,9 +132,10 @@ Result<void> run_pool_set(AdminConnection& admin, const SetArguments& arguments)
 }
 
 Result<void> run_pool_delete(AdminConnection& admin, const DeleteArguments& arguments) {
-  const Result<PoolId> id = resolve_pool(admin, arguments.name);
-  RECKON_RETURN_IF_ERROR(id);
-  const Result<Epoch> epoch = admin.call_leader(DeletePoolRequest{*id, arguments.deletes_objects});
+  const Result<PoolInfo> pool = resolve_pool(admin, arguments.name);
+  RECKON_RETURN_IF_ERROR(pool);
+  const Result<Epoch> epoch =
+      admin.call_leader(DeletePoolRequest{pool->id, arguments.deletes_objects});
   if (has_error_code(epoch, ErrorCode::OutcomeUnknown)) {
     return make_error(ErrorCode::OutcomeUnknown,
                       "the deletion of pool {:?} has not finished. If it has begun, the monitors "
@@ -125,6 +156,8 @@ void add_set_command(Command pool) {
   set.add_option("--quota", arguments.quota,
                  "Refuse puts once the objects total this size; 0 removes the quota")
       .set_value_name("SIZE");
+  add_failure_domain_option(set, arguments.failure_domain,
+                            "Fail unless the pool has this one; it cannot change");
 }
 
 void add_create_command(Command pool) {
@@ -139,8 +172,9 @@ void add_create_command(Command pool) {
       .set_range(1, kMaxPgCount);
   create.add_option("--replicas", arguments.replica_count, "Copies of each object")
       .set_range(1, kMaxReplicaCount);
-  create.add_option("--failure-domain", arguments.failure_domain, "What no two copies share")
-      .set_choices({"rack", "host"});
+  add_failure_domain_option(
+      create, arguments.failure_domain,
+      "What no two copies share (default: zone with as many zones as replicas, otherwise rack)");
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "cli/command_groups.h"
 #include "cli/map_format.h"
 #include "cli/monitor_survey.h"
+#include "cli/zone_format.h"
 #include "config/quantity.h"
 
 namespace reckon {
@@ -32,9 +33,8 @@ struct StatusReport {
   Epoch epoch;
   size_t monitor_count = 0;
   size_t pool_count = 0;
-  size_t node_count = 0;
-  size_t up_node_count = 0;
-  size_t in_node_count = 0;
+  NodeCounts nodes;
+  std::map<std::string, NodeCounts> zones;
 
   bool has_quorum() const { return !status.quorum.empty(); }
 };
@@ -43,11 +43,8 @@ void add_map_counts(StatusReport& report, const ClusterMap& map) {
   report.epoch = map.get_epoch();
   report.monitor_count = map.get_monitors().size();
   report.pool_count = map.get_pools().size();
-  report.node_count = map.get_nodes().size();
-  for (const NodeInfo& node : map.get_nodes()) {
-    report.up_node_count += map.get_liveness(node.id).is_up;
-    report.in_node_count += map.get_liveness(node.id).is_in;
-  }
+  for (const NodeInfo& node : map.get_nodes()) report.nodes.add_node(map.get_liveness(node.id));
+  report.zones = count_nodes_by_zone(map);
 }
 
 StatusReport make_report_without_quorum(const MonitorSurvey& survey) {
@@ -92,20 +89,23 @@ Json make_report_json(const StatusReport& report) {
   const auto make_null_without_quorum = [&](Json value) {
     return report.has_quorum() ? std::move(value) : Json();
   };
-  return {
-      {"epoch", report.epoch.value},
-      {"health", get_health_name(status.health)},
-      {"monitors",
-       {{"total", report.monitor_count},
-        {"quorum", make_id_array(status.quorum)},
-        {"leader", make_null_without_quorum(status.leader.value)}}},
-      {"nodes",
-       {{"total", report.node_count}, {"up", report.up_node_count}, {"in", report.in_node_count}}},
-      {"pool_count", report.pool_count},
-      {"pgs", make_null_without_quorum(make_pg_summary_json(status.pgs))},
-      {"usage", make_null_without_quorum(make_usage_json(status.usage))},
-      {"settings", make_null_without_quorum(make_settings_json(status.settings))},
-      {"warnings", status.warnings}};
+  Json zones = Json::array();
+  for (const auto& [name, counts] : report.zones) {
+    zones.push_back({{"name", name}, {"nodes", counts.make_json()}});
+  }
+  return {{"epoch", report.epoch.value},
+          {"health", get_health_name(status.health)},
+          {"monitors",
+           {{"total", report.monitor_count},
+            {"quorum", make_id_array(status.quorum)},
+            {"leader", make_null_without_quorum(status.leader.value)}}},
+          {"nodes", report.nodes.make_json()},
+          {"zones", zones},
+          {"pool_count", report.pool_count},
+          {"pgs", make_null_without_quorum(make_pg_summary_json(status.pgs))},
+          {"usage", make_null_without_quorum(make_usage_json(status.usage))},
+          {"settings", make_null_without_quorum(make_settings_json(status.settings))},
+          {"warnings", status.warnings}};
 }
 
 std::string describe_health(const StatusReport& report) {
@@ -125,9 +125,10 @@ void print_report(const StatusReport& report) {
       {"monitors",
        fmt::format("{} of {} in quorum, leader: {}", status.quorum.size(), report.monitor_count,
                    report.has_quorum() ? fmt::format("monitor {}", status.leader) : "none")},
-      {"storage nodes", fmt::format("{} of {} up, {} in", report.up_node_count, report.node_count,
-                                    report.in_node_count)},
-      {"pools", fmt::to_string(report.pool_count)}};
+      {"storage nodes", report.nodes.format_text()}};
+  for (const auto& [name, counts] : report.zones)
+    rows.push_back({"  " + name, counts.format_text()});
+  rows.push_back({"pools", fmt::to_string(report.pool_count)});
   if (report.has_quorum()) {
     rows.push_back({"placement groups", format_pg_counts(status.pgs)});
     rows.push_back({"disk space", fmt::format("{} of {} used, {} live",

@@ -21,6 +21,7 @@ struct DaemonArguments {
   std::optional<Address> listen_address;
   // The default is a free loopback port.
   std::optional<Address> metrics_address;
+  std::optional<std::string> zone;
 };
 
 struct NodeArguments {

@@ -54,7 +54,9 @@ Task<std::string> TargetDiscovery::build_document(MapPointer map) {
     add_group(monitor.id, {{"role", "monitor"}});
   }
   for (const NodeInfo& node : map->get_nodes()) {
-    add_group(node.id, {{"role", "node"}, {"rack", node.rack}, {"host", node.host}});
+    nlohmann::json labels{{"role", "node"}, {"rack", node.rack}, {"host", node.host}};
+    if (!node.zone.empty()) labels["zone"] = node.zone;
+    add_group(node.id, std::move(labels));
   }
   co_return groups.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
 }

@@ -18,7 +18,7 @@ const StrawNode* find_eligible_node(const ClusterMap& map, NodeId id) {
 
 // True if `left` is in the failure domains of `right` and has no worse a score for any pg.
 bool ranks_as_high(const StrawNode& left, const StrawNode& right) {
-  return left.weight >= right.weight && left.rack_key == right.rack_key &&
+  return left.weight >= right.weight && left.zone_index == right.zone_index && left.rack_key == right.rack_key &&
          left.host_key == right.host_key;
 }
 
@@ -36,6 +36,17 @@ bool has_no_new_candidate(const ClusterMap& previous, const ClusterMap& current)
            return previous.is_eligible(node.id, Eligibility::UpAndIn) ||
                   !current.is_eligible(node.id, Eligibility::UpAndIn);
          });
+}
+
+// Returns whether each pg of a zone pool skips the same depleted zones under both maps, except
+// those whose best node that is in has gone down or come up.
+bool have_same_depleted_zones(const ClusterMap& previous, const ClusterMap& current) {
+  if (previous.get_depleted_zones() != current.get_depleted_zones()) return false;
+  return current.get_depleted_zones().empty() ||
+         (previous.get_shared_topology() == current.get_shared_topology() &&
+          std::ranges::all_of(current.get_nodes(), [&](const NodeInfo& node) {
+            return previous.get_liveness(node.id).is_in == current.get_liveness(node.id).is_in;
+          }));
 }
 
 }  // namespace
@@ -68,6 +79,7 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
   const MapPointer previous_map = std::exchange(map_, map);
   const bool has_node_changed = !previous_map || !have_equal_nodes(*previous_map, *map);
   const bool has_only_failures = previous_map && has_no_new_candidate(*previous_map, *map);
+  const bool have_zones_changed = previous_map && !have_same_depleted_zones(*previous_map, *map);
   const auto has_liveness_changed = [&](NodeId id) {
     return previous_map->get_liveness(id) != map->get_liveness(id);
   };
@@ -91,6 +103,8 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
     if (previous_pool != nullptr && !have_same_placement(*previous_pool, pool)) {
       state.reset_placements(pool);
     }
+    const bool needs_full_scan = have_zones_changed && pool.failure_domain == FailureDomain::Zone;
+    if (needs_full_scan) state.last_members = LastMemberTable(pool);
     std::vector<PgId> affected_pgs;
     if (is_eligible) {
       for (const uint32_t ordinal : state.last_members.find_affected_pgs(failed_members)) {
@@ -100,7 +114,7 @@ void AssignmentTracker::select_pending_pgs(const MapPointer& map) {
     }
     std::vector<PgId> own_pgs;
     for (const auto& [pg, membership] : state.memberships) {
-      if (!is_same_pool || !has_only_failures ||
+      if (!is_same_pool || !has_only_failures || needs_full_scan ||
           absl::c_any_of(membership.replica_set, has_liveness_changed)) {
         own_pgs.push_back(pg);
       }

@@ -21,6 +21,7 @@ struct PgAssignment {
 // or out, loses weight, moves or is removed) or the node itself becomes better. The tracker
 // therefore remembers the members that each pg had when it was last placed, and
 // places a pg of other nodes again only when one of them fails (journal/assignment-tracking.md).
+// Depleted zones are the exception, so a change to them places every pg of a zone pool again.
 class AssignmentTracker {
  public:
   explicit AssignmentTracker(NodeId node_id);

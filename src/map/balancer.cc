@@ -19,6 +19,9 @@ constexpr double kTargetMinLoad = 0.97;
 // Each round divides a correction by load^kStepExponent (journal/balancer.md).
 constexpr double kStepExponent = 0.4;
 
+// By zone name.
+using ZoneValues = std::map<std::string_view, double>;
+
 // Returns the load of each node that is in and has a positive weight; empty without pgs.
 std::map<NodeId, double> compute_loads(const ClusterMap& map) {
   if (map.get_nodes().empty()) return {};
@@ -42,6 +45,62 @@ std::map<NodeId, double> compute_loads(const ClusterMap& map) {
     loads[node.id] = replica_counts[node.id.value] / total_replica_count / node.weight;
   }
   for (auto& [id, load] : loads) load *= total_weight;
+  return loads;
+}
+
+// Returns the mean number of replicas of a pg of `pool` in each zone, by name, if the zones took
+// them in proportion to `weights` as far as placement allows.
+ZoneValues compute_zone_replica_counts(const PoolInfo& pool, const ZoneValues& weights) {
+  constexpr int kIterationCount = 128;
+  double min_count = 0;
+  double max_count = pool.replica_count;
+  if (pool.failure_domain == FailureDomain::Zone) {
+    (weights.size() >= pool.replica_count ? max_count : min_count) = 1;
+  }
+  ZoneValues counts;
+  double low = 0;
+  // Every weight is at least 1.
+  double high = pool.replica_count;
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    const double scale = (low + high) / 2;
+    double sum = 0;
+    for (const auto& [zone, weight] : weights) {
+      sum += counts[zone] = std::clamp(scale * weight, min_count, max_count);
+    }
+    (sum > pool.replica_count ? high : low) = scale;
+  }
+  return counts;
+}
+
+// Returns the mean load of each zone that no correction can change: a zone pool puts as much into a
+// small zone as into a large one. Empty without such a pool.
+ZoneValues compute_zone_loads(const ClusterMap& map) {
+  if (std::ranges::count(map.get_pools(), FailureDomain::Zone, &PoolInfo::failure_domain) == 0) {
+    return {};
+  }
+  ZoneValues weights;
+  double total_weight = 0;
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (node.weight == 0 || !map.is_eligible(node.id, Eligibility::In)) continue;
+    weights[node.zone] += node.weight;
+    total_weight += node.weight;
+  }
+  ZoneValues loads;
+  double total_replica_count = 0;
+  for (const PoolInfo& pool : map.get_pools()) {
+    total_replica_count += get_pg_count(pool) * pool.replica_count;
+    for (const auto& [zone, count] : compute_zone_replica_counts(pool, weights)) {
+      loads[zone] += get_pg_count(pool) * count;
+    }
+  }
+  for (auto& [zone, load] : loads) load *= total_weight / weights[zone] / total_replica_count;
+  return loads;
+}
+
+std::map<NodeId, double> divide_by_zone_loads(const ClusterMap& map, const ZoneValues& zone_loads,
+                                              std::map<NodeId, double> loads) {
+  if (zone_loads.empty()) return loads;
+  for (auto& [id, load] : loads) load /= zone_loads.find(map.find_node(id)->zone)->second;
   return loads;
 }
 
@@ -80,15 +139,21 @@ MapPointer apply_corrections(const MapPointer& map, const std::map<NodeId, uint3
 }
 
 BalancePlan plan_balance(const MapPointer& map) {
-  std::map<NodeId, double> loads = compute_loads(*map);
-  BalancePlan plan{.max_load_before = get_max_load(loads), .max_load_after = get_max_load(loads)};
+  const ZoneValues zone_loads = compute_zone_loads(*map);
+  const std::map<NodeId, double> first_loads = compute_loads(*map);
+  const double first_max_load = get_max_load(first_loads);
+  BalancePlan plan{.max_load_before = first_max_load, .max_load_after = first_max_load};
+  std::map<NodeId, double> relative_loads = divide_by_zone_loads(*map, zone_loads, first_loads);
+  double best_max_load = get_max_load(relative_loads);
   MapPointer trial_map = map;
-  for (int round = 0; round < kMaxRoundCount && plan.max_load_after > kTargetMaxLoad; ++round) {
-    std::map<NodeId, uint32_t> corrections = adjust_corrections(*trial_map, loads);
+  for (int round = 0; round < kMaxRoundCount && best_max_load > kTargetMaxLoad; ++round) {
+    std::map<NodeId, uint32_t> corrections = adjust_corrections(*trial_map, relative_loads);
     trial_map = apply_corrections(map, corrections);
-    loads = compute_loads(*trial_map);
-    if (const double max_load = get_max_load(loads); max_load < plan.max_load_after) {
-      plan.max_load_after = max_load;
+    const std::map<NodeId, double> loads = compute_loads(*trial_map);
+    relative_loads = divide_by_zone_loads(*map, zone_loads, loads);
+    if (get_max_load(relative_loads) < best_max_load && get_max_load(loads) <= first_max_load) {
+      best_max_load = get_max_load(relative_loads);
+      plan.max_load_after = get_max_load(loads);
       plan.corrections = std::move(corrections);
     }
   }

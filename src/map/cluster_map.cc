@@ -20,7 +20,9 @@ ClusterMap::ClusterMap(ClusterId cluster_id, MapStamp stamp,
       topology_(std::move(topology)),
       liveness_(std::move(liveness)),
       in_rack_count_(count_racks(Eligibility::In)),
-      up_rack_count_(count_racks(Eligibility::UpAndIn)) {}
+      up_rack_count_(count_racks(Eligibility::UpAndIn)) {
+  classify_zones();
+}
 
 const PoolInfo* ClusterMap::find_pool(PoolId id) const { return find_by_id(get_pools(), id); }
 
@@ -41,6 +43,41 @@ uint32_t ClusterMap::count_racks(Eligibility eligibility) const {
     if (rack_keys.size() == kMaxReplicaCount) break;
   }
   return rack_keys.size();
+}
+
+void ClusterMap::classify_zones() {
+  const std::span<const std::string> names = get_straw_table().get_zone_names();
+  if (names.size() == 1 && names.front().empty()) {
+    in_zone_count_ = in_rack_count_ > 0;
+    up_zone_count_ = up_rack_count_ > 0;
+    return;
+  }
+  struct ZoneWeights {
+    uint64_t in_weight = 0;
+    uint64_t up_weight = 0;
+  };
+  std::vector<ZoneWeights> zones(names.size());
+  for (const StrawNode& node : get_straw_table().get_nodes()) {
+    ZoneWeights& zone = zones[node.zone_index];
+    if (is_eligible(node.id, Eligibility::In)) zone.in_weight += node.weight;
+    if (is_eligible(node.id, Eligibility::UpAndIn)) zone.up_weight += node.weight;
+  }
+  for (uint32_t index = 0; index < zones.size(); ++index) {
+    const auto [in_weight, up_weight] = zones[index];
+    in_zone_count_ += in_weight > 0;
+    up_zone_count_ += up_weight > 0;
+    if (3 * up_weight >= in_weight) continue;
+    down_zones_.push_back(index);
+    if (up_weight > 0) depleted_zones_.push_back(index);
+  }
+  // A write must span two zones whenever two have a node that is up.
+  if (up_zone_count_ - depleted_zones_.size() < 2) depleted_zones_.clear();
+}
+
+bool ClusterMap::is_zone_down(std::string_view zone) const {
+  return !zone.empty() && absl::c_any_of(down_zones_, [&](uint32_t index) {
+    return get_straw_table().get_zone_names()[index] == zone;
+  });
 }
 
 MapPointer make_empty_map(ClusterId cluster_id) {

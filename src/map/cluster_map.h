@@ -28,6 +28,9 @@ struct Topology {
 // Selects the nodes that placement may use. UpAndIn excludes the nodes that are slow.
 enum class Eligibility : uint8_t { In, UpAndIn };
 
+// Values of StrawNode::zone_index.
+using ZoneIndexes = absl::InlinedVector<uint32_t, 4>;
+
 // One epoch of the cluster map. Immutable, and safe to share between threads.
 class ClusterMap {
  public:
@@ -65,6 +68,20 @@ class ClusterMap {
     return eligibility == Eligibility::In ? in_rack_count_ : up_rack_count_;
   }
 
+  // Returns the number of zones with an eligible node of positive weight.
+  uint32_t get_zone_count(Eligibility eligibility) const {
+    return eligibility == Eligibility::In ? in_zone_count_ : up_zone_count_;
+  }
+
+  // Returns whether the nodes that are up have less than a third of the weight of those of `zone`
+  // that are in. False for the empty name.
+  bool is_zone_down(std::string_view zone) const;
+
+  // Returns the zones that count as down but have a node that is up; none unless two other zones
+  // are up. Such a zone adds a member to a pg only from its target set, or as any other rack does.
+  // Otherwise its few nodes would join every pg (journal/zones.md).
+  const ZoneIndexes& get_depleted_zones() const { return depleted_zones_; }
+
   const StrawTable& get_straw_table() const { return topology_->straw_table; }
 
   // The parts that the next epoch can share.
@@ -74,6 +91,7 @@ class ClusterMap {
 
  private:
   uint32_t count_racks(Eligibility eligibility) const;
+  void classify_zones();
 
   ClusterId cluster_id_;
   MapStamp stamp_;
@@ -82,6 +100,10 @@ class ClusterMap {
   LivenessTable liveness_;
   uint32_t in_rack_count_;
   uint32_t up_rack_count_;
+  uint32_t in_zone_count_ = 0;
+  uint32_t up_zone_count_ = 0;
+  ZoneIndexes down_zones_;
+  ZoneIndexes depleted_zones_;
 };
 
 using MapPointer = std::shared_ptr<const ClusterMap>;

@@ -29,6 +29,18 @@ const NodeInfo* MapEditor::find_node(NodeId id) const {
   return change->second ? &*change->second : nullptr;
 }
 
+std::vector<const NodeInfo*> MapEditor::list_nodes() const {
+  std::vector<const NodeInfo*> nodes;
+  nodes.reserve(base_->get_nodes().size() + nodes_.size());
+  for (const NodeInfo& node : base_->get_nodes()) {
+    if (!nodes_.contains(node.id)) nodes.push_back(&node);
+  }
+  for (const auto& [id, node] : nodes_) {
+    if (node) nodes.push_back(&*node);
+  }
+  return nodes;
+}
+
 NodeLiveness MapEditor::get_liveness(NodeId id) const {
   const auto change = liveness_.find(id);
   return change == liveness_.end() ? base_->get_liveness(id) : change->second;
@@ -50,15 +62,20 @@ Result<void> MapEditor::set_node(const NodeInfo& node) {
 }
 
 Result<void> MapEditor::move_host(const std::string& host, const std::string& rack) {
+  return relabel_nodes(&NodeInfo::host, host, &NodeInfo::rack, rack);
+}
+
+Result<void> MapEditor::move_rack(const std::string& rack, const std::string& zone) {
+  return relabel_nodes(&NodeInfo::rack, rack, &NodeInfo::zone, zone);
+}
+
+Result<void> MapEditor::relabel_nodes(std::string NodeInfo::* key, const std::string& key_value,
+                                      std::string NodeInfo::* label, const std::string& new_value) {
   std::vector<NodeInfo> moved_nodes;
-  const auto collect_node = [&](const NodeInfo* node) {
-    if (node == nullptr || node->host != host || node->rack == rack) return;
-    moved_nodes.emplace_back(*node).rack = rack;
-  };
-  for (const NodeInfo& node : base_->get_nodes()) {
-    if (!nodes_.contains(node.id)) collect_node(&node);
+  for (const NodeInfo* const node : list_nodes()) {
+    if (node->*key != key_value || node->*label == new_value) continue;
+    moved_nodes.emplace_back(*node).*label = new_value;
   }
-  for (const auto& [id, node] : nodes_) collect_node(find_node(id));
   for (const NodeInfo& node : moved_nodes) RECKON_RETURN_IF_ERROR(set_node(node));
   return {};
 }
@@ -87,7 +104,9 @@ Result<void> MapEditor::remove_node(NodeId id) {
 }
 
 Result<PoolId> MapEditor::create_pool(PoolInfo pool) {
+  RECKON_RETURN_IF_ERROR(check_can_require_client_level(pool.get_client_level(), "the pool"));
   MapSettings settings = get_settings();
+  settings.min_client_level = std::max(settings.min_client_level, pool.get_client_level());
   const PoolId id{settings.next_pool_id.value++};
   pool.id = id;
   const uint64_t deleted_pool_count = id.value - 1 - settings.pools.size();
@@ -132,6 +151,38 @@ Result<void> MapEditor::set_feature_level(uint32_t level) {
   MapSettings settings = get_settings();
   settings.feature_level = level;
   return replace_settings(std::move(settings));
+}
+
+Result<void> MapEditor::set_initial_feature_level(FeatureLevel level) {
+  MapSettings settings = get_settings();
+  settings.feature_level = level;
+  if (level >= kRelease05FeatureLevel) settings.automatic_client_level = level;
+  return replace_settings(std::move(settings));
+}
+
+Result<void> MapEditor::raise_min_client_level(FeatureLevel level) {
+  MapSettings settings = get_settings();
+  if (level > settings.feature_level) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "client level {} exceeds the cluster's feature level {}; upgrade every "
+                      "daemon and run `reckon cluster finalize` first",
+                      level, settings.feature_level);
+  }
+  // Earlier levels all read the same maps.
+  if (level < kRelease05FeatureLevel) return {};
+  settings.min_client_level = std::max(settings.min_client_level, level);
+  return replace_settings(std::move(settings));
+}
+
+Result<void> MapEditor::check_can_require_client_level(FeatureLevel level,
+                                                       std::string_view subject) const {
+  const MapSettings& settings = get_settings();
+  if (level <= std::max(settings.min_client_level, settings.automatic_client_level)) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "{0} excludes clients and gateways below level {1} (release 0.{1}); upgrade "
+                    "them, then run {2}`reckon cluster require-client-level {1}`",
+                    subject, level,
+                    settings.feature_level < level ? "`reckon cluster finalize` and " : "");
 }
 
 void MapEditor::set_maintenance(bool is_in_maintenance) {

@@ -31,7 +31,7 @@ Result<void> validate_pool(const PoolInfo& pool) {
   RECKON_RETURN_IF_ERROR(check_range("pool phase", static_cast<uint64_t>(pool.phase), 0,
                                      static_cast<uint64_t>(PoolPhase::Fencing)));
   return check_range("failure domain", static_cast<uint64_t>(pool.failure_domain), 0,
-                     static_cast<uint64_t>(FailureDomain::Host));
+                     static_cast<uint64_t>(FailureDomain::Zone));
 }
 
 Result<void> validate_pools(const std::vector<PoolInfo>& pools, PoolId next_pool_id) {
@@ -67,6 +67,11 @@ Result<void> validate_monitors(const std::vector<MonitorInfo>& monitors) {
 
 }  // namespace
 
+std::string_view format_failure_domain(FailureDomain domain) {
+  if (domain == FailureDomain::Zone) return "zone";
+  return domain == FailureDomain::Rack ? "rack" : "host";
+}
+
 bool MapSettings::is_pool_deleted(PoolId id) const {
   const auto next_range = skipped_pool_ids.upper_bound(id);
   const bool is_skipped =
@@ -74,9 +79,14 @@ bool MapSettings::is_pool_deleted(PoolId id) const {
   return id < next_pool_id && !is_skipped && find_by_id(std::span(pools), id) == nullptr;
 }
 
+Result<void> validate_zone(std::string_view zone) {
+  return zone.empty() ? Result<void>() : check_label("zone name", zone);
+}
+
 Result<void> validate_node(const NodeInfo& node) {
   RECKON_RETURN_IF_ERROR(check_range("node id", node.id.value, 0, kMaxNodeId.value));
   RECKON_RETURN_IF_ERROR(check_label("node address", node.address));
+  RECKON_RETURN_IF_ERROR(validate_zone(node.zone));
   RECKON_RETURN_IF_ERROR(check_label("rack name", node.rack));
   RECKON_RETURN_IF_ERROR(check_label("host name", node.host));
   return check_range("weight correction", node.correction, kMinCorrection, kMaxCorrection);
@@ -84,6 +94,10 @@ Result<void> validate_node(const NodeInfo& node) {
 
 Result<void> validate_settings(const MapSettings& settings) {
   RECKON_RETURN_IF_ERROR(validate_monitors(settings.monitors));
+  for (const PoolInfo& pool : settings.pools) {
+    RECKON_RETURN_IF_ERROR(check_range("minimum client level", settings.min_client_level,
+                                       pool.get_client_level(), UINT32_MAX));
+  }
   return validate_pools(settings.pools, settings.next_pool_id);
 }
 

@@ -9,6 +9,7 @@
 
 #include "common/ids.h"
 #include "common/result.h"
+#include "map/feature_level.h"
 
 namespace reckon {
 
@@ -19,7 +20,7 @@ inline constexpr size_t kMaxMonitorCount = 16;
 inline constexpr size_t kMaxPoolCount = 4096;
 // Summed over all pools.
 inline constexpr uint32_t kMaxPgCount = 1 << 20;
-// Applies to addresses and to the names of pools, racks and hosts.
+// Applies to addresses and to the names of pools, zones, racks and hosts.
 inline constexpr size_t kMaxLabelSize = 255;
 // 1.0 in 16.16 fixed point.
 inline constexpr uint32_t kUnitWeight = 1 << 16;
@@ -38,7 +39,11 @@ struct MapStamp {
   friend bool operator==(const MapStamp&, const MapStamp&) = default;
 };
 
-enum class FailureDomain : uint8_t { Rack = 0, Host = 1 };
+// Zone needs MapSettings::min_client_level 5.
+enum class FailureDomain : uint8_t { Rack = 0, Host = 1, Zone = 2 };
+
+// Returns "zone", "rack" or "host".
+std::string_view format_failure_domain(FailureDomain domain);
 
 struct MonitorInfo {
   static constexpr size_t kVersion1FieldCount = 2;
@@ -100,6 +105,11 @@ struct PoolInfo {
   // Feature level 3.
   std::optional<PoolLifecycle> lifecycle;
 
+  // Returns the lowest client level that can place the pool's pgs, or 0 if any can.
+  uint32_t get_client_level() const {
+    return failure_domain == FailureDomain::Zone ? kRelease05FeatureLevel : 0;
+  }
+
   friend bool operator==(const PoolInfo&, const PoolInfo&) = default;
 };
 
@@ -116,6 +126,8 @@ struct NodeInfo {
   StoreId store_id;
   // The balancer's factor on `weight`, in 16.16 fixed point.
   uint32_t correction = kUnitWeight;
+  // Feature level 5. The same for all nodes of a rack; empty if the rack has none.
+  std::string zone;
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };
@@ -148,6 +160,11 @@ struct MapSettings {
   // The ids that epoch jumps have skipped, as half-open ranges. Lost commits may have assigned
   // them.
   std::map<PoolId, PoolId> skipped_pool_ids;
+  // Feature level 5. A client whose kMaxFeatureLevel is lower refuses the map. It never decreases.
+  uint32_t min_client_level = 0;
+  // Feature level 5. A change that needs this client level or a lower one raises `min_client_level`
+  // without a command. It is the feature level at which the cluster was created, or 0.
+  uint32_t automatic_client_level = 0;
 
   // Returns whether the monitors have committed the deletion of pool `id`. A pool that is neither
   // deleted nor in `pools` is unknown.
@@ -157,6 +174,7 @@ struct MapSettings {
 };
 
 // These return InvalidArgument, naming the field, or AlreadyExists for a repeated pool name.
+Result<void> validate_zone(std::string_view zone);
 Result<void> validate_node(const NodeInfo& node);
 Result<void> validate_settings(const MapSettings& settings);
 

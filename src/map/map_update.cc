@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include <algorithm>
+
 #include "common/assertion.h"
 #include "common/codec.h"
 #include "common/units.h"
@@ -9,8 +11,10 @@
 namespace reckon {
 namespace {
 
-// Also the minimum level of clients: a release raises it to exclude those of earlier releases.
+// Versions 2 and 3 have one format. Clients before release 0.5 refuse version 3, so it marks the
+// updates that they must not apply.
 constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kMaxFormatVersion = 3;
 constexpr size_t kMinCompressedSize = 96;
 // Exceeds the size of a map with every count and label at its limit.
 constexpr size_t kMaxDecompressedSize = 64 * kMiB;
@@ -114,12 +118,20 @@ Result<Bytes> decompress_bytes(const Bytes& input) {
   return output;
 }
 
+// Every update that crosses the epoch in which the minimum client level rose has the settings.
+uint8_t select_format_version(const MapUpdateContent& content) {
+  const bool excludes_release04 = std::ranges::any_of(content.deltas, [](const MapDelta& delta) {
+    return delta.settings && delta.settings->min_client_level >= kRelease05FeatureLevel;
+  });
+  return excludes_release04 ? kMaxFormatVersion : kFormatVersion;
+}
+
 Result<PackedContent> decode_packed_content(const Bytes& encoded) {
-  if (const auto version = static_cast<uint8_t>(encoded.view().front()); version > kFormatVersion) {
+  if (const auto version = static_cast<uint8_t>(encoded.view().front()); version > kMaxFormatVersion) {
     return make_error(ErrorCode::MapConflict,
                       "a map update has format version {}, but this release reads at most {}; "
                       "upgrade this program",
-                      version, kFormatVersion);
+                      version, kMaxFormatVersion);
   }
   const auto envelope = decode<Envelope>(encoded);
   RECKON_RETURN_IF_ERROR(envelope);
@@ -136,7 +148,8 @@ Result<PackedContent> decode_packed_content(const Bytes& encoded) {
 MapUpdate encode_map_update(const MapUpdateContent& content) {
   PackedContent packed{.history = content.history};
   for (const MapDelta& delta : content.deltas) packed.deltas.push_back(pack_delta(delta));
-  Envelope envelope{.is_full_map = !content.deltas.empty() && content.deltas.front().is_full_map(),
+  Envelope envelope{.format_version = select_format_version(content),
+ .is_full_map = !content.deltas.empty() && content.deltas.front().is_full_map(),
                     .body = encode(packed)};
   if (envelope.body.size() >= kMinCompressedSize) {
     Bytes compressed = compress_bytes(envelope.body);

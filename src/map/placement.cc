@@ -4,59 +4,54 @@
 
 #include <algorithm>
 
+#include "map/node_selector.h"
+
 namespace reckon {
 namespace {
 
-using Selection = absl::InlinedVector<const StrawNode*, kMaxReplicaCount>;
+using ReplicaSelector = NodeSelector<kMaxReplicaCount>;
 
-// Selects the best eligible nodes of one pool from a prefix of a pg's ranking.
-struct ReplicaSelector {
-  // Returns false if a longer prefix could give another `selection`.
-  bool select_nodes(const Ranking& ranking, Selection& selection) const {
-    if (pool.failure_domain == FailureDomain::Rack) {
-      add_distinct_nodes(ranking, &StrawNode::rack_key, selection);
-      if (selection.size() < std::min(pool.replica_count, map.get_rack_count(eligibility))) {
-        return false;
-      }
-    }
-    add_distinct_nodes(ranking, &StrawNode::host_key, selection);
-    return selection.size() == pool.replica_count ||
-           ranking.size() == map.get_straw_table().get_nodes().size();
-  }
-
-  void add_distinct_nodes(const Ranking& ranking, uint64_t StrawNode::* domain_key,
-                          Selection& selection) const {
-    for (const RankedNode& candidate : ranking) {
-      if (selection.size() == pool.replica_count) return;
-      const bool is_domain_used = std::ranges::any_of(selection, [&](const StrawNode* member) {
-        return member->*domain_key == candidate.node->*domain_key;
-      });
-      if (!is_domain_used && map.is_eligible(candidate.node->id, eligibility)) {
-        selection.push_back(candidate.node);
-      }
+// Returns the depleted zones whose best node that is in cannot serve.
+ZoneIndexes list_skipped_zones(const ClusterMap& map, const Ranking& ranking) {
+  ZoneIndexes skipped_zones;
+  for (const uint32_t zone_index : map.get_depleted_zones()) {
+    const auto best = std::ranges::find_if(ranking, [&](const RankedNode& candidate) {
+      return candidate.node->zone_index == zone_index &&
+             map.is_eligible(candidate.node->id, Eligibility::In);
+    });
+    if (best != ranking.end() && !map.is_eligible(best->node->id, Eligibility::UpAndIn)) {
+      skipped_zones.push_back(zone_index);
     }
   }
+  return skipped_zones;
+}
 
-  const ClusterMap& map;
-  const PoolInfo& pool;
-  Eligibility eligibility;
-};
+bool select_distinct_zones(ReplicaSelector& selector, const ClusterMap& map, uint32_t replica_count,
+                           Eligibility eligibility) {
+  ZoneIndexes skipped_zones;
+  if (eligibility == Eligibility::UpAndIn) {
+    skipped_zones = list_skipped_zones(map, selector.get_ranking());
+  }
+  const uint32_t zone_count = map.get_zone_count(eligibility) - skipped_zones.size();
+  return selector.run_pass({.max_per_zone = 1,
+                            .node_count = std::min(replica_count, zone_count),
+                            .skipped_zones = skipped_zones});
+}
 
 ReplicaSet place_pg(const ClusterMap& map, PgId pg, Eligibility eligibility) {
   const PoolInfo* pool = map.find_pool(pg.pool);
-  if (pool == nullptr || !has_pg(*pool, pg) || pool->phase == PoolPhase::Fencing) {
-    return {};
-  }
+  if (pool == nullptr || !has_pg(*pool, pg) || pool->phase == PoolPhase::Fencing) return {};
 
-  const ReplicaSelector selector{map, *pool, eligibility};
-  Selection selection;
-  for (int depth = 0;
-       !selector.select_nodes(map.get_straw_table().rank_nodes(pg, depth), selection); ++depth) {
-    selection.clear();
-  }
-  ReplicaSet replica_set;
-  for (const StrawNode* node : selection) replica_set.push_back(node->id);
-  return replica_set;
+  const uint32_t replica_count = pool->replica_count;
+  const uint32_t rack_count = std::min(replica_count, map.get_rack_count(eligibility));
+  const auto run_passes = [&, domain = pool->failure_domain](ReplicaSelector& selector) {
+    return (domain != FailureDomain::Zone ||
+            select_distinct_zones(selector, map, replica_count, eligibility)) &&
+           (domain == FailureDomain::Host ||
+            selector.run_pass({.max_per_rack = 1, .node_count = rack_count})) &&
+           selector.run_pass({.node_count = replica_count});
+  };
+  return ReplicaSelector::select_nodes(map, pg, eligibility, /*first_depth=*/0, run_passes);
 }
 
 }  // namespace

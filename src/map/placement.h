@@ -12,7 +12,8 @@ using ReplicaSet = absl::InlinedVector<NodeId, kMaxReplicaCount>;
 
 uint64_t hash_object_name(std::string_view name);
 
-// Returns the best nodes that are up and in. Empty if `pg` is not in `map`.
+// Returns the best nodes that are up and in: in distinct zones, then racks, then hosts, starting at
+// the pool's failure domain. Empty if `pg` is not in `map`. See also get_depleted_zones().
 ReplicaSet compute_replica_set(const ClusterMap& map, PgId pg);
 
 // Returns the replica set that `pg` would have if every node that is in were up. A member outside

@@ -4,8 +4,8 @@
 
 namespace reckon {
 
-// Describes the pools whose failure domain is the rack, but which place several replicas in one
-// rack because too few racks have a node with `eligibility`.
+// Describes the pools that place several replicas in one rack or zone, although that is their
+// failure domain, because too few have a node with `eligibility`.
 std::vector<std::string> list_placement_warnings(const ClusterMap& map, Eligibility eligibility);
 
 }  // namespace reckon

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <map>
 
 namespace reckon {
 namespace {
@@ -22,9 +23,10 @@ struct BlockMask {
   uint64_t lanes;
 };
 
-StrawNode make_straw_node(const NodeInfo& node) {
+StrawNode make_straw_node(const NodeInfo& node, uint32_t zone_index) {
   const uint64_t rack_key = XXH3_64bits(node.rack.data(), node.rack.size());
   return {.id = node.id,
+          .zone_index = zone_index,
           .weight = std::max<uint64_t>(uint64_t{node.weight} * node.correction / kUnitWeight, 1),
           .rack_key = rack_key,
           .host_key = XXH3_64bits_withSeed(node.host.data(), node.host.size(), rack_key)};
@@ -57,8 +59,12 @@ void sort_candidates(Ranking& candidates) {
 StrawTable::StrawTable(std::span<const NodeInfo> nodes) {
   uint64_t total_weight = 0;
   nodes_.reserve(nodes.size());
+  std::map<std::string_view, uint32_t> zone_indexes;
   for (const NodeInfo& node : nodes) {
-    if (node.weight > 0) total_weight += nodes_.emplace_back(make_straw_node(node)).weight;
+    if (node.weight == 0) continue;
+    const auto [zone, is_new] = zone_indexes.try_emplace(node.zone, zone_names_.size());
+    if (is_new) zone_names_.push_back(node.zone);
+    total_weight += nodes_.emplace_back(make_straw_node(node, zone->second)).weight;
   }
   if (total_weight == 0) return;
 

@@ -12,6 +12,8 @@ namespace reckon {
 // Everything in a NodeInfo that placement depends on.
 struct StrawNode {
   NodeId id;
+  // An index into StrawTable::get_zone_names().
+  uint32_t zone_index = 0;
   // Includes the balancer's correction. Positive.
   uint64_t weight = 0;
   // Hashes of the names. A collision could only merge two failure domains, never split one.
@@ -39,11 +41,15 @@ class StrawTable {
   // Sorted by id.
   std::span<const StrawNode> get_nodes() const { return nodes_; }
 
+  // In the order of their first nodes. The nodes without a zone share the empty name.
+  std::span<const std::string> get_zone_names() const { return zone_names_; }
+
   // Returns a prefix of the ranking, of about 8 * 2^depth nodes. At kMaxDepth it has every node.
   Ranking rank_nodes(PgId pg, int depth) const;
 
  private:
   std::vector<StrawNode> nodes_;
+  std::vector<std::string> zone_names_;
   std::vector<StrawBlock> blocks_;
   // At depth 0, every node whose hash exceeds its threshold has at least this score.
   uint64_t score_limit_ = 0;

@@ -19,6 +19,9 @@ Result<void> add_nodes(MapEditor& editor, const SyntheticCluster& cluster, uint3
         .host = fmt::format("storage{}", id),
         .weight = static_cast<uint32_t>(1 + random_bits % cluster.max_weight) * kUnitWeight,
         .store_id = {random_bits},
+        .zone = cluster.zone_count == 0
+                    ? ""
+                    : fmt::format("zone{}", id % cluster.rack_count % cluster.zone_count),
     }));
     RECKON_RETURN_IF_ERROR(
         editor.set_liveness({id}, {.boot_id = {1}, .is_up = true, .is_in = true}));
@@ -30,11 +33,15 @@ Result<void> add_nodes(MapEditor& editor, const SyntheticCluster& cluster, uint3
 
 Result<MapPointer> make_synthetic_map(const SyntheticCluster& cluster) {
   MapEditor editor(ClusterId{mix_bits(0)});
+  RECKON_RETURN_IF_ERROR(editor.set_initial_feature_level(kMaxFeatureLevel));
   RECKON_RETURN_IF_ERROR(editor.set_feature_level(kMaxFeatureLevel));
   RECKON_RETURN_IF_ERROR(editor.set_monitors(
       {{{0}, "10.0.0.1:7300"}, {{1}, "10.0.0.2:7300"}, {{2}, "10.0.0.3:7300"}}));
   RECKON_RETURN_IF_ERROR(editor.create_pool(
-      {.name = "default", .pg_count = cluster.pg_count, .replica_count = cluster.replica_count}));
+      {.name = "default",
+       .pg_count = cluster.pg_count,
+       .replica_count = cluster.replica_count,
+       .failure_domain = cluster.zone_count == 0 ? FailureDomain::Rack : FailureDomain::Zone}));
   RECKON_RETURN_IF_ERROR(add_nodes(editor, cluster, 0, cluster.node_count));
   return editor.build_map();
 }

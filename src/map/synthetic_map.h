@@ -14,6 +14,8 @@ struct SyntheticCluster {
   uint32_t replica_count = 3;
   // Each node has a pseudorandom whole weight from 1 to this. Positive.
   uint32_t max_weight = 1;
+  // Rack i is in zone i % zone_count, and the pool spans the zones. 0 means no zones.
+  uint32_t zone_count = 0;
 };
 
 // Returns epoch 1 of `cluster`, with every node up and in, and one pool named "default".

@@ -94,6 +94,7 @@ LeaderRouter::LeaderRouter(const MonitorContext& context) : context_(context) {
   add_route<ResolveSuspendedAccessRequest>({Role::Admin}, &Leadership::cluster_admin);
   add_route<CheckPropagationRequest>({Role::Admin, Role::Gateway}, &Leadership::propagation);
   add_route<FinalizeUpgradeRequest>({Role::Admin}, &Leadership::feature_levels);
+  add_route<RequireClientLevelRequest>({Role::Admin}, &Leadership::feature_levels);
   add_route<ReplaceMonitorRequest>({Role::Admin}, &Leadership::membership);
   add_route<ChangeMonitorsRequest>({Role::Admin}, &Leadership::membership);
 

@@ -44,6 +44,9 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
         {Role::Monitor}, [](GetMaxFeatureLevelRequest, const auto& responder) {
           responder.send_reply(kMaxFeatureLevel);
         });
+    messenger_.register_handler<GetZoneRequest>(
+        {Role::Monitor},
+        [this](GetZoneRequest, const auto& responder) { responder.send_reply(options_.zone); });
     messenger_.register_handler<GetMonitorStatusRequest>(
         {Role::Admin, Role::Monitor},
         [this](GetMonitorStatusRequest /*request*/, const auto& responder) {
@@ -59,7 +62,9 @@ class ReplicatedMonitor final : public Monitor, private paxos::StateMachine {
   Result<void> start_serving() {
     RECKON_RETURN_IF_ERROR(replica_.start());
     feature_level_gate_.start_following();
-    if (!options_.mount_point.path.empty()) tasks_.spawn(register_monitor(context_));
+    if (!options_.mount_point.path.empty() || !options_.zone.empty()) {
+      tasks_.spawn(register_monitor(context_));
+    }
     return messenger_.get_transport().listen(
         {options_.id, options_.listen_address},
         [this](std::string_view name) { return find_key(name); });
@@ -226,7 +231,7 @@ Result<void> create_monitor_state(FileSystem& file_system, MonitorId id, const C
   }
   MapEditor editor(seed.cluster_id);
   RECKON_RETURN_IF_ERROR(editor.set_monitors(seed.monitors));
-  RECKON_RETURN_IF_ERROR(editor.set_feature_level(seed.feature_level));
+  RECKON_RETURN_IF_ERROR(editor.set_initial_feature_level(seed.feature_level));
   ClusterRecord record{.access_keys = {.version = 1, .keys = seed.access_keys}};
   std::ranges::sort(record.access_keys.keys, {}, &AccessKey::name);
 

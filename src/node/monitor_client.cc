@@ -4,6 +4,7 @@
 
 #include "common/event_counter.h"
 #include "map/map_update.h"
+#include "protocol/feature_level_messages.h"
 #include "protocol/rebuild.h"
 
 namespace reckon {
@@ -26,6 +27,9 @@ MonitorClient::MonitorClient(const NodeOptions& options, StoreId store_id, Sched
             forward_result(persist_commit_stamp(request.stamp),
                            [responder](bool is_admitted) { responder.send_reply({is_admitted}); }));
       });
+  messenger_.register_handler<GetZoneRequest>(
+      {Role::Monitor},
+      [this](GetZoneRequest, const auto& responder) { responder.send_reply(options_.zone); });
   witness_.set_lineage_listener(std::bind_front(&MonitorClient::start_verification, this));
 }
 

@@ -15,6 +15,8 @@ struct NodeOptions {
   Address listen_address;
   // The address in the map, at which clients, peers and monitors reach this node.
   Address advertised_address;
+  // If it is empty, the node gets the zone of its rack.
+  std::string zone;
   std::string rack;
   std::string host;
   // The name of the access key that the transport presents.
@@ -67,7 +69,8 @@ inline NodeInfo make_node_info(const NodeOptions& options, StoreId store_id) {
           .rack = options.rack,
           .host = options.host,
           .weight = options.weight,
-          .store_id = store_id};
+          .store_id = store_id,
+          .zone = options.zone};
 }
 
 }  // namespace reckon

@@ -39,6 +39,9 @@ struct CreatePoolRequest {
   FailureDomain failure_domain = FailureDomain::Rack;
   std::optional<BucketSettings> bucket;
   ChangeOrigin origin;
+  // The leader replaces FailureDomain::Rack by select_default_failure_domain(), as it does for a
+  // bucket. An existing pool of either domain matches.
+  bool uses_default_failure_domain = false;
 };
 
 // Succeeds once no node can serve the pool and its name is free. Fails with ConditionFailed if the

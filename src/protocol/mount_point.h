@@ -25,13 +25,14 @@ Result<void> check_mount_point(const MountPoint& current, const std::string& rec
 // is explicit, and if check_mount_point() fails.
 Result<void> check_mount_root(const MountPoint& current, const MountPoint& recorded);
 
-// Checks and records the mount point of a monitor. For the leader.
+// Checks and records the mount point of a monitor, and records its zone. For the leader.
 struct RegisterMonitorRequest {
   static constexpr MessageType kType{509};
   using Reply = Epoch;
 
   MonitorId id;
   MountPoint mount_point;
+  std::string zone;
 };
 
 }  // namespace reckon

@@ -5,7 +5,7 @@
 
 namespace reckon {
 
-// Finalizes an upgrade, on the leader.
+// Finalizes an upgrade and raises the minimum client level, on the leader.
 //
 // A member can receive an entry of the new level before it has the map with that level, so every
 // node records the level first. A monitor need not: its log has the map before any such command.
@@ -15,6 +15,7 @@ class FeatureLevelService {
       : context_(context), changes_(changes) {}
 
   Task<Result<FeatureLevel>> handle_request(FinalizeUpgradeRequest request);
+  Task<Result<Epoch>> handle_request(RequireClientLevelRequest request);
 
  private:
   const MonitorContext& context_;

@@ -3,6 +3,7 @@
 #include "map/placement.h"
 #include "map/placement_warnings.h"
 #include "monitor/admin/copy_survey.h"
+#include "monitor/admin/zone_warnings.h"
 #include "monitor/state/suspended_access.h"
 #include "protocol/holder_release.h"
 
@@ -124,7 +125,7 @@ std::vector<std::string> list_operator_tasks(const ReplicatedState& state, const
       dead_nodes.insert(node.id);
     }
   }
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings = list_monitor_zone_warnings(map, state.get_cluster_record());
   if (!dead_nodes.empty()) {
     warnings.push_back(
         fmt::format("{} stayed down and {} marked out; restart each, or run `reckon node lost`",
@@ -197,6 +198,7 @@ Task<ClusterStatus> StatusService::assess_cluster(MapPointer map, ScanPriority p
     status.warnings.push_back(std::move(*warning));
   }
   std::ranges::copy(commits_.list_warnings(), std::back_inserter(status.warnings));
+  std::ranges::copy(list_down_zone_warnings(*map), std::back_inserter(status.warnings));
   std::ranges::copy(node_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(returns_.list_warnings(), std::back_inserter(status.warnings));
   std::ranges::copy(pool_deleter_.list_warnings(), std::back_inserter(status.warnings));

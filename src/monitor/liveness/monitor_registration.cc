@@ -42,7 +42,8 @@ Task<Result<void>> check_mount_point_with_peers(const MonitorContext& context) {
 
 Task<void> register_monitor(const MonitorContext& context) {
   const MonitorOptions& options = context.options;
-  const LeaderRequest<RegisterMonitorRequest> request{{options.id, options.mount_point}};
+  const LeaderRequest<RegisterMonitorRequest> request{
+      {options.id, options.mount_point, options.zone}};
   serve_mount_points(context);
   // A leader of release 0.3 records no root, so the registration is repeated with each leader.
   std::optional<Ballot> accepted_ballot;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/event_counter.h"
+#include "map/zone_rules.h"
 #include "monitor/liveness/process_probe.h"
 
 namespace reckon {
@@ -36,6 +37,31 @@ Task<Result<void>> check_rack_label(const MonitorContext& context, NodeInfo node
   co_return {};
 }
 
+// Returns another node that is up in the rack of `node`, in another zone than `node` names.
+const NodeInfo* find_zone_conflict(const MapEditor& map, const NodeInfo& node) {
+  if (node.zone.empty()) return nullptr;
+  for (const NodeInfo* const other : map.list_nodes()) {
+    if (other->id != node.id && other->rack == node.rack && !other->zone.empty() &&
+        other->zone != node.zone && map.get_liveness(other->id).is_up) {
+      return other;
+    }
+  }
+  return nullptr;
+}
+
+// Only a rack whose other nodes have stopped can have moved to another zone.
+Task<Result<void>> check_zone_label(const MonitorContext& context, NodeInfo node) {
+  const MapEditor map(context.state.get_map());
+  const NodeInfo* const other = find_zone_conflict(map, node);
+  if (other == nullptr) co_return {};
+  const BootId boot_id = map.get_liveness(other->id).boot_id;
+  if (co_await probe_process(context, other->id, boot_id) != ProcessState::Running) co_return {};
+  co_return make_error(ErrorCode::InvalidArgument,
+                       "node {} names zone {:?}, but node {} is running in the same rack {:?} in "
+                       "zone {:?}; correct --zone, or give each rack a unique --rack",
+                       node.id, node.zone, other->id, node.rack, other->zone);
+}
+
 // A node may change its disk or its location, but a change of both suggests a duplicate id.
 Result<void> check_same_server(const NodeInfo& known_node, const NodeInfo& node) {
   if (known_node.store_id == node.store_id ||
@@ -63,6 +89,19 @@ Result<void> check_cluster_id(const ClusterMap& map, NodeId node_id, ClusterId c
                     node_id, cluster_id, map.get_cluster_id());
 }
 
+Result<void> record_monitor_zone(StateDraft& draft, const Address& address,
+                                 const std::string& zone) {
+  RECKON_RETURN_IF_ERROR(validate_zone(zone));
+  if (zone.empty() || draft.get_map().get_settings().feature_level < kRelease05FeatureLevel) {
+    return {};
+  }
+  const std::map<Address, std::string>& zones = draft.get_cluster_record().monitor_zones;
+  if (!zones.contains(address) || zones.at(address) != zone) {
+    draft.edit_cluster_record().monitor_zones[address] = zone;
+  }
+  return {};
+}
+
 Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
     RegisterNodeRequest request) {
   RECKON_CO_RETURN_IF_ERROR(validate_registration(*context_.state.get_map(), request));
@@ -80,9 +119,11 @@ Task<Result<RegisterNodeRequest::Reply>> RegistrationService::handle_request(
     co_await sleep_for(context_.scheduler, reply_deadline - now);
   }
   RECKON_CO_RETURN_IF_ERROR(co_await check_rack_label(context_, request.node));
+  RECKON_CO_RETURN_IF_ERROR(co_await check_zone_label(context_, request.node));
   RECKON_CO_RETURN_IF_ERROR(co_await wait_for_previous_process(request.node.id));
   const Result<Epoch> epoch = co_await edits_.commit_edit([&](StateDraft& draft) -> Result<void> {
-    // The node repeats its request, and the check then sees the concurrent registration.
+    // The node repeats its request, and the checks then see the concurrent registration.
+    if (find_zone_conflict(draft.get_map(), request.node) != nullptr) return {};
     auto& [rack, deadline] = registered_racks_[request.node.host];
     if (rack != checked_rack && rack != request.node.rack) return {};
     rack = request.node.rack;
@@ -127,9 +168,13 @@ Result<void> RegistrationService::register_process(StateDraft& draft,
     node.weight = known_node->weight;
     node.correction = known_node->correction;
   }
+  const Result<std::string> zone = resolve_node_zone(draft.get_map(), node);
+  RECKON_RETURN_IF_ERROR(zone);
+  node.zone = *zone;
   RECKON_RETURN_IF_ERROR(draft.edit_map().set_node(node));
   // Placement would count a host once for each of its rack labels.
   RECKON_RETURN_IF_ERROR(draft.edit_map().move_host(node.host, node.rack));
+  RECKON_RETURN_IF_ERROR(draft.edit_map().move_rack(node.rack, node.zone));
   liveness.boot_id = BootId{request.previous_boot_id.value + 1};
   liveness.is_lost = false;
   draft.set_liveness(node.id, liveness);
@@ -186,9 +231,10 @@ Task<Result<Epoch>> RegistrationService::handle_request(RegisterMonitorRequest r
     // A monitor that moves to another address starts without a record.
     const Address& address = members.at(request.id);
     const MountPoint recorded = draft.get_cluster_record().get_monitor_mount_point(address);
+    RECKON_RETURN_IF_ERROR(check_mount_root(request.mount_point, recorded));
+    RECKON_RETURN_IF_ERROR(record_monitor_zone(draft, address, request.zone));
     if (recorded.path == request.mount_point.path && recorded.root == request.mount_point.root)
       return {};
-    RECKON_RETURN_IF_ERROR(check_mount_root(request.mount_point, recorded));
     draft.edit_cluster_record().monitor_mount_roots[address] = request.mount_point.root;
     draft.edit_cluster_record().monitor_mount_points[address] = request.mount_point.path;
     return {};

@@ -32,4 +32,8 @@ class RegistrationService {
 // Fails with InvalidArgument unless `cluster_id` is 0 or that of `map`.
 Result<void> check_cluster_id(const ClusterMap& map, NodeId node_id, ClusterId cluster_id);
 
+// Has no effect if `zone` is empty, or below feature level 5.
+Result<void> record_monitor_zone(StateDraft& draft, const Address& address,
+                                 const std::string& zone);
+
 }  // namespace reckon

@@ -3,10 +3,12 @@
 #include <cmath>
 #include <map>
 
+#include "map/pg_layout.h"
+
 namespace reckon {
 namespace {
 
-// The weights of the nodes of one rack or host.
+// The weights of the nodes of one zone, rack or host.
 struct DomainWeights {
   double total = 0;
   double maximum = 0;
@@ -17,7 +19,7 @@ struct DomainWeights {
   }
 };
 
-// By rack and host label.
+// By zone label, or by rack and host label.
 using DomainTable = std::map<std::pair<std::string_view, std::string_view>, DomainWeights>;
 
 // Returns the fraction of the pgs on the busiest node, if each pg takes `replica_count` of
@@ -46,24 +48,34 @@ double estimate_max_share(const DomainTable& domains, uint32_t replica_count) {
 }  // namespace
 
 uint64_t estimate_pgs_per_node(const ClusterMap& map, std::span<const PoolInfo> pools) {
+  DomainTable zones;
   DomainTable racks;
   DomainTable hosts;
   for (const NodeInfo& node : map.get_nodes()) {
     if (node.weight == 0 || !map.is_eligible(node.id, Eligibility::In)) continue;
+    zones[{node.zone, {}}].add_node(node.weight);
     racks[{node.rack, {}}].add_node(node.weight);
     hosts[{node.rack, node.host}].add_node(node.weight);
   }
   std::map<std::pair<FailureDomain, uint32_t>, double> pg_counts;
   for (const PoolInfo& pool : pools)
-    pg_counts[{pool.failure_domain, pool.replica_count}] += pool.pg_count;
+    pg_counts[{pool.failure_domain, pool.replica_count}] += get_pg_count(pool);
 
   double total_count = 0;
   for (const auto& [placement, pg_count] : pg_counts) {
     const auto [failure_domain, replica_count] = placement;
-    const bool uses_racks = failure_domain == FailureDomain::Rack;
-    const bool uses_hosts = !uses_racks || racks.size() < replica_count;
-    total_count += pg_count * std::max(uses_racks ? estimate_max_share(racks, replica_count) : 0,
-                                       uses_hosts ? estimate_max_share(hosts, replica_count) : 0);
+    // Placement starts at the pool's domain, and continues while the domains are too few.
+    double max_share = 0;
+    bool is_used = false;
+    for (const auto& [domain, table] :
+         {std::pair(FailureDomain::Zone, &zones), std::pair(FailureDomain::Rack, &racks),
+          std::pair(FailureDomain::Host, &hosts)}) {
+      is_used |= domain == failure_domain;
+      if (!is_used) continue;
+      max_share = std::max(max_share, estimate_max_share(*table, replica_count));
+      if (table->size() >= replica_count) break;
+    }
+    total_count += pg_count * max_share;
   }
   return std::llround(total_count);
 }

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "map/zone_rules.h"
 #include "monitor/admin/names.h"
 #include "monitor/pools/pg_limit.h"
 
@@ -36,21 +37,29 @@ Result<PoolInfo> create_pool(StateDraft& draft, const ClusterMap& map,
                              const CreatePoolRequest& request) {
   RECKON_RETURN_IF_ERROR(validate_name("pool", request.name));
   const std::vector<PoolInfo>& pools = draft.get_map().get_settings().pools;
+  const bool selects_domain = request.failure_domain == FailureDomain::Rack &&
+                              (request.uses_default_failure_domain || request.bucket);
   if (const auto pool = std::ranges::find(pools, request.name, &PoolInfo::name);
       pool != pools.end()) {
     RECKON_RETURN_IF_ERROR(check_active(draft, *pool));
     if (!request.bucket && (request.pg_count == 0 || pool->pg_count == request.pg_count) &&
         pool->replica_count == request.replica_count &&
-        pool->failure_domain == request.failure_domain) {
+        (pool->failure_domain == request.failure_domain ||
+         (selects_domain && pool->failure_domain == FailureDomain::Zone))) {
       return *pool;
     }
+  }
+  if (request.failure_domain == FailureDomain::Zone) {
+    RECKON_RETURN_IF_ERROR(check_accepts_zone_pool(draft.get_map()));
   }
   const uint32_t default_pg_count =
       std::bit_ceil(kMinPgsPerNode * std::max<size_t>(map.get_nodes().size(), 2));
   const PoolInfo pool{.name = request.name,
                       .pg_count = request.pg_count == 0 ? default_pg_count : request.pg_count,
                       .replica_count = request.replica_count,
-                      .failure_domain = request.failure_domain};
+                      .failure_domain = selects_domain ? select_default_failure_domain(
+                                                             draft.get_map(), request.replica_count)
+                                                       : request.failure_domain};
   MapEditor editor = draft.get_map();
   const Result<PoolId> id = editor.create_pool(pool);
   RECKON_RETURN_IF_ERROR(id);

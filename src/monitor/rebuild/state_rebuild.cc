@@ -5,6 +5,7 @@
 #include "map/feature_level.h"
 #include "map/map_editor.h"
 #include "map/placement.h"
+#include "map/zone_rules.h"
 #include "monitor/rebuild/pg_record_rebuild.h"
 #include "monitor/state/lifecycle_edits.h"
 #include "monitor/state/suspended_access.h"
@@ -47,7 +48,7 @@ void add_undefined_pools(MapSettings& settings, const ReplicasByPg& replicas_by_
       settings.next_pool_id = std::max(settings.next_pool_id, PoolId{pg.pool.value + 1});
     }
     PoolInfo& pool = *position;
-    pool.pg_count = std::bit_ceil(pg.index + 1);
+    pool.pg_count = std::bit_ceil(pg.get_hash_prefix() + 1);
     const size_t member_count = rebuild_pg_record(replicas).record.writable.members.size();
     pool.replica_count = std::max<size_t>(
         {pool.replica_count, member_count,
@@ -71,6 +72,8 @@ void apply_logged_changes(MapDelta& map, const Survivor& survivor) {
   apply_field_change(settings, before.get_settings(), after.get_settings(),
                      &MapSettings::is_in_maintenance);
   settings.feature_level = std::max(settings.feature_level, after.get_feature_level());
+  settings.min_client_level =
+      std::max(settings.min_client_level, after.get_settings().min_client_level);
   for (PoolInfo& pool : settings.pools) {
     const PoolInfo* const old_pool = before.find_pool(pool.id);
     const PoolInfo* const new_pool = after.find_pool(pool.id);
@@ -168,7 +171,11 @@ Result<MapDelta> rebuild_map(const RebuildOptions& options, const Survivor& surv
       node.weight = known_node->weight;
       node.correction = known_node->correction;
     }
+    const Result<std::string> zone = resolve_node_zone(editor, node);
+    RECKON_RETURN_IF_ERROR(zone);
+    node.zone = *zone;
     RECKON_RETURN_IF_ERROR(editor.set_node(node));
+    RECKON_RETURN_IF_ERROR(editor.move_rack(node.rack, node.zone));
     RECKON_RETURN_IF_ERROR(editor.set_liveness(
         id,
         {.boot_id = boot_id,
@@ -377,7 +384,7 @@ Result<RebuiltState> rebuild_state(const RebuildOptions& options, const Survivor
     if (may_need_quarantine(survey, pool)) {
       summary.quarantine_node_ids = survey.get_quarantine_node_ids();
     }
-    for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+    for (const PgId pg : list_pg_ids(pool)) {
       auto [record, is_complete] = rebuild_pg_record(replicas[pg]);
       if (auto lost = find_lost_activation(survivor, survey, pg, replicas[pg], record.writable)) {
         // No seal quorum exists, so the pg refuses operations instead of serving older versions.

@@ -32,8 +32,7 @@ std::set<PgId> find_changed_pgs(const ClusterMap& before, const ClusterMap& afte
   return pgs;
 }
 
-RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgAtEveryEpoch, ()) {
-  MapPointer map = generate_map(*rc::gen::element(6, 24));
+void check_trackers_from(MapPointer map) {
   MapPointer previous_map = make_empty_map({});
   std::map<NodeId, AssignmentTracker> trackers;
   for (NodeId id; id.value < 6; ++id.value) trackers.emplace(id, id);
@@ -60,6 +59,19 @@ RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgAtEveryEpoch, ()) {
       map = apply_delta(map, generate_delta(map)).value();
     }
   }
+}
+
+RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgAtEveryEpoch, ()) {
+  check_trackers_from(generate_map(*rc::gen::element(6, 24)));
+}
+
+RC_GTEST_PROP(AssignmentTracker, EqualsPlacingEveryPgOfAZonePool, ()) {
+  check_trackers_from(make_synthetic_map({.node_count = 24,
+                                          .rack_count = *rc::gen::element(4U, 8U),
+                                          .pg_count = 32,
+                                          .replica_count = 2 + generate_index(4),
+                                          .zone_count = 3 + generate_index(2)})
+                          .value());
 }
 
 RC_GTEST_PROP(AssignmentTracker, ReportsEveryPgOfAPoolWhosePlacementFieldsChange, ()) {

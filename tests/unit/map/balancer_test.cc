@@ -27,6 +27,21 @@ TEST(Balancer, BalancesMixedWeightsInUnevenRacks) {
   expect_balanced_within_3_percent(editor.build_map());
 }
 
+TEST(Balancer, BalancesEqualZones) {
+  expect_balanced_within_3_percent(make_synthetic_map({.zone_count = 3}).value());
+}
+
+TEST(Balancer, BalancesWithinUnequalZones) {
+  // The zones have 2, 1 and 1 racks, and each holds a third of the replicas.
+  const MapPointer map = make_synthetic_map({.rack_count = 4, .zone_count = 3}).value();
+  const BalancePlan plan = plan_balance(map);
+  EXPECT_GT(plan.max_load_before, 1.1 * 4 / 3);
+  EXPECT_LE(plan.max_load_after, 1.03 * 4 / 3);
+  for (const auto& [id, correction] : plan.corrections) {
+    EXPECT_NEAR(correction, kUnitWeight, kUnitWeight / 2) << id.value;
+  }
+}
+
 TEST(Balancer, ChangesNothingThatItCannotImprove) {
   EXPECT_TRUE(plan_balance(make_empty_map({})).corrections.empty());
   // Each of three nodes is in every pg, whatever its weight.

@@ -52,7 +52,7 @@ TEST_F(MapDeltaTest, FeatureLevelOfALaterReleaseStopsDaemonsButNotClients) {
 
 TEST_F(MapDeltaTest, UpdateOfALaterClientLevelStopsClients) {
   EXPECT_TRUE(
-      has_error_code(apply_map_update(nullptr, {Bytes::copy_from("\3")}), ErrorCode::MapConflict));
+      has_error_code(apply_map_update(nullptr, {Bytes::copy_from("\4")}), ErrorCode::MapConflict));
 }
 
 TEST_F(MapDeltaTest, RejectsAnotherClusterOrParent) {

@@ -20,6 +20,9 @@ MapPointer generate_map(uint32_t max_node_count);
 // Returns a delta with a few changes of any kind.
 MapDelta generate_delta(const MapPointer& base);
 
+// Returns the nodes of positive weight that are in, best first for `seed`, by scoring each.
+std::vector<const NodeInfo*> rank_every_node(const ClusterMap& map, PgId seed);
+
 bool are_maps_equal(const ClusterMap& left, const ClusterMap& right);
 
 }  // namespace reckon

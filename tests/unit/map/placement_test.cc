@@ -11,28 +11,67 @@
 namespace reckon {
 namespace {
 
+// Returns the zones that have nodes that are up, with less than a third of the weight that is in.
+std::set<std::string> list_depleted_zones(const ClusterMap& map) {
+  std::map<std::string, uint64_t> in_weights;
+  std::map<std::string, uint64_t> up_weights;
+  for (const StrawNode& node : map.get_straw_table().get_nodes()) {
+    const std::string& zone = map.find_node(node.id)->zone;
+    if (map.is_eligible(node.id, Eligibility::In)) in_weights[zone] += node.weight;
+    if (map.is_eligible(node.id, Eligibility::UpAndIn)) up_weights[zone] += node.weight;
+  }
+  std::set<std::string> zones;
+  for (const auto& [zone, weight] : up_weights) {
+    if (3 * weight < in_weights[zone]) zones.insert(zone);
+  }
+  return up_weights.size() - zones.size() >= 2 ? zones : std::set<std::string>();
+}
+
 // The definition of placement: scores every node, and compares failure domains by name.
 ReplicaSet place_by_definition(const ClusterMap& map, const PoolInfo& pool, PgId pg,
                                Eligibility eligibility) {
-  std::set<std::pair<uint64_t, NodeId>> ranking;
-  for (const StrawNode& node : map.get_straw_table().get_nodes()) {
-    const uint32_t hash = draw_straw_hash(make_pg_seed(pg), make_node_seed(node.id));
-    if (map.is_eligible(node.id, eligibility)) {
-      ranking.emplace(compute_straw_score(hash, node.weight), node.id);
+  const std::vector<const NodeInfo*> ranking = rank_every_node(map, pg);
+  std::set<std::string> seen_zones;
+  const std::set<std::string> depleted_zones = list_depleted_zones(map);
+  std::vector<const NodeInfo*> members;
+  const auto add_node = [&](const NodeInfo* node, auto get_domain) {
+    if (map.is_eligible(node->id, eligibility) && members.size() < pool.replica_count &&
+        std::ranges::count(members, std::invoke(get_domain, node), get_domain) == 0) {
+      members.push_back(node);
+    }
+  };
+  for (const NodeInfo* const node : ranking) {
+    const bool is_best_of_zone = seen_zones.insert(node->zone).second;
+    if (pool.failure_domain == FailureDomain::Zone &&
+        (is_best_of_zone || !depleted_zones.contains(node->zone))) {
+      add_node(node, &NodeInfo::zone);
     }
   }
-  ReplicaSet members;
-  for (const bool needs_distinct_racks : {pool.failure_domain == FailureDomain::Rack, false}) {
-    for (const auto& [score, id] : ranking) {
-      const NodeInfo& node = *map.find_node(id);
-      const bool has_conflict = std::ranges::any_of(members, [&](NodeId member_id) {
-        const NodeInfo& member = *map.find_node(member_id);
-        return member.rack == node.rack && (needs_distinct_racks || member.host == node.host);
-      });
-      if (!has_conflict && members.size() < pool.replica_count) members.push_back(id);
-    }
+  for (const NodeInfo* const node : ranking) {
+    if (pool.failure_domain != FailureDomain::Host) add_node(node, &NodeInfo::rack);
   }
-  return members;
+  for (const NodeInfo* const node : ranking) {
+    add_node(node, [](const NodeInfo* other) { return other->rack + "/" + other->host; });
+  }
+  ReplicaSet ids;
+  for (const NodeInfo* const node : members) ids.push_back(node->id);
+  return ids;
+}
+
+size_t count_zones(const ClusterMap& map, const ReplicaSet& members) {
+  std::set<std::string> zones;
+  for (const NodeId id : members) zones.insert(map.find_node(id)->zone);
+  return zones.size();
+}
+
+// Returns the successor of `map` in which `up_count` nodes of zone0 are up.
+MapPointer stop_zone(const MapPointer& map, size_t up_count) {
+  MapEditor editor(map);
+  for (size_t index = 0; const NodeInfo& node : map->get_nodes()) {
+    if (node.zone != "zone0" || index++ < up_count) continue;
+    EXPECT_TRUE(editor.set_liveness(node.id, {.is_in = true}));
+  }
+  return editor.build_map();
 }
 
 std::vector<uint32_t> get_member_ids(const ClusterMap& map, uint32_t pg_index) {
@@ -73,6 +112,9 @@ RC_GTEST_PROP(Placement, FailureOfANodeKeepsEveryOtherMember, ()) {
   MapEditor editor(before);
   RC_ASSERT(editor.set_liveness(failed_id, {}).has_value());
   const MapPointer after = editor.build_map();
+  // A depleted zone keeps only its targets; see the next test.
+  RC_PRE(before->get_pools().front().failure_domain != FailureDomain::Zone ||
+         (before->get_depleted_zones().empty() && after->get_depleted_zones().empty()));
   for (uint32_t pg_index = 0; pg_index < before->get_pools().front().pg_count; ++pg_index) {
     const std::vector<uint32_t> old_members = get_member_ids(*before, pg_index);
     const std::vector<uint32_t> new_members = get_member_ids(*after, pg_index);
@@ -83,6 +125,70 @@ RC_GTEST_PROP(Placement, FailureOfANodeKeepsEveryOtherMember, ()) {
       RC_ASSERT(std::ranges::count(new_members, id) == (id == failed_id.value ? 0 : 1));
     }
   }
+}
+
+RC_GTEST_PROP(Placement, EveryTargetThatIsUpIsAMember, ()) {
+  const MapPointer map = generate_map(40);
+  for (const PgId pg : list_pg_ids(map->get_pools().front())) {
+    const ReplicaSet members = compute_replica_set(*map, pg);
+    for (const NodeId id : compute_target_set(*map, pg)) {
+      RC_ASSERT(std::ranges::count(members, id) == map->is_eligible(id, Eligibility::UpAndIn));
+    }
+  }
+}
+
+RC_GTEST_PROP(Placement, ZonePoolSpansTheZonesThatAreUp, ()) {
+  MapEditor editor(generate_map(40));
+  const PoolInfo pool{.name = "zones",
+                      .pg_count = 64,
+                      .replica_count = 1 + generate_index(kMaxReplicaCount),
+                      .failure_domain = FailureDomain::Zone};
+  RC_ASSERT(editor.create_pool(pool).has_value());
+  const MapPointer map = editor.build_map();
+  std::set<std::string> in_zones;
+  std::set<std::string> up_zones;
+  std::set<std::string> up_hosts;
+  for (const NodeInfo& node : map->get_nodes()) {
+    if (node.weight == 0 || !map->is_eligible(node.id, Eligibility::In)) continue;
+    in_zones.insert(node.zone);
+    if (!map->is_eligible(node.id, Eligibility::UpAndIn)) continue;
+    up_zones.insert(node.zone);
+    up_hosts.insert(node.rack + "/" + node.host);
+  }
+  const size_t replica_count = pool.replica_count;
+  const size_t required_count = std::max(std::min<size_t>(up_zones.size(), 2),
+                                         up_zones.size() - list_depleted_zones(*map).size());
+  for (const PgId pg : list_pg_ids(map->get_pools().back())) {
+    const ReplicaSet members = compute_replica_set(*map, pg);
+    RC_ASSERT(members.size() == std::min(replica_count, up_hosts.size()));
+    RC_ASSERT(count_zones(*map, members) >= std::min(replica_count, required_count));
+    RC_ASSERT(count_zones(*map, compute_target_set(*map, pg)) ==
+              std::min(replica_count, in_zones.size()));
+  }
+}
+
+TEST(Placement, NoNodeOfAFailingZoneGetsMuchMoreThanThreeTimesItsShare) {
+  const MapPointer base = make_synthetic_map({.zone_count = 3}).value();
+  for (const size_t up_count : {0, 1, 8, 40, 66, 67, 160}) {
+    const MapPointer map = stop_zone(base, up_count);
+    std::map<NodeId, uint32_t> pg_counts;
+    for (const PgId pg : list_pg_ids(map->get_pools().front())) {
+      const ReplicaSet members = compute_replica_set(*map, pg);
+      ASSERT_EQ(members.size(), 3);
+      ASSERT_GE(count_zones(*map, members), up_count >= 67 ? 3 : 2);
+      for (const NodeId id : members) ++pg_counts[id];
+    }
+    EXPECT_LT(std::ranges::max(std::views::values(pg_counts)), 3.5 * 3 * 32768 / 600) << up_count;
+  }
+}
+
+TEST(Placement, RackPoolIgnoresZones) {
+  const MapPointer base = make_synthetic_map({.pg_count = 4096}).value();
+  MapEditor editor(base);
+  for (int rack = 0; rack < 15; ++rack) {
+    ASSERT_TRUE(editor.move_rack(fmt::format("rack{}", rack), fmt::format("zone{}", rack % 3)));
+  }
+  EXPECT_EQ(estimate_movement(*base, *editor.build_map()).moved_replica_count, 0);
 }
 
 RC_GTEST_PROP(StrawHash, VectorAndScalarFiltersAgree, (uint64_t seed)) {
@@ -122,6 +228,19 @@ TEST(Placement, MatchesFixedVectors) {
     for (const uint32_t id : get_member_ids(*map, pg_index)) digest = mix_bits(digest ^ id);
   }
   EXPECT_EQ(digest, 5923535035507344024U);
+}
+
+TEST(Placement, ZonePoolMatchesFixedVectors) {
+  const MapPointer base = make_synthetic_map({.max_weight = 4, .zone_count = 3}).value();
+  const auto compute_digest = [](const ClusterMap& map) {
+    uint64_t digest = 0;
+    for (uint32_t pg_index = 0; pg_index < 32768; ++pg_index) {
+      for (const uint32_t id : get_member_ids(map, pg_index)) digest = mix_bits(digest ^ id);
+    }
+    return digest;
+  };
+  EXPECT_EQ(compute_digest(*base), 6035384226099823648U);
+  EXPECT_EQ(compute_digest(*stop_zone(base, 40)), 17172421804304154361U);
 }
 
 TEST(Placement, SelectsNodesInProportionToWeight) {
