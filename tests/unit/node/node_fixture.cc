@@ -1,5 +1,6 @@
 #include "unit/node/node_fixture.h"
 
+#include "protocol/expiry_time.h"
 #include "store/open_store.h"
 
 namespace reckon {
@@ -23,6 +24,7 @@ NodeFixture::NodeFixture()
   client_.start_process(make_test_key(Role::Client));
 
   MapEditor editor(kClusterId);
+  EXPECT_TRUE(editor.set_feature_level(kMaxFeatureLevel));
   EXPECT_TRUE(editor.set_monitors({{MonitorId{0}, options_.monitor_addresses[0]},
                                    {MonitorId{1}, options_.monitor_addresses[1]}}));
   EXPECT_TRUE(editor.create_pool({.name = "videos", .pg_count = 2, .replica_count = 1}));
@@ -57,6 +59,8 @@ void NodeFixture::start_monitor(const std::string& name) {
   });
   add_leader_handler<RegisterNodeRequest>(
       messenger, [this](const auto& request) { return register_node(request); });
+  add_leader_handler<CheckCommitRequest>(
+      messenger, [](const auto& /*request*/) { return CheckCommitRequest::Reply{}; });
   add_leader_handler<StopNodeRequest>(messenger, [this](const StopNodeRequest& request) {
     edit_map([&](MapEditor& editor) { return editor.set_liveness(kNodeId, {request.boot_id}); });
     return history_.get_stamp().epoch;
@@ -77,6 +81,7 @@ HeartbeatReply NodeFixture::answer_heartbeat(const HeartbeatRequest& request) {
                        .cluster_time = cluster_time_,
                        .access_keys = keys_,
                        .has_reached_leader = has_quorum_};
+  if (has_quorum_) reply.expiry_time = kExpiryClockStart;
   if (has_quorum_ && request.boot_id != BootId{}) reply.lease = {reply.map_stamp.epoch, 400ms};
   return reply;
 }
@@ -89,7 +94,7 @@ RegisterNodeRequest::Reply NodeFixture::register_node(const RegisterNodeRequest&
     EXPECT_TRUE(editor.set_node(request.node));
     return editor.set_liveness(kNodeId, {boot_id, /*is_up=*/true, /*is_in=*/true});
   });
-  return {true, boot_id};
+  return {.is_registered = true, .boot_id = boot_id, .feature_level = kMaxFeatureLevel};
 }
 
 void NodeFixture::start_node() {
