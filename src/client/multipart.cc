@@ -149,7 +149,7 @@ Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, Multipar
   const MonotonicTime start_time = scheduler.get_time();
 
   Result<Version> version;
-  for (Version marker_version = 0;;) {
+  for (ObjectVersion marker_version{};;) {
     Result<Upload> opened = co_await Upload::open(router, upload, options.timeout);
     if (has_error_code(opened, ErrorCode::NotFound)) {
       co_return co_await Upload::read_receipt(router, upload, receipt.request_digest,
@@ -158,7 +158,7 @@ Task<Result<UploadReceipt>> complete_upload_once(RequestRouter& router, Multipar
     RECKON_CO_RETURN_IF_ERROR(opened);
     // The upload has not changed during the last attempt, so the arguments caused its failure.
     if (opened->get_marker_version() == marker_version) co_return forward_error(version);
-    if (marker_version != 0 && scheduler.get_time() - start_time > options.timeout) {
+    if (marker_version != ObjectVersion{} && scheduler.get_time() - start_time > options.timeout) {
       co_return make_error(ErrorCode::Unavailable, "the parts of upload {} keep changing",
                            upload.upload_id);
     }

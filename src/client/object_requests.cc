@@ -1,5 +1,6 @@
 #include "client/object_requests.h"
 
+#include "client/version_floor.h"
 #include "common/codec.h"
 #include "protocol/object_settings.h"
 
@@ -43,7 +44,7 @@ Result<Mutation> make_remove_mutation(std::string_view key, const RemoveOptions&
   Mutation mutation{.object = {.key = make_object_key(key)}};
   if (options.if_version) {
     mutation.conditions.push_back(
-        {.kind = ConditionKind::HasVersion, .version = *options.if_version});
+        {.kind = ConditionKind::HasVersion, .version = ObjectVersion{*options.if_version}});
   }
   return mutation;
 }
@@ -97,7 +98,11 @@ Result<Version> get_mutation_version(const Result<MutationResult>& result) {
 }
 
 ObjectStat make_object_stat(ObjectInfo info) {
-  return {info.get_version(), info.size_bytes, info.modified_time, std::move(info.tag), {},
+  return {to_public_version(info.get_version()),
+          info.size_bytes,
+          info.modified_time,
+          std::move(info.tag),
+          {},
           info.expiry_time};
 }
 

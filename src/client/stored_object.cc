@@ -1,6 +1,7 @@
 #include "client/stored_object.h"
 
 #include "client/object_requests.h"
+#include "client/version_floor.h"
 #include "common/allocation_failure.h"
 
 namespace reckon {
@@ -41,8 +42,8 @@ Task<Result<void>> update_metadata(RequestRouter& router, ObjectPath path,
     // Without the condition, this could restore a manifest whose chunks have been collected.
     Mutation mutation{
         .object = {request->key, stored->info, *encoded, stored->data},
-        .conditions = {{.kind = ConditionKind::HasVersion, .version = object->stat.version}}};
-    mutation.object.info.original_version = 0;
+        .conditions = {{.kind = ConditionKind::HasVersion, .version = stored->info.get_version()}}};
+    mutation.object.info.original_version = {};
     const Result<Version> version = get_mutation_version(
         co_await commit_mutation(router, path.pool, std::move(mutation), timeout, commit));
     if (version) co_return {};
@@ -58,7 +59,8 @@ Task<Result<Version>> rewrite_object(RequestRouter& router, ObjectPath path, Put
   const ReadRequest request{.key = mutation->object.key};
   const Result<ReadResult> stored = co_await router.read_key(path.pool, request, {options.timeout});
   RECKON_CO_RETURN_IF_ERROR(stored);
-  if (!stored->info.exists() || stored->info.get_version() != options.if_version) {
+  if (!stored->info.exists() ||
+      to_public_version(stored->info.get_version()) != options.if_version) {
     co_return make_error(ErrorCode::ConditionFailed, "key {:?} no longer has version {}", path.key,
                          options.if_version.value_or(0));
   }

@@ -192,7 +192,7 @@ Task<Error> StreamReader::diagnose_missing_chunk() {
   const Result<ReadResult> head = co_await router_->read_key(
       path_.pool, {.key = make_object_key(path_.key), .range = {.length = 0}}, {timeout_});
   if (!head) co_return head.error();
-  if (head->info.get_version() == stat_.version) {
+  if (head->info.get_version() == ObjectVersion{stat_.version}) {
     co_return Error{
         ErrorCode::Corrupt,
         fmt::format("version {} of key {:?} lacks one of its chunks", stat_.version, path_.key)};

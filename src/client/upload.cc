@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "client/object_requests.h"
+#include "client/version_floor.h"
 #include "common/stored_value.h"
 
 namespace reckon {
@@ -111,7 +112,7 @@ Task<Result<UploadReceipt>> Upload::read_receipt(RequestRouter& router, Multipar
   if (!receipt || receipt->request_digest != request_digest) co_return closed->make_closed_error();
   // The receipt is the first companion of the object.
   co_return UploadReceipt{request_digest, stored->info.tag, stored->metadata,
-                          stored->info.get_version() - 1};
+                          to_public_version(stored->info.get_version()) - 1};
 }
 
 ClusterTime Upload::get_cluster_time() const {

@@ -57,7 +57,7 @@ class Upload {
   const Bytes& get_metadata() const { return metadata_; }
   bool is_public() const { return marker_.is_public; }
   // As open() read it. It changes with every part.
-  Version get_marker_version() const { return marker_version_; }
+  ObjectVersion get_marker_version() const { return marker_version_; }
 
   // For the part, the object or the abort.
   void set_commit_function(CommitFunction commit) { commit_ = std::move(commit); }
@@ -114,7 +114,7 @@ class Upload {
   Kind kind_;
   Duration timeout_;
   UploadMarker marker_;
-  Version marker_version_ = 0;
+  ObjectVersion marker_version_{};
   // When this handle was made, or last wrote the marker.
   MonotonicTime renewal_time_ = router_->get_context().scheduler.get_time();
   Bytes metadata_;

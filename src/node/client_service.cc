@@ -1,6 +1,7 @@
 #include "node/client_service.h"
 
 #include "common/event_counter.h"
+#include "pg/context/version_age.h"
 
 namespace reckon {
 namespace {
@@ -36,16 +37,10 @@ tl::unexpected<Error> make_dispute_error() {
                     "overwrite it, or run `reckon scrub restore`");
 }
 
-void add_version_age(ReadResult& result, const Replica* replica, const PgOptions& options) {
+void add_version_age(ReadResult& result, const Replica* replica, PgContext& context) {
   if (replica == nullptr) return;
-  const Sequence sequence = result.info.sequence;
-  if (sequence == 0) result.purge_floor = replica->get_max_purge_floor();
-  const Sequence last_write = std::max(sequence, result.purge_floor);
-  result.min_age = replica->get_min_write_age(last_write);
-  // This bound survives a restart.
-  if (last_write <= replica->get_record().compared_floor) {
-    result.min_age = std::max(result.min_age, options.min_tombstone_age);
-  }
+  if (result.info.sequence == 0) result.purge_floor = replica->get_max_purge_floor();
+  result.min_age = measure_min_write_age(context, *replica, result.info);
 }
 
 }  // namespace
@@ -71,7 +66,8 @@ void ClientService::execute_request(const PoolInfo& pool, const AccessKey& key,
                           ReadResult result{std::move(object->info), std::move(object->metadata),
                                             std::move(object->data)};
                           if (fence_time) {
-                            add_version_age(result, pg_host_->find_replica(pg), options_.pg);
+                            add_version_age(result, pg_host_->find_replica(pg),
+                                            pg_host_->get_context());
                             if (!clock_id_) clock_id_ = BootId{scheduler_.generate_random()};
                             result.stamp = {*clock_id_, *fence_time};
                           }

@@ -8,7 +8,7 @@ namespace {
 bool is_valid_change(const StoredObject& object) {
   // A full store accepts deletes, so a delete must not be able to fill its reserve.
   if (!object.info.exists() && !(object.data.empty() && object.metadata.empty())) return false;
-  return object.info.original_version == 0 && !object.info.is_disputed && !object.info.is_coded() &&
+  return object.info.is_client_write() && !object.info.is_disputed && !object.info.is_coded() &&
          (object.info.kind == ObjectKind::Manifest || object.info.size_bytes == object.data.size());
 }
 

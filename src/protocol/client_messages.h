@@ -88,7 +88,8 @@ struct ReadResult {
   // These three are set only for ReadRequest::is_for_fence. If `info.sequence` is 0, a tombstone up
   // to `purge_floor` may have been purged.
   Sequence purge_floor = 0;
-  // `info.sequence`, or else `purge_floor`, was committed at least this long before the reply.
+  // The write `info.get_last_write()`, or else `purge_floor`, began at least this long before the
+  // reply.
   Duration min_age{};
   std::optional<ReadStamp> stamp;
 };
@@ -148,11 +149,13 @@ struct Condition {
   // A stored key in the same pg as the mutated one. Empty means the mutated key itself.
   std::string key;
   ConditionKind kind = ConditionKind::Absent;
-  Sequence version = 0;
+  ObjectVersion version{};
 
   bool is_met(const ObjectInfo& info) const {
     if (kind == ConditionKind::Absent) return !info.exists();
-    if (kind == ConditionKind::AbsentSince) return !info.exists() && info.sequence <= version;
+    if (kind == ConditionKind::AbsentSince) {
+      return !info.exists() && info.get_version() <= version;
+    }
     return info.exists() && (kind == ConditionKind::Present || info.get_version() == version);
   }
 
@@ -187,11 +190,11 @@ struct WriteFence {
 
 // The latest version of a key when a mutation with a WriteFence failed its condition.
 struct FenceConflict {
-  // These three are as in ObjectInfo.
+  // These three are as in ObjectInfo. For a tombstone, the third is its `expired_version`.
   Sequence sequence = 0;
   ObjectKind kind = ObjectKind::Tombstone;
-  Sequence original_version = 0;
-  // Its write began at least this long before the reply.
+  ObjectVersion original_version{};
+  // The write ObjectInfo::get_last_write() began at least this long before the reply.
   Duration min_age{};
   // It was written before the pg last peered, so `min_age` may be far too low.
   bool precedes_activation = false;

@@ -11,8 +11,8 @@ namespace reckon {
 
 struct ExpectedVersion {
   std::string key;
-  // ObjectInfo::get_version() of the key, or 0 if it is absent.
-  Sequence version = 0;
+  // ObjectInfo::get_version() of the key, or none if it is absent.
+  ObjectVersion version{};
   // If set, the key counts as absent unless it is a manifest of this upload.
   std::optional<UploadId> upload_id;
 

@@ -8,8 +8,7 @@ namespace reckon {
 struct ExpiredVersion {
   PgId pg;
   std::string key;
-  // ObjectInfo::get_version().
-  Sequence version = 0;
+  ObjectVersion version{};
   Lifetime lifetime{};
 
   bool is_valid() const { return is_valid_key(key); }

@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "common/units.h"
+#include "protocol/object_version.h"
 #include "protocol/range_set.h"
 #include "protocol/stored_key.h"
 #include "reckon/bytes.h"
@@ -58,6 +59,7 @@ enum class ObjectKind : uint8_t {
 // What the index knows about a key. The default value describes a key that was never written.
 struct ObjectInfo {
   static constexpr size_t kVersion1FieldCount = 5;
+  // The position of the record in the pg's log. See get_version().
   Sequence sequence = 0;
   ObjectKind kind = ObjectKind::Tombstone;
   // The size of the content.
@@ -65,8 +67,8 @@ struct ObjectInfo {
   WallTime modified_time;
   // Chosen by the writer and returned by listings, such as a content digest.
   std::string tag;
-  // Not 0 if the write at `sequence` stored the content of that earlier version again.
-  Sequence original_version = 0;
+  // Set if the entry at `sequence` stored that earlier version again.
+  ObjectVersion original_version{};
   // `modified_time` plus Mutation::lifetime.
   std::optional<WallTime> expiry_time;
   // The replicas disagreed on whether the key had been deleted, and nothing shows which were right.
@@ -77,9 +79,24 @@ struct ObjectInfo {
   // Feature level 5. Not 0 if the content is in shards. `data` is then a Locator (shard.h), which
   // is read whole, and `size_bytes` remains the size of the content.
   uint64_t content_hash = 0;
+  // Feature level 5, for objects and their tombstones. The entry of this version was appended by
+  // `write_time` plus this. It is 0 except after an edit of the metadata, which keeps `write_time`.
+  std::optional<ClusterTime::duration> edit_delay;
+  // Feature level 5. Set in a tombstone that records the expiry of that version.
+  ObjectVersion expired_version{};
 
   // Returns the version that clients see and that conditions compare.
-  Sequence get_version() const { return original_version != 0 ? original_version : sequence; }
+  ObjectVersion get_version() const {
+    return original_version != ObjectVersion{} ? original_version : ObjectVersion{sequence};
+  }
+  // Returns the key's last put or delete by a client, which is what orders S3 writes.
+  ObjectVersion get_last_write() const {
+    return expired_version != ObjectVersion{} ? expired_version : get_version();
+  }
+  // False for a node's rewrite or expiry of a version.
+  bool is_client_write() const {
+    return original_version == ObjectVersion{} && expired_version == ObjectVersion{};
+  }
   bool exists() const { return kind != ObjectKind::Tombstone; }
   bool is_coded() const { return content_hash != 0; }
   // Returns nothing unless the version expires by itself.

@@ -17,15 +17,15 @@ VersionDigest ShardId::get_digest() const {
 
 bool ShardHeader::is_valid() const {
   return locator.is_valid() && slot < locator.profile.get_slot_count() && is_valid_key(key) &&
-         info.kind == ObjectKind::Inline && info.sequence > 0 && info.original_version == 0 &&
+         info.kind == ObjectKind::Inline && info.sequence > 0 && info.is_client_write() &&
          !info.is_coded() && !info.is_disputed && info.size_bytes == locator.size_bytes &&
          metadata.size() <= kMaxMetadataSize;
 }
 
 ShardHeader make_shard_header(const StoredObject& record, Locator locator, SlotIndex slot) {
   ObjectInfo info = record.info;
-  info.sequence = info.get_version();
-  info.original_version = 0;
+  info.sequence = get_write_sequence(info.get_version());
+  info.original_version = {};
   info.is_disputed = false;
   info.content_hash = 0;
   return {slot, std::move(locator), record.key, std::move(info), record.metadata};
@@ -33,7 +33,7 @@ ShardHeader make_shard_header(const StoredObject& record, Locator locator, SlotI
 
 StoredObject make_locator_record(const ShardHeader& header) {
   ObjectInfo info = header.info;
-  info.original_version = std::exchange(info.sequence, 0);
+  info.original_version = ObjectVersion{std::exchange(info.sequence, 0)};
   info.content_hash = header.locator.content_hash;
   return {header.key, std::move(info), header.metadata, encode_stored(header.locator)};
 }

@@ -27,7 +27,7 @@ struct ShardId {
 
   // Requires `info.is_coded()`.
   static ShardId from_locator(const ObjectInfo& info) {
-    return {info.get_version(), info.content_hash};
+    return {get_write_sequence(info.get_version()), info.content_hash};
   }
 
   // A shard set and the locators of its pg have equal sums of this if they list the same records.

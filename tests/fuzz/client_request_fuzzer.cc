@@ -36,7 +36,7 @@ class RequestGenerator {
     while (input_.ConsumeBool()) {
       mutation.conditions.push_back({input_.ConsumeBool() ? make_key() : "",
                                      ConditionKind{input_.ConsumeIntegralInRange<uint8_t>(0, 3)},
-                                     make_integer<uint64_t>()});
+                                     ObjectVersion{make_integer<uint64_t>()}});
     }
     return {make_header(), make_pool(), std::move(mutation)};
   }

@@ -169,7 +169,7 @@ Task<Result<MutationResult>> FencedCommit::send_mutation(Mutation mutation) {
       co_await request_.router.mutate_key(request_.path.pool, std::move(mutation), *timeout);
   // Its tombstone stands for that write, which the connection's next request must not replace.
   if (result && result->outcome == MutationOutcome::Applied && !follows_later_deletion) {
-    order_.record_commit(result->sequence, writer);
+    order_.record_commit(ObjectVersion{result->sequence}, writer);
   }
   co_return result;
 }
@@ -219,9 +219,9 @@ Condition FencedCommit::make_condition(const ObservedVersion& current) const {
     return {.kind = ConditionKind::Absent};
   }
   // Replicas purge a tombstone at different times, so this can fail without a conflict.
-  return {
-      .kind = ConditionKind::AbsentSince,
-      .version = std::max({current.get_max_sequence(), conflict_sequence_, pool->version_floor})};
+  return {.kind = ConditionKind::AbsentSince,
+          .version = ObjectVersion{
+              std::max({current.get_max_sequence(), conflict_sequence_, pool->version_floor})}};
 }
 
 Result<Duration> FencedCommit::get_remaining_time() const {

@@ -4,9 +4,9 @@ namespace reckon::gateway {
 
 ObservedVersion ObservedVersion::from_conflict(const FenceConflict& conflict,
                                                MonotonicTime reply_time) {
-  return {.info = {.sequence = conflict.sequence,
-                   .kind = conflict.kind,
-                   .original_version = conflict.original_version},
+  ObjectInfo info{.sequence = conflict.sequence, .kind = conflict.kind};
+  (info.exists() ? info.original_version : info.expired_version) = conflict.original_version;
+  return {.info = std::move(info),
           .min_age = conflict.min_age,
           .reply_time = reply_time,
           .conflict = conflict};
@@ -44,9 +44,9 @@ Task<Result<ObservedVersion>> observe_version(const S3Request& request, std::str
 Task<Result<MutationResult>> probe_primary(const S3Request& request, std::string key,
                                            WriteFence fence, Duration timeout) {
   fence.is_unconditional = true;
-  // No object has version 0.
+  // Every object has a version.
   Mutation probe{.object = {.key = std::move(key)},
-                 .conditions = {{.kind = ConditionKind::HasVersion, .version = 0}},
+                 .conditions = {{.kind = ConditionKind::HasVersion}},
                  .fence = fence};
   Result<MutationResult> result =
       co_await request.router.mutate_key(request.path.pool, std::move(probe), timeout);

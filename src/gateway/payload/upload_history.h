@@ -6,7 +6,7 @@
 #include <mutex>
 #include <optional>
 
-#include "protocol/range_set.h"
+#include "protocol/object_version.h"
 #include "runtime/scheduler.h"
 
 namespace reckon::gateway {
@@ -14,8 +14,8 @@ namespace reckon::gateway {
 // The requests that wrote the latest versions through this gateway. Thread-safe.
 class UploadHistory {
  public:
-  // A hash of the pool and key, and a sequence number.
-  using VersionId = std::pair<size_t, Sequence>;
+  // A hash of the pool and key, and a version.
+  using VersionId = std::pair<size_t, ObjectVersion>;
 
   struct Writer {
     uint64_t connection_id = 0;

@@ -107,9 +107,14 @@ Task<void> WriteOrder::ask_members_for_age() {
     const Duration delay = request_.services.loop.get_time() - initial_version_->reply_time;
     const Result<ObservedVersion> version = co_await observe_version(
         request_, key_, request_.services.get_timeout(), std::nullopt, static_cast<uint8_t>(index));
-    if (!version || version->info.sequence != initial_version_->info.sequence) co_return;
+    if (!version || !is_initial_version(*version)) co_return;
     is_initial_version_earlier_ = precedes_arrival(*version, delay);
   }
+}
+
+bool WriteOrder::is_initial_version(const ObservedVersion& version) const {
+  return initial_version_ &&
+         initial_version_->info.get_last_write() == version.info.get_last_write();
 }
 
 bool WriteOrder::precedes_arrival(const ObservedVersion& version, Duration delay) const {
@@ -167,14 +172,14 @@ bool WriteOrder::may_have_missed_deletion(const ObservedVersion& current,
 bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_closed) const {
   const HttpRequest& http = request_.http;
   const MonotonicTime max_start_time = http.arrival_time;
-  const Sequence sequence = current.info.sequence;
   // The tombstone of an upload's marker or part is no write of a client that could be lost.
   if (!current.info.exists() && get_key_space(key_) != KeySpace::Object) return true;
   const Verification& verified =
       is_closed && is_streaming_upload_ ? closed_verification_ : open_verification_;
-  if (sequence == 0) return !may_have_missed_deletion(current, verified);
+  if (current.info.sequence == 0) return !may_have_missed_deletion(current, verified);
 
-  if (const auto writer = request_.services.shared.uploads.find_writer(make_version_id(sequence))) {
+  const UploadHistory::VersionId id = make_version_id(current.info.get_last_write());
+  if (const auto writer = request_.services.shared.uploads.find_writer(id)) {
     // ffmpeg can send a playlist before its previous one has committed.
     if (writer->connection_id == http.connection_id &&
         !(is_closed && writer->had_pipelined_input && writer->may_follow_later_write)) {
@@ -188,7 +193,7 @@ bool WriteOrder::can_replace_version(const ObservedVersion& current, bool is_clo
     if (wins_tie && writer->was_closed) return true;
   }
   // A node that has restarted since the first read no longer knows the age.
-  const bool is_initial = initial_version_ && initial_version_->info.sequence == sequence;
+  const bool is_initial = is_initial_version(current);
   if (is_initial && initial_version_->is_older_than(max_start_time)) return true;
   if (current.is_older_than(max_start_time)) return true;
   if (is_closed) return false;
@@ -226,8 +231,8 @@ UploadHistory::Writer WriteOrder::describe_writer(const ObservedVersion& current
   };
   if (can_overwrite_others()) follow_write(initial_version_->reply_time);
   if (!can_replace_version(current, /*is_closed=*/true)) {
-    const auto previous =
-        request_.services.shared.uploads.find_writer(make_version_id(current.info.sequence));
+    const auto previous = request_.services.shared.uploads.find_writer(
+        make_version_id(current.info.get_last_write()));
     follow_write(previous ? previous->arrival_time
                           : current.reply_time - subtract_drift_margin(current.min_age));
   }
@@ -255,15 +260,15 @@ WriteFence WriteOrder::make_fence(const UploadHistory::Writer& writer, bool is_u
   return fence;
 }
 
-void WriteOrder::record_commit(Sequence sequence, UploadHistory::Writer writer) {
+void WriteOrder::record_commit(ObjectVersion version, UploadHistory::Writer writer) {
   may_hold_reservation_ = false;
   writer.was_closed = !writer.may_follow_later_write && is_streaming_upload_ &&
                       request_.http.is_connection_closed();
-  request_.services.shared.uploads.add_writer(make_version_id(sequence), writer);
+  request_.services.shared.uploads.add_writer(make_version_id(version), writer);
 }
 
-UploadHistory::VersionId WriteOrder::make_version_id(Sequence sequence) const {
-  return {absl::HashOf(request_.path.pool, key_), sequence};
+UploadHistory::VersionId WriteOrder::make_version_id(ObjectVersion version) const {
+  return {absl::HashOf(request_.path.pool, key_), version};
 }
 
 }  // namespace reckon::gateway

@@ -46,7 +46,7 @@ class WriteOrder {
   UploadHistory::Writer describe_writer(const ObservedVersion& current) const;
   WriteFence make_fence(const UploadHistory::Writer& writer, bool is_unconditional);
   WriteFence make_probe_fence();
-  void record_commit(Sequence sequence, UploadHistory::Writer writer);
+  void record_commit(ObjectVersion version, UploadHistory::Writer writer);
 
  private:
   // The write may replace the version that the key had at this time, and at this sequence number.
@@ -56,6 +56,7 @@ class WriteOrder {
   };
 
   bool is_ordered_by_primary() const { return initial_version_ && initial_version_->stamp; }
+  bool is_initial_version(const ObservedVersion& version) const;
   void send_intent(WriteIntent intent) const;
   Task<Result<ObservedVersion>> read_initial_version();
   // Reads the key so often that no tombstone is written and purged between two reads.
@@ -77,7 +78,7 @@ class WriteOrder {
   Task<void> ask_members_for_age();
   // Returns whether writes that began before the first read may count as overwritten by this one.
   bool can_overwrite_others() const;
-  UploadHistory::VersionId make_version_id(Sequence sequence) const;
+  UploadHistory::VersionId make_version_id(ObjectVersion version) const;
 
   const S3Request& request_;
   const std::string key_;

@@ -148,7 +148,7 @@ Task<void> ChunkCollector::scan_markers(PoolId pool, KeySpace space) {
   }
 }
 
-Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key, Sequence version) {
+Task<void> ChunkCollector::expire_marker(PgId pg, std::string marker_key, ObjectVersion version) {
   const std::vector<PendingCheck> checks{{pg, {{marker_key, version}}}};
   if ((co_await confirm_checks(checks)).empty()) co_return;
   RECKON_COUNT_EVENT("pg_upload_expired");
@@ -223,7 +223,7 @@ Task<void> ChunkCollector::examine_upload(PgId pg, UploadKeys keys, bool examine
   if (!is_valid_key(object_key) || get_key_hash(object_key) != keys.key_hash) co_return;
   const Result<StoredObject> marker = co_await read_key(pg, keys.make_marker_key());
   if (!marker) co_return;
-  ClosedUpload upload{pg, keys, {object_key, 0, keys.upload_id}};
+  ClosedUpload upload{pg, keys, {object_key, {}, keys.upload_id}};
   if (marker->info.exists()) {
     if (!examines_parts) co_return;
     co_await examine_parts(upload);
@@ -256,7 +256,8 @@ Task<void> ChunkCollector::examine_parts(ClosedUpload upload) {
       if (!absl::SimpleAtoi(row.info.tag, &part_number)) continue;
       const std::string part_key = upload.keys.make_part_key(part_number);
       co_await context_.prefetch_object(upload.pg, part_key);
-      if (context_.store.find_object(upload.pg, part_key).sequence < row.info.sequence) continue;
+      const ObjectVersion part = context_.store.find_object(upload.pg, part_key).get_version();
+      if (part < row.info.get_version()) continue;
       upload.replaced_extent = {{row.key, row.info.get_version()}, part_key};
       if (!queued_prefixes_.contains(upload.make_prefix())) co_await queue_deletion(upload);
     }
@@ -329,19 +330,19 @@ Task<ChunkCollector::PendingCheck> ChunkCollector::make_check(const ClosedUpload
   if (const std::optional<ExtentId> id = upload.abandoned_extent) {
     // A completion may have referenced the extent, and had its commit record collected.
     co_return PendingCheck{upload.pg,
-                           {{upload.keys.make_writer_marker_key(*id), 0},
-                            {upload.keys.make_commit_record_key(*id), 0},
+                           {{upload.keys.make_writer_marker_key(*id)},
+                            {upload.keys.make_commit_record_key(*id)},
                             upload.manifest}};
   }
   if (!upload.replaced_extent) {
-    co_return PendingCheck{upload.pg, {{upload.keys.make_marker_key(), 0}, upload.manifest}};
+    co_return PendingCheck{upload.pg, {{upload.keys.make_marker_key()}, upload.manifest}};
   }
   // The part may have been replaced again during the grace period.
   const ReplacedExtent& extent = *upload.replaced_extent;
   co_await context_.prefetch_object(upload.pg, extent.part_key);
-  const Sequence part_version =
-      std::max(context_.store.find_object(upload.pg, extent.part_key).sequence,
-               extent.commit_record.version + 1);
+  const ObjectVersion part_version =
+      std::max(context_.store.find_object(upload.pg, extent.part_key).get_version(),
+               ObjectVersion{get_write_sequence(extent.commit_record.version) + 1});
   co_return PendingCheck{upload.pg,
                          {{extent.part_key, part_version}, extent.commit_record, upload.manifest}};
 }

@@ -34,7 +34,7 @@ class ChunkCollector {
   struct ClosedUpload {
     PgId pg;
     UploadKeys keys;
-    // The version of the object that `referenced_extents` are from, or 0 if it references none.
+    // The version of the object that `referenced_extents` are from, if it references any.
     ExpectedVersion manifest;
     std::set<ExtentId> referenced_extents;
     MonotonicTime deletion_time;
@@ -59,7 +59,7 @@ class ChunkCollector {
   // `space` is that of the markers or of the receipts.
   Task<void> scan_markers_periodically(KeySpace space);
   Task<void> scan_markers(PoolId pool, KeySpace space);
-  Task<void> expire_marker(PgId pg, std::string marker_key, Sequence version);
+  Task<void> expire_marker(PgId pg, std::string marker_key, ObjectVersion version);
 
   Task<void> examine_candidates();
   Task<void> examine_object(PoolId pool, uint64_t key_hash, bool examines_parts);

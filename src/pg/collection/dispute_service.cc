@@ -52,7 +52,7 @@ Task<Result<DisputeVersionRequest::Reply>> DisputeService::handle_request(
     if (!*is_applied) continue;
     RECKON_COUNT_EVENT("pg_version_disputed");
     spdlog::error("pg {}: version {} of key {:?} was on only some replicas, and is now disputed",
-                  pg, object.info.sequence, object.key);
+                  pg, object.info.get_version(), object.key);
     co_return {};
   }
   co_return make_error(ErrorCode::Unavailable, "key {:?} of pg {} changed during its dispute",

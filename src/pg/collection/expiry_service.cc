@@ -1,6 +1,7 @@
 #include "pg/collection/expiry_service.h"
 
 #include "common/event_counter.h"
+#include "map/feature_level.h"
 #include "pg/holders/version_confirmation.h"
 
 namespace reckon {
@@ -84,6 +85,9 @@ Task<Result<ExpireVersionsRequest::Reply>> ExpiryService::handle_request(
     const ExpiredVersion& expired = versions[index];
     Mutation deletion{context_.make_request_id(), {expired.key}};
     deletion.conditions = {{.kind = ConditionKind::HasVersion, .version = expired.version}};
+    if (context_.map->get_feature_level() >= kRelease05FeatureLevel) {
+      deletion.object.info.expired_version = expired.version;
+    }
     deletion.lifecycle_version = request.lifecycle_version;
     host_.mutate_object(expired.pg, std::move(deletion),
                         make_deferred_callback(context_.scheduler, deletions.emplace_back()));

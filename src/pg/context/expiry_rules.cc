@@ -5,18 +5,12 @@
 #include "protocol/monitor_messages.h"
 
 namespace reckon {
-namespace {
 
 using std::chrono::seconds;
 
-// The expiry clock is rounded down at the write and at the reading.
-constexpr seconds kRoundingMargin{6};
-
-}  // namespace
-
 seconds get_remaining_lifetime(seconds lifetime, VersionAge age) {
   const seconds cluster_lifetime =
-      std::chrono::ceil<seconds>(add_drift_margin(lifetime)) + kRoundingMargin;
+      std::chrono::ceil<seconds>(add_drift_margin(lifetime)) + kExpiryClockMargin;
   const seconds min_remaining = age.is_proven ? 0s : 1s;
   return std::max({min_remaining, lifetime - age.wall_age, cluster_lifetime - age.cluster_age});
 }

@@ -7,6 +7,9 @@
 
 namespace reckon {
 
+// The most by which a difference of two values of the expiry clock overstates the elapsed time.
+inline constexpr std::chrono::seconds kExpiryClockMargin{6};
+
 // The time since a version was written, by two independent clocks. Either may be negative.
 struct VersionAge {
   std::chrono::seconds wall_age{};

@@ -38,6 +38,9 @@ void Replica::resolve_pending_entries() {
       former_end_ = std::min(get_state().get_end(), stage.get_end());
       former_end_time_ = *time;
     }
+    const bool keeps_pending = stage.predecessor == get_state().activation;
+    restored_end_ =
+        std::min(restored_end_, keeps_pending ? stage.get_end() : get_state().committed);
     store_.install_stage(pg_, holder->last_activation);
   }
   if (has_stage_decided_by(record_)) {
@@ -50,6 +53,7 @@ void Replica::resolve_pending_entries() {
   if (holder != nullptr) apply_watermark(holder->last_activation, holder->last_activation_end);
   if (!get_state().pending.empty()) {
     RECKON_COUNT_EVENT("pg_pending_entries_discarded");
+    restored_end_ = std::min(restored_end_, get_state().committed);
     store_.discard_pending(pg_);
   }
 }
@@ -68,6 +72,7 @@ void Replica::apply_purge_floor() {
   applied.add(state.lost_versions);
   if (state.get_end() > 0 && applied.get_prefix_end() < record_.purge_floor) {
     RECKON_COUNT_EVENT("pg_dropped_below_purge_floor");
+    restored_end_ = std::min(restored_end_, state.committed);
     store_.drop_pg(pg_);
   }
   store_.raise_purge_floor(pg_, record_.purge_floor);

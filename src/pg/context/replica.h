@@ -36,6 +36,8 @@ class Replica {
   // Returns a lower bound of the time since the committed write `sequence` began. Unlike
   // get_min_age(), it includes the time for which a failover kept the entry pending.
   Duration get_min_write_age(Sequence sequence) const;
+  // Returns whether the entry `sequence` was appended before this process started.
+  bool precedes_process(Sequence sequence) const { return sequence <= restored_end_; }
   // Returns a sequence number that was committed at least `min_age` ago, or 0.
   Sequence get_aged_watermark(Duration min_age) const {
     return commit_times_.get_watermark_at(clock_->get_time() - min_age);
@@ -72,6 +74,8 @@ class Replica {
   // The entries up to `former_end_` had been appended by that time, in an earlier activation.
   Sequence former_end_ = 0;
   MonotonicTime former_end_time_;
+  // The end of the log that the store had when it was opened, without the entries replaced since.
+  Sequence restored_end_ = get_state().get_end();
 };
 
 }  // namespace reckon

@@ -14,7 +14,8 @@ ExpiryTime get_latest_write_time(const ObjectInfo& info, const PoolInfo* pool) {
 
 VersionAge measure_version_age(PgContext& context, PgId pg, const ObjectInfo& info) {
   using std::chrono::seconds;
-  const Duration observed_age = context.get_observed_age(pg, info.get_version());
+  const Duration observed_age =
+      context.get_observed_age(pg, get_write_sequence(info.get_version()));
   const ExpiryClockReading reading =
       context.services.get_expiry_clock().value_or(ExpiryClockReading());
   const ExpiryTime write_time = get_latest_write_time(info, context.map->find_pool(pg.pool));
@@ -29,6 +30,26 @@ VersionAge measure_version_age(PgContext& context, PgId pg, const ObjectInfo& in
     age.is_proven = true;
   }
   return age;
+}
+
+Duration measure_min_write_age(PgContext& context, const Replica& replica, const ObjectInfo& info) {
+  const Sequence sequence = info.sequence != 0 ? get_write_sequence(info.get_last_write())
+                                               : replica.get_max_purge_floor();
+  Duration age = replica.get_min_write_age(sequence);
+  // The other bounds survive a restart.
+  if (sequence <= replica.get_record().compared_floor) {
+    age = std::max(age, context.options.min_tombstone_age);
+  }
+  const std::optional<ExpiryClockReading> reading = context.services.get_expiry_clock();
+  if (!reading || !info.write_time || !info.edit_delay) return age;
+  // The expiry clock can go back, so only a reading from after the append of those times counts.
+  const Sequence appended = get_write_sequence(info.get_version());
+  if (!replica.precedes_process(appended) &&
+      reading->request_time <= context.scheduler.get_time() - replica.get_min_write_age(appended)) {
+    return age;
+  }
+  return std::max<Duration>(
+      age, reading->get_age(*info.write_time + *info.edit_delay) - kExpiryClockMargin);
 }
 
 }  // namespace reckon

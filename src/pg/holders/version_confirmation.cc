@@ -31,7 +31,7 @@ bool has_expected_version(const StoredObject& object, const ExpectedVersion& exp
     if (!manifest) return false;
     is_present = manifest->upload_id == expected.upload_id;
   }
-  return expected.version == (is_present ? object.info.get_version() : 0);
+  return expected.version == (is_present ? object.info.get_version() : ObjectVersion{});
 }
 
 // This store's version of a key, and the unclaimed ranges in which it may have been replaced.
@@ -55,7 +55,8 @@ Task<Sequence> find_chunk_sequence(Store& store, PgId pg, const ExpectedVersion&
       UploadKeys{get_key_hash(expected.key), *expected.upload_id}.make_chunk_prefix();
   const KeyScanRequest request{pg.pool, {prefix, prefix}, 1};
   const KeyScan scan = co_await store.scan_keys(request);
-  co_return scan.objects.empty() ? 0 : scan.objects.front().info.sequence;
+  // A chunk that a node has stored again can follow its manifest in the log.
+  co_return scan.objects.empty() ? 0 : get_write_sequence(scan.objects.front().info.get_version());
 }
 
 // Returns whether only a lack of space keeps this store from copying `missing`.
@@ -119,7 +120,8 @@ bool is_upload_discarded(const std::vector<ExpectedVersion>& versions,
                          const std::vector<StoredObject>& objects, Sequence chunk_sequence,
                          Sequence prefix_end) {
   if (versions.size() != 2 || get_key_space(versions[0].key) != KeySpace::Upload ||
-      !versions[1].upload_id || versions[0].version != 0 || versions[1].version != 0) {
+      !versions[1].upload_id || versions[0].version != ObjectVersion{} ||
+      versions[1].version != ObjectVersion{}) {
     return false;
   }
   const Sequence closing_sequence = objects[0].info.sequence;
@@ -175,7 +177,8 @@ MemberVote vote_on_expiry(PgContext& context, const PgView& view, const Expected
   const ObjectInfo info = context.store.find_object(view.pg, expected.key);
   if (info.get_version() > expected.version) return MemberVote::Refused;
   const ReplicaState& state = context.store.get_replica(view.pg);
-  const SequenceRange history{expected.version - 1, std::max(view.committed, state.committed)};
+  const SequenceRange history{get_write_sequence(expected.version) - 1,
+                              std::max(view.committed, state.committed)};
   if (!state.claims.contains(history)) return MemberVote::Abstained;
   if (!info.exists() || info.get_version() < expected.version) return MemberVote::Refused;
   const bool has_elapsed = measure_remaining_lifetime(context, view.pg, info, lifetime) == 0s;

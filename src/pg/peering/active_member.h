@@ -31,7 +31,7 @@ class ActiveMember {
 
   void record_write_intent(const std::string& key, const WriteIntent& intent,
                            MonotonicTime read_time) {
-    if (executor_) executor_->record_write_intent(key, intent, read_time);
+    if (executor_) executor_->get_sequencer().record_write_intent(key, intent, read_time);
   }
 
   void handle_append(AppendRequest request, Responder<AppendReply> responder);

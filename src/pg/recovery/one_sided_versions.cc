@@ -30,7 +30,7 @@ Task<Result<std::vector<StoredObject>>> resolve_one_sided_versions(
     std::vector<VersionCheck> checks;
     for (const StoredObject& object : batch) {
       checks.push_back({view, {{object.key, object.info.get_version()}}});
-      checks.push_back({view, {{object.key, 0}}});
+      checks.push_back({view, {{object.key}}});
     }
     const std::vector<size_t> counts = co_await count_confirmations(context, std::move(checks));
     for (size_t index = 0; index < batch.size(); ++index) {

@@ -50,14 +50,14 @@ RecentWrites::Entry& RecentWrites::update_entry(const std::string& key, Sequence
   } else if (entries_.size() == kMaxRecentKeyCount) {
     entries_.erase(entries_.begin());
   }
-  entry.sequence = sequence;
+  entry.version = ObjectVersion{sequence};
   entry.start_time = std::max(entry.start_time, start_time);
   entry.order_time = std::max(entry.order_time, order_time);
   return entries_.emplace_back(entry);
 }
 
-const RecentWrites::Entry* RecentWrites::find_entry(Sequence sequence) const {
-  const auto entry = std::ranges::find(entries_, sequence, &Entry::sequence);
+const RecentWrites::Entry* RecentWrites::find_entry(ObjectVersion version) const {
+  const auto entry = std::ranges::find(entries_, version, &Entry::version);
   return entry == entries_.end() ? nullptr : &*entry;
 }
 

@@ -14,7 +14,7 @@ class RecentWrites {
   struct Entry {
     uint64_t key_hash = 0;
     // Of the key's latest write.
-    Sequence sequence = 0;
+    ObjectVersion version{};
     // No recorded write of the key began later.
     MonotonicTime start_time;
     // The latest start time by which the primary has ordered a write of the key.
@@ -29,14 +29,14 @@ class RecentWrites {
   // `mutation` is applied as `sequence` at `time`, and is ordered by `order_time`.
   void record_write(const Mutation& mutation, Sequence sequence, MonotonicTime time,
                     MonotonicTime order_time);
-  // Returns null unless `sequence` is the latest recorded write of its key.
-  const Entry* find_entry(Sequence sequence) const;
+  // Returns null unless `version` is the latest recorded write of its key.
+  const Entry* find_entry(ObjectVersion version) const;
 
  private:
   Entry& update_entry(const std::string& key, Sequence sequence, MonotonicTime start_time,
                       MonotonicTime order_time);
 
-  // By ascending `sequence`.
+  // By ascending `version`.
   std::vector<Entry> entries_;
 };
 

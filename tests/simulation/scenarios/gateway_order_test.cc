@@ -200,9 +200,7 @@ TEST_F(OverlappingWrites, ClosedUploadOfAnUnchangedKeySurvivesARestartOfAllMembe
   wait_for_activation({a, b, c});
   const Duration delay = cluster.get_time() - arrival_time;
   send_upload(make_upload("streamed", {1, delay, delay}));
-  const std::string content = read_object();
-  ASSERT_TRUE(content == "later" || content == "streamed") << content;
-  expect_known_bug("S3-25", [&] { EXPECT_EQ(content, "streamed"); });
+  EXPECT_EQ(read_object(), "streamed");
 }
 
 TEST_F(OverlappingWrites, PutOfAnUnchangedKeySurvivesARestartOfAllMembers) {
@@ -215,9 +213,57 @@ TEST_F(OverlappingWrites, PutOfAnUnchangedKeySurvivesARestartOfAllMembers) {
   start_nodes({a, b, c});
   wait_for_activation({a, b, c});
   call.kernel_delay = cluster.get_time() - arrival_time;
-  const std::string error_code = send_upload(call);
-  EXPECT_EQ(send_upload(earlier_put), "") << "a retry";
-  expect_known_bug("S3-25", [&] { EXPECT_EQ(error_code, ""); });
+  EXPECT_EQ(send_upload(call), "");
+  EXPECT_EQ(read_object(), "earlier");
+}
+
+TEST_F(OverlappingWrites, PutDoesNotReplaceALaterWriteAcrossARestartOfAllMembers) {
+  for (const S3Call& later : {kPut, kDelete, S3Call{"PUT", kPath, kAclQuery, kPrivate}}) {
+    expect_success({"PUT", kPath, {}, {}, "initial"});
+    cluster.run_for(30s);
+    const Duration arrival_time = cluster.get_time();
+    cluster.run_for(200ms);
+    expect_success(later);
+    const std::pair expected(read_object(), read_anonymously(kPath));
+    crash_nodes({a, b, c});
+    cluster.run_for(10s);
+    start_nodes({a, b, c});
+    wait_for_activation({a, b, c});
+    S3Call call = earlier_put;
+    call.kernel_delay = cluster.get_time() - arrival_time;
+    EXPECT_EQ(send_upload(call), "ServiceUnavailable") << later.method;
+    EXPECT_EQ(std::pair(read_object(), read_anonymously(kPath)), expected);
+  }
+}
+
+TEST_F(OverlappingWrites, PutReplacesAVersionThatANodeRewritesDuringIt) {
+  for (const bool is_forgotten : {false, true}) {
+    expect_success(kPut);
+    const Future<S3Reply> reply = start_slow_put(/*remaining_time=*/3s);
+    cluster.run_for(1s);
+    rewrite_record(a, make_object_key("object"));
+    for (int index = 0; is_forgotten && index < 64; ++index) {
+      put_value(a, std::to_string(index), "value");
+    }
+    ASSERT_FALSE(reply.is_ready());
+    EXPECT_EQ(cluster.wait_for(reply).error_code, "");
+    EXPECT_EQ(read_object(), std::to_string(slow_put_count));
+  }
+}
+
+TEST_F(OverlappingWrites, ClosedUploadReplacesAVersionThatWasRewrittenAfterItsArrival) {
+  put_value(a, "object", "library");
+  cluster.run_for(3s);
+  rewrite_record(a, make_object_key("object"));
+  EXPECT_EQ(send_upload(make_upload("streamed", {1, 500ms, 500ms})), "");
+  EXPECT_EQ(read_object(), "streamed");
+}
+
+TEST_F(OverlappingWrites, RewriteHidesNoLaterWriteFromAClosedUpload) {
+  put_value(a, "object", "library");
+  rewrite_record(a, make_object_key("object"));
+  EXPECT_EQ(send_upload(make_upload("abandoned", {1, 500ms, 500ms})), "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "library");
 }
 
 TEST_F(OverlappingWrites, AbortSucceedsBesideParts) {
@@ -408,9 +454,24 @@ TEST_F(OverlappingWrites, PutSucceedsAlthoughThePreviousVersionExpiresDuringIt) 
   cluster.run_for(29s);
   ASSERT_EQ(read_value(a, "object"), "not_found");
   ASSERT_FALSE(reply.is_ready());
-  const std::string error_code = cluster.wait_for(reply).error_code;
-  ASSERT_EQ(read_object(), error_code.empty() ? "later" : "NoSuchKey");
-  expect_known_bug("S3-49", [&] { EXPECT_EQ(error_code, ""); });
+  EXPECT_EQ(cluster.wait_for(reply).error_code, "");
+  EXPECT_EQ(read_object(), "later");
+}
+
+TEST_F(OverlappingWrites, ExpiryHidesNoLaterWriteFromAClosedUpload) {
+  expect_success(kPut);
+  cluster.run_for(1s);
+  const Future<S3Reply> reply =
+      gateways.front().send_call(make_upload("abandoned", {.body_duration = 30s}));
+  cluster.run_for(1s);
+  Mutation put = make_put("object", "expiring");
+  put.lifetime = Lifetime(1);
+  put.conditions = {{.kind = ConditionKind::Present}};
+  ASSERT_EQ(run_mutation(a, put), "applied");
+  cluster.run_for(28s);
+  ASSERT_EQ(read_value(a, "object"), "not_found");
+  EXPECT_EQ(cluster.wait_for(reply).error_code, "ServiceUnavailable");
+  EXPECT_EQ(read_object(), "NoSuchKey");
 }
 
 TEST_F(OverlappingWrites, PutWithoutAStartTimeDoesNotStarveInTheQueueOfItsKey) {
@@ -526,8 +587,8 @@ TEST_F(OverlappingWrites, RetryOfAConditionalLibraryPutDoesNotWaitAgain) {
       const Future<S3Reply> reply = start_slow_put();
       Mutation put = make_put("object", "library");
       put.request_id = {};
-      put.conditions = {
-          {.kind = ConditionKind::HasVersion, .version = get_stored_version(a, "object")}};
+      put.conditions = {{.kind = ConditionKind::HasVersion,
+                         .version = ObjectVersion{get_stored_version(a, "object")}}};
       EXPECT_EQ(cluster.wait_for(router->mutate_key("default", put, 10s)).value().outcome,
                 is_retry ? MutationOutcome::Applied : MutationOutcome::ConditionFailed);
       EXPECT_EQ(cluster.wait_for(reply).error_code, is_retry ? "ServiceUnavailable" : "");
@@ -565,8 +626,8 @@ TEST_F(OverlappingWrites, ShortWaitsOfAConditionalPutAddUp) {
   for (const bool has_priority : {false, false, true}) {
     const Future<S3Reply> reply = start_slow_put(/*remaining_time=*/30ms);
     Mutation put = make_put("object", "library");
-    put.conditions = {
-        {.kind = ConditionKind::HasVersion, .version = get_stored_version(a, "object")}};
+    put.conditions = {{.kind = ConditionKind::HasVersion,
+                       .version = ObjectVersion{get_stored_version(a, "object")}}};
     EXPECT_EQ(run_mutation(a, put), has_priority ? "applied" : "condition_failed");
     cluster.wait_for(reply);
   }

@@ -341,8 +341,8 @@ TEST_F(GatewayWrites, FullStoreAdmitsOnlyTheRewriteThatMakesAnObjectPrivate) {
   const auto rewrite_object = [&](const std::string& content, const Metadata& metadata) {
     Mutation mutation = make_put("object", content);
     mutation.object.metadata = encode(metadata);
-    mutation.conditions = {
-        {.kind = ConditionKind::HasVersion, .version = get_stored_version(a, "object")}};
+    mutation.conditions = {{.kind = ConditionKind::HasVersion,
+                            .version = ObjectVersion{get_stored_version(a, "object")}}};
     return run_mutation(a, mutation);
   };
   EXPECT_EQ(rewrite_object("DATA", kPrivate), "no_space");

@@ -99,6 +99,23 @@ void Scenario::put_unreplicated_value(SimulatedNode& primary, const std::string&
   appends.stop_holding();
 }
 
+void Scenario::rewrite_record(SimulatedNode& primary, const std::string& stored_key) {
+  PgHost& host = get_pg_host(primary);
+  const Future<Result<StoredObject>> read;
+  host.read_object(pg, stored_key, {}, read.get_callback());
+  StoredObject object = cluster.wait_for(read).value();
+  const ObjectVersion version = object.info.get_version();
+  object.key = stored_key;
+  object.info.original_version = version;
+  const Future<Result<MutationResult>> result;
+  host.mutate_object(pg,
+                     {host.get_context().make_request_id(),
+                      std::move(object),
+                      {{.kind = ConditionKind::HasVersion, .version = version}}},
+                     result.get_callback());
+  ASSERT_EQ(cluster.wait_for(result).value().outcome, MutationOutcome::Applied);
+}
+
 std::string Scenario::read_value(SimulatedNode& node, const std::string& key) {
   const ReadRequest request{{node.get_map()->get_stamp()}, pg.pool, make_object_key(key)};
   const Result<ReadResult> result = get_body(cluster.wait_for(call_node(node, request)));

@@ -37,8 +37,14 @@ class Scenario : public testing::Test {
   // Leaves a durable, unacknowledged entry that only `primary` has.
   void put_unreplicated_value(SimulatedNode& primary, const std::string& key,
                               const std::string& value);
+  // Has `primary` store the current version of `stored_key` again, under a new sequence number.
+  void rewrite_record(SimulatedNode& primary, const std::string& stored_key);
   // Returns the value, "not_found" or the name of an error.
   std::string read_value(SimulatedNode& node, const std::string& key);
+
+  static PgHost& get_pg_host(const SimulatedNode& node) {
+    return const_cast<PgHost&>(*node.get_storage_node()->get_pg_host());
+  }
 
   static void crash_nodes(const Nodes& nodes, CrashMode mode = CrashMode::Kill);
   static void wipe_nodes(const Nodes& nodes);

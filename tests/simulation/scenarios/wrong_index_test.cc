@@ -4,6 +4,7 @@
 #include "client/multipart.h"
 #include "client/stream_writer.h"
 #include "common/stored_value.h"
+#include "pg/holders/version_confirmation.h"
 #include "protocol/confirmation_messages.h"
 #include "simulation/checks/store_inspection.h"
 #include "simulation/runtime/outcome_name.h"
@@ -211,6 +212,23 @@ TEST_F(WrongIndexCollection, SubstituteWithoutTheHistoryConfirmsNothing) {
   expect_intact_object();
 }
 
+TEST_F(WrongIndexCollection, SubstituteWithARewrittenChunkDoesNotDenyItsManifest) {
+  put_large_object("key");
+  const UploadKeys keys{get_key_hash(make_object_key("key")),
+                        decode_stored<Manifest>(read_row().data).value().upload_id};
+  const ExtentId extent_id = decode_stored<Manifest>(read_row().data).value().extents.front().id;
+  crash_nodes({c});
+  wait_for_activation({a, b, d});
+  rewrite_record(a, keys.make_chunk_key(extent_id, 0));
+  cluster.run_for(50ms);
+  ASSERT_EQ(count_chunks(d), 1);
+  const VersionCheck is_absent{{pg, get_record(), get_replica(a).committed},
+                               {{.key = make_object_key("key"), .upload_id = keys.upload_id}}};
+  const auto reply =
+      cluster.wait_for(confirm_versions(get_pg_host(d).get_context(), {.checks = {is_absent}}));
+  EXPECT_TRUE(reply.confirmed_indexes.empty());
+}
+
 TEST_F(WrongIndexCollection, WaitsForAMemberThatDoesNotConfirm) {
   FrameHold& confirmations = holds.hold_messages<ConfirmVersionsRequest>({.destination = &c});
   put_large_object("key");
@@ -349,7 +367,7 @@ TEST_F(Dispute, IsRecordedAndSettledAtTheQuota) {
 TEST_F(Dispute, OverwriteIsFencedOnTheVersionThatAProbeReturns) {
   resurrect_purged_key(c);
   Mutation probe = make_delete("key");
-  probe.conditions = {{.kind = ConditionKind::HasVersion, .version = 0}};
+  probe.conditions = {{.kind = ConditionKind::HasVersion}};
   probe.fence = WriteFence{.is_unconditional = true};
   const FenceConflict conflict =
       cluster.wait_for(start_mutation(a, probe)).value().body.conflict.value();
@@ -393,7 +411,7 @@ TEST_F(Dispute, KeepsTheDataAndTheVersionThroughACopyAndARestart) {
   EXPECT_EQ(restore_objects("k", /*is_prefix=*/false), 0);
   EXPECT_EQ(restore_objects("k", /*is_prefix=*/true), 1);
   expect_value({a, b, c}, "old");
-  EXPECT_EQ(read_row().info.get_version(), 1);
+  EXPECT_EQ(read_row().info.get_version(), ObjectVersion{1});
   EXPECT_EQ(get_warnings(), "");
 }
 

@@ -29,7 +29,7 @@ TEST(Shard, LocatorRecordKeepsVersionSizeTagAndMetadata) {
   StoredObject record = make_locator_record(make_sample_header());
   record.info.sequence = 20;
   EXPECT_EQ(record.key, "oa");
-  EXPECT_EQ(record.info.get_version(), 7);
+  EXPECT_EQ(record.info.get_version(), ObjectVersion{7});
   EXPECT_EQ(record.info.size_bytes, 5);
   EXPECT_EQ(record.info.tag, "t");
   EXPECT_EQ(record.metadata.view(), "m");
