@@ -105,6 +105,10 @@ void add_monitor_recover_commands(Command root) {
                   "Storage nodes that are stopped and whose disks are gone for good")
       .set_value_name("ID");
   command
+      .add_option("--lost-zone", arguments.options.lost_zone, "As --lost for every node of a zone")
+      .set_value_name("ZONE")
+      .set_size_range(1, kMaxLabelSize);
+  command
       .add_option("--node-config", arguments.node_config_paths,
                   "Restore the node key of this file, if it is newer than the survivor")
       .set_value_name("FILE");

@@ -128,6 +128,7 @@ Result<NodeConfig> build_config(const NodeArguments& arguments) {
   node.node_id = config->store.node_id = NodeId{arguments.daemon.id};
   node.advertised_address = arguments.advertised_address;
   node.listen_address = arguments.daemon.listen_address.value_or(arguments.advertised_address);
+  node.zone = arguments.daemon.zone.value_or("");
   node.rack = arguments.rack;
   node.host = arguments.host.value_or(get_host_name());
   node.weight = std::lround(arguments.weight * kUnitWeight);

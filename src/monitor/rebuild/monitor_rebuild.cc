@@ -82,6 +82,18 @@ Result<Survivor> load_most_recent_survivor(Scheduler& scheduler,
                     "backup of any age, as --dir or --survivor");
 }
 
+Result<void> add_lost_zone(RebuildOptions& options, const ClusterMap& map) {
+  if (!options.lost_zone) return {};
+  if (std::ranges::count(map.get_nodes(), *options.lost_zone, &NodeInfo::zone) == 0) {
+    return make_error(ErrorCode::NotFound, "zone {:?} has no nodes at epoch {} of the survivor",
+                      *options.lost_zone, map.get_epoch());
+  }
+  for (const NodeInfo& node : map.get_nodes()) {
+    if (node.zone == options.lost_zone) options.lost_node_ids.insert(node.id);
+  }
+  return {};
+}
+
 KeyLookup make_key_lookup(const ClusterRecord& record) {
   std::vector<AccessKey> all_keys = record.access_keys.keys;
   std::ranges::copy(record.suspended_access.keys, std::back_inserter(all_keys));
@@ -211,6 +223,7 @@ Task<Result<RebuildSummary>> rebuild_monitor(
   for (const auto& other : other_survivors) directories.push_back(other.get());
   const Result<Survivor> survivor = load_most_recent_survivor(scheduler, directories);
   RECKON_CO_RETURN_IF_ERROR(survivor);
+  RECKON_CO_RETURN_IF_ERROR(add_lost_zone(options, *survivor->committed_map));
   const Result<ClusterRecord> record = merge_access_keys(options, *survivor);
   RECKON_CO_RETURN_IF_ERROR(record);
 

@@ -16,6 +16,8 @@ struct RebuildOptions {
   MonitorOptions monitor;
   // The storage nodes whose disks are gone for good.
   std::set<NodeId> lost_node_ids;
+  // Adds the nodes that are in this zone in the survivor's map.
+  std::optional<std::string> lost_zone;
   // Keys that the operator presents as valid, and that the survivors may predate. All others are
   // suspended, except the monitor's key and one with which all storage nodes report.
   std::vector<AccessKey> restored_keys;

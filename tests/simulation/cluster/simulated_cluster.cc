@@ -89,6 +89,7 @@ SimulatedMonitor& SimulatedCluster::create_monitor() {
   }
   options.listen_address = options.monitors[options.id.value].address;
   options.monitor_key = make_test_key(Role::Monitor);
+  if (options_.zone_count > 0) options.zone = fmt::format("zone{}", options.id);
   SimulatedMachine& machine =
       add_role_machine("monitor", options.id.value, options_.monitor_cpus, options_.monitor_links);
   machine.get_disk().get_options() = options_.disk;
@@ -111,6 +112,9 @@ SimulatedNode& SimulatedCluster::add_node() {
   store_options.node_id = options.node_id = NodeId{id};
   options.listen_address = options.advertised_address = machine.get_address();
   options.rack = fmt::format("rack{}", id % options_.rack_count);
+  if (options_.zone_count > 0) {
+    options.zone = fmt::format("zone{}", id % options_.rack_count % options_.zone_count);
+  }
   options.host =
       fmt::format("{}-host{}", options.rack, id / options_.rack_count / options_.nodes_per_host);
   SimulatedNode& node = nodes_.emplace_back(machine, std::move(options), std::move(store_options));
@@ -175,7 +179,7 @@ PgId SimulatedCluster::locate_key(std::string_view key) const {
 std::vector<PgId> list_all_pgs(const ClusterMap& map) {
   std::vector<PgId> pgs;
   for (const PoolInfo& pool : map.get_pools()) {
-    for (uint32_t index = 0; index < pool.pg_count; ++index) pgs.push_back({pool.id, index});
+    for (const PgId pg : list_pg_ids(pool)) pgs.push_back(pg);
   }
   return pgs;
 }

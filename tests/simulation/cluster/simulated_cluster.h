@@ -29,6 +29,8 @@ struct ClusterOptions {
   uint32_t node_count = 6;
   // Node n is in rack n modulo `rack_count`.
   uint32_t rack_count = 3;
+  // Rack n is in zone n modulo `zone_count`, and monitor n in zone n. 0 means no zones.
+  uint32_t zone_count = 0;
   uint32_t nodes_per_host = 1;
   CreatePoolRequest pool{.name = "default", .pg_count = 4};
   bool is_damping_enabled = true;
