@@ -30,7 +30,7 @@ std::map<PoolId, PoolUsage> fetch_pool_usage(AdminConnection& admin, const Clust
       has_silent_node || !status || status->pgs.get_count(PgState::Blocked) > 0;
   std::map<PoolId, PoolUsage> usage_by_pool;
   for (const PoolInfo& pool : map.get_pools()) {
-    for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+    for (const PgId pg : list_pg_ids(pool)) {
       const bool may_lack_writes =
           may_lack_holder || best_replicas[pg].claimed_count < watermarks[pg];
       if (std::ranges::none_of(compute_replica_set(map, pg), has_answered) ||

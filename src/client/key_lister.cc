@@ -1,7 +1,5 @@
 #include "client/key_lister.h"
 
-#include <numeric>
-
 #include "client/list_operation.h"
 #include "client/object_requests.h"
 #include "client/version_floor.h"
@@ -277,9 +275,12 @@ Task<Result<std::vector<KeyEntry>>> list_keys(RequestRouter& router, KeyQuery qu
     const Result<PoolInfo> pool =
         co_await router.get_session().map_tracker.wait_for_pool(query.pool, schedule);
     RECKON_CO_RETURN_IF_ERROR(pool);
-    std::vector<uint32_t> pg_indexes(query.key_hash ? 1 : pool->pg_count);
-    std::iota(pg_indexes.begin(), pg_indexes.end(),
-              query.key_hash ? get_pg(*pool, *query.key_hash).index : 0);
+    std::vector<uint32_t> pg_indexes;
+    if (query.key_hash) {
+      pg_indexes.push_back(get_pg(*pool, *query.key_hash).index);
+    } else {
+      for (const PgId pg : list_pg_ids(*pool)) pg_indexes.push_back(pg.index);
+    }
     PageBuilder builder(router, query, schedule, pool->id);
     Result<std::vector<KeyEntry>> page = co_await builder.build_page(std::move(pg_indexes));
     if (page) {

@@ -44,8 +44,10 @@ bool RoutingMap::is_substitute(PgId pg, NodeId member) const {
 
 ReplicaSet RoutingMap::get_target_set(PgId pg) const {
   const PoolInfo* const pool = map_->find_pool(pg.pool);
-  if (pool == nullptr) return {};
-  CachedSet& cached = target_sets_->try_emplace(pg.pool, pool->pg_count).first->second[pg.index];
+  const std::optional<uint32_t> ordinal = pool ? find_pg_ordinal(*pool, pg) : std::nullopt;
+  if (!ordinal) return {};
+  CachedSet& cached =
+      target_sets_->try_emplace(pg.pool, get_pg_count(*pool)).first->second[*ordinal];
   if (cached.node_count == 0) {
     for (const NodeId node : compute_target_set(*map_, pg)) {
       cached.node_ids[cached.node_count++] = node.value;

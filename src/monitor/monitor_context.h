@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/event_counter.h"
+#include "map/pg_layout.h"
 #include "monitor/monitor_options.h"
 #include "monitor/state/replicated_state.h"
 #include "paxos/replica.h"
@@ -55,7 +56,7 @@ struct MonitorContext {
     RECKON_COUNT_EVENT("monitor_pg_records_scanned");
     uint32_t visited_count = 0;
     for (const PoolInfo& pool : pools) {
-      for (PgId pg{pool.id, 0}; pg.index < pool.pg_count; ++pg.index) {
+      for (const PgId pg : list_pg_ids(pool)) {
         if (++visited_count % kSliceSize == 0) {
           const Duration pause = pause_factor * (scheduler.get_time() - slice_start_time);
           co_await sleep_for(scheduler, std::clamp<Duration>(pause, 1us, kMaxPause));

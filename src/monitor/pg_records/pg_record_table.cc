@@ -87,8 +87,9 @@ void PgRecordTable::update_pools(const ClusterMap& map) {
   std::erase_if(records_, is_deleted);
   std::erase_if(encoded_records_, is_deleted);
   for (const PoolInfo& pool : map.get_pools()) {
-    records_[pool.id].resize(pool.pg_count);
-    encoded_records_[pool.id].resize(pool.pg_count, std::string(encode_stored(PgRecord{}).view()));
+    records_[pool.id].resize(get_pg_count(pool));
+    encoded_records_[pool.id].resize(get_pg_count(pool),
+                                     std::string(encode_stored(PgRecord{}).view()));
   }
 }
 

@@ -1,5 +1,6 @@
 #include "monitor/pools/emptiness_check.h"
 
+#include "map/pg_layout.h"
 #include "monitor/node_caller.h"
 #include "protocol/list_messages.h"
 #include "runtime/backoff.h"
@@ -48,7 +49,7 @@ std::vector<ListFuture> send_requests(const MonitorContext& context, TaskScope& 
 Task<Result<void>> check_members(const MonitorContext& context, PoolInfo pool,
                                  size_t member_index) {
   Cursors cursors;
-  for (uint32_t index = 0; index < pool.pg_count; ++index) cursors[index] = make_object_key("");
+  for (const PgId pg : list_pg_ids(pool)) cursors[pg.index] = make_object_key("");
   MonotonicTime progress_time = context.scheduler.get_time();
   for (Backoff backoff(2ms, 100ms);;) {
     const PoolInfo* const current_pool = context.state.get_map()->find_pool(pool.id);

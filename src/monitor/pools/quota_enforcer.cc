@@ -1,5 +1,6 @@
 #include "monitor/pools/quota_enforcer.h"
 
+#include "map/pg_layout.h"
 #include "monitor/admin/names.h"
 #include "monitor/node_caller.h"
 
@@ -88,7 +89,7 @@ PgUsageTable QuotaEnforcer::select_changed_samples() const {
   for (const auto& [id, samples] : pg_usage_) {
     if (!has_quota(map, id)) continue;
     const PoolInfo& pool = *map.find_pool(id);
-    const uint64_t tolerance = pool.quota_bytes / kCommitToleranceDivisor / pool.pg_count;
+    const uint64_t tolerance = pool.quota_bytes / kCommitToleranceDivisor / get_pg_count(pool);
     for (const auto& [index, usage] : samples) {
       const std::optional<PgUsage> last = find_pg_usage(committed, {id, index});
       const uint64_t difference = compute_usage_difference(usage, last.value_or(PgUsage()));
@@ -148,7 +149,7 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(Ma
   for (const PoolInfo& pool : map->get_pools()) {
     if (!pg_usage_.contains(pool.id)) continue;
     PoolUsage& total = totals[pool.id];
-    total.coverage = static_cast<double>(pg_usage_.at(pool.id).size()) / pool.pg_count;
+    total.coverage = static_cast<double>(pg_usage_.at(pool.id).size()) / get_pg_count(pool);
     for (const auto& [index, usage] : pg_usage_.at(pool.id)) {
       total.size_bytes += static_cast<double>(usage.size_bytes - usage.uncollected_bytes);
       total.uncollected_bytes += static_cast<double>(usage.uncollected_bytes);
@@ -162,7 +163,7 @@ Task<std::map<PoolId, QuotaEnforcer::PoolUsage>> QuotaEnforcer::measure_usage(Ma
     const std::optional<PgUsage> sample = find_pg_usage(pg_usage_, pg);
     const PgUsage last = sample.value_or(PgUsage());
     PoolUsage& total = totals.try_emplace(pg.pool, PoolUsage{.coverage = 0}).first->second;
-    if (!sample) total.coverage += 1.0 / pool->pg_count;
+    if (!sample) total.coverage += 1.0 / get_pg_count(*pool);
     total.size_bytes +=
         static_cast<double>(std::max(bound.size_bytes, last.size_bytes) - last.size_bytes);
     total.overhead_bytes += static_cast<double>(

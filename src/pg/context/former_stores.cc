@@ -1,5 +1,6 @@
 #include "pg/context/former_stores.h"
 
+#include "map/pg_layout.h"
 #include "protocol/rebuild.h"
 
 namespace reckon {
@@ -22,11 +23,12 @@ bool are_former_stores_redundant(const ClusterMap& map, const PgRecord& record,
 Task<void> wait_until_former_stores_are_redundant(const PgContext& context) {
   const MapPointer map = context.map;
   for (const PoolInfo& pool : map->get_pools()) {
-    for (PgId pg{pool.id, 0}; pg.index < pool.pg_count;) {
+    for (uint32_t ordinal = 0; ordinal < get_pg_count(pool);) {
+      const PgId pg = get_pg_at(pool, ordinal);
       const Result<PgRecord> record = co_await context.services.read_pg_record({pg});
       if (has_error_code(record, ErrorCode::PoolNotFound)) break;
       if (record && are_former_stores_redundant(*context.map, *record, context.self)) {
-        ++pg.index;
+        ++ordinal;
       } else {
         co_await sleep_for(context.scheduler, context.options.maintenance_interval);
       }

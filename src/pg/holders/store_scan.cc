@@ -1,13 +1,9 @@
 #include "pg/holders/store_scan.h"
 
+#include "map/pg_layout.h"
+
 namespace reckon {
 namespace {
-
-// Returns the lowest marker key for which get_pg() gives `pg_index`.
-std::string make_first_marker_key(uint64_t pg_index, uint64_t pg_count) {
-  return make_internal_prefix(KeySpace::Upload, (((pg_index << 32) + pg_count - 1) / pg_count)
-                                                    << 32);
-}
 
 void append_to_batch(KeyScan scan, KeyBatch& batch) {
   for (IndexedObject& object : scan.objects) {
@@ -66,11 +62,12 @@ Task<StoreScan> scan_all_keys(PgContext& context, ScanStoreRequest request) {
 }
 
 KeyScanRequest make_marker_scan_request(const PoolInfo& pool, uint32_t pg_index) {
+  const HashRange hashes = get_hash_range(pool, {pool.id, pg_index});
   KeyScanRequest request{.pool = pool.id,
                          .range = {std::string(1, static_cast<char>(KeySpace::Upload)),
-                                   make_first_marker_key(pg_index, pool.pg_count)}};
-  if (pg_index + 1 < pool.pg_count) {
-    request.end_key = make_first_marker_key(pg_index + 1, pool.pg_count);
+                                   make_internal_prefix(KeySpace::Upload, hashes.first)}};
+  if (hashes.last < UINT64_MAX) {
+    request.end_key = make_internal_prefix(KeySpace::Upload, hashes.last + 1);
   }
   return request;
 }
