@@ -86,3 +86,27 @@ reckon_add_rule_tests(shards "${shard_reused_version}" HASH_IN_ACKNOWLEDGEMENT H
 reckon_add_rule_tests(shards "${shard_placement}" ONE_SLOT_PER_HOST RACK_LIMIT
                       FORMER_HOLDERS_IN_RACK_LIMIT)
 reckon_add_rule_tests(shards "${shard_gap}" RECORDING_GAP RESOLVING_SWAP)
+
+set(no_node_fault MAP_CHANGES=0 RESTARTS=0 OLD_DISKS=0 FAULTY_NODE_MASK=0)
+set(one_node_fault MAP_CHANGES=1 RESTARTS=1 OLD_DISKS=1)
+set(two_writes ${no_node_fault} COLD_STARTS=0 ATTEMPTS=2 WRITES=2)
+set(node_fault ${one_node_fault} FAULTY_NODE_MASK=3 COLD_STARTS=0 ATTEMPTS=2 WRITES=1)
+set(cold_start ${no_node_fault} COLD_STARTS=1 ATTEMPTS=2 WRITES=1)
+set(two_cold_starts ${no_node_fault} COLD_STARTS=2 ATTEMPTS=1 WRITES=1)
+set(both_faults ${one_node_fault} FAULTY_NODE_MASK=2 COLD_STARTS=1 ATTEMPTS=1 WRITES=1)
+foreach(bounds two_writes node_fault cold_start two_cold_starts both_faults)
+  reckon_add_model_test(split ${bounds} holds ${${bounds}})
+endforeach()
+reckon_add_rule_tests(split "${two_writes};WITH_BLOCKED_PGS" PARENT_SEAL CHILD_MEMBERSHIP_CHECK
+                      LEASE_WAIT PENDING_INHERITANCE SIBLING_ENTRY_CHECK SPLIT_BEFORE_STAGE
+                      RANGE_CHECK_IN_VOTE)
+reckon_add_rule_tests(split "${node_fault};WITH_BLOCKED_PGS" SEAL_ON_SKIPPED_EPOCH SPLIT_AFTER_SKIP
+                      STAGE_INHERITANCE SPLIT_BEFORE_SEAL RETIRED_SWAP_CHECK)
+reckon_add_rule_tests(split "${cold_start};WITH_BLOCKED_PGS" RETIRED_PARENT_CHECK
+                      ACTIVATION_CONFIRMATION)
+reckon_add_rule_tests(split "${both_faults};WITH_BLOCKED_PGS" MAP_CHECK_IN_SEAL
+                      ABSENT_CHILD_RETENTION)
+reckon_add_rule_tests(split "${cold_start}" LIMIT_CONFIRMATION)
+reckon_add_model_test(split cursor_in_jump violated ${two_cold_starts} WITH_CURSOR_IN_JUMP)
+reckon_add_model_test(split parent_freeze_alone violated ${cold_start} WITH_PARENT_FREEZE
+                      WITHOUT_RETIRED_PARENT_CHECK)
