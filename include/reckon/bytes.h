@@ -48,6 +48,7 @@ class Bytes {
   size_t size() const { return view_.size(); }
   bool empty() const { return view_.empty(); }
   std::string_view view() const { return view_; }
+  const std::shared_ptr<const void>& get_owner() const { return owner_; }
 
   friend bool operator==(const Bytes& left, const Bytes& right) {
     return left.view_ == right.view_;

@@ -29,6 +29,9 @@ Result<std::unique_ptr<DaemonRuntime>> DaemonRuntime::open(
   const TlsTransportOptions transport_options{
       .max_connection_count = get_process_connection_limit(space->capacity_bytes)};
   runtime->transport_.emplace(runtime->loop_, config.connection.key, transport_options);
+  // A thread moves 2 to 3 GB/s, so 16 exceed a link of 200 Gbit/s.
+  runtime->loop_.get_io_threads().set_max_thread_count(
+      std::clamp(std::thread::hardware_concurrency() / 2, 3U, 16U));
   return runtime;
 }
 

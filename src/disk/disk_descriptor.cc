@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <climits>
 #include <filesystem>
 #include <system_error>
 
@@ -60,6 +61,18 @@ Error resolve_stable_paths(Error error) {
   return error;
 }
 
+std::vector<iovec> make_io_vectors(std::span<const Bytes> parts, size_t skipped_size) {
+  std::vector<iovec> vectors;
+  for (const Bytes& part : parts) {
+    const size_t offset = std::min(skipped_size, part.size());
+    skipped_size -= offset;
+    if (offset < part.size() && vectors.size() < IOV_MAX) {
+      vectors.push_back({const_cast<char*>(part.data()) + offset, part.size() - offset});
+    }
+  }
+  return vectors;
+}
+
 Result<std::shared_ptr<DiskDescriptor>> DiskDescriptor::open_path(const std::string& path,
                                                                   int flags) {
   return open_relative_path(AT_FDCWD, path.c_str(), path, flags);
@@ -97,7 +110,11 @@ Bytes DiskDescriptor::allocate_read_buffer(size_t size) const {
 }
 
 Result<Bytes> DiskDescriptor::read_range(uint64_t offset, size_t size) const {
-  const Bytes buffer = allocate_read_buffer(size);
+  return fill_buffer(offset, allocate_read_buffer(size));
+}
+
+Result<Bytes> DiskDescriptor::fill_buffer(uint64_t offset, const Bytes& buffer) const {
+  const size_t size = buffer.size();
   size_t read_size = 0;
   while (read_size < size) {
     const ssize_t status = ::pread(get_number(), const_cast<char*>(buffer.data()) + read_size,
@@ -132,15 +149,16 @@ std::optional<Bytes> DiskDescriptor::read_cached_range(uint64_t offset, size_t s
   return buffer;
 }
 
-Result<void> DiskDescriptor::write_range(uint64_t offset, std::string_view data, int flags) const {
-  while (!data.empty()) {
-    const iovec vector{const_cast<char*>(data.data()), data.size()};
-    const ssize_t status = ::pwritev2(get_number(), &vector, 1, offset, flags);
+Result<void> DiskDescriptor::write_parts(uint64_t offset, std::span<const Bytes> parts,
+                                         int flags) const {
+  for (size_t written_size = 0;;) {
+    const std::vector<iovec> vectors = make_io_vectors(parts, written_size);
+    if (vectors.empty()) return {};
+    const ssize_t status =
+        ::pwritev2(get_number(), vectors.data(), vectors.size(), offset + written_size, flags);
     RECKON_RETURN_IF_ERROR(check_status(status, "write"));
-    offset += status;
-    data.remove_prefix(status);
+    written_size += status;
   }
-  return {};
 }
 
 }  // namespace reckon

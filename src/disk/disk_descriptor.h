@@ -1,7 +1,12 @@
 #pragma once
 
+#include <sys/uio.h>
+
+#include <array>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "common/file_descriptor.h"
 #include "common/result.h"
@@ -20,6 +25,9 @@ uint64_t count_quota_errors();
 // directory.
 std::string resolve_stable_paths(std::string text);
 Error resolve_stable_paths(Error error);
+
+// Describes the next bytes of `parts` after the first `skipped_size`, for one system call.
+std::vector<iovec> make_io_vectors(std::span<const Bytes> parts, size_t skipped_size);
 
 // Owns an open file or directory. All methods block and are thread-safe.
 class DiskDescriptor {
@@ -51,12 +59,17 @@ class DiskDescriptor {
   Bytes allocate_read_buffer(size_t size) const;
   // Returns fewer than `size` bytes only at the end of the file.
   Result<Bytes> read_range(uint64_t offset, size_t size) const;
+  // As above, into `buffer`, which has the alignment of allocate_read_buffer().
+  Result<Bytes> fill_buffer(uint64_t offset, const Bytes& buffer) const;
   // Does not block. Returns false before Linux 6.5.
   bool has_uncached_pages(uint64_t offset, uint64_t size) const;
   // Does not block. Returns nothing unless the whole range is in the page cache.
   std::optional<Bytes> read_cached_range(uint64_t offset, size_t size) const;
   // `flags` are those of pwritev2(2).
-  Result<void> write_range(uint64_t offset, std::string_view data, int flags) const;
+  Result<void> write_parts(uint64_t offset, std::span<const Bytes> parts, int flags) const;
+  Result<void> write_range(uint64_t offset, std::string_view data, int flags) const {
+    return write_parts(offset, std::array{Bytes(nullptr, data)}, flags);
+  }
 
  private:
   FileDescriptor descriptor_;

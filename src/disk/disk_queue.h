@@ -1,13 +1,9 @@
 #pragma once
 
-#include "common/units.h"
 #include "disk/disk_descriptor.h"
 #include "runtime/descriptor_poller.h"
 
 namespace reckon {
-
-// From this size, copying and allocating the pages of a read costs more than a thread handoff.
-inline constexpr size_t kMinLargeReadSize = 256 * kKiB;
 
 // Performs disk I/O without blocking the loop. See File::read_async() and
 // File::write_durably_async().
@@ -18,7 +14,7 @@ class DiskQueue {
   virtual void start_read(std::shared_ptr<DiskDescriptor> file, uint64_t offset, size_t size,
                           Callback<Result<Bytes>> on_done) = 0;
   virtual void start_durable_write(std::shared_ptr<DiskDescriptor> file, uint64_t offset,
-                                   Bytes data, Callback<Result<void>> on_done) = 0;
+                                   std::vector<Bytes> parts, Callback<Result<void>> on_done) = 0;
 };
 
 Result<std::unique_ptr<DiskQueue>> create_uring_queue(PollingScheduler& scheduler);

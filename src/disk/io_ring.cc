@@ -56,11 +56,17 @@ void IoRing::submit_backlog() {
 
 io_uring_sqe IoRing::make_entry(RingOperation* operation) const {
   io_uring_sqe entry{};
-  const std::string_view remainder = operation->buffer.view().substr(operation->transferred_size);
-  io_uring_prep_rw(operation->on_read ? IORING_OP_READ : IORING_OP_WRITE, &entry,
-                   operation->file->get_number(), remainder.data(), remainder.size(),
-                   operation->offset + operation->transferred_size);
-  if (operation->on_written) entry.rw_flags = RWF_DSYNC;
+  const int number = operation->file->get_number();
+  const uint64_t offset = operation->offset + operation->transferred_size;
+  if (operation->on_read) {
+    const std::string_view remainder = operation->buffer.view().substr(operation->transferred_size);
+    io_uring_prep_read(&entry, number, const_cast<char*>(remainder.data()), remainder.size(),
+                       offset);
+  } else {
+    operation->vectors = make_io_vectors(operation->parts, operation->transferred_size);
+    io_uring_prep_writev2(&entry, number, operation->vectors.data(), operation->vectors.size(),
+                          offset, RWF_DSYNC);
+  }
   if (mode_ == RingMode::KernelWorkers) io_uring_sqe_set_flags(&entry, IOSQE_ASYNC);
   io_uring_sqe_set_data(&entry, operation);
   return entry;
@@ -101,7 +107,9 @@ void IoRing::continue_operation(RingOperation& operation, int status) {
   }
   operation.transferred_size += std::max(status, 0);
   const bool is_end_of_file = operation.on_read && status == 0;
-  if (operation.transferred_size < operation.buffer.size() && !is_end_of_file) {
+  size_t total_size = operation.buffer.size();
+  for (const Bytes& part : operation.parts) total_size += part.size();
+  if (operation.transferred_size < total_size && !is_end_of_file) {
     start_operation(std::move(operation));
   } else if (operation.on_read) {
     operation.on_read(operation.buffer.slice(0, operation.transferred_size));

@@ -10,15 +10,18 @@
 
 namespace reckon {
 
-// A read or a durable write, which is resubmitted until all of `buffer` has been transferred.
+// A read or a durable write, which is resubmitted until all of its bytes have been transferred.
 struct RingOperation {
   std::shared_ptr<DiskDescriptor> file;
   uint64_t offset = 0;
+  // A read has `buffer` and `on_read`, and a write has `parts` and `on_written`.
   Bytes buffer;
-  // Exactly one of the callbacks is set.
   Callback<Result<Bytes>> on_read;
+  std::vector<Bytes> parts;
   Callback<Result<void>> on_written;
   size_t transferred_size = 0;
+  // The remainder of `parts`.
+  std::vector<iovec> vectors;
 };
 
 // By default the kernel starts an operation inside io_uring_enter, which then waits for room in the

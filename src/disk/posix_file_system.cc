@@ -10,16 +10,22 @@
 #include "disk/directory_quota.h"
 #include "disk/disk_descriptor.h"
 #include "disk/disk_queue.h"
+#include "disk/large_read_queue.h"
 #include "disk/page_cache_admission.h"
+#include "net/descriptor_limit.h"
 
 namespace reckon {
 namespace {
 
 class PosixFile final : public File {
  public:
-  PosixFile(DiskQueue& queue, PageCacheAdmission& admission,
+  PosixFile(DiskQueue& queue, LargeReadQueue& large_reads, PageCacheAdmission& admission,
             std::shared_ptr<DiskDescriptor> descriptor)
-      : queue_(queue), admission_(admission), descriptor_(std::move(descriptor)) {}
+      : queue_(queue),
+        large_reads_(large_reads),
+        admission_(admission),
+        descriptor_(std::move(descriptor)) {}
+  ~PosixFile() override { retained_descriptor_count -= retained_direct_descriptor_ != nullptr; }
 
   Result<uint64_t> get_size() override {
     struct stat attributes{};
@@ -59,54 +65,87 @@ class PosixFile final : public File {
   uint64_t count_links() override { return descriptor_->count_links(); }
 
   void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
+    read_and_inspect_async(offset, size, nullptr, std::move(on_done));
+  }
+
+  void read_and_inspect_async(uint64_t offset, size_t size, Callback<const Bytes&> inspect,
+                              Callback<Result<Bytes>> on_done) override {
     if (size >= kMinLargeReadSize && descriptor_->has_uncached_pages(offset, size) &&
         !admission_.record_miss(absl::HashOf(descriptor_->get_path(), offset))) {
-      return read_uncached_async(offset, size, std::move(on_done));
+      return start_direct_read(offset, size, std::move(inspect), std::move(on_done));
     }
-    queue_.start_read(descriptor_, offset, size, std::move(on_done));
+    start_read({descriptor_, offset, size, std::move(inspect), std::move(on_done)});
   }
 
   void read_uncached_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) override {
-    const size_t prefix_size = offset % kSectorSize;
-    queue_.start_read(
-        open_direct_descriptor(), offset - prefix_size, round_up_to_sector(prefix_size + size),
-        [prefix_size, size, on_done = std::move(on_done)](const Result<Bytes>& sectors) mutable {
-          on_done(sectors ? sectors->slice(prefix_size, size) : sectors);
-        });
+    start_direct_read(offset, size, nullptr, std::move(on_done));
   }
 
   void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
-    queue_.start_durable_write(descriptor_, offset, std::move(data), std::move(on_done));
+    queue_.start_durable_write(descriptor_, offset, {std::move(data)}, std::move(on_done));
   }
 
-  void write_uncached_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) override {
-    const bool is_aligned =
-        (offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % kSectorSize == 0;
-    queue_.start_durable_write(is_aligned ? open_direct_descriptor() : descriptor_, offset,
-                               std::move(data), std::move(on_done));
+  void write_uncached_async(uint64_t offset, std::vector<Bytes> parts,
+                            Callback<Result<void>> on_done) override {
+    uint64_t alignment_bits = offset;
+    for (const Bytes& part : parts) {
+      alignment_bits |= part.size() | reinterpret_cast<uintptr_t>(part.data());
+    }
+    queue_.start_durable_write(
+        alignment_bits % kSectorSize == 0 ? open_direct_descriptor() : descriptor_, offset,
+        std::move(parts), std::move(on_done));
   }
 
  private:
+  void start_read(LargeReadQueue::Read read) {
+    if (read.size >= kMinLargeReadSize) return large_reads_.start_read(std::move(read));
+    queue_.start_read(std::move(read.file), read.offset, read.size, std::move(read.on_done));
+  }
+
+  void start_direct_read(uint64_t offset, size_t size, Callback<const Bytes&> inspect,
+                         Callback<Result<Bytes>> on_done) {
+    const size_t prefix_size = offset % kSectorSize;
+    start_read(
+        {open_direct_descriptor(), offset - prefix_size, round_up_to_sector(prefix_size + size),
+         [prefix_size, size, inspect = std::move(inspect)](const Bytes& sectors) mutable {
+           if (inspect) inspect(sectors.slice(prefix_size, size));
+         },
+         [prefix_size, size, on_done = std::move(on_done)](const Result<Bytes>& sectors) mutable {
+           on_done(sectors ? sectors->slice(prefix_size, size) : sectors);
+         }});
+  }
+
   // Reads nothing from the disk, because `descriptor_` keeps the path and the inode in memory.
   std::shared_ptr<DiskDescriptor> open_direct_descriptor() {
     if (auto descriptor = direct_descriptor_.lock()) return descriptor;
     auto descriptor = DiskDescriptor::open_path(descriptor_->get_path(), O_RDWR | O_DIRECT);
     if (!descriptor || count_links() == 0) return descriptor_;
     direct_descriptor_ = *descriptor;
+    if (retained_descriptor_count < get_direct_descriptor_limit()) {
+      ++retained_descriptor_count;
+      retained_direct_descriptor_ = *descriptor;
+    }
     return std::move(*descriptor);
   }
 
+  // Over all files of the process.
+  static inline std::atomic<size_t> retained_descriptor_count = 0;
+
   DiskQueue& queue_;
+  LargeReadQueue& large_reads_;
   PageCacheAdmission& admission_;
   std::shared_ptr<DiskDescriptor> descriptor_;
   // Shared by the direct operations in progress, so that a backlog cannot exhaust the descriptors.
   std::weak_ptr<DiskDescriptor> direct_descriptor_;
+  // Keeps it open between them, unless the process is at get_direct_descriptor_limit().
+  std::shared_ptr<DiskDescriptor> retained_direct_descriptor_;
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(std::shared_ptr<DiskDescriptor> directory, std::unique_ptr<DiskQueue> queue)
-      : directory_(std::move(directory)), queue_(std::move(queue)) {}
+  PosixFileSystem(PollingScheduler& scheduler, std::shared_ptr<DiskDescriptor> directory,
+                  std::unique_ptr<DiskQueue> queue)
+      : directory_(std::move(directory)), large_reads_(scheduler), queue_(std::move(queue)) {}
 
   Result<std::shared_ptr<File>> open_file(const std::string& name, OpenMode mode) override {
     const int flags = O_RDWR | (mode == OpenMode::CreateIfAbsent ? O_CREAT : 0);
@@ -118,7 +157,7 @@ class PosixFileSystem final : public FileSystem {
     ::posix_fadvise((*descriptor)->get_number(), 0, 0, POSIX_FADV_RANDOM);
     // A cached read on the loop would otherwise wait for the journal to record its access time.
     ::fcntl((*descriptor)->get_number(), F_SETFL, O_NOATIME);
-    return std::make_shared<PosixFile>(*queue_, admission_, std::move(*descriptor));
+    return std::make_shared<PosixFile>(*queue_, large_reads_, admission_, std::move(*descriptor));
   }
 
   Result<std::vector<std::string>> list_files() override {
@@ -179,6 +218,7 @@ class PosixFileSystem final : public FileSystem {
   std::shared_ptr<DiskDescriptor> directory_;
   PageCacheAdmission admission_;
   DirectoryQuota quota_{*directory_};
+  LargeReadQueue large_reads_;
   // Destroyed first, so that no write is in flight when the lock is released.
   std::unique_ptr<DiskQueue> queue_;
 };
@@ -224,7 +264,7 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(
   auto queue = options.backend == DiskBackend::IoUring ? create_uring_queue(scheduler)
                                                        : create_thread_queue(scheduler);
   RECKON_RETURN_IF_ERROR(queue);
-  return std::make_unique<PosixFileSystem>(std::move(directory), std::move(*queue));
+  return std::make_unique<PosixFileSystem>(scheduler, std::move(directory), std::move(*queue));
 }
 
 Result<std::unique_ptr<FileSystem>> open_posix_file_system(PollingScheduler& scheduler,

@@ -22,12 +22,12 @@ class ThreadQueue final : public DiskQueue {
         std::move(on_done));
   }
 
-  void start_durable_write(std::shared_ptr<DiskDescriptor> file, uint64_t offset, Bytes data,
-                           Callback<Result<void>> on_done) override {
+  void start_durable_write(std::shared_ptr<DiskDescriptor> file, uint64_t offset,
+                           std::vector<Bytes> parts, Callback<Result<void>> on_done) override {
     compute_in_background(
         scheduler_,
-        [file = std::move(file), offset, data = std::move(data)]() mutable {
-          return std::exchange(file, nullptr)->write_range(offset, data.view(), RWF_DSYNC);
+        [file = std::move(file), offset, parts = std::move(parts)]() mutable {
+          return std::exchange(file, nullptr)->write_parts(offset, parts, RWF_DSYNC);
         },
         std::move(on_done));
   }

@@ -14,6 +14,9 @@ void raise_descriptor_limit();
 // whose number grows with the capacity of the process's data disk.
 size_t get_process_connection_limit(uint64_t disk_capacity_bytes = 0);
 
+// Returns the count of files that may keep a second descriptor open, for direct I/O.
+size_t get_direct_descriptor_limit();
+
 // Counts one connection's socket toward the total of all transports in the process.
 class SocketReservation {
  public:

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "net/io_thread_pool.h"
 #include "net/poller.h"
 #include "net/spin_policy.h"
 #include "net/thread_pool.h"
@@ -42,8 +43,7 @@ class EventLoop final : public PollingScheduler {
   // Makes the current or next run() return at the end of its iteration.
   void stop();
 
-  // Runs `callback` on the loop's thread. Callbacks from one thread run in order.
-  void post(Callback<> callback);
+  void post(Callback<> callback) override;
 
   // Ends the loop's wait for events, so that run_until() evaluates `is_done`. Allocates nothing.
   void post_wakeup() const;
@@ -68,13 +68,16 @@ class EventLoop final : public PollingScheduler {
   // timers, so the time for normal descriptors in each iteration is multiplied by `count`.
   void set_emulated_process_count(size_t count) { emulated_process_count_ = count; }
   // See SpinPolicy.
-  void record_partial_frame() { spin_policy_.record_partial_frame(); }
+  void record_large_frame() { spin_policy_.record_large_frame(); }
   void unwatch_descriptor(int descriptor) override;
   // Watches for EPOLLIN with high priority, so that disk completions precede new requests.
   void watch_descriptor(int descriptor, Callback<> on_readable) override;
 
   // Runs `callback` after the deferred callbacks of this iteration, to send what they have queued.
   void defer_output(Callback<> callback);
+
+  // The transports of this loop share them.
+  net::IoThreadPool& get_io_threads() { return io_threads_; }
 
   // Whether stop_with_error() was called.
   bool has_failed() const { return error_.has_value(); }
@@ -86,6 +89,7 @@ class EventLoop final : public PollingScheduler {
   void cancel_timer(TimerId id) override;
   void defer(Callback<> callback) override;
   void run_in_background(Callback<> work, Callback<> on_done) override;
+  void run_computation(Callback<> work, Callback<> on_done) override;
   void stop_with_error(Error error) override;
 
  private:
@@ -98,6 +102,7 @@ class EventLoop final : public PollingScheduler {
   void wait_for_events();
   bool spin_for_events(MonotonicTime deadline);
   void arm_timer_descriptor();
+  void submit_work(net::ThreadPool& threads, Callback<> work, Callback<> on_done);
 
   net::Poller poller_;
   bool is_normal_dispatch_limited_ = false;
@@ -118,8 +123,10 @@ class EventLoop final : public PollingScheduler {
   std::vector<Callback<>> posted_callbacks_;
   bool has_posted_allocation_failure_ = false;
 
-  // Declared last, because its threads use the members above.
+  // Declared last, because their threads use the members above.
   net::ThreadPool background_threads_;
+  net::ThreadPool computation_threads_;
+  net::IoThreadPool io_threads_{[this] { post_allocation_failure(); }};
 };
 
 }  // namespace reckon

@@ -107,10 +107,15 @@ std::span<char> FrameDecoder::get_missing_body() const {
 
 Result<std::optional<Frame>> FrameDecoder::decode_next(std::string_view& input) {
   if (header_offset_ < sizeof header_) {
-    const std::span header_bytes(reinterpret_cast<char*>(&header_), sizeof header_);
+    const std::span header_bytes(reinterpret_cast<char*>(&partial_header_), sizeof header_);
     if (!fill_buffer(header_bytes, header_offset_, input)) return std::nullopt;
+    header_ = partial_header_;
     RECKON_RETURN_IF_ERROR(check_header(header_));
-    if (header_.body_size > 0) body_ = std::make_shared_for_overwrite<char[]>(header_.body_size);
+    if (buffer_pool_ != nullptr && header_.body_size >= kMinBulkSize) {
+      body_ = buffer_pool_->allocate_buffer(header_.body_size);
+    } else if (header_.body_size > 0) {
+      body_ = std::make_shared_for_overwrite<char[]>(header_.body_size);
+    }
   }
   const std::span<char> body(body_.get(), header_.body_size);
   if (!fill_buffer(body, body_offset_, input)) return std::nullopt;

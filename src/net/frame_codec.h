@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "runtime/buffer_pool.h"
 #include "runtime/transport.h"
 
 namespace reckon::net {
@@ -37,10 +38,11 @@ class FrameEncoder {
   std::string_view read(std::span<char> buffer);
 
   size_t get_queued_size() const { return queued_size_; }
+
+ private:
   // Returns the count of unread bytes in the first frame.
   size_t get_front_size() const;
 
- private:
   std::vector<Frame> frames_;
   // The first frame that has not been read completely, and the count of bytes read from it.
   size_t front_index_ = 0;
@@ -52,6 +54,9 @@ class FrameEncoder {
 // retained body does not keep a receive buffer alive.
 class FrameDecoder {
  public:
+  // Bodies of kMinBulkSize or more come from `buffer_pool`, if that is not null.
+  explicit FrameDecoder(BufferPool* buffer_pool = nullptr) : buffer_pool_(buffer_pool) {}
+
   // Consumes `input` to the end of the next frame and returns that frame, or consumes all of it and
   // returns nullopt. After an error the decoder must not be used.
   Result<std::optional<Frame>> decode_next(std::string_view& input);
@@ -59,14 +64,20 @@ class FrameDecoder {
   // Returns the part of the current body that has not arrived. The caller may write the next `size`
   // bytes of input there and call advance_body(), which saves a copy.
   std::span<char> get_missing_body() const;
-  // Requires that the header of the current frame is complete.
+  // These describe the last frame whose header was complete.
   size_t get_body_size() const { return header_.body_size; }
+  MessageType get_message_type() const { return MessageType{header_.type}; }
   void advance_body(size_t size) { body_offset_ += size; }
   // Whether advance_body() has completed a frame, which decode_next() returns without any input.
   bool has_complete_frame() const { return body_ && get_missing_body().empty(); }
+  // Requires has_complete_frame().
+  Bytes get_complete_body() const { return {body_, {body_.get(), header_.body_size}}; }
 
  private:
+  BufferPool* buffer_pool_;
   FrameHeader header_{};
+  // The next header, while only a part of it has arrived.
+  FrameHeader partial_header_{};
   size_t header_offset_ = 0;
   std::shared_ptr<char[]> body_;
   size_t body_offset_ = 0;

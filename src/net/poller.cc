@@ -53,7 +53,8 @@ void Poller::add(int descriptor, uint32_t events, Callback<uint32_t> callback) {
 
 void Poller::set_events(int descriptor, uint32_t events) {
   Watch& watch = *watches_[descriptor];
-  if (events == watch.events && (events & EPOLLONESHOT) == 0) return;
+  const bool needs_rearming = (events & EPOLLONESHOT) != 0 && events != EPOLLONESHOT;
+  if (events == watch.events && !needs_rearming) return;
   watch.events = events;
   all_.update(EPOLL_CTL_MOD, watch);
   if (watch.priority == Priority::High) high_priority_.update(EPOLL_CTL_MOD, watch);

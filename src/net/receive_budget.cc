@@ -6,20 +6,18 @@
 namespace reckon::net {
 
 ReceiveBudget::ReceiveBudget(Scheduler& scheduler, ReceiveBudgetOptions options,
+                             std::function<size_t(ConnectionId)> count_missing_bytes,
                              Callback<ConnectionId> on_admitted, Callback<ConnectionId> on_stalled)
     : options_(options),
+      count_missing_bytes_(std::move(count_missing_bytes)),
       on_admitted_(std::move(on_admitted)),
       on_stalled_(std::move(on_stalled)),
       timer_(scheduler) {}
 
 Result<bool> ReceiveBudget::record_frame(ConnectionId connection, const std::string& key_name,
-                                         size_t size_bytes, size_t missing_bytes) {
+                                         size_t size_bytes) {
   if (const auto entry = frames_.find(connection); entry != frames_.end()) {
-    PartialFrame& frame = entry->second;
-    if (std::exchange(frame.missing_bytes, missing_bytes) != missing_bytes) {
-      frame.stall_duration = {};
-    }
-    return frame.is_admitted;
+    return entry->second.is_admitted;
   }
   if (size_bytes > options_.max_frame_bytes) {
     return make_error(ErrorCode::ProtocolError,
@@ -34,7 +32,7 @@ Result<bool> ReceiveBudget::record_frame(ConnectionId connection, const std::str
   const bool is_admitted =
       size_bytes < kMinBulkSize ||
       (usage.waiters.empty() && usage.admitted_bytes + size_bytes <= options_.max_bytes);
-  frames_[connection] = {key_name, size_bytes, missing_bytes, is_admitted};
+  frames_[connection] = {key_name, size_bytes, count_missing_bytes_(connection), is_admitted};
   ++usage.frame_count;
   if (is_admitted) {
     usage.admitted_bytes += size_bytes;
@@ -86,7 +84,9 @@ void ReceiveBudget::close_stalled_connections(Duration elapsed) {
   std::vector<ConnectionId> stalled_connections;
   for (auto& [connection, frame] : frames_) {
     if (!frame.is_admitted) continue;
-    frame.stall_duration += elapsed;
+    const size_t missing_bytes = count_missing_bytes_(connection);
+    const bool has_grown = std::exchange(frame.missing_bytes, missing_bytes) != missing_bytes;
+    frame.stall_duration = has_grown ? 0s : frame.stall_duration + elapsed;
     const bool is_contended = !usages_.at(frame.key_name).waiters.empty();
     if (frame.stall_duration >
         (is_contended ? options_.contended_stall_timeout : options_.stall_timeout)) {

@@ -28,12 +28,13 @@ class ReceiveBudget {
   // `on_admitted` runs when a waiting connection may be read again, and must not call the budget.
   // `on_stalled` must call remove_frame().
   ReceiveBudget(Scheduler& scheduler, ReceiveBudgetOptions options,
+                std::function<size_t(ConnectionId)> count_missing_bytes,
                 Callback<ConnectionId> on_admitted, Callback<ConnectionId> on_stalled);
 
-  // Records that the current frame of `connection` lacks `missing_bytes` of its `size_bytes`.
+  // Records that the current frame of `connection` is incomplete, and has `size_bytes`.
   // Returns whether the connection may be read, or the error with which it must be closed.
-  Result<bool> record_frame(ConnectionId connection, const std::string& key_name, size_t size_bytes,
-                            size_t missing_bytes);
+  Result<bool> record_frame(ConnectionId connection, const std::string& key_name,
+                            size_t size_bytes);
   // Has no effect if `connection` has no recorded frame.
   void remove_frame(ConnectionId connection);
 
@@ -58,6 +59,7 @@ class ReceiveBudget {
   void close_stalled_connections(Duration elapsed);
 
   const ReceiveBudgetOptions options_;
+  std::function<size_t(ConnectionId)> count_missing_bytes_;
   Callback<ConnectionId> on_admitted_;
   Callback<ConnectionId> on_stalled_;
   absl::flat_hash_map<ConnectionId, PartialFrame> frames_;

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <cstring>
 
@@ -157,6 +158,16 @@ Result<FileDescriptor> open_connecting_socket(Endpoint endpoint, Duration dead_p
 void enable_fast_retransmission(const FileDescriptor& socket, Duration dead_peer_timeout) {
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, dead_peer_timeout / 1ms);
+}
+
+void set_receive_low_watermark(const FileDescriptor& socket, size_t size_bytes) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size_bytes));
+}
+
+size_t count_unread_bytes(const FileDescriptor& socket) {
+  int count = 0;
+  ::ioctl(socket.get(), FIONREAD, &count);
+  return count;
 }
 
 InputState poll_input(const FileDescriptor& socket) {

@@ -52,6 +52,10 @@ bool is_receiving(const FileDescriptor& socket);
 // Returns whether data is in flight, and none of it has timed out.
 bool is_sending(const FileDescriptor& socket);
 
+// The socket counts as readable only once `size_bytes` have arrived, or its buffer is full.
+void set_receive_low_watermark(const FileDescriptor& socket, size_t size_bytes);
+size_t count_unread_bytes(const FileDescriptor& socket);
+
 enum class InputState : uint8_t { Empty, Readable, Closed };
 
 // Returns Closed once the peer has closed the connection, even if unread data remains.

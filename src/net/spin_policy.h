@@ -20,9 +20,9 @@ class SpinPolicy {
     score_ = std::clamp(score_ + (duration <= kMaxSpinDuration ? 1 : -kPenalty), 0, kMaxScore);
   }
 
-  // Call when a part of a frame has arrived. The rest arrives at the rate of the link, and the
-  // socket buffers it, so polling for each packet would gain nothing.
-  void record_partial_frame() { score_ = std::max(score_ - kPenalty, 0); }
+  // Call when a large frame passes to another thread. It takes far longer than a wakeup, so polling
+  // would gain little, and would use as much CPU time as that thread.
+  void record_large_frame() { score_ = std::max(score_ - kPenalty, 0); }
 
  private:
   // The score rises while fewer than one wait in 17 is long.

@@ -60,7 +60,8 @@ AesGcm::Nonce TlsRecordLayer::TrafficKey::take_nonce() {
 }
 
 void TlsRecordLayer::encrypt(std::string_view plaintext, std::string& output) {
-  if (std::exchange(is_key_update_due_, false) || send_key_.record_count >= kMaxRecordsPerKey) {
+  if (is_key_update_due_ || send_key_.record_count >= kMaxRecordsPerKey) {
+    is_key_update_due_ = false;
     append_record(ContentType::Handshake, kKeyUpdate, output);
     send_key_ = send_key_.derive_successor();
   }
@@ -168,7 +169,7 @@ Result<void> TlsRecordLayer::handle_control_message(ContentType type, std::strin
     return fail_with_alert(Alert::UnexpectedMessage, "too many key updates");
   }
   receive_key_ = receive_key_.derive_successor();
-  is_key_update_due_ |= content == kKeyUpdateWithRequest;
+  if (content == kKeyUpdateWithRequest) is_key_update_due_ = true;
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -15,7 +16,7 @@ using TrafficSecret = Secret<32>;
 
 // The records of a TLS 1.3 connection after its handshake (RFC 8446 sections 5.2 to 5.5, 4.6.3,
 // 6, 7.2 and 7.3). It replaces GnuTLS's record layer, which costs more time and memory
-// (journal/tls-record-layer.md). Performs no I/O.
+// (journal/tls-record-layer.md). Performs no I/O. encrypt() and decrypt() may run concurrently.
 class TlsRecordLayer {
  public:
   static constexpr size_t kMaxContentSize = 16 * kKiB;
@@ -69,7 +70,7 @@ class TlsRecordLayer {
 
   TrafficKey send_key_;
   TrafficKey receive_key_;
-  bool is_key_update_due_ = false;
+  std::atomic<bool> is_key_update_due_ = false;
   uint8_t call_key_update_count_ = 0;
   std::optional<Alert> unsent_alert_;
   // A record that arrives in several parts. Owns no memory otherwise.

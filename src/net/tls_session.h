@@ -41,7 +41,11 @@ class TlsSession {
   bool is_key_undecided() const { return is_key_undecided_; }
   Error refuse_key(bool is_denied, std::string& output);
 
-  // See TlsRecordLayer. Both require is_established().
+  // See TlsRecordLayer. All require is_established().
+  Result<size_t> decrypt_records(std::string_view ciphertext, std::span<char> plaintext) {
+    return records_->decrypt(ciphertext, plaintext);
+  }
+  void append_alert(std::string& output) { records_->append_alert(output); }
   void encrypt(std::string_view plaintext, std::string& output) {
     records_->encrypt(plaintext, output);
   }

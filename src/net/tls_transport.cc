@@ -15,8 +15,6 @@ constexpr Duration kMaxBulkDuration = 100us;
 // Replication sends and receives each large put twice, so its steps count for a quarter.
 constexpr uint64_t kReplicationStepCost = 1;
 constexpr uint64_t kClientStepCost = 4;
-// Further connections take their steps on the loop, so that none waits long for a thread.
-constexpr size_t kMaxTransfersPerThread = 2;
 // Small frames are sent once they total this size, while they are in the CPU cache. The count per
 // iteration is limited, so that backpressure still ends the turn of a peer that reads quickly.
 constexpr size_t kEarlyFlushSize = 60 * kKiB;
@@ -25,6 +23,8 @@ constexpr int kMaxEarlyFlushCount = 32;
 constexpr size_t kMinSocketCount = 6;
 constexpr Duration kSocketRetryDelay = 2ms;
 constexpr Duration kRefusalLogInterval = 1s;
+// Errors cannot be masked, but EPOLLONESHOT reports them only once.
+constexpr uint32_t kNoEvents = EPOLLONESHOT;
 
 using State = net::Connection::State;
 
@@ -36,9 +36,11 @@ TlsTransport::TlsTransport(EventLoop& loop, AccessKey key, TlsTransportOptions o
     : loop_(loop), key_(std::move(key)), options_(options) {}
 
 TlsTransport::~TlsTransport() {
-  connections_.visit_connections([this](const Connection& connection) {
+  connections_.visit_connections([this](Connection& connection) {
     const FileDescriptor& socket = connection.stream.get_socket();
     if (socket.is_open()) loop_.unwatch_descriptor(socket.get());
+    // Its steps on the I/O threads use `guard_`.
+    connection.stream.close();
   });
 }
 
@@ -201,8 +203,7 @@ bool TlsTransport::is_transferring(ConnectionId id) const {
   const Connection* connection = connections_.find(id);
   if (connection == nullptr || connection->state != State::Established) return false;
   const net::FrameStream& stream = connection->stream;
-  const bool may_be_receiving = stream.is_transferring() || stream.has_partial_frame();
-  return (may_be_receiving && net::is_receiving(stream.get_socket())) ||
+  return (stream.has_partial_frame() && net::is_receiving(stream.get_socket())) ||
          (connection->is_bulk() && net::is_sending(stream.get_socket()));
 }
 
@@ -228,9 +229,9 @@ size_t TlsTransport::get_accept_limit() const { return handshake_queue_.get_acce
 
 void TlsTransport::handle_accept(FileDescriptor socket, Address peer_address) {
   if (connections_.get_count() >= options_.max_connection_count && !evict_connection()) return;
-  Connection& connection = connections_.add(
-      std::make_unique<Connection>(loop_, std::move(peer_address), counters_, key_lookup_,
-                                   options_.backpressure_threshold_bytes, server_id_));
+  Connection& connection = connections_.add(std::make_unique<Connection>(
+      loop_, std::move(peer_address), counters_, key_lookup_, options_.backpressure_threshold_bytes,
+      server_id_, &receive_buffers_));
   connection.stream.get_session().enable_tickets(tickets_);
   start_handshake(connection, std::move(socket));
 }
@@ -336,9 +337,11 @@ void TlsTransport::broadcast_control_frame(const Frame& frame) {
 
 void TlsTransport::handle_events(Connection& connection, uint32_t events) {
   if (connection.state == State::Opening) return schedule_handshake_step(connection);
-  if (connection.stream.is_transferring()) return;
   if (connection.is_bulk() || connection.has_large_replies()) {
-    suspend_events(connection);
+    // The step usually runs in this iteration, and flush_connection() then restores the events.
+    if (connection.is_bulk_step_scheduled) {
+      loop_.set_watched_events(connection.stream.get_socket().get(), kNoEvents);
+    }
     return schedule_bulk_step(connection);
   }
   if (connection.stream.can_receive(events)) receive_frames(connection);
@@ -368,8 +371,8 @@ Result<void> TlsTransport::charge_partial_frame(Connection& connection) {
   if (connection.state == State::Closed || !stream.has_partial_frame()) return {};
   const auto& key = stream.get_session().get_peer_key();
   if (!key || key->role != Role::Client) return {};
-  const Result<bool> is_admitted = receive_budget_.record_frame(
-      connection.id, key->name, stream.get_partial_frame_size(), stream.get_missing_size());
+  const Result<bool> is_admitted =
+      receive_budget_.record_frame(connection.id, key->name, stream.get_partial_frame_size());
   RECKON_RETURN_IF_ERROR(is_admitted);
   stream.set_receiving_paused(!*is_admitted);
   return {};
@@ -401,15 +404,9 @@ void TlsTransport::deliver_frame(Connection& connection, Frame&& frame) {
 }
 
 void TlsTransport::flush_connection(Connection& connection) {
-  if (connection.state == State::Closed || loop_.has_failed() ||
-      connection.stream.is_transferring()) {
-    return;
-  }
+  if (connection.state == State::Closed || loop_.has_failed()) return;
   connections_.mark_used(connection);
-  if (connection.stream.should_transfer(!bulk_queue_.is_empty()) && !connection.is_control() &&
-      transfer_count_ < kMaxTransfersPerThread * options_.max_transfer_thread_count) {
-    return start_transfer(connection);
-  }
+  if (should_offload(connection)) offload_large_frames(connection);
   if (const Result<void> result = connection.stream.flush(); !result) {
     return close_connection(connection, result.error());
   }
@@ -419,7 +416,7 @@ void TlsTransport::flush_connection(Connection& connection) {
   }
   uint32_t events = connection.stream.get_awaited_events();
   if (connection.state == State::Opening) events |= EPOLLONESHOT;
-  loop_.set_watched_events(connection.stream.get_socket().get(), events);
+  loop_.set_watched_events(connection.stream.get_socket().get(), events == 0 ? kNoEvents : events);
 }
 
 void TlsTransport::schedule_output() {
@@ -455,14 +452,15 @@ bool TlsTransport::is_between_nodes(const Connection& connection) const {
 }
 
 // Each access key gets an equal share of the steps, however many connections it has.
+net::IoThreadPool::Share TlsTransport::get_share(const Connection& connection) const {
+  if (!connection.is_inbound() || is_between_nodes(connection)) return {"", kReplicationStepCost};
+  return {connection.stream.get_session().get_peer_key()->name, kClientStepCost};
+}
+
 void TlsTransport::schedule_bulk_step(Connection& connection) {
   if (std::exchange(connection.is_bulk_step_scheduled, true)) return;
-  if (!connection.is_inbound() || is_between_nodes(connection)) {
-    bulk_queue_.push_item("", kReplicationStepCost, connection.id);
-  } else {
-    bulk_queue_.push_item(connection.stream.get_session().get_peer_key()->name, kClientStepCost,
-                          connection.id);
-  }
+  const auto [key_name, step_cost] = get_share(connection);
+  bulk_queue_.push_item(key_name, step_cost, connection.id);
   schedule_output();
 }
 
@@ -472,39 +470,42 @@ void TlsTransport::run_bulk_steps() {
     Connection* connection = connections_.find(bulk_queue_.pop_item());
     if (connection == nullptr) continue;
     connection->is_bulk_step_scheduled = false;
-    if (connection->stream.is_transferring()) continue;
     if (connection->stream.can_receive(EPOLLIN)) receive_frames(*connection);
     flush_connection(*connection);
   } while (!bulk_queue_.is_empty() && loop_.get_time() < deadline);
 }
 
-void TlsTransport::start_transfer(Connection& connection) {
-  suspend_events(connection);
-  ++transfer_count_;
-  transfer_threads_.submit(
-      [&loop = loop_, transfer = connection.stream.begin_transfer(),
-       on_done = guard_.bind([this, id = connection.id] { finish_transfer(id); })]() mutable {
-        transfer();
-        try {
-          loop.post(std::move(on_done));
-        } catch (const std::bad_alloc&) {
-          loop.post_allocation_failure();
-        }
-      });
+// A client that has one frame in progress has nothing else to do, and is faster without a handoff.
+bool TlsTransport::should_offload(const Connection& connection) const {
+  return connection.stream.has_large_frame() && connection.state == State::Established &&
+         !connection.is_control() &&
+         (listener_ || connection.unanswered_count > 1 || !bulk_queue_.is_empty() ||
+          counters_.queued_bytes >= connection.stream.get_queued_size() + kMinBulkSize);
 }
 
-void TlsTransport::finish_transfer(ConnectionId id) {
-  --transfer_count_;
+// If the process cannot start a thread, the loop keeps the frames.
+void TlsTransport::offload_large_frames(Connection& connection) {
+  const auto report_progress = [this, id = connection.id] {
+    try {
+      loop_.post(guard_.bind([this, id] { handle_io_thread_progress(id); }));
+    } catch (const std::bad_alloc&) {
+      loop_.post_allocation_failure();
+    }
+  };
+  net::FrameStream& stream = connection.stream;
+  if (stream.has_io_threads() ||
+      stream.attach_io_threads(loop_.get_io_threads(), get_share(connection), report_progress)) {
+    stream.offload_large_frames(inspectors_);
+    loop_.record_large_frame();
+  }
+}
+
+void TlsTransport::handle_io_thread_progress(ConnectionId id) {
   Connection* connection = connections_.find(id);
   if (connection == nullptr) return;
-  const Result<void> result = connection->stream.end_transfer();
+  const Result<void> result = connection->stream.check_io_threads();
   if (!result) return close_connection(*connection, result.error());
   handle_events(*connection, EPOLLIN | EPOLLOUT);
-}
-
-// Lasts until flush_connection(). Errors cannot be masked, but EPOLLONESHOT reports them only once.
-void TlsTransport::suspend_events(const Connection& connection) {
-  loop_.set_watched_events(connection.stream.get_socket().get(), EPOLLONESHOT);
 }
 
 void TlsTransport::close_longest_queue() {

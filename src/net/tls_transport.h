@@ -84,11 +84,12 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   void run_output();
 
   bool is_between_nodes(const Connection& connection) const;
+  net::IoThreadPool::Share get_share(const Connection& connection) const;
   void schedule_bulk_step(Connection& connection);
   void run_bulk_steps();
-  void start_transfer(Connection& connection);
-  void finish_transfer(ConnectionId id);
-  void suspend_events(const Connection& connection);
+  bool should_offload(const Connection& connection) const;
+  void offload_large_frames(Connection& connection);
+  void handle_io_thread_progress(ConnectionId id);
 
   void close_for_eviction(Connection& connection);
   void close_longest_queue();
@@ -111,20 +112,19 @@ class TlsTransport final : public Transport, private net::Listener::Handler {
   net::TicketExchange tickets_{loop_, options_.ticket_key_lifetime,
                                [this](const Frame& frame) { broadcast_control_frame(frame); }};
   MonotonicTime next_refusal_log_time_;
+  BufferPool receive_buffers_{loop_};
   net::ConnectionTable connections_;
-  net::ReceiveBudget receive_budget_{loop_, options_.receive_budget,
-                                     [this](ConnectionId id) { resume_receiving(id); },
-                                     [this](ConnectionId id) { close_for_stalled_frame(id); }};
+  net::ReceiveBudget receive_budget_{
+      loop_, options_.receive_budget,
+      [this](ConnectionId id) { return connections_.find(id)->stream.count_missing_bytes(); },
+      [this](ConnectionId id) { resume_receiving(id); },
+      [this](ConnectionId id) { close_for_stalled_frame(id); }};
   net::UdpHost udp_host_{loop_, resolver_, tickets_.get_keys(), connections_};
-  // Declared after `connections_`, which its threads use.
-  net::ThreadPool transfer_threads_{options_.max_transfer_thread_count};
 
   // The work of run_output(). A connection is in each queue at most once.
   net::HandshakeQueue handshake_queue_{loop_};
   std::deque<ConnectionId> flush_queue_;
   FairQueue<ConnectionId> bulk_queue_;
-  // The transfers that `transfer_threads_` have not finished.
-  size_t transfer_count_ = 0;
   bool is_output_scheduled_ = false;
   int early_flush_count_ = 0;
   LifetimeGuard guard_;

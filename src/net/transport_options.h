@@ -19,8 +19,6 @@ struct TlsTransportOptions {
   size_t max_queued_bytes = 1 * kGiB;
   // Applies to the inbound connections of keys with Role::Client.
   net::ReceiveBudgetOptions receive_budget;
-  // These threads encrypt, send, receive and decrypt large frames. They start on demand.
-  size_t max_transfer_thread_count = 3;
 
   // Between servers, these two are short because TCP doubles its retransmission interval, so that a
   // new connection notices a healed partition sooner than an old one.

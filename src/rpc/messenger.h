@@ -150,6 +150,16 @@ class Messenger final : private TransportHandler {
                }});
   }
 
+  // `inspect` may get a large message before its handler does. See FrameInspector.
+  template <typename Message>
+  void register_inspector(void (*inspect)(const Message&)) {
+    transport_.add_frame_inspector(
+        Message::kType, [inspect](const PeerKey& peer_key, const Bytes& body) {
+          if (const auto message = decode<Message>(body, get_decode_limits(peer_key)))
+            inspect(*message);
+        });
+  }
+
   // Makes the registered handler of `Request` also serve outbound connections, whose peer has
   // proved that it has this process's key. The handler must not call Responder::get_peer_key().
   template <typename Request>

@@ -19,6 +19,9 @@ class PollingScheduler : public Scheduler {
   // available input. The caller keeps ownership of `descriptor`.
   virtual void watch_descriptor(int descriptor, Callback<> on_readable) = 0;
   virtual void unwatch_descriptor(int descriptor) = 0;
+
+  // Thread-safe. Runs `callback` on the loop's thread. Callbacks from one thread run in order.
+  virtual void post(Callback<> callback) = 0;
 };
 
 }  // namespace reckon

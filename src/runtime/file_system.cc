@@ -16,6 +16,14 @@ Result<void> write_file(FileSystem& file_system, const std::string& name,
 
 }  // namespace
 
+void File::write_uncached_async(uint64_t offset, std::vector<Bytes> parts,
+                                Callback<Result<void>> on_done) {
+  if (parts.size() == 1) return write_durably_async(offset, parts[0], std::move(on_done));
+  std::string contents;
+  for (const Bytes& part : parts) contents += part.view();
+  write_durably_async(offset, Bytes::from_string(std::move(contents)), std::move(on_done));
+}
+
 Result<void> replace_file(FileSystem& file_system, const std::string& name,
                           std::string_view contents) {
   const std::string temporary_name = name + ".tmp";

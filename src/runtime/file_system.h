@@ -32,16 +32,22 @@ class File {
 
   // If the data is cached, `on_done` may run before the call returns.
   virtual void read_async(uint64_t offset, size_t size, Callback<Result<Bytes>> on_done) = 0;
-  // As above, but may bypass the page cache.
+  // As above. If another thread has read the data, it first passes that to `inspect`, while the
+  // data is in its CPU cache and in a buffer of a BufferPool that no other thread uses.
+  virtual void read_and_inspect_async(uint64_t offset, size_t size,
+                                      Callback<const Bytes&> /*inspect*/,
+                                      Callback<Result<Bytes>> on_done) {
+    read_async(offset, size, std::move(on_done));
+  }
+  // As read_async(), but may bypass the page cache.
   virtual void read_uncached_async(uint64_t offset, size_t size,
                                    Callback<Result<Bytes>> on_done) = 0;
   // Calls `on_done`, never before the call returns, once `data` is durable.
   virtual void write_durably_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) = 0;
-  // As above, but may bypass the page cache if `offset` and the address and size of `data` are
-  // multiples of kSectorSize.
-  virtual void write_uncached_async(uint64_t offset, Bytes data, Callback<Result<void>> on_done) {
-    write_durably_async(offset, std::move(data), std::move(on_done));
-  }
+  // As above for the concatenation of `parts`, but may bypass the page cache if `offset` and the
+  // address and size of each part are multiples of kSectorSize.
+  virtual void write_uncached_async(uint64_t offset, std::vector<Bytes> parts,
+                                    Callback<Result<void>> on_done);
 
   // The largest supported physical sector, and the alignment of uncached I/O.
   static constexpr size_t kSectorSize = 4096;

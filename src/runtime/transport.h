@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -64,6 +65,12 @@ using KeyLookup = std::function<std::shared_ptr<const AccessKey>(std::string_vie
 // have turned out to be complete.
 using KeyConfirmation = std::function<void(Callback<bool>)>;
 
+// Runs on the I/O thread that has received the `body` of a large frame, while that is in the CPU's
+// cache and no other thread uses it. `peer_key` is as in TransportHandler::handle_frame().
+using FrameInspector =
+    std::function<void(const std::shared_ptr<const AccessKey>& peer_key, const Bytes& body)>;
+using FrameInspectors = std::map<MessageType, FrameInspector>;
+
 // Receives a transport's events, never from inside a call to the transport.
 class TransportHandler {
  public:
@@ -107,6 +114,11 @@ class Transport : public FrameSender {
     confirm_keys_ = std::move(confirm_keys);
   }
 
+  // `inspector` may see any frame of `type`, or none. A second call for `type` has no effect.
+  void add_frame_inspector(MessageType type, FrameInspector inspector) {
+    inspectors_.emplace(type, std::move(inspector));
+  }
+
   // Returns the open or opening connection to `destination` on `channel`, starting one if none
   // exists.
   virtual ConnectionId connect(const Destination& destination, Channel channel) = 0;
@@ -144,6 +156,7 @@ class Transport : public FrameSender {
 
  protected:
   KeyConfirmation confirm_keys_ = [](Callback<bool> on_done) { on_done(false); };
+  FrameInspectors inspectors_;
 };
 
 }  // namespace reckon

@@ -12,10 +12,10 @@ struct ClientLoop {
   ClientLoop(const ClientConfig& config, size_t max_connection_count,
              size_t helper_thread_factor = 1)
       : event_loop(4 * helper_thread_factor),
-        transport(event_loop, config.key,
-                  {.max_connection_count = max_connection_count,
-                   .max_transfer_thread_count = 3 * helper_thread_factor}),
-        context(event_loop, messenger, {config.monitor_addresses}) {}
+        transport(event_loop, config.key, {.max_connection_count = max_connection_count}),
+        context(event_loop, messenger, {config.monitor_addresses}) {
+    event_loop.get_io_threads().set_max_thread_count(3 * helper_thread_factor);
+  }
 
   EventLoop event_loop;
   TlsTransport transport;

@@ -3,6 +3,7 @@
 #include "pg/holders/holder_service.h"
 #include "pg/holders/store_scan.h"
 #include "pg/holders/version_confirmation.h"
+#include "pg/host/checksum_inspectors.h"
 
 namespace reckon {
 namespace {
@@ -25,6 +26,7 @@ Result<StageReply> make_unknown_pg_reply(const PgContext& context, const StageRe
 
 PeerDispatcher::PeerDispatcher(PgContext& context, PgTable& pgs) : context_(context), pgs_(pgs) {
   register_replication_handlers();
+  register_checksum_inspectors(context_.messenger);
   register_peering_handler<SealRequest>();
   register_peering_handler<StageRequest>();
   register_holder_handler<FetchRequestRowsRequest>();

@@ -41,17 +41,8 @@ void store_value(const T& value, char* destination) {
   std::memcpy(destination, &value, sizeof(value));
 }
 
-size_t get_checksum_offset(uint64_t data_offset) {
-  return kRecordPrefixSize + data_offset / kDataBlockSize * sizeof(Checksum);
-}
-
 size_t get_body_offset(uint64_t data_size) {
-  return get_checksum_offset(data_size + kDataBlockSize - 1);
-}
-
-Checksum compute_block_checksum(std::string_view data, size_t offset) {
-  const std::string_view block = data.substr(offset, kDataBlockSize);
-  return XXH3_64bits(block.data(), block.size());
+  return kRecordPrefixSize + get_block_checksums_size(data_size);
 }
 
 }  // namespace
@@ -109,13 +100,13 @@ RecordLocation RecordCodec::compute_location(const LogRecord& record, size_t dat
 }
 
 void RecordCodec::encode_header(const LogRecord& record, std::string_view data,
-                                const RecordLocation& location, char* destination) const {
+                                const RecordLocation& location, char* destination,
+                                std::string_view checksums) const {
   store_value(RecordPrefix{0, static_cast<uint32_t>(hash_position(location.position)),
                            location.header_size, location.data_size},
               destination);
-  for (size_t offset = 0; offset < data.size(); offset += kDataBlockSize) {
-    store_value(compute_block_checksum(data, offset), destination + get_checksum_offset(offset));
-  }
+  if (checksums.empty()) compute_block_checksums(data, destination + kRecordPrefixSize);
+  std::ranges::copy(checksums, destination + kRecordPrefixSize);
   encode_stored_to(record, destination + get_body_offset(data.size()));
   store_value<Checksum>(
       compute_header_checksum({destination, location.header_size}, location.position), destination);
@@ -155,6 +146,7 @@ std::optional<LocatedRecord> RecordCodec::decode_header(const Bytes& input,
   const size_t body_offset = get_body_offset(location->data_size);
   auto record = decode_stored<LogRecord>(input.slice(body_offset, header.size() - body_offset));
   if (!record) return std::nullopt;
+  if (auto* const append = std::get_if<log_record::AppendEntry>(&*record)) append->padding = {};
   return LocatedRecord{std::move(*record), *location};
 }
 
@@ -170,11 +162,16 @@ std::optional<LocatedRecord> RecordCodec::decode_record(const Bytes& input,
 }
 
 bool RecordCodec::verify_blocks(std::string_view header, uint64_t data_offset,
-                                std::string_view blocks) {
+                                std::string_view blocks, std::string_view checksums) {
+  const std::string_view expected = header.substr(get_body_offset(data_offset));
+  if (!checksums.empty()) return expected.starts_with(checksums);
   for (size_t offset = 0; offset < blocks.size(); offset += kDataBlockSize) {
-    const auto expected =
-        load_value<Checksum>(header.substr(get_checksum_offset(data_offset + offset)));
-    if (compute_block_checksum(blocks, offset) != expected) return false;
+    std::array<char, kBlockChecksumSize> checksum;
+    compute_block_checksums(blocks.substr(offset, kDataBlockSize), checksum.data());
+    if (!expected.substr(get_block_checksums_size(offset))
+             .starts_with({checksum.data(), checksum.size()})) {
+      return false;
+    }
   }
   return true;
 }

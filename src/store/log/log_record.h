@@ -7,6 +7,7 @@
 #include "protocol/object.h"
 #include "protocol/pg_record.h"
 #include "reckon/error.h"
+#include "store/log/block_checksums.h"
 
 namespace reckon {
 
@@ -21,8 +22,6 @@ constexpr bool is_relocation_segment(SegmentNumber number) {
 }
 
 inline constexpr size_t kRecordPrefixSize = 20;
-// Object data has one checksum for each block of this size.
-inline constexpr size_t kDataBlockSize = 16 * kKiB;
 
 struct LogPosition {
   static constexpr bool kHasFixedLayout = true;
@@ -61,6 +60,9 @@ struct AppendEntry {
   static constexpr size_t kVersion1FieldCount = 2;
   PgId pg;
   LogEntry entry;
+  // Zeros that give large data the same offset in a sector as it has in memory, so that the disk
+  // can read it from there. Every release skips them, and RecordCodec removes them.
+  Bytes padding;
 };
 
 struct CommitEntries {
@@ -199,9 +201,10 @@ class RecordCodec {
   // `record` holds no object data; `data_size` is the size of that data.
   static RecordLocation compute_location(const LogRecord& record, size_t data_size,
                                          LogPosition position);
-  // Writes `location.header_size` bytes to `destination`.
+  // Writes `location.header_size` bytes to `destination`. `checksums` is empty, or is the result of
+  // find_precomputed_checksums() for `data`.
   void encode_header(const LogRecord& record, std::string_view data, const RecordLocation& location,
-                     char* destination) const;
+                     char* destination, std::string_view checksums = {}) const;
 
   // Returns the unverified location of the record at the start of `input`, or nothing if `input`
   // does not start with a record prefix for `position`.
@@ -215,7 +218,9 @@ class RecordCodec {
   std::optional<LocatedRecord> decode_record(const Bytes& input, LogPosition position) const;
 
   // Verifies `blocks`, which start at the block boundary `data_offset`, against a verified header.
-  static bool verify_blocks(std::string_view header, uint64_t data_offset, std::string_view blocks);
+  // `checksums` is as in encode_header().
+  static bool verify_blocks(std::string_view header, uint64_t data_offset, std::string_view blocks,
+                            std::string_view checksums = {});
 
  private:
   uint64_t hash_position(LogPosition position) const;

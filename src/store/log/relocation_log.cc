@@ -82,7 +82,7 @@ Task<bool> RelocationLog::write_records() {
   if (state_.page_cache_budget.try_spend_bytes(contents->size())) {
     file.write_durably_async(offset, {contents, *contents}, write.get_callback());
   } else {
-    file.write_uncached_async(offset, {contents, *contents}, write.get_callback());
+    file.write_uncached_async(offset, {Bytes(contents, *contents)}, write.get_callback());
   }
   has_failed_write_ = !co_await handle_result(co_await write);
   if (has_failed_write_) RECKON_COUNT_EVENT("store_relocation_write_failed");

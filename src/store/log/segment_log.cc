@@ -1,6 +1,7 @@
 #include "store/log/segment_log.h"
 
 #include "common/result.h"
+#include "runtime/buffer_pool.h"
 #include "runtime/file_salvage.h"
 
 namespace reckon {
@@ -19,12 +20,19 @@ constexpr size_t kZeroFillSize = 256 * kKiB;
 // The weight of the latest batch in the average size is the inverse of this.
 constexpr size_t kAverageWindow = 16;
 
+// Smaller data is copied, because its padding would exceed 1% of its size on average.
+constexpr size_t kMinSharedDataSize = 256 * kKiB;
+
 struct SegmentRead {
   std::shared_ptr<File> file;
   uint64_t offset = 0;
   size_t size = 0;
   ReadSource source{};
 };
+
+void update_average(uint64_t& average, uint64_t size) {
+  average = (average * (kAverageWindow - 1) + size) / kAverageWindow;
+}
 
 // Repeats the failed `read` around its unreadable sectors. Stops the process if the whole disk has
 // failed, because the objects are then unavailable and not corrupt.
@@ -85,7 +93,13 @@ RecordLocation SegmentLog::append_relocation(LogRecord& record) {
 RecordLocation SegmentLog::buffer_record(LogRecord& record) {
   StoredObject* const object = find_record_object(record);
   Bytes data = object == nullptr ? Bytes() : std::exchange(object->data, {});
-  const RecordLocation location = encode_record(record, data.view());
+  const auto* const append = std::get_if<log_record::AppendEntry>(&record);
+  const bool is_shared = append != nullptr &&
+                         data.size() >= std::max(kMinSharedDataSize, options_.direct_write_bytes) &&
+                         is_in_pooled_buffer(data);
+  const RecordLocation location =
+      is_shared ? encode_record(add_padding(*append, data), data, /*is_shared=*/true)
+                : encode_record(record, data);
   if (object != nullptr) object->data = std::move(data);
 
   ++length_.record_count;
@@ -122,20 +136,37 @@ void SegmentLog::schedule_summary_write() {
   });
 }
 
-RecordLocation SegmentLog::encode_record(const LogRecord& record, std::string_view data) {
+LogRecord SegmentLog::add_padding(log_record::AppendEntry record, const Bytes& data) const {
+  static constexpr std::array<char, 3 * File::kSectorSize> kZeros{};
+  // From 128 bytes on, the encoded size of the padding has two bytes. That of the record may still
+  // gain one, which takes a second pass.
+  size_t size = 128;
+  while (true) {
+    record.padding = Bytes(nullptr, std::string_view(kZeros.data(), kZeros.size()).substr(0, size));
+    const size_t gap = buffer_.get_alignment_gap(
+        RecordCodec::compute_location(record, data.size(), {}).header_size, data);
+    if (gap == 0) return record;
+    size += gap;
+  }
+}
+
+RecordLocation SegmentLog::encode_record(const LogRecord& record, const Bytes& data,
+                                         bool is_shared) {
   if (buffer_.empty() && !spare_buffers_.empty()) {
     buffer_ = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
   }
-  const size_t start = buffer_.size();
   const RecordLocation location = RecordCodec::compute_location(
-      record, data.size(), {buffer_position_.segment, buffer_position_.offset + start});
-  if (const size_t size = start + location.get_size(); size > buffer_.capacity()) {
-    buffer_.reserve(size + 3 * average_batch_size_ / 2 + File::kSectorSize);
+      record, data.size(), {buffer_position_.segment, buffer_position_.offset + buffer_.size()});
+  buffer_.reserve_bytes(location.header_size + (is_shared ? 2 * File::kSectorSize : data.size()),
+                        3 * average_copied_size_ / 2 + File::kSectorSize);
+  codec_.encode_header(record, data.view(), location, buffer_.append_zeros(location.header_size),
+                       find_precomputed_checksums(data));
+  if (is_shared) {
+    buffer_.append_shared(data);
+  } else {
+    buffer_.append_copy(data.view());
   }
-  buffer_.resize(start + location.header_size);
-  codec_.encode_header(record, data, location, &buffer_[start]);
-  buffer_.append(data);
   return location;
 }
 
@@ -165,16 +196,16 @@ void SegmentLog::enqueue_batch(bool must_end_segment) {
   const LocatedRecord end{end_record, encode_record(end_record, {})};
   const size_t padding_size =
       (end_record.alignment - buffer_.size() % end_record.alignment) % end_record.alignment;
-  buffer_.append(padding_size, '\0');
+  buffer_.append_zeros(padding_size);
   length_.byte_count += padding_size;
   if (!changes_.empty()) padding_bytes_ += padding_size;
   segments_.extend_segment(segment, offset + buffer_.size());
-  average_batch_size_ =
-      (average_batch_size_ * (kAverageWindow - 1) + buffer_.size()) / kAverageWindow;
+  update_average(average_batch_size_, buffer_.size());
+  update_average(average_copied_size_, buffer_.get_copied_size());
 
   batches_.push_back(
-      {buffer_position_, std::make_shared<Buffer>(std::exchange(buffer_, {})), length_.record_count,
-       std::exchange(bypasses_cache_, false),
+      {buffer_position_, std::make_shared<BatchBuffer>(std::exchange(buffer_, {})),
+       length_.record_count, std::exchange(bypasses_cache_, false),
        summarize_batch(buffer_position_, end.get_next_position(), std::exchange(changes_, {}))});
   buffer_position_ = end.get_next_position();
   recovery_data_bytes_ = 0;
@@ -244,16 +275,17 @@ Task<void> SegmentLog::write_batch(const Batch& batch) {
     co_await created;
   }
 
-  const Bytes contents = add_zero_fill(batch);
+  const std::vector<Bytes> parts = add_zero_fill(batch);
   ++statistics_.log_write_count;
-  statistics_.log_written_bytes += contents.size();
+  for (const Bytes& part : parts) statistics_.log_written_bytes += part.size();
   File& file = *segments_.find_file(segment);
   while (true) {
     const Future<Result<void>> write;
     if (batch.bypasses_cache) {
-      file.write_uncached_async(offset, contents, write.get_callback());
+      file.write_uncached_async(offset, parts, write.get_callback());
     } else {
-      file.write_durably_async(offset, contents, write.get_callback());
+      // Only a batch that bypasses the cache has shared data.
+      file.write_durably_async(offset, parts.front(), write.get_callback());
     }
     const Result<void> written = co_await write;
     has_failed_write_ = !written;
@@ -274,20 +306,19 @@ Task<void> SegmentLog::create_files() {
   }
 }
 
-Bytes SegmentLog::add_zero_fill(const Batch& batch) {
+std::vector<Bytes> SegmentLog::add_zero_fill(const Batch& batch) {
   const LogPosition end{batch.position.segment, batch.position.offset + batch.buffer->size()};
   if (end <= initialized_end_ || average_batch_size_ >= kSmallBatchSize) {
-    return {batch.buffer, *batch.buffer};
+    return BatchBuffer::get_parts(batch.buffer);
   }
   const uint64_t fill_end = round_down_to_sector(end.offset + kZeroFillSize);
   initialized_end_ = {end.segment, std::min(fill_end, segments_.reserve_segment(end.segment))};
-  const auto contents =
-      std::make_shared<Buffer>(initialized_end_.offset - batch.position.offset, '\0');
-  batch.buffer->copy(contents->data(), contents->size());
-  return {contents, *contents};
+  const auto contents = std::make_shared<BatchBuffer>(*batch.buffer);
+  contents->append_zeros(initialized_end_.offset - std::min(initialized_end_.offset, end.offset));
+  return BatchBuffer::get_parts(contents);
 }
 
-void SegmentLog::recycle_buffer(Buffer buffer) {
+void SegmentLog::recycle_buffer(BatchBuffer buffer) {
   buffer.clear();
   if (spare_buffers_.size() < kMaxSpareBufferCount) spare_buffers_.push_back(std::move(buffer));
   if (!spare_buffer_timer_.is_running()) {
@@ -309,18 +340,16 @@ void SegmentLog::notify_waiters() {
 std::optional<Bytes> SegmentLog::find_buffered_range(LogPosition position, size_t size) const {
   if (is_relocation_segment(position.segment)) return std::nullopt;
   if (position >= buffer_position_) {
-    return Bytes::copy_from(
-        std::string_view(buffer_).substr(position.offset - buffer_position_.offset, size));
+    return buffer_.copy_range(position.offset - buffer_position_.offset, size);
   }
   const auto next = std::ranges::upper_bound(batches_, position, {}, &Batch::position);
   if (next == batches_.begin()) return std::nullopt;
   const Batch& batch = *std::prev(next);
-  return Bytes::copy_from(
-      std::string_view(*batch.buffer).substr(position.offset - batch.position.offset, size));
+  return batch.buffer->copy_range(position.offset - batch.position.offset, size);
 }
 
 void SegmentLog::read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done,
-                            ReadSource source) {
+                            ReadSource source, size_t data_offset) {
   if (auto buffered = find_buffered_range(position, size)) return on_done(std::move(*buffered));
   std::shared_ptr<File> shared_file = segments_.find_file(position.segment);
   if (!shared_file) {
@@ -337,13 +366,17 @@ void SegmentLog::read_range(LogPosition position, size_t size, Callback<Result<B
   if (source == ReadSource::Disk) {
     file.read_uncached_async(position.offset, size, std::move(handle_contents));
   } else {
-    file.read_async(position.offset, size, std::move(handle_contents));
+    file.read_and_inspect_async(
+        position.offset, size,
+        [data_offset](const Bytes& data) { precompute_block_checksums(data.slice(data_offset)); },
+        std::move(handle_contents));
   }
 }
 
-Future<Result<Bytes>> SegmentLog::read_range(LogPosition position, size_t size, ReadSource source) {
+Future<Result<Bytes>> SegmentLog::read_range(LogPosition position, size_t size, ReadSource source,
+                                             size_t data_offset) {
   Future<Result<Bytes>> contents;
-  read_range(position, size, contents.get_callback(), source);
+  read_range(position, size, contents.get_callback(), source, data_offset);
   return contents;
 }
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "common/direct_io_allocator.h"
+#include "store/log/batch_buffer.h"
 #include "store/store_state.h"
 
 namespace reckon {
@@ -66,17 +66,17 @@ class SegmentLog {
 
   // Reads a range that is durable or within one record. Returns fewer than `size` bytes at the
   // end of the segment, and filler for an unreadable sector. `on_done` may run inside this call.
+  // If the range is object data from `data_offset` on, it may have precomputed block checksums.
   void read_range(LogPosition position, size_t size, Callback<Result<Bytes>> on_done,
-                  ReadSource source = ReadSource::PageCache);
+                  ReadSource source = ReadSource::PageCache, size_t data_offset = SIZE_MAX);
   Future<Result<Bytes>> read_range(LogPosition position, size_t size,
-                                   ReadSource source = ReadSource::PageCache);
+                                   ReadSource source = ReadSource::PageCache,
+                                   size_t data_offset = SIZE_MAX);
 
  private:
-  using Buffer = std::basic_string<char, std::char_traits<char>, DirectIoAllocator<char>>;
-
   struct Batch {
     LogPosition position;
-    std::shared_ptr<Buffer> buffer;
+    std::shared_ptr<BatchBuffer> buffer;
     // The record count of the log after its last record.
     uint64_t record_count = 0;
     bool bypasses_cache = false;
@@ -92,14 +92,15 @@ class SegmentLog {
   void end_batch_if_full();
   void encode_summaries();
   void schedule_summary_write();
-  RecordLocation encode_record(const LogRecord& record, std::string_view data);
+  RecordLocation encode_record(const LogRecord& record, const Bytes& data, bool is_shared = false);
+  LogRecord add_padding(log_record::AppendEntry record, const Bytes& data) const;
   std::optional<Bytes> find_buffered_range(LogPosition position, size_t size) const;
   void enqueue_batch(bool must_end_segment);
   Task<void> write_next_batch();
   Task<void> write_batch(const Batch& batch);
   Task<void> create_files();
-  Bytes add_zero_fill(const Batch& batch);
-  void recycle_buffer(Buffer buffer);
+  std::vector<Bytes> add_zero_fill(const Batch& batch);
+  void recycle_buffer(BatchBuffer buffer);
   void notify_waiters();
 
   Scheduler& scheduler_;
@@ -112,16 +113,17 @@ class SegmentLog {
 
   // The batch that is accepting records.
   LogPosition buffer_position_;
-  Buffer buffer_;
+  BatchBuffer buffer_;
   // The records that its summary will list.
   std::vector<LocatedRecord> changes_;
   uint64_t recovery_data_bytes_ = 0;
   bool bypasses_cache_ = false;
   uint64_t average_batch_size_ = 0;
+  uint64_t average_copied_size_ = 0;
   // Ended and not yet durable, in log order.
   std::deque<Batch> batches_;
   // Reused, because page faults on a new buffer cost more than filling it.
-  std::vector<Buffer> spare_buffers_;
+  std::vector<BatchBuffer> spare_buffers_;
   Timer spare_buffer_timer_;
 
   // The summaries of durable batches, until a batch carries them.

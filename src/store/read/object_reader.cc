@@ -6,6 +6,9 @@
 namespace reckon {
 namespace {
 
+// Verifying less takes the loop no longer than a handoff to another thread.
+constexpr size_t kMinOffloadedVerificationSize = 256 * kKiB;
+
 ByteRange clamp_range(ByteRange range, uint64_t size) {
   const uint64_t length = std::min(range.length, size - std::min(range.offset, size));
   if (length == 0 || length > range.length_limit) return {0, 0};
@@ -71,38 +74,51 @@ void ObjectReader::read_from_log(PgId pg, std::string_view key, ByteRange range,
   range = select_data_range(row.info, range, location.data_size);
   const ByteRange blocks = expand_to_blocks(range, location.data_size);
   Read read{pg, std::string(key), row.info.sequence, location, range, blocks, std::move(on_done)};
-  const bool is_cacheable =
-      source == ReadSource::PageCache && location.data_size > ObjectCache::kMaxDataSize;
-  if (is_cacheable && try_cached_read(read)) return;
-  if (blocks.offset > 0) return scope_.spawn(read_header_and_blocks(std::move(read), source));
+  const Bytes* const record =
+      is_cacheable(read, source) ? state_.record_cache.find_record(location.position) : nullptr;
+  if (record == nullptr) return start_log_read(std::move(read), source);
+  start_cached_read(std::move(read), *record);
+}
 
-  auto handle_contents = [this, is_cacheable,
-                          read = std::move(read)](Result<Bytes> result) mutable {
+bool ObjectReader::is_cacheable(const Read& read, ReadSource source) {
+  return source == ReadSource::PageCache && read.location.data_size > ObjectCache::kMaxDataSize;
+}
+
+void ObjectReader::start_log_read(Read read, ReadSource source) {
+  if (read.blocks.offset > 0) return scope_.spawn(read_header_and_blocks(std::move(read), source));
+  const RecordLocation location = read.location;
+  const uint64_t size = location.header_size + read.blocks.length;
+  auto handle_contents = [this, source, read = std::move(read)](Result<Bytes> result) mutable {
     const Bytes contents = std::move(result).value_or(Bytes());
-    auto object = decode_object(read, contents, contents.slice(read.location.header_size));
-    if (is_cacheable && object && contents.size() == read.location.get_size()) {
+    const Bytes blocks = contents.slice(read.location.header_size);
+    auto object = decode_object(read, contents, blocks, find_precomputed_checksums(blocks));
+    if (is_cacheable(read, source) && object && contents.size() == read.location.get_size()) {
       state_.record_cache.record_miss(read.location.position, contents.view());
     }
     finish_read(read, std::move(object));
   };
-  log_.read_range(location.position, location.header_size + blocks.length,
-                  guard_.bind(std::move(handle_contents)), source);
+  log_.read_range(location.position, size, guard_.bind(std::move(handle_contents)), source,
+                  /*data_offset=*/location.header_size);
 }
 
-bool ObjectReader::try_cached_read(Read& read) {
-  const Bytes* const record = state_.record_cache.find_record(read.location.position);
-  if (record == nullptr) return false;
-  auto object = decode_object(
-      read, *record,
-      record->slice(read.location.header_size + read.blocks.offset, read.blocks.length));
-  if (!object) {
+void ObjectReader::start_cached_read(Read read, const Bytes& record) {
+  const Bytes blocks =
+      record.slice(read.location.header_size + read.blocks.offset, read.blocks.length);
+  auto finish = [this, read = std::move(read), record, blocks](std::string_view checksums) mutable {
+    if (auto object = decode_object(read, record, blocks, checksums)) {
+      ++state_.statistics.object_cache_hit_count;
+      return read.on_done(std::move(*object));
+    }
     RECKON_COUNT_EVENT("store_cached_object_damaged");
     state_.record_cache.erase_record(read.location.position);
-    return false;
-  }
-  ++state_.statistics.object_cache_hit_count;
-  read.on_done(std::move(*object));
-  return true;
+    start_log_read(std::move(read), ReadSource::PageCache);
+  };
+  if (blocks.size() < kMinOffloadedVerificationSize) return finish({});
+  const auto checksums =
+      std::make_shared<std::string>(get_block_checksums_size(blocks.size()), '\0');
+  scheduler_.run_computation(
+      [blocks, checksums] { compute_block_checksums(blocks.view(), checksums->data()); },
+      guard_.bind([checksums, finish = std::move(finish)]() mutable { finish(*checksums); }));
 }
 
 Task<void> ObjectReader::read_header_and_blocks(Read read, ReadSource source) {
@@ -111,19 +127,20 @@ Task<void> ObjectReader::read_header_and_blocks(Read read, ReadSource source) {
   // Both reads start now, because compaction may remove the segment.
   const auto header_read = log_.read_range({segment, offset}, header_size, source);
   const auto blocks_read = log_.read_range({segment, offset + header_size + read.blocks.offset},
-                                           read.blocks.length, source);
+                                           read.blocks.length, source, /*data_offset=*/0);
   const Bytes header = (co_await header_read).value_or(Bytes());
   const Bytes blocks = (co_await blocks_read).value_or(Bytes());
-  finish_read(read, decode_object(read, header, blocks));
+  finish_read(read, decode_object(read, header, blocks, find_precomputed_checksums(blocks)));
 }
 
 std::optional<StoredObject> ObjectReader::decode_object(const Read& read, const Bytes& header,
-                                                        const Bytes& blocks) const {
+                                                        const Bytes& blocks,
+                                                        std::string_view checksums) const {
   auto decoded = state_.codec.decode_header(header, read.location.position);
   StoredObject* const object = decoded ? find_record_object(decoded->record) : nullptr;
   if (object == nullptr || decoded->location != read.location || object->key != read.key ||
       object->info.sequence != read.sequence || blocks.size() != read.blocks.length ||
-      !RecordCodec::verify_blocks(header.view(), read.blocks.offset, blocks.view())) {
+      !RecordCodec::verify_blocks(header.view(), read.blocks.offset, blocks.view(), checksums)) {
     return std::nullopt;
   }
   object->data = blocks.slice(read.range.offset - read.blocks.offset, read.range.length);

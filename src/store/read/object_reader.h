@@ -12,7 +12,8 @@ ByteRange select_data_range(const ObjectInfo& info, ByteRange range, uint64_t da
 // if they are invalid.
 class ObjectReader {
  public:
-  ObjectReader(StoreState& state, SegmentLog& log) : state_(state), log_(log) {}
+  ObjectReader(Scheduler& scheduler, StoreState& state, SegmentLog& log)
+      : scheduler_(scheduler), state_(state), log_(log) {}
 
   // See Store::read_object().
   void read_object(PgId pg, std::string_view key, ByteRange range,
@@ -34,14 +35,17 @@ class ObjectReader {
   };
 
   void insert_into_cache(PgId pg, const StoredObject& object);
+  static bool is_cacheable(const Read& read, ReadSource source);
+  void start_log_read(Read read, ReadSource source);
   Task<void> read_header_and_blocks(Read read, ReadSource source);
-  // Completes `read` and returns true if the RecordCache has an intact copy of its blocks.
-  bool try_cached_read(Read& read);
-  // Returns nothing if `header` or `blocks` is invalid.
+  // Reads from the log instead if the blocks in `record` are damaged.
+  void start_cached_read(Read read, const Bytes& record);
+  // Returns nothing if `header` or `blocks` is invalid. `checksums` is empty or those of `blocks`.
   std::optional<StoredObject> decode_object(const Read& read, const Bytes& header,
-                                            const Bytes& blocks) const;
+                                            const Bytes& blocks, std::string_view checksums) const;
   void finish_read(Read& read, std::optional<StoredObject> object);
 
+  Scheduler& scheduler_;
   StoreState& state_;
   SegmentLog& log_;
   LifetimeGuard guard_;

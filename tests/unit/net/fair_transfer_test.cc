@@ -12,7 +12,7 @@ INSTANTIATE_TEST_SUITE_P(Channels, FairTransferTest, testing::Values(Channel::Da
 TEST_P(FairTransferTest, KeysShareLargeRepliesEquallyWhateverTheirConnectionCounts) {
   constexpr size_t kHeavyConnectionCount = 40;
   // Makes the order independent of the kernel's scheduler.
-  options_.max_transfer_thread_count = 0;
+  loop_.get_io_threads().set_max_thread_count(0);
   RecordingPeer& server = add_server();
   std::vector<RecordingPeer*> clients;
   while (clients.size() < kHeavyConnectionCount) clients.push_back(&add_client());

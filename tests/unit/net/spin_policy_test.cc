@@ -30,7 +30,7 @@ TEST(SpinPolicy, DoesNotPollForThePacketsOfLargeFrames) {
   for (int wait = 0; wait < kWaitCount; ++wait) {
     ASSERT_FALSE(policy.should_spin());
     policy.record_wait(50us);
-    if (wait % 3 != 0) policy.record_partial_frame();
+    if (wait % 3 != 0) policy.record_large_frame();
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include "common/huge_pages.h"
 #include "disk/page_cache_admission.h"
-#include "disk/read_buffer_pool.h"
+#include "runtime/buffer_pool.h"
 #include "simulation/runtime/simulation.h"
 
 namespace reckon {
@@ -22,34 +22,42 @@ TEST(PageCacheAdmission, RangesThatShareASlotDoNotAdmitEachOther) {
   for (uint64_t index = 0; index < 100; ++index) EXPECT_FALSE(admission.record_miss(index << 48));
 }
 
-class ReadBufferPoolTest : public testing::Test {
+class BufferPoolTest : public testing::Test {
  protected:
   Simulation simulation_;
-  std::optional<ReadBufferPool> pool_{
+  std::optional<BufferPool> pool_{
       simulation_.add_machine("node").start_process(make_test_key(Role::Node))};
 };
 
-TEST_F(ReadBufferPoolTest, LimitsItsBuffersAndReusesOnlyReleasedOnes) {
-  EXPECT_FALSE(pool_->try_allocate_buffer(kHugePageSize + 1));
-  std::map<const char*, Bytes> buffers;
-  while (const auto buffer = pool_->try_allocate_buffer(kMiB)) {
-    EXPECT_EQ(reinterpret_cast<uintptr_t>(buffer->data()) % kHugePageSize, 0);
-    ASSERT_TRUE(buffers.emplace(buffer->data(), buffer->slice(100, 1)).second);
+TEST_F(BufferPoolTest, LimitsItsPagesAndReusesOnlyReleasedBuffers) {
+  constexpr size_t kSize = kMiB + 100;
+  std::map<const char*, std::shared_ptr<char[]>> buffers;
+  const char* first_address = nullptr;
+  while (buffers.size() * kSize < BufferPool::kCapacityBytes + 2 * kSize) {
+    const auto buffer = pool_->allocate_buffer(kSize);
+    if (buffers.empty()) first_address = buffer.get();
+    EXPECT_EQ(reinterpret_cast<uintptr_t>(buffer.get()) % File::kSectorSize, 0);
+    EXPECT_TRUE(is_in_pooled_buffer(Bytes(buffer, {buffer.get(), kSize}).slice(100)));
+    ASSERT_TRUE(buffers.emplace(buffer.get(), buffer).second);
   }
-  EXPECT_EQ(buffers.size(), ReadBufferPool::kMaxBufferCount);
-  const void* const released_address = buffers.extract(buffers.begin()).key();
-  EXPECT_EQ(pool_->try_allocate_buffer(kMiB).value_or(Bytes()).data(), released_address);
+  for (auto next = std::next(buffers.begin()); next != buffers.end(); ++next) {
+    EXPECT_LE(std::prev(next)->first + kSize, static_cast<const void*>(next->first));
+  }
+  EXPECT_EQ(pool_->count_resident_bytes(), BufferPool::kCapacityBytes);
+  buffers.erase(first_address);
+  EXPECT_EQ(static_cast<const void*>(pool_->allocate_buffer(kSize).get()), first_address);
+  EXPECT_FALSE(is_in_pooled_buffer(Bytes::copy_from("text")));
 }
 
-TEST_F(ReadBufferPoolTest, FreesSpareBuffersWhenIdleButNeverOneInUse) {
-  const Bytes buffer = pool_->try_allocate_buffer(1).value_or(Bytes());
-  *const_cast<char*>(buffer.data()) = 'x';
-  ASSERT_TRUE(pool_->try_allocate_buffer(1));
-  EXPECT_EQ(pool_->get_buffer_count(), 2);
+TEST_F(BufferPoolTest, ReleasesSparePagesWhenIdleButNeverOneInUse) {
+  const auto buffer = pool_->allocate_buffer(1);
+  buffer[0] = 'x';
+  ASSERT_TRUE(pool_->allocate_buffer(kHugePageSize));
+  EXPECT_EQ(pool_->count_resident_bytes(), 2 * kHugePageSize);
   simulation_.run_for(5s);
-  EXPECT_EQ(pool_->get_buffer_count(), 1);
+  EXPECT_EQ(pool_->count_resident_bytes(), kHugePageSize);
   pool_.reset();
-  EXPECT_EQ(buffer.view(), "x");
+  EXPECT_EQ(buffer[0], 'x');
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "common/result.h"
 #include "net/event_loop.h"
+#include "runtime/buffer_pool.h"
 #include "runtime/file_salvage.h"
 #include "unit/temporary_directory.h"
 
@@ -96,7 +97,7 @@ TEST_P(PosixFileSystemTest, LargeReadsThatMissThePageCacheShareOneDescriptor) {
   while (contents.size() <= kMiB) contents += std::to_string(contents.size());
   ASSERT_TRUE(file->write(0, contents) && file->sync() && file->evict_cached_pages());
   const auto initial_descriptor_count = count_descriptors();
-  // Retaining the results exhausts the ReadBufferPool. Most ranges cross the end of the file.
+  // Most ranges cross the end of the file.
   constexpr size_t kReadCount = 70;
   std::map<size_t, Bytes> results;
   for (size_t offset = 0; offset < kReadCount; ++offset) {
@@ -108,6 +109,46 @@ TEST_P(PosixFileSystemTest, LargeReadsThatMissThePageCacheShareOneDescriptor) {
   loop_.run_until([&] { return results.size() == kReadCount; });
   for (const auto& [offset, data] : results) {
     EXPECT_TRUE(data.view() == std::string_view(contents).substr(offset, kMiB)) << offset;
+  }
+}
+
+TEST_P(PosixFileSystemTest, LargeReadIsInspectedOnAnotherThreadFirst) {
+  const auto file = file_system_->open_file("file", OpenMode::CreateIfAbsent).value();
+  ASSERT_TRUE(file->write(0, std::string(kMiB, 'x')) && file->sync() && file->evict_cached_pages());
+  // The first read is direct, and the second fills the page cache.
+  for (int count = 0; count < 3; ++count) {
+    Bytes inspected;
+    std::optional<Bytes> result;
+    file->read_and_inspect_async(
+        100, kMiB,
+        [&, loop_id = std::this_thread::get_id()](const Bytes& data) {
+          EXPECT_NE(std::this_thread::get_id(), loop_id);
+          inspected = data;
+        },
+        [&](Result<Bytes> data) { result = data.value(); });
+    loop_.run_until([&] { return result.has_value(); });
+    EXPECT_EQ(result->size(), kMiB - 100);
+    EXPECT_TRUE(inspected == *result && is_in_pooled_buffer(inspected));
+  }
+}
+
+TEST_P(PosixFileSystemTest, WritesMorePartsThanOneSystemCallTakes) {
+  const auto file = file_system_->open_file("file", OpenMode::CreateIfAbsent).value();
+  BufferPool pool(loop_);
+  for (const size_t part_size : {File::kSectorSize, size_t{100}}) {
+    std::vector<Bytes> parts;
+    std::string expected;
+    while (parts.size() < 1500) {
+      const auto buffer = pool.allocate_buffer(part_size);
+      std::fill_n(buffer.get(), part_size, static_cast<char>(parts.size()));
+      expected += parts.emplace_back(buffer, std::string_view(buffer.get(), part_size)).view();
+    }
+    std::optional<Result<void>> written;
+    file->write_uncached_async(File::kSectorSize, parts,
+                               [&](Result<void> result) { written = std::move(result); });
+    loop_.run_until([&] { return written.has_value(); });
+    ASSERT_TRUE(*written);
+    EXPECT_TRUE(file->read(File::kSectorSize, expected.size()).value().view() == expected);
   }
 }
 
