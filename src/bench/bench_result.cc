@@ -40,8 +40,9 @@ IntervalResult& BenchResult::get_second(size_t index) {
 }
 
 void BenchResult::merge_from(const BenchResult& other) {
-  const Duration offset = other.start_time - start_time;
-  duration = std::max(duration, offset + other.duration);
+  // `duration` and `series` must shift by the same amount.
+  const auto offset = std::chrono::round<std::chrono::seconds>(other.start_time - start_time);
+  duration = std::max<Duration>(duration, offset + other.duration);
   startup_duration = std::max(startup_duration, other.startup_duration);
   if (offset == 0s) first_epoch = std::max(first_epoch, other.first_epoch);
   last_epoch = std::max(last_epoch, other.last_epoch);

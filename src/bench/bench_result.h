@@ -74,7 +74,7 @@ struct BenchResult {
   }
 };
 
-// Aligns the series by start time, in whole seconds. Fails if a result starts after all the
+// Aligns the series by start time, to the nearest second. Fails if a result starts after all the
 // earlier ones have ended. `results` must not be empty.
 Result<BenchResult> merge_results(std::vector<BenchResult> results);
 

@@ -46,6 +46,19 @@ TEST(BenchResult, MergeAlignsRunsAndCombinesTheirDistributions) {
   EXPECT_EQ(report["window"]["meets_steady_slo"], true);
 }
 
+TEST(BenchResult, MergeRoundsStartTimesToTheNearestSecond) {
+  for (const auto& [offset, second_count] : {std::pair(1ms, 2), {400ms, 2}, {900ms, 3}}) {
+    const BenchResult total =
+        merge_results({make_result(100s, {1ms, 1ms}), make_result(100s + offset, {1ms, 1ms})})
+            .value();
+    ASSERT_TRUE(total.is_valid()) << offset.count();
+    const auto report = build_report(total, {});
+    EXPECT_EQ(report["duration_s"], second_count);
+    EXPECT_EQ(report["series"].size(), second_count);
+    EXPECT_EQ(report["operation_count"], 4000);
+  }
+}
+
 TEST(BenchResult, WindowWithoutOperationsMeetsNoSlo) {
   EXPECT_EQ(build_report(make_result(0s, {1ms}), {.start = 5s})["window"]["meets_flapping_slo"],
             false);
