@@ -83,6 +83,12 @@ def test_client_survives_a_failed_allocation(start_cluster, object_size, min_all
     assert count_failed_allocations(cluster, object_size, min_allocation_size) > 0
 
 
+def test_no_allocation_fails_below_the_size_limit(start_cluster):
+    """The control for the test above: the program counts only the failures that it injects."""
+    cluster = start_cluster(monitor_count=1, node_count=3)
+    assert count_failed_allocations(cluster, 3 << 20, min_allocation_size=1 << 40) == 0
+
+
 def count_checked_runs(cluster, workload, duration, stride, first=1):
     program = BUILD_DIRECTORY / "tests/cluster/allocation_failure_client"
     return int(run_command(program, cluster.config_path, workload, duration, first, stride).stdout)

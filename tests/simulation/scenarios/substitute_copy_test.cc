@@ -78,8 +78,8 @@ TEST_F(SubstituteCopy, ForADrainDoesNotFillTheSubstitute) {
 TEST_F(SubstituteCopy, ForADrainGoesToANodeWithRoom) {
   drain_onto_small_substitute();
   ASSERT_GT(get_stored_version(d, "old"), 0);
+  expect_known_bug("REC-5", [&] { EXPECT_GT(get_stored_version(f, "old"), 0); });
   expect_known_bug("REC-5", [&] {
-    EXPECT_GT(get_stored_version(f, "old"), 0);
     EXPECT_EQ(get_record().find_holder(b.get_store()->get_store_id()), nullptr);
   });
 }
